@@ -1,0 +1,124 @@
+// Package api is the public protocol of mews: the code generated from the
+// .proto files here, and the conversions between it and package workspace.
+package api
+
+//go:generate sh -c "cd .. && go tool -modfile=tools/go.mod buf generate"
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/zeebo/blake3"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Escape makes any bytes valid UTF-8, as a protobuf string must be. No name
+// contains NUL, so NUL is free to mark an escaped byte.
+func Escape[S ~string](raw S) string {
+	s := string(raw)
+	if utf8.ValidString(s) {
+		return s
+	}
+	var b strings.Builder
+	for len(s) > 0 {
+		r, n := utf8.DecodeRuneInString(s)
+		if r == utf8.RuneError && n == 1 {
+			fmt.Fprintf(&b, "\x00%02x", s[0])
+		} else {
+			b.WriteString(s[:n])
+		}
+		s = s[n:]
+	}
+	return b.String()
+}
+
+// Unescape is the inverse of Escape. It leaves a NUL that escapes nothing in place.
+func Unescape(s string) string {
+	if strings.IndexByte(s, 0) < 0 {
+		return s
+	}
+	var b strings.Builder
+	for i := 0; i < len(s); i++ {
+		c := s[i]
+		if c == 0 && i+2 < len(s) {
+			if n, err := strconv.ParseUint(s[i+1:i+3], 16, 8); err == nil && n >= utf8.RuneSelf {
+				c, i = byte(n), i+2
+			}
+		}
+		b.WriteByte(c)
+	}
+	return b.String()
+}
+
+// ParsePath checks a path that arrived through the API.
+func ParsePath(s string) (workspace.Path, error) { return workspace.ParsePath(Unescape(s)) }
+
+// Len is the size of the file that c describes.
+func (c *Content) Len() uint64 {
+	n := uint64(len(c.GetData()))
+	for _, chunk := range c.GetChunks() {
+		n += uint64(chunk.GetSize())
+	}
+	return n
+}
+
+// Hash names c. Without chunks it is the BLAKE3 of the bytes. With them it covers
+// their hashes, under a key of its own so that no small file can share it.
+func (c *Content) Hash() workspace.Hash {
+	if len(c.GetChunks()) == 0 {
+		return workspace.HashOf(c.GetData())
+	}
+	list := binary.BigEndian.AppendUint32(nil, uint32(len(c.Chunks)))
+	for _, chunk := range c.Chunks {
+		list = binary.BigEndian.AppendUint32(append(list, chunk.GetHash()...), chunk.GetSize())
+	}
+	var h workspace.Hash
+	blake3.DeriveKey("mews chunked content v1", append(list, c.Data...), h[:])
+	return h
+}
+
+// FromConflicts encodes conflicts for a response.
+func FromConflicts(conflicts []workspace.Conflict) []*Conflict {
+	out := make([]*Conflict, len(conflicts))
+	for i, c := range conflicts {
+		out[i] = &Conflict{
+			Path: Escape(c.Path), Effect: string(c.Effect), By: c.By.String(), At: uint64(c.At),
+			Why: string(c.Why), Via: Escape(c.Via),
+		}
+	}
+	return out
+}
+
+// ToConflicts decodes the conflicts of a response.
+func ToConflicts(conflicts []*Conflict) []workspace.Conflict {
+	var out []workspace.Conflict
+	for _, c := range conflicts {
+		by, _ := workspace.ParseTxnID(c.By) // a server wrote it
+		out = append(out, workspace.Conflict{
+			Path: workspace.Path(Unescape(c.Path)), Effect: workspace.Effect(c.Effect), By: by, At: workspace.Timestamp(c.At),
+			Why: workspace.Dependency(c.Why), Via: workspace.Path(Unescape(c.Via)),
+		})
+	}
+	return out
+}
+
+// FromOutcome encodes an outcome for a response.
+func FromOutcome(o workspace.Outcome) *Outcome {
+	if o.Committed {
+		return &Outcome{State: Outcome_COMMITTED, At: uint64(o.At)}
+	}
+	return &Outcome{State: Outcome_ABORTED, Reason: string(o.Reason)}
+}
+
+// ToOutcome decodes the outcome of a response.
+func ToOutcome(o *Outcome) workspace.Outcome {
+	return workspace.Outcome{
+		Committed: o.GetState() == Outcome_COMMITTED,
+		At:        workspace.Timestamp(o.GetAt()),
+		Reason:    workspace.ErrorKind(o.GetReason()),
+	}
+}

@@ -1,0 +1,18 @@
+# The JSON routes. Every call is a POST whose body is the request.
+type: google.api.Service
+config_version: 3
+http:
+  rules:
+    - {selector: mews.v1.Mews.Begin, post: /v1/begin, body: "*"}
+    - {selector: mews.v1.Mews.Read, post: /v1/read, body: "*"}
+    - {selector: mews.v1.Mews.List, post: /v1/list, body: "*"}
+    - {selector: mews.v1.Mews.PutChunk, post: /v1/put-chunk, body: "*"}
+    - {selector: mews.v1.Mews.KeepChunks, post: /v1/keep-chunks, body: "*"}
+    - {selector: mews.v1.Mews.GetChunk, post: /v1/get-chunk, body: "*"}
+    - {selector: mews.v1.Mews.Check, post: /v1/check, body: "*"}
+    - {selector: mews.v1.Mews.Commit, post: /v1/commit, body: "*"}
+    - {selector: mews.v1.Mews.Outcome, post: /v1/outcome, body: "*"}
+    - {selector: mews.v1.Admin.Init, post: /v1/init, body: "*"}
+    - {selector: mews.v1.Admin.Status, post: /v1/status, body: "*"}
+    - {selector: mews.v1.Admin.Cut, post: /v1/cut, body: "*"}
+    - {selector: mews.v1.Admin.DeclareLost, post: /v1/declare-lost, body: "*"}

@@ -1,0 +1,23 @@
+package workspace
+
+// The limits of the tree and of one commit. Past one, the error names it and nothing changes.
+const (
+	MaxNameBytes = 255
+	MaxPathBytes = 4096
+	MaxFileBytes = 16 << 30
+
+	// MaxInlineBytes is the most content that is kept beside its entry. The rest goes in chunks.
+	MaxInlineBytes = 64 << 10
+	// MaxChunkBytes is the size of every chunk that the SDK cuts, but for a file's last.
+	MaxChunkBytes = 1 << 20
+	// MaxFileChunks leaves other clients room to cut chunks of half the size.
+	MaxFileChunks = 2 * MaxFileBytes / MaxChunkBytes
+
+	// MaxChanges counts every entry that a commit makes, writes, removes or moves.
+	MaxChanges = 100_000
+	MaxReads   = 1_000_000
+
+	MaxMessageBytes = 64 << 10
+	// MaxRequestBytes bounds one encoded request. The SDK stays under it by moving content to chunks.
+	MaxRequestBytes = 256 << 20
+)
