@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// The exit codes. Scripts rely on them.
+const (
+	exitDone     = 0
+	exitError    = 1
+	exitUsage    = 2
+	exitConflict = 75
+	exitUnknown  = 76
+)
+
+// A usageError is a mistake in the command line itself.
+type usageError struct{ error }
+
+func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+// A reportedError decides the exit code of a command that has already said what happened.
+type reportedError struct{ error }
+
+func (e reportedError) Unwrap() error { return e.error }
+
+// execute runs the command line. It is the one place where errors become exit codes.
+func (a *app) execute(ctx context.Context, root *cobra.Command) int {
+	started := false
+	onStart(root, func() { started = true })
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitDone
+	}
+	if _, misused := errors.AsType[usageError](err); misused || !started {
+		a.notef("mews: %v\nSee \"%s --help\".", err, cmd.CommandPath())
+		return exitUsage
+	}
+	if _, reported := errors.AsType[reportedError](err); !reported {
+		a.explain(ctx, err)
+	}
+	switch {
+	case errors.Is(err, workspace.Unknown):
+		return exitUnknown
+	case errors.Is(err, workspace.Conflicted):
+		return exitConflict
+	}
+	return exitError
+}
+
+// onStart calls fn once cobra has accepted the flags and arguments of any command under cmd.
+func onStart(cmd *cobra.Command, fn func()) {
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			fn()
+			return run(cmd, args)
+		}
+	}
+	for _, sub := range cmd.Commands() {
+		onStart(sub, fn)
+	}
+}
+
+func (a *app) explain(ctx context.Context, err error) {
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		a.notef("mews: interrupted")
+		return
+	}
+	a.notef("mews: %v", err)
+}

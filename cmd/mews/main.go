@@ -1,0 +1,54 @@
+// Mews is a shared file system in which many agents work on one tree, each inside
+// a transaction. This one program is the server, the client and the test bench.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() { os.Exit(run(os.Args[1:])) }
+
+func run(args []string) int {
+	// The first signal asks the command to clean up. A second one ends the process.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	a := &app{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr}
+	defer a.close()
+	root := rootCommand(a)
+	root.SetArgs(args)
+	return a.execute(ctx, root)
+}
+
+func rootCommand(a *app) *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:   "mews",
+		Short: "A shared file system with transactions, for fleets of coding agents",
+		Long: `mews is a shared file system in which many agents work on one tree. Each reads one
+snapshot, and commits its changes all at once or not at all. Try "mews demo".
+
+Exit codes: 0 done, 1 error, 2 usage, 75 conflict, 76 outcome unknown.`,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	a.addFlags(root.PersistentFlags())
+
+	addGroup(root, "Clusters")
+	addGroup(root, "Measuring and testing")
+	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+		root.AddCommand(cmd)
+	}
+}
