@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// survey is the pace of calls that ask every node in turn. They work without a
+// quorum, when probes do not, so they cannot be watched.
+var survey = pace{patience: 5 * time.Second}
+
+// Init founds a cluster on the nodes at addrs, and returns once it serves.
+// If they already belong to one, the error has the kind Exist.
+func (c *Client) Init(ctx context.Context, addrs []string, settings *api.Settings) error {
+	return c.administer(ctx, "init", pace{patience: c.timeout}, func(ctx context.Context, n *node) error {
+		_, err := n.admin.Init(ctx, &api.InitRequest{Addrs: addrs, Settings: settings})
+		return err
+	})
+}
+
+// Status reports on every node and shard.
+func (c *Client) Status(ctx context.Context) (resp *api.StatusResponse, err error) {
+	err = c.administer(ctx, "status", survey, func(ctx context.Context, n *node) (err error) {
+		resp, err = n.admin.Status(ctx, &api.StatusRequest{})
+		return err
+	})
+	return resp, err
+}
+
+// Cut starts a new shard at each directory, which need not exist yet.
+func (c *Client) Cut(ctx context.Context, dirs ...string) error {
+	req := &api.CutRequest{}
+	for _, dir := range dirs {
+		req.Paths = append(req.Paths, api.Escape(dir))
+	}
+	p := long
+	p.extra = time.Duration(len(dirs)) * time.Second
+	return c.administer(ctx, "cut", p, func(ctx context.Context, n *node) error {
+		_, err := n.admin.Cut(ctx, req)
+		return err
+	})
+}
+
+// DeclareLost tells the cluster that the named node's disk is gone for good.
+func (c *Client) DeclareLost(ctx context.Context, name string) error {
+	return c.administer(ctx, "declare lost", survey, func(ctx context.Context, n *node) error {
+		_, err := n.admin.DeclareLost(ctx, &api.DeclareLostRequest{Node: name})
+		return err
+	})
+}
+
+func (c *Client) administer(ctx context.Context, op string, p pace, do request) error {
+	_, err := c.call(ctx, c.anyNode(), p, func(ctx context.Context, n *node) error {
+		// Operators call when nodes are down: spend no patience on one that does not even greet us.
+		if err := n.connect(ctx, 2*quick.patience); err != nil {
+			return err
+		}
+		return do(ctx, n)
+	})
+	return failed(op, workspace.Root, err)
+}

@@ -1,0 +1,159 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A pace says when to stop waiting for one node and try the next.
+type pace struct {
+	// patience doubles with every second node that runs out of it, so that a
+	// cluster that is slow all over still gets to answer.
+	patience time.Duration
+	// watched calls may take any time, and patience is for the probes beside them.
+	watched bool
+	// extra is added to the client's timeout, for work that is known to be large.
+	extra time.Duration
+}
+
+var (
+	quick = pace{patience: time.Second}
+	long  = pace{patience: time.Second, watched: true}
+)
+
+// wrongAddressAfter is how long nodes get to start listening, if none ever has.
+const wrongAddressAfter = 3 * time.Second
+
+// A request is one try at one node. It must be safe to repeat.
+type request func(ctx context.Context, n *node) error
+
+// call tries nodes, from the one at start, until one gives an answer or the
+// client's timeout runs out. It returns the index of the last that it tried.
+func (c *Client) call(ctx context.Context, start int, p pace, do request) (int, error) {
+	began := time.Now()
+	deadline := began.Add(c.timeout + p.extra)
+	silences, corrupt := 0, 0
+	for tries, at := 1, c.pick(start); ; tries, at = tries+1, c.pick(at+1) {
+		n := c.nodes[at]
+		silent, err := c.try(ctx, n, p.after(silences), deadline, do)
+		switch {
+		case err == nil:
+			return at, nil
+		case ctx.Err() != nil:
+			return at, ctx.Err()
+		case c.closed.Load():
+			return at, workspace.Errorf(workspace.Invalid, "the client is closed")
+		case err.Kind == workspace.Corrupt:
+			if corrupt++; corrupt >= len(c.nodes) {
+				return at, err
+			}
+		case err.Kind == workspace.Unavailable:
+			n.suspect.Store(true)
+		case err.Kind != workspace.Overloaded:
+			return at, err
+		}
+		if silent {
+			silences++
+		}
+		pause := c.pauseAfter(tries, err)
+		refused := silences == 0 && !c.answered.Load() && time.Since(began) > wrongAddressAfter
+		if refused || pause >= time.Until(deadline) {
+			return at, c.gaveUp(time.Since(began), n, err)
+		}
+		if err := sleep(ctx, pause); err != nil {
+			return at, err
+		}
+	}
+}
+
+func (p pace) after(silences int) pace {
+	p.patience <<= min(silences/2, 5)
+	return p
+}
+
+// try makes one request of one node. It is silent if the client stopped waiting.
+func (c *Client) try(ctx context.Context, n *node, p pace, deadline time.Time, do request) (silent bool, _ *workspace.Error) {
+	if p.watched {
+		var stop context.CancelFunc
+		ctx, stop = n.watch(ctx, p.patience)
+		defer stop()
+	} else if sooner := time.Now().Add(p.patience); sooner.Before(deadline) {
+		deadline = sooner
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+
+	err := do(ctx, n)
+	if own, ok := err.(*workspace.Error); ok { //nolint:errorlint // a request returns these bare
+		return false, own
+	}
+	if isAnswer(err) && !c.answered.Load() {
+		c.answered.Store(true)
+	}
+	if err == nil {
+		if n.suspect.Load() {
+			n.suspect.Store(false)
+		}
+		return false, nil
+	}
+	if code := status.Code(err); code == codes.DeadlineExceeded || code == codes.Canceled {
+		return true, workspace.Errorf(workspace.Unavailable, "no answer in time")
+	}
+	return ctx.Err() != nil, asError(api.FromStatus(err))
+}
+
+// pauseAfter is nothing while there are nodes left to try, unless one asked for it.
+func (c *Client) pauseAfter(tries int, err *workspace.Error) time.Duration {
+	if err.RetryAfter > 0 {
+		return err.RetryAfter + rand.N(err.RetryAfter)
+	}
+	rounds := tries / len(c.nodes)
+	if err.Kind == workspace.Overloaded {
+		rounds = tries
+	} else if tries%len(c.nodes) != 0 {
+		return 0
+	}
+	return jitter(10 * time.Millisecond << min(rounds, 5))
+}
+
+func (c *Client) gaveUp(after time.Duration, n *node, last *workspace.Error) *workspace.Error {
+	const shown = 10
+	var addrs []string
+	for _, n := range c.nodes[:min(len(c.nodes), shown)] {
+		addrs = append(addrs, n.addr)
+	}
+	if more := len(c.nodes) - shown; more > 0 {
+		addrs = append(addrs, fmt.Sprintf("and %d more", more))
+	}
+	format := "gave up on %s after %v (%s: %s)"
+	if !c.answered.Load() {
+		format = "no mews node answered at %s in %v; check the address, and that the cluster is running (%s: %s)"
+	}
+	err := workspace.Errorf(last.Kind, format, strings.Join(addrs, ", "), after.Round(100*time.Millisecond), n.addr, last.Message)
+	err.RetryAfter = last.RetryAfter
+	return err
+}
+
+// jitter is between half of d and all of it.
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }
+
+func sleep(ctx context.Context, d time.Duration) error {
+	if d <= 0 {
+		return nil
+	}
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

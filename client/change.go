@@ -1,0 +1,94 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// An Op is the way in which a change sets its path.
+type Op string
+
+// The operations.
+const (
+	Put     Op = "put"
+	Symlink Op = "symlink"
+	Mkdir   Op = "mkdir"
+	Remove  Op = "remove"
+	Move    Op = "move"
+)
+
+// A Change says what one path will be after the commit. A transaction's changes
+// are its net result, and not a log: a path has one however often it was written.
+// A change under a directory applies on top of that directory's own.
+type Change struct {
+	Path workspace.Path
+	Op   Op
+	Was  workspace.Kind // what the change covers up: None if the name is new
+	Kind workspace.Kind // what it leaves there: None after a Remove
+
+	Content    *api.Content   // of a Put, or the target of a Symlink; not to be modified
+	Executable bool           // of a Put
+	From       workspace.Path // of a Move: the source in the snapshot, which has a change of its own
+
+	shared bool                // a Mkdir that others may make too
+	at     workspace.Timestamp // the snapshot that it rests on
+}
+
+// entry is what stat shows for a change other than a Move.
+func (c *Change) entry() *api.Entry {
+	switch c.Op {
+	case Remove:
+		return nil
+	case Mkdir:
+		return &api.Entry{Kind: api.Kind_DIR}
+	}
+	hash := c.Content.Hash()
+	return &api.Entry{Kind: api.Kind(c.Kind), Executable: c.Executable, Size: c.Content.Len(), Hash: hash[:]}
+}
+
+func (c *Change) encode() *api.Change {
+	out := &api.Change{
+		Path:    api.Escape(c.Path),
+		Replace: c.Was == workspace.Dir || c.Was != workspace.None && c.Op == Mkdir,
+		At:      uint64(c.at),
+	}
+	switch c.Op {
+	case Put:
+		out.Op = &api.Change_Put_{Put: &api.Change_Put{Content: c.Content, Executable: c.Executable}}
+	case Symlink:
+		out.Op = &api.Change_Symlink_{Symlink: &api.Change_Symlink{Target: api.Escape(string(c.Content.Data))}}
+	case Mkdir:
+		out.Op = &api.Change_Mkdir_{Mkdir: &api.Change_Mkdir{Shared: c.shared}}
+	case Remove:
+		out.Op = &api.Change_Remove_{Remove: &api.Change_Remove{}}
+	case Move:
+		out.Op = &api.Change_Move_{Move: &api.Change_Move{From: api.Escape(c.From)}}
+	}
+	return out
+}
+
+// decodeChange is the inverse of encode, given the two kinds that it leaves out.
+func decodeChange(in *api.Change, was, kind workspace.Kind) *Change {
+	c := &Change{Path: decodePath(in.Path), Op: Remove, Was: was, Kind: kind, at: workspace.Timestamp(in.At)}
+	switch op := in.Op.(type) {
+	case *api.Change_Put_:
+		c.Op, c.Content, c.Executable = Put, op.Put.GetContent(), op.Put.GetExecutable()
+	case *api.Change_Symlink_:
+		c.Op, c.Content = Symlink, &api.Content{Data: []byte(api.Unescape(op.Symlink.GetTarget()))}
+	case *api.Change_Mkdir_:
+		c.Op, c.shared = Mkdir, op.Mkdir.GetShared()
+	case *api.Change_Move_:
+		c.Op, c.From = Move, decodePath(op.Move.GetFrom())
+	}
+	return c
+}
+
+// decodePath is for paths that were checked when they were first written.
+func decodePath(s string) workspace.Path { return workspace.Path(api.Unescape(s)) }
+
+// cloneContent shares the chunks themselves, which nobody modifies.
+func cloneContent(c *api.Content) *api.Content {
+	return &api.Content{Chunks: slices.Clone(c.GetChunks()), Data: slices.Clone(c.GetData())}
+}

@@ -1,0 +1,93 @@
+// Package client is the Go SDK of mews.
+//
+//	c, err := client.Dial([]string{"10.0.0.1:7400", "10.0.0.2:7400"})
+//	...
+//	err = c.Transact(ctx, func(ctx context.Context, tx *client.Txn) error {
+//		old, err := tx.ReadFile("docs/intro.md")
+//		if err != nil {
+//			return err
+//		}
+//		return tx.WriteFile("docs/intro.md", bytes.ToUpper(old), 0o644)
+//	})
+//
+// The servers keep nothing for an open transaction, so a [Txn] is the whole of
+// it: a snapshot, what was read there, and the changes staged on top. That is why
+// any node can take any call, and why losing one loses no transaction.
+//
+// The package has three layers:
+//
+//   - draft, overlay, facts and plan decide what a transaction sees and stages. They do no I/O.
+//   - read, list, write and commit drive them, and journal keeps a draft on disk.
+//   - call and node get an answer out of a cluster in which some nodes are down.
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Client talks to one cluster. It is safe for concurrent use, and meant to be shared.
+type Client struct {
+	timeout time.Duration
+	dial    func(ctx context.Context, addr string) (net.Conn, error)
+
+	nodes    []*node
+	turn     atomic.Uint32 // spreads work over the nodes
+	answered atomic.Bool   // some node has, at some time: the addresses are right
+	closed   atomic.Bool
+}
+
+// An Option adjusts a Client.
+type Option func(*Client)
+
+// WithTimeout gives up on a call that has made no progress for d. The default is 30 seconds.
+func WithTimeout(d time.Duration) Option { return func(c *Client) { c.timeout = d } }
+
+// WithDialer opens connections through dial, in place of TCP.
+func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) Option {
+	return func(c *Client) { c.dial = dial }
+}
+
+// Dial returns a client for the cluster that has nodes at addrs. Any nodes will
+// do, and more than one lets calls fail over. It connects on first use.
+func Dial(addrs []string, opts ...Option) (*Client, error) {
+	c := &Client{timeout: 30 * time.Second}
+	for _, opt := range opts {
+		opt(c)
+	}
+	if len(addrs) == 0 {
+		return nil, workspace.Errorf(workspace.Invalid, "no address to dial; give HOST:PORT of one or more nodes")
+	}
+	if c.timeout <= 0 {
+		return nil, workspace.Errorf(workspace.Invalid, "the timeout must be above zero, not %v", c.timeout)
+	}
+	for _, addr := range addrs {
+		n, err := newNode(strings.TrimSpace(addr), c.dial)
+		if err != nil {
+			c.Close()
+			return nil, err
+		}
+		c.nodes = append(c.nodes, n)
+	}
+	c.turn.Store(rand.Uint32N(uint32(len(c.nodes))))
+	return c, nil
+}
+
+// Close drops the connections, and fails the calls that are under way.
+func (c *Client) Close() error {
+	if c.closed.Swap(true) {
+		return nil
+	}
+	var errs []error
+	for _, n := range c.nodes {
+		errs = append(errs, n.conn.Close())
+	}
+	return errors.Join(errs...)
+}

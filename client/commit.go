@@ -1,0 +1,198 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// lastWord is how long Commit may outlast its context, to learn how it ended.
+const lastWord = 2 * time.Second
+
+// Check returns the conflicts that [Txn.Commit] would meet now. It changes nothing.
+func (t *Txn) Check() ([]workspace.Conflict, error) {
+	req := &api.CommitRequest{Snapshot: uint64(t.snapshot)}
+	err := t.locked(func() (err error) {
+		req.Reads, req.Changes, err = t.draft.encode(t.snapshot)
+		return err
+	})
+	if err != nil {
+		return nil, failed("check", workspace.Root, err)
+	}
+	conflicts, err := t.check(req)
+	return conflicts, failed("check", workspace.Root, err)
+}
+
+func (t *Txn) check(commit *api.CommitRequest) ([]workspace.Conflict, error) {
+	req := &api.CheckRequest{Snapshot: commit.Snapshot, Reads: commit.Reads, Changes: slices.Clone(commit.Changes)}
+	for i, c := range req.Changes {
+		if c.GetPut() != nil { // content plays no part in conflicts
+			req.Changes[i] = &api.Change{Path: c.Path, Replace: c.Replace, At: c.At, Op: &api.Change_Put_{Put: &api.Change_Put{}}}
+		}
+	}
+	var resp *api.CheckResponse
+	err := t.call(paceOf(commit), func(ctx context.Context, n *node) (err error) {
+		resp, err = n.mews.Check(ctx, req)
+		return err
+	})
+	return api.ToConflicts(resp.GetConflicts()), err
+}
+
+// Commit lands all the staged changes or none, and returns their place in the order
+// of commits. It validates the reads even if nothing is staged. The error is one of:
+//
+//   - a [*workspace.AbortError]: it did not land and never will. The changes stay staged.
+//   - of the kind Unknown: it may have landed. Call Commit again, or [Client.Outcome].
+//   - any other: it did not land, and the transaction is still open.
+func (t *Txn) Commit(message string) (workspace.Timestamp, error) {
+	req, again, err := t.freeze(message)
+	if err != nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.committed != 0 {
+			return t.committed, nil
+		}
+		if t.draft.ended || t.draft.sends > 0 { // another call or process may have landed it
+			return 0, t.unknown(err)
+		}
+		return 0, failed("commit", workspace.Root, err)
+	}
+	resp, inDoubt, err := t.send(req)
+	if errors.Is(err, workspace.MissingChunk) && !inDoubt && t.renewChunks(req) {
+		resp, inDoubt, err = t.send(req)
+	}
+	if err != nil && !inDoubt && !again {
+		// If this fails the transaction stays frozen, which is safe.
+		_ = t.locked(func() error { return t.record(edit{sends: -1}) })
+		return 0, failed("commit", workspace.Root, err)
+	}
+	if err != nil {
+		// An earlier try may land at any moment, so this error proves nothing.
+		if resp, err = t.settle(); err != nil {
+			return 0, t.unknown(err)
+		}
+	}
+	return t.conclude(req, resp)
+}
+
+// freeze stops further changes and returns the request. It says if one was sent before.
+func (t *Txn) freeze(message string) (req *api.CommitRequest, again bool, err error) {
+	if len(message) > workspace.MaxMessageBytes {
+		return nil, false, workspace.Errorf(workspace.TooLarge, "a message of %d bytes is over the limit of %d", len(message), workspace.MaxMessageBytes)
+	}
+	req = &api.CommitRequest{Txn: t.id.String(), Snapshot: uint64(t.snapshot), Message: strings.ToValidUTF8(message, "\uFFFD")}
+	err = t.locked(func() (err error) {
+		if req.Reads, req.Changes, err = t.draft.encode(t.snapshot); err != nil {
+			return err
+		}
+		if size := req.SizeVT(); size > workspace.MaxRequestBytes {
+			return workspace.Errorf(workspace.TooLarge,
+				"a commit of %d bytes is over the limit of %d; commit the work in parts", size, workspace.MaxRequestBytes)
+		}
+		again = t.draft.sends > 0
+		return t.record(edit{sends: 1})
+	})
+	return req, again, err
+}
+
+// send offers the same request to one node after another. It is in doubt once any
+// try has left this process and not come back with a refusal.
+func (t *Txn) send(req *api.CommitRequest) (resp *api.CommitResponse, inDoubt bool, err error) {
+	err = t.call(paceOf(req), func(ctx context.Context, n *node) (err error) {
+		if err := cmp.Or(ctx.Err(), n.connect(ctx, quick.patience)); err != nil {
+			return err
+		}
+		resp, err = n.mews.Commit(ctx, req)
+		inDoubt = inDoubt || err != nil && !isRefusal(err)
+		return err
+	})
+	return resp, inDoubt, err
+}
+
+// isRefusal reports whether a node said that it has not committed the request, and will not.
+func isRefusal(err error) bool {
+	switch workspace.KindOf(api.FromStatus(err)) {
+	case workspace.Invalid, workspace.TooLarge, workspace.NotExist, workspace.Exist, workspace.NotDir,
+		workspace.IsDir, workspace.NotEmpty, workspace.MissingChunk, workspace.Expired, workspace.Overloaded:
+		return isAnswer(err)
+	}
+	return false
+}
+
+// paceOf allows a large commit more time, in all and for each probe that queues behind it.
+func paceOf(req *api.CommitRequest) pace {
+	p := long
+	p.extra = time.Duration(len(req.Changes))*time.Millisecond + time.Duration(len(req.Reads))*50*time.Microsecond
+	p.patience += p.extra / 10
+	return p
+}
+
+// renewChunks reports whether the cluster still has all the content that req names.
+// It may hold content and yet refuse it, if that was last uploaded long ago.
+func (t *Txn) renewChunks(req *api.CommitRequest) bool {
+	var hashes [][]byte
+	for _, c := range req.Changes {
+		for _, chunk := range c.GetPut().GetContent().GetChunks() {
+			hashes = append(hashes, chunk.Hash)
+		}
+	}
+	missing, err := t.client.keepChunks(t.ctx, hashes)
+	return err == nil && len(missing) == 0
+}
+
+// settle gets the answer that send did not, at the price of aborting an undecided commit.
+func (t *Txn) settle() (*api.CommitResponse, error) {
+	ctx := t.ctx
+	if ctx.Err() != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), min(lastWord, t.client.timeout))
+		defer cancel()
+	}
+	outcome, err := t.client.Outcome(ctx, t.id)
+	if err != nil {
+		return nil, err
+	}
+	return &api.CommitResponse{Outcome: api.FromOutcome(outcome)}, nil
+}
+
+func (t *Txn) conclude(req *api.CommitRequest, resp *api.CommitResponse) (workspace.Timestamp, error) {
+	switch outcome := api.ToOutcome(resp.Outcome); resp.GetOutcome().GetState() {
+	case api.Outcome_COMMITTED:
+		t.mu.Lock()
+		t.committed = outcome.At
+		t.mu.Unlock()
+		_ = t.locked(t.end) // it has landed; a journal left behind is frozen, and harms nothing
+		return outcome.At, nil
+	case api.Outcome_ABORTED:
+		abort := &workspace.AbortError{Txn: t.id, Reason: outcome.Reason, Conflicts: api.ToConflicts(resp.Conflicts)}
+		if abort.Reason == workspace.Conflicted && len(abort.Conflicts) == 0 {
+			// Only the try that met the conflicts names them. The abort stands even without the names.
+			abort.Conflicts, _ = t.check(req)
+		}
+		return 0, abort
+	}
+	return 0, t.unknown(errors.New("the answer held no outcome"))
+}
+
+// unknown drops the kind of its cause, so that nobody takes that for a reason to redo the work.
+func (t *Txn) unknown(cause error) error {
+	return workspace.Errorf(workspace.Unknown,
+		"transaction %s may have committed; ask for its outcome before doing the work again (%v)", t.id, cause).During("commit")
+}
+
+// Outcome says how a transaction ended, and the answer never changes.
+// To keep it so, asking about one that is still open aborts it.
+func (c *Client) Outcome(ctx context.Context, id workspace.TxnID) (workspace.Outcome, error) {
+	var resp *api.OutcomeResponse
+	_, err := c.call(ctx, c.anyNode(), quick, func(ctx context.Context, n *node) (err error) {
+		resp, err = n.mews.Outcome(ctx, &api.OutcomeRequest{Txn: id.String()})
+		return err
+	})
+	return api.ToOutcome(resp.GetOutcome()), failed("outcome", workspace.Root, err)
+}

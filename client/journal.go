@@ -1,0 +1,200 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A journal is the file that holds a kept transaction: a preamble with the
+// snapshot, then its edits in order, each in a checksummed frame.
+//
+// Processes take turns under a file lock, and each first applies the frames that it
+// has not seen. An append is synced before the lock is let go, so only the last
+// frame can be torn, and nobody was told that that one had been kept.
+type journal struct {
+	file  *os.File // nil once closed
+	flock *flock.Flock
+	end   int64 // of the frames applied so far
+}
+
+const (
+	journalMagic = "mews transaction 1\n"
+	// A frame starts with its payload's length and checksum, and a checksum of those.
+	frameHeaderBytes = 12
+)
+
+func createJournal(path string, snapshot workspace.Timestamp) (*journal, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	j := newJournal(file)
+	err = j.write(binary.BigEndian.AppendUint64([]byte(journalMagic), uint64(snapshot)))
+	if err = cmp.Or(err, syncDir(filepath.Dir(path))); err != nil {
+		return nil, errors.Join(err, j.remove())
+	}
+	return j, nil
+}
+
+func openJournal(path string) (*journal, workspace.Timestamp, error) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return nil, 0, err
+	}
+	j := newJournal(file)
+	frame := make([]byte, frameHeaderBytes+len(journalMagic)+8)
+	if _, err := file.ReadAt(frame, 0); err != nil && !errors.Is(err, io.EOF) {
+		return nil, 0, errors.Join(err, j.close())
+	}
+	preamble, _ := unframe(frame)
+	snapshot, ok := bytes.CutPrefix(preamble, []byte(journalMagic))
+	if !ok || len(snapshot) != 8 {
+		return nil, 0, errors.Join(j.damaged(), j.close())
+	}
+	j.end = int64(len(frame))
+	return j, workspace.Timestamp(binary.BigEndian.Uint64(snapshot)), nil
+}
+
+func newJournal(file *os.File) *journal {
+	// Without O_CREATE, so that locking never brings back a journal that was removed.
+	return &journal{file: file, flock: flock.New(file.Name(), flock.SetFlag(os.O_RDWR))}
+}
+
+// lock waits for this process's turn, and applies the edits that others have made.
+func (j *journal) lock(apply func(edit)) error {
+	if j.file == nil {
+		return workspace.Errorf(workspace.Invalid, "the transaction was closed; resume it")
+	}
+	if err := j.flock.Lock(); errors.Is(err, fs.ErrNotExist) {
+		apply(edit{end: true})
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := j.catchUp(apply); err != nil {
+		j.unlock()
+		return err
+	}
+	return nil
+}
+
+func (j *journal) unlock() { _ = j.flock.Close() } // at worst, the lock goes with the process
+
+func (j *journal) catchUp(apply func(edit)) error {
+	info, err := j.file.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() < j.end {
+		return j.damaged()
+	}
+	rest := make([]byte, info.Size()-j.end)
+	if _, err := j.file.ReadAt(rest, j.end); err != nil {
+		return err
+	}
+	for len(rest) > 0 {
+		payload, ok := unframe(rest)
+		if !ok {
+			return j.dropTornTail(rest)
+		}
+		e, err := decodeEdit(payload)
+		if err != nil {
+			return j.damaged()
+		}
+		apply(e)
+		rest = rest[frameHeaderBytes+len(payload):]
+		j.end += int64(frameHeaderBytes + len(payload))
+	}
+	return nil
+}
+
+// dropTornTail cuts off a bad frame, unless a good one follows. Then it is damage
+// and not a torn write, and going on without it could hide a conflict.
+func (j *journal) dropTornTail(tail []byte) error {
+	from := 1
+	if size, ok := frameSize(tail); ok {
+		from = min(size, len(tail)) // its payload is the user's, and may look like anything
+	}
+	for i := from; i < len(tail); i++ {
+		if _, ok := unframe(tail[i:]); ok {
+			return j.damaged()
+		}
+	}
+	return j.file.Truncate(j.end)
+}
+
+// append needs the lock.
+func (j *journal) append(e edit) error {
+	payload, err := encodeEdit(e)
+	if err != nil {
+		return err
+	}
+	return j.write(payload)
+}
+
+func (j *journal) write(payload []byte) error {
+	frame := binary.BigEndian.AppendUint32(nil, uint32(len(payload)))
+	frame = binary.BigEndian.AppendUint32(frame, crc32.ChecksumIEEE(payload))
+	frame = binary.BigEndian.AppendUint32(frame, crc32.ChecksumIEEE(frame))
+	frame = append(frame, payload...)
+	_, err := j.file.WriteAt(frame, j.end)
+	if err = cmp.Or(err, j.file.Sync()); err != nil {
+		return errors.Join(err, j.file.Truncate(j.end)) // what is reported as failed must not take effect later
+	}
+	j.end += int64(len(frame))
+	return nil
+}
+
+// frameSize is the length of the frame that b starts with, if its header is whole.
+func frameSize(b []byte) (int, bool) {
+	if len(b) < frameHeaderBytes || crc32.ChecksumIEEE(b[:8]) != binary.BigEndian.Uint32(b[8:]) {
+		return 0, false
+	}
+	return frameHeaderBytes + int(binary.BigEndian.Uint32(b)), true
+}
+
+// unframe returns the payload of the frame that b starts with, if that is whole.
+func unframe(b []byte) ([]byte, bool) {
+	size, ok := frameSize(b)
+	if !ok || size > len(b) || crc32.ChecksumIEEE(b[frameHeaderBytes:size]) != binary.BigEndian.Uint32(b[4:]) {
+		return nil, false
+	}
+	return b[frameHeaderBytes:size], true
+}
+
+func (j *journal) damaged() error {
+	return workspace.Errorf(workspace.Corrupt, "%s is damaged, or is from another version of mews; begin a new transaction", j.flock.Path())
+}
+
+func (j *journal) remove() error { return errors.Join(j.close(), os.Remove(j.flock.Path())) }
+
+func (j *journal) close() error {
+	file := j.file
+	if j.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}

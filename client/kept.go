@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// BeginIn is like [Client.Begin], but keeps the transaction in a file under
+// stateDir, so that it outlives this process and others can [Client.Resume] it.
+// Every read and change is on disk before its call returns. The file goes once the
+// transaction commits or is discarded, and stays after an abort.
+func (c *Client) BeginIn(ctx context.Context, stateDir string) (*Txn, error) {
+	t, err := c.Begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if t.journal, err = createJournal(journalPath(stateDir, t.id), t.snapshot); err != nil {
+		return nil, failed("begin", workspace.Root, err)
+	}
+	return t, nil
+}
+
+// Resume joins a transaction that [Client.BeginIn] started in stateDir. Any number
+// of processes may work in it at once, and each sees what the others have staged.
+func (c *Client) Resume(ctx context.Context, stateDir string, id workspace.TxnID) (*Txn, error) {
+	j, snapshot, err := openJournal(journalPath(stateDir, id))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = workspace.Errorf(workspace.NotExist,
+			"no transaction %s is open in %s; it has ended or began elsewhere, so ask for its outcome or begin a new one", id, stateDir)
+	}
+	if err != nil {
+		return nil, failed("resume", workspace.Root, err)
+	}
+	t := c.newTxn(ctx, id, snapshot, c.anyNode())
+	t.journal = j
+	if err := t.locked(func() error { return nil }); err != nil {
+		t.Close()
+		return nil, failed("resume", workspace.Root, err)
+	}
+	return t, nil
+}
+
+// Close lets go of a kept transaction without ending it. On any other it does nothing.
+func (t *Txn) Close() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.journal == nil {
+		return nil
+	}
+	return failed("close", workspace.Root, t.journal.close())
+}
+
+func journalPath(stateDir string, id workspace.TxnID) string {
+	return filepath.Join(stateDir, id.String()+".txn")
+}

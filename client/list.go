@@ -1,0 +1,243 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// ReadDir returns the names and kinds in a directory, sorted by name. The
+// transaction depends on no more than that, until it calls an entry's Info.
+func (t *Txn) ReadDir(name string) ([]fs.DirEntry, error) {
+	p, err := parseName("list", name)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := t.readDir(p)
+	if errors.Is(err, workspace.NotDir) { // perhaps a link to one
+		var target item
+		if target, err = t.follow(p, false); err == nil {
+			entries, err = t.readDir(target.path)
+		}
+	}
+	return entries, failed("list", p, err)
+}
+
+func (t *Txn) readDir(dir workspace.Path) ([]fs.DirEntry, error) {
+	var entries []fs.DirEntry
+	for it, err := range t.list(dir, listing{}) {
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, &dirEntry{t, it.path, kindOf(it.entry)})
+	}
+	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
+	return entries, nil
+}
+
+// Walk calls fn with the path and kind of everything under a directory, and stops
+// at its first error. A directory comes before what is in it; no other order is
+// promised. The transaction depends on the names and kinds, and not on content.
+func (t *Txn) Walk(name string, fn func(path string, kind workspace.Kind) error) error {
+	return t.walk("walk", name, api.ListRequest_NAMES, func(it item) error { return fn(string(it.path), kindOf(it.entry)) })
+}
+
+// Scan is like [Txn.Walk], but shows entries, and content if asked, which makes it
+// a read of every file. It holds one page at a time. Large content comes as a list
+// of chunks, for [Client.Download].
+func (t *Txn) Scan(name string, withContent bool, fn func(path string, e *api.Entry, c *api.Content) error) error {
+	detail := api.ListRequest_ENTRIES
+	if withContent {
+		detail = api.ListRequest_CONTENT
+	}
+	return t.walk("scan", name, detail, func(it item) error { return fn(string(it.path), it.entry, it.content) })
+}
+
+func (t *Txn) walk(op, name string, detail api.ListRequest_Detail, fn func(item) error) error {
+	p, err := parseName(op, name)
+	if err != nil {
+		return err
+	}
+	for it, err := range t.list(p, listing{recursive: true, detail: detail}) {
+		if err != nil {
+			return failed(op, p, err)
+		}
+		if err := fn(it); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A listing says how deep to go, and how much to show.
+type listing struct {
+	recursive bool
+	detail    api.ListRequest_Detail
+}
+
+// list yields what the transaction sees in dir: first what shows through of the
+// snapshot, then what is staged. Changes made while it runs do not disturb it.
+func (t *Txn) list(dir workspace.Path, how listing) iter.Seq2[item, error] {
+	return func(yield func(item, error) bool) {
+		l := lister{txn: t, listing: how, yield: yield}
+		err := t.locked(func() error { l.staged = t.draft.clone(); return nil })
+		if err == nil {
+			err = l.run(dir)
+		}
+		if err != nil && !errors.Is(err, fs.SkipAll) {
+			yield(item{}, err)
+		}
+	}
+}
+
+type lister struct {
+	listing
+	txn    *Txn
+	staged *overlay
+	yield  func(item, error) bool
+}
+
+func (l *lister) emit(it item) error {
+	if !l.yield(it, nil) {
+		return fs.SkipAll
+	}
+	return nil
+}
+
+func (l *lister) run(dir workspace.Path) error {
+	switch at := l.staged.find(dir); {
+	case at.staged != nil && at.staged.Kind != workspace.Dir:
+		return errNotDir
+	case at.staged == nil && !at.shows:
+		return errNotExist
+	case at.shows:
+		if err := l.snapshot(dir, at); err != nil {
+			return err
+		}
+	}
+	changes := l.staged.children(dir)
+	if l.recursive {
+		changes = l.staged.under(dir)
+	}
+	for c := range changes {
+		if err := l.change(c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *lister) change(c *Change) (err error) {
+	withContent := l.detail == api.ListRequest_CONTENT
+	var it item
+	switch {
+	case c.Op == Remove:
+		return nil
+	case l.detail == api.ListRequest_NAMES:
+		it.entry = &api.Entry{Kind: api.Kind(c.Kind)}
+	case c.Op == Move:
+		if it, err = l.txn.readSnapshot(c.From, withContent); err != nil {
+			return err
+		}
+	default:
+		it = c.item(withContent)
+	}
+	it.path = c.Path
+	if err := l.emit(it); err != nil || !l.recursive || c.Op != Move || c.Kind != workspace.Dir {
+		return err
+	}
+	return l.snapshot(c.Path, place{shows: true, source: c.From})
+}
+
+// snapshot emits what dir gets from its source, but for what is staged over that.
+func (l *lister) snapshot(dir workspace.Path, at place) error {
+	first := true
+	for page, err := range l.txn.pages(at.source, l.listing) {
+		if err == nil && first {
+			err, first = l.observeDir(at, workspace.Kind(page.Kind)), false
+		}
+		if err != nil {
+			return err
+		}
+		var items []item
+		var reads []observation
+		for _, it := range page.Items {
+			source := decodePath(it.Path)
+			p := source
+			if dir != at.source {
+				p = source.Rebase(at.source, dir)
+			}
+			if l.staged.hides(dir, p) {
+				continue
+			}
+			items = append(items, item{p, it.Entry, it.Content})
+			if l.detail != api.ListRequest_NAMES && kindOf(it.Entry) != workspace.Dir {
+				reads = append(reads, observation{source, api.Observation_READ})
+			}
+		}
+		if err := l.txn.locked(func() error { return l.txn.observe(reads...) }); err != nil {
+			return err
+		}
+		for _, it := range items {
+			if err := l.emit(it); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// observeDir records the listing; or, if there is no directory to list, just what is there.
+func (l *lister) observeDir(at place, kind workspace.Kind) error {
+	seen, refusal := observation{at.source, api.Observation_READ}, error(nil)
+	switch {
+	case kind == workspace.None && at.staged == nil:
+		refusal = errNotExist
+	case kind != workspace.Dir && at.staged == nil:
+		refusal = errNotDir
+	case l.recursive:
+		seen.how = api.Observation_WALK
+	default:
+		seen.how = api.Observation_LIST
+	}
+	return cmp.Or(l.txn.locked(func() error {
+		if kind != workspace.File { // whose executable bit a listing does not tell
+			l.txn.facts.learn(at.source, &api.Entry{Kind: api.Kind(kind)})
+		}
+		return l.txn.observe(seen)
+	}), refusal)
+}
+
+// pages asks for a listing of the snapshot, and records nothing.
+func (t *Txn) pages(dir workspace.Path, how listing) iter.Seq2[*api.ListResponse, error] {
+	return func(yield func(*api.ListResponse, error) bool) {
+		p := quick
+		if how.recursive {
+			p = long
+		}
+		for after := []byte(nil); ; {
+			req := &api.ListRequest{Snapshot: uint64(t.snapshot), Path: api.Escape(dir), Recursive: how.recursive, Detail: how.detail, After: after}
+			var page *api.ListResponse
+			err := t.call(p, func(ctx context.Context, n *node) (err error) {
+				if page, err = n.mews.List(ctx, req); err != nil || how.detail != api.ListRequest_CONTENT {
+					return err
+				}
+				for _, it := range page.Items {
+					err = cmp.Or(err, verify(n, it.Entry, it.Content))
+				}
+				return err
+			})
+			if !yield(page, err) || err != nil || len(page.Next) == 0 {
+				return
+			}
+			after = page.Next
+		}
+	}
+}

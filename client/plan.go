@@ -1,0 +1,215 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A plan works out the edit that one operation makes, and alters nothing itself.
+// Where it lacks a fact it stops with a *need, and is run again once that is known.
+//
+// What it looks up on the way is not a read if the operation succeeds: the server
+// derives the same dependencies from the changes, and more narrowly. If it fails,
+// the caller has learned something that no change records, so saw is kept.
+type plan struct {
+	staged *overlay
+	facts  *facts
+
+	edit edit
+	saw  []observation
+}
+
+// A need is a fact about the snapshot that a plan cannot go on without.
+type need struct {
+	path  workspace.Path
+	names bool // those in it, and not its shape
+}
+
+func (*need) Error() string { return "a fact is missing" }
+
+// put stages a file or a link. With keepMode, a file that is there keeps its executable bit.
+func (pl *plan) put(c Change, keepMode bool) error {
+	old, err := pl.look(c.Path)
+	if err != nil {
+		return err
+	}
+	switch {
+	case old.kind != workspace.None && c.Op == Symlink:
+		return errExist
+	case old.kind == workspace.Dir:
+		return errIsDir
+	case old.kind == workspace.File && keepMode:
+		c.Executable = old.executable
+	}
+	pl.set(c, old.kind)
+	return pl.makeDirs(c.Path.Parent())
+}
+
+func (pl *plan) mkdir(p workspace.Path) error {
+	old, err := pl.look(p)
+	if err != nil {
+		return err
+	}
+	if old.kind != workspace.None {
+		return errExist
+	}
+	pl.set(Change{Path: p, Op: Mkdir, Kind: workspace.Dir}, workspace.None)
+	return pl.makeDirs(p.Parent())
+}
+
+// makeDirs makes dir and those above it, as far as they are missing.
+func (pl *plan) makeDirs(dir workspace.Path) error {
+	for ; ; dir = dir.Parent() {
+		old, err := pl.look(dir)
+		if err != nil || old.kind == workspace.Dir {
+			return err
+		}
+		if old.kind != workspace.None {
+			return workspace.Errorf(workspace.NotDir, "%q is a %s, and not a directory", dir, old.kind)
+		}
+		// Where we removed something the name stays ours alone, and what was under it stays gone.
+		pl.set(Change{Path: dir, Op: Mkdir, Kind: workspace.Dir, shared: pl.staged.get(dir) == nil}, workspace.None)
+	}
+}
+
+func (pl *plan) remove(p workspace.Path, all bool) error {
+	if p == workspace.Root {
+		return errRoot
+	}
+	old, err := pl.look(p)
+	switch {
+	case err != nil:
+		return err
+	case old.kind == workspace.None && all:
+		return nil
+	case old.kind == workspace.None:
+		return errNotExist
+	case old.kind == workspace.Dir && !all:
+		if err := pl.checkEmpty(p); err != nil {
+			return err
+		}
+	}
+	pl.vacate(p, old.kind)
+	return nil
+}
+
+func (pl *plan) checkEmpty(dir workspace.Path) error {
+	for c := range pl.staged.children(dir) {
+		if c.Op != Remove {
+			return errNotEmpty
+		}
+	}
+	at := pl.staged.find(dir)
+	if !at.shows {
+		return nil
+	}
+	names, known := pl.facts.names[at.source]
+	if !known {
+		return &need{path: at.source, names: true}
+	}
+	if slices.ContainsFunc(names, func(name string) bool { return pl.staged.get(dir.Join(name)) == nil }) {
+		pl.saw = append(pl.saw, observation{at.source, api.Observation_LIST})
+		return errNotEmpty
+	}
+	return nil
+}
+
+func (pl *plan) rename(from, to workspace.Path) error {
+	if from == workspace.Root || to == workspace.Root {
+		return errRoot
+	}
+	if from != to && from.Contains(to) {
+		return workspace.Errorf(workspace.Invalid, "it cannot move to %q, which is inside it", to)
+	}
+	source, err := pl.look(from)
+	if err != nil {
+		return err
+	}
+	if source.kind == workspace.None {
+		return errNotExist
+	}
+	if from == to {
+		return nil
+	}
+	target, err := pl.look(to)
+	switch {
+	case err != nil:
+		return err
+	case target.kind == workspace.Dir && source.kind == workspace.Dir:
+		return workspace.Errorf(workspace.Exist, "the directory %q already exists", to)
+	case target.kind == workspace.Dir:
+		return workspace.Errorf(workspace.IsDir, "%q is a directory", to)
+	case target.kind != workspace.None && source.kind == workspace.Dir:
+		return workspace.Errorf(workspace.NotDir, "%q is a %s, and a directory cannot replace it", to, target.kind)
+	}
+	if err := pl.carry(from, to, source.kind, target.kind); err != nil {
+		return err
+	}
+	pl.vacate(from, source.kind)
+	return pl.makeDirs(to.Parent())
+}
+
+// carry makes to what from is: one change, and a copy of each that is staged under it.
+func (pl *plan) carry(from, to workspace.Path, kind, covers workspace.Kind) error {
+	at := pl.staged.find(from)
+	top := Change{Op: Move, Kind: kind, From: at.source}
+	if at.staged != nil {
+		top = *at.staged
+	}
+	top.Path, top.shared = to, false
+	pl.set(top, covers)
+	for c := range pl.staged.under(from) {
+		moved := *c
+		moved.Path = c.Path.Rebase(from, to)
+		if err := moved.Path.CheckLength(); err != nil {
+			return err
+		}
+		pl.edit.set = append(pl.edit.set, &moved)
+	}
+	return nil
+}
+
+// vacate removes p. The one change answers for all that was staged under it.
+func (pl *plan) vacate(p workspace.Path, kind workspace.Kind) {
+	gone := pl.set(Change{Path: p, Op: Remove}, kind)
+	for c := range pl.staged.under(p) {
+		pl.edit.drop = append(pl.edit.drop, c.Path)
+		gone.at = min(gone.at, c.at)
+	}
+	// Making the name relied on its parent, and a Remove no longer tells the server so.
+	if parent := pl.staged.find(p.Parent()); gone.Was == workspace.None && parent.staged == nil && parent.source != workspace.Root {
+		pl.edit.reads = append(pl.edit.reads, observation{parent.source, api.Observation_READ})
+	}
+}
+
+// set stages c where the transaction now sees something of the given kind. If that
+// is an earlier change, c takes over what it covered and the snapshot it rested on.
+func (pl *plan) set(c Change, sees workspace.Kind) *Change {
+	c.Was, c.at = sees, pl.edit.at
+	if old := pl.staged.get(c.Path); old != nil {
+		c.Was, c.at = old.Was, min(c.at, old.at)
+	}
+	pl.edit.set = append(pl.edit.set, &c)
+	return &c
+}
+
+// look returns what the transaction sees at p.
+func (pl *plan) look(p workspace.Path) (shape, error) {
+	at := pl.staged.find(p)
+	if at.staged != nil {
+		return shape{at.staged.Kind, at.staged.Executable}, nil
+	}
+	if !at.shows {
+		return shape{}, nil
+	}
+	s, known := pl.facts.shape(at.source)
+	if !known {
+		return shape{}, &need{path: at.source}
+	}
+	if at.source != workspace.Root {
+		pl.saw = append(pl.saw, observation{at.source, api.Observation_READ})
+	}
+	return s, nil
+}

@@ -1,0 +1,176 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"io/fs"
+	"path"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+var _ interface {
+	fs.ReadFileFS
+	fs.ReadDirFS
+	fs.StatFS
+	fs.ReadLinkFS
+} = (*Txn)(nil)
+
+// maxLinks is how many symbolic links in a row are followed.
+const maxLinks = 40
+
+// An item is an entry that the transaction sees, with its content if that was asked for.
+type item struct {
+	path    workspace.Path
+	entry   *api.Entry
+	content *api.Content
+}
+
+// item copies the inline content, since callers get to keep it.
+func (c *Change) item(withContent bool) item {
+	it := item{path: c.Path, entry: c.entry()}
+	if withContent && c.Content != nil {
+		it.content = cloneContent(c.Content)
+	}
+	return it
+}
+
+// Open opens a file or a directory for reading. A file is also an [io.ReaderAt]
+// and an [io.Seeker], and keeps the content that it had when it was opened.
+func (t *Txn) Open(name string) (fs.File, error) {
+	p, err := parseName("open", name)
+	if err != nil {
+		return nil, err
+	}
+	it, err := t.follow(p, true)
+	if err != nil {
+		return nil, failed("open", p, err)
+	}
+	info := fileInfo{p, it.entry}
+	if info.IsDir() {
+		return &openDir{txn: t, info: info, target: it.path}, nil
+	}
+	return newOpenFile(t, info, it.content), nil
+}
+
+// ReadFile returns the content of a file.
+func (t *Txn) ReadFile(name string) ([]byte, error) {
+	p, err := parseName("read", name)
+	if err != nil {
+		return nil, err
+	}
+	it, err := t.follow(p, true)
+	switch {
+	case err != nil:
+		return nil, failed("read", p, err)
+	case kindOf(it.entry) == workspace.Dir:
+		return nil, failed("read", p, errIsDir)
+	case len(it.content.GetChunks()) == 0:
+		return it.content.GetData(), nil
+	}
+	buf := bytes.NewBuffer(make([]byte, 0, it.content.Len()))
+	if err := t.client.download(t.ctx, it.content, buf); err != nil {
+		return nil, failed("read", p, err)
+	}
+	return buf.Bytes(), nil
+}
+
+// Stat describes a file, and counts as reading it. The result's Sys is an [*api.Entry].
+func (t *Txn) Stat(name string) (fs.FileInfo, error) { return t.stat("stat", name, t.follow) }
+
+// Lstat is like [Txn.Stat], but describes a symbolic link itself.
+func (t *Txn) Lstat(name string) (fs.FileInfo, error) { return t.stat("lstat", name, t.read) }
+
+func (t *Txn) stat(op, name string, read func(workspace.Path, bool) (item, error)) (fs.FileInfo, error) {
+	p, err := parseName(op, name)
+	if err != nil {
+		return nil, err
+	}
+	it, err := read(p, false)
+	if err != nil {
+		return nil, failed(op, p, err)
+	}
+	return fileInfo{p, it.entry}, nil
+}
+
+// ReadLink returns the target of a symbolic link.
+func (t *Txn) ReadLink(name string) (string, error) {
+	p, err := parseName("readlink", name)
+	if err != nil {
+		return "", err
+	}
+	it, err := t.read(p, true)
+	if err == nil && kindOf(it.entry) != workspace.Symlink {
+		err = workspace.Errorf(workspace.Invalid, "it is not a symbolic link")
+	}
+	if err != nil {
+		return "", failed("readlink", p, err)
+	}
+	return string(it.content.GetData()), nil
+}
+
+// follow reads p, and on through symbolic links. Every hop is a read.
+func (t *Txn) follow(p workspace.Path, withContent bool) (item, error) {
+	for range maxLinks {
+		it, err := t.read(p, withContent)
+		if err == nil && kindOf(it.entry) == workspace.Symlink && !withContent {
+			it, err = t.read(p, true)
+		}
+		if err != nil || kindOf(it.entry) != workspace.Symlink {
+			return it, err
+		}
+		target := string(it.content.GetData())
+		if p, err = workspace.ParsePath(path.Join(string(p.Parent()), target)); err != nil || path.IsAbs(target) {
+			return item{}, workspace.Errorf(workspace.NotExist, "the link to %q leads out of the tree", target)
+		}
+	}
+	return item{}, workspace.Errorf(workspace.Invalid, "more than %d symbolic links in a row", maxLinks)
+}
+
+// read returns what the transaction sees at p, and records what that rests on.
+func (t *Txn) read(p workspace.Path, withContent bool) (item, error) {
+	var at place
+	if err := t.locked(func() error { at = t.draft.find(p); return nil }); err != nil {
+		return item{}, err
+	}
+	if at.staged != nil {
+		return at.staged.item(withContent), nil
+	}
+	if !at.shows {
+		return item{}, errNotExist
+	}
+	it, err := t.readSnapshot(at.source, withContent)
+	it.path = p
+	return it, err
+}
+
+func (t *Txn) readSnapshot(p workspace.Path, withContent bool) (item, error) {
+	resp, err := t.fetch(p, withContent)
+	if err != nil {
+		return item{}, err
+	}
+	err = t.locked(func() error {
+		if p == workspace.Root {
+			return nil // it never changes
+		}
+		t.facts.learn(p, resp.Entry)
+		return t.observe(observation{p, api.Observation_READ})
+	})
+	if err == nil && kindOf(resp.Entry) == workspace.None {
+		err = errNotExist
+	}
+	return item{p, resp.Entry, resp.Content}, err
+}
+
+// fetch asks for an entry of the snapshot, and records nothing.
+func (t *Txn) fetch(p workspace.Path, withContent bool) (resp *api.ReadResponse, err error) {
+	req := &api.ReadRequest{Snapshot: uint64(t.snapshot), Path: api.Escape(p), StatOnly: !withContent}
+	err = t.call(quick, func(ctx context.Context, n *node) (err error) {
+		if resp, err = n.mews.Read(ctx, req); err != nil || !withContent {
+			return err
+		}
+		return verify(n, resp.Entry, resp.Content)
+	})
+	return resp, err
+}

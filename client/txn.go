@@ -1,0 +1,159 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Txn is one snapshot of the tree with the caller's own changes on top. Nobody
+// else sees those before [Txn.Commit]. It is safe for concurrent use.
+//
+// Names are written as for io/fs, "a/b.go" or "." for the root, but need not be
+// UTF-8. They are literal: a symbolic link is followed only as the last element,
+// and only by Open, ReadFile, ReadDir and Stat. Errors are [*workspace.Error].
+//
+// An open Txn holds nothing on the servers, so one that only reads needs no ending.
+type Txn struct {
+	client   *Client
+	ctx      context.Context
+	id       workspace.TxnID
+	snapshot workspace.Timestamp
+	home     atomic.Int32 // the node that last answered, and so has caught up with the snapshot
+
+	mu        sync.Mutex // never held across a request
+	draft     draft
+	facts     facts
+	journal   *journal // nil unless the transaction is kept on disk
+	committed workspace.Timestamp
+}
+
+// Begin starts a transaction that sees every commit acknowledged so far.
+// The context governs all of its later calls.
+func (c *Client) Begin(ctx context.Context) (*Txn, error) {
+	var resp *api.BeginResponse
+	home, err := c.call(ctx, c.anyNode(), quick, func(ctx context.Context, n *node) (err error) {
+		resp, err = n.mews.Begin(ctx, &api.BeginRequest{})
+		return err
+	})
+	if err != nil {
+		return nil, failed("begin", workspace.Root, err)
+	}
+	id, err := workspace.ParseTxnID(resp.Txn)
+	if err != nil {
+		return nil, failed("begin", workspace.Root, err)
+	}
+	return c.newTxn(ctx, id, workspace.Timestamp(resp.Snapshot), home), nil
+}
+
+func (c *Client) newTxn(ctx context.Context, id workspace.TxnID, snapshot workspace.Timestamp, home int) *Txn {
+	t := &Txn{client: c, ctx: ctx, id: id, snapshot: snapshot, draft: newDraft(), facts: newFacts()}
+	t.home.Store(int32(home))
+	return t
+}
+
+// ID names the transaction, for [Client.Outcome] and in other transactions' conflicts.
+func (t *Txn) ID() workspace.TxnID { return t.id }
+
+// Snapshot is the point in the order of commits that the transaction reads at.
+func (t *Txn) Snapshot() workspace.Timestamp { return t.snapshot }
+
+// Changes returns what is staged, sorted by path. An abort leaves it as it was.
+func (t *Txn) Changes() []Change {
+	_ = t.locked(func() error { return nil }) // if the journal is gone, what we last knew of it stands
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	changes := make([]Change, 0, t.draft.len())
+	for c := range t.draft.under(workspace.Root) {
+		changes = append(changes, *c)
+	}
+	slices.SortFunc(changes, func(a, b Change) int { return strings.Compare(string(a.Path), string(b.Path)) })
+	return changes
+}
+
+// Discard ends the transaction, and drops its changes and its state on disk. It
+// does not stop a commit whose outcome is unknown: [Client.Outcome] does that.
+// On a transaction that has ended it does nothing, so it can be deferred.
+func (t *Txn) Discard() error {
+	err := t.locked(func() error {
+		if err := t.end(); err != nil {
+			return err
+		}
+		t.draft.overlay = newOverlay()
+		return nil
+	})
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.draft.ended {
+		return nil
+	}
+	return failed("discard", workspace.Root, err)
+}
+
+// locked runs fn alone on the draft of a transaction that has not ended. For a kept
+// one it first applies what other processes have done, and holds them off meanwhile.
+func (t *Txn) locked(fn func() error) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.journal != nil && !t.draft.ended {
+		if err := t.journal.lock(t.draft.apply); err != nil {
+			return err
+		}
+		defer t.journal.unlock()
+	}
+	if t.draft.ended {
+		return workspace.Errorf(workspace.Invalid, "transaction %s has ended; begin a new one", t.id)
+	}
+	return fn()
+}
+
+// record applies e, once it is on disk if the transaction is kept. It needs the lock.
+func (t *Txn) record(e edit) error {
+	if t.journal != nil {
+		if err := t.journal.append(e); err != nil {
+			return err
+		}
+	}
+	t.draft.apply(e)
+	return nil
+}
+
+// observe adds to the reads. It needs the lock, and comes before the caller is shown anything.
+func (t *Txn) observe(reads ...observation) error {
+	if t.journal != nil {
+		// Spare the disk what the draft would not keep.
+		if reads = slices.DeleteFunc(reads, t.draft.has); len(reads) == 0 || t.draft.overflowed {
+			return nil
+		}
+	}
+	return t.record(edit{reads: reads, at: t.snapshot})
+}
+
+// end needs the lock.
+func (t *Txn) end() error {
+	if err := t.record(edit{end: true}); err != nil || t.journal == nil {
+		return err
+	}
+	return t.journal.remove()
+}
+
+// call asks the transaction's home node, and moves home if another has to answer.
+func (t *Txn) call(p pace, do request) error {
+	at, err := t.client.call(t.ctx, int(t.home.Load()), p, do)
+	t.home.Store(int32(at))
+	return err
+}
+
+// parseName is stricter than ParsePath, because io/fs allows a file only one name.
+func parseName(op, name string) (workspace.Path, error) {
+	p, err := workspace.ParsePath(name)
+	if err == nil && string(p) != name && name != "." {
+		err = workspace.Errorf(workspace.Invalid, "write the name as %q", p).At(workspace.Path(name))
+	}
+	return p, failed(op, workspace.Root, err)
+}

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+const (
+	// chunksInFlight bounds the memory of one upload or download.
+	chunksInFlight = 6
+	// askFirstBytes is the size from which asking whether a chunk is there costs less than sending it.
+	askFirstBytes = 256 << 10
+)
+
+var errFileTooLarge = workspace.Errorf(workspace.TooLarge, "the file is over the limit of %d GiB", workspace.MaxFileBytes>>30)
+
+// Upload turns a stream into content for [Txn.WriteContent]. Small content is
+// only held; the rest is made durable now, skipping what the cluster already has.
+func (c *Client) Upload(ctx context.Context, r io.Reader) (*api.Content, error) {
+	u := &uploader{client: c, ctx: ctx}
+	if _, err := io.Copy(u, r); err != nil {
+		_ = u.wait() // the first error is the one to report
+		return nil, failed("upload", workspace.Root, err)
+	}
+	content, err := u.finish()
+	return content, failed("upload", workspace.Root, err)
+}
+
+// An uploader cuts what is written to it into chunks, and sends a few at a time.
+type uploader struct {
+	client *Client
+	ctx    context.Context
+	sends  *errgroup.Group // nil until the first chunk
+	chunks []*api.Chunk
+	rest   []byte
+	size   int64
+}
+
+func (u *uploader) Write(p []byte) (int, error) {
+	if u.size += int64(len(p)); u.size > workspace.MaxFileBytes {
+		return 0, errFileTooLarge
+	}
+	for done := 0; done < len(p); {
+		if u.ctx.Err() != nil {
+			return done, context.Cause(u.ctx)
+		}
+		if u.rest == nil && u.sends != nil {
+			u.rest = make([]byte, 0, workspace.MaxChunkBytes)
+		}
+		n := min(len(p)-done, workspace.MaxChunkBytes-len(u.rest))
+		u.rest = append(u.rest, p[done:done+n]...)
+		done += n
+		if len(u.rest) == workspace.MaxChunkBytes {
+			u.cut()
+		}
+	}
+	return len(p), nil
+}
+
+func (u *uploader) cut() {
+	if u.sends == nil {
+		u.sends, u.ctx = errgroup.WithContext(u.ctx)
+		u.sends.SetLimit(chunksInFlight)
+	}
+	data, chunk := u.rest, &api.Chunk{Size: uint32(len(u.rest))}
+	u.rest, u.chunks = nil, append(u.chunks, chunk)
+	u.sends.Go(func() (err error) {
+		chunk.Hash, err = u.client.putChunk(u.ctx, data)
+		return err
+	})
+}
+
+func (u *uploader) wait() error {
+	if u.sends == nil {
+		return nil
+	}
+	return u.sends.Wait()
+}
+
+func (u *uploader) finish() (*api.Content, error) {
+	if u.size <= workspace.MaxInlineBytes {
+		return &api.Content{Data: u.rest}, nil
+	}
+	if len(u.rest) > 0 {
+		u.cut()
+	}
+	if err := u.wait(); err != nil {
+		return nil, err
+	}
+	return &api.Content{Chunks: u.chunks}, nil
+}
+
+// putChunk makes data durable, and returns its hash.
+func (c *Client) putChunk(ctx context.Context, data []byte) ([]byte, error) {
+	hash := workspace.HashOf(data)
+	if len(data) >= askFirstBytes {
+		if missing, err := c.keepChunks(ctx, [][]byte{hash[:]}); err != nil || len(missing) == 0 {
+			return hash[:], err
+		}
+	}
+	_, err := c.call(ctx, c.anyNode(), long, func(ctx context.Context, n *node) error {
+		resp, err := n.mews.PutChunk(ctx, &api.PutChunkRequest{Data: data})
+		if err == nil && !slices.Equal(resp.GetChunk().GetHash(), hash[:]) {
+			return workspace.Errorf(workspace.Corrupt, "chunk %s was damaged on its way to %s", hash, n.addr)
+		}
+		return err
+	})
+	return hash[:], err
+}
+
+// keepChunks renews the chunks that the cluster has, and returns the others.
+func (c *Client) keepChunks(ctx context.Context, hashes [][]byte) (missing [][]byte, _ error) {
+	for batch := range slices.Chunk(hashes, 1024) {
+		_, err := c.call(ctx, c.anyNode(), long, func(ctx context.Context, n *node) error {
+			resp, err := n.mews.KeepChunks(ctx, &api.KeepChunksRequest{Hashes: batch})
+			missing = append(missing, resp.GetMissing()...)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return missing, nil
+}
