@@ -1,0 +1,39 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A checker holds what the passes of [Check] learn, each for the later ones.
+type checker struct {
+	txns    []*txn // in the order of their first events
+	byID    map[workspace.TxnID]*txn
+	commits []*txn              // in the order that the cluster claims
+	writers map[string]*txn     // by the digest of what they wrote
+	known   map[string][]moment // on each clock, the replies that revealed a new highest timestamp
+	changes changeLog
+	report  Report
+}
+
+// Check holds a record against every promise. The events may come in any order.
+func Check(events []*Event) *Report {
+	c := &checker{
+		byID:    map[workspace.TxnID]*txn{},
+		writers: map[string]*txn{},
+		known:   map[string][]moment{},
+		changes: newChangeLog(),
+		report:  Report{Events: len(events), Conflicts: map[workspace.Dependency]int{}},
+	}
+	c.gather(events)
+	c.checkOutcomes()
+	c.checkOrder()
+	c.replay()
+	c.checkConflicts()
+
+	// One wrong commit makes many later reads look wrong, so the cause comes first.
+	slices.SortStableFunc(c.report.Violations, func(a, b Violation) int { return cmp.Compare(a.at, b.at) })
+	return &c.report
+}

@@ -1,0 +1,188 @@
+// Package history records what clients sent to a cluster and what they got
+// back, and checks the record against the promises in docs/testing.md.
+//
+// The cluster claims a serial order through the timestamps that it hands out.
+// So the checker need not search for an order, only test the claim. Given
+//
+//	A: begin at 10, read f -> v0, write f v1, commit -> at 12
+//	B: begin at 11, read f -> v0, write f v2, commit -> at 13
+//
+// it runs each transaction twice on a naive tree: at its snapshot, where both
+// are right, and alone at its commit timestamp, where B would have read v1. It
+// then holds the timestamps against real time, and each verdict on conflicts
+// against the changes that really committed.
+//
+// The package shares no code with the servers or the SDK, so that it cannot
+// share their bugs. It assumes that the part of the tree in the record starts
+// out absent and has no other writers, that paths are UTF-8, and that no call
+// goes through a symbolic link.
+package history
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// An Op is a kind of call. The checker rejects one that it does not know.
+type Op string
+
+// The calls, with the fields of [Event] that each uses besides Txn and Path.
+const (
+	Begin Op = "begin" // Snapshot
+
+	Read  Op = "read"  // Entry: the Kind and Digest of a file or link
+	Stat  Op = "stat"  // Entry, but for its Digest; Version
+	List  Op = "list"  // Items
+	Walk  Op = "walk"  // Items
+	Audit Op = "audit" // a Walk of the whole recorded tree, followed by a Read of each file
+
+	Write     Op = "write"     // Entry; makes missing parents
+	Link      Op = "link"      // as Write, but makes a symbolic link, and refuses a name that is taken
+	Chmod     Op = "chmod"     // Entry.Executable
+	Mkdir     Op = "mkdir"     // needs its parent, and refuses a name that is taken
+	MkdirAll  Op = "mkdir-all" // makes the path as it would a missing parent
+	Remove    Op = "remove"
+	RemoveAll Op = "remove-all"
+	Rename    Op = "rename" // To; makes missing parents
+
+	Precheck Op = "check"   // Conflicts
+	Commit   Op = "commit"  // Outcome, Conflicts
+	Ask      Op = "outcome" // Outcome
+)
+
+// onTree reports whether op reads or changes the transaction's view of the tree.
+func (op Op) onTree() bool { return op.observes() || op.mutates() }
+
+func (op Op) observes() bool {
+	return op == Read || op == Stat || op == List || op == Walk || op == Audit
+}
+
+func (op Op) mutates() bool {
+	switch op {
+	case Write, Link, Chmod, Mkdir, MkdirAll, Remove, RemoveAll, Rename:
+		return true
+	}
+	return false
+}
+
+// An Event is one call and its answer: one line of a record.
+//
+// But for Ask, which anyone may call at any time, a transaction's calls are
+// made one after another and through one [Recorder].
+type Event struct {
+	// Sent and Done bracket the call. They compare only with times on the same Clock.
+	Clock string        `json:"clock"`
+	Sent  time.Duration `json:"sent"`
+	Done  time.Duration `json:"done"`
+	// Via is the node that took the call, if the client knows. It only helps the reader.
+	Via string `json:"via,omitempty"`
+
+	Txn  workspace.TxnID `json:"txn,omitzero"`
+	Op   Op              `json:"op"`
+	Path workspace.Path  `json:"path,omitempty"`
+	To   workspace.Path  `json:"to,omitempty"`
+
+	Snapshot  workspace.Timestamp  `json:"snapshot,omitempty"`
+	Entry     Entry                `json:"entry,omitzero"`
+	Version   Version              `json:"version,omitzero"`
+	Items     []Item               `json:"items,omitempty"`
+	Outcome   *workspace.Outcome   `json:"outcome,omitempty"`
+	Conflicts []workspace.Conflict `json:"conflicts,omitempty"`
+
+	// Err is set if the call failed. An abort is an Outcome, not a failure.
+	Err     workspace.ErrorKind `json:"err,omitempty"`
+	Message string              `json:"message,omitempty"`
+}
+
+// A Kind is the name of a [workspace.Kind], or empty where there is nothing.
+type Kind string
+
+// The kinds of entry.
+const (
+	File    Kind = "file"
+	Dir     Kind = "dir"
+	Symlink Kind = "symlink"
+)
+
+// An Entry is what a path holds. A directory has only a kind.
+type Entry struct {
+	Kind       Kind   `json:"kind,omitempty"`
+	Executable bool   `json:"executable,omitempty"`
+	Size       int64  `json:"size,omitempty"`
+	Digest     string `json:"digest,omitempty"`
+}
+
+// Digest stands for content in a record.
+func Digest(content []byte) string { return workspace.HashOf(content).String()[:16] }
+
+// A Version is the commit that a stat says wrote a file.
+type Version struct {
+	By workspace.TxnID     `json:"by"`
+	At workspace.Timestamp `json:"at"`
+}
+
+func (v Version) String() string { return fmt.Sprintf("the version by %s at %d", v.By, v.At) }
+
+// An Item is one name in a listing or a walk, with its path from the root.
+type Item struct {
+	Path workspace.Path `json:"path"`
+	Kind Kind           `json:"kind"`
+}
+
+// Answered reports whether the call told the client anything about the tree.
+// A refusal such as "no such file" does, and is checked like any other answer.
+func (e *Event) Answered() bool {
+	switch e.Err {
+	case "", workspace.NotExist, workspace.Exist, workspace.NotDir, workspace.IsDir, workspace.NotEmpty, workspace.Invalid:
+		return true
+	}
+	return false
+}
+
+// before reports whether e is known to have returned before f was sent.
+func (e *Event) before(f *Event) bool { return e.Clock == f.Clock && e.Done < f.Sent }
+
+func (e Entry) String() string {
+	if e.Kind == "" {
+		return "nothing"
+	}
+	s := strings.TrimSpace(string(e.Kind) + " " + e.Digest)
+	if e.Size > 0 {
+		s += fmt.Sprintf(" of %d bytes", e.Size)
+	}
+	if e.Executable {
+		s += ", executable"
+	}
+	return s
+}
+
+func (e *Event) String() string {
+	call := strings.Join(strings.Fields(fmt.Sprintf("%s %s %s", e.Op, string(e.Path), string(e.To))), " ")
+	if e.Via != "" {
+		call += " via " + e.Via
+	}
+	return fmt.Sprintf("%s %.6f..%.6f %s: %s", e.Clock, e.Sent.Seconds(), e.Done.Seconds(), call, e.result())
+}
+
+func (e *Event) result() string {
+	switch {
+	case e.Err != "":
+		return strings.TrimSpace(fmt.Sprintf("error %s %s", e.Err, e.Message))
+	case e.Op == Begin:
+		return fmt.Sprintf("snapshot %d", e.Snapshot)
+	case e.Outcome != nil && e.Outcome.Committed:
+		return fmt.Sprintf("committed at %d", e.Outcome.At)
+	case e.Outcome != nil:
+		return fmt.Sprintf("aborted (%s), naming %d conflicts", e.Outcome.Reason, len(e.Conflicts))
+	case e.Op == Precheck:
+		return fmt.Sprintf("%d conflicts", len(e.Conflicts))
+	case e.Op == List || e.Op == Walk || e.Op == Audit:
+		return fmt.Sprintf("%d names", len(e.Items))
+	case e.Entry.Kind != "":
+		return e.Entry.String()
+	}
+	return "ok"
+}

@@ -1,0 +1,185 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A view is the model: one transaction, alone on a tree, with each call taking effect at once.
+type view struct {
+	tree
+	was   map[workspace.Path]node // what each path that it touched held at first
+	moves []*Event
+}
+
+func newView(t tree) *view { return &view{tree: t, was: map[workspace.Path]node{}} }
+
+// refusals lists the errors that e may get. If there are any, it must get one.
+func (v *view) refusals(e *Event) []workspace.ErrorKind {
+	var kinds []workspace.ErrorKind
+	refuse := func(when bool, with ...workspace.ErrorKind) {
+		if when {
+			kinds = append(kinds, with...)
+		}
+	}
+	kind := v.get(e.Path).Kind
+	_, blocked := v.obstacle(e.Path)
+	refuse(blocked, workspace.NotDir, workspace.NotExist)
+
+	switch e.Op {
+	case Write:
+		refuse(kind == Dir, workspace.IsDir)
+	case Link:
+		refuse(kind != "", workspace.Exist)
+	case Mkdir:
+		refuse(kind != "", workspace.Exist)
+		refuse(v.get(e.Path.Parent()).Kind == "", workspace.NotExist)
+	case MkdirAll:
+		refuse(kind != "" && kind != Dir, workspace.NotDir, workspace.Exist)
+	case RemoveAll:
+		return nil
+	default:
+		refuse(kind == "", workspace.NotExist)
+	}
+
+	switch e.Op {
+	case Read:
+		refuse(kind == Dir, workspace.IsDir)
+	case List, Walk, Audit:
+		refuse(kind != "" && kind != Dir, workspace.NotDir)
+	case Remove:
+		refuse(len(v.children(e.Path)) > 0, workspace.NotEmpty)
+	case Rename:
+		target := v.get(e.To).Kind
+		_, blocked := v.obstacle(e.To)
+		refuse(blocked || kind == Dir && target != "" && target != Dir, workspace.NotDir)
+		refuse(target == Dir, workspace.Exist, workspace.IsDir, workspace.NotEmpty)
+		refuse(e.Path.Contains(e.To), workspace.Invalid)
+	}
+	return kinds
+}
+
+// A mismatch is where a call's answer first departs from the model's.
+type mismatch struct {
+	path      workspace.Path
+	got, want string
+}
+
+// run makes the call e, and returns how its recorded answer differs, if it does.
+func (v *view) run(e *Event) *mismatch {
+	if !e.Answered() {
+		return nil
+	}
+	refusals := v.refusals(e)
+	switch {
+	case slices.Contains(refusals, e.Err):
+		return nil
+	case len(refusals) > 0:
+		return &mismatch{e.Path, e.result(), "error " + string(refusals[0])}
+	case e.Err != "":
+		return &mismatch{e.Path, e.result(), "success, as it held " + v.get(e.Path).String()}
+	case e.Op.mutates():
+		v.apply(e)
+		return nil
+	case e.Op == Read || e.Op == Stat:
+		return v.compareEntry(e)
+	case e.Op == List:
+		return compareItems(e.Items, v.children(e.Path))
+	}
+	return compareItems(e.Items, v.descendants(e.Path))
+}
+
+func (v *view) compareEntry(e *Event) *mismatch {
+	want := v.get(e.Path).Entry
+	if e.Op == Read {
+		want = Entry{Kind: want.Kind, Digest: want.Digest}
+	} else {
+		want.Digest = ""
+	}
+	if e.Entry != want {
+		return &mismatch{e.Path, e.Entry.String(), want.String()}
+	}
+	return nil
+}
+
+func compareItems(items []Item, nodes []node) *mismatch {
+	items = slices.SortedFunc(slices.Values(items), func(a, b Item) int { return cmp.Compare(a.Path, b.Path) })
+	slices.SortFunc(nodes, func(a, b node) int { return cmp.Compare(a.path, b.path) })
+	for i := range max(len(items), len(nodes)) {
+		switch {
+		case i == len(nodes) || i < len(items) && items[i].Path < nodes[i].path:
+			return &mismatch{items[i].Path, string(items[i].Kind), "no such name"}
+		case i == len(items) || items[i].Path > nodes[i].path:
+			return &mismatch{nodes[i].path, "no such name", string(nodes[i].Kind)}
+		case items[i].Kind != nodes[i].Kind:
+			return &mismatch{items[i].Path, string(items[i].Kind), string(nodes[i].Kind)}
+		}
+	}
+	return nil
+}
+
+// apply makes a change that the model does not refuse.
+func (v *view) apply(e *Event) {
+	old, dir := v.get(e.Path), node{Entry: Entry{Kind: Dir}, madeBy: e}
+	switch e.Op {
+	case Write, Link:
+		v.place(e, e.Path, node{Entry: e.Entry})
+	case Chmod:
+		old.Executable = e.Entry.Executable && old.Kind == File
+		v.touch(e.Path, old)
+	case Mkdir, MkdirAll:
+		if old.Kind == "" {
+			v.place(e, e.Path, dir)
+		}
+	case Remove, RemoveAll:
+		for _, n := range v.subtree(e.Path) {
+			v.touch(n.path, node{})
+		}
+	case Rename:
+		v.moves = append(v.moves, e)
+		for _, n := range v.subtree(e.Path) {
+			v.touch(n.path, node{})
+			v.place(e, n.path.Rebase(e.Path, e.To), n)
+		}
+	}
+}
+
+// subtree is what is at p and under it, parents first.
+func (v *view) subtree(p workspace.Path) []node {
+	if n := v.get(p); n.Kind != "" {
+		return append([]node{n}, v.descendants(p)...)
+	}
+	return nil
+}
+
+// place puts n at p, making its missing parents.
+func (v *view) place(e *Event, p workspace.Path, n node) {
+	for dir := p.Parent(); v.get(dir).Kind == ""; dir = dir.Parent() {
+		v.touch(dir, node{Entry: Entry{Kind: Dir}, madeBy: e})
+	}
+	v.touch(p, n)
+}
+
+func (v *view) touch(p workspace.Path, n node) {
+	if _, touched := v.was[p]; !touched {
+		v.was[p] = v.get(p)
+	}
+	v.set(p, n)
+}
+
+// source is where p was before the view's renames.
+func (v *view) source(p workspace.Path) workspace.Path {
+	for _, move := range slices.Backward(v.moves) {
+		if move.To.Contains(p) {
+			p = p.Rebase(move.To, move.Path)
+		}
+	}
+	return p
+}
+
+// movedAway reports whether a rename took p, or a directory above it.
+func (v *view) movedAway(p workspace.Path) bool {
+	return slices.ContainsFunc(v.moves, func(move *Event) bool { return move.Path.Contains(p) })
+}
