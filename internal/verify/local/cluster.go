@@ -1,0 +1,240 @@
+// Package local runs a cluster of real node processes on this machine, for
+// development, the demo and fault tests.
+//
+// A cluster lives in one directory:
+//
+//	cluster.json   the running nodes, for scripts; written once the cluster serves
+//	layout.json    names and addresses, from which a later Start resumes
+//	n1/  n1.log    each node's data and log
+//
+// A node that dies stays dead until Restart.
+package local
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+)
+
+// Options describe a cluster. Only Dir is required.
+type Options struct {
+	Binary string // of mews; by default, this program
+	Dir    string
+	// Nodes is 3 by default. Port is the first of as many consecutive ports; by
+	// default any free ones serve. A cluster that resumes keeps what it had.
+	Nodes, Port int
+	// Settings apply when the cluster is founded.
+	Settings *api.Settings
+	// Cuts are directories at which shards should start.
+	Cuts []string
+	// Command, if set, replaces a node's command line, which it finds in Node.Command.
+	Command func(Node) []string
+	// Exited, if set, hears of each node that ends before Close, and how it ended.
+	Exited func(Node, *os.ProcessState)
+}
+
+// A Node is one member of the cluster, as cluster.json shows it.
+type Node struct {
+	Name    string   `json:"name"`
+	Zone    string   `json:"zone"`
+	Addr    string   `json:"addr"`
+	PID     int      `json:"pid"` // of its latest process
+	Dir     string   `json:"dir"`
+	Log     string   `json:"log"`
+	Command []string `json:"command"` // starts it again
+}
+
+// A Cluster is a set of running nodes. Its methods are safe for concurrent use.
+type Cluster struct {
+	dir     string
+	lock    *os.File
+	exited  func(Node, *os.ProcessState)
+	resumed bool
+
+	mu     sync.Mutex
+	nodes  []Node
+	procs  []*process // by node; nil if it never started
+	closed bool
+}
+
+// Start starts the nodes, founds the cluster if Dir holds none, and returns once
+// it serves. ctx bounds only that wait.
+func Start(ctx context.Context, opts Options) (_ *Cluster, err error) {
+	c := &Cluster{exited: opts.Exited}
+	if c.dir, err = filepath.Abs(opts.Dir); err != nil {
+		return nil, err
+	}
+	if c.lock, err = lockDir(c.dir); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			c.Close()
+		}
+	}()
+	plan, err := loadLayout(c.dir, opts.Nodes, opts.Port)
+	if err != nil {
+		return nil, err
+	}
+	c.resumed = plan.Founded
+	// Scripts wait for this file, so an earlier run's must not be there to mislead them.
+	if err := os.Remove(c.manifest()); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	if err := c.launch(plan, opts); err != nil {
+		return nil, err
+	}
+	if err := c.awaitService(ctx, plan, opts); err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c, c.publish()
+}
+
+func (c *Cluster) launch(plan *layout, opts Options) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.nodes = plan.nodes(cmp.Or(opts.Binary, self), c.dir)
+	c.procs = make([]*process, len(c.nodes))
+	for i, n := range c.nodes {
+		if opts.Command != nil {
+			c.nodes[i].Command = opts.Command(n)
+		}
+		if err := c.spawn(i); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// spawn needs c.mu.
+func (c *Cluster) spawn(i int) error {
+	p, err := startProcess(c.nodes[i].Command, c.nodes[i].Log)
+	if err != nil {
+		return fmt.Errorf("start node %s: %w", c.nodes[i].Name, err)
+	}
+	c.procs[i], c.nodes[i].PID = p, p.os.Pid
+	if n := c.nodes[i]; c.exited != nil {
+		go func() {
+			<-p.done
+			if !c.isClosed() {
+				c.exited(n, p.end)
+			}
+		}()
+	}
+	return nil
+}
+
+func (c *Cluster) manifest() string { return filepath.Join(c.dir, "cluster.json") }
+
+// publish needs c.mu.
+func (c *Cluster) publish() error {
+	return writeJSON(c.manifest(), map[string][]Node{"nodes": c.nodes})
+}
+
+// Resumed reports whether an earlier Start had founded the cluster.
+func (c *Cluster) Resumed() bool { return c.resumed }
+
+// Nodes describes every node, dead or alive.
+func (c *Cluster) Nodes() []Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.nodes)
+}
+
+// Addrs lists every node's address.
+func (c *Cluster) Addrs() []string {
+	var addrs []string
+	for _, n := range c.Nodes() {
+		addrs = append(addrs, n.Addr)
+	}
+	return addrs
+}
+
+func (c *Cluster) process(i int) *process {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.procs[i]
+}
+
+func (c *Cluster) isClosed() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.closed
+}
+
+// Signal sends sig to node i.
+func (c *Cluster) Signal(i int, sig os.Signal) error { return c.process(i).os.Signal(sig) }
+
+// Kill ends node i as a crash would, and returns once it is gone. It may be gone already.
+func (c *Cluster) Kill(i int) error { return c.process(i).kill() }
+
+// Restart starts node i again, killing it first if it runs. It does not wait for
+// the node to serve, which may take other nodes: see AwaitHealthy.
+func (c *Cluster) Restart(i int) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return errors.New("the cluster is closed")
+	}
+	if err := c.procs[i].kill(); err != nil {
+		return err
+	}
+	if err := c.spawn(i); err != nil {
+		return err
+	}
+	return c.publish()
+}
+
+// Close stops the nodes, and kills any that dawdles. Their data stays.
+func (c *Cluster) Close() error {
+	const grace = 5 * time.Second
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return nil
+	}
+	c.closed = true
+	errs := make([]error, len(c.procs))
+	var stopping sync.WaitGroup
+	for i, p := range c.procs {
+		if p != nil {
+			stopping.Go(func() { errs[i] = p.stop(grace) })
+		}
+	}
+	stopping.Wait()
+	return errors.Join(append(errs, c.lock.Close())...)
+}
+
+// lockDir makes dir, and keeps other clusters out of it until the file is closed.
+func lockDir(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return nil, err
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		f.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("%s is already in use by another local cluster; stop that one, or choose another directory", dir)
+		}
+		return nil, fmt.Errorf("lock %s: %w", dir, err)
+	}
+	return f, nil
+}
