@@ -1,0 +1,57 @@
+// Package transfer moves whole trees into and out of a cluster, in parallel and in
+// memory that does not grow with the tree. It uses only the public client.
+//
+// [Load] takes any [Source]; [Import] gives it a directory on disk. A load is many
+// commits, so others may see it half done, and running it again finishes it.
+// [Export] writes one snapshot to disk.
+package transfer
+
+import (
+	"io"
+	"iter"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// An Entry is one file, directory or symbolic link to load. Its parents are made as needed.
+type Entry struct {
+	Path workspace.Path
+	Kind workspace.Kind
+
+	// Of a file. Size only guides planning: the file is whatever Open yields.
+	// Open is called once, on any goroutine.
+	Size       int64
+	Executable bool
+	Open       func() (io.ReadCloser, error)
+
+	// Of a symbolic link.
+	Target string
+
+	// Problem, if set, is why the source has to leave this path out.
+	Problem error
+}
+
+// A Source streams the entries of a tree, from the start each time that it is
+// ranged over. An error ends the load. Any order will load, but shards come out
+// even only if directories first appear in the order of their paths.
+type Source = iter.Seq2[Entry, error]
+
+// Options say whom a transfer keeps informed. Both may be nil.
+type Options struct {
+	// Progress gets a bar if it is a terminal, and otherwise a line now and then.
+	Progress io.Writer
+	// LeftOut hears, one call at a time, of each path that a load cannot take and
+	// carries on without. If it is nil, the first such path ends the load.
+	LeftOut func(workspace.Path, error)
+}
+
+// A Summary counts what a transfer did.
+type Summary struct {
+	Files     int64 `json:"files"` // with symbolic links, and with those unchanged
+	Bytes     int64 `json:"bytes"`
+	Unchanged int64 `json:"unchanged"` // files that a load found already there
+	LeftOut   int64 `json:"left_out"`
+	Commits   int64 `json:"commits"`
+
+	Snapshot workspace.Timestamp `json:"snapshot,omitempty"` // that an export holds
+}
