@@ -1,14 +1,15 @@
 package main
 
 import (
-	"encoding/json"
-	"fmt"
 	"io"
 	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // An app is what every command shares: the global flags, the standard streams
@@ -24,7 +25,7 @@ type app struct {
 	stdin          io.Reader
 	stdout, stderr io.Writer
 
-	conn io.Closer
+	conn *client.Client
 }
 
 // addFlags does not make the environment's values the flags' defaults, which
@@ -50,29 +51,35 @@ func (a *app) addrs() ([]string, error) {
 	return addrs, nil
 }
 
+// client connects to the cluster. The app closes the connection when the command ends.
+func (a *app) client() (*client.Client, error) {
+	if a.conn != nil {
+		return a.conn, nil
+	}
+	if a.timeout <= 0 {
+		return nil, usagef("--timeout must be more than zero")
+	}
+	addrs, err := a.addrs()
+	if err != nil {
+		return nil, err
+	}
+	a.conn, err = client.Dial(addrs, client.WithTimeout(a.timeout))
+	return a.conn, err
+}
+
 func (a *app) close() {
 	if a.conn != nil {
 		a.conn.Close()
 	}
 }
 
-// printJSON prints a result as one line.
-func (a *app) printJSON(result any) error {
-	enc := json.NewEncoder(a.stdout)
-	enc.SetEscapeHTML(false)
-	return enc.Encode(result)
-}
-
-// report prints a one-line result: as JSON if that was asked for, or else as text.
-func (a *app) report(result any, format string, args ...any) error {
-	if a.json {
-		return a.printJSON(result)
+// pathArg parses argument i as a path in the tree. If it was left out, that is the root.
+func pathArg(args []string, i int) (workspace.Path, error) {
+	if i >= len(args) {
+		return workspace.Root, nil
 	}
-	_, err := fmt.Fprintf(a.stdout, format+"\n", args...)
-	return err
-}
-
-// notef tells a person something that is not part of the result.
-func (a *app) notef(format string, args ...any) {
-	fmt.Fprintf(a.stderr, format+"\n", args...)
+	if args[i] == "" { // more likely an unset variable than a wish for the root
+		return "", workspace.Errorf(workspace.Invalid, `a path cannot be empty; the root is "."`)
+	}
+	return workspace.ParsePath(args[i])
 }

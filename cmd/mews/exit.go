@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -24,11 +25,6 @@ type usageError struct{ error }
 
 func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
 
-// A reportedError decides the exit code of a command that has already said what happened.
-type reportedError struct{ error }
-
-func (e reportedError) Unwrap() error { return e.error }
-
 // execute runs the command line. It is the one place where errors become exit codes.
 func (a *app) execute(ctx context.Context, root *cobra.Command) int {
 	started := false
@@ -41,9 +37,7 @@ func (a *app) execute(ctx context.Context, root *cobra.Command) int {
 		a.notef("mews: %v\nSee \"%s --help\".", err, cmd.CommandPath())
 		return exitUsage
 	}
-	if _, reported := errors.AsType[reportedError](err); !reported {
-		a.explain(ctx, err)
-	}
+	a.explain(ctx, err)
 	switch {
 	case errors.Is(err, workspace.Unknown):
 		return exitUnknown
@@ -66,10 +60,19 @@ func onStart(cmd *cobra.Command, fn func()) {
 	}
 }
 
+// explain writes to stderr even for --json, since stdout may hold part of a result.
 func (a *app) explain(ctx context.Context, err error) {
+	message := err.Error()
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
-		a.notef("mews: interrupted")
+		message = "interrupted"
+	}
+	if !a.json {
+		a.notef("mews: %s", message)
 		return
 	}
-	a.notef("mews: %v", err)
+	result := object{"error": message}
+	if kind, ok := errors.AsType[workspace.ErrorKind](err); ok {
+		result["kind"] = kind
+	}
+	_ = json.NewEncoder(a.stderr).Encode(result) // there is nowhere left to complain
 }

@@ -40,7 +40,10 @@ Exit codes: 0 done, 1 error, 2 usage, 75 conflict, 76 outcome unknown.`,
 	}
 	a.addFlags(root.PersistentFlags())
 
-	addGroup(root, "Clusters")
+	addGroup(root, "Files", catCommand(a), statCommand(a), lsCommand(a), putCommand(a), rmCommand(a), mvCommand(a), mkdirCommand(a),
+		importCommand(a), exportCommand(a))
+	addGroup(root, "Transactions", beginCommand(a), diffCommand(a), checkCommand(a), commitCommand(a), abortCommand(a), outcomeCommand(a))
+	addGroup(root, "Clusters", devCommand(a), initCommand(a), statusCommand(a))
 	addGroup(root, "Measuring and testing")
 	return root
 }

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A file command works in the transaction that MEWS_TXN names, which is kept on
+// disk between commands. Without one, it is a transaction of its own.
+
+// stateDir is where open transactions are kept.
+func (a *app) stateDir() (string, error) {
+	home := a.home
+	if home == "" {
+		user, err := os.UserHomeDir()
+		if err != nil {
+			return "", fmt.Errorf("set MEWS_HOME to a directory for open transactions: %w", err)
+		}
+		home = filepath.Join(user, ".mews")
+	}
+	return filepath.Join(home, "txn"), nil
+}
+
+func (a *app) txnID() (workspace.TxnID, error) {
+	if a.txn == "" {
+		return workspace.TxnID{}, usagef("no transaction: start one with\n  export MEWS_TXN=$(mews begin)")
+	}
+	return workspace.ParseTxnID(a.txn)
+}
+
+// inTxn calls fn with the transaction that the user named.
+func (a *app) inTxn(ctx context.Context, fn func(*client.Client, *client.Txn) error) error {
+	id, err := a.txnID()
+	if err != nil {
+		return err
+	}
+	dir, err := a.stateDir()
+	if err != nil {
+		return err
+	}
+	c, err := a.client()
+	if err != nil {
+		return err
+	}
+	tx, err := c.Resume(ctx, dir, id)
+	if err != nil {
+		return err
+	}
+	defer tx.Close()
+	return fn(c, tx)
+}
+
+// view calls fn, which only reads, once.
+func (a *app) view(ctx context.Context, fn func(*client.Client, *client.Txn) error) error {
+	if a.txn != "" {
+		return a.inTxn(ctx, fn)
+	}
+	c, err := a.client()
+	if err != nil {
+		return err
+	}
+	tx, err := c.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	return fn(c, tx)
+}
+
+// update stages what fn does. In a transaction of its own it commits too, and calls
+// fn again after a conflict: the user has seen nothing of the first try, so that is
+// the same as running the command a moment later.
+func (a *app) update(ctx context.Context, fn func(*client.Txn) error) (err error) {
+	var id workspace.TxnID
+	stage := func(tx *client.Txn) error { id = tx.ID(); return fn(tx) }
+	if a.txn != "" {
+		err = a.inTxn(ctx, func(_ *client.Client, tx *client.Txn) error { return stage(tx) })
+	} else {
+		var c *client.Client
+		if c, err = a.client(); err != nil {
+			return err
+		}
+		err = c.Transact(ctx, func(_ context.Context, tx *client.Txn) error { return stage(tx) })
+	}
+	switch {
+	case err != nil:
+		return a.reportFailure(id, err)
+	case !a.json:
+		return nil
+	case a.txn != "":
+		return a.printJSON(verdict{Txn: id, Outcome: "open"})
+	}
+	return a.printJSON(verdict{Txn: id, Outcome: "committed"})
+}

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-works/mews/api"
+)
+
+func statusCommand(a *app) *cobra.Command {
+	var withShards bool
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the cluster's health, and what needs doing",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := a.client()
+			if err != nil {
+				return err
+			}
+			status, err := c.Status(cmd.Context())
+			if err != nil {
+				return err
+			}
+			h := healthOf(status, withShards)
+			if a.json {
+				return a.printJSON(h)
+			}
+			return h.print(a.stdout)
+		},
+	}
+	cmd.Flags().BoolVar(&withShards, "shards", false, "list every shard too")
+	return cmd
+}
+
+// health is the result of status. Unlike the API's messages, it spells out zeros.
+type health struct {
+	Cluster         string        `json:"cluster"`
+	Replicas        uint32        `json:"replicas"`
+	Retention       string        `json:"retention"`
+	RepairAfter     string        `json:"repair_after"`
+	Nodes           []nodeHealth  `json:"nodes"`
+	Shards          int           `json:"shards"`
+	UnderReplicated int           `json:"under_replicated"`
+	Unavailable     int           `json:"unavailable"`
+	ShardList       []shardHealth `json:"shard_list,omitempty"`
+	Advice          []string      `json:"advice"`
+}
+
+type nodeHealth struct {
+	Name       string  `json:"name"`
+	Zone       string  `json:"zone"`
+	Addr       string  `json:"addr"`
+	Up         bool    `json:"up"`
+	Lost       bool    `json:"lost"`
+	Replicas   uint32  `json:"replicas"`
+	Leaders    uint32  `json:"leaders"`
+	CPUSeconds float64 `json:"cpu_seconds"`
+	DiskBytes  uint64  `json:"disk_bytes"`
+}
+
+type shardHealth struct {
+	ID       uint64   `json:"id"`
+	Start    string   `json:"start"`
+	State    string   `json:"state"`
+	Leader   string   `json:"leader"`
+	Replicas []string `json:"replicas"`
+}
+
+func healthOf(status *api.StatusResponse, withShards bool) health {
+	duration := func(ms uint64) string { return (time.Duration(ms) * time.Millisecond).String() }
+	settings := status.GetSettings()
+	h := health{
+		Cluster: status.Cluster, Shards: len(status.Shards), Nodes: []nodeHealth{}, Advice: append([]string{}, status.Advice...),
+		Replicas: settings.GetReplicas(), Retention: duration(settings.GetRetentionMs()), RepairAfter: duration(settings.GetRepairAfterMs()),
+	}
+	for _, n := range status.Nodes {
+		h.Nodes = append(h.Nodes, nodeHealth{n.Name, n.Zone, n.Addr, n.Up, n.Lost, n.Replicas, n.Leaders, n.CpuSeconds, n.DiskBytes})
+	}
+	for _, s := range status.Shards {
+		state := "ok"
+		if s.UnderReplicated {
+			state = "under-replicated"
+			h.UnderReplicated++
+		}
+		if s.Unavailable {
+			state = "unavailable"
+			h.Unavailable++
+		}
+		if withShards {
+			h.ShardList = append(h.ShardList, shardHealth{s.Id, s.Start, state, s.Leader, s.Replicas})
+		}
+	}
+	return h
+}
+
+func (h health) print(out io.Writer) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "cluster %s: %s, %d under-replicated, %d unavailable\n", h.Cluster, count(h.Shards, "shard"), h.UnderReplicated, h.Unavailable)
+	fmt.Fprintln(w, "\nNODE\tZONE\tADDRESS\tSTATE\tREPLICAS\tLEADERS\tDISK")
+	for _, n := range h.Nodes {
+		state := "down"
+		if n.Up {
+			state = "up"
+		} else if n.Lost {
+			state = "lost"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%s\n", n.Name, n.Zone, n.Addr, state, n.Replicas, n.Leaders, humanize.IBytes(n.DiskBytes))
+	}
+	if len(h.ShardList) > 0 {
+		fmt.Fprintln(w, "\nSHARD\tSTART\tSTATE\tLEADER\tREPLICAS")
+	}
+	for _, s := range h.ShardList {
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\n", s.ID, s.Start, s.State, s.Leader, strings.Join(s.Replicas, " "))
+	}
+	for _, advice := range h.Advice {
+		fmt.Fprintf(w, "\n%s\n", advice)
+	}
+	return w.Flush()
+}

@@ -1,0 +1,132 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+func beginCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "begin",
+		Short:   "Start a transaction, and print its ID",
+		Example: "  export MEWS_TXN=$(mews begin)\n  mews cat a.txt | tr a-z A-Z | mews put b.txt\n  mews commit -m 'Shout'\n  unset MEWS_TXN",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			dir, err := a.stateDir()
+			if err != nil {
+				return err
+			}
+			c, err := a.client()
+			if err != nil {
+				return err
+			}
+			tx, err := c.BeginIn(cmd.Context(), dir)
+			if err != nil {
+				return err
+			}
+			defer tx.Close()
+			return a.report(object{"txn": tx.ID(), "snapshot": tx.Snapshot()}, "%s", tx.ID())
+		},
+	}
+}
+
+func checkCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "check",
+		Short: "Show the conflicts that a commit would meet now",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return a.inTxn(cmd.Context(), func(_ *client.Client, tx *client.Txn) error {
+				conflicts, err := tx.Check()
+				if err != nil {
+					return err
+				}
+				result := object{"txn": tx.ID(), "conflicts": escapeConflicts(conflicts)}
+				if len(conflicts) == 0 {
+					return a.report(result, "no conflicts so far")
+				}
+				return errors.Join(a.report(result, "%s", conflictLines(conflicts)),
+					workspace.Errorf(workspace.Conflicted, "%s: a commit would abort", count(len(conflicts), "conflict")))
+			})
+		},
+	}
+}
+
+func commitCommand(a *app) *cobra.Command {
+	var message string
+	cmd := &cobra.Command{
+		Use:   "commit [-m TEXT]",
+		Short: "Land all the staged changes, or none",
+		Long: `Commit lands the transaction, unless something that it read or wrote has changed.
+
+After a conflict (exit 75) the staged work stays, for "mews diff" and "mews cat" to
+show, until "mews abort". If the outcome is unknown (exit 76), commit again or ask
+"mews outcome".`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return a.inTxn(cmd.Context(), func(_ *client.Client, tx *client.Txn) error {
+				at, err := tx.Commit(message)
+				if err != nil {
+					return a.reportFailure(tx.ID(), err)
+				}
+				return a.reportVerdict(verdictOf(tx.ID(), workspace.Outcome{Committed: true, At: at}))
+			})
+		},
+	}
+	cmd.Flags().StringVarP(&message, "message", "m", "", "what the commit is for")
+	return cmd
+}
+
+func abortCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "abort",
+		Short: "End the transaction, and drop its staged changes",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return a.inTxn(cmd.Context(), func(c *client.Client, tx *client.Txn) error {
+				// An earlier commit may be on its way or have landed. Only the cluster can say "aborted".
+				outcome, askErr := c.Outcome(cmd.Context(), tx.ID())
+				if err := tx.Discard(); err != nil {
+					return err
+				}
+				switch {
+				case askErr != nil:
+					return a.reportFailure(tx.ID(), workspace.Errorf(workspace.Unknown,
+						"dropped the staged changes of %s, but if a commit was sent it may have landed: %v", tx.ID(), askErr))
+				case outcome.Committed:
+					return errors.Join(a.reportVerdict(verdictOf(tx.ID(), outcome)), errors.New("too late to abort: the transaction has committed"))
+				}
+				return a.report(verdictOf(tx.ID(), outcome), "aborted %s", tx.ID())
+			})
+		},
+	}
+}
+
+func outcomeCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "outcome ID",
+		Short: "Say whether a transaction committed or aborted",
+		Long: `Outcome prints "committed" or "aborted" first, and its answer never changes.
+To keep it so, asking about a transaction that is still open aborts it.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			id, err := workspace.ParseTxnID(args[0])
+			if err != nil {
+				return err
+			}
+			c, err := a.client()
+			if err != nil {
+				return err
+			}
+			outcome, err := c.Outcome(cmd.Context(), id)
+			if err != nil {
+				return err
+			}
+			return a.reportVerdict(verdictOf(id, outcome))
+		},
+	}
+}

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A verdict is where a transaction stands: the result of every command that may end one.
+type verdict struct {
+	Txn       workspace.TxnID      `json:"txn"`
+	Outcome   string               `json:"outcome"` // committed, aborted, unknown or open
+	At        workspace.Timestamp  `json:"at,omitempty"`
+	Reason    workspace.ErrorKind  `json:"reason,omitempty"`
+	Conflicts []workspace.Conflict `json:"conflicts,omitempty"`
+}
+
+func verdictOf(id workspace.TxnID, o workspace.Outcome) verdict {
+	if o.Committed {
+		return verdict{Txn: id, Outcome: "committed", At: o.At}
+	}
+	return verdict{Txn: id, Outcome: "aborted", Reason: o.Reason}
+}
+
+func (a *app) reportVerdict(v verdict) error {
+	text := fmt.Sprintf("%s %s", v.Outcome, v.Txn)
+	if v.At != 0 {
+		text += fmt.Sprintf(" at %d", v.At)
+	}
+	if v.Reason != "" {
+		text += fmt.Sprintf(" (%s)", v.Reason)
+	}
+	if len(v.Conflicts) > 0 {
+		text += "\n" + conflictLines(v.Conflicts)
+	}
+	v.Conflicts = escapeConflicts(v.Conflicts)
+	return a.report(v, "%s", text)
+}
+
+// reportFailure prints an abort or an unknown outcome as the result that it is,
+// with every conflict. It returns the error that the command should end with.
+func (a *app) reportFailure(id workspace.TxnID, err error) error {
+	if errors.Is(err, workspace.Unknown) {
+		return errors.Join(a.reportVerdict(verdict{Txn: id, Outcome: "unknown"}), err)
+	}
+	abort, ok := errors.AsType[*workspace.AbortError](err)
+	if !ok {
+		return err
+	}
+	advice := "try again"
+	if a.txn != "" {
+		advice = `your work is kept: "mews diff" shows it, to redo in a new transaction, and "mews abort" drops it`
+	}
+	return errors.Join(
+		a.reportVerdict(verdict{Txn: id, Outcome: "aborted", Reason: abort.Reason, Conflicts: abort.Conflicts}),
+		workspace.Errorf(abort.Reason, "nothing was committed (%s); %s", abort.Reason, advice))
+}
+
+func conflictLines(conflicts []workspace.Conflict) string {
+	lines := make([]string, len(conflicts))
+	for i, c := range conflicts {
+		lines[i] = c.String()
+	}
+	return strings.Join(lines, "\n")
+}
+
+func escapeConflicts(conflicts []workspace.Conflict) []workspace.Conflict {
+	escaped := make([]workspace.Conflict, len(conflicts))
+	for i, c := range conflicts {
+		c.Path, c.Via = workspace.Path(api.Escape(c.Path)), workspace.Path(api.Escape(c.Via))
+		escaped[i] = c
+	}
+	return escaped
+}
