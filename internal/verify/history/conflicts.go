@@ -90,7 +90,7 @@ func (c *checker) flawIn(t *txn, e *Event, conflict workspace.Conflict) string {
 		return "that commit had not yet been sent"
 	case conflict.Effect != ch.effect() && (conflict.Effect != workspace.Moved || !ch.moved):
 		return "the path was " + string(ch.effect())
-	case t.deps.all[d].strength(e) == mustNot:
+	case t.deps[d].strength(e) == mustNot:
 		return "it had done no such thing"
 	case d.judge(ch) == mustNot:
 		return "that change does not count against what it did"
@@ -108,7 +108,7 @@ type breakage struct {
 // given time, that conflicts at least so strongly with what t had done before e.
 func (c *checker) firstBreak(t *txn, e *Event, strength verdict, upTo workspace.Timestamp, wanted func(*change) bool) *breakage {
 	var found []breakage
-	for d, r := range t.deps.all {
+	for d, r := range t.deps {
 		if r.strength(e) < strength {
 			continue
 		}
@@ -133,5 +133,5 @@ func (b breakage) conflict() workspace.Conflict {
 }
 
 func (c *checker) violateOver(breach Breach, t *txn, b *breakage, format string) *Violation {
-	return c.violate(breach, t, format, b.conflict()).show(t, t.deps.all[b.dependency].must).showPath(b.by, b.path)
+	return c.violate(breach, t, format, b.conflict()).show(t, t.deps[b.dependency].must).showPath(b.by, b.path)
 }

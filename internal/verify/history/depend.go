@@ -6,71 +6,8 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// A dependency is one row of the conflict table, applied to one path.
-type dependency struct {
-	why workspace.Dependency
-	via workspace.Path
-}
-
-// A verdict is what the promises say about a change that meets a dependency.
-// Where they are silent either answer passes, if the result is serializable.
-type verdict int
-
-const (
-	mustNot verdict = iota // conflict
-	may
-	must
-)
-
-// judge is the conflict table.
-func (d dependency) judge(ch *change) verdict {
-	self, below := ch.path == d.via, ch.path != d.via && d.via.Contains(ch.path)
-	result := mustNot
-	switch d.why {
-	case workspace.Read, workspace.Absent, workspace.Wrote:
-		if self {
-			result = must
-		}
-	case workspace.TookTree:
-		if self || below {
-			result = must
-		}
-	case workspace.Listed, workspace.Walked:
-		shown := below && (d.why == workspace.Walked || ch.path.Parent() == d.via)
-		if self && ch.before != "" || shown && ch.before != ch.after {
-			result = must
-		} else if self || shown && ch.after == Dir {
-			result = may // both sides made the directory, or a name went and came back
-		}
-	case workspace.MadeIn:
-		if self && (ch.before != "" || ch.after != Dir) {
-			result = must
-		} else if self && !ch.shared {
-			result = may // a parent that one side merely needed, and the other made on purpose
-		}
-	}
-	if ch.idle {
-		return min(result, may)
-	}
-	return result
-}
-
-// candidates is every change in (from, to] that d might not be indifferent to.
-func (d dependency) candidates(l changeLog, from, to workspace.Timestamp) []*change {
-	own := between(l.at[d.via], from, to)
-	switch d.why {
-	case workspace.Listed:
-		return slices.Concat(own, between(l.in[d.via], from, to))
-	case workspace.Walked, workspace.TookTree:
-		return slices.Concat(own, between(l.under[d.via], from, to))
-	}
-	return own
-}
-
 // dependencies are all that one transaction relies on, as they build up call by call.
-type dependencies struct {
-	all map[dependency]reliance
-}
+type dependencies map[dependency]reliance
 
 // A reliance says from which call on a dependency may be enforced, and must be. Nil is never.
 type reliance struct {
@@ -88,19 +25,19 @@ func (r reliance) strength(e *Event) verdict {
 	return mustNot
 }
 
-func (ds *dependencies) add(e *Event, strength verdict, why workspace.Dependency, via workspace.Path) {
-	r := ds.all[dependency{why, via}]
+func (ds dependencies) add(e *Event, strength verdict, why workspace.Dependency, via workspace.Path) {
+	r := ds[dependency{why, via}]
 	if r.may == nil {
 		r.may = e
 	}
 	if r.must == nil && strength == must {
 		r.must = e
 	}
-	ds.all[dependency{why, via}] = r
+	ds[dependency{why, via}] = r
 }
 
 // look notes that e learned what is at p, which the snapshot says is there or not.
-func (ds *dependencies) look(e *Event, strength verdict, snapshot tree, p workspace.Path) {
+func (ds dependencies) look(e *Event, strength verdict, snapshot tree, p workspace.Path) {
 	if snapshot.get(p).Kind == "" {
 		ds.add(e, strength, workspace.Absent, p)
 	} else {
@@ -110,9 +47,9 @@ func (ds *dependencies) look(e *Event, strength verdict, snapshot tree, p worksp
 
 // owns reports whether the transaction has already changed p or a directory
 // above it. What it finds there is its own doing, and that change conflicts anyway.
-func (ds *dependencies) owns(p workspace.Path) bool {
+func (ds dependencies) owns(p workspace.Path) bool {
 	for ; p != workspace.Root; p = p.Parent() {
-		if ds.all[dependency{workspace.Wrote, p}].must != nil {
+		if ds[dependency{workspace.Wrote, p}].must != nil {
 			return true
 		}
 	}
@@ -120,7 +57,7 @@ func (ds *dependencies) owns(p workspace.Path) bool {
 }
 
 // note adds what the call e relies on. It comes before the call is run on v.
-func (ds *dependencies) note(e *Event, snapshot tree, v *view) {
+func (ds dependencies) note(e *Event, snapshot tree, v *view) {
 	ds.noteGlances(e, snapshot, v)
 	switch {
 	case !e.Answered():
@@ -133,22 +70,21 @@ func (ds *dependencies) note(e *Event, snapshot tree, v *view) {
 
 // noteGlances allows for what a client may have had to look at in order to
 // answer e, whether the call then succeeded, was refused or timed out.
-func (ds *dependencies) noteGlances(e *Event, snapshot tree, v *view) {
+func (ds dependencies) noteGlances(e *Event, snapshot tree, v *view) {
 	if (e.Op == Write || e.Op == MkdirAll) && e.Err == "" {
 		return // these are blind
 	}
-	paths := []workspace.Path{e.Path, e.To}
-	if e.Err != "" && e.Op == Mkdir {
-		paths = append(paths, e.Path.Parent())
+	paths := []workspace.Path{e.Path}
+	if e.Op == Rename {
+		paths = append(paths, e.To)
 	}
 	for _, p := range paths {
-		if p == workspace.Root && p != e.Path {
-			continue
+		if e.Err == workspace.NotDir || e.Op.mutates() {
+			if obstacle, blocked := v.obstacle(p); blocked {
+				ds.look(e, may, snapshot, v.source(obstacle))
+			}
 		}
-		if obstacle, blocked := v.obstacle(p); blocked && (e.Err == workspace.NotDir || e.Op.mutates()) {
-			ds.look(e, may, snapshot, v.source(obstacle))
-		}
-		for _, p := range []workspace.Path{p, v.source(p)} {
+		for _, p := range slices.Compact([]workspace.Path{p, v.source(p)}) {
 			ds.look(e, may, snapshot, p)
 			switch e.Op {
 			case List, Remove:
@@ -160,7 +96,7 @@ func (ds *dependencies) noteGlances(e *Event, snapshot tree, v *view) {
 	}
 }
 
-func (ds *dependencies) noteObservation(e *Event, snapshot tree, v *view) {
+func (ds dependencies) noteObservation(e *Event, snapshot tree, v *view) {
 	_, ownParent := v.was[e.Path]
 	switch {
 	case ds.owns(e.Path):
@@ -173,7 +109,7 @@ func (ds *dependencies) noteObservation(e *Event, snapshot tree, v *view) {
 	}
 }
 
-func (ds *dependencies) noteChange(e *Event, v *view) {
+func (ds dependencies) noteChange(e *Event, v *view) {
 	switch e.Op {
 	case Write, Link, Mkdir:
 		ds.noteName(e, v, e.Path)
@@ -182,7 +118,7 @@ func (ds *dependencies) noteChange(e *Event, v *view) {
 		ds.noteName(e, v, e.Path)
 		ds.add(e, may, workspace.MadeIn, e.Path)
 	case Chmod:
-		if v.get(e.Path).Executable != e.Entry.Executable {
+		if n := v.get(e.Path); n.Kind == File && n.Executable != e.Entry.Executable {
 			ds.noteWrite(e, e.Path)
 		}
 		ds.add(e, may, workspace.Wrote, e.Path)
@@ -196,7 +132,7 @@ func (ds *dependencies) noteChange(e *Event, v *view) {
 	}
 }
 
-func (ds *dependencies) noteWrite(e *Event, p workspace.Path) {
+func (ds dependencies) noteWrite(e *Event, p workspace.Path) {
 	if ds.owns(p) {
 		ds.add(e, may, workspace.Wrote, p)
 	} else {
@@ -205,7 +141,7 @@ func (ds *dependencies) noteWrite(e *Event, p workspace.Path) {
 }
 
 // noteName adds the parents of p, if p is a new name: the missing ones, and the first that exists.
-func (ds *dependencies) noteName(e *Event, v *view, p workspace.Path) {
+func (ds dependencies) noteName(e *Event, v *view, p workspace.Path) {
 	isNew := v.get(p).Kind == ""
 	for dir := range p.Ancestors() {
 		if isNew && !ds.owns(dir) {
@@ -218,7 +154,7 @@ func (ds *dependencies) noteName(e *Event, v *view, p workspace.Path) {
 }
 
 // noteTaking adds the removal or renaming of e.Path, with all that is under it.
-func (ds *dependencies) noteTaking(e *Event, v *view) {
+func (ds dependencies) noteTaking(e *Event, v *view) {
 	if _, touched := v.was[e.Path]; v.get(e.Path).Kind == Dir && !touched && !ds.owns(e.Path) {
 		ds.add(e, must, workspace.TookTree, e.Path)
 	}

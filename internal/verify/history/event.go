@@ -39,10 +39,10 @@ const (
 	Walk  Op = "walk"  // Items
 	Audit Op = "audit" // a Walk of the whole recorded tree, followed by a Read of each file
 
-	Write     Op = "write"     // Entry; makes missing parents
+	Write     Op = "write"     // Entry; makes missing parents; a file that exists keeps its mode
 	Link      Op = "link"      // as Write, but makes a symbolic link, and refuses a name that is taken
 	Chmod     Op = "chmod"     // Entry.Executable
-	Mkdir     Op = "mkdir"     // needs its parent, and refuses a name that is taken
+	Mkdir     Op = "mkdir"     // makes missing parents, and refuses a name that is taken
 	MkdirAll  Op = "mkdir-all" // makes the path as it would a missing parent
 	Remove    Op = "remove"
 	RemoveAll Op = "remove-all"

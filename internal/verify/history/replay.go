@@ -35,7 +35,7 @@ func (c *checker) replay() {
 func (c *checker) replaySnapshot(t *txn, snapshot tree) {
 	v := newView(snapshot.clone())
 	if len(t.commits) > 0 || slices.ContainsFunc(t.calls, func(e *Event) bool { return e.Op == Precheck }) {
-		t.deps = &dependencies{all: map[dependency]reliance{}}
+		t.deps = dependencies{}
 	}
 	for _, e := range t.calls {
 		if !e.Op.onTree() {

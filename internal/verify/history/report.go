@@ -54,11 +54,11 @@ func (r *Report) Err() error {
 	for _, v := range r.Violations {
 		counts[v.Breach]++
 	}
-	text := fmt.Sprintf("promises were broken: %v", counts)
+	parts := []string{fmt.Sprintf("promises were broken: %v", counts)}
 	for _, v := range r.Violations[:min(len(r.Violations), shown)] {
-		text += "\n\n" + v.String()
+		parts = append(parts, v.String())
 	}
-	return errors.New(text)
+	return errors.New(strings.Join(parts, "\n\n"))
 }
 
 // A Violation is one broken promise, with the calls that prove it.

@@ -1,8 +1,6 @@
 package history
 
 import (
-	"cmp"
-
 	"github.com/google/btree"
 
 	"github.com/kestrel-works/mews/workspace"
@@ -10,7 +8,7 @@ import (
 
 // A node is an entry at a path. It is never changed once it is in a tree.
 type node struct {
-	path, parent workspace.Path
+	path workspace.Path
 	Entry
 	// madeBy is a directory's identity: it tells one that came back from one that was made again.
 	madeBy *Event
@@ -18,13 +16,19 @@ type node struct {
 
 // A tree is one state of the file system, with no versions. A copy costs nothing until it is changed.
 type tree struct {
-	nodes *btree.BTreeG[node]
+	nodes *btree.BTreeG[slot]
 }
 
+// A slot's key sorts the children of each directory together.
+type slot struct {
+	key string
+	*node
+}
+
+func keyOf(p workspace.Path) string { return string(p.Parent()) + "\x00" + p.Name() }
+
 func newTree() tree {
-	return tree{btree.NewG(8, func(a, b node) bool {
-		return cmp.Or(cmp.Compare(a.parent, b.parent), cmp.Compare(a.path, b.path)) < 0
-	})}
+	return tree{btree.NewG(8, func(a, b slot) bool { return a.key < b.key })}
 }
 
 func (t tree) clone() tree { return tree{t.nodes.Clone()} }
@@ -34,24 +38,26 @@ func (t tree) get(p workspace.Path) node {
 	if p == workspace.Root {
 		return node{Entry: Entry{Kind: Dir}}
 	}
-	n, _ := t.nodes.Get(node{path: p, parent: p.Parent()})
-	return n
+	if s, ok := t.nodes.Get(slot{key: keyOf(p)}); ok {
+		return *s.node
+	}
+	return node{}
 }
 
 // set puts n at p, or clears p if n has no kind. It leaves what is under p alone.
 func (t tree) set(p workspace.Path, n node) {
-	n.path, n.parent = p, p.Parent()
+	n.path = p
 	if n.Kind == "" {
-		t.nodes.Delete(n)
+		t.nodes.Delete(slot{key: keyOf(p)})
 	} else {
-		t.nodes.ReplaceOrInsert(n)
+		t.nodes.ReplaceOrInsert(slot{keyOf(p), &n})
 	}
 }
 
 func (t tree) children(dir workspace.Path) []node {
 	var nodes []node
-	t.nodes.AscendRange(node{parent: dir}, node{parent: dir + "\x00"}, func(n node) bool {
-		nodes = append(nodes, n)
+	t.nodes.AscendRange(slot{key: string(dir) + "\x00"}, slot{key: string(dir) + "\x01"}, func(s slot) bool {
+		nodes = append(nodes, *s.node)
 		return true
 	})
 	return nodes

@@ -19,8 +19,8 @@ type txn struct {
 	commits []*Event
 	told    []*Event // every reply that gave an outcome, in the order received
 
-	deps   *dependencies // once replayed, if it asked for a verdict on them
-	misled bool          // it got a wrong answer, so nothing else that it did is held against the cluster
+	deps   dependencies // once replayed, if it asked for a verdict on them
+	misled bool         // it got a wrong answer, so nothing else that it did is held against the cluster
 }
 
 func (t *txn) snapshot() workspace.Timestamp { return t.begin.Snapshot }

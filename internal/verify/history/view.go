@@ -25,17 +25,16 @@ func (v *view) refusals(e *Event) []workspace.ErrorKind {
 		}
 	}
 	kind := v.get(e.Path).Kind
-	_, blocked := v.obstacle(e.Path)
-	refuse(blocked, workspace.NotDir, workspace.NotExist)
+	if kind == "" {
+		_, blocked := v.obstacle(e.Path)
+		refuse(blocked, workspace.NotDir, workspace.NotExist)
+	}
 
 	switch e.Op {
 	case Write:
 		refuse(kind == Dir, workspace.IsDir)
-	case Link:
+	case Link, Mkdir:
 		refuse(kind != "", workspace.Exist)
-	case Mkdir:
-		refuse(kind != "", workspace.Exist)
-		refuse(v.get(e.Path.Parent()).Kind == "", workspace.NotExist)
 	case MkdirAll:
 		refuse(kind != "" && kind != Dir, workspace.NotDir, workspace.Exist)
 	case RemoveAll:
@@ -125,10 +124,16 @@ func (v *view) apply(e *Event) {
 	old, dir := v.get(e.Path), node{Entry: Entry{Kind: Dir}, madeBy: e}
 	switch e.Op {
 	case Write, Link:
-		v.place(e, e.Path, node{Entry: e.Entry})
+		entry := e.Entry
+		if old.Kind == File {
+			entry.Executable = old.Executable
+		}
+		v.place(e, e.Path, node{Entry: entry})
 	case Chmod:
-		old.Executable = e.Entry.Executable && old.Kind == File
-		v.touch(e.Path, old)
+		if old.Kind == File {
+			old.Executable = e.Entry.Executable
+			v.touch(e.Path, old)
+		}
 	case Mkdir, MkdirAll:
 		if old.Kind == "" {
 			v.place(e, e.Path, dir)

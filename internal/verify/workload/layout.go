@@ -1,0 +1,58 @@
+package workload
+
+import (
+	"fmt"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// The tree has several areas, each meant to be a shard:
+//
+//	ROOT/area0/hot/    a few names that the editors fight over
+//	ROOT/area0/wide/   this area's share of the files that are always written together
+//	ROOT/area0/held/   files that only one transaction ever touches
+const areas = 8
+
+// WideFiles is how many files a wide commit changes, evenly over all the shards.
+const WideFiles = 200
+
+// Cuts lists the directories at which to cut shards, for a workload under root.
+// One area is cut again, so that its renames and walks cross shards too.
+func Cuts(root workspace.Path) []string {
+	cuts := []string{string(area(root, 0).Join("hot/d0"))}
+	for i := range areas {
+		cuts = append(cuts, string(area(root, i)))
+	}
+	return cuts
+}
+
+func area(root workspace.Path, i int) workspace.Path { return root.Join(fmt.Sprint("area", i)) }
+
+func (a *agent) wideDir(i int) workspace.Path { return area(a.config.Root, i%areas).Join("wide") }
+
+func (a *agent) wideFile(i int) workspace.Path { return a.wideDir(i).Join(fmt.Sprint("w", i)) }
+
+// hotAreas of the areas are contended: few enough that transactions often meet.
+const hotAreas = 4
+
+// hotDir is the name of a directory, which may or may not be there. The name x
+// also serves for files, so that kinds change and files stand in the way.
+func (a *agent) hotDir() workspace.Path {
+	return area(a.config.Root, a.rng.IntN(hotAreas)).Join(pick(a, "hot", "hot", "hot", "hot/d0", "hot/d0", "hot/d1", "hot/x", "hot/d0/d1"))
+}
+
+// hotSubdir is a directory to make, move or remove. The areas' own go only seldom.
+func (a *agent) hotSubdir() workspace.Path {
+	for {
+		if dir := a.hotDir(); dir.Name() != "hot" || a.oneIn(10) {
+			return dir
+		}
+	}
+}
+
+func (a *agent) hotFile() workspace.Path { return a.hotDir().Join(pick(a, "f0", "f1", "f2", "x")) }
+
+// Links have a name of their own, so that no other call ever has one to follow.
+func (a *agent) hotLink() workspace.Path { return a.hotDir().Join(linkName) }
+
+const linkName = "link"
