@@ -1,0 +1,133 @@
+package bench
+
+import (
+	"errors"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/verify/bench/content"
+	"github.com/kestrel-works/mews/internal/verify/bench/ledger"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Each call that a step makes goes to the SDK, is timed, and is recorded for the ledger.
+
+func (a *attempt) Read(p workspace.Path) (workspace.Kind, error) {
+	_, kind, err := a.read(p)
+	return kind, err
+}
+
+func (a *attempt) read(p workspace.Path) ([]byte, workspace.Kind, error) {
+	start := time.Now()
+	data, err := a.tx.ReadFile(a.name(p))
+	var answer ledger.Answer
+	switch {
+	case err == nil:
+		answer.Kind, answer.Size = workspace.File, int64(len(data))
+	case errors.Is(err, workspace.IsDir):
+		answer.Kind, err = workspace.Dir, nil
+	case errors.Is(err, workspace.NotExist):
+		err = nil
+	}
+	if len(data) > smallReadBytes {
+		a.meter.time(largeReads, start, err)
+	} else {
+		a.meter.time(reads, start, err)
+	}
+	if answer.Kind == workspace.File {
+		answer.Sum = content.Sum(data)
+	}
+	return data, answer.Kind, a.called(ledger.Call{Op: ledger.Read, Path: p, Answer: answer}, err)
+}
+
+func (a *attempt) Stat(p workspace.Path) (workspace.Kind, error) {
+	start := time.Now()
+	info, err := a.tx.Lstat(a.name(p))
+	var answer ledger.Answer
+	if err == nil {
+		e := info.Sys().(*api.Entry)
+		answer = ledger.Answer{Kind: workspace.Kind(e.Kind), Size: int64(e.Size), Version: workspace.Timestamp(e.Version)}
+	} else if errors.Is(err, workspace.NotExist) {
+		err = nil
+	}
+	a.meter.time(reads, start, err)
+	return answer.Kind, a.called(ledger.Call{Op: ledger.Stat, Path: p, Answer: answer}, err)
+}
+
+func (a *attempt) List(p workspace.Path, deep bool) error {
+	op, list := ledger.List, a.readDir
+	if deep {
+		op, list = ledger.Walk, a.walk
+	}
+	start := time.Now()
+	answer := ledger.Answer{Kind: workspace.Dir}
+	err := list(p, &answer)
+	if errors.Is(err, workspace.NotDir) {
+		answer.Kind, err = workspace.File, nil
+	} else if errors.Is(err, workspace.NotExist) {
+		answer.Kind, err = workspace.None, nil
+	}
+	a.meter.time(lists, start, err)
+	return a.called(ledger.Call{Op: op, Path: p, Answer: answer}, err)
+}
+
+func (a *attempt) readDir(dir workspace.Path, answer *ledger.Answer) error {
+	entries, err := a.tx.ReadDir(a.name(dir))
+	for _, e := range entries {
+		kind := workspace.Symlink
+		if e.IsDir() {
+			kind = workspace.Dir
+		} else if e.Type().IsRegular() {
+			kind = workspace.File
+		}
+		answer.AddName(dir.Join(e.Name()), kind)
+	}
+	return err
+}
+
+func (a *attempt) walk(dir workspace.Path, answer *ledger.Answer) error {
+	return a.tx.Walk(a.name(dir), func(name string, kind workspace.Kind) error {
+		p := workspace.Path(name)
+		if a.root.Contains(p) { // otherwise it is wrong, and stays so
+			p = p.Rebase(a.root, workspace.Root)
+		}
+		answer.AddName(p, kind)
+		return nil
+	})
+}
+
+func (a *attempt) Write(p workspace.Path, size int64) error {
+	return a.write(p, a.content(a.tx.ID().String(), p, size).Bytes())
+}
+
+func (a *attempt) write(p workspace.Path, data []byte) error {
+	answer := ledger.Answer{Size: int64(len(data)), Sum: content.Sum(data)}
+	return a.placed(ledger.Call{Op: ledger.Write, Path: p, Answer: answer}, a.tx.WriteFile(a.name(p), data, 0o644))
+}
+
+func (a *attempt) Rename(from, to workspace.Path) error {
+	return a.placed(ledger.Call{Op: ledger.Rename, Path: from, To: to}, a.tx.Rename(a.name(from), a.name(to)))
+}
+
+func (a *attempt) Remove(p workspace.Path) error {
+	return a.called(ledger.Call{Op: ledger.Remove, Path: p}, a.tx.RemoveAll(a.name(p)))
+}
+
+// placed records a call that may find a file where a parent should be.
+func (a *attempt) placed(c ledger.Call, err error) error {
+	if errors.Is(err, workspace.NotDir) {
+		c.Answer.Blocked, err = true, nil
+	}
+	return a.called(c, err)
+}
+
+// called records c unless it failed.
+func (a *attempt) called(c ledger.Call, err error) error {
+	if err == nil {
+		a.record.Called(c)
+	}
+	return err
+}
+
+// name is where a path of the trace is in the cluster.
+func (a *attempt) name(p workspace.Path) string { return string(a.root.Join(string(p))) }

@@ -1,0 +1,182 @@
+package model
+
+import (
+	"iter"
+	"maps"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Txn reads one snapshot of a Tree, beneath its own changes.
+type Txn struct {
+	tree     *Tree
+	snapshot workspace.Timestamp
+	relies   []reliance
+	staged   map[workspace.Path]change // a directory that is removed or moved is staged entry by entry
+}
+
+// A change is what a path is to become.
+type change struct {
+	Entry
+	shared bool   // a missing parent, which others may make too
+	patch  *patch // to be applied to the newest version, whatever that is by then
+}
+
+// Begin opens a transaction at a snapshot that has not been forgotten.
+func (t *Tree) Begin(snapshot workspace.Timestamp) *Txn {
+	return &Txn{tree: t, snapshot: snapshot, staged: map[workspace.Path]change{}}
+}
+
+// Read returns what is at p, and whether this transaction put it there.
+func (t *Txn) Read(p workspace.Path) (e Entry, own bool) {
+	c, own := t.staged[p]
+	if !own || c.patch != nil {
+		t.rely(workspace.Read, p)
+	}
+	if own {
+		return c.Entry, true
+	}
+	return t.tree.nodes[p].at(t.snapshot), false
+}
+
+// List relies on the names in p, or on all under it, and yields them in no order.
+func (t *Txn) List(p workspace.Path, deep bool) iter.Seq2[workspace.Path, Entry] {
+	if deep {
+		t.rely(workspace.Walked, p)
+	} else {
+		t.rely(workspace.Listed, p)
+	}
+	return t.under(p, deep)
+}
+
+// Write makes p a file. It reports false, and changes nothing, if a file is where a parent should be.
+func (t *Txn) Write(p workspace.Path, size int64, sum uint64) bool {
+	if !t.makeRoom(p) {
+		return false
+	}
+	t.put(p, Entry{Kind: workspace.File, Size: size, Sum: sum})
+	return true
+}
+
+// Remove deletes p and all under it, and returns what it took.
+func (t *Txn) Remove(p workspace.Path) map[workspace.Path]Entry {
+	taken := maps.Collect(t.under(p, true))
+	taken[p] = t.See(p)
+	t.rely(workspace.TookTree, p)
+	for q := range taken {
+		t.staged[q] = change{}
+	}
+	return taken
+}
+
+// Rename moves from to a path that is free. It fails as Write does.
+func (t *Txn) Rename(from, to workspace.Path) bool {
+	if !t.makeRoom(to) {
+		return false
+	}
+	for p, e := range t.Remove(from) {
+		e.At = 0
+		t.put(p.Rebase(from, to), e)
+	}
+	return true
+}
+
+// Commit applies the changes, whatever their conflicts, above every earlier commit.
+func (t *Txn) Commit(id workspace.TxnID, at workspace.Timestamp) {
+	for p, c := range t.changes() {
+		newest := t.tree.nodes[p].at(at)
+		if c.shared && newest.Kind == workspace.Dir {
+			continue
+		}
+		if c.patch != nil {
+			c.Size = newest.Size + c.patch.appended
+		}
+		c.At = at
+		t.tree.add(p, version{c.Entry, id, c.patch})
+	}
+	t.tree.now = at
+}
+
+// Changed reports whether there is anything to commit.
+func (t *Txn) Changed() bool {
+	for range t.changes() {
+		return true
+	}
+	return false
+}
+
+// changes leaves out what was made and then removed again.
+func (t *Txn) changes() iter.Seq2[workspace.Path, change] {
+	return func(yield func(workspace.Path, change) bool) {
+		for p, c := range t.staged {
+			if (c.Kind != workspace.None || t.tree.nodes[p].at(t.snapshot).Kind != workspace.None) && !yield(p, c) {
+				return
+			}
+		}
+	}
+}
+
+func (t *Txn) put(p workspace.Path, e Entry) {
+	t.rely(workspace.Wrote, p)
+	t.staged[p] = change{Entry: e}
+}
+
+// makeRoom stages the parents that p lacks, unless a file is in the way.
+func (t *Txn) makeRoom(p workspace.Path) bool {
+	if t.See(p).Kind != workspace.None {
+		return true
+	}
+	nearest := p.Parent()
+	for t.See(nearest).Kind == workspace.None {
+		nearest = nearest.Parent()
+	}
+	if t.See(nearest).Kind != workspace.Dir {
+		for dir := p.Parent(); nearest.Contains(dir); dir = dir.Parent() {
+			t.Read(dir)
+		}
+		return false
+	}
+	for dir := p.Parent(); dir != nearest; dir = dir.Parent() {
+		_, removed := t.staged[dir]
+		t.staged[dir] = change{Entry: Entry{Kind: workspace.Dir}, shared: !removed}
+		t.rely(workspace.MadeIn, dir)
+	}
+	t.rely(workspace.MadeIn, nearest)
+	return true
+}
+
+// See looks at p without relying on it.
+func (t *Txn) See(p workspace.Path) Entry {
+	if c, ok := t.staged[p]; ok {
+		return c.Entry
+	}
+	return t.tree.nodes[p].at(t.snapshot)
+}
+
+// under yields what is in dir, or anywhere below it, without relying on it.
+func (t *Txn) under(dir workspace.Path, deep bool) iter.Seq2[workspace.Path, Entry] {
+	return func(yield func(workspace.Path, Entry) bool) {
+		for p, c := range t.staged {
+			inside := p != dir && (p.Parent() == dir || deep && dir.Contains(p))
+			if inside && c.Kind != workspace.None && !yield(p, c.Entry) {
+				return
+			}
+		}
+		if top := t.tree.nodes[dir]; top != nil {
+			t.unstaged(top, deep, yield)
+		}
+	}
+}
+
+func (t *Txn) unstaged(dir *node, deep bool, yield func(workspace.Path, Entry) bool) bool {
+	for _, n := range dir.children {
+		_, staged := t.staged[n.path]
+		if e := n.at(t.snapshot); !staged && e.Kind != workspace.None && !yield(n.path, e) {
+			return false
+		}
+		if deep && !t.unstaged(n, true, yield) {
+			return false
+		}
+	}
+	return true
+}
