@@ -61,9 +61,9 @@ func (l *listing) add(item any, line string) error {
 
 func (l *listing) end() error {
 	if l.started {
-		l.w.WriteString("]\n")
+		fmt.Fprintln(l.w, "]")
 	} else if l.json {
-		l.w.WriteString("[]\n")
+		fmt.Fprintln(l.w, "[]")
 	}
 	return l.w.Flush()
 }
