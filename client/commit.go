@@ -53,15 +53,7 @@ func (t *Txn) check(commit *api.CommitRequest) ([]workspace.Conflict, error) {
 func (t *Txn) Commit(message string) (workspace.Timestamp, error) {
 	req, again, err := t.freeze(message)
 	if err != nil {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		if t.committed != 0 {
-			return t.committed, nil
-		}
-		if t.draft.ended || t.draft.sends > 0 { // another call or process may have landed it
-			return 0, t.unknown(err)
-		}
-		return 0, failed("commit", workspace.Root, err)
+		return t.notSent(err)
 	}
 	resp, inDoubt, err := t.send(req)
 	if errors.Is(err, workspace.MissingChunk) && !inDoubt && t.renewChunks(req) {
@@ -99,6 +91,19 @@ func (t *Txn) freeze(message string) (req *api.CommitRequest, again bool, err er
 		return t.record(edit{sends: 1})
 	})
 	return req, again, err
+}
+
+// notSent answers a Commit that could not start, perhaps because another got there first.
+func (t *Txn) notSent(err error) (workspace.Timestamp, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case t.draft.landed != 0:
+		return t.draft.landed, nil
+	case t.draft.sends > 0:
+		return 0, t.unknown(err)
+	}
+	return 0, failed("commit", workspace.Root, err)
 }
 
 // send offers the same request to one node after another. It is in doubt once any
@@ -164,10 +169,8 @@ func (t *Txn) settle() (*api.CommitResponse, error) {
 func (t *Txn) conclude(req *api.CommitRequest, resp *api.CommitResponse) (workspace.Timestamp, error) {
 	switch outcome := api.ToOutcome(resp.Outcome); resp.GetOutcome().GetState() {
 	case api.Outcome_COMMITTED:
-		t.mu.Lock()
-		t.committed = outcome.At
-		t.mu.Unlock()
-		_ = t.locked(t.end) // it has landed; a journal left behind is frozen, and harms nothing
+		// It has landed whether or not this works. A journal left behind is frozen, and harms nothing.
+		_ = t.locked(func() error { return t.end(outcome.At) })
 		return outcome.At, nil
 	case api.Outcome_ABORTED:
 		abort := &workspace.AbortError{Txn: t.id, Reason: outcome.Reason, Conflicts: api.ToConflicts(resp.Conflicts)}

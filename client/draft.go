@@ -17,8 +17,9 @@ type draft struct {
 	overflowed bool
 	// sends counts the commits that were started and not refused outright. While
 	// there is one, the changes are frozen: they may be what has landed.
-	sends int
-	ended bool // committed or discarded
+	sends  int
+	ended  bool                // committed or discarded
+	landed workspace.Timestamp // if committed
 }
 
 // An observation is something in the snapshot that the caller may have acted on.
@@ -29,12 +30,13 @@ type observation struct {
 
 // An edit is one step of a draft, taken whole or not at all.
 type edit struct {
-	reads []observation
-	at    workspace.Timestamp // of the reads
-	drop  []workspace.Path    // goes before set
-	set   []*Change
-	sends int
-	end   bool
+	reads  []observation
+	at     workspace.Timestamp // of the reads
+	drop   []workspace.Path    // goes before set
+	set    []*Change
+	sends  int
+	end    bool
+	landed workspace.Timestamp
 }
 
 func newDraft() draft {
@@ -58,7 +60,7 @@ func (d *draft) apply(e edit) {
 		d.set(c)
 	}
 	d.sends += e.sends
-	d.ended = d.ended || e.end
+	d.ended, d.landed = d.ended || e.end, max(d.landed, e.landed)
 }
 
 func (d *draft) has(o observation) bool {

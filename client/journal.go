@@ -80,8 +80,8 @@ func (j *journal) lock(apply func(edit)) error {
 		return workspace.Errorf(workspace.Invalid, "the transaction was closed; resume it")
 	}
 	if err := j.flock.Lock(); errors.Is(err, fs.ErrNotExist) {
-		apply(edit{end: true})
-		return nil
+		// It has ended, and the file that we still have open says how.
+		defer apply(edit{end: true})
 	} else if err != nil {
 		return err
 	}

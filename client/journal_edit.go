@@ -9,12 +9,13 @@ import (
 
 // A storedEdit is an edit as a journal holds it. Paths are escaped as in the API.
 type storedEdit struct {
-	Reads []storedRead        `json:"reads,omitempty"`
-	At    workspace.Timestamp `json:"at,omitempty"`
-	Drop  []string            `json:"drop,omitempty"`
-	Set   []storedChange      `json:"set,omitempty"`
-	Sends int                 `json:"sends,omitempty"`
-	End   bool                `json:"end,omitempty"`
+	Reads  []storedRead        `json:"reads,omitempty"`
+	At     workspace.Timestamp `json:"at,omitempty"`
+	Drop   []string            `json:"drop,omitempty"`
+	Set    []storedChange      `json:"set,omitempty"`
+	Sends  int                 `json:"sends,omitempty"`
+	End    bool                `json:"end,omitempty"`
+	Landed workspace.Timestamp `json:"landed,omitempty"`
 }
 
 type storedRead struct {
@@ -29,7 +30,7 @@ type storedChange struct {
 }
 
 func encodeEdit(e edit) ([]byte, error) {
-	out := storedEdit{At: e.at, Sends: e.sends, End: e.end}
+	out := storedEdit{At: e.at, Sends: e.sends, End: e.end, Landed: e.landed}
 	for _, o := range e.reads {
 		out.Reads = append(out.Reads, storedRead{api.Escape(o.path), o.how})
 	}
@@ -51,7 +52,7 @@ func decodeEdit(payload []byte) (edit, error) {
 	if err := json.Unmarshal(payload, &in); err != nil {
 		return edit{}, err
 	}
-	e := edit{at: in.At, sends: in.Sends, end: in.End}
+	e := edit{at: in.At, sends: in.Sends, end: in.End, landed: in.Landed}
 	for _, o := range in.Reads {
 		e.reads = append(e.reads, observation{decodePath(o.Path), o.How})
 	}

@@ -130,19 +130,28 @@ func (t *Txn) follow(p workspace.Path, withContent bool) (item, error) {
 
 // read returns what the transaction sees at p, and records what that rests on.
 func (t *Txn) read(p workspace.Path, withContent bool) (item, error) {
-	var at place
-	if err := t.locked(func() error { at = t.draft.find(p); return nil }); err != nil {
+	at, err := t.find(p)
+	if err != nil {
 		return item{}, err
 	}
-	if at.staged != nil {
-		return at.staged.item(withContent), nil
-	}
-	if !at.shows {
-		return item{}, errNotExist
-	}
-	it, err := t.readSnapshot(at.source, withContent)
+	it, err := t.readAt(at, withContent)
 	it.path = p
 	return it, err
+}
+
+func (t *Txn) find(p workspace.Path) (at place, err error) {
+	err = t.locked(func() error { at = t.draft.find(p); return nil })
+	return at, err
+}
+
+func (t *Txn) readAt(at place, withContent bool) (item, error) {
+	switch {
+	case at.staged != nil:
+		return at.staged.item(withContent), nil
+	case at.shows:
+		return t.readSnapshot(at.source, withContent)
+	}
+	return item{}, errNotExist
 }
 
 func (t *Txn) readSnapshot(p workspace.Path, withContent bool) (item, error) {

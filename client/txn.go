@@ -26,11 +26,10 @@ type Txn struct {
 	snapshot workspace.Timestamp
 	home     atomic.Int32 // the node that last answered, and so has caught up with the snapshot
 
-	mu        sync.Mutex // never held across a request
-	draft     draft
-	facts     facts
-	journal   *journal // nil unless the transaction is kept on disk
-	committed workspace.Timestamp
+	mu      sync.Mutex // never held across a request
+	draft   draft
+	facts   facts
+	journal *journal // nil unless the transaction is kept on disk
 }
 
 // Begin starts a transaction that sees every commit acknowledged so far.
@@ -81,7 +80,7 @@ func (t *Txn) Changes() []Change {
 // On a transaction that has ended it does nothing, so it can be deferred.
 func (t *Txn) Discard() error {
 	err := t.locked(func() error {
-		if err := t.end(); err != nil {
+		if err := t.end(0); err != nil {
 			return err
 		}
 		t.draft.overlay = newOverlay()
@@ -134,9 +133,9 @@ func (t *Txn) observe(reads ...observation) error {
 	return t.record(edit{reads: reads, at: t.snapshot})
 }
 
-// end needs the lock.
-func (t *Txn) end() error {
-	if err := t.record(edit{end: true}); err != nil || t.journal == nil {
+// end is for a transaction that has landed, or with zero, is discarded. It needs the lock.
+func (t *Txn) end(landed workspace.Timestamp) error {
+	if err := t.record(edit{end: true, landed: landed}); err != nil || t.journal == nil {
 		return err
 	}
 	return t.journal.remove()

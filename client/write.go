@@ -53,19 +53,26 @@ func checkContent(c *api.Content) error {
 
 // put takes over content.
 func (t *Txn) put(p workspace.Path, content *api.Content, perm fs.FileMode, keepMode bool) error {
+	c, err := t.newPut(p, content, perm)
+	if err != nil {
+		return err
+	}
+	return t.stage(func(pl *plan) error { return pl.put(c, keepMode) })
+}
+
+// newPut uploads inline content for which the budget has no room.
+func (t *Txn) newPut(p workspace.Path, content *api.Content, perm fs.FileMode) (Change, error) {
 	t.mu.Lock()
 	full := t.draft.inline+len(content.Data) > inlineBudget
 	t.mu.Unlock()
 	if full && len(content.Data) > 0 {
 		hash, err := t.client.putChunk(t.ctx, content.Data)
 		if err != nil {
-			return err
+			return Change{}, err
 		}
 		content = &api.Content{Chunks: append(content.Chunks, &api.Chunk{Hash: hash, Size: uint32(len(content.Data))})}
 	}
-	return t.stage(func(pl *plan) error {
-		return pl.put(Change{Path: p, Op: Put, Kind: workspace.File, Content: content, Executable: isExecutable(perm)}, keepMode)
-	})
+	return Change{Path: p, Op: Put, Kind: workspace.File, Content: content, Executable: isExecutable(perm)}, nil
 }
 
 func isExecutable(perm fs.FileMode) bool { return perm&0o111 != 0 }
@@ -77,15 +84,38 @@ func (t *Txn) Chmod(name string, perm fs.FileMode) error {
 	if err != nil {
 		return err
 	}
-	it, err := t.read(p, true)
-	switch {
-	case err != nil:
-	case kindOf(it.entry) == workspace.Symlink:
-		err = workspace.Errorf(workspace.Invalid, "a symbolic link has no mode; name its target")
-	case kindOf(it.entry) == workspace.File && it.entry.Executable != isExecutable(perm):
-		err = t.put(p, cmp.Or(it.content, &api.Content{}), perm, false)
+	for err = errOvertaken; errors.Is(err, errOvertaken); {
+		err = t.chmod(p, perm)
 	}
 	return failed("chmod", p, err)
+}
+
+var errOvertaken = errors.New("another goroutine or process staged a change to the file meanwhile")
+
+func (t *Txn) chmod(p workspace.Path, perm fs.FileMode) error {
+	at, err := t.find(p)
+	if err != nil {
+		return err
+	}
+	it, err := t.readAt(at, true)
+	switch {
+	case err != nil:
+		return err
+	case kindOf(it.entry) == workspace.Symlink:
+		return workspace.Errorf(workspace.Invalid, "a symbolic link has no mode; name its target")
+	case kindOf(it.entry) == workspace.Dir || it.entry.Executable == isExecutable(perm):
+		return nil
+	}
+	c, err := t.newPut(p, cmp.Or(it.content, &api.Content{}), perm)
+	if err != nil {
+		return err
+	}
+	return t.stage(func(pl *plan) error {
+		if pl.staged.find(p) != at {
+			return errOvertaken
+		}
+		return pl.put(c, false)
+	})
 }
 
 // Symlink makes name a symbolic link to target, and makes its missing parents.
