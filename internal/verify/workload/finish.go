@@ -53,5 +53,6 @@ func (a *agent) audit(ctx context.Context) error {
 			s.stat(item.Path)
 		}
 	}
-	return s.end()
+	s.end()
+	return s.err
 }

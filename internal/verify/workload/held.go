@@ -21,7 +21,7 @@ func (w *Workload) Hold(ctx context.Context) (*Held, error) {
 	a := w.newAgent("")
 	s := a.begin(ctx)
 	if s.err != nil {
-		return nil, s.end()
+		return nil, s.err
 	}
 	h := new(Held)
 	for i := range areas {
@@ -33,8 +33,9 @@ func (w *Workload) Hold(ctx context.Context) (*Held, error) {
 	}
 	h.session = a.begin(ctx)
 	h.rewrite(0, areas/2)
-	if h.session.err != nil {
-		return nil, h.session.end()
+	if err := h.session.err; err != nil {
+		h.session.end()
+		return nil, err
 	}
 	return h, nil
 }
@@ -63,9 +64,9 @@ func heldSize(i int) int {
 
 // land commits and ends a transaction that nothing should conflict with.
 func (s *session) land() error {
-	landed := s.commit()
-	if err := s.end(); err != nil || landed {
-		return err
+	defer s.end()
+	if s.commit() || s.err != nil {
+		return s.err
 	}
 	return fmt.Errorf("transaction %s was aborted for a conflict, though its files are its own", s.tx.ID())
 }

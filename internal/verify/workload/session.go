@@ -50,15 +50,14 @@ func (a *agent) begin(ctx context.Context) *session {
 	return s
 }
 
-// end lets go of the transaction, and returns the failure that cut it short, if one did.
-func (s *session) end() error {
+// end lets go of the transaction.
+func (s *session) end() {
 	if s.tx != nil {
 		_ = s.tx.Discard() // it has nothing on disk
 	}
 	if s.err != nil && s.node == "" && s.ctx.Err() == nil {
 		s.count(&s.progress.Disrupted)
 	}
-	return s.err
 }
 
 // call records one call of the transaction, which do makes and writes the answer to.
@@ -75,8 +74,8 @@ func (s *session) call(e history.Event, do func(e *history.Event, name string) e
 	return &e
 }
 
-func (s *session) read(p workspace.Path) *history.Event {
-	return s.call(history.Event{Op: history.Read, Path: p}, func(e *history.Event, name string) error {
+func (s *session) read(p workspace.Path) {
+	s.call(history.Event{Op: history.Read, Path: p}, func(e *history.Event, name string) error {
 		if p.Name() == linkName {
 			target, err := s.tx.ReadLink(name)
 			e.Entry = history.Entry{Kind: history.Symlink, Digest: history.Digest([]byte(target))}
@@ -104,8 +103,8 @@ func (s *session) stat(p workspace.Path) *history.Event {
 	})
 }
 
-func (s *session) list(dir workspace.Path) *history.Event {
-	return s.call(history.Event{Op: history.List, Path: dir}, func(e *history.Event, name string) error {
+func (s *session) list(dir workspace.Path) {
+	s.call(history.Event{Op: history.List, Path: dir}, func(e *history.Event, name string) error {
 		entries, err := s.tx.ReadDir(name)
 		for _, entry := range entries {
 			e.Items = append(e.Items, history.Item{Path: dir.Join(entry.Name()), Kind: kindOf(entry.Type())})

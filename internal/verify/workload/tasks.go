@@ -151,7 +151,7 @@ func (a *agent) readWide(ctx context.Context) {
 			s.read(a.wideFile(i + areas*a.rng.IntN(WideFiles/areas)))
 		}
 	}
-	if s.end() == nil && beside {
+	if s.end(); s.err == nil && beside {
 		a.count(&a.progress.Beside)
 	}
 }
@@ -163,7 +163,7 @@ func (a *agent) probe(ctx context.Context) {
 		s.observe()
 		s.read(a.wideFile(a.rng.IntN(WideFiles)))
 	}
-	if s.end() == nil {
+	if s.end(); s.err == nil {
 		a.count(&a.progress.Probes)
 	}
 	if a.oneIn(4) {

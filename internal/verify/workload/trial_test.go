@@ -90,7 +90,7 @@ func startTrial(t *testing.T, seed uint64) *trial {
 
 	running, halt := context.WithCancel(ctx)
 	halted := make(chan struct{})
-	go func() { tr.Run(running); close(halted) }()
+	go func() { tr.Workload.Run(running); close(halted) }()
 	tr.stop = func() { halt(); <-halted; _ = recorder.Flush() }
 	t.Cleanup(tr.stop)
 	return tr
