@@ -116,23 +116,23 @@ func (r *run) play(ctx context.Context) (time.Duration, error) {
 		agents.Go(func() error { return r.agent(calls, number, start) })
 	}
 	if r.Progress != nil {
-		r.watch(agents, start)
+		var watcher sync.WaitGroup
+		watcher.Go(func() { r.watch(start) })
+		defer watcher.Wait()
 	}
 	err := agents.Wait()
 	return r.ended().Sub(start), err
 }
 
-// watch reports progress until the agents have stopped.
-func (r *run) watch(agents *errgroup.Group, start time.Time) {
-	stopped := make(chan error, 1)
-	go func() { stopped <- agents.Wait() }()
+// watch reports progress until the run is over.
+func (r *run) watch(start time.Time) {
 	for tick := time.Tick(progressEvery); ; {
 		p := r.meter.progress()
 		p.Elapsed, p.Wrong = time.Since(start), r.ledger.Findings().WrongAnswers
 		r.Progress(p)
 		select {
 		case <-tick:
-		case <-stopped:
+		case <-r.over:
 			return
 		}
 	}

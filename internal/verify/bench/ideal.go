@@ -88,7 +88,9 @@ func (s *simulation) wakeFirst() error {
 			heap.Fix(&s.sleepers, 0)
 			return nil
 		}
-		if err := step.Do(idealTxn{a.tx}); err != nil {
+		if step.Op == trace.Read { // most steps are, and nothing hangs on their answers
+			a.tx.Glance(step.Path)
+		} else if err := step.Do(idealTxn{a.tx}); err != nil {
 			return err
 		}
 	}

@@ -66,7 +66,8 @@ func write(p workspace.Path, sum uint64) Call {
 }
 func absent(p workspace.Path) Call { return Call{Op: Read, Path: p} }
 
-func listing(dir workspace.Path, files ...string) Call {
+func listing(files ...string) Call {
+	const dir workspace.Path = "d"
 	c := Call{Op: List, Path: dir, Answer: Answer{Kind: workspace.Dir}}
 	for _, name := range files {
 		c.Answer.AddName(dir.Join(name), workspace.File)
@@ -75,8 +76,8 @@ func listing(dir workspace.Path, files ...string) Call {
 }
 
 func TestAnswersMustMatchTheSnapshot(t *testing.T) {
-	before := []Call{read("d/a", 1), stat("d/a", 7), absent("d/c"), read("d/b", 1), listing("d", "b", "a")}
-	after := []Call{read("d/a", 2), stat("d/a", 20), read("d/c", 3), absent("d/b"), listing("d", "a", "c")}
+	before := []Call{read("d/a", 1), stat("d/a", 7), absent("d/c"), read("d/b", 1), listing("b", "a")}
+	after := []Call{read("d/a", 2), stat("d/a", 20), read("d/c", 3), absent("d/b"), listing("a", "c")}
 	for name, c := range map[string]struct {
 		snapshot workspace.Timestamp
 		calls    []Call
@@ -120,12 +121,12 @@ func TestFaultsAreFound(t *testing.T) {
 			other.commits(21)
 		}, [3]int{1, 0, 0}},
 		"a phantom": {func(h history) {
-			lister := h.begin(11, listing("d", "a", "b"), write("e", 2))
+			lister := h.begin(11, listing("a", "b"), write("e", 2))
 			h.begin(12, write("d/c", 2)).commits(20)
 			lister.commits(21)
 		}, [3]int{1, 0, 0}},
 		"a real conflict, and one with an edit in a directory that was only listed": {func(h history) {
-			loser := h.begin(11, read("d/a", 1), listing("d", "a", "b"), write("e", 2))
+			loser := h.begin(11, read("d/a", 1), listing("a", "b"), write("e", 2))
 			winner := h.begin(12, write("d/a", 2), write("d/b", 2)).commits(20)
 			loser.aborts(winner.changed("d/a"), winner.changed("d/b"))
 		}, [3]int{0, 1, 0}},

@@ -29,14 +29,16 @@ func (t *Tree) Begin(snapshot workspace.Timestamp) *Txn {
 
 // Read returns what is at p, and whether this transaction put it there.
 func (t *Txn) Read(p workspace.Path) (e Entry, own bool) {
-	c, own := t.staged[p]
-	if !own || c.patch != nil {
+	t.Glance(p)
+	_, own = t.staged[p]
+	return t.See(p), own
+}
+
+// Glance relies on p as Read does, and saves finding out what is there.
+func (t *Txn) Glance(p workspace.Path) {
+	if c, own := t.staged[p]; !own || c.patch != nil {
 		t.rely(workspace.Read, p)
 	}
-	if own {
-		return c.Entry, true
-	}
-	return t.tree.nodes[p].at(t.snapshot), false
 }
 
 // List relies on the names in p, or on all under it, and yields them in no order.
@@ -132,7 +134,7 @@ func (t *Txn) makeRoom(p workspace.Path) bool {
 	}
 	if t.See(nearest).Kind != workspace.Dir {
 		for dir := p.Parent(); nearest.Contains(dir); dir = dir.Parent() {
-			t.Read(dir)
+			t.Glance(dir)
 		}
 		return false
 	}

@@ -30,7 +30,8 @@ const (
 	taskListings = 10
 	taskPauses   = 20
 	// longSharing scales down a long task's reads of teammates' files. Each is 24 times
-	// as exposed, so at the full share a few starving tasks would be nearly all of the loss.
+	// as exposed, so at the full share the loss would come from a few starving tasks,
+	// and would take hours to settle.
 	longSharing = 0.125
 
 	// The chance that one task edits a given file.

@@ -15,10 +15,9 @@ import (
 func sample(t *testing.T, build func(Options) (trace.Trace, error), o Options, each int) (files []trace.File, tasks [][]trace.Task) {
 	t.Helper()
 	tr, err := build(o)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for f := range tr.Files() {
+	must(t, err)
+	for f, err := range tr.Files() {
+		must(t, err)
 		files = append(files, f)
 	}
 	if !slices.IsSortedFunc(files, func(a, b trace.File) int { return strings.Compare(string(a.Path), string(b.Path)) }) {
@@ -26,7 +25,8 @@ func sample(t *testing.T, build func(Options) (trace.Trace, error), o Options, e
 	}
 	tasks = make([][]trace.Task, tr.Agents())
 	for agent := range tasks {
-		for task := range tr.Tasks(agent) {
+		for task, err := range tr.Tasks(agent) {
+			must(t, err)
 			if tasks[agent] = append(tasks[agent], task); len(tasks[agent]) == each {
 				break
 			}
@@ -136,6 +136,13 @@ func TestPeerHasNoTrueConflicts(t *testing.T) {
 				t.Fatalf("a task has %v, want %v", counts, want)
 			}
 		}
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 
