@@ -9,7 +9,7 @@ plugins:
     opt: [paths=source_relative, require_unimplemented_servers=false]
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
     out: .
-    opt: [paths=source_relative, features=marshal+unmarshal+size]
+    opt: [paths=source_relative, features=marshal+unmarshal+unmarshal_unsafe+size]
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-grpc-gateway]
     out: .
     opt: [paths=source_relative, grpc_api_configuration=api/http.yaml]

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"runtime/debug"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-works/mews/internal/node"
+)
+
+func nodeCommand(a *app) *cobra.Command {
+	var c node.Config
+	cmd := &cobra.Command{
+		Use:   "node --name NAME --zone ZONE --addr HOST:PORT --dir DIR [--join ADDRS]",
+		Short: "Run one node",
+		Long: `Node runs one node in the foreground. With an empty directory it waits for "mews init",
+or joins the cluster of the --join addresses. Always start it with the same command:
+after a crash, a reboot, or the loss of its disk.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return a.runNode(cmd.Context(), c) },
+	}
+	nodeFlags(cmd, &c)
+	return withLost(a, cmd)
+}
+
+func nodeFlags(cmd *cobra.Command, c *node.Config) {
+	flags := cmd.Flags()
+	flags.StringVar(&c.Name, "name", "", "the node's `name`, unique in the cluster")
+	flags.StringVar(&c.Zone, "zone", "", "its `zone`: nodes that may fail together share one")
+	flags.StringVar(&c.Addr, "addr", "", "the `HOST:PORT` at which clients and other nodes reach it")
+	flags.StringVar(&c.Listen, "listen", "", "the `HOST:PORT` to listen on, if that is not --addr")
+	flags.StringVar(&c.Dir, "dir", "", "the `directory` for its data")
+	flags.StringSliceVar(&c.Join, "join", nil, "comma-separated `addresses` of any members")
+	c.CacheBytes = node.DefaultCacheBytes
+	flags.Var((*byteSize)(&c.CacheBytes), "cache", "memory for the store's cache")
+	for _, name := range []string{"name", "zone", "addr", "dir"} {
+		_ = cmd.MarkFlagRequired(name) // it has just been defined
+	}
+}
+
+func (a *app) runNode(ctx context.Context, c node.Config) error {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(200) // the data is outside the Go heap, which is small and short-lived
+	}
+	var level slog.Level
+	_ = level.UnmarshalText([]byte(os.Getenv("MEWS_LOG"))) // anything else leaves it at info
+	c.Log = slog.New(slog.NewTextHandler(a.stderr, &slog.HandlerOptions{Level: level})).With("node", c.Name)
+	n, err := node.Start(c)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = n.Stop() })
+	return n.Wait()
+}
+
+// A byteSize is a flag such as 512MiB.
+type byteSize int64
+
+func (b *byteSize) String() string { return humanize.IBytes(uint64(*b)) }
+func (b *byteSize) Type() string   { return "size" }
+
+func (b *byteSize) Set(s string) error {
+	n, err := humanize.ParseBytes(s)
+	*b = byteSize(min(n, 1<<62))
+	return err
+}

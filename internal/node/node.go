@@ -1,0 +1,212 @@
+// Package node puts the parts of a node together, and starts and stops them.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-works/mews/internal/replication"
+	"github.com/kestrel-works/mews/internal/service/commit"
+	"github.com/kestrel-works/mews/internal/service/directory"
+	"github.com/kestrel-works/mews/internal/service/gateway"
+	"github.com/kestrel-works/mews/internal/service/membership"
+	"github.com/kestrel-works/mews/internal/service/oracle"
+	"github.com/kestrel-works/mews/internal/service/replica"
+	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Config is what an operator says about a node.
+type Config struct {
+	Name, Zone string
+	// Addr is where others reach the node, and unless Listen is set, where it listens.
+	Addr, Listen string
+	Dir          string
+	// Join is the addresses of members, for a node whose directory is empty.
+	Join       []string
+	CacheBytes int64
+	Log        *slog.Logger
+
+	World World
+}
+
+// DefaultCacheBytes is the default for Config.CacheBytes.
+const DefaultCacheBytes = 512 << 20
+
+// World is everything outside the node. Each zero field stands for the real
+// thing; fault tests put their own in its place, around the production code.
+type World struct {
+	Disk vfs.FS
+	// Memory outlives the process but not the machine.
+	Memory   vfs.FS
+	Listener net.Listener
+	Dial     directory.Dialer
+	// Wall is the time of day. Durations are measured on the monotonic clock instead.
+	Wall    func() time.Time
+	Reached func(commit.Step, workspace.TxnID)
+}
+
+// A Node is a running node.
+type Node struct {
+	config Config
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	tasks  sync.WaitGroup
+
+	store      *store
+	directory  *directory.Directory
+	host       *replication.Host
+	replicas   *replica.Server
+	membership *membership.Service
+	gateway    *gateway.Gateway
+	front      *front
+
+	// serving is set once the node is a member and its replicas are running.
+	serving atomic.Bool
+	stopped chan struct{}
+}
+
+var errStopped = errors.New("stopped")
+
+// Start opens the node's directory and its port. The node runs until it is stopped, or fails.
+func Start(c Config) (*Node, error) {
+	if err := c.complete(); err != nil {
+		return nil, err
+	}
+	n := &Node{config: c, stopped: make(chan struct{})}
+	n.ctx, n.cancel = context.WithCancelCause(context.Background())
+	if err := n.open(); err != nil {
+		n.cancel(err)
+		n.close()
+		return nil, err
+	}
+	n.tasks.Go(func() {
+		if err := n.membership.Run(n.ctx); err != nil {
+			n.cancel(err)
+		}
+	})
+	go func() {
+		<-n.ctx.Done()
+		n.close()
+	}()
+	return n, nil
+}
+
+func (c *Config) complete() error {
+	host, port, err := net.SplitHostPort(c.Addr)
+	switch {
+	case c.Name == "" || c.Zone == "" || c.Dir == "":
+		return workspace.Errorf(workspace.Invalid, "a node needs a --name, a --zone and a --dir")
+	case err != nil || host == "" || port == "0" || net.ParseIP(host).IsUnspecified():
+		return workspace.Errorf(workspace.Invalid, "--addr %q is not a HOST:PORT at which others can reach the node; to listen elsewhere, add --listen", c.Addr)
+	}
+	c.CacheBytes, c.Log = cmp.Or(c.CacheBytes, DefaultCacheBytes), cmp.Or(c.Log, slog.Default())
+	w := &c.World
+	w.Disk = cmp.Or(w.Disk, vfs.Default)
+	if w.Dial == nil {
+		w.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+	}
+	if w.Wall == nil {
+		w.Wall = time.Now
+	}
+	return nil
+}
+
+func (n *Node) open() (err error) {
+	c := n.config
+	if n.store, err = openStore(c, n.cancel); err != nil {
+		return err
+	}
+	if n.directory, err = directory.Open(n.store.DB, directory.NewPool(c.World.Dial)); err != nil {
+		return err
+	}
+	n.wire()
+	if cluster, id := n.directory.Self(); cluster == 0 {
+		c.Log.Info("not in a cluster yet: waiting for mews init, or to join", "addr", c.Addr)
+	} else if name := n.directory.Member(id).GetName(); name != c.Name {
+		return workspace.Errorf(workspace.Invalid, "%s holds the data of node %s, not %s; correct --name or --dir", c.Dir, name, c.Name)
+	} else if err := n.serve(); err != nil {
+		return err
+	}
+	n.front, err = n.listen()
+	return err
+}
+
+// wire connects the parts, from the bottom up.
+func (n *Node) wire() {
+	c, db := n.config, n.store.DB
+	n.host = replication.NewHost(replication.Config{
+		DB: db, DBOptions: n.store.options, Scratch: c.World.Disk.PathJoin(c.Dir, "incoming"), Witness: witness(c.World.Memory),
+		Peers: n.directory, Load: replica.Loader(db), Fail: n.cancel, Log: c.Log,
+	})
+	routes := &router.Router{Directory: n.directory}
+	clock := oracle.NewClock(n.ctx, routes)
+	n.replicas = replica.NewServer(n.ctx, n.host, routes, clock, c.World.Wall)
+	routes.Local = n.replicas
+	n.gateway = &gateway.Gateway{
+		Router: routes, Clock: clock,
+		Coordinator: &commit.Coordinator{Background: n.ctx, Router: routes, Clock: clock, Reached: c.World.Reached},
+	}
+	n.membership = &membership.Service{
+		Self: &statepb.Member{Name: c.Name, Zone: c.Zone, Addr: c.Addr}, Seeds: c.Join,
+		DB: db, Directory: n.directory, Router: routes, Host: n.host, Wall: c.World.Wall, Log: c.Log, Serve: n.serve,
+	}
+}
+
+// serve starts what only a member does.
+func (n *Node) serve() error {
+	if err := n.host.Start(); err != nil {
+		n.cancel(err)
+		return err
+	}
+	n.tasks.Go(func() { n.replicas.Sweep(n.ctx) })
+	n.tasks.Go(func() { n.replicas.Tend(n.ctx) })
+	n.serving.Store(true)
+	cluster, _ := n.directory.Self()
+	n.config.Log.Info("serving", "cluster", fmt.Sprintf("%016x", cluster), "addr", n.config.Addr, "replicas", len(n.host.Groups()))
+	return nil
+}
+
+// close takes down whatever open got as far as, from the top down.
+func (n *Node) close() {
+	defer close(n.stopped)
+	if n.host != nil {
+		n.host.Interrupt()
+		n.directory.Pool.Close()
+		n.front.close()
+		n.tasks.Wait()
+		n.replicas.Close()
+		n.host.Close()
+		n.directory.Close()
+	}
+	if n.store != nil {
+		n.store.close()
+	}
+}
+
+// Stop ends the node's work, and waits. It tells nobody: to the others this is a crash.
+func (n *Node) Stop() error {
+	n.cancel(errStopped)
+	return n.Wait()
+}
+
+// Wait returns when the node has stopped, with the reason unless that was Stop.
+func (n *Node) Wait() error {
+	<-n.stopped
+	if err := context.Cause(n.ctx); !errors.Is(err, errStopped) {
+		return err
+	}
+	return nil
+}

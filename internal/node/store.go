@@ -1,0 +1,115 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-works/mews/internal/replication"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// format names the layout of package keys and the stored messages.
+const format = "1"
+
+// A store is the node's Pebble database.
+type store struct {
+	*pebble.DB
+	options *pebble.Options
+	lock    *pebble.Lock
+}
+
+func openStore(c Config, fail func(error)) (*store, error) {
+	disk := c.World.Disk
+	dir := disk.PathJoin(c.Dir, "store")
+	if err := disk.MkdirAll(c.Dir, 0o700); err != nil {
+		return nil, fmt.Errorf("making the data directory: %w", err)
+	}
+	lock, err := pebble.LockDirectory(c.Dir, disk)
+	if errors.Is(err, os.ErrPermission) && errors.As(err, new(*os.PathError)) {
+		return nil, fmt.Errorf("locking the data directory: %w", err)
+	} else if err != nil {
+		return nil, workspace.Errorf(workspace.Invalid, "the data directory %s is already in use by another node; stop that one, or choose another --dir", c.Dir)
+	}
+	s := &store{options: storeOptions(c, fail), lock: lock}
+	if s.DB, err = pebble.Open(dir, s.options); err == nil {
+		err = s.checkFormat(c.Dir)
+	}
+	if err != nil {
+		s.close()
+		return nil, fmt.Errorf("opening the store: %w", err)
+	}
+	return s, nil
+}
+
+func storeOptions(c Config, fail func(error)) *pebble.Options {
+	o := &pebble.Options{
+		FS: c.World.Disk, Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
+		Logger:    storeLogger{c.Log, fail},
+		CacheSize: c.CacheBytes,
+		// Memtables come out of the cache. Large ones let log entries be truncated before they are flushed.
+		MemTableSize: uint64(min(max(c.CacheBytes/8, 1<<20), 64<<20)), MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold: 2, L0StopWritesThreshold: 200,
+		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
+	}
+	for i := range o.Levels {
+		o.Levels[i] = pebble.LevelOptions{BlockSize: 16 << 10, IndexBlockSize: 128 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	}
+	o.TargetFileSizes[0] = 8 << 20
+	o.EnsureDefaults()
+	return o
+}
+
+func (s *store) checkFormat(dir string) error {
+	found, closer, err := s.Get(keys.Node("format"))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return s.Set(keys.Node("format"), []byte(format), pebble.Sync)
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	if string(found) != format {
+		return workspace.Errorf(workspace.Invalid, "%s has data in format %q, and this mews reads only %q; use the version that wrote it", dir, found, format)
+	}
+	return nil
+}
+
+func (s *store) close() {
+	if s.DB != nil {
+		_ = s.Close() // nothing rests on a clean close
+	}
+	_ = s.lock.Close()
+}
+
+type storeLogger struct {
+	log  *slog.Logger
+	fail func(error)
+}
+
+func (l storeLogger) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
+func (l storeLogger) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
+
+// Fatalf must not return: Pebble would go on as if a failed write had succeeded.
+func (l storeLogger) Fatalf(format string, args ...any) {
+	l.log.Error("the store has failed", "err", fmt.Sprintf(format, args...))
+	os.Exit(1)
+}
+
+// witness is in Linux's shared memory. Elsewhere there is none.
+func witness(memory vfs.FS) replication.Witness {
+	const shared = "/dev/shm"
+	if memory != nil {
+		return replication.Witness{FS: memory, Dir: "witness"}
+	}
+	if info, err := os.Stat(shared); err != nil || !info.IsDir() {
+		return replication.Witness{}
+	}
+	return replication.Witness{FS: vfs.Default, Dir: fmt.Sprintf("%s/mews-%d", shared, os.Getuid())}
+}

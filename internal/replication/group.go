@@ -1,0 +1,255 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-works/mews/internal/replication/replpb"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+// ErrElsewhere says that this replica cannot do it now: it does not lead, has no
+// leader, or is gone. A command that was answered so may still be applied.
+var ErrElsewhere = errors.New("this replica cannot serve that now")
+
+// A Group is this node's replica of one shard.
+type Group struct {
+	host  *Host
+	id    keys.ShardID
+	self  statepb.ReplicaID
+	start keys.Key
+
+	state     atomic.Pointer[state]
+	leader    atomic.Uint64 // a ReplicaID, or zero
+	applyWake chan struct{}
+	gone      chan struct{}
+
+	mu   sync.Mutex
+	raft *raft.RawNode
+	log  *raftLog
+	term uint64
+	// written is where the log will end once the writer has caught up.
+	written uint64
+	// busy counts what the writer and the applier have yet to finish.
+	busy    int
+	toApply []*raftpb.Message
+	// frozen shuts out all input, while the replica's state is replaced or removed.
+	frozen bool
+	// restoring is raft's request to install the snapshot that it has just been given.
+	restoring *raftpb.Message
+	// changed is closed when an entry is applied, the leader changes or the group falls idle.
+	changed chan struct{}
+
+	serial    uint64 // names proposals and reads; it starts at random, so no run reuses a name
+	proposals map[uint64]chan answer
+	reads     reads
+
+	ticking
+	vouching *replpb.Vouching
+	inquiry  *inquiry
+	// absent counts the ticks since a peer's node first said that it has no such replica.
+	absent map[statepb.ReplicaID]int
+	moving bool
+}
+
+// state is what may be read without the lock.
+type state struct {
+	descriptor *statepb.Descriptor
+	machine    Machine
+}
+
+type answer struct {
+	result any
+	err    error
+}
+
+// Descriptor is the shard as of the last entry applied.
+func (g *Group) Descriptor() *statepb.Descriptor { return g.state.Load().descriptor }
+
+// Span is the keys that the replica owns.
+func (g *Group) Span() keys.Span { return g.Descriptor().Span.Keys() }
+
+// Machine is the replica's state, or nil if it has yet to get a snapshot.
+func (g *Group) Machine() Machine { return g.state.Load().machine }
+
+// Leader is the node that is thought to lead, or zero.
+func (g *Group) Leader() statepb.NodeID { return statepb.NodeOf(g.leader.Load()) }
+
+// Leads reports whether this replica thinks that it leads. It may be wrong.
+func (g *Group) Leads() bool { return g.leader.Load() == g.self }
+
+// do runs fn under the lock, and then starts whatever work raft asks for.
+func (g *Group) do(fn func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	defer g.stopIfBroken()
+	if g.host.ctx.Err() != nil {
+		return
+	}
+	fn()
+	for g.raft.HasReady() {
+		g.handle(g.raft.Ready())
+	}
+}
+
+func (g *Group) stopIfBroken() {
+	switch p := recover().(type) {
+	case nil:
+	case broken:
+		g.host.fail(p)
+	default:
+		panic(p)
+	}
+}
+
+// handle never blocks: it only hands work to the transport, the writer and the applier.
+func (g *Group) handle(ready raft.Ready) {
+	newTerm := ready.HardState != nil && ready.HardState.GetTerm() != g.term
+	if newTerm {
+		g.term = ready.HardState.GetTerm()
+	}
+	if ready.SoftState != nil {
+		g.leader.Store(ready.Lead)
+	}
+	if newTerm || ready.SoftState != nil {
+		g.leaderChanged()
+	}
+	for _, s := range ready.ReadStates {
+		g.readConfirmed(s)
+	}
+	for _, m := range ready.Messages {
+		switch m.GetTo() {
+		case raft.LocalAppendThread:
+			g.write(m, ready.MustSync)
+		case raft.LocalApplyThread:
+			g.busy++
+			g.toApply = append(g.toApply, m)
+			signal(g.applyWake)
+		default:
+			g.send(m)
+		}
+	}
+}
+
+func (g *Group) leaderChanged() {
+	g.abandonProposals()
+	g.orphaned, g.restless = 0, true
+	if g.leader.Load() != 0 {
+		g.orphanedIn = g.term
+		g.askAgain()
+	}
+	if g.Leads() {
+		g.host.Log.Debug("leading", "shard", g.id, "term", g.term)
+	}
+	g.announce()
+}
+
+// send passes m to another replica, or back to this one.
+func (g *Group) send(m *raftpb.Message) {
+	switch {
+	case m.GetTo() == g.self:
+		_ = g.raft.Step(m) // raft made it
+	case m.GetType() == raftpb.MsgSnap:
+		g.host.running.Go(func() { g.sendSnapshot(m) })
+	case g.maySend(m):
+		g.restless = g.restless || m.GetType() == raftpb.MsgApp
+		g.host.transport.send(parcel{g.address(m.GetTo()), m})
+	}
+}
+
+func (g *Group) address(to statepb.ReplicaID) *replpb.Message {
+	return &replpb.Message{Shard: uint64(g.id), From: g.self, To: to}
+}
+
+// receive steps a message from another replica.
+func (g *Group) receive(m *raftpb.Message) {
+	if g.frozen || !g.mayReceive(m) {
+		return
+	}
+	delete(g.absent, m.GetFrom())
+	g.unheard = 0
+	switch m.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		g.candidateSeen(m.GetFrom())
+	case raftpb.MsgReadIndex:
+		if !g.mayConfirmReads() {
+			return
+		}
+	}
+	_ = g.raft.Step(m) // it fails only for a sender that is no longer a replica
+}
+
+// finished notes that the writer or the applier is done with one piece of work.
+func (g *Group) finished(responses []*raftpb.Message) {
+	for _, m := range responses {
+		g.send(m)
+	}
+	if g.busy--; g.busy == 0 && g.frozen {
+		g.announce()
+	}
+}
+
+func (g *Group) announce() {
+	if g.changed != nil {
+		close(g.changed)
+		g.changed = nil
+	}
+}
+
+// await returns once done, which runs under the lock, says so.
+func (g *Group) await(ctx context.Context, done func() (bool, error)) error {
+	for {
+		g.mu.Lock()
+		ok, err := done()
+		if ok || err != nil {
+			g.mu.Unlock()
+			return err
+		}
+		if g.changed == nil {
+			g.changed = make(chan struct{})
+		}
+		changed := g.changed
+		g.mu.Unlock()
+		if _, err := wait(ctx, g, changed); err != nil {
+			return err
+		}
+	}
+}
+
+// wait receives from c, unless the caller, the replica or the node goes first.
+func wait[T any](ctx context.Context, g *Group, c <-chan T) (v T, err error) {
+	select {
+	case v = <-c:
+		return v, nil
+	case <-ctx.Done():
+		return v, ctx.Err()
+	case <-g.gone:
+	case <-g.host.ctx.Done():
+	}
+	return v, ErrElsewhere
+}
+
+// freeze shuts out all input, and waits until nothing is being written or applied.
+func (g *Group) freeze() error {
+	mine := false
+	g.do(func() {
+		if mine = !g.frozen; mine {
+			g.frozen = true
+		}
+	})
+	if !mine {
+		return ErrElsewhere
+	}
+	return g.await(g.host.ctx, func() (bool, error) { return g.busy == 0, nil })
+}
+
+func (g *Group) thaw() { g.do(func() { g.frozen = false }) }
+
+// active reports whether the replica takes part in its group.
+func (g *Group) active() bool { return !g.frozen && !g.vouching.Doubted }

@@ -1,0 +1,182 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-works/mews/internal/replication/replpb"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+// A raftLog is the part of one replica's log that has been synced. It implements
+// raft.Storage, under its group's lock. Entries stay in memory until they are
+// applied; only a follower that lags makes the leader read one from the store.
+type raftLog struct {
+	db *pebble.DB
+	id keys.ShardID
+
+	hardState *raftpb.HardState // as it was at the start
+	conf      *raftpb.ConfState
+
+	truncated, truncatedTerm uint64
+	slots                    []slot // from truncated+1
+	bytes                    int
+	applied                  uint64
+	// lastConfChange is the index of the last entry that changes the replicas.
+	lastConfChange uint64
+}
+
+type slot struct {
+	term  uint64
+	size  int
+	entry *raftpb.Entry
+}
+
+func loadLog(db *pebble.DB, d *statepb.Descriptor, p *replpb.Progress) (*raftLog, error) {
+	l := &raftLog{db: db, id: d.Shard(), hardState: new(raftpb.HardState)}
+	l.reset(d, p)
+	value, closer, err := db.Get(keys.Group(l.id, keys.HardState))
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(proto.Unmarshal(value, l.hardState), closer.Close()); err != nil {
+		return nil, err
+	}
+	// A new commit index is not worth a write of its own, so the stored one may lag.
+	l.hardState.Commit = new(max(l.hardState.GetCommit(), p.Applied))
+
+	err = statepb.Each(db, logExtent(l.id), func(_, value []byte) error {
+		e := new(raftpb.Entry)
+		if err := proto.Unmarshal(value, e); err != nil {
+			return err
+		}
+		if e.GetIndex() != l.last()+1 {
+			return fmt.Errorf("the log skips from entry %d to %d", l.last(), e.GetIndex())
+		}
+		l.append([]*raftpb.Entry{e})
+		l.slots[len(l.slots)-1].entry = nil
+		return nil
+	})
+	if err == nil && l.last() < l.hardState.GetCommit() {
+		err = fmt.Errorf("the log ends at %d, before its committed entry %d", l.last(), l.hardState.GetCommit())
+	}
+	return l, err
+}
+
+func (l *raftLog) reset(d *statepb.Descriptor, p *replpb.Progress) {
+	l.conf, l.applied = confState(d), p.Applied
+	l.truncated, l.truncatedTerm, l.slots, l.bytes = p.Truncated, p.TruncatedTerm, nil, 0
+}
+
+func (l *raftLog) last() uint64 { return l.truncated + uint64(len(l.slots)) }
+
+func (l *raftLog) lastTerm() uint64 {
+	term, _ := l.Term(l.last())
+	return term
+}
+
+func (l *raftLog) slot(index uint64) *slot { return &l.slots[index-l.truncated-1] }
+
+// append replaces whatever the log has from the first of entries onwards.
+func (l *raftLog) append(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	keep := int(entries[0].GetIndex() - l.truncated - 1)
+	l.forget(l.slots[keep:])
+	l.slots = l.slots[:keep]
+	for _, e := range entries {
+		l.slots = append(l.slots, slot{e.GetTerm(), len(e.Data), e})
+		l.bytes += len(e.Data)
+		if e.GetType() != raftpb.EntryNormal {
+			l.lastConfChange = e.GetIndex()
+		}
+	}
+}
+
+func (l *raftLog) forget(slots []slot) {
+	for _, s := range slots {
+		l.bytes -= s.size
+	}
+	clear(slots)
+}
+
+// truncate drops the entries up to index, in memory and in batch.
+func (l *raftLog) truncate(batch *pebble.Batch, index uint64) {
+	for i := l.truncated + 1; i <= index; i++ {
+		_ = batch.Delete(keys.Group(l.id, keys.Log, i), nil)
+	}
+	n := index - l.truncated
+	l.truncated, l.truncatedTerm = index, l.slot(index).term
+	l.forget(l.slots[:n])
+	l.slots = slices.Clone(l.slots[n:])
+}
+
+func (l *raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return l.hardState, l.conf, nil
+}
+
+func (l *raftLog) FirstIndex() (uint64, error) { return l.truncated + 1, nil }
+func (l *raftLog) LastIndex() (uint64, error)  { return l.last(), nil }
+
+func (l *raftLog) Term(index uint64) (uint64, error) {
+	switch {
+	case index < l.truncated:
+		return 0, raft.ErrCompacted
+	case index == l.truncated:
+		return l.truncatedTerm, nil
+	case index > l.last():
+		return 0, raft.ErrUnavailable
+	}
+	return l.slot(index).term, nil
+}
+
+func (l *raftLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if lo <= l.truncated {
+		return nil, raft.ErrCompacted
+	} else if hi > l.last()+1 {
+		return nil, raft.ErrUnavailable
+	}
+	var entries []*raftpb.Entry
+	for size, i := uint64(0), lo; i < hi; i++ {
+		s := l.slot(i)
+		if size += uint64(s.size); size > maxSize && i > lo {
+			break
+		}
+		e := s.entry
+		if e == nil {
+			var err error
+			if e, err = l.read(i); err != nil {
+				panic(broken{fmt.Sprintf("reading entry %d of shard %d: %v", i, l.id, err)})
+			}
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+func (l *raftLog) read(index uint64) (*raftpb.Entry, error) {
+	value, closer, err := l.db.Get(keys.Group(l.id, keys.Log, index))
+	if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	e := new(raftpb.Entry)
+	return e, proto.Unmarshal(value, e)
+}
+
+// Snapshot only promises one. The real one is cut when it is sent, and may be newer.
+func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
+	term, err := l.Term(l.applied)
+	if err != nil { // the entry being applied has truncated the log up to itself
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(l.applied), Term: &term}}, nil
+}

@@ -1,0 +1,284 @@
+package replication
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/replication/replpb"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+// missingTicks is how long a node must have disowned a replica before it is
+// replaced. One that has yet to apply a split disowns the child for a moment.
+const missingTicks = 10
+
+// Health is how a leader sees its group.
+type Health struct {
+	// Healthy counts the voters that answer and are being kept up to date.
+	Healthy int
+	// Broken: a voter has lost its state, or a move was left half done. A Move
+	// to the nodes that the voters are already on mends either.
+	Broken bool
+}
+
+// Health is meaningful only on the leader.
+func (g *Group) Health() (h Health) {
+	g.do(func() {
+		d := g.Descriptor()
+		h.Broken = !g.moving && (len(d.Learners) > 0 || slices.ContainsFunc(d.Voters, g.missing))
+		g.raft.WithProgress(func(id statepb.ReplicaID, role raft.ProgressType, p tracker.Progress) {
+			if role == raft.ProgressTypePeer && g.answers(id) && p.State == tracker.StateReplicate {
+				h.Healthy++
+			}
+		})
+	})
+	return h
+}
+
+func (g *Group) missing(id statepb.ReplicaID) bool { return g.absent[id] >= missingTicks }
+
+// Move has the leader put one voter on each of nodes, and the leadership on the
+// first. Each new replica is a learner until it has caught up, and then trades
+// places with an old one in a joint change, so the shard is never left weaker.
+//
+// A leader that must itself go hands over, and returns ErrElsewhere: ask its successor.
+func (g *Group) Move(ctx context.Context, nodes []statepb.NodeID) error {
+	mine := false
+	g.do(func() {
+		if mine = g.Leads() && !g.moving; mine {
+			g.moving = true
+		}
+	})
+	if !mine {
+		return ErrElsewhere
+	}
+	defer g.do(func() { g.moving = false })
+
+	for {
+		var step func(context.Context) error
+		g.do(func() { step = g.nextStep(nodes) })
+		if step == nil {
+			return g.host.ctx.Err()
+		}
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// nextStep is what brings the group closer to being on nodes, or nil if it is there.
+func (g *Group) nextStep(nodes []statepb.NodeID) func(context.Context) error {
+	d := g.Descriptor()
+	wanted := func(id statepb.ReplicaID) bool { return slices.Contains(nodes, statepb.NodeOf(id)) && !g.missing(id) }
+	kept := slices.DeleteFunc(slices.Clone(d.Voters), func(id statepb.ReplicaID) bool { return !wanted(id) })
+	surplus := slices.DeleteFunc(slices.Clone(d.Voters), wanted)
+	vacant := slices.DeleteFunc(slices.Clone(nodes), func(n statepb.NodeID) bool { return on(kept, n) != 0 })
+	others := slices.DeleteFunc(slices.Clone(surplus), func(id statepb.ReplicaID) bool { return id == g.self })
+	change := func(changes ...*raftpb.ConfChangeSingle) func(context.Context) error {
+		return func(ctx context.Context) error { return g.change(ctx, d, changes...) }
+	}
+	handOver := func(to statepb.ReplicaID) func(context.Context) error {
+		return func(ctx context.Context) error { g.handOver(ctx, to); return ErrElsewhere }
+	}
+	switch {
+	case !g.Leads():
+		return func(context.Context) error { return ErrElsewhere }
+	case len(d.Outgoing) > 0:
+		return change() // raft leaves the joint state by itself
+	case len(d.Learners) > 0 && (!wanted(d.Learners[0]) || !slices.Contains(vacant, statepb.NodeOf(d.Learners[0]))):
+		return change(single(raftpb.ConfChangeRemoveNode, d.Learners[0]))
+	case len(surplus) > len(others) && slices.ContainsFunc(kept, g.answers):
+		return handOver(kept[slices.IndexFunc(kept, g.answers)])
+	case len(d.Learners) > 0:
+		changes := []*raftpb.ConfChangeSingle{single(raftpb.ConfChangeAddNode, d.Learners[0])}
+		if len(others) > 0 {
+			changes = append(changes, single(raftpb.ConfChangeRemoveNode, g.replacedBy(d.Learners[0], others)))
+		}
+		return func(ctx context.Context) error {
+			if err := g.awaitLearner(ctx, d.Learners[0]); err != nil {
+				return err
+			}
+			return g.change(ctx, d, changes...)
+		}
+	case len(vacant) > 0:
+		// The leader's own zone comes last, when it has someone to hand over to.
+		node := vacant[max(0, slices.IndexFunc(vacant, func(n statepb.NodeID) bool { return g.host.Peers.Zone(n) != g.host.Peers.Zone(g.host.self) }))]
+		return func(ctx context.Context) error { return g.addLearner(ctx, d, node) }
+	case len(others) > 0:
+		return change(single(raftpb.ConfChangeRemoveNode, others[0]))
+	case nodes[0] != g.host.self:
+		return handOver(on(kept, nodes[0]))
+	}
+	return nil
+}
+
+// replacedBy picks the voter to go when a learner is promoted: one that is
+// already of no use, or else the one in the learner's zone.
+func (g *Group) replacedBy(learner statepb.ReplicaID, surplus []statepb.ReplicaID) statepb.ReplicaID {
+	zone := g.host.Peers.Zone(statepb.NodeOf(learner))
+	if i := slices.IndexFunc(surplus, func(id statepb.ReplicaID) bool { return !g.answers(id) }); i >= 0 {
+		return surplus[i]
+	}
+	return surplus[max(0, slices.IndexFunc(surplus, func(id statepb.ReplicaID) bool { return g.host.Peers.Zone(statepb.NodeOf(id)) == zone }))]
+}
+
+// on is the one of replicas that is on a node, or zero.
+func on(replicas []statepb.ReplicaID, node statepb.NodeID) statepb.ReplicaID {
+	if i := slices.IndexFunc(replicas, func(id statepb.ReplicaID) bool { return statepb.NodeOf(id) == node }); i >= 0 {
+		return replicas[i]
+	}
+	return 0
+}
+
+func single(kind raftpb.ConfChangeType, id statepb.ReplicaID) *raftpb.ConfChangeSingle {
+	return &raftpb.ConfChangeSingle{Type: &kind, NodeId: &id}
+}
+
+func (g *Group) addLearner(ctx context.Context, d *statepb.Descriptor, node statepb.NodeID) error {
+	client, hello, err := g.host.client(node)
+	if err != nil {
+		return err
+	}
+	adoptCtx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	id := statepb.NewReplicaID(node)
+	if _, err := client.Adopt(adoptCtx, &replpb.AdoptRequest{Hello: hello, Replica: id, Shard: d}); err != nil {
+		return api.FromStatus(err)
+	}
+	return g.change(ctx, d, single(raftpb.ConfChangeAddLearnerNode, id))
+}
+
+// change proposes changes to d, and returns once d is no longer the descriptor.
+// Raft drops a change silently while another is pending, hence the repeats.
+func (g *Group) change(ctx context.Context, d *statepb.Descriptor, changes ...*raftpb.ConfChangeSingle) error {
+	for {
+		g.do(func() {
+			if len(changes) > 0 && g.active() {
+				_ = g.raft.ProposeConfChange(&raftpb.ConfChangeV2{Changes: changes, Context: binary.BigEndian.AppendUint64(nil, d.Generation)})
+			}
+		})
+		soon, cancel := context.WithTimeout(ctx, 2*tickInterval)
+		err := g.await(soon, func() (bool, error) {
+			if !g.Leads() {
+				return false, ErrElsewhere
+			}
+			return g.Descriptor() != d && g.log.applied >= g.Descriptor().Generation, nil
+		})
+		cancel()
+		if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+	}
+}
+
+func (g *Group) awaitLearner(ctx context.Context, learner statepb.ReplicaID) error {
+	const nearEnough = 100 // entries
+	for {
+		err, ready := ErrElsewhere, false
+		g.do(func() {
+			g.raft.WithProgress(func(id statepb.ReplicaID, _ raft.ProgressType, p tracker.Progress) {
+				if id == learner && g.Leads() && g.answers(id) {
+					err, ready = nil, p.State == tracker.StateReplicate && p.Match+nearEnough >= g.written
+				}
+			})
+		})
+		if ready || err != nil {
+			return err
+		}
+		if _, err := wait(ctx, g, time.After(tickInterval/10)); err != nil {
+			return err
+		}
+	}
+}
+
+func (g *Group) handOver(ctx context.Context, to statepb.ReplicaID) {
+	g.do(func() {
+		if g.answers(to) {
+			g.raft.TransferLeader(to)
+		}
+	})
+	ctx, cancel := context.WithTimeout(ctx, electionTicks*tickInterval)
+	defer cancel()
+	_ = g.await(ctx, func() (bool, error) { return !g.Leads(), nil }) // if it failed, the next request comes here again
+}
+
+// Adopt implements replpb.ReplicationServer. The new replica lives only in
+// memory until its snapshot arrives, and is a learner until after that.
+func (h *Host) Adopt(_ context.Context, r *replpb.AdoptRequest) (*replpb.Done, error) {
+	if err := h.greet(r.Hello); err != nil {
+		return nil, err
+	}
+	span := r.Shard.GetSpan().Keys()
+	if span.Empty() || statepb.NodeOf(r.Replica) != h.self {
+		return nil, errors.New("malformed request")
+	}
+	if g := h.roster.Load().byID[r.Shard.Shard()]; g != nil && g.Outlived(r.Shard) {
+		if err := g.Destroy(r.Shard); err != nil {
+			return nil, err
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if held := h.Overlapping(span); len(held) > 0 {
+		return nil, fmt.Errorf("a replica of shard %d still holds those keys here", held[0].id)
+	}
+	empty := &raftLog{db: h.DB, id: r.Shard.Shard(), hardState: new(raftpb.HardState), conf: new(raftpb.ConfState)}
+	g, err := h.newGroup(r.Shard, r.Replica, empty, nil, new(replpb.Vouching))
+	if err == nil {
+		h.enlist(g)
+	}
+	return &replpb.Done{}, err
+}
+
+// Outlived reports whether the shard, which is now d, has gone on without this
+// replica. It is also true of a new replica that has yet to be added.
+func (g *Group) Outlived(d *statepb.Descriptor) bool {
+	return d.Shard() == g.id && !d.Has(g.self) && d.Generation >= g.Descriptor().Generation
+}
+
+// Abandoned reports whether the replica was adopted, and then heard nothing more.
+func (g *Group) Abandoned() (abandoned bool) {
+	g.do(func() { abandoned = g.Machine() == nil && g.unheard > 10*electionTicks })
+	return abandoned
+}
+
+// Destroy removes the replica and its data. It leaves last behind, to tell any
+// peer that wakes from an old disk where the shard went.
+func (g *Group) Destroy(last *statepb.Descriptor) error {
+	if err := g.freeze(); err != nil {
+		return err
+	}
+	h := g.host
+	batch := h.DB.NewBatch()
+	defer batch.Close()
+	if m := g.Machine(); m != nil {
+		m.Close()
+		for _, e := range keys.Extents(g.id, g.Span()) {
+			_ = batch.DeleteRange(e.Start, e.End, nil)
+		}
+	}
+	_ = batch.DeleteRange(keys.Group(g.id, 0), keys.Group(g.id, 0xff), nil)
+	statepb.Store(batch, keys.Group(g.id, keys.Tombstone), last)
+	if err := batch.Commit(pebble.Sync); err != nil {
+		h.fail(err)
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.setRoster(slices.DeleteFunc(slices.Clone(h.Groups()), func(other *Group) bool { return other == g }))
+	g.leader.Store(0)
+	close(g.gone)
+	h.Log.Debug("replica removed", "shard", g.id)
+	return nil
+}

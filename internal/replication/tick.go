@@ -1,0 +1,148 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+// Raft's heartbeats would cost a node with hundreds of groups more than its real
+// work. So nodes watch each other instead, and a group's clock runs only while
+// something is amiss: the leader's while a live follower lags, a follower's
+// while it has no leader or an unanswered read. Time affects only how soon a
+// group recovers, never what it answers.
+const (
+	tickInterval  = 100 * time.Millisecond
+	electionTicks = 10
+)
+
+type ticking struct {
+	// restless makes a leader send one more heartbeat.
+	restless bool
+	// orphaned counts the ticks without a leader, and orphanedIn is the last leader's term.
+	orphaned   int
+	orphanedIn uint64
+	// heir: its node led the shard from which this one has just been split.
+	heir bool
+	// unheard counts the ticks since any message arrived.
+	unheard int
+}
+
+func (h *Host) tickForever() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-h.ctx.Done():
+			return
+		}
+		disturbed := h.transport.tick()
+		for _, g := range h.Groups() {
+			g.do(func() { g.tick(disturbed) })
+		}
+	}
+}
+
+// tick is told the nodes with which messages may have been lost since the last one.
+func (g *Group) tick(disturbed []statepb.NodeID) {
+	if g.frozen {
+		return
+	}
+	g.unheard++
+	for id := range g.absent {
+		g.absent[id]++
+	}
+	if g.vouching.Doubted {
+		g.inquire()
+		return
+	}
+	if r := g.reads.asked; r != nil {
+		if r.age++; r.age > 1 {
+			g.askAgain()
+		}
+	}
+	if g.Leads() {
+		g.tickLeader(disturbed)
+		return
+	}
+	if slices.Contains(disturbed, g.Leader()) {
+		g.probe()
+	}
+	g.forgetDeadLeader()
+	if g.leader.Load() == 0 {
+		g.tickOrphan()
+	} else if g.reads.asked != nil {
+		g.raft.Tick()
+	}
+}
+
+func (g *Group) tickLeader(disturbed []statepb.NodeID) {
+	status := g.raft.BasicStatus()
+	unsettled := g.restless || g.reads.asked != nil || status.LeadTransferee != 0 || status.GetCommit() < g.written
+	answering := 0
+	g.raft.WithProgress(func(id statepb.ReplicaID, role raft.ProgressType, p tracker.Progress) {
+		unsettled = unsettled || slices.Contains(disturbed, statepb.NodeOf(id))
+		if g.answers(id) {
+			unsettled = unsettled || p.Match < g.written || p.State != tracker.StateReplicate
+			if role == raft.ProgressTypePeer {
+				answering++
+			}
+		}
+	})
+	if unsettled || answering <= len(g.Descriptor().Electors())/2 {
+		g.restless = false
+		g.raft.Tick()
+	}
+}
+
+// answers reports whether a replica's node is alive, and has not disowned it.
+func (g *Group) answers(id statepb.ReplicaID) bool {
+	_, absent := g.absent[id]
+	return id == g.self || g.host.transport.alive(statepb.NodeOf(id)) && !absent
+}
+
+func (g *Group) forgetDeadLeader() {
+	if leader := g.leader.Load(); leader != 0 && !g.answers(leader) {
+		g.forgetLeader()
+	}
+}
+
+func (g *Group) forgetLeader() { _ = g.raft.ForgetLeader() }
+
+// candidateSeen runs before a request for a vote is stepped. Raft ignores such a
+// request while it believes in a leader, so this is the time to check that belief.
+func (g *Group) candidateSeen(candidate statepb.ReplicaID) {
+	switch g.leader.Load() {
+	case g.self:
+		g.restless = true
+	case candidate:
+		g.forgetLeader()
+	default:
+		g.forgetDeadLeader()
+		g.probe()
+	}
+}
+
+// tickOrphan does not wait out an election timeout, because the leader is known
+// to be gone. The voters stand in turn, until one of them starts a new term.
+func (g *Group) tickOrphan() {
+	const ticksPerTurn = 2
+	g.abandonReads()
+	g.raft.Tick()
+	standing := slices.DeleteFunc(slices.Clone(g.Descriptor().Electors()), func(id statepb.ReplicaID) bool { return !g.answers(id) })
+	slices.Sort(standing)
+	if turn := slices.Index(standing, g.self); turn >= 0 && g.term == g.orphanedIn && g.Machine() != nil {
+		turn = (turn + int(g.id%64)) % len(standing) // so that one node does not win them all
+		if g.heir || g.orphaned%(ticksPerTurn*len(standing)) == ticksPerTurn*turn {
+			_ = g.raft.Campaign()
+		}
+	}
+	g.orphaned++
+	g.heir = g.heir && g.orphaned < electionTicks
+	g.doubtAgainIfStuck()
+}

@@ -1,0 +1,238 @@
+package replication
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kestrel-works/mews/internal/replication/replpb"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+// Raft assumes that a replica remembers its votes and the entries that it has
+// acknowledged. A disk restored from an old copy does not, and looks just like
+// an ordinary restart. So unless the machine vouches for the disk (witness.go),
+// every replica starts out doubted: it drops all of Raft's messages, and asks
+// every other voter what it has on disk.
+//
+// Any vote that it has forgotten was for a candidate that had that term, and any
+// entry came from a leader that had it. So the answers bound what it could have
+// promised, and from then on it keeps those promises as if it had made them.
+
+// An inquiry is one round of questions.
+type inquiry struct {
+	round   uint64
+	answers map[statepb.ReplicaID]*replpb.Testimony
+	// newest is the best descriptor known: the disk's own may name replicas long gone.
+	newest *statepb.Descriptor
+}
+
+// inquire asks those who have yet to answer.
+func (g *Group) inquire() {
+	if g.inquiry == nil {
+		g.inquiry = &inquiry{rand.Uint64(), map[statepb.ReplicaID]*replpb.Testimony{}, g.Descriptor()}
+	}
+	awaited := g.awaited()
+	for _, id := range awaited {
+		g.ask(id)
+	}
+	if len(awaited) == 0 {
+		g.conclude()
+	}
+}
+
+func (g *Group) ask(id statepb.ReplicaID) {
+	m := g.address(id)
+	m.Question = &replpb.Testimony{Round: g.inquiry.round, LogTerm: g.log.lastTerm(), LogIndex: g.log.last()}
+	g.host.transport.send(parcel{Message: m})
+}
+
+// awaited is the voters that must still be heard. One whose node has no such
+// replica counts as heard, but only beside one that does: if all are absent, the
+// shard may well be alive on nodes that this disk has never heard of.
+func (g *Group) awaited() (awaited []statepb.ReplicaID) {
+	var absent []statepb.ReplicaID
+	present := false
+	for _, id := range g.inquiry.newest.Electors() {
+		switch answer := g.inquiry.answers[id]; {
+		case id == g.self || g.host.Peers.Lost(statepb.NodeOf(id)):
+		case answer == nil:
+			awaited = append(awaited, id)
+		case answer.Absent:
+			absent = append(absent, id)
+		default:
+			present = true
+		}
+	}
+	if !present {
+		return append(awaited, absent...)
+	}
+	return awaited
+}
+
+// Awaits is the nodes that a doubted replica has yet to hear from.
+func (g *Group) Awaits() (nodes []statepb.NodeID) {
+	g.do(func() {
+		if g.inquiry != nil {
+			for _, id := range g.awaited() {
+				nodes = append(nodes, statepb.NodeOf(id))
+			}
+		}
+	})
+	return nodes
+}
+
+// testify answers a restarted replica.
+func (g *Group) testify(to statepb.ReplicaID, question *replpb.Testimony) {
+	if g.frozen || g.log.applied < min(g.log.lastConfChange, g.raft.BasicStatus().GetCommit()) {
+		return // it will ask again, when the descriptor is up to date
+	}
+	delete(g.absent, to)
+	if g.Leads() {
+		g.restless = true
+		if g.overestimates(to, question) {
+			// Raft has no way to lower what it thinks a follower has, but a new term starts from nothing.
+			g.raiseTerm(g.term + 1)
+			_ = g.raft.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+			return
+		}
+	} else if to == g.leader.Load() {
+		g.forgetLeader()
+	}
+	// Speak only of what is on disk, after everything that is on its way there.
+	term := g.term
+	g.host.writer.enqueue(job{group: g, then: func() {
+		m := g.address(to)
+		m.Answer = &replpb.Testimony{
+			Round: question.Round, Term: term, LogTerm: g.log.lastTerm(), LogIndex: g.log.last(),
+			Shard: g.Descriptor(), Absent: g.Machine() == nil,
+		}
+		g.host.transport.send(parcel{Message: m})
+	}})
+}
+
+// overestimates reports whether this leader counts on entries that a follower may not have.
+func (g *Group) overestimates(follower statepb.ReplicaID, has *replpb.Testimony) (over bool) {
+	g.raft.WithProgress(func(id statepb.ReplicaID, _ raft.ProgressType, p tracker.Progress) {
+		if id == follower && p.Match > 0 {
+			term, err := g.log.Term(has.LogIndex)
+			over = p.Match > has.LogIndex || err != nil || term != has.LogTerm
+		}
+	})
+	return over
+}
+
+func (g *Group) raiseTerm(term uint64) {
+	_ = g.raft.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+}
+
+// disown answers a message for a replica that this node does not have.
+func (h *Host) disown(m *replpb.Message) {
+	answer := &replpb.Testimony{Round: m.Question.GetRound(), Absent: true}
+	if m.Question != nil {
+		last := new(statepb.Descriptor)
+		if found, err := statepb.Load(h.DB, keys.Group(keys.ShardID(m.Shard), keys.Tombstone), last); err != nil {
+			return
+		} else if found {
+			answer.Shard = last
+		}
+	}
+	h.transport.send(parcel{Message: &replpb.Message{Shard: m.Shard, From: m.To, To: m.From, Answer: answer}})
+}
+
+func (g *Group) hear(from statepb.ReplicaID, answer *replpb.Testimony) {
+	if _, known := g.absent[from]; !answer.Absent {
+		delete(g.absent, from)
+	} else if !known && g.Descriptor().Has(from) {
+		g.absent[from] = 0
+	}
+	q := g.inquiry
+	if q == nil || answer.Round != q.round || g.frozen {
+		return
+	}
+	q.answers[from] = answer
+	if answer.Shard.GetGeneration() > q.newest.Generation {
+		q.newest = answer.Shard
+	}
+	if len(g.awaited()) == 0 {
+		g.conclude()
+	}
+}
+
+// conclude takes on every promise that the replica might have made.
+func (g *Group) conclude() {
+	v := &replpb.Vouching{Term: g.vouching.Term, Reach: g.vouching.Reach}
+	for _, a := range g.inquiry.answers {
+		v.Term, v.Reach = max(v.Term, a.Term), max(v.Reach, a.LogIndex)
+		if !satisfies(v, a.LogTerm, a.LogIndex) {
+			continue
+		}
+		v.LogTerm, v.LogIndex = a.LogTerm, a.LogIndex
+	}
+	g.vouching, g.inquiry, g.orphaned = v, nil, 0
+	if v.Term > g.term {
+		g.raiseTerm(v.Term)
+		g.orphanedIn = v.Term
+	}
+	g.host.writer.enqueue(job{group: g, write: g.withHardState(func(batch *pebble.Batch) {
+		statepb.Store(batch, keys.Group(g.id, keys.Vouching), v)
+	})})
+}
+
+// satisfies reports whether a log that ends at this entry is as new as any that v may have acknowledged.
+func satisfies(v *replpb.Vouching, term, index uint64) bool {
+	return cmp.Or(cmp.Compare(term, v.LogTerm), cmp.Compare(index, v.LogIndex)) >= 0
+}
+
+// caughtUp reports whether the replica has again all that it may have forgotten.
+func (g *Group) caughtUp() bool { return satisfies(g.vouching, g.log.lastTerm(), g.log.last()) }
+
+func (g *Group) mayReceive(m *raftpb.Message) bool {
+	if g.vouching.Doubted {
+		if q := g.inquiry; q != nil && q.answers[m.GetFrom()] == nil && !slices.Contains(q.newest.Electors(), m.GetFrom()) {
+			g.ask(m.GetFrom()) // a stranger, who may know of a newer descriptor
+		}
+		return false
+	}
+	switch m.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		return m.GetTerm() > g.vouching.Term && satisfies(g.vouching, m.GetLogTerm(), m.GetIndex())
+	case raftpb.MsgTimeoutNow:
+		return g.caughtUp()
+	}
+	return true
+}
+
+// maySend keeps a replica from standing, which is a vote for its own log, until it has caught up.
+func (g *Group) maySend(m *raftpb.Message) bool {
+	return m.GetType() != raftpb.MsgPreVote || g.caughtUp()
+}
+
+// doubtAgainIfStuck starts over when nobody turns up with the log that was
+// reported, as happens if its only holder has since lost its own disk.
+func (g *Group) doubtAgainIfStuck() {
+	if g.orphaned > 5*electionTicks && !g.caughtUp() && g.everyVoterAnswers() {
+		g.vouching = &replpb.Vouching{Doubted: true, Term: g.vouching.Term, Reach: g.vouching.Reach}
+	}
+}
+
+func (g *Group) everyVoterAnswers() bool {
+	return !slices.ContainsFunc(g.Descriptor().Electors(), func(id statepb.ReplicaID) bool {
+		node := statepb.NodeOf(id)
+		return !g.host.transport.alive(node) && !g.host.Peers.Lost(node)
+	})
+}
+
+// bequeathDoubt is the state of a child split off at an index. If this replica
+// may have got that far before, the child has lived before, and forgotten it all.
+func (g *Group) bequeathDoubt(index uint64) *replpb.Vouching {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return &replpb.Vouching{Doubted: g.vouching.Doubted || index <= g.vouching.Reach}
+}

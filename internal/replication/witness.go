@@ -1,0 +1,90 @@
+package replication
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-works/mews/internal/replication/replpb"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+// A Witness keeps a count of the node's synced writes in memory that outlives
+// the process but not the machine, such as /dev/shm. If the store agrees with it
+// at the next start, the store has forgotten nothing, and the node need not wait
+// for its peers. Without a witness the node is just as safe, and slower to return.
+type Witness struct {
+	FS  vfs.FS // nil if there is no such memory
+	Dir string
+
+	file vfs.File
+}
+
+var tallyKey = keys.Node("tally")
+
+const tallyFormat = "%016x %016x\n"
+
+// open returns what the witness last saw, if anything.
+func (w *Witness) open(name string) (*replpb.Tally, error) {
+	seen := new(replpb.Tally)
+	if w.FS == nil {
+		return seen, nil
+	}
+	err := w.FS.MkdirAll(w.Dir, 0o700)
+	if err == nil {
+		w.file, err = w.FS.OpenReadWrite(w.FS.PathJoin(w.Dir, name), vfs.WriteCategoryUnspecified)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("opening the count of synced writes: %w", err)
+	}
+	if _, err := fmt.Fscanf(w.file, tallyFormat, &seen.Run, &seen.Syncs); err != nil {
+		return new(replpb.Tally), nil
+	}
+	return seen, nil
+}
+
+func (w *Witness) record(t *replpb.Tally) error {
+	if w.file == nil {
+		return nil
+	}
+	_, err := w.file.WriteAt(fmt.Appendf(nil, tallyFormat, t.Run, t.Syncs), 0)
+	return err
+}
+
+func (w *Witness) close() {
+	if w.file != nil {
+		_ = w.file.Close()
+	}
+}
+
+// open starts a new run. Unless the witness vouches for the store, it marks the
+// replicas as doubted in the same write, so that a crash cannot clear the doubt.
+func (w *writer) open(replicas []keys.ShardID) error {
+	h, stored := w.host, new(replpb.Tally)
+	if _, err := statepb.Load(h.DB, tallyKey, stored); err != nil {
+		return err
+	}
+	seen, err := h.Witness.open(fmt.Sprintf("%016x-%d", h.cluster, h.self))
+	if err != nil {
+		return err
+	}
+	batch := h.DB.NewBatch()
+	defer batch.Close()
+	if seen.Run == 0 || seen.Run != stored.Run || seen.Syncs > stored.Syncs {
+		if stored.Run != 0 {
+			h.Log.Info("this machine cannot vouch for the disk, so each replica will ask its peers", "replicas", len(replicas))
+		}
+		for _, id := range replicas {
+			v := new(replpb.Vouching)
+			if _, err := statepb.Load(h.DB, keys.Group(id, keys.Vouching), v); err != nil {
+				return err
+			}
+			v.Doubted = true
+			statepb.Store(batch, keys.Group(id, keys.Vouching), v)
+		}
+	}
+	w.tally = &replpb.Tally{Run: rand.Uint64() | 1}
+	return w.commit(batch)
+}

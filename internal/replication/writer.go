@@ -1,0 +1,132 @@
+package replication
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-works/mews/internal/replication/replpb"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+// The writer makes the writes of all groups durable, in order, with one sync for
+// all that have queued. Raft's flow control bounds the queue.
+type writer struct {
+	host *Host
+	wake chan struct{}
+
+	mu    sync.Mutex
+	queue []job
+
+	tally *replpb.Tally
+}
+
+// A job is a write, if it has one, and what may happen only after that write and all earlier ones.
+type job struct {
+	group *Group
+	write func(*pebble.Batch)
+	// then runs under the group's lock.
+	then      func()
+	responses []*raftpb.Message
+}
+
+// enqueue is called under the group's lock.
+func (w *writer) enqueue(j job) {
+	j.group.busy++
+	w.mu.Lock()
+	w.queue = append(w.queue, j)
+	w.mu.Unlock()
+	signal(w.wake)
+}
+
+func (w *writer) run() {
+	var jobs []job
+	for {
+		select {
+		case <-w.wake:
+		case <-w.host.ctx.Done():
+			return
+		}
+		w.mu.Lock()
+		jobs, w.queue = w.queue, jobs[:0]
+		w.mu.Unlock()
+		if err := w.sync(jobs); err != nil {
+			w.host.fail(fmt.Errorf("writing the log: %w", err))
+			return
+		}
+		for _, j := range jobs {
+			j.group.do(func() {
+				if j.then != nil {
+					j.then()
+				}
+				j.group.finished(j.responses)
+			})
+		}
+		clear(jobs)
+	}
+}
+
+func (w *writer) sync(jobs []job) error {
+	batch := w.host.DB.NewBatch()
+	defer batch.Close()
+	for _, j := range jobs {
+		if j.write != nil {
+			j.write(batch)
+		}
+	}
+	if batch.Empty() {
+		return nil
+	}
+	return w.commit(batch)
+}
+
+// commit syncs batch, and only then lets the witness know.
+func (w *writer) commit(batch *pebble.Batch) error {
+	w.tally.Syncs++
+	statepb.Store(batch, tallyKey, w.tally)
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	return w.host.Witness.record(w.tally)
+}
+
+func (w *writer) close() { w.host.Witness.close() }
+
+// write queues one of raft's requests to append.
+func (g *Group) write(m *raftpb.Message, mustSync bool) {
+	if m.Snapshot != nil {
+		g.restoring = m
+		return
+	}
+	j := job{group: g, responses: m.Responses}
+	if mustSync {
+		entries, stale := m.Entries, g.written
+		if len(entries) > 0 {
+			g.written = entries[len(entries)-1].GetIndex()
+		}
+		last := g.written
+		j.then = func() { g.log.append(entries) }
+		j.write = g.withHardState(func(batch *pebble.Batch) {
+			for _, e := range entries {
+				_ = batch.Set(keys.Group(g.id, keys.Log, e.GetIndex()), encode(e), nil)
+			}
+			for i := last + 1; i <= stale; i++ {
+				_ = batch.Delete(keys.Group(g.id, keys.Log, i), nil)
+			}
+		})
+	}
+	g.host.writer.enqueue(j)
+}
+
+// withHardState adds the term, the vote and the commit index as they are now.
+func (g *Group) withHardState(write func(*pebble.Batch)) func(*pebble.Batch) {
+	hardState := g.raft.BasicStatus().HardState
+	hardState.Commit = new(min(hardState.GetCommit(), g.written))
+	return func(batch *pebble.Batch) {
+		write(batch)
+		_ = batch.Set(keys.Group(g.id, keys.HardState), encode(hardState), nil)
+	}
+}

@@ -1,0 +1,192 @@
+package commit
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// An attempt is one pass through the protocol. Its intents are its own: even
+// another attempt at the same transaction must wait for them, or have it fenced.
+type attempt struct {
+	*job
+	name *statepb.Attempt
+	// risked says that a Decide has been sent, and may land even if no answer came.
+	risked bool
+	// hurry tells the lease that readers are waiting on it.
+	hurry chan struct{}
+}
+
+// attempt returns an undecided record if it found conflicts, or was fenced.
+func (j *job) attempt(ctx context.Context) (*statepb.Outcome, error) {
+	j.latest = &statepb.Attempt{Txn: j.id[:], Id: rand.Uint64() | 1, Bound: uint64(j.Clock.Known())}
+	a := &attempt{job: j, name: j.latest, hurry: make(chan struct{}, 1)}
+
+	live, stop := context.WithCancel(ctx)
+	overtaken := make(chan *statepb.Outcome, 1)
+	go func() {
+		overtaken <- a.renewLease(live)
+		stop()
+	}()
+	record, err := a.run(live)
+	stop()
+	if err != nil && ctx.Err() == nil {
+		if final := <-overtaken; final != nil {
+			record, err = final, nil
+		}
+	}
+	go a.resolve(record)
+	return record, err
+}
+
+func (a *attempt) run(ctx context.Context) (*statepb.Outcome, error) {
+	conflicts, err := a.prepare(ctx)
+	if err != nil || len(conflicts) > 0 {
+		a.conflicts = conflicts
+		return nil, err
+	}
+	a.reached(Prepared)
+	for {
+		stamp, err := a.Clock.Now(ctx)
+		if err != nil {
+			return nil, err
+		}
+		a.reached(Stamped)
+		if a.conflicts, err = a.validate(ctx, a.unchecked, stamp, a.name); err != nil || len(a.conflicts) > 0 {
+			return nil, err
+		}
+		a.reached(Validated)
+
+		a.risked = true
+		record, err := a.amend(ctx, &statepb.Amend{Op: &statepb.Amend_Decide{Decide: &statepb.Decide{
+			Attempt: a.name.Id, At: uint64(stamp), Digest: a.digest, Message: a.message,
+		}}})
+		if err != nil {
+			return nil, err
+		}
+		if _, over := record.Fate(a.name.Id); over {
+			a.reached(Decided)
+			return record, nil
+		}
+		// A reader has been promised that the commit lands higher than this stamp.
+		a.heldUntil(stamp)
+		if record.Standing(a.name.Id).Protected() && len(a.hurry) == 0 {
+			a.hurry <- struct{}{}
+		}
+	}
+}
+
+func (a *attempt) amend(ctx context.Context, amend *statepb.Amend) (*statepb.Outcome, error) {
+	amend.Txn, amend.Attempt = a.name.Txn, a.name.Id
+	return a.Router.Amend(ctx, amend)
+}
+
+// renewLease shows those who wait on the attempt that it is alive. Most attempts
+// are over before the first renewal. It returns the record if that says so too.
+func (a *attempt) renewLease(ctx context.Context) *statepb.Outcome {
+	const usual, hurried = 250 * time.Millisecond, 30 * time.Millisecond
+	for interval := usual; ; {
+		select {
+		case <-time.After(interval):
+		case <-a.hurry:
+			interval = hurried
+		case <-ctx.Done():
+			return nil
+		}
+		record, _ := a.amend(ctx, &statepb.Amend{Op: &statepb.Amend_Renew{Renew: true}}) // at worst, the lease lapses
+		if _, over := record.Fate(a.name.Id); over {
+			return record
+		}
+	}
+}
+
+func (a *attempt) prepare(ctx context.Context) ([]workspace.Conflict, error) {
+	var found conflictSet
+	err := router.Scatter(ctx, a.Router, a.writes, (*write).span, func(ctx context.Context, span keys.Span, writes []*write) error {
+		for len(writes) > 0 {
+			var part []*write
+			part, writes = nextPart(writes)
+			prepare, err := a.encode(ctx, part)
+			if err != nil {
+				return err
+			}
+			result, err := a.Router.Command(ctx, span, &statepb.Command{Op: &statepb.Command_Prepare{Prepare: prepare}})
+			if err != nil || len(result.Conflicts) > 0 {
+				found.add(result.GetConflicts())
+				return err
+			}
+			a.reached(PartPrepared)
+		}
+		return nil
+	})
+	return found.sorted(), err
+}
+
+// nextPart cuts off as many writes as make a log entry of a decent size.
+func nextPart(writes []*write) (part, rest []*write) {
+	const partBytes, overhead = 1 << 20, 64
+	n := 0
+	for size := 0; n < len(writes) && size < partBytes; n++ {
+		v := writes[n].version
+		size += overhead + len(writes[n].key) + int(min(v.Size, workspace.MaxInlineBytes)+v.Size/workspace.MaxChunkBytes*overhead)
+	}
+	return writes[:n], writes[n:]
+}
+
+// encode fetches the content of moved files only now, a part at a time, so that
+// moving a large directory needs little memory.
+func (a *attempt) encode(ctx context.Context, part []*write) (*statepb.Prepare, error) {
+	var sources []place
+	for _, w := range part {
+		if w.source != (place{}) && w.version.Size > 0 {
+			sources = append(sources, w.source)
+		}
+	}
+	moved, err := fetch(ctx, a.Router, sources, true)
+	if err != nil {
+		return nil, err
+	}
+	prepare := &statepb.Prepare{Attempt: a.name, Touched: uint64(a.touched), Writes: make([]*statepb.Write, len(part))}
+	for i, w := range part {
+		content, v := w.content, w.version
+		if item := moved[w.source]; item != nil {
+			content = item.Content
+		}
+		prepare.Writes[i] = &statepb.Write{
+			Key: []byte(w.key), Since: uint64(w.since), Edit: w.was == v.Kind, Body: statepb.Encode(content),
+			Version: &statepb.Version{
+				Kind: v.Kind, Executable: v.Executable, Size: v.Size, Hash: v.Hash,
+				Shared: v.Shared, Moved: v.Moved, Chunked: len(content.GetChunks()) > 0,
+			},
+		}
+	}
+	return prepare, nil
+}
+
+// resolve tidies up after the attempt. Whatever it misses, the sweeper will find.
+func (a *attempt) resolve(record *statepb.Outcome) {
+	ctx, cancel := context.WithTimeout(a.Background, 10*time.Second)
+	defer cancel()
+	at, over := record.Fate(a.name.Id)
+	if !over && a.risked {
+		// The intents may be dropped only once the Decide can no longer land.
+		fenced, err := a.amend(ctx, &statepb.Amend{Op: &statepb.Amend_Fence{Fence: &statepb.Fence{Senior: true}}})
+		if at, over = fenced.Fate(a.name.Id); err != nil || !over {
+			return
+		}
+	}
+	_ = router.Scatter(ctx, a.Router, a.writes, (*write).span, func(ctx context.Context, span keys.Span, _ []*write) error {
+		_, err := a.Router.Command(ctx, span, &statepb.Command{Op: &statepb.Command_Resolve{
+			Resolve: &statepb.Resolve{Attempt: a.name.Id, At: uint64(at)},
+		}})
+		if err == nil && at != 0 {
+			a.reached(PartResolved)
+		}
+		return err
+	})
+}

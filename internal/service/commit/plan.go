@@ -1,0 +1,281 @@
+package commit
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/google/btree"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A plan is a transaction worked out against its snapshot: every entry that it
+// writes, and everything that must not have changed for the result to be right.
+// The tree's own rules, that each entry has a directory for a parent, are among
+// those, so no client can break them.
+type plan struct {
+	writes []*write
+	// guards must be validated.
+	guards []*statepb.Guard
+	// locked need not be, because intents cover them. They are kept to name conflicts.
+	locked []*statepb.Guard
+}
+
+// A write is the new state of one entry.
+type write struct {
+	key     keys.Key
+	since   workspace.Timestamp
+	was     api.Kind         // in the snapshot
+	version *statepb.Version // never nil
+	// The content is in hand, or if the entry has been moved, still at its source.
+	content *api.Content
+	source  place
+}
+
+func (w *write) span() keys.Span { return w.key.Only() }
+
+// A planner applies changes, parents first, to an overlay on the snapshot.
+type planner struct {
+	*Txn
+	past   *past
+	plan   plan
+	staged *btree.BTreeG[*write]
+	// fresh is the paths under which the overlay hides all that the snapshot has.
+	fresh   map[workspace.Path]bool
+	parents map[place]bool // those already guarded
+}
+
+func makePlan(ctx context.Context, t *Txn, past *past) (*plan, error) {
+	p := planner{
+		Txn: t, past: past, plan: plan{guards: slices.Clip(t.reads)},
+		staged: btree.NewG(16, func(a, b *write) bool { return a.key < b.key }),
+		fresh:  map[workspace.Path]bool{}, parents: map[place]bool{},
+	}
+	changes := slices.SortedFunc(maps.Values(t.changes), func(a, b *change) int { return cmp.Compare(a.path, b.path) })
+	if err := past.prefetch(ctx, changes); err != nil {
+		return nil, err
+	}
+	for _, c := range changes {
+		if err := p.apply(ctx, c); err != nil {
+			return nil, err
+		}
+	}
+	return &p.plan, p.finish()
+}
+
+func (p *planner) apply(ctx context.Context, c *change) error {
+	if c.shared {
+		return p.ensureDir(c.path, c.at)
+	}
+	old, hidden := p.kindAt(c.path, c.at), p.hidden(c.path)
+	if err := p.admit(c, old); err != nil {
+		return err
+	}
+	if !hidden {
+		if wrote := guard(c.path, workspace.Wrote, c.at, false); c.removes() && old == api.Kind_NONE {
+			p.plan.guards = append(p.plan.guards, wrote)
+		} else {
+			p.plan.locked = append(p.plan.locked, wrote)
+		}
+	}
+	if old == api.Kind_DIR {
+		if err := p.clear(ctx, c, hidden); err != nil {
+			return err
+		}
+	} else if old == api.Kind_NONE && !c.removes() {
+		if err := p.ensureDir(c.path.Parent(), c.at); err != nil {
+			return err
+		}
+	}
+	w := p.stage(c.path, c.at)
+	p.fresh[c.path] = true
+	if c.from != workspace.Root {
+		return p.move(ctx, c, w)
+	}
+	w.version, w.content, w.source = &statepb.Version{Kind: c.kind}, c.content, place{}
+	if c.kind == api.Kind_FILE || c.kind == api.Kind_SYMLINK {
+		hash := c.content.Hash()
+		w.version.Executable, w.version.Size, w.version.Hash = c.executable, c.content.Len(), hash[:]
+	}
+	return nil
+}
+
+// admit refuses a change that would destroy what it did not ask to replace.
+func (p *planner) admit(c *change, old api.Kind) error {
+	switch {
+	case c.replace || old == api.Kind_NONE || c.removes():
+		return nil
+	case c.kind == api.Kind_DIR:
+		return workspace.Errorf(workspace.Exist, "it already exists").At(c.path)
+	case old == api.Kind_DIR:
+		return workspace.Errorf(workspace.IsDir, "it is a directory; remove it first").At(c.path)
+	}
+	return nil
+}
+
+// ensureDir makes dir, and those above it, where they are missing.
+func (p *planner) ensureDir(dir workspace.Path, at workspace.Timestamp) error {
+	for ; dir != workspace.Root && !p.parents[place{dir, at}]; dir = dir.Parent() {
+		p.parents[place{dir, at}] = true
+		madeIn, own := guard(dir, workspace.MadeIn, at, false), p.fresh[dir] || p.hidden(dir)
+		switch kind := p.kindAt(dir, at); {
+		case kind == api.Kind_DIR && own:
+			return nil
+		case kind == api.Kind_DIR:
+			p.plan.guards = append(p.plan.guards, madeIn)
+			return nil
+		case kind != api.Kind_NONE:
+			return workspace.Errorf(workspace.NotDir, "it is not a directory, so nothing can be made in it").At(dir)
+		}
+		w := p.stage(dir, at)
+		w.version, w.content, w.source = &statepb.Version{Kind: api.Kind_DIR, Shared: !own}, nil, place{}
+		if !own {
+			p.plan.locked = append(p.plan.locked, madeIn)
+		}
+	}
+	return nil
+}
+
+// clear removes all that is under the directory at c's path.
+func (p *planner) clear(ctx context.Context, c *change, hidden bool) error {
+	if !hidden {
+		p.plan.guards = append(p.plan.guards, guard(c.path, workspace.TookTree, c.at, true))
+		entries, err := p.past.subtree(ctx, place{c.path, c.at})
+		if err != nil {
+			return err
+		}
+		if p.staged.Len()+len(entries) > 2*workspace.MaxChanges {
+			return errTooManyChanges
+		}
+		for _, e := range entries {
+			p.staged.ReplaceOrInsert(&write{key: keys.Entry(e.path), since: c.at, was: e.Kind, version: &statepb.Version{Kind: e.Kind}})
+		}
+	}
+	var err error
+	span := keys.Subtree(c.path)
+	p.staged.AscendRange(&write{key: span.Start}, &write{key: span.End}, func(w *write) bool {
+		if path := w.key.Path(); !c.replace && w.version.Kind != api.Kind_NONE && path.Parent() == c.path && !p.leaves(path) {
+			err = workspace.Errorf(workspace.NotEmpty, "the directory is not empty; remove it with all that is in it").At(c.path)
+		}
+		w.version, w.source = &statepb.Version{}, place{}
+		return err == nil
+	})
+	return err
+}
+
+// leaves reports whether the transaction removes path, or moves it away.
+func (p *planner) leaves(path workspace.Path) bool {
+	if c := p.changes[path]; c != nil {
+		return c.removes()
+	}
+	return p.sources[path]
+}
+
+// move gives w, and what is under it, the entries of c's source.
+func (p *planner) move(ctx context.Context, c *change, w *write) error {
+	from := place{c.from, c.at}
+	top := p.past.entries[from]
+	if top == nil {
+		return workspace.Errorf(workspace.NotExist, "there is nothing there to move").At(c.from)
+	}
+	if p.changes[c.from] == nil || p.changes[c.from].at != c.at || p.supplanted(c.from) { // no change of its own guards it
+		p.plan.guards = append(p.plan.guards, guard(c.from, workspace.Wrote, c.at, false))
+		if top.Kind == api.Kind_DIR {
+			p.plan.guards = append(p.plan.guards, guard(c.from, workspace.TookTree, c.at, true))
+		}
+	}
+	w.copy(top, from)
+	if top.Kind != api.Kind_DIR {
+		return nil
+	}
+	entries, err := p.past.subtree(ctx, from)
+	if err != nil {
+		return err
+	}
+	if p.staged.Len()+len(entries) > 2*workspace.MaxChanges {
+		return errTooManyChanges
+	}
+	for _, e := range entries {
+		to := e.path.Rebase(c.from, c.path)
+		if err := to.CheckLength(); err != nil {
+			return err
+		}
+		p.stage(to, c.at).copy(e.Entry, place{e.path, c.at})
+	}
+	return nil
+}
+
+func (w *write) copy(e *api.Entry, from place) {
+	w.version = &statepb.Version{Kind: e.Kind, Executable: e.Executable, Size: e.Size, Hash: e.Hash}
+	w.content, w.source = nil, from
+}
+
+// stage finds or adds the overlay's write to path.
+func (p *planner) stage(path workspace.Path, at workspace.Timestamp) *write {
+	w := &write{key: keys.Entry(path), since: at, version: &statepb.Version{}}
+	if earlier, ok := p.staged.Get(w); ok {
+		earlier.since = min(earlier.since, at)
+		return earlier
+	}
+	if !p.hidden(path) {
+		w.was = p.past.entries[place{path, at}].GetKind()
+	}
+	p.staged.ReplaceOrInsert(w)
+	return w
+}
+
+// kindAt is what is at path after the changes so far. A missing parent that has
+// been staged still counts as missing, since each change has its own snapshot.
+func (p *planner) kindAt(path workspace.Path, at workspace.Timestamp) api.Kind {
+	if w, ok := p.staged.Get(&write{key: keys.Entry(path)}); ok && !w.version.Shared {
+		return w.version.Kind
+	}
+	if p.hidden(path) {
+		return api.Kind_NONE
+	}
+	return p.past.entries[place{path, at}].GetKind()
+}
+
+func (p *planner) hidden(path workspace.Path) bool {
+	for dir := range path.Ancestors() {
+		if p.fresh[dir] {
+			return true
+		}
+	}
+	return false
+}
+
+// finish keeps the writes that change anything, and counts a moved entry once.
+func (p *planner) finish() error {
+	changed := 0
+	p.staged.Ascend(func(w *write) bool {
+		if w.version.Kind == api.Kind_NONE {
+			if w.was == api.Kind_NONE {
+				return true
+			}
+			w.version.Moved = p.movedAway(w.key.Path())
+		}
+		if p.plan.writes = append(p.plan.writes, w); !w.version.Moved {
+			changed++
+		}
+		return true
+	})
+	if changed > workspace.MaxChanges || len(p.plan.writes) > 2*workspace.MaxChanges {
+		return errTooManyChanges
+	}
+	return nil
+}
+
+func (p *planner) movedAway(path workspace.Path) bool {
+	for ; path != workspace.Root; path = path.Parent() {
+		if p.sources[path] {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,221 @@
+package commit
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/blake3"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Txn is a client's request, checked for everything that needs no reading.
+type Txn struct {
+	id      workspace.TxnID
+	message string
+	digest  []byte
+
+	reads   []*statepb.Guard
+	changes map[workspace.Path]*change
+	sources map[workspace.Path]bool // of moves
+}
+
+// A change is what one path is to become.
+type change struct {
+	path workspace.Path
+	at   workspace.Timestamp
+	// kind is NONE for a removal, and for a move, whose kind is its source's.
+	kind       api.Kind
+	content    *api.Content
+	executable bool
+	shared     bool
+	replace    bool
+	from       workspace.Path // not the root, if it is a move
+}
+
+func (c *change) removes() bool { return c.kind == api.Kind_NONE && c.from == workspace.Root }
+
+// Parse checks a commit.
+func Parse(r *api.CommitRequest) (*Txn, error) {
+	id, err := workspace.ParseTxnID(r.Txn)
+	if err != nil {
+		return nil, err
+	}
+	if len(r.Message) > workspace.MaxMessageBytes {
+		return nil, workspace.Errorf(workspace.TooLarge, "a message of %d bytes is over the limit of %d", len(r.Message), workspace.MaxMessageBytes)
+	}
+	t, err := ParseWork(workspace.Timestamp(r.Snapshot), r.Reads, r.Changes)
+	if err != nil {
+		return nil, err
+	}
+	digest := blake3.Sum256(statepb.Encode(r))
+	t.id, t.message, t.digest = id, r.Message, digest[:16]
+	return t, nil
+}
+
+// ParseWork checks reads and changes.
+func ParseWork(snapshot workspace.Timestamp, reads []*api.Observation, changes []*api.Change) (*Txn, error) {
+	if len(reads) > workspace.MaxReads {
+		return nil, workspace.Errorf(workspace.TooLarge, "%d reads are over the limit of %d in one commit", len(reads), workspace.MaxReads)
+	}
+	if len(changes) > 2*workspace.MaxChanges { // a move may come with the removal of its source
+		return nil, errTooManyChanges
+	}
+	t := &Txn{changes: make(map[workspace.Path]*change, len(changes)), sources: map[workspace.Path]bool{}}
+	for _, o := range reads {
+		if err := t.addRead(o, snapshot); err != nil {
+			return nil, err
+		}
+	}
+	for _, c := range changes {
+		if err := t.addChange(c, snapshot); err != nil {
+			return nil, err
+		}
+	}
+	return t, t.vacateSources()
+}
+
+var errTooManyChanges = workspace.Errorf(workspace.TooLarge,
+	"the commit is over the limit of %d changed entries, counting all under a directory that is moved or removed; split it", workspace.MaxChanges)
+
+// locate parses the path of a read or a change, and the snapshot that it rests on.
+func locate(path string, at uint64, snapshot workspace.Timestamp) (workspace.Path, workspace.Timestamp, error) {
+	p, err := api.ParsePath(path)
+	switch {
+	case err != nil:
+	case at == 0:
+		at = uint64(snapshot)
+	case at > uint64(snapshot):
+		err = workspace.Errorf(workspace.Invalid, "timestamp %d is later than the transaction's snapshot", at).At(p)
+	}
+	return p, workspace.Timestamp(at), err
+}
+
+func (t *Txn) addRead(o *api.Observation, snapshot workspace.Timestamp) error {
+	p, at, err := locate(o.GetPath(), o.GetAt(), snapshot)
+	if err != nil {
+		return err
+	}
+	why, ok := dependencyOf[o.GetHow()]
+	if !ok {
+		return workspace.Errorf(workspace.Invalid, "how must be READ, LIST or WALK").At(p)
+	}
+	if p != workspace.Root {
+		t.reads = append(t.reads, guard(p, why, at, false))
+	}
+	if why != workspace.Read {
+		t.reads = append(t.reads, guard(p, why, at, true))
+	}
+	return nil
+}
+
+var dependencyOf = map[api.Observation_How]workspace.Dependency{
+	api.Observation_READ: workspace.Read, api.Observation_LIST: workspace.Listed, api.Observation_WALK: workspace.Walked,
+}
+
+func guard(p workspace.Path, why workspace.Dependency, since workspace.Timestamp, below bool) *statepb.Guard {
+	return &statepb.Guard{Path: []byte(p), Why: string(why), Since: uint64(since), Below: below}
+}
+
+func (t *Txn) addChange(asked *api.Change, snapshot workspace.Timestamp) error {
+	p, at, err := locate(asked.GetPath(), asked.GetAt(), snapshot)
+	switch {
+	case err != nil:
+		return err
+	case p == workspace.Root:
+		return workspace.Errorf(workspace.Invalid, "the root cannot be changed; give each change a path")
+	case t.changes[p] != nil:
+		return workspace.Errorf(workspace.Invalid, "it is changed twice; send only the net change").At(p)
+	}
+	c := &change{path: p, at: at, replace: asked.Replace}
+	if err := c.parseOp(asked); err != nil {
+		return err.At(p)
+	}
+	t.changes[p] = c
+	return nil
+}
+
+func (c *change) parseOp(asked *api.Change) *workspace.Error {
+	switch op := asked.Op.(type) {
+	case *api.Change_Put_:
+		c.kind, c.content, c.executable = api.Kind_FILE, op.Put.GetContent(), op.Put.GetExecutable()
+		if text := op.Put.GetText(); text != "" && c.content != nil {
+			return workspace.Errorf(workspace.Invalid, "give content or text, not both")
+		} else if text != "" {
+			c.content = &api.Content{Data: []byte(text)}
+		}
+		return checkContent(c.content)
+	case *api.Change_Symlink_:
+		target := api.Unescape(op.Symlink.GetTarget())
+		if target == "" || len(target) > workspace.MaxPathBytes || strings.Contains(target, "\x00") {
+			return workspace.Errorf(workspace.Invalid, "a link's target is 1 to %d bytes, none of them NUL", workspace.MaxPathBytes)
+		}
+		c.kind, c.content = api.Kind_SYMLINK, &api.Content{Data: []byte(target)}
+	case *api.Change_Mkdir_:
+		c.kind, c.shared = api.Kind_DIR, op.Mkdir.GetShared() && !c.replace
+	case *api.Change_Remove_:
+	case *api.Change_Move_:
+		from, err := api.ParsePath(op.Move.GetFrom())
+		if err != nil {
+			return workspace.Errorf(workspace.KindOf(err), "moving from %v", err)
+		} else if c.from = from; from == workspace.Root {
+			return workspace.Errorf(workspace.Invalid, "the root cannot be moved; give the move a from")
+		}
+	default:
+		return workspace.Errorf(workspace.Invalid, "a change needs one of put, symlink, mkdir, remove and move")
+	}
+	return nil
+}
+
+func checkContent(c *api.Content) *workspace.Error {
+	switch {
+	case len(c.GetData()) > workspace.MaxInlineBytes:
+		return workspace.Errorf(workspace.TooLarge, "%d bytes of data are over the limit of %d; upload them as chunks", len(c.Data), workspace.MaxInlineBytes)
+	case len(c.GetChunks()) > workspace.MaxFileChunks:
+		return workspace.Errorf(workspace.TooLarge, "%d chunks are over the limit of %d in one file", len(c.Chunks), workspace.MaxFileChunks)
+	case c.Len() > workspace.MaxFileBytes:
+		return workspace.Errorf(workspace.TooLarge, "a file of %d bytes is over the limit of %d", c.Len(), workspace.MaxFileBytes)
+	}
+	for _, chunk := range c.GetChunks() {
+		if len(chunk.GetHash()) != len(workspace.Hash{}) || chunk.Size == 0 {
+			return workspace.Errorf(workspace.Invalid, "a chunk needs the hash and size that its upload returned")
+		}
+	}
+	return nil
+}
+
+// vacateSources makes sure that what is moved also leaves where it was.
+func (t *Txn) vacateSources() error {
+	var moves []*change
+	for _, c := range t.changes {
+		if c.from != workspace.Root {
+			moves, t.sources[c.from] = append(moves, c), true
+		}
+	}
+	slices.SortFunc(moves, func(a, b *change) int { return cmp.Compare(a.from, b.from) })
+	for _, c := range moves {
+		switch own := t.changes[c.from]; {
+		case own != nil:
+			own.replace, own.shared = true, false
+		case t.supplanted(c.from):
+		case c.from.Contains(c.path):
+			return workspace.Errorf(workspace.Invalid, "a directory cannot be moved into itself").At(c.from)
+		default:
+			t.changes[c.from] = &change{path: c.from, at: c.at, replace: true}
+		}
+	}
+	return nil
+}
+
+// supplanted reports whether a change to a directory above p hides what the snapshot has there.
+func (t *Txn) supplanted(p workspace.Path) bool {
+	for dir := range p.Ancestors() {
+		if c := t.changes[dir]; c != nil && !c.shared {
+			return true
+		}
+	}
+	return false
+}

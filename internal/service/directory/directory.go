@@ -1,0 +1,191 @@
+// Package directory is what a node knows of the cluster: who it is, who the
+// members are and how to reach them, and where the shards are thought to be.
+//
+// It is only a cache of the system shard's map. A stale entry costs a redirect,
+// never an answer, because each replica checks that it owns what it is asked for.
+package directory
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/grpc"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Directory is safe for concurrent use.
+type Directory struct {
+	Pool *Pool
+	db   *pebble.DB
+	// Doubts is signalled when someone has found the map wanting.
+	Doubts chan struct{}
+
+	mu    sync.Mutex // orders updates
+	known atomic.Pointer[knowledge]
+}
+
+// knowledge never changes.
+type knowledge struct {
+	cluster  uint64
+	self     statepb.NodeID
+	version  uint64
+	settings *api.Settings
+	members  map[statepb.NodeID]*statepb.Member
+	routes   routes
+}
+
+var identityKey = keys.Node("identity")
+
+// Open recalls what the node knew when it last ran.
+func Open(db *pebble.DB, pool *Pool) (*Directory, error) {
+	d := &Directory{Pool: pool, db: db, Doubts: make(chan struct{}, 1)}
+	identity := new(peerpb.Identity)
+	if _, err := statepb.Load(db, identityKey, identity); err != nil {
+		return nil, err
+	}
+	d.known.Store(recalled(identity))
+	return d, nil
+}
+
+func recalled(identity *peerpb.Identity) *knowledge {
+	k := knowledge{cluster: identity.Cluster, self: identity.Node, members: map[statepb.NodeID]*statepb.Member{}}
+	k.learn(identity.Map)
+	return &k
+}
+
+// Become makes a blank node a member. The identity is synced together with batch.
+func (d *Directory) Become(identity *peerpb.Identity, batch *pebble.Batch) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	k := recalled(identity)
+	statepb.Store(batch, identityKey, k.identity())
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	d.known.Store(k)
+	return nil
+}
+
+// Self is the node's cluster and its ID there, or zeros while it is blank.
+func (d *Directory) Self() (cluster uint64, node statepb.NodeID) {
+	k := d.known.Load()
+	return k.cluster, k.self
+}
+
+// Settings is the cluster's settings.
+func (d *Directory) Settings() *api.Settings { return d.known.Load().settings }
+
+// Member is a node's record, or nil.
+func (d *Directory) Member(id statepb.NodeID) *statepb.Member { return d.known.Load().members[id] }
+
+// Members is all the records, lost nodes' too, in the order that they joined.
+func (d *Directory) Members() []*statepb.Member { return d.known.Load().sortedMembers() }
+
+// Named finds a member by its name, or nil.
+func (d *Directory) Named(name string) *statepb.Member {
+	for _, m := range d.known.Load().members {
+		if m.Name == name {
+			return m
+		}
+	}
+	return nil
+}
+
+// Zone implements replication.Peers.
+func (d *Directory) Zone(id statepb.NodeID) string { return d.Member(id).GetZone() }
+
+// Lost implements replication.Peers.
+func (d *Directory) Lost(id statepb.NodeID) bool { return d.Member(id).GetLost() }
+
+// Conn implements replication.Peers.
+func (d *Directory) Conn(id statepb.NodeID) (grpc.ClientConnInterface, error) {
+	return d.Dial(id, Replication)
+}
+
+// Dial is a connection to a member.
+func (d *Directory) Dial(id statepb.NodeID, lane Lane) (*grpc.ClientConn, error) {
+	m := d.Member(id)
+	if m == nil {
+		d.Doubt()
+	}
+	if m == nil || m.Lost {
+		return nil, workspace.Errorf(workspace.Unavailable, "node %d is not known as a member", id)
+	}
+	return d.Pool.Conn(m.Addr, lane)
+}
+
+// Doubt asks for the map to be fetched again soon.
+func (d *Directory) Doubt() {
+	select {
+	case d.Doubts <- struct{}{}:
+	default:
+	}
+}
+
+// Version is the version of the system shard's map up to which this one is complete.
+func (d *Directory) Version() uint64 { return d.known.Load().version }
+
+// Essentials is enough of the map to find the rest: the members and the system shard.
+func (d *Directory) Essentials() *statepb.Map { return d.known.Load().identity().Map }
+
+// Learn takes in whatever m has that is newer. If m has a version, it must hold
+// all that the system shard's map gained between Version and that.
+func (d *Directory) Learn(m *statepb.Map) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	k := *d.known.Load()
+	if k.learn(m) && d.db != nil {
+		if err := d.db.Set(identityKey, statepb.Encode(k.identity()), pebble.Sync); err != nil {
+			return err
+		}
+	}
+	k.version = max(k.version, m.GetVersion())
+	d.known.Store(&k)
+	return nil
+}
+
+// Close lets go of the store. Requests that are still winding down may yet call Learn.
+func (d *Directory) Close() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.db = nil
+}
+
+// learn reports whether the essentials have changed.
+func (k *knowledge) learn(m *statepb.Map) (changed bool) {
+	k.settings = cmp.Or(m.GetSettings(), k.settings)
+	for _, member := range m.GetMembers() {
+		old := k.members[member.Id]
+		if old.GetLost() || old != nil && old.Version >= member.Version && !member.Lost {
+			continue // once lost, always lost
+		}
+		if !changed {
+			k.members, changed = maps.Clone(k.members), true
+		}
+		k.members[member.Id] = member
+	}
+	system := k.routes.find(keys.System.Start)
+	k.routes = k.routes.with(m.GetShards())
+	return changed || k.routes.find(keys.System.Start) != system
+}
+
+func (k *knowledge) identity() *peerpb.Identity {
+	m := &statepb.Map{Members: k.sortedMembers(), Settings: k.settings}
+	if system := k.routes.find(keys.System.Start); system != nil {
+		m.Shards = append(m.Shards, system.Shard)
+	}
+	return &peerpb.Identity{Cluster: k.cluster, Node: k.self, Map: m}
+}
+
+func (k *knowledge) sortedMembers() []*statepb.Member {
+	return slices.SortedFunc(maps.Values(k.members), func(a, b *statepb.Member) int { return cmp.Compare(a.Id, b.Id) })
+}

@@ -1,0 +1,206 @@
+// Package gateway is the public API. It trusts nothing that a client sends, and
+// keeps nothing between calls, so any node can serve any call of any transaction.
+package gateway
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/commit"
+	"github.com/kestrel-works/mews/internal/service/oracle"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Gateway implements api.MewsServer.
+type Gateway struct {
+	Router      *router.Router
+	Clock       *oracle.Clock
+	Coordinator *commit.Coordinator
+}
+
+// Begin implements api.MewsServer.
+func (g *Gateway) Begin(ctx context.Context, _ *api.BeginRequest) (*api.BeginResponse, error) {
+	now, err := g.Clock.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &api.BeginResponse{Txn: workspace.NewTxnID(now).String(), Snapshot: uint64(now)}, nil
+}
+
+// locate checks the path and the snapshot of a read.
+func (g *Gateway) locate(ctx context.Context, path string, snapshot uint64) (workspace.Path, workspace.Timestamp, error) {
+	p, err := api.ParsePath(path)
+	if err == nil {
+		err = g.Clock.Vouch(ctx, workspace.Timestamp(snapshot))
+	}
+	return p, workspace.Timestamp(snapshot), err
+}
+
+func (g *Gateway) lookUp(ctx context.Context, p workspace.Path, at workspace.Timestamp, content bool) (*router.Item, error) {
+	if p == workspace.Root {
+		return &router.Item{Entry: &api.Entry{Kind: api.Kind_DIR}}, nil
+	}
+	items, err := g.Router.Get(ctx, at, content, p)
+	if err != nil {
+		return nil, err
+	}
+	return items[0], nil
+}
+
+// Read implements api.MewsServer.
+func (g *Gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
+	p, at, err := g.locate(ctx, r.Path, r.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	item, err := g.lookUp(ctx, p, at, !r.StatOnly)
+	return &api.ReadResponse{Entry: item.GetEntry(), Content: item.GetContent()}, err
+}
+
+// List implements api.MewsServer. A page ends at a key and is read at the same
+// snapshot as the last, so none skips or repeats an entry, however shards change.
+func (g *Gateway) List(ctx context.Context, r *api.ListRequest) (*api.ListResponse, error) {
+	const longestPage = 5000
+	p, at, err := g.locate(ctx, r.Path, r.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	span := keys.Children(p)
+	if r.Recursive {
+		span = keys.Subtree(p)
+	}
+	if after := keys.Key(r.After); after != "" {
+		if !span.Contains(after) || !after.IsBoundary() {
+			return nil, workspace.Errorf(workspace.Invalid, "after must be the next of this listing's previous page").At(p)
+		}
+		span.Start = after
+	}
+	scan := &peerpb.Scan{At: r.Snapshot, Detail: r.Detail, Limit: min(cmp.Or(r.Limit, longestPage), longestPage)}
+	response := new(api.ListResponse)
+	for len(response.Items) == 0 && !span.Empty() {
+		if response.Items, span, err = g.Router.Scan(ctx, span, scan); err != nil {
+			return nil, err
+		}
+	}
+	if !span.Empty() {
+		response.Next = []byte(span.Start)
+	}
+	if response.Kind = api.Kind_DIR; len(response.Items) == 0 && len(r.After) == 0 {
+		item, err := g.lookUp(ctx, p, at, false)
+		if err != nil {
+			return nil, err
+		}
+		response.Kind = item.Entry.GetKind()
+	}
+	return response, nil
+}
+
+// PutChunk implements api.MewsServer.
+func (g *Gateway) PutChunk(ctx context.Context, r *api.PutChunkRequest) (*api.PutChunkResponse, error) {
+	if len(r.Data) == 0 {
+		return nil, workspace.Errorf(workspace.Invalid, "a chunk cannot be empty")
+	} else if len(r.Data) > workspace.MaxChunkBytes {
+		return nil, workspace.Errorf(workspace.TooLarge, "a chunk of %d bytes is over the limit of %d", len(r.Data), workspace.MaxChunkBytes)
+	}
+	now, err := g.Clock.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	hash := workspace.HashOf(r.Data)
+	_, err = g.Router.Command(ctx, keys.Chunk(hash[:]).Only(), &statepb.Command{Op: &statepb.Command_PutChunk{
+		PutChunk: &statepb.PutChunk{Hash: hash[:], Data: r.Data, At: uint64(now)},
+	}})
+	return &api.PutChunkResponse{Chunk: &api.Chunk{Hash: hash[:], Size: uint32(len(r.Data))}}, err
+}
+
+// KeepChunks implements api.MewsServer.
+func (g *Gateway) KeepChunks(ctx context.Context, r *api.KeepChunksRequest) (*api.KeepChunksResponse, error) {
+	if len(r.Hashes) > workspace.MaxFileChunks {
+		return nil, workspace.Errorf(workspace.TooLarge, "%d hashes are over the limit of %d in one call", len(r.Hashes), workspace.MaxFileChunks)
+	}
+	for _, hash := range r.Hashes {
+		if _, err := workspace.ParseHash(hash); err != nil {
+			return nil, err
+		}
+	}
+	now, err := g.Clock.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sizes, err := g.Router.Touch(ctx, r.Hashes, now)
+	if err != nil {
+		return nil, err
+	}
+	response := new(api.KeepChunksResponse)
+	for i, size := range sizes {
+		if size == 0 {
+			response.Missing = append(response.Missing, r.Hashes[i])
+		}
+	}
+	return response, nil
+}
+
+// GetChunk implements api.MewsServer.
+func (g *Gateway) GetChunk(ctx context.Context, r *api.GetChunkRequest) (*api.GetChunkResponse, error) {
+	if _, err := workspace.ParseHash(r.Hash); err != nil {
+		return nil, err
+	}
+	response, err := g.Router.Send(ctx, keys.Chunk(r.Hash).Only(), &peerpb.Request{Op: &peerpb.Request_GetChunk{GetChunk: r.Hash}})
+	return &api.GetChunkResponse{Data: response.GetData()}, err
+}
+
+// Check implements api.MewsServer.
+func (g *Gateway) Check(ctx context.Context, r *api.CheckRequest) (*api.CheckResponse, error) {
+	if err := g.Clock.Vouch(ctx, workspace.Timestamp(r.Snapshot)); err != nil {
+		return nil, err
+	}
+	t, err := commit.ParseWork(workspace.Timestamp(r.Snapshot), r.Reads, r.Changes)
+	if err != nil {
+		return nil, err
+	}
+	at, conflicts, err := g.Coordinator.Check(ctx, t)
+	return &api.CheckResponse{At: uint64(at), Conflicts: api.FromConflicts(conflicts)}, err
+}
+
+// Commit implements api.MewsServer.
+func (g *Gateway) Commit(ctx context.Context, r *api.CommitRequest) (*api.CommitResponse, error) {
+	if _, err := g.transaction(ctx, r.Txn); err != nil {
+		return nil, err
+	}
+	if err := g.Clock.Vouch(ctx, workspace.Timestamp(r.Snapshot)); err != nil {
+		return nil, err
+	}
+	t, err := commit.Parse(r)
+	if err != nil {
+		return nil, err
+	}
+	outcome, conflicts, err := g.Coordinator.Commit(ctx, t)
+	return &api.CommitResponse{Outcome: api.FromOutcome(outcome), Conflicts: api.FromConflicts(conflicts)}, err
+}
+
+// Outcome implements api.MewsServer.
+func (g *Gateway) Outcome(ctx context.Context, r *api.OutcomeRequest) (*api.OutcomeResponse, error) {
+	id, err := g.transaction(ctx, r.Txn)
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := g.Coordinator.Outcome(ctx, id)
+	return &api.OutcomeResponse{Outcome: api.FromOutcome(outcome)}, err
+}
+
+// transaction checks an ID. One from the future would be remembered for too long.
+func (g *Gateway) transaction(ctx context.Context, txn string) (workspace.TxnID, error) {
+	id, err := workspace.ParseTxnID(txn)
+	if err != nil {
+		return id, err
+	}
+	if err = g.Clock.Vouch(ctx, id.Birth()); workspace.KindOf(err) == workspace.Invalid {
+		err = workspace.Errorf(workspace.Invalid, "transaction %s did not begin on this cluster; use the ID that begin returned", id)
+	}
+	return id, err
+}

@@ -1,0 +1,177 @@
+// Package membership is how nodes come to form a cluster, keep up with its map,
+// and answer an operator's questions about it.
+//
+// A blank node never founds a cluster by itself, because it may be an old member
+// whose disk was wiped. It waits to be founded by Init, or asks to join.
+package membership
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/replication"
+	"github.com/kestrel-works/mews/internal/service/directory"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Service implements peerpb.MembersServer and api.AdminServer.
+type Service struct {
+	// Self is the node as it was configured: its name, zone and address.
+	Self *statepb.Member
+	// Seeds are the addresses through which a blank node asks to join.
+	Seeds     []string
+	DB        *pebble.DB
+	Directory *directory.Directory
+	Router    *router.Router
+	Host      *replication.Host
+	Wall      func() time.Time
+	Log       *slog.Logger
+	// Serve starts the node's work, once it is a member.
+	Serve func() error
+
+	// mu orders the two ways of becoming a member.
+	mu          sync.Mutex
+	reservedFor uint64
+	reservedAt  time.Time
+}
+
+const callTimeout = 2 * time.Second
+
+func (s *Service) blank() bool {
+	cluster, _ := s.Directory.Self()
+	return cluster == 0
+}
+
+func (s *Service) call(addr string) (peerpb.MembersClient, error) {
+	conn, err := s.Directory.Pool.Conn(addr, directory.Calls)
+	return peerpb.NewMembersClient(conn), err
+}
+
+// become is called with s.mu held.
+func (s *Service) become(identity *peerpb.Identity, batch *pebble.Batch) error {
+	if err := s.Directory.Become(identity, batch); err != nil {
+		return err
+	}
+	return s.Serve()
+}
+
+// Run makes the node a member, and then keeps its map fresh until ctx ends.
+// An error means that the cluster will not have this node.
+func (s *Service) Run(ctx context.Context) error {
+	const refreshInterval, leastInterval = 2 * time.Second, 20 * time.Millisecond
+	for round := 0; s.blank(); round++ {
+		if err := s.join(ctx); err != nil {
+			return err
+		}
+		if router.Pause(ctx, round) != nil {
+			return nil
+		}
+	}
+	for {
+		s.refresh(ctx)
+		if err := s.checkSelf(ctx); err != nil {
+			return err
+		}
+		time.Sleep(leastInterval)
+		select {
+		case <-s.Directory.Doubts:
+		case <-time.After(refreshInterval):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// join asks one of the seeds. It fails only for a refusal that asking again will not change.
+func (s *Service) join(ctx context.Context) error {
+	if len(s.Seeds) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	seed, err := s.call(s.Seeds[rand.N(len(s.Seeds))])
+	if err != nil {
+		return err
+	}
+	identity, err := seed.Join(ctx, &peerpb.JoinRequest{Member: s.Self})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err = api.FromStatus(err); errors.Is(err, workspace.Exist) {
+		return err
+	} else if err != nil || !s.blank() || s.reserved() {
+		return nil
+	}
+	batch := s.DB.NewBatch()
+	defer batch.Close()
+	return s.become(identity, batch)
+}
+
+// Join implements peerpb.MembersServer. A node that has lost its disk gets its old
+// ID back, which needs no quorum and gives it no say: its replicas are gone for
+// good, and each comes back under a new ID, as a learner.
+func (s *Service) Join(ctx context.Context, r *peerpb.JoinRequest) (*peerpb.Identity, error) {
+	if s.blank() || r.Member == nil {
+		return nil, workspace.Errorf(workspace.Unavailable, "this node is not in a cluster yet")
+	}
+	member := s.Directory.Named(r.Member.Name)
+	if member == nil {
+		var err error
+		if member, err = s.enrol(ctx, &statepb.Member{Name: r.Member.Name, Zone: r.Member.Zone, Addr: r.Member.Addr}); err != nil {
+			return nil, err
+		}
+	} else if err := member.Admits(r.Member); err != nil {
+		return nil, err
+	}
+	cluster, _ := s.Directory.Self()
+	return &peerpb.Identity{Cluster: cluster, Node: member.Id, Map: s.Directory.Essentials()}, nil
+}
+
+func (s *Service) enrol(ctx context.Context, m *statepb.Member) (*statepb.Member, error) {
+	result, err := s.Router.Command(ctx, keys.System, &statepb.Command{Op: &statepb.Command_Enrol{Enrol: m}})
+	if err != nil {
+		return nil, err
+	}
+	return result.Member, s.Directory.Learn(&statepb.Map{Members: []*statepb.Member{result.Member}})
+}
+
+// checkSelf tells the cluster if the node has been started with a new address or zone.
+func (s *Service) checkSelf(ctx context.Context) error {
+	_, id := s.Directory.Self()
+	known := s.Directory.Member(id)
+	if known.Addr != s.Self.Addr || known.Zone != s.Self.Zone {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		_, _ = s.enrol(ctx, &statepb.Member{Id: id, Name: known.Name, Zone: s.Self.Zone, Addr: s.Self.Addr}) // or next time
+	}
+	if known.Lost {
+		return known.Admits(s.Self)
+	}
+	return nil
+}
+
+// refresh fetches what is new in the map. If the system shard is not where it
+// was, or cannot answer, any member may know better.
+func (s *Service) refresh(ctx context.Context) {
+	soon, cancel := context.WithTimeout(ctx, callTimeout/2)
+	defer cancel()
+	response, err := s.Router.Send(soon, keys.System, &peerpb.Request{Op: &peerpb.Request_MapSince{MapSince: s.Directory.Version()}})
+	news := response.GetMap()
+	if err != nil || rand.N(8) == 0 {
+		members := s.Directory.Members()
+		if description, err := s.describe(ctx, members[rand.N(len(members))], &peerpb.DescribeRequest{}); err == nil {
+			_ = s.Directory.Learn(description.Map)
+		}
+	}
+	_ = s.Directory.Learn(news) // if the store has failed, the node is stopping
+}

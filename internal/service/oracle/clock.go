@@ -1,0 +1,76 @@
+package oracle
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Clock is one node's way to the oracle, and its memory of what has been issued.
+type Clock struct {
+	batcher batcher
+	known   Watermark
+}
+
+// NewClock returns a clock that works until ctx ends.
+func NewClock(ctx context.Context, r *router.Router) *Clock {
+	return &Clock{batcher: batcher{ctx: ctx, fetch: func(ctx context.Context, n int) (workspace.Timestamp, error) {
+		response, err := r.Send(ctx, keys.System, &peerpb.Request{Op: &peerpb.Request_Timestamps{Timestamps: uint32(n)}})
+		return workspace.Timestamp(response.GetTimestamp()), err
+	}}}
+}
+
+// Now returns a new timestamp, above all that were issued before the call.
+func (c *Clock) Now(ctx context.Context) (workspace.Timestamp, error) {
+	for {
+		ts, err := c.batcher.get(ctx, 1)
+		switch {
+		case err == nil:
+			c.known.Raise(ts)
+			return ts, nil
+		case ctx.Err() != nil || c.batcher.ctx.Err() != nil:
+			return 0, workspace.Errorf(workspace.Unavailable, "no timestamp: a majority of the system shard cannot be reached; see mews status")
+		}
+		_ = router.Pause(ctx, 0)
+	}
+}
+
+// Known is the highest timestamp that this node knows to have been issued.
+func (c *Clock) Known() workspace.Timestamp { return c.known.Load() }
+
+// Observe notes a timestamp that another node has vouched for.
+func (c *Clock) Observe(ts workspace.Timestamp) { c.known.Raise(ts) }
+
+// Vouch checks that a timestamp from a client is not from the future. If one were
+// let in, replicas would take themselves to be complete up to a time at which
+// commits can still land.
+func (c *Clock) Vouch(ctx context.Context, ts workspace.Timestamp) error {
+	if ts == 0 {
+		return workspace.Errorf(workspace.Invalid, "the snapshot is missing; use the one that begin returned")
+	}
+	if ts <= c.Known() {
+		return nil
+	}
+	now, err := c.Now(ctx)
+	if err == nil && ts > now {
+		return workspace.Errorf(workspace.Invalid, "timestamp %d is in this cluster's future; use what begin returned", ts)
+	}
+	return err
+}
+
+// A Watermark is a timestamp that only rises.
+type Watermark struct{ v atomic.Uint64 }
+
+// Load is its level.
+func (w *Watermark) Load() workspace.Timestamp { return workspace.Timestamp(w.v.Load()) }
+
+// Raise lifts it to ts, if it is lower.
+func (w *Watermark) Raise(ts workspace.Timestamp) {
+	for old := w.v.Load(); old < uint64(ts) && !w.v.CompareAndSwap(old, uint64(ts)); {
+		old = w.v.Load()
+	}
+}

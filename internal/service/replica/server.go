@@ -1,0 +1,163 @@
+// Package replica serves requests from the replicas on this node. It joins the
+// deterministic shard to what the shard cannot know: whether it is up to date
+// (read.go), and what became of the intents that it holds (settle.go).
+package replica
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kestrel-works/mews/internal/replication"
+	"github.com/kestrel-works/mews/internal/service/oracle"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/shard"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A machine is a shard, with what this replica has learned about it.
+type machine struct {
+	*shard.Shard
+	// Every commit stamped at or below safe has its versions, or its intents, here.
+	safe oracle.Watermark
+}
+
+// Loader opens shards for replication.Config.
+func Loader(db *pebble.DB) func(keys.ShardID, keys.Span) (replication.Machine, error) {
+	return func(id keys.ShardID, span keys.Span) (replication.Machine, error) {
+		s, err := shard.Load(db, id, span)
+		return &machine{Shard: s}, err
+	}
+}
+
+// A replica is a group, and the machine that it had when a request arrived.
+type replica struct {
+	group *replication.Group
+	*machine
+}
+
+func replicaOf(g *replication.Group) (replica, bool) {
+	m, ok := g.Machine().(*machine)
+	return replica{g, m}, ok
+}
+
+// A Server implements peerpb.ShardsServer.
+type Server struct {
+	host    *replication.Host
+	router  *router.Router
+	clock   *oracle.Clock
+	oracle  *oracle.Oracle
+	settler *settler
+	log     *slog.Logger
+
+	// open is held for reading by each call, so that Close can wait for them all.
+	open sync.RWMutex
+}
+
+// NewServer returns a server whose background work ends with ctx.
+func NewServer(ctx context.Context, host *replication.Host, r *router.Router, clock *oracle.Clock, wall func() time.Time) *Server {
+	s := &Server{host: host, router: r, clock: clock, settler: newSettler(ctx, r), log: host.Log}
+	s.oracle = oracle.New(ctx, ceiling{s}, wall)
+	return s
+}
+
+// Close waits for the calls in progress, and refuses all later ones.
+func (s *Server) Close() { s.open.Lock() }
+
+// Call implements peerpb.ShardsServer.
+func (s *Server) Call(ctx context.Context, request *peerpb.Request) (*peerpb.Response, error) {
+	if cluster, _ := s.router.Directory.Self(); request.Cluster != cluster || !s.open.TryRLock() {
+		return nil, workspace.Errorf(workspace.Unavailable, "the node is stopping, or belongs to another cluster")
+	}
+	defer s.open.RUnlock()
+	span := request.Span.Keys()
+	r, err := s.owner(span)
+	var response *peerpb.Response
+	if err == nil {
+		response, err = s.serve(ctx, r, span, request)
+	}
+	if errors.Is(err, replication.ErrElsewhere) || errors.Is(err, shard.ErrNotOwned) {
+		return &peerpb.Response{Redirect: s.redirect(span)}, nil
+	}
+	return response, err
+}
+
+func (s *Server) owner(span keys.Span) (replica, error) {
+	if groups := s.host.Overlapping(span); len(groups) == 1 {
+		if r, ok := replicaOf(groups[0]); ok && r.View().Span.Covers(span) {
+			return r, nil
+		}
+	}
+	return replica{}, shard.ErrNotOwned
+}
+
+func (s *Server) redirect(span keys.Span) *peerpb.Redirect {
+	redirect := new(peerpb.Redirect)
+	for _, g := range s.host.Overlapping(span) {
+		redirect.Shards = append(redirect.Shards, g.Descriptor())
+		if g.Span().Contains(span.Start) {
+			redirect.Leader = g.Leader()
+		}
+	}
+	return redirect
+}
+
+func (s *Server) serve(ctx context.Context, r replica, span keys.Span, request *peerpb.Request) (*peerpb.Response, error) {
+	switch op := request.Op.(type) {
+	case *peerpb.Request_Get:
+		return s.get(ctx, r, span, op.Get)
+	case *peerpb.Request_Scan:
+		return s.scan(ctx, r, span, op.Scan)
+	case *peerpb.Request_Validate:
+		return s.validate(ctx, r, span, op.Validate)
+	case *peerpb.Request_GetChunk:
+		return s.getChunk(ctx, r, span, op.GetChunk)
+	case *peerpb.Request_MapSince:
+		if m := r.View().Map; m != nil {
+			return &peerpb.Response{Map: m.Since(op.MapSince)}, nil
+		}
+	case *peerpb.Request_Command:
+		result, err := s.command(ctx, r, op.Command)
+		return &peerpb.Response{Result: result}, err
+	case *peerpb.Request_Timestamps:
+		return s.timestamps(ctx, r, op.Timestamps)
+	case *peerpb.Request_Split:
+		return s.split(ctx, r, span.Start)
+	case *peerpb.Request_Move:
+		return s.move(ctx, r, op.Move.GetNodes())
+	}
+	return nil, errMalformed
+}
+
+var errMalformed = workspace.Errorf(workspace.Invalid, "malformed request")
+
+// command proposes c. A Prepare first waits its turn here, beside the intents that are in its way.
+func (s *Server) command(ctx context.Context, r replica, c *statepb.Command) (*statepb.Result, error) {
+	for {
+		if p := c.GetPrepare(); p != nil && r.group.Leads() {
+			if err := s.settler.settle(ctx, r, r.View().Blocking(p), claim{by: p.Attempt}); err != nil {
+				return nil, err
+			}
+		}
+		result, err := r.propose(ctx, c)
+		if !result.GetBlocked() {
+			return result, err
+		}
+	}
+}
+
+func (r replica) propose(ctx context.Context, c *statepb.Command) (*statepb.Result, error) {
+	answer, err := r.group.Propose(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	applied := answer.(shard.Applied)
+	return applied.Result, applied.Refusal
+}

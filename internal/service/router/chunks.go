@@ -1,0 +1,42 @@
+package router
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Touch records that chunks were wanted at a time, which keeps them from being
+// collected. It returns the size of each, or zero for one that is not there.
+func (r *Router) Touch(ctx context.Context, hashes [][]byte, at workspace.Timestamp) ([]uint32, error) {
+	const perCommand = 4096
+	sizes, positions := make([]uint32, len(hashes)), indexes(len(hashes))
+	spanOf := func(i int) keys.Span { return keys.Chunk(hashes[i]).Only() }
+	return sizes, Scatter(ctx, r, positions, spanOf, func(ctx context.Context, span keys.Span, positions []int) error {
+		for some := range slices.Chunk(positions, perCommand) {
+			touch := &statepb.Touch{At: uint64(at)}
+			for _, i := range some {
+				touch.Hashes = append(touch.Hashes, hashes[i])
+			}
+			result, err := r.Command(ctx, span, &statepb.Command{Op: &statepb.Command_Touch{Touch: touch}})
+			if err != nil {
+				return err
+			}
+			for n, size := range result.Sizes {
+				sizes[some[n]] = size
+			}
+		}
+		return nil
+	})
+}
+
+func indexes(n int) []int {
+	all := make([]int, n)
+	for i := range all {
+		all[i] = i
+	}
+	return all
+}

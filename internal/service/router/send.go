@@ -1,0 +1,202 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/directory"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+const (
+	// A silent replica cannot be told from a slow one, so a request is never taken
+	// away from it. After a while another is asked as well, and the first answer wins.
+	hedgeRead, hedgeOther = 100 * time.Millisecond, 300 * time.Millisecond
+	maxHedges             = 2
+	shunFor               = 2 * time.Second
+)
+
+// Send returns the answer of a replica that owns all of span, or ErrSplit.
+func (r *Router) Send(ctx context.Context, span keys.Span, request *peerpb.Request) (*peerpb.Response, error) {
+	c := &call{Router: r, span: span, request: request}
+	request.Span = statepb.FromSpan(span)
+	request.Cluster, c.self = r.Directory.Self()
+	delay := hedgeOther
+	switch request.Op.(type) {
+	case *peerpb.Request_Get, *peerpb.Request_Scan, *peerpb.Request_GetChunk:
+		delay = hedgeRead
+	case *peerpb.Request_Validate, *peerpb.Request_MapSince:
+	default:
+		c.needsLeader = true
+	}
+
+	ctx, c.cancel = context.WithCancel(ctx)
+	defer c.cancel()
+	defer c.hedge(ctx, delay, maxHedges).Stop()
+	c.run(ctx)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.answered {
+		return c.response, c.err
+	}
+	if errors.Is(c.err, workspace.Corrupt) || errors.Is(c.err, workspace.Overloaded) {
+		return nil, c.err
+	}
+	reason := "it has no leader, or no majority of its replicas can be reached"
+	if c.err != nil {
+		reason = c.err.Error()
+	}
+	return nil, workspace.Errorf(workspace.Unavailable, "no answer from the shard of %s (%s); see mews status", span.Start, reason)
+}
+
+// A call is one request, with up to three goroutines looking for its answer.
+type call struct {
+	*Router
+	self        statepb.NodeID
+	span        keys.Span
+	request     *peerpb.Request
+	needsLeader bool
+	cancel      context.CancelFunc
+
+	mu       sync.Mutex
+	inFlight []statepb.NodeID // oldest first
+	answered bool
+	response *peerpb.Response
+	err      error // the answer, or until there is one, the latest failure
+}
+
+func (c *call) hedge(ctx context.Context, delay time.Duration, more int) *time.Timer {
+	return time.AfterFunc(delay, func() {
+		if more > 1 {
+			defer c.hedge(ctx, delay, more-1).Stop()
+		}
+		c.run(ctx)
+	})
+}
+
+// run asks one replica after another, until the call is over.
+func (c *call) run(ctx context.Context) {
+	var tried []statepb.NodeID
+	for round := 0; ctx.Err() == nil; {
+		route, err := c.route(ctx, c.span.Start)
+		if err != nil {
+			return
+		}
+		if !route.Span.Covers(c.span) {
+			c.finish(0, nil, ErrSplit)
+			return
+		}
+		if node := c.claim(route, tried); node != 0 {
+			tried = append(tried, node)
+			c.ask(ctx, node, route)
+			continue
+		}
+		if round > 0 {
+			c.Directory.Doubt()
+		}
+		_ = Pause(ctx, round)
+		tried, round = tried[:0], round+1
+	}
+}
+
+// claim picks the best node that this round has not tried, and nobody is waiting on.
+func (c *call) claim(route *directory.Route, tried []statepb.NodeID) (best statepb.NodeID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	lowest := 0
+	for _, replica := range route.Shard.Electors() {
+		node := statepb.NodeOf(replica)
+		if slices.Contains(tried, node) || slices.Contains(c.inFlight, node) {
+			continue
+		}
+		if cost := c.cost(node, route); best == 0 || cost < lowest {
+			best, lowest = node, cost
+		}
+	}
+	if best != 0 {
+		c.inFlight = append(c.inFlight, best)
+	}
+	return best
+}
+
+func (c *call) cost(node statepb.NodeID, route *directory.Route) int {
+	switch until, ok := c.shunned.Load(node); {
+	case ok && time.Now().Before(until.(time.Time)):
+		return 4
+	case c.needsLeader && node == route.Leader.Load():
+		return 0
+	case node == c.self:
+		return 1
+	case c.Directory.Zone(node) == c.Directory.Zone(c.self):
+		return 2
+	}
+	return 3
+}
+
+func (c *call) ask(ctx context.Context, node statepb.NodeID, route *directory.Route) {
+	response, err := c.invoke(ctx, node)
+	switch kind := workspace.KindOf(err); {
+	case ctx.Err() != nil && err != nil:
+	case kind == workspace.Unavailable || kind == workspace.Overloaded || kind == workspace.Corrupt || kind == workspace.Internal:
+		c.shun(node)
+	case response.GetRedirect() != nil:
+		c.follow(response.Redirect)
+	default:
+		if c.needsLeader && err == nil && route.Leader.Load() != node {
+			route.Leader.Store(node)
+		}
+		c.finish(node, response, err)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.inFlight = slices.DeleteFunc(c.inFlight, func(n statepb.NodeID) bool { return n == node })
+	if err != nil && !c.answered && ctx.Err() == nil {
+		c.err = err
+	}
+}
+
+func (c *call) invoke(ctx context.Context, node statepb.NodeID) (*peerpb.Response, error) {
+	if node == c.self {
+		return c.Local.Call(ctx, c.request)
+	}
+	conn, err := c.Directory.Dial(node, directory.Calls)
+	if err != nil {
+		return nil, err
+	}
+	response, err := peerpb.NewShardsClient(conn).Call(ctx, c.request)
+	return response, api.FromStatus(err)
+}
+
+func (c *call) follow(redirect *peerpb.Redirect) {
+	if len(redirect.Shards) == 0 {
+		c.Directory.Doubt()
+		return
+	}
+	_ = c.Directory.Learn(&statepb.Map{Shards: redirect.Shards}) // if the store has failed, the node is stopping
+	if route := c.Directory.Route(c.span.Start); route != nil && redirect.Leader != 0 {
+		route.Leader.Store(redirect.Leader)
+	}
+}
+
+func (c *call) finish(node statepb.NodeID, response *peerpb.Response, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.answered {
+		return
+	}
+	c.answered, c.response, c.err = true, response, err
+	c.cancel()
+	for _, outrun := range c.inFlight[:max(0, slices.Index(c.inFlight, node))] {
+		c.shun(outrun)
+	}
+}
+
+func (r *Router) shun(node statepb.NodeID) { r.shunned.Store(node, time.Now().Add(shunFor)) }

@@ -1,0 +1,118 @@
+// Package keys lays out the one ordered keyspace that shards cut up, and the
+// place of everything in a node's store.
+//
+// The keyspace has four sections:
+//
+//	c <hash>                     a chunk
+//	o <bucket> <transaction>     an outcome
+//	s ...                        the system: members, the shard map, the oracle's ceiling
+//	t /a/b/ NUL name             an entry of the tree
+//
+// NUL sorts first and is in no name, so a directory's listing is one range
+// ("t/a/b/" NUL ...), and so is its whole subtree ("t/a/b/" ...).
+package keys
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Key is a position in the keyspace.
+type Key string
+
+// A Span is the keys from Start up to, and without, End.
+type Span struct{ Start, End Key }
+
+// The sections. No shard reaches across two.
+var (
+	Chunks   = Span{"c", "d"}
+	Outcomes = Span{"o", "p"}
+	System   = Span{"s", "t"}
+	Tree     = Span{"t", "u"}
+)
+
+// Chunk is the key of the chunk with this hash.
+func Chunk(hash []byte) Key { return "c" + Key(hash) }
+
+// Outcome is the key of a transaction's outcome. A random byte spreads outcomes
+// over shards, and within that bucket they lie oldest first.
+func Outcome(txn workspace.TxnID) Key { return "o" + Key(txn[15:]) + Key(txn[:]) }
+
+// Entry is the key of p, which must not be the root: the root has no entry.
+func Entry(p workspace.Path) Key {
+	cut := strings.LastIndexByte(string(p), '/') + 1
+	return "t/" + Key(p[:cut]) + "\x00" + Key(p[cut:])
+}
+
+// Path is the inverse of Entry.
+func (k Key) Path() workspace.Path {
+	dir, name, _ := strings.Cut(strings.TrimPrefix(string(k), "t/"), "\x00")
+	return workspace.Path(dir + name)
+}
+
+// Children spans the entries in dir.
+func Children(dir workspace.Path) Span {
+	start := Subtree(dir).Start
+	return Span{start, start + "\x01"}
+}
+
+// Subtree spans the entries under dir at any depth, but not dir's own.
+func Subtree(dir workspace.Path) Span {
+	stem := Key("t")
+	if dir != workspace.Root {
+		stem += "/" + Key(dir)
+	}
+	return Span{stem + "/", stem + "0"} // '0' follows '/'
+}
+
+// Only spans k and no other key in use.
+func (k Key) Only() Span { return Span{k, k + "\x01"} }
+
+// Contains reports whether k is in s.
+func (s Span) Contains(k Key) bool { return s.Start <= k && k < s.End }
+
+// Covers reports whether all of t is in s.
+func (s Span) Covers(t Span) bool { return s.Start <= t.Start && t.End <= s.End }
+
+// Overlaps reports whether any key is in both.
+func (s Span) Overlaps(t Span) bool { return !s.Clip(t).Empty() }
+
+// Clip is the part of s that is in t.
+func (s Span) Clip(t Span) Span { return Span{max(s.Start, t.Start), min(s.End, t.End)} }
+
+// Empty reports whether s holds no key.
+func (s Span) Empty() bool { return s.Start >= s.End }
+
+// String is for people.
+func (k Key) String() string {
+	switch {
+	case Chunks.Contains(k):
+		return fmt.Sprintf("chunks %x", string(k + "\x00")[1:max(len(k), 2)])
+	case Outcomes.Contains(k):
+		return fmt.Sprintf("outcomes %x", string(k + "\x00")[1:max(len(k), 2)])
+	case Tree.Contains(k):
+		return "tree /" + strings.ToValidUTF8(string(max(k, "t/").Path()), "?")
+	case System.Contains(k):
+		return "system"
+	}
+	return fmt.Sprintf("%q", string(k))
+}
+
+// IsEntry reports whether Entry could have made k.
+func (k Key) IsEntry() bool {
+	p, err := workspace.ParsePath(string(k.Path()))
+	return err == nil && p != workspace.Root && Entry(p) == k
+}
+
+// IsBoundary reports whether a shard may start at k. It must not fall among the stored parts of one key.
+func (k Key) IsBoundary() bool {
+	switch {
+	case Tree.Contains(k):
+		return strings.Count(string(k), "\x00") <= 1
+	case Chunks.Contains(k):
+		return len(k) <= len(workspace.Hash{})
+	}
+	return Outcomes.Contains(k) && len(k) <= 2
+}

@@ -1,0 +1,64 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+func (s *step) putChunk(p *statepb.PutChunk) (*statepb.Result, error) {
+	if len(p.Data) == 0 {
+		return nil, malformed("chunk")
+	}
+	result, err := s.touch(&statepb.Touch{Hashes: [][]byte{p.Hash}, At: p.At})
+	if err == nil && result.Sizes[0] == 0 {
+		k := keys.Chunk(p.Hash)
+		_ = s.batch.Set(keys.ChunkBody(k), p.Data, nil)
+		statepb.Store(s.batch, keys.Record(k), &statepb.ChunkRecord{Size: uint32(len(p.Data)), Touched: p.At})
+	}
+	return result, err
+}
+
+// touch records that someone is about to name these chunks in a commit.
+func (s *step) touch(t *statepb.Touch) (*statepb.Result, error) {
+	for _, hash := range t.Hashes {
+		if len(hash) != len(workspace.Hash{}) || !s.span.Contains(keys.Chunk(hash)) {
+			return nil, malformed("hash")
+		}
+	}
+	result := new(statepb.Result)
+	for _, hash := range t.Hashes {
+		stored, record := keys.Record(keys.Chunk(hash)), new(statepb.ChunkRecord)
+		found, err := statepb.Load(s.db, stored, record)
+		if err != nil {
+			return nil, err
+		}
+		if found && record.Touched < t.At {
+			record.Touched = t.At
+			statepb.Store(s.batch, stored, record)
+		}
+		result.Sizes = append(result.Sizes, record.Size)
+	}
+	return result, nil
+}
+
+// Chunk returns the bytes that have this hash, or nil if this replica has none.
+// The hash checks the answer, so it does not matter how far the replica lags.
+func (s *Shard) Chunk(hash workspace.Hash) ([]byte, error) {
+	data, closer, err := s.db.Get(keys.ChunkBody(keys.Chunk(hash[:])))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	if workspace.HashOf(data) != hash {
+		return nil, workspace.Errorf(workspace.Corrupt, "the stored copy of chunk %s does not match its hash", hash)
+	}
+	return bytes.Clone(data), nil
+}

@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+// Split hands the keys from at onwards to a new shard, and commits batch.
+// Versions stay where they are. Only what is stored by shard is dealt out: the
+// floor, the intents and the change index.
+func (s *Shard) Split(batch *pebble.Batch, at keys.Key, child keys.ShardID) error {
+	st := step{Shard: s, batch: batch, next: *s.View(), dirty: true}
+	st.next.Span.End = at
+	statepb.Store(batch, keys.Local(child, keys.Floor), &statepb.Mark{At: uint64(st.next.Floor)})
+	st.splitIntents(at, child)
+	if err := st.splitChanges(at, child); err != nil {
+		return err
+	}
+	return st.commit()
+}
+
+func (s *step) splitIntents(at keys.Key, child keys.ShardID) {
+	parts := s.next.intents.parts
+	s.next.intents = newIntents()
+	for _, p := range parts {
+		left, right := divide(p.Writes, at, (*statepb.Write).GetKey)
+		kept := part{p.index, &statepb.Prepare{Attempt: p.Attempt, Writes: left}}
+		s.storeUnlessEmpty(keys.Local(s.id, keys.Prepared, p.index), kept.Prepare, len(left))
+		if len(left) > 0 {
+			s.next.intents.add(kept)
+		}
+		if len(right) > 0 {
+			statepb.Store(s.batch, keys.Local(child, keys.Prepared, p.index), &statepb.Prepare{Attempt: p.Attempt, Writes: right})
+		}
+	}
+}
+
+func (s *step) splitChanges(at keys.Key, child keys.ShardID) error {
+	index := keys.Extent{Start: keys.Local(s.id, keys.Changes), End: keys.Local(s.id, keys.Changes+1)}
+	return statepb.Each(s.db, index, func(stored, value []byte) error {
+		var changes statepb.Changes
+		if err := changes.UnmarshalVTUnsafe(value); err != nil {
+			return err
+		}
+		if left, right := divide(changes.Keys, at, func(k []byte) []byte { return k }); len(right) > 0 {
+			s.storeUnlessEmpty(stored, &statepb.Changes{Keys: left}, len(left))
+			moved := keys.Local(child, keys.Changes, keys.Number(stored, 0), keys.Number(stored, 1))
+			statepb.Store(s.batch, moved, &statepb.Changes{Keys: right})
+		}
+		return nil
+	})
+}
+
+func (s *step) storeUnlessEmpty(key []byte, m statepb.Message, n int) {
+	if n == 0 {
+		_ = s.batch.Delete(key, nil)
+	} else {
+		statepb.Store(s.batch, key, m)
+	}
+}
+
+func divide[T any](items []T, at keys.Key, key func(T) []byte) (left, right []T) {
+	for _, item := range items {
+		if keys.Key(key(item)) < at {
+			left = append(left, item)
+		} else {
+			right = append(right, item)
+		}
+	}
+	return left, right
+}

@@ -1,0 +1,120 @@
+// Package nodetest runs a cluster inside a test's process, on real sockets and directories.
+package nodetest
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"net"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/node"
+)
+
+// Options describes a cluster.
+type Options struct {
+	Nodes int // 3 by default, dealt over three zones
+	// Cuts are the directories at which shards start.
+	Cuts     []string
+	Settings *api.Settings
+	// Configure, if set, may change each node's configuration before it starts.
+	Configure func(i int, c *node.Config)
+}
+
+// A Cluster lasts until its test ends.
+type Cluster struct {
+	t       testing.TB
+	configs []node.Config
+	nodes   []*node.Node
+}
+
+// Start returns a cluster that is serving.
+func Start(t testing.TB, o Options) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, nodes: make([]*node.Node, cmp.Or(o.Nodes, 3))}
+	for i := range c.nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		name := fmt.Sprint("n", i+1)
+		c.configs = append(c.configs, node.Config{
+			Name: name, Zone: string(rune('a' + i%3)), Addr: listener.Addr().String(), Dir: t.TempDir(), CacheBytes: 64 << 20,
+			Log:   slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", name),
+			World: node.World{Listener: listener, Memory: vfs.NewMem()},
+		})
+	}
+	t.Cleanup(func() {
+		for i := range c.nodes {
+			c.Stop(i)
+		}
+	})
+	for i := range c.nodes {
+		if c.configs[i].Join = c.Addrs(); o.Configure != nil {
+			o.Configure(i, &c.configs[i])
+		}
+		c.Restart(i)
+	}
+	admin := c.Client()
+	if err := admin.Init(t.Context(), c.Addrs(), o.Settings); err != nil {
+		t.Fatal(err)
+	}
+	if err := admin.Cut(t.Context(), o.Cuts...); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+// Addrs is where the nodes listen.
+func (c *Cluster) Addrs() (addrs []string) {
+	for _, config := range c.configs {
+		addrs = append(addrs, config.Addr)
+	}
+	return addrs
+}
+
+// Client is a new client of these nodes, or of all.
+func (c *Cluster) Client(nodes ...int) *client.Client {
+	c.t.Helper()
+	var addrs []string
+	for _, i := range nodes {
+		addrs = append(addrs, c.configs[i].Addr)
+	}
+	if len(nodes) == 0 {
+		addrs = c.Addrs()
+	}
+	cl, err := client.Dial(addrs)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { _ = cl.Close() })
+	return cl
+}
+
+// Config is how a node will next be started.
+func (c *Cluster) Config(i int) *node.Config { return &c.configs[i] }
+
+// Stop stops a node, if it is running.
+func (c *Cluster) Stop(i int) {
+	if n := c.nodes[i]; n != nil {
+		if err := n.Stop(); err != nil {
+			c.t.Errorf("node %s had failed: %v", c.configs[i].Name, err)
+		}
+		c.nodes[i] = nil
+	}
+}
+
+// Restart starts a node again, stopping it first if need be.
+func (c *Cluster) Restart(i int) {
+	c.t.Helper()
+	c.Stop(i)
+	n, err := node.Start(c.configs[i])
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.nodes[i], c.configs[i].World.Listener = n, nil
+}
