@@ -136,6 +136,9 @@ func (a *attempt) commit(ctx context.Context, message string) error {
 	a.record.Committing()
 	start := time.Now()
 	outcome, conflicts, err := a.decide(ctx, message)
+	for i, c := range conflicts {
+		conflicts[i].Path, conflicts[i].Via = a.path(c.Path), a.path(c.Via)
+	}
 	a.record.Decided(outcome, conflicts)
 	if outcome.Reason == workspace.Conflicted {
 		a.meter.time(kind, start, nil) // an answer like any other

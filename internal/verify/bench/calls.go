@@ -87,11 +87,7 @@ func (a *attempt) readDir(dir workspace.Path, answer *ledger.Answer) error {
 
 func (a *attempt) walk(dir workspace.Path, answer *ledger.Answer) error {
 	return a.tx.Walk(a.name(dir), func(name string, kind workspace.Kind) error {
-		p := workspace.Path(name)
-		if a.root.Contains(p) { // otherwise it is wrong, and stays so
-			p = p.Rebase(a.root, workspace.Root)
-		}
-		answer.AddName(p, kind)
+		answer.AddName(a.path(workspace.Path(name)), kind)
 		return nil
 	})
 }
@@ -131,3 +127,11 @@ func (a *attempt) called(c ledger.Call, err error) error {
 
 // name is where a path of the trace is in the cluster.
 func (a *attempt) name(p workspace.Path) string { return string(a.root.Join(string(p))) }
+
+// path is the inverse of name. What lies outside the run's directory stays as it is, and matches nothing.
+func (a *attempt) path(name workspace.Path) workspace.Path {
+	if !a.root.Contains(name) {
+		return name
+	}
+	return name.Rebase(a.root, workspace.Root)
+}
