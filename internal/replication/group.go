@@ -56,6 +56,8 @@ type Group struct {
 	// absent counts the ticks since a peer's node first said that it has no such replica.
 	absent map[statepb.ReplicaID]int
 	moving bool
+	// handedOver is the leader's request to take over, while that has to wait.
+	handedOver *raftpb.Message
 }
 
 // state is what may be read without the lock.
@@ -181,6 +183,11 @@ func (g *Group) receive(m *raftpb.Message) {
 		if !g.mayConfirmReads() {
 			return
 		}
+	case raftpb.MsgTimeoutNow:
+		if g.busy > 0 { // raft refuses while a change of replicas is unapplied, and nobody asks twice
+			g.handedOver = m
+			return
+		}
 	}
 	_ = g.raft.Step(m) // it fails only for a sender that is no longer a replica
 }
@@ -190,9 +197,21 @@ func (g *Group) finished(responses []*raftpb.Message) {
 	for _, m := range responses {
 		g.send(m)
 	}
-	if g.busy--; g.busy == 0 && g.frozen {
+	if g.busy--; g.busy > 0 {
+		return
+	}
+	if m := g.handedOver; m != nil {
+		g.handedOver = nil
+		g.receive(m)
+	}
+	if g.frozen {
 		g.announce()
 	}
+}
+
+// descriptorLags reports whether a change of replicas is committed, and not yet applied here.
+func (g *Group) descriptorLags() bool {
+	return g.log.applied < min(g.log.lastConfChange, g.raft.BasicStatus().GetCommit())
 }
 
 func (g *Group) announce() {

@@ -90,7 +90,7 @@ func (g *Group) Awaits() (nodes []statepb.NodeID) {
 
 // testify answers a restarted replica.
 func (g *Group) testify(to statepb.ReplicaID, question *replpb.Testimony) {
-	if g.frozen || g.log.applied < min(g.log.lastConfChange, g.raft.BasicStatus().GetCommit()) {
+	if g.frozen || g.descriptorLags() {
 		return // it will ask again, when the descriptor is up to date
 	}
 	delete(g.absent, to)
