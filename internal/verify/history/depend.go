@@ -61,7 +61,7 @@ func (ds dependencies) note(e *Event, snapshot tree, v *view) {
 	ds.noteGlances(e, snapshot, v)
 	switch {
 	case !e.Answered():
-	case e.Op.observes():
+	case e.Op.observes(), e.Op == Rename && e.To == e.Path:
 		ds.noteObservation(e, snapshot, v)
 	case e.Err == "":
 		ds.noteChange(e, v)
@@ -71,7 +71,7 @@ func (ds dependencies) note(e *Event, snapshot tree, v *view) {
 // noteGlances allows for what a client may have had to look at in order to
 // answer e, whether the call then succeeded, was refused or timed out.
 func (ds dependencies) noteGlances(e *Event, snapshot tree, v *view) {
-	if (e.Op == Write || e.Op == MkdirAll) && e.Err == "" {
+	if e.Err == "" && (e.Op == Write || e.Op == MkdirAll && v.get(e.Path).Kind == "") {
 		return // these are blind
 	}
 	paths := []workspace.Path{e.Path}
@@ -91,6 +91,14 @@ func (ds dependencies) noteGlances(e *Event, snapshot tree, v *view) {
 				ds.add(e, may, workspace.Listed, p)
 			case Walk, Audit:
 				ds.add(e, may, workspace.Walked, p)
+			}
+		}
+	}
+	if e.Op == Walk && len(v.moves) > 0 {
+		// It also walked each tree that it had moved in, and that has another name in the snapshot.
+		for _, n := range v.descendants(e.Path) {
+			if source := v.source(n.path); n.Kind == Dir && source != n.path {
+				ds.add(e, may, workspace.Walked, source)
 			}
 		}
 	}

@@ -95,7 +95,7 @@ func (c *checker) explainRead(t *txn, e *Event, m *mismatch) {
 		breach = AbortedWrite
 	case slices.ContainsFunc(t.calls, func(e *Event) bool { return e.Op == Audit }):
 		breach = LostCommit
-	case missed != nil && (seen == nil || seen.outcome().At < missed.outcome().At) && slices.ContainsFunc(t.calls, sawRest):
+	case e.Op.observes() && missed != nil && (seen == nil || seen.outcome().At < missed.outcome().At) && slices.ContainsFunc(t.calls, sawRest):
 		breach = PartialCommit
 	}
 	c.violate(breach, t, "%s: it saw %s, but at its snapshot should have seen %s", m.path, m.got, m.want).

@@ -29,6 +29,7 @@ func TestWhatMustConflict(t *testing.T) {
 		{"read d/f f0", "chmod d/f +x", "d/f,modified,read,d/f"},
 		{"stat d/f s@10", "remove d/f", "d/f,deleted,read,d/f"},
 		{"read d/sub/h h0", "rename d e/d", "d/sub/h,moved,read,d/sub/h"},
+		{"rename d/f d/f", "remove d/f", "d/f,deleted,read,d/f"},
 		{"read d/x !not-exist", "write d/x/y y1", "d/x,created,absent,d/x"},
 		{"write n/x x1; read n/y !not-exist", "write n/y y1", "n/y,created,absent,n/y"},
 		{"write n/x x1; list n x", "write n/y y1", "n/y,created,listed,n"},
@@ -47,6 +48,7 @@ func TestWhatMustConflict(t *testing.T) {
 		{"write n/x x1", "write n n1", "n,created,made-in,n"},
 		{"remove e", "write e/x x1", "e/x,created,took-tree,e"},
 		{"remove-all d", "write d/sub/h h1", "d/sub/h,modified,took-tree,d"},
+		{"rename d/sub e/sub; walk e sub/ sub/h", "write d/sub/i i1", "d/sub/i,created,walked,d/sub"},
 		{"rename d n", "mkdir n", "n,created,wrote,n"},
 		{"rename d/sub e/sub", "rename e d/sub/e", "e,moved,made-in,e d/sub/e,created,took-tree,d/sub"},
 	} {
@@ -94,6 +96,7 @@ func TestWhatMayConflict(t *testing.T) {
 		{"write n/x x1", "mkdir n", "n,created,made-in,n"},
 		{"read d/f f0", "rename d/f d/x; rename d/x d/f", "d/f,modified,read,d/f"},
 		{"list d f g sub/", "remove-all d/sub; mkdir d/sub", "d/sub,replaced,listed,d"},
+		{"mkdir-all e", "remove e; mkdir e", "e,replaced,read,e"},
 		{"mkdir d/f !exist", "write d/f f1", "d/f,modified,read,d/f"},
 	} {
 		t.Run(row.mine+" against "+row.theirs, func(t *testing.T) {

@@ -51,6 +51,9 @@ func (v *view) refusals(e *Event) []workspace.ErrorKind {
 	case Remove:
 		refuse(len(v.children(e.Path)) > 0, workspace.NotEmpty)
 	case Rename:
+		if e.To == e.Path {
+			break
+		}
 		target := v.get(e.To).Kind
 		_, blocked := v.obstacle(e.To)
 		refuse(blocked || kind == Dir && target != "" && target != Dir, workspace.NotDir)
@@ -143,6 +146,9 @@ func (v *view) apply(e *Event) {
 			v.touch(n.path, node{})
 		}
 	case Rename:
+		if e.To == e.Path {
+			break // as in POSIX
+		}
 		v.moves = append(v.moves, e)
 		for _, n := range v.subtree(e.Path) {
 			v.touch(n.path, node{})
