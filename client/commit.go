@@ -53,16 +53,13 @@ func (t *Txn) check(commit *api.CommitRequest) ([]workspace.Conflict, error) {
 func (t *Txn) Commit(message string) (workspace.Timestamp, error) {
 	req, again, err := t.freeze(message)
 	if err != nil {
-		return t.notSent(err)
+		return t.turnedAway(err)
 	}
 	resp, inDoubt, err := t.send(req)
-	if errors.Is(err, workspace.MissingChunk) && !inDoubt && t.renewChunks(req) {
-		resp, inDoubt, err = t.send(req)
-	}
 	if err != nil && !inDoubt && !again {
 		// If this fails the transaction stays frozen, which is safe.
 		_ = t.locked(func() error { return t.record(edit{sends: -1}) })
-		return 0, failed("commit", workspace.Root, err)
+		return t.turnedAway(err)
 	}
 	if err != nil {
 		// An earlier try may land at any moment, so this error proves nothing.
@@ -93,8 +90,9 @@ func (t *Txn) freeze(message string) (req *api.CommitRequest, again bool, err er
 	return req, again, err
 }
 
-// notSent answers a Commit that could not start, perhaps because another got there first.
-func (t *Txn) notSent(err error) (workspace.Timestamp, error) {
+// turnedAway answers a Commit that has not itself landed anything. Another call, perhaps
+// in another process, may have.
+func (t *Txn) turnedAway(err error) (workspace.Timestamp, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch {
@@ -136,19 +134,6 @@ func paceOf(req *api.CommitRequest) pace {
 	p.extra = time.Duration(len(req.Changes))*time.Millisecond + time.Duration(len(req.Reads))*50*time.Microsecond
 	p.patience += p.extra / 10
 	return p
-}
-
-// renewChunks reports whether the cluster still has all the content that req names.
-// It may hold content and yet refuse it, if that was last uploaded long ago.
-func (t *Txn) renewChunks(req *api.CommitRequest) bool {
-	var hashes [][]byte
-	for _, c := range req.Changes {
-		for _, chunk := range c.GetPut().GetContent().GetChunks() {
-			hashes = append(hashes, chunk.Hash)
-		}
-	}
-	missing, err := t.client.keepChunks(t.ctx, hashes)
-	return err == nil && len(missing) == 0
 }
 
 // settle gets the answer that send did not, at the price of aborting an undecided commit.

@@ -68,15 +68,18 @@ func (d *draft) has(o observation) bool {
 	return ok
 }
 
-// admits checks that e keeps the draft within the limit on changes.
+// admits checks that e keeps the draft within the limit on changes. A move and the
+// removal of its source count as one. What is under a directory, only the server can count.
 func (d *draft) admits(e edit) error {
-	n := d.len() - len(e.drop)
-	for _, c := range e.set {
-		if d.get(c.Path) == nil {
-			n++
-		}
+	after := d.load
+	for _, p := range e.drop {
+		after.count(d.get(p), -1)
 	}
-	if n > workspace.MaxChanges {
+	for _, c := range e.set {
+		after.count(d.get(c.Path), -1)
+		after.count(c, +1)
+	}
+	if max(after.moves, after.others) > workspace.MaxChanges {
 		return workspace.Errorf(workspace.TooLarge,
 			"a transaction can hold %d changes, and this would pass that limit; commit the work in parts", workspace.MaxChanges)
 	}

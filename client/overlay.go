@@ -26,7 +26,25 @@ import (
 // modified once they are in, so a clone is a stable view.
 type overlay struct {
 	changes *btree.BTreeG[slot]
-	inline  int // bytes of content held
+	load
+}
+
+// A load is what some changes amount to.
+type load struct {
+	inline        int // bytes of content
+	moves, others int
+}
+
+// count adds c to l, or with a sign of -1 takes it away. It ignores nil.
+func (l *load) count(c *Change, sign int) {
+	switch {
+	case c == nil:
+	case c.Op == Move:
+		l.moves += sign
+	default:
+		l.others += sign
+		l.inline += sign * len(c.Content.GetData())
+	}
 }
 
 // A slot sorts by directory and then by name. That keeps each directory's
@@ -48,7 +66,7 @@ func newOverlay() overlay {
 func (o *overlay) len() int { return o.changes.Len() }
 
 // clone takes constant time.
-func (o *overlay) clone() *overlay { return &overlay{changes: o.changes.Clone(), inline: o.inline} }
+func (o *overlay) clone() *overlay { return &overlay{changes: o.changes.Clone(), load: o.load} }
 
 // get returns the change to exactly p, or nil.
 func (o *overlay) get(p workspace.Path) *Change {
@@ -59,16 +77,14 @@ func (o *overlay) get(p workspace.Path) *Change {
 func (o *overlay) set(c *Change) {
 	s := slotOf(c.Path)
 	s.change = c
-	if old, ok := o.changes.ReplaceOrInsert(s); ok {
-		o.inline -= len(old.change.Content.GetData())
-	}
-	o.inline += len(c.Content.GetData())
+	old, _ := o.changes.ReplaceOrInsert(s)
+	o.count(old.change, -1)
+	o.count(c, +1)
 }
 
 func (o *overlay) drop(p workspace.Path) {
-	if old, ok := o.changes.Delete(slotOf(p)); ok {
-		o.inline -= len(old.change.Content.GetData())
-	}
+	old, _ := o.changes.Delete(slotOf(p))
+	o.count(old.change, -1)
 }
 
 // children yields the changes directly in dir, by name.

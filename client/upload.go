@@ -100,7 +100,7 @@ func (u *uploader) finish() (*api.Content, error) {
 func (c *Client) putChunk(ctx context.Context, data []byte) ([]byte, error) {
 	hash := workspace.HashOf(data)
 	if len(data) >= askFirstBytes {
-		if missing, err := c.keepChunks(ctx, [][]byte{hash[:]}); err != nil || len(missing) == 0 {
+		if kept, err := c.keepChunk(ctx, hash[:]); kept || err != nil {
 			return hash[:], err
 		}
 	}
@@ -114,17 +114,12 @@ func (c *Client) putChunk(ctx context.Context, data []byte) ([]byte, error) {
 	return hash[:], err
 }
 
-// keepChunks renews the chunks that the cluster has, and returns the others.
-func (c *Client) keepChunks(ctx context.Context, hashes [][]byte) (missing [][]byte, _ error) {
-	for batch := range slices.Chunk(hashes, 1024) {
-		_, err := c.call(ctx, c.anyNode(), long, func(ctx context.Context, n *node) error {
-			resp, err := n.mews.KeepChunks(ctx, &api.KeepChunksRequest{Hashes: batch})
-			missing = append(missing, resp.GetMissing()...)
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return missing, nil
+// keepChunk reports whether the cluster has a chunk, and if so keeps it as if just uploaded.
+func (c *Client) keepChunk(ctx context.Context, hash []byte) (kept bool, err error) {
+	_, err = c.call(ctx, c.anyNode(), long, func(ctx context.Context, n *node) error {
+		resp, err := n.mews.KeepChunks(ctx, &api.KeepChunksRequest{Hashes: [][]byte{hash}})
+		kept = err == nil && len(resp.Missing) == 0
+		return err
+	})
+	return kept, err
 }

@@ -1,0 +1,131 @@
+package client_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A kept is a transaction on disk. Each Txn that it hands out has its own file
+// descriptor and lock, so it stands for a process.
+type kept struct {
+	client *client.Client
+	dir    string
+	id     workspace.TxnID
+}
+
+func keep(t *testing.T, c *client.Client) kept {
+	dir := filepath.Join(t.TempDir(), "state")
+	tx, err := c.BeginIn(t.Context(), dir)
+	check(t, err)
+	check(t, tx.Close())
+	return kept{c, dir, tx.ID()}
+}
+
+func (k kept) resume(t *testing.T) *client.Txn {
+	t.Helper()
+	tx, err := k.client.Resume(t.Context(), k.dir, k.id)
+	check(t, err)
+	t.Cleanup(func() { tx.Close() })
+	return tx
+}
+
+func (k kept) run(t *testing.T, steps ...string) {
+	t.Helper()
+	for _, step := range steps {
+		_, err := perform(k.resume(t), step)
+		check(t, err)
+	}
+}
+
+func (k kept) file() string { return filepath.Join(k.dir, k.id.String()+".txn") }
+
+func (k kept) bytes(t *testing.T) []byte {
+	data, err := os.ReadFile(k.file())
+	check(t, err)
+	return data
+}
+
+func TestKept(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+
+	t.Run("commits what every process staged", func(t *testing.T) {
+		plant(t, c, "a/x=1", "a/old")
+		k := keep(t, c)
+		early, late := k.resume(t), k.resume(t)
+		k.run(t, "put a/\xff 2", "mv a b", "rm b/old", "ln c/link ../b/x", "chmod+x b/x")
+		if at := commit(t, early); commit(t, late) != at {
+			t.Error("two processes were told different timestamps")
+		}
+		wantTree(t, begin(t, c), "b/ b/x*=1 b/\xff=2 c/ c/link->../b/x")
+
+		wantError(t, late.Mkdir("lost"), workspace.Invalid, "has ended")
+		_, err := c.Resume(t.Context(), k.dir, k.id)
+		wantError(t, err, workspace.NotExist, k.id.String())
+	})
+
+	t.Run("loses nothing between concurrent processes", func(t *testing.T) {
+		files := numbered("a/%02d", 24)
+		plant(t, c, files...)
+		k := keep(t, c)
+		var group errgroup.Group
+		for _, name := range files {
+			reader, writer := k.resume(t), k.resume(t)
+			group.Go(func() error { _, err := reader.ReadFile(name); return err })
+			group.Go(func() error { return writer.WriteFile("b/"+name, nil, 0o644) })
+		}
+		check(t, group.Wait())
+
+		plant(t, c)
+		wantAbort(t, k.resume(t), strings.Join(files, " "))
+		tx := k.resume(t)
+		if n := len(tx.Changes()); n != len(files)+2 {
+			t.Errorf("%d changes are left after the abort, want %d files and 2 directories", n, len(files))
+		}
+		wantError(t, tx.Mkdir("more"), workspace.Invalid, "no more changes")
+		check(t, tx.Discard())
+		if left, _ := os.ReadDir(k.dir); len(left) > 0 {
+			t.Errorf("Discard left %v", left)
+		}
+	})
+
+	t.Run("survives a torn tail", func(t *testing.T) {
+		plant(t, c)
+		k := keep(t, c)
+		k.run(t, "put kept 1")
+		whole := len(k.bytes(t))
+		k.run(t, "put torn 2")
+		full := k.bytes(t)
+		for cut := whole; cut < len(full); cut += 5 {
+			for _, zeros := range []int{0, len(full) - cut} {
+				check(t, os.WriteFile(k.file(), slices.Concat(full[:cut], make([]byte, zeros)), 0o600))
+				k.run(t, "put next 3")
+				wantTree(t, k.resume(t), "kept=1 next=3")
+			}
+		}
+	})
+
+	t.Run("refuses damage before the tail", func(t *testing.T) {
+		plant(t, c, "a/x=1")
+		k := keep(t, c)
+		k.run(t, "read a/x")
+		whole := len(k.bytes(t))
+		k.run(t, "put b/y 2")
+		full := k.bytes(t)
+		for i := range whole {
+			damaged := slices.Clone(full)
+			damaged[i] ^= 0x40
+			check(t, os.WriteFile(k.file(), damaged, 0o600))
+			_, err := c.Resume(t.Context(), k.dir, k.id)
+			wantError(t, err, workspace.Corrupt, k.file())
+		}
+	})
+}
