@@ -54,6 +54,8 @@ var conflictTable = []struct {
 	{"list d", "create d/new", true},
 	{"list d", "delete d/a", true},
 	{"list d", "edit d/a, create d/sub/new", false},
+	{"list d", "delete d/sub, create d/sub/new", false}, // the same names and kinds
+	{"list d", "delete d/sub, create d/sub", true},
 	{"walk d", "create d/sub/new", true},
 	{"walk d", "edit d/sub/c", false},
 	{"edit d/a", "delete d/a", true},

@@ -54,8 +54,7 @@ func (r reliance) conflicts(n *node, found []workspace.Conflict) []workspace.Con
 func (r reliance) brokenBy(p workspace.Path, was workspace.Kind, v version) bool {
 	switch r.why {
 	case workspace.Listed, workspace.Walked:
-		edited := was == workspace.File && v.Kind == workspace.File
-		return p == r.path || !edited
+		return p == r.path || v.Kind != was
 	case workspace.MadeIn:
 		madeToo := was == workspace.None && v.Kind == workspace.Dir
 		return !madeToo
