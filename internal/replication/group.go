@@ -112,9 +112,9 @@ func (g *Group) stopIfBroken() {
 
 // handle never blocks: it only hands work to the transport, the writer and the applier.
 func (g *Group) handle(ready raft.Ready) {
-	newTerm := ready.HardState != nil && ready.HardState.GetTerm() != g.term
+	newTerm := ready.HardState != nil && ready.GetTerm() != g.term
 	if newTerm {
-		g.term = ready.HardState.GetTerm()
+		g.term = ready.GetTerm()
 	}
 	if ready.SoftState != nil {
 		g.leader.Store(ready.Lead)

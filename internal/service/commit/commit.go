@@ -78,7 +78,8 @@ func (c *Coordinator) Commit(ctx context.Context, t *Txn) (workspace.Outcome, []
 	if outcome.Reason != workspace.Conflicted {
 		return outcome, nil, nil
 	}
-	return outcome, j.explain(ctx), nil
+	conflicts, err := j.explain(ctx)
+	return outcome, conflicts, err
 }
 
 // Outcome settles a transaction: if it has not been decided, it is now aborted.
@@ -190,13 +191,17 @@ func (j *job) heldUntil(ts workspace.Timestamp) {
 }
 
 // explain names every conflict, not only those that happened to be found first.
-func (j *job) explain(ctx context.Context) []workspace.Conflict {
-	if j.plan != nil {
-		if _, all, err := j.validateNow(ctx, slices.Concat(j.guards, j.locked), j.latest); err == nil {
-			return all
-		}
+// If it cannot, the client gets an error and asks again, because a short list
+// would pass for a whole one. Only an expired snapshot makes that pointless.
+func (j *job) explain(ctx context.Context) ([]workspace.Conflict, error) {
+	if j.plan == nil {
+		return nil, nil
 	}
-	return j.conflicts
+	_, all, err := j.validateNow(ctx, slices.Concat(j.guards, j.locked), j.latest)
+	if errors.Is(err, workspace.Expired) {
+		return j.conflicts, nil
+	}
+	return all, err
 }
 
 func (j *job) reached(step Step) {

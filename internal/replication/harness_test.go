@@ -1,0 +1,293 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/replication/replpb"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+// A register is the machine of these tests: a command sets one key.
+type register struct{}
+
+func (register) Apply(b *pebble.Batch, _ uint64, command []byte) (any, error) {
+	var put statepb.PutChunk
+	if err := put.UnmarshalVT(command); err != nil {
+		return nil, err
+	}
+	_ = b.Set(keys.Record(keys.Key(put.Hash)), put.Data, nil)
+	return nil, b.Commit(pebble.NoSync)
+}
+
+func (register) Split(b *pebble.Batch, _ keys.Key, _ keys.ShardID) error {
+	return b.Commit(pebble.NoSync)
+}
+func (register) Close() {}
+
+// A rig is some hosts on virtual time, in-memory disks and in-memory connections.
+type rig struct {
+	*testing.T
+	nodes    []*machine   // from 1
+	messages atomic.Int64 // of groups; empty frames are not counted
+
+	mu   sync.Mutex
+	lost map[statepb.NodeID]bool
+}
+
+type machine struct {
+	*rig
+	id           statepb.NodeID
+	disk, memory *vfs.MemFS
+	listener     atomic.Pointer[bufconn.Listener]
+	// What is lost on the way from it: everything (and to it too), all of Raft, or all of one shard.
+	isolated, muted atomic.Bool
+	silenced        atomic.Uint64
+
+	*Host
+	server *grpc.Server
+	conns  []*grpc.ClientConn
+}
+
+// withRig founds shards that start at each of starts, on the first three of n nodes.
+func withRig(t *testing.T, n int, starts []keys.Key, test func(*rig)) {
+	// With several threads in one bubble, the race detector itself can crash.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{T: t, nodes: make([]*machine, n+1), lost: map[statepb.NodeID]bool{}}
+		var shards []*statepb.Descriptor
+		for i, start := range starts {
+			d := &statepb.Descriptor{Id: uint64(i + 1), Generation: FirstGeneration, Span: statepb.FromSpan(keys.Span{Start: start, End: start + "\xff"})}
+			for node := range min(n, 3) {
+				d.Voters = append(d.Voters, statepb.NewReplicaID(statepb.NodeID(node+1)))
+			}
+			shards = append(shards, d)
+		}
+		for id := 1; id <= n; id++ {
+			r.nodes[id] = &machine{rig: r, id: statepb.NodeID(id), disk: vfs.NewCrashableMem(), memory: vfs.NewMem()}
+		}
+		for _, m := range r.nodes[1:] {
+			m.start(shards...)
+			defer m.stop()
+		}
+		test(r)
+	})
+}
+
+func (m *machine) Self() (uint64, statepb.NodeID) { return 1, m.id }
+func (m *machine) Zone(id statepb.NodeID) string  { return fmt.Sprint(id % 3) }
+
+func (m *machine) Lost(id statepb.NodeID) bool {
+	m.rig.mu.Lock()
+	defer m.rig.mu.Unlock()
+	return m.lost[id]
+}
+
+func (m *machine) Conn(id statepb.NodeID) (grpc.ClientConnInterface, error) { return m.conns[id], nil }
+
+func (m *machine) must(err error) {
+	if m.Helper(); err != nil {
+		m.Fatal(err)
+	}
+}
+
+func (m *machine) start(founded ...*statepb.Descriptor) {
+	options := &pebble.Options{FS: m.disk, Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatNewest, Logger: quiet{}}
+	options.EnsureDefaults()
+	db, err := pebble.Open("", options)
+	m.must(err)
+	batch := db.NewBatch()
+	for _, d := range founded {
+		if self := on(d.Voters, m.id); self != 0 {
+			Found(batch, d, self)
+		}
+	}
+	m.must(batch.Commit(pebble.Sync))
+	m.conns = make([]*grpc.ClientConn, len(m.nodes))
+	for _, to := range m.nodes[1:] {
+		m.conns[to.id], err = grpc.NewClient("passthrough:///peer", grpc.WithContextDialer(to.accept),
+			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.ForceCodecV2(api.Codec{})),
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: tickInterval, MaxDelay: tickInterval}, MinConnectTimeout: time.Second}))
+		m.must(err)
+	}
+	m.Host = NewHost(Config{
+		DB: db, DBOptions: options, Scratch: "incoming", Witness: Witness{FS: m.memory, Dir: "witness"}, Peers: m,
+		Load: func(keys.ShardID, keys.Span) (Machine, error) { return register{}, nil },
+		Fail: func(err error) { m.Errorf("node %d failed: %v", m.id, err) }, Log: slog.New(slog.DiscardHandler),
+	})
+	m.must(m.Start())
+	m.server = grpc.NewServer(grpc.ForceServerCodecV2(api.Codec{}), grpc.WaitForHandlers(true),
+		grpc.StreamInterceptor(func(server any, s grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			return handler(server, &tapped{ServerStream: s, to: m})
+		}))
+	replpb.RegisterReplicationServer(m.server, m.Host)
+	listener, server := bufconn.Listen(1<<20), m.server
+	m.listener.Store(listener)
+	go func() { _ = server.Serve(listener) }()
+	synctest.Wait()
+}
+
+type quiet struct{ pebble.Logger }
+
+func (quiet) Infof(string, ...any) {}
+
+func (m *machine) accept(ctx context.Context, _ string) (net.Conn, error) {
+	if l := m.listener.Load(); l != nil {
+		return l.DialContext(ctx)
+	}
+	return nil, errors.New("refused")
+}
+
+// tapped counts messages, and loses the frames to and from an isolated node.
+type tapped struct {
+	grpc.ServerStream
+	to   *machine
+	from statepb.NodeID
+}
+
+func (s *tapped) RecvMsg(v any) error {
+	for {
+		frame, ok := v.(*replpb.Frame)
+		if err := s.ServerStream.RecvMsg(v); err != nil || !ok {
+			return err
+		}
+		if frame.Hello != nil {
+			s.from = frame.Hello.From
+			return nil
+		}
+		if from := s.to.nodes[s.from]; !s.to.isolated.Load() && !from.isolated.Load() {
+			frame.Messages = slices.DeleteFunc(frame.Messages, func(m *replpb.Message) bool {
+				return from.muted.Load() && m.Raft != nil || from.silenced.Load() == m.Shard
+			})
+			s.to.messages.Add(int64(len(frame.Messages)))
+			return nil
+		}
+		frame.Reset()
+	}
+}
+
+// stop is a crash of the process, and of the disk's cache.
+func (m *machine) stop() {
+	if m.Host == nil {
+		return
+	}
+	m.listener.Store(nil)
+	m.Interrupt()
+	m.server.Stop()
+	for _, conn := range m.conns[1:] {
+		_ = conn.Close()
+	}
+	m.Close()
+	synced := m.image()
+	m.must(m.DB.Close())
+	m.Host, m.disk = nil, synced
+}
+
+// image is a copy of what the disk has synced.
+func (m *machine) image() *vfs.MemFS { return m.disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+func (m *machine) reboot() {
+	m.stop()
+	m.memory = vfs.NewMem()
+	m.start()
+}
+
+func (m *machine) group(k keys.Key) *Group {
+	if m.Host == nil {
+		return nil
+	}
+	if groups := m.Overlapping(k.Only()); len(groups) > 0 {
+		return groups[0]
+	}
+	return nil
+}
+
+// read is a linearizable read on this node, which fails if it takes over a second.
+func (m *machine) read(k keys.Key) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	g := m.group(k)
+	if g == nil || g.Machine() == nil {
+		return "", ErrElsewhere
+	}
+	if err := g.CatchUp(ctx); err != nil {
+		return "", err
+	}
+	value, closer, err := m.DB.Get(keys.Record(k))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return "", nil
+	}
+	m.must(err)
+	defer closer.Close()
+	return string(value), nil
+}
+
+// eventually returns how long done took to come true.
+func (r *rig) eventually(what string, done func() bool) time.Duration {
+	r.Helper()
+	start := time.Now()
+	for !done() {
+		if time.Sleep(10 * time.Millisecond); time.Since(start) > time.Minute {
+			r.Fatalf("a minute has passed, and still not: %s", what)
+		}
+	}
+	return time.Since(start)
+}
+
+// onLeader calls fn with whichever replica leads k's shard, until that succeeds.
+func (r *rig) onLeader(k keys.Key, fn func(context.Context, *Group) error) (leader *machine) {
+	r.Helper()
+	r.eventually("a leader has answered", func() bool {
+		for _, leader = range r.nodes[1:] {
+			if g := leader.group(k); g != nil && g.Leads() && !leader.isolated.Load() {
+				ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+				defer cancel()
+				return fn(ctx, g) == nil
+			}
+		}
+		return false
+	})
+	return leader
+}
+
+func (r *rig) write(k keys.Key, value string) (leader *machine) {
+	r.Helper()
+	return r.onLeader(k, func(ctx context.Context, g *Group) error {
+		_, err := g.Propose(ctx, &statepb.PutChunk{Hash: []byte(k), Data: []byte(value)})
+		return err
+	})
+}
+
+// expect waits until a node answers, and checks its first answer.
+func (m *machine) expect(k keys.Key, want string) {
+	m.Helper()
+	m.eventually(fmt.Sprintf("node %d answers", m.id), func() bool {
+		got, err := m.read(k)
+		if err == nil && got != want {
+			m.Fatalf("node %d read %.20q at %q, want %.20q", m.id, got, string(k), want)
+		}
+		return err == nil
+	})
+}
+
+// others is the first three nodes, without m.
+func (m *machine) others() (a, b *machine) { return m.nodes[m.id%3+1], m.nodes[(m.id+1)%3+1] }

@@ -1,0 +1,158 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+var oneShard = []keys.Key{"a"}
+
+func manyShards(n int) (starts []keys.Key) {
+	for i := range n {
+		starts = append(starts, keys.Key(fmt.Sprintf("a%03d", i)))
+	}
+	return starts
+}
+
+func TestIdleGroupsAreSilentAndStillFailOver(t *testing.T) {
+	starts := manyShards(200)
+	withRig(t, 3, starts, func(r *rig) {
+		for _, k := range starts {
+			r.write(k, "one")
+		}
+		time.Sleep(time.Second)
+		before := r.messages.Load()
+		time.Sleep(time.Minute)
+		if n := r.messages.Load() - before; n != 0 {
+			r.Errorf("idle groups sent %d messages", n)
+		}
+
+		r.nodes[1].isolated.Store(true)
+		start := time.Now()
+		for _, k := range starts {
+			r.write(k, "two")
+		}
+		if took := time.Since(start); took > 2*time.Second {
+			r.Errorf("writes resumed after %v of virtual time", took)
+		}
+		r.nodes[1].isolated.Store(false)
+		for _, k := range starts {
+			r.nodes[1].expect(k, "two")
+		}
+	})
+}
+
+func TestGroupsShareSyncs(t *testing.T) {
+	starts := manyShards(50)
+	withRig(t, 1, starts, func(r *rig) {
+		m := r.nodes[1]
+		for _, k := range starts {
+			r.write(k, "one")
+		}
+		// Hold the writer up, as a slow disk would, until every group has queued.
+		held, release := make(chan uint64), make(chan struct{})
+		first := m.group(starts[0])
+		first.do(func() {
+			m.writer.enqueue(job{group: first, write: func(*pebble.Batch) { held <- m.writer.tally.Syncs; <-release }})
+		})
+		before := <-held
+		var writes sync.WaitGroup
+		for _, k := range starts {
+			writes.Go(func() { r.write(k, "two") })
+		}
+		time.Sleep(time.Millisecond)
+		close(release)
+		writes.Wait()
+		if syncs := m.writer.tally.Syncs - before; syncs != 1 {
+			r.Errorf("%d groups needed %d syncs", len(starts), syncs)
+		}
+	})
+}
+
+func TestAnIsolatedLeaderAnswersNoRead(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		old := r.write("a", "one")
+		old.isolated.Store(true)
+		r.write("a", "two")
+		if got, err := old.read("a"); err == nil {
+			r.Errorf("the deposed leader read %q", got)
+		}
+	})
+}
+
+func TestTheLogIsTruncatedAndALaggardGetsASnapshot(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		leader := r.write("a-old", "kept")
+		laggard, _ := leader.others()
+		laggard.stop()
+		time.Sleep(2 * time.Second)
+		large := strings.Repeat("x", 1<<20)
+		for i := range 24 {
+			r.write(keys.Key(fmt.Sprint("a", i%4)), large)
+		}
+		r.write("a-new", "missed")
+		g := leader.group("a")
+		g.do(func() {
+			if g.log.bytes > 16<<20 {
+				r.Errorf("the log holds %d bytes for a dead follower", g.log.bytes)
+			}
+		})
+		laggard.start()
+		laggard.expect("a-new", "missed")
+		laggard.reboot()
+		laggard.expect("a-old", "kept")
+		laggard.expect("a3", large)
+	})
+}
+
+func TestAcknowledgedWritesSurviveLosingAllPower(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		for round := range 5 {
+			r.write("a", fmt.Sprint(round))
+			for _, m := range r.nodes[1:] {
+				m.stop()
+			}
+			for _, m := range r.nodes[1:] {
+				m.reboot()
+			}
+			r.nodes[1+round%3].expect("a", fmt.Sprint(round))
+		}
+	})
+}
+
+func TestAShardSplitsAndMovesWithItsData(t *testing.T) {
+	withRig(t, 6, oneShard, func(r *rig) {
+		r.write("a1", "left")
+		r.write("a9", "right")
+		r.onLeader("a1", func(ctx context.Context, g *Group) error { return g.Split(ctx, "a5", 2) })
+		target := []statepb.NodeID{5, 4, 6}
+		if leader := r.onLeader("a9", func(ctx context.Context, g *Group) error { return g.Move(ctx, target) }); leader.id != 5 {
+			r.Errorf("node %d leads, want 5", leader.id)
+		}
+		moved := r.nodes[5].group("a9").Descriptor()
+		r.write("a8", "after the move")
+		for _, m := range r.nodes[1:] {
+			if slices.Contains(target, m.id) {
+				m.expect("a9", "right")
+				continue
+			}
+			if got, err := m.read("a8"); err == nil {
+				r.Errorf("node %d, which no longer has a replica, read %q", m.id, got)
+			}
+			if g := m.group("a9"); !g.Outlived(moved) || g.Destroy(moved) != nil {
+				r.Errorf("node %d could not remove its old replica", m.id)
+			}
+			m.expect("a1", "left")
+		}
+	})
+}
