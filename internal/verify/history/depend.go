@@ -64,7 +64,7 @@ func (ds dependencies) note(e *Event, snapshot tree, v *view) {
 	case e.Op.observes(), e.Op == Rename && e.To == e.Path:
 		ds.noteObservation(e, snapshot, v)
 	case e.Err == "":
-		ds.noteChange(e, v)
+		ds.noteChange(e, snapshot, v)
 	}
 }
 
@@ -117,7 +117,7 @@ func (ds dependencies) noteObservation(e *Event, snapshot tree, v *view) {
 	}
 }
 
-func (ds dependencies) noteChange(e *Event, v *view) {
+func (ds dependencies) noteChange(e *Event, snapshot tree, v *view) {
 	switch e.Op {
 	case Write, Link, Mkdir:
 		ds.noteName(e, v, e.Path)
@@ -131,10 +131,10 @@ func (ds dependencies) noteChange(e *Event, v *view) {
 		}
 		ds.add(e, may, workspace.Wrote, e.Path)
 	case Remove, RemoveAll:
-		ds.noteTaking(e, v)
+		ds.noteTaking(e, snapshot, v)
 	case Rename:
 		ds.noteName(e, v, e.To)
-		ds.noteTaking(e, v)
+		ds.noteTaking(e, snapshot, v)
 		ds.noteWrite(e, e.To)
 		ds.add(e, may, workspace.TookTree, e.To)
 	}
@@ -150,21 +150,34 @@ func (ds dependencies) noteWrite(e *Event, p workspace.Path) {
 
 // noteName adds the parents of p, if p is a new name: the missing ones, and the first that exists.
 func (ds dependencies) noteName(e *Event, v *view, p workspace.Path) {
-	isNew := v.get(p).Kind == ""
+	isNew := v.vacant(p)
 	for dir := range p.Ancestors() {
 		if isNew && !ds.owns(dir) {
 			ds.add(e, must, workspace.MadeIn, dir)
 		} else {
 			ds.add(e, may, workspace.MadeIn, dir)
 		}
-		isNew = isNew && v.get(dir).Kind == ""
+		isNew = isNew && v.vacant(dir)
 	}
 }
 
 // noteTaking adds the removal or renaming of e.Path, with all that is under it.
-func (ds dependencies) noteTaking(e *Event, v *view) {
-	if _, touched := v.was[e.Path]; v.get(e.Path).Kind == Dir && !touched && !ds.owns(e.Path) {
-		ds.add(e, must, workspace.TookTree, e.Path)
+func (ds dependencies) noteTaking(e *Event, snapshot tree, v *view) {
+	was, touched := v.was[e.Path]
+	if v.get(e.Path).Kind == Dir {
+		if !touched && !ds.owns(e.Path) {
+			ds.add(e, must, workspace.TookTree, e.Path)
+		}
+		ds.relaxUnder(e.Path)
+	}
+	if touched && was.Kind == "" {
+		// A name that came and went leaves no change to rest on its parents,
+		// so a client can only say that it has looked at them.
+		for dir := range e.Path.Ancestors() {
+			if snapshot.get(dir).Kind == Dir {
+				ds.add(e, may, workspace.Read, dir)
+			}
+		}
 	}
 	ds.add(e, may, workspace.TookTree, e.Path)
 	ds.noteWrite(e, e.Path)
@@ -172,6 +185,17 @@ func (ds dependencies) noteTaking(e *Event, v *view) {
 		ds.add(e, may, workspace.Wrote, n.path)
 		if e.Op == Rename {
 			ds.add(e, may, workspace.Wrote, n.path.Rebase(e.Path, e.To))
+		}
+	}
+}
+
+// relaxUnder is for a directory that the transaction takes away. A commit is a
+// net result, so its earlier changes in there need not be named. Whatever would
+// have met them meets the taking of the directory.
+func (ds dependencies) relaxUnder(dir workspace.Path) {
+	for d, r := range ds {
+		if d.via != dir && dir.Contains(d.via) && (d.why == workspace.Wrote || d.why == workspace.MadeIn) {
+			ds[d] = reliance{may: r.may}
 		}
 	}
 }

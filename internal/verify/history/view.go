@@ -180,6 +180,9 @@ func (v *view) touch(p workspace.Path, n node) {
 	v.set(p, n)
 }
 
+// vacant reports whether nothing is at p, and nothing was to begin with.
+func (v *view) vacant(p workspace.Path) bool { return v.get(p).Kind == "" && v.was[p].Kind == "" }
+
 // source is where p was before the view's renames.
 func (v *view) source(p workspace.Path) workspace.Path {
 	for _, move := range slices.Backward(v.moves) {
