@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,7 +16,10 @@ import (
 // Finish completes the record. It asks for every outcome that is unknown and
 // the recent ones again, then reads the whole tree through each node. Call it
 // once Run has returned and every node is back. It keeps trying until ctx ends.
-func (w *Workload) Finish(ctx context.Context) error {
+// Even if it fails, what has been recorded is written out.
+func (w *Workload) Finish(ctx context.Context) (err error) {
+	defer func() { err = errors.Join(err, w.config.Recorder.Flush()) }()
+
 	var asking errgroup.Group
 	asking.SetLimit(16)
 	for _, id := range w.ledger.all() {
@@ -34,7 +38,7 @@ func (w *Workload) Finish(ctx context.Context) error {
 	if err := auditing.Wait(); err != nil {
 		return fmt.Errorf("reading the whole tree: %w", err)
 	}
-	return w.config.Recorder.Flush()
+	return nil
 }
 
 func (a *agent) persist(ctx context.Context, try func() error) error {
