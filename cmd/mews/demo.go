@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -27,12 +29,16 @@ func demoCommand(a *app) *cobra.Command {
 		Short: "See it work: a throwaway cluster, a tree, a fleet, a conflict and a crash",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			// Neither a closed terminal nor a closed pipe should leave the directory behind.
+			signal.Ignore(syscall.SIGPIPE)
+			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
+			defer stop()
 			dir, err := os.MkdirTemp("", "mews-demo-")
 			if err != nil {
 				return err
 			}
 			d := &demo{out: a.stdout, dir: dir}
-			return errors.Join(cmp.Or(d.run(cmd.Context()), cmd.Context().Err()), os.RemoveAll(dir))
+			return errors.Join(d.run(ctx), os.RemoveAll(dir))
 		},
 	}
 }
@@ -88,7 +94,7 @@ func (d *demo) run(ctx context.Context) (err error) {
 }
 
 func (d *demo) fleet(ctx context.Context) error {
-	const agents, files, speedup, duration, every = 100, 5000, 20, 8 * time.Second, 2 * time.Second
+	const agents, files, speedup, duration, every = 50, 2500, 40, 8 * time.Second, 2 * time.Second
 	trace, err := workload.Fleet(workload.Options{Agents: agents, Files: files})
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 
 const (
 	crashWriters = 16
-	crashCommits = 1000 // half before the kill, and half after
+	crashCommits = 400 // half before the kill, and half after
 )
 
 // crashShards each get one file of every commit.
