@@ -49,12 +49,7 @@ func (a *app) runNode(ctx context.Context, c node.Config) error {
 	var level slog.Level
 	_ = level.UnmarshalText([]byte(os.Getenv("MEWS_LOG"))) // anything else leaves it at info
 	c.Log = slog.New(slog.NewTextHandler(a.stderr, &slog.HandlerOptions{Level: level})).With("node", c.Name)
-	n, err := node.Start(c)
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(ctx, func() { _ = n.Stop() })
-	return n.Wait()
+	return node.Run(ctx, c)
 }
 
 // A byteSize is a flag such as 512MiB.

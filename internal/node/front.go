@@ -114,6 +114,7 @@ func (n *Node) guard(method string, call func() error) (err error) {
 
 var foundingCalls = map[string]bool{
 	api.Admin_Init_FullMethodName: true, peerpb.Members_Reserve_FullMethodName: true, peerpb.Members_Found_FullMethodName: true,
+	peerpb.Members_Describe_FullMethodName: true,
 }
 
 func (n *Node) errBlank() error {

@@ -47,6 +47,8 @@ const DefaultCacheBytes = 512 << 20
 // thing; fault tests put their own in its place, around the production code.
 type World struct {
 	Disk vfs.FS
+	// SyncInterval makes the disk slow: it is the least time from one sync of the log to the next.
+	SyncInterval func() time.Duration
 	// Memory outlives the process but not the machine.
 	Memory   vfs.FS
 	Listener net.Listener
@@ -83,6 +85,30 @@ func Start(c Config) (*Node, error) {
 	if err := c.complete(); err != nil {
 		return nil, err
 	}
+	n, err := start(c)
+	if damaged(err) { // and now set aside
+		return start(c)
+	}
+	return n, err
+}
+
+// Run runs a node until ctx ends. One that finds its store damaged starts again without it.
+func Run(ctx context.Context, c Config) error {
+	for {
+		n, err := Start(c)
+		if err != nil {
+			return err
+		}
+		release := context.AfterFunc(ctx, func() { _ = n.Stop() })
+		err = n.Wait()
+		if release(); !damaged(err) || ctx.Err() != nil {
+			return err
+		}
+		c.World.Listener = nil // it has been closed
+	}
+}
+
+func start(c Config) (*Node, error) {
 	n := &Node{config: c, stopped: make(chan struct{})}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	if err := n.open(); err != nil {
@@ -192,7 +218,7 @@ func (n *Node) close() {
 		n.directory.Close()
 	}
 	if n.store != nil {
-		n.store.close()
+		n.store.close(n.config, context.Cause(n.ctx))
 	}
 }
 

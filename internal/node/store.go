@@ -26,9 +26,10 @@ type store struct {
 	lock    *pebble.Lock
 }
 
+// openStore returns something to close even with an error, if it got as far as the lock.
 func openStore(c Config, fail func(error)) (*store, error) {
 	disk := c.World.Disk
-	dir := disk.PathJoin(c.Dir, "store")
+	dir := disk.PathJoin(c.Dir, storeDir)
 	if err := disk.MkdirAll(c.Dir, 0o700); err != nil {
 		return nil, fmt.Errorf("making the data directory: %w", err)
 	}
@@ -39,12 +40,15 @@ func openStore(c Config, fail func(error)) (*store, error) {
 		return nil, workspace.Errorf(workspace.Invalid, "the data directory %s is already in use by another node; stop that one, or choose another --dir", c.Dir)
 	}
 	s := &store{options: storeOptions(c, fail), lock: lock}
-	if s.DB, err = pebble.Open(dir, s.options); err == nil {
+	if err = inspect(disk, dir); err == nil {
+		s.DB, err = pebble.Open(dir, s.options)
+		err = unreadable(err)
+	}
+	if err == nil {
 		err = s.checkFormat(c.Dir)
 	}
 	if err != nil {
-		s.close()
-		return nil, fmt.Errorf("opening the store: %w", err)
+		return s, fmt.Errorf("opening the store: %w", err)
 	}
 	return s, nil
 }
@@ -52,8 +56,11 @@ func openStore(c Config, fail func(error)) (*store, error) {
 func storeOptions(c Config, fail func(error)) *pebble.Options {
 	o := &pebble.Options{
 		FS: c.World.Disk, Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
-		Logger:    storeLogger{c.Log, fail},
-		CacheSize: c.CacheBytes,
+		Logger:    storeLogger{c.Log},
+		CacheSize: c.CacheBytes, WALMinSyncInterval: c.World.SyncInterval,
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			fail(fmt.Errorf("%w: %s: %v", workspace.Corrupt, info.Path, info.Details)) //nolint:errorlint // only the kind matters
+		}},
 		// Memtables come out of the cache. Large ones let log entries be truncated before they are flushed.
 		MemTableSize: uint64(min(max(c.CacheBytes/8, 1<<20), 64<<20)), MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 2, L0StopWritesThreshold: 200,
@@ -81,17 +88,18 @@ func (s *store) checkFormat(dir string) error {
 	return nil
 }
 
-func (s *store) close() {
+// close is told why the node has stopped.
+func (s *store) close(c Config, reason error) {
 	if s.DB != nil {
 		_ = s.Close() // nothing rests on a clean close
+	}
+	if damaged(reason) {
+		setAside(c, reason)
 	}
 	_ = s.lock.Close()
 }
 
-type storeLogger struct {
-	log  *slog.Logger
-	fail func(error)
-}
+type storeLogger struct{ log *slog.Logger }
 
 func (l storeLogger) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
 func (l storeLogger) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }

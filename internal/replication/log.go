@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-works/mews/internal/replication/replpb"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // A raftLog is the part of one replica's log that has been synced. It implements
@@ -58,14 +59,14 @@ func loadLog(db *pebble.DB, d *statepb.Descriptor, p *replpb.Progress) (*raftLog
 			return err
 		}
 		if e.GetIndex() != l.last()+1 {
-			return fmt.Errorf("the log skips from entry %d to %d", l.last(), e.GetIndex())
+			return fmt.Errorf("%w: the log skips from entry %d to %d", workspace.Corrupt, l.last(), e.GetIndex())
 		}
 		l.append([]*raftpb.Entry{e})
 		l.slots[len(l.slots)-1].entry = nil
 		return nil
 	})
 	if err == nil && l.last() < l.hardState.GetCommit() {
-		err = fmt.Errorf("the log ends at %d, before its committed entry %d", l.last(), l.hardState.GetCommit())
+		err = fmt.Errorf("%w: the log ends at %d, before its committed entry %d", workspace.Corrupt, l.last(), l.hardState.GetCommit())
 	}
 	return l, err
 }

@@ -41,7 +41,7 @@ func (h *Host) tickForever() {
 		case <-h.ctx.Done():
 			return
 		}
-		disturbed := h.transport.tick()
+		disturbed := h.transport.tick(h.writer.tick())
 		for _, g := range h.Groups() {
 			g.do(func() { g.tick(disturbed) })
 		}

@@ -34,6 +34,7 @@ type transport struct {
 	mu    sync.RWMutex
 	links map[statepb.NodeID]*link
 	ticks int
+	muted atomic.Bool
 }
 
 type link struct {
@@ -101,7 +102,7 @@ func (t *transport) alive(node statepb.NodeID) bool {
 func (t *transport) send(p parcel) {
 	l := t.use(statepb.NodeOf(p.To))
 	l.mu.Lock()
-	if l.queued < maxQueueBytes {
+	if l.queued < maxQueueBytes && !t.muted.Load() {
 		l.queue, l.queued = append(l.queue, p), l.queued+p.size()
 	} else {
 		l.disturbed.Store(true)
@@ -111,10 +112,11 @@ func (t *transport) send(p parcel) {
 }
 
 // tick returns the nodes whose links have been disturbed.
-func (t *transport) tick() (disturbed []statepb.NodeID) {
+func (t *transport) tick(mute bool) (disturbed []statepb.NodeID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.ticks++
+	t.muted.Store(mute)
 	for node, l := range t.links {
 		if l.unused.Add(1) > unusedTicks {
 			l.close()
@@ -184,6 +186,9 @@ func (t *transport) stream(ctx context.Context, l *link) error {
 		case <-l.wake:
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		if t.muted.Load() {
+			continue
 		}
 		frame := new(replpb.Frame)
 		for _, p := range l.take() {

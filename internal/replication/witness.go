@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-works/mews/internal/replication/replpb"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // A Witness keeps a count of the node's synced writes in memory that outlives
@@ -22,7 +24,21 @@ type Witness struct {
 	file vfs.File
 }
 
-var tallyKey = keys.Node("tally")
+// tallyKey is different for each sync, which also deletes the one before. So a
+// store with two tallies has lost some writes and kept later ones.
+func tallyKey(t *replpb.Tally) []byte {
+	return fmt.Appendf(keys.Node("tally/"), tallyFormat, t.Run, t.Syncs)
+}
+
+func storedTally(db *pebble.DB) (*replpb.Tally, error) {
+	t := new(replpb.Tally)
+	return t, statepb.Each(db, keys.Extent{Start: keys.Node("tally/"), End: keys.Node("tally0")}, func(_, value []byte) error {
+		if t.Run != 0 {
+			return fmt.Errorf("%w: writes are missing from the middle of the store's history", workspace.Corrupt)
+		}
+		return t.UnmarshalVT(value)
+	})
+}
 
 const tallyFormat = "%016x %016x\n"
 
@@ -62,8 +78,9 @@ func (w *Witness) close() {
 // open starts a new run. Unless the witness vouches for the store, it marks the
 // replicas as doubted in the same write, so that a crash cannot clear the doubt.
 func (w *writer) open(replicas []keys.ShardID) error {
-	h, stored := w.host, new(replpb.Tally)
-	if _, err := statepb.Load(h.DB, tallyKey, stored); err != nil {
+	h := w.host
+	stored, err := storedTally(h.DB)
+	if err != nil {
 		return err
 	}
 	seen, err := h.Witness.open(fmt.Sprintf("%016x-%d", h.cluster, h.self))
@@ -85,6 +102,7 @@ func (w *writer) open(replicas []keys.ShardID) error {
 			statepb.Store(batch, keys.Group(id, keys.Vouching), v)
 		}
 	}
+	_ = batch.Delete(tallyKey(stored), nil)
 	w.tally = &replpb.Tally{Run: rand.Uint64() | 1}
 	return w.commit(batch)
 }

@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,6 +23,8 @@ type writer struct {
 	queue []job
 
 	tally *replpb.Tally
+	// syncing counts the ticks that the current write has taken, from one, and is zero between writes.
+	syncing atomic.Int32
 }
 
 // A job is a write, if it has one, and what may happen only after that write and all earlier ones.
@@ -80,13 +83,23 @@ func (w *writer) sync(jobs []job) error {
 	if batch.Empty() {
 		return nil
 	}
+	w.syncing.Store(1)
+	defer w.syncing.Store(0)
 	return w.commit(batch)
+}
+
+// tick reports whether the disk has stalled. The node then falls silent, because
+// as a leader it could apply nothing, and its pulse would keep others from taking over.
+func (w *writer) tick() (stalled bool) {
+	ticks := w.syncing.Load()
+	return ticks > 0 && w.syncing.CompareAndSwap(ticks, ticks+1) && ticks > 2*electionTicks
 }
 
 // commit syncs batch, and only then lets the witness know.
 func (w *writer) commit(batch *pebble.Batch) error {
+	_ = batch.SingleDelete(tallyKey(w.tally), nil)
 	w.tally.Syncs++
-	statepb.Store(batch, tallyKey, w.tally)
+	statepb.Store(batch, tallyKey(w.tally), w.tally)
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}

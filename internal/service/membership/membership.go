@@ -10,7 +10,9 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -44,6 +46,8 @@ type Service struct {
 	mu          sync.Mutex
 	reservedFor uint64
 	reservedAt  time.Time
+	// caller is the address of a member that has been looking for this node.
+	caller atomic.Pointer[string]
 }
 
 const callTimeout = 2 * time.Second
@@ -87,6 +91,7 @@ func (s *Service) Run(ctx context.Context) error {
 		select {
 		case <-s.Directory.Doubts:
 		case <-time.After(refreshInterval):
+			s.visit(ctx, rand.N(30) == 0) // in case the system shard's answers come from a replica that is out of touch
 		case <-ctx.Done():
 			return nil
 		}
@@ -95,12 +100,16 @@ func (s *Service) Run(ctx context.Context) error {
 
 // join asks one of the seeds. It fails only for a refusal that asking again will not change.
 func (s *Service) join(ctx context.Context) error {
-	if len(s.Seeds) == 0 {
+	seeds := s.Seeds
+	if caller := s.caller.Load(); caller != nil {
+		seeds = append(slices.Clip(seeds), *caller)
+	}
+	if len(seeds) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	seed, err := s.call(s.Seeds[rand.N(len(s.Seeds))])
+	seed, err := s.call(seeds[rand.N(len(seeds))])
 	if err != nil {
 		return err
 	}
@@ -166,12 +175,17 @@ func (s *Service) refresh(ctx context.Context) {
 	soon, cancel := context.WithTimeout(ctx, callTimeout/2)
 	defer cancel()
 	response, err := s.Router.Send(soon, keys.System, &peerpb.Request{Op: &peerpb.Request_MapSince{MapSince: s.Directory.Version()}})
-	news := response.GetMap()
-	if err != nil || rand.N(8) == 0 {
-		members := s.Directory.Members()
-		if description, err := s.describe(ctx, members[rand.N(len(members))], &peerpb.DescribeRequest{}); err == nil {
-			_ = s.Directory.Learn(description.Map)
-		}
+	_ = s.Directory.Learn(response.GetMap()) // if the store has failed, the node is stopping
+	if err != nil {
+		s.visit(ctx, true)
 	}
-	_ = s.Directory.Learn(news) // if the store has failed, the node is stopping
+}
+
+// visit calls on one member, picked at random, which is how a wiped one is found.
+func (s *Service) visit(ctx context.Context, wantMap bool) {
+	members := s.Directory.Members()
+	if m := members[rand.N(len(members))]; !m.Lost {
+		description, _ := s.describe(ctx, m, &peerpb.DescribeRequest{Map: wantMap})
+		_ = s.Directory.Learn(description.GetMap())
+	}
 }

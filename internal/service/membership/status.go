@@ -18,6 +18,9 @@ import (
 
 // Describe implements peerpb.MembersServer.
 func (s *Service) Describe(_ context.Context, r *peerpb.DescribeRequest) (*peerpb.Description, error) {
+	if s.blank() && r.Name == s.Self.Name {
+		s.caller.Store(&r.Caller)
+	}
 	if cluster, self := s.Directory.Self(); cluster == 0 || r.Cluster != cluster || r.Node != self {
 		return nil, workspace.Errorf(workspace.Unavailable, "this is not that node")
 	}
@@ -26,8 +29,10 @@ func (s *Service) Describe(_ context.Context, r *peerpb.DescribeRequest) (*peerp
 			return nil, err
 		}
 	}
-	if !r.Replicas {
+	if r.Map {
 		return &peerpb.Description{Map: s.Directory.Essentials()}, nil
+	} else if !r.Replicas {
+		return &peerpb.Description{}, nil
 	}
 	d := &peerpb.Description{Status: &api.NodeStatus{Up: true, CpuSeconds: cpuTime().Seconds(), DiskBytes: s.DB.Metrics().DiskSpaceUsage()}}
 	for _, g := range s.Host.Groups() {
@@ -55,7 +60,10 @@ func (s *Service) describe(ctx context.Context, m *statepb.Member, r *peerpb.Des
 		return nil, err
 	}
 	cluster, _ := s.Directory.Self()
-	return peer.Describe(ctx, &peerpb.DescribeRequest{Cluster: cmp.Or(r.Cluster, cluster), Node: m.Id, Lost: r.Lost, Replicas: r.Replicas})
+	return peer.Describe(ctx, &peerpb.DescribeRequest{
+		Cluster: cmp.Or(r.Cluster, cluster), Node: m.Id, Name: m.Name, Caller: s.Self.Addr,
+		Lost: r.Lost, Replicas: r.Replicas, Map: r.Map,
+	})
 }
 
 // describeAll has nil for each member that did not answer.

@@ -876,8 +876,13 @@ type DescribeRequest struct {
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Node    uint32                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	// A member that the operator has just declared lost.
-	Lost          uint32 `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
-	Replicas      bool   `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Lost     uint32 `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	Replicas bool   `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Map      bool   `protobuf:"varint,5,opt,name=map,proto3" json:"map,omitempty"`
+	// The name that the caller knows the node by, and the caller's own address. A
+	// node of that name whose disk has been wiped can ask there to come back.
+	Name          string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
+	Caller        string `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -938,6 +943,27 @@ func (x *DescribeRequest) GetReplicas() bool {
 		return x.Replicas
 	}
 	return false
+}
+
+func (x *DescribeRequest) GetMap() bool {
+	if x != nil {
+		return x.Map
+	}
+	return false
+}
+
+func (x *DescribeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DescribeRequest) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
 }
 
 type Description struct {
@@ -1129,12 +1155,15 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12!\n" +
-	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"o\n" +
+	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"\xad\x01\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\rR\x04lost\x12\x1a\n" +
-	"\breplicas\x18\x04 \x01(\bR\breplicas\"\x93\x01\n" +
+	"\breplicas\x18\x04 \x01(\bR\breplicas\x12\x10\n" +
+	"\x03map\x18\x05 \x01(\bR\x03map\x12\x12\n" +
+	"\x04name\x18\x06 \x01(\tR\x04name\x12\x16\n" +
+	"\x06caller\x18\a \x01(\tR\x06caller\"\x93\x01\n" +
 	"\vDescription\x12!\n" +
 	"\x03map\x18\x01 \x01(\v2\x0f.mews.state.MapR\x03map\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.mews.v1.NodeStatusR\x06status\x124\n" +

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
@@ -141,6 +142,9 @@ func (s *Server) getChunk(ctx context.Context, r replica, span keys.Span, wanted
 		}
 	}
 	switch {
+	case errors.Is(err, workspace.Corrupt):
+		s.host.Fail(err)
+		return nil, err
 	case err != nil || data != nil:
 		return &peerpb.Response{Data: data}, err
 	case !r.View().Span.Covers(span):

@@ -18,7 +18,7 @@ package mvcc
 
 import (
 	"bytes"
-	"errors"
+	"cmp"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -95,7 +95,7 @@ func (r *Reader) Content(k keys.Key, v Version) (*api.Content, error) {
 		return nil, nil
 	}
 	if !r.it.SeekPrefixGE(keys.Body(k, v.Body)) {
-		return nil, errors.Join(r.it.Error(), fmt.Errorf("the content of %q at %d is missing", k.Path(), v.At))
+		return nil, cmp.Or(r.it.Error(), fmt.Errorf("%w: the content of %q at %d is missing", workspace.Corrupt, k.Path(), v.At))
 	}
 	content := new(api.Content)
 	return content, decode(r.it, content)

@@ -1,0 +1,103 @@
+package node
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A node that finds any of its bytes changed trusts none of them. It moves the
+// whole store aside, where an operator can still get at it, and comes back as if
+// its disk had been wiped: the other replicas rebuild each of its own.
+
+const storeDir = "store"
+
+func damaged(err error) bool {
+	return errors.Is(err, workspace.Corrupt) || pebble.IsCorruptionError(err)
+}
+
+// unreadable sorts Pebble's reasons for not opening. If the disk would not do
+// what was asked, that may pass. If what it holds makes no sense, that will not.
+func unreadable(err error) error {
+	if errno, ok := errors.AsType[syscall.Errno](err); err == nil || ok && errno != syscall.ENOENT {
+		return err
+	}
+	return fmt.Errorf("%w: %w", workspace.Corrupt, err)
+}
+
+func setAside(c Config, reason error) {
+	disk := c.World.Disk
+	aside := disk.PathJoin(c.Dir, "damaged-"+c.World.Wall().UTC().Format("20060102-150405.000"))
+	if err := disk.Rename(disk.PathJoin(c.Dir, storeDir), aside); err != nil {
+		c.Log.Error("the store is damaged, and could not be set aside; empty the directory", "damage", reason, "err", err)
+		return
+	}
+	c.Log.Error("the store is damaged, so the node will get its replicas again from the others; once mews status shows "+
+		"nothing under-replicated, delete what has been set aside", "damage", reason, "aside", aside)
+}
+
+// inspect checks the manifest, which Pebble reads only as far as its first bad
+// record. That is right for a last write that a crash tore. Anywhere else it
+// would silently drop tables, and keep the later writes that rest on them.
+func inspect(disk vfs.FS, dir string) error {
+	if _, err := disk.Stat(dir); err != nil {
+		return nil // there is no store yet
+	}
+	store, err := pebble.Peek(dir, disk)
+	if err != nil || !store.Exists {
+		return unreadable(err)
+	}
+	file, err := disk.Open(store.ManifestFilename)
+	if err != nil {
+		return unreadable(err)
+	}
+	defer file.Close()
+	manifest, err := io.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	for records := record.NewReader(bytes.NewReader(manifest), 0); ; {
+		start := records.Offset()
+		r, err := records.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			_, err = io.Copy(io.Discard, r)
+		}
+		if err != nil && torn(manifest, int(start)) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("%w: %s, at byte %d: %w", workspace.Corrupt, store.ManifestFilename, start, err)
+		}
+	}
+}
+
+// torn reports whether the record that starts at an offset runs off the end of the file.
+func torn(file []byte, offset int) bool {
+	const block, header, whole, last = 32 << 10, 7, 1, 4
+	file = bytes.TrimRight(file, "\x00")
+	for {
+		if left := block - offset%block; left < header {
+			offset += left
+		}
+		if offset+header > len(file) {
+			return true
+		}
+		length, position := int(binary.LittleEndian.Uint16(file[offset+4:])), file[offset+6]
+		if offset%block+header+length > block {
+			return false
+		}
+		if offset += header + length; position == whole || position == last {
+			return offset > len(file)
+		}
+	}
+}
