@@ -44,7 +44,7 @@ Exit codes: 0 done, 1 error, 2 usage, 75 conflict, 76 outcome unknown.`,
 		importCommand(a), exportCommand(a))
 	addGroup(root, "Transactions", beginCommand(a), diffCommand(a), checkCommand(a), commitCommand(a), abortCommand(a), outcomeCommand(a))
 	addGroup(root, "Clusters", demoCommand(a), devCommand(a), nodeCommand(a), initCommand(a), statusCommand(a))
-	addGroup(root, "Measuring and testing", benchCommand(a))
+	addGroup(root, "Measuring and testing", benchCommand(a), chaosCommand(a))
 	return root
 }
 

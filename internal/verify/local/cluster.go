@@ -183,6 +183,17 @@ func (c *Cluster) Signal(i int, sig os.Signal) error { return c.process(i).os.Si
 // Kill ends node i as a crash would, and returns once it is gone. It may be gone already.
 func (c *Cluster) Kill(i int) error { return c.process(i).kill() }
 
+// Ended says how node i's latest process ended, and what it logged. It is nil while that runs.
+func (c *Cluster) Ended(i int) (end *os.ProcessState, output string) {
+	p := c.process(i)
+	select {
+	case <-p.done:
+		return p.end, p.output()
+	default:
+		return nil, ""
+	}
+}
+
 // Restart starts node i again, killing it first if it runs. It does not wait for
 // the node to serve, which may take other nodes: see AwaitHealthy.
 func (c *Cluster) Restart(i int) error {

@@ -69,10 +69,15 @@ func (p *process) stop(grace time.Duration) error {
 	return p.kill()
 }
 
-// lastWords is the end of what this run logged, for an error message.
+// output is what this run has logged.
+func (p *process) output() string {
+	log, _ := os.ReadFile(p.log) // without it a message is only shorter
+	return string(log[min(int(p.logFrom), len(log)):])
+}
+
+// lastWords is the end of the output, for an error message.
 func (p *process) lastWords() string {
 	const most = 1000
-	log, _ := os.ReadFile(p.log) // without it the message is only shorter
-	log = log[min(int(p.logFrom), len(log)):]
-	return strings.TrimSpace(string(log[max(len(log)-most, 0):]))
+	log := p.output()
+	return strings.TrimSpace(log[max(len(log)-most, 0):])
 }

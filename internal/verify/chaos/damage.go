@@ -1,0 +1,159 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// The faults here destroy state. mews promises to survive that in a minority of
+// each shard's replicas, so a bout has at most one, and makes the cluster whole first.
+
+// damage is what such faults leave behind for later bouts.
+type damage struct {
+	// copied has an old copy of its disk, and corrupted may have bad bytes that it has yet to find.
+	copied, corrupted *member
+}
+
+// makeWhole returns once every replica has all its state.
+func (r *run) makeWhole(ctx context.Context) error {
+	for _, m := range r.members {
+		if m != r.corrupted && len(setAside(m)) > 0 {
+			r.fail(violationf("%v threw away a store that nobody had corrupted; see %s", m, m.Log))
+		}
+	}
+	if err := awaitReplication(ctx, r.admin); err != nil || r.corrupted == nil {
+		return err
+	}
+	m, waste := r.corrupted, setAside(r.corrupted)
+	up := func() {}
+	if len(waste) > 0 {
+		r.logf("%v found its corruption", m)
+	} else {
+		// Bad bytes that nobody reads may lie there for ever, and count as a loss meanwhile.
+		r.logf("%v has not met its corruption, so its disk is replaced", m)
+		waste, up = []string{m.Dir}, r.down(m)
+	}
+	for _, dir := range waste {
+		r.must(os.RemoveAll(dir))
+	}
+	up()
+	r.corrupted = nil
+	return awaitReplication(ctx, r.admin)
+}
+
+// setAside lists the stores that m has found damaged.
+func setAside(m *member) []string {
+	dirs, _ := filepath.Glob(filepath.Join(m.Dir, "damaged-*")) // the pattern is sound
+	return dirs
+}
+
+func (s *strike) emptyDisk(ctx context.Context) {
+	m := s.anyNode()
+	defer s.down(m)()
+	s.must(os.RemoveAll(m.Dir))
+	if s.oneIn(2) {
+		s.forget(m)
+	}
+	s.last(ctx, "%v", m)
+}
+
+// oldDisk restores a copy that is seconds old, or one from an earlier bout, which
+// may be from before splits, moves, and the loss of the disk that it was made from.
+func (s *strike) oldDisk(ctx context.Context, reboot bool) {
+	m, spare, keep := s.anyNode(), s.anyNode(), s.oneIn(2)
+	if s.copied != nil {
+		m = s.copied
+	} else {
+		s.copyDisk(m)
+		sleep(ctx, s.between(time.Second, 3*time.Second))
+	}
+	up := s.down(m)
+	s.restoreDisk(m)
+	if reboot {
+		s.forget(m)
+	}
+	s.last(ctx, "%v", m)
+	up()
+	if s.copied = nil; keep {
+		s.copyDisk(spare)
+		s.copied = spare
+	}
+}
+
+func copyDir(m *member) string { return m.Dir + ".copy" }
+
+// copyDisk stops the node for as long as it takes. Tables never change, so a link does for a copy.
+func (c *cluster) copyDisk(m *member) {
+	defer c.down(m)()
+	c.must(errors.Join(os.RemoveAll(copyDir(m)), os.MkdirAll(m.Dir, 0o700)))
+	c.must(filepath.WalkDir(m.Dir, func(path string, entry fs.DirEntry, err error) error {
+		to := copyDir(m) + strings.TrimPrefix(path, m.Dir)
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.Mkdir(to, 0o700)
+		case filepath.Ext(path) == ".sst":
+			return os.Link(path, to)
+		}
+		data, err := os.ReadFile(path)
+		return errors.Join(err, os.WriteFile(to, data, 0o600))
+	}))
+}
+
+// restoreDisk uses up the copy. The node must be down.
+func (c *cluster) restoreDisk(m *member) {
+	c.must(errors.Join(os.RemoveAll(m.Dir), os.Rename(copyDir(m), m.Dir)))
+}
+
+// corrupt flips bits in the tables, the logs or the manifest, of a node that is running or stopped.
+func (s *strike) corrupt(ctx context.Context) {
+	m, pattern := s.anyNode(), pick(s, "*.sst", "*.sst", "*.log", "MANIFEST-*")
+	stopped, restarted := s.oneIn(2), s.oneIn(2)
+	if s.copied == m { // the copy shares its tables
+		s.must(os.RemoveAll(copyDir(m)))
+		s.copied = nil
+	}
+	s.corrupted = m
+	if stopped {
+		defer s.down(m)()
+	}
+	files, _ := filepath.Glob(filepath.Join(m.Dir, "store", pattern)) // the pattern is sound
+	flips := slices.DeleteFunc(files, func(file string) bool { return !s.flipBits(file) })
+	if len(flips) == 0 {
+		return
+	}
+	s.last(ctx, "%v, in %d of %s (stopped: %v)", m, len(flips), pattern, stopped)
+	if restarted {
+		s.down(m)() // only a start reads the logs and the manifest
+	}
+}
+
+// flipBits reports whether it did. A running node may have removed the file.
+func (s *strike) flipBits(path string) bool {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil || info.Size() == 0 {
+		return false
+	}
+	for range 3 {
+		b, at := []byte{0}, s.rng.Int64N(info.Size())
+		if _, err := f.ReadAt(b, at); err != nil {
+			return false
+		}
+		b[0] ^= 1 << s.rng.IntN(8)
+		_, err = f.WriteAt(b, at)
+		s.must(err)
+	}
+	return true
+}

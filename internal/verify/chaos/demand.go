@@ -1,0 +1,91 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/workload"
+)
+
+// patience is how long a cluster with no fault in force may take over anything.
+// It tells a stall from a busy machine, and is no measure of speed.
+const patience = 2 * time.Minute
+
+// demand fails the run if a healed cluster does not get something done. Of a
+// cluster that somebody else is breaking, nothing can be demanded, so it waits.
+func (r *run) demand(ctx context.Context, what string, await func(context.Context) error) error {
+	if r.cluster == nil {
+		return await(ctx)
+	}
+	began := time.Now()
+	limited, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err := await(limited)
+	if took := time.Since(began); err == nil && took > patience/10 {
+		r.logf("%s took %v", what, took.Round(time.Second))
+	}
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	state := checkReplication(ctx, r.admin)
+	r.dumpStacks()
+	return violationf("no %s within %v of healing: %w\nstatus: %v\nthe nodes' logs end with their stacks", what, patience, err, state) //nolint:errorlint // state may be nil
+}
+
+// awaitProgress returns once every kind of agent has got further.
+func awaitProgress(ctx context.Context, w *workload.Workload) error {
+	from := w.Progress()
+	return w.Await(ctx, func(p workload.Progress) bool {
+		return p.Commits >= from.Commits+20 && p.Wide > from.Wide && p.Probes > from.Probes
+	})
+}
+
+// awaitReplication returns once every shard has had all its replicas for long
+// enough that a leader would have noticed one that came back without its state.
+func awaitReplication(ctx context.Context, admin *client.Client) error {
+	const inARow, gap = 4, 400 * time.Millisecond
+	var last error
+	for good := 0; good < inARow; good++ {
+		if !sleep(ctx, gap) {
+			return errors.Join(last, ctx.Err())
+		}
+		if err := checkReplication(ctx, admin); err != nil {
+			last, good = err, -1
+		}
+	}
+	return nil
+}
+
+func checkReplication(ctx context.Context, admin *client.Client) error {
+	status, err := admin.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if wrong := shortfalls(status); len(wrong) > 0 {
+		return errors.New(strings.Join(wrong, "; "))
+	}
+	return nil
+}
+
+func shortfalls(status *api.StatusResponse) []string {
+	wrong, due := status.Advice, map[string]uint32{}
+	for _, s := range status.Shards {
+		if s.UnderReplicated || s.Unavailable {
+			wrong = append(wrong, fmt.Sprintf("shard %d (%s) on %v, led by %q, lacks replicas", s.Id, s.Start, s.Replicas, s.Leader))
+		}
+		for _, name := range s.Replicas {
+			due[name]++
+		}
+	}
+	for _, n := range status.Nodes {
+		if !n.Up || n.Replicas < due[n.Name] {
+			wrong = append(wrong, fmt.Sprintf("%s (up: %v) has %d of its %d replicas", n.Name, n.Up, n.Replicas, due[n.Name]))
+		}
+	}
+	return wrong
+}
