@@ -25,11 +25,11 @@ func (t *Txn) Check() ([]workspace.Conflict, error) {
 	if err != nil {
 		return nil, failed("check", workspace.Root, err)
 	}
-	conflicts, err := t.check(req)
+	conflicts, err := t.check(t.ctx, req)
 	return conflicts, failed("check", workspace.Root, err)
 }
 
-func (t *Txn) check(commit *api.CommitRequest) ([]workspace.Conflict, error) {
+func (t *Txn) check(ctx context.Context, commit *api.CommitRequest) ([]workspace.Conflict, error) {
 	req := &api.CheckRequest{Snapshot: commit.Snapshot, Reads: commit.Reads, Changes: slices.Clone(commit.Changes)}
 	for i, c := range req.Changes {
 		if c.GetPut() != nil { // content plays no part in conflicts
@@ -37,7 +37,7 @@ func (t *Txn) check(commit *api.CommitRequest) ([]workspace.Conflict, error) {
 		}
 	}
 	var resp *api.CheckResponse
-	err := t.call(paceOf(commit), func(ctx context.Context, n *node) (err error) {
+	_, err := t.client.call(ctx, int(t.home.Load()), paceOf(commit), func(ctx context.Context, n *node) (err error) {
 		resp, err = n.mews.Check(ctx, req)
 		return err
 	})
@@ -131,24 +131,41 @@ func isRefusal(err error) bool {
 // paceOf allows a large commit more time, in all and for each probe that queues behind it.
 func paceOf(req *api.CommitRequest) pace {
 	p := long
-	p.extra = time.Duration(len(req.Changes))*time.Millisecond + time.Duration(len(req.Reads))*50*time.Microsecond
+	p.extra = time.Duration(len(req.Changes))*time.Millisecond + time.Duration(len(req.Reads))*50*time.Microsecond +
+		time.Duration(req.SizeVT()>>20)*time.Second
 	p.patience += p.extra / 10
 	return p
 }
 
 // settle gets the answer that send did not, at the price of aborting an undecided commit.
 func (t *Txn) settle() (*api.CommitResponse, error) {
-	ctx := t.ctx
-	if ctx.Err() != nil {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), min(lastWord, t.client.timeout))
-		defer cancel()
-	}
+	ctx, cancel := t.lingering()
+	defer cancel()
 	outcome, err := t.client.Outcome(ctx, t.id)
 	if err != nil {
 		return nil, err
 	}
 	return &api.CommitResponse{Outcome: api.FromOutcome(outcome)}, nil
+}
+
+// lingering is the transaction's context, or if that has ended, a moment more.
+func (t *Txn) lingering() (context.Context, context.CancelFunc) {
+	if t.ctx.Err() == nil {
+		return t.ctx, func() {}
+	}
+	return context.WithTimeout(context.WithoutCancel(t.ctx), min(lastWord, t.client.timeout))
+}
+
+// explain names the conflicts of an abort that some other try met. An empty list would
+// pass for a whole one, so without them it fails, unless they can never be had.
+func (t *Txn) explain(req *api.CommitRequest, abort *workspace.AbortError) (err error) {
+	ctx, cancel := t.lingering()
+	defer cancel()
+	if abort.Conflicts, err = t.check(ctx, req); err == nil || errors.Is(err, workspace.Expired) {
+		return abort
+	}
+	return workspace.Errorf(workspace.Unavailable,
+		"transaction %s met a conflict and did not land; commit again to learn the paths (%v)", t.id, err).During("commit")
 }
 
 func (t *Txn) conclude(req *api.CommitRequest, resp *api.CommitResponse) (workspace.Timestamp, error) {
@@ -160,8 +177,7 @@ func (t *Txn) conclude(req *api.CommitRequest, resp *api.CommitResponse) (worksp
 	case api.Outcome_ABORTED:
 		abort := &workspace.AbortError{Txn: t.id, Reason: outcome.Reason, Conflicts: api.ToConflicts(resp.Conflicts)}
 		if abort.Reason == workspace.Conflicted && len(abort.Conflicts) == 0 {
-			// Only the try that met the conflicts names them. The abort stands even without the names.
-			abort.Conflicts, _ = t.check(req)
+			return 0, t.explain(req, abort)
 		}
 		return 0, abort
 	}

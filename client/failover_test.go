@@ -159,6 +159,21 @@ func TestFaultyConnections(t *testing.T) {
 		wantError(t, err, workspace.Fenced, tx.ID().String())
 	})
 
+	t.Run("a cancelled commit still names its conflicts", func(t *testing.T) {
+		n := faulty(none, "", 0)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		tx, err := through(t, n).Begin(ctx)
+		check(t, err)
+		check(t, addOne(ctx, tx))
+		check(t, direct.Transact(t.Context(), addOne))
+		_, err = tx.Commit("")
+		wantError(t, err, workspace.Conflicted, "a/n: modified")
+		cancel() // so the next learns of the abort from the outcome, which has no names
+		_, err = tx.Commit("")
+		wantError(t, err, workspace.Conflicted, "a/n: modified")
+	})
+
 	t.Run("with no answer at all the outcome is unknown", func(t *testing.T) {
 		n := faulty(loseRequest, "the message", 1)
 		plant(t, direct, "a/n=0", "b/n=0", "c/n=0")
