@@ -121,9 +121,9 @@ func Run(ctx context.Context, opts Options) (*Report, error) {
 var errDone = errors.New("done")
 
 func (r *run) execute(ctx context.Context, fail func(error)) (err error) {
-	addrs, longest := r.Options.Addrs, r.Duration // a gap in the load might hide somebody else's fault
+	addrs, longest := r.Addrs, r.Duration // a gap in the load might hide somebody else's fault
 	if len(addrs) == 0 {
-		if r.cluster, err = startCluster(ctx, local.Options{Binary: r.Binary, Dir: r.Dir, Nodes: r.Options.Nodes}, fail); err != nil {
+		if r.cluster, err = startCluster(ctx, local.Options{Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes}, fail); err != nil {
 			return err
 		}
 		defer r.close()
@@ -159,7 +159,7 @@ func (r *run) chooseFaults() error {
 		}
 	}
 	r.kinds = slices.DeleteFunc(slices.Clone(faults), func(f fault) bool {
-		return len(r.Faults) > 0 && !slices.Contains(r.Faults, f.name) || f.destroys && r.Options.Nodes < 3
+		return len(r.Faults) > 0 && !slices.Contains(r.Faults, f.name) || f.destroys && r.Nodes < 3
 	})
 	if len(r.kinds) == 0 {
 		return errors.New("it takes three nodes to survive the loss of a disk")

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/kestrel-works/mews/internal/verify/local"
 )
@@ -22,7 +23,9 @@ type cluster struct {
 	// fail hears of a death that no fault explains, and of our own troubles.
 	fail    func(error)
 	clients atomic.Pointer[conditions]
-	close   func()
+
+	supervisors sync.WaitGroup
+	closing     chan struct{}
 
 	mu     sync.Mutex
 	orders []*order
@@ -52,21 +55,42 @@ func startCluster(ctx context.Context, opts local.Options, fail func(error)) (*c
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{Cluster: processes, fail: fail}
+	c := &cluster{Cluster: processes, fail: fail, closing: make(chan struct{})}
 	c.clients.Store(new(conditions))
-	var supervisors sync.WaitGroup
-	running, stop := context.WithCancel(context.Background())
-	for i, n := range processes.Nodes() {
-		m := &member{Node: n, index: i}
+	c.enlist()
+	return c, nil
+}
+
+// grow adds a node, which holds no replica yet. No fault may be coming or going meanwhile.
+func (c *cluster) grow(ctx context.Context) error {
+	defer c.enlist()
+	return c.Grow(ctx)
+}
+
+// enlist supervises the nodes that are new.
+func (c *cluster) enlist() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range c.Nodes()[len(c.members):] {
+		m := &member{Node: n, index: len(c.members)}
 		c.members = append(c.members, m)
-		supervisors.Go(func() {
-			for sleep(running, 5*pollInterval) {
-				c.revive(m)
+		c.supervisors.Go(func() {
+			for {
+				select {
+				case <-time.After(5 * pollInterval):
+					c.revive(m)
+				case <-c.closing:
+					return
+				}
 			}
 		})
 	}
-	c.close = func() { stop(); supervisors.Wait(); c.must(processes.Close()) }
-	return c, nil
+}
+
+func (c *cluster) close() {
+	close(c.closing)
+	c.supervisors.Wait()
+	c.must(c.Close())
 }
 
 func (c *cluster) must(err error) {

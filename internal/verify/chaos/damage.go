@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 )
@@ -115,45 +115,55 @@ func (c *cluster) restoreDisk(m *member) {
 // corrupt flips bits in the tables, the logs or the manifest, of a node that is running or stopped.
 func (s *strike) corrupt(ctx context.Context) {
 	m, pattern := s.anyNode(), pick(s, "*.sst", "*.sst", "*.log", "MANIFEST-*")
-	stopped, restarted := s.oneIn(2), s.oneIn(2)
+	stopped, restarted, seed := s.oneIn(2), s.oneIn(2), s.rng.Uint64()
 	if s.copied == m { // the copy shares its tables
 		s.must(os.RemoveAll(copyDir(m)))
 		s.copied = nil
 	}
-	s.corrupted = m
 	if stopped {
 		defer s.down(m)()
 	}
-	files, _ := filepath.Glob(filepath.Join(m.Dir, "store", pattern)) // the pattern is sound
-	flips := slices.DeleteFunc(files, func(file string) bool { return !s.flipBits(file) })
-	if len(flips) == 0 {
+	// All are opened first, so that none can belong to the store that replaces this one.
+	files := openAll(filepath.Join(m.Dir, "store", pattern))
+	if len(files) == 0 {
 		return
 	}
-	s.last(ctx, "%v, in %d of %s (stopped: %v)", m, len(flips), pattern, stopped)
+	s.corrupted = m
+	dice := rand.New(rand.NewPCG(seed, 0))
+	for _, f := range files {
+		s.must(errors.Join(flipBits(f, dice), f.Close()))
+	}
+	s.last(ctx, "%v, in %d of %s (stopped: %v)", m, len(files), pattern, stopped)
 	if restarted {
 		s.down(m)() // only a start reads the logs and the manifest
 	}
 }
 
-// flipBits reports whether it did. A running node may have removed the file.
-func (s *strike) flipBits(path string) bool {
-	f, err := os.OpenFile(path, os.O_RDWR, 0)
-	if err != nil {
-		return false
+// openAll leaves out any file that a running node has just removed.
+func openAll(pattern string) (files []*os.File) {
+	paths, _ := filepath.Glob(pattern) // the pattern is sound
+	for _, path := range paths {
+		if f, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
+			files = append(files, f)
+		}
 	}
-	defer f.Close()
+	return files
+}
+
+func flipBits(f *os.File, dice *rand.Rand) error {
 	info, err := f.Stat()
 	if err != nil || info.Size() == 0 {
-		return false
+		return err
 	}
 	for range 3 {
-		b, at := []byte{0}, s.rng.Int64N(info.Size())
+		b, at := []byte{0}, dice.Int64N(info.Size())
 		if _, err := f.ReadAt(b, at); err != nil {
-			return false
+			return err
 		}
-		b[0] ^= 1 << s.rng.IntN(8)
-		_, err = f.WriteAt(b, at)
-		s.must(err)
+		b[0] ^= 1 << dice.IntN(8)
+		if _, err := f.WriteAt(b, at); err != nil {
+			return err
+		}
 	}
-	return true
+	return nil
 }

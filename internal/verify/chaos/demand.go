@@ -34,7 +34,7 @@ func (r *run) demand(ctx context.Context, what string, await func(context.Contex
 	}
 	state := checkReplication(ctx, r.admin)
 	r.dumpStacks()
-	return violationf("no %s within %v of healing: %w\nstatus: %v\nthe nodes' logs end with their stacks", what, patience, err, state) //nolint:errorlint // state may be nil
+	return violationf("no %s within %v of healing: %w\nstatus: %v\nthe nodes' logs end with their stacks", what, patience, err, state)
 }
 
 // awaitProgress returns once every kind of agent has got further.

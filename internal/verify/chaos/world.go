@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -24,7 +25,9 @@ type conditions struct {
 	Links    map[string]link // by the address dialled
 	Skew     time.Duration
 	DiskFull bool
-	CrashAt  commit.Step
+	// CrashAt ends the process at that step of CrashIn, or if that is zero, of any commit.
+	CrashAt commit.Step
+	CrashIn workspace.TxnID `json:",omitzero"`
 }
 
 func conditionsFile(dataDir string) string { return dataDir + ".conditions" }
@@ -100,7 +103,7 @@ func (m *machine) write(op errorfs.Op) error {
 }
 
 func (m *machine) reached(step commit.Step, id workspace.TxnID) {
-	if step == m.load().CrashAt {
+	if c := m.load(); step == c.CrashAt && id == cmp.Or(c.CrashIn, id) {
 		fmt.Fprintf(os.Stderr, "chaos: crashing at step %s of %s\n", step, id)
 		os.Exit(exitAtStep)
 	}

@@ -57,10 +57,11 @@ type Node struct {
 type Cluster struct {
 	dir     string
 	lock    *os.File
-	exited  func(Node, *os.ProcessState)
+	opts    Options
 	resumed bool
 
 	mu     sync.Mutex
+	plan   *layout
 	nodes  []Node
 	procs  []*process // by node; nil if it never started
 	closed bool
@@ -69,7 +70,7 @@ type Cluster struct {
 // Start starts the nodes, founds the cluster if Dir holds none, and returns once
 // it serves. ctx bounds only that wait.
 func Start(ctx context.Context, opts Options) (_ *Cluster, err error) {
-	c := &Cluster{exited: opts.Exited}
+	c := &Cluster{opts: opts}
 	if c.dir, err = filepath.Abs(opts.Dir); err != nil {
 		return nil, err
 	}
@@ -90,7 +91,7 @@ func Start(ctx context.Context, opts Options) (_ *Cluster, err error) {
 	if err := os.Remove(c.manifest()); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	if err := c.launch(plan, opts); err != nil {
+	if err := c.launch(plan); err != nil {
 		return nil, err
 	}
 	if err := c.awaitService(ctx, plan, opts); err != nil {
@@ -101,24 +102,41 @@ func Start(ctx context.Context, opts Options) (_ *Cluster, err error) {
 	return c, c.publish()
 }
 
-func (c *Cluster) launch(plan *layout, opts Options) error {
+// launch starts the plan's nodes that are new.
+func (c *Cluster) launch(plan *layout) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.nodes = plan.nodes(cmp.Or(opts.Binary, self), c.dir)
-	c.procs = make([]*process, len(c.nodes))
-	for i, n := range c.nodes {
-		if opts.Command != nil {
-			c.nodes[i].Command = opts.Command(n)
+	c.plan = plan
+	for _, n := range plan.nodes(cmp.Or(c.opts.Binary, self), c.dir)[len(c.nodes):] {
+		if c.opts.Command != nil {
+			n.Command = c.opts.Command(n)
 		}
-		if err := c.spawn(i); err != nil {
+		c.nodes, c.procs = append(c.nodes, n), append(c.procs, nil)
+		if err := c.spawn(len(c.nodes) - 1); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// Grow starts one more node, on the next port, and waits until it has joined.
+// Calls of Grow must not overlap.
+func (c *Cluster) Grow(ctx context.Context) error {
+	plan := *c.plan
+	plan.Nodes++
+	if err := c.launch(&plan); err != nil {
+		return err
+	}
+	if err := c.AwaitHealthy(ctx, plan.Nodes-1); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return errors.Join(writeJSON(layoutFile(c.dir), plan), c.publish())
 }
 
 // spawn needs c.mu.
@@ -128,11 +146,11 @@ func (c *Cluster) spawn(i int) error {
 		return fmt.Errorf("start node %s: %w", c.nodes[i].Name, err)
 	}
 	c.procs[i], c.nodes[i].PID = p, p.os.Pid
-	if n := c.nodes[i]; c.exited != nil {
+	if n := c.nodes[i]; c.opts.Exited != nil {
 		go func() {
 			<-p.done
 			if !c.isClosed() {
-				c.exited(n, p.end)
+				c.opts.Exited(n, p.end)
 			}
 		}()
 	}

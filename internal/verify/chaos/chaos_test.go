@@ -1,0 +1,102 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-works/mews/internal/verify/local"
+)
+
+func TestShortRun(t *testing.T) {
+	t.Parallel()
+	report, err := Run(t.Context(), Options{Binary: binary, Nodes: 4, Duration: 30 * time.Second, Seed: 1, Dir: evidenceDir(t), Progress: t.Output()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Violations > 0 {
+		t.Fatal(strings.Join(report.Explanations, "\n\n"))
+	}
+	if report.Commits == 0 || report.Faults == 0 {
+		t.Errorf("the run proves nothing: %+v", report)
+	}
+}
+
+func TestRunAgainstAClusterThatSomebodyElseBreaks(t *testing.T) {
+	t.Parallel()
+	s := newStage(t)
+	// The run's first line of progress shows that the load is on.
+	var struck atomic.Bool
+	saboteur := writerFunc(func() {
+		if !struck.Swap(true) {
+			s.down(s.members...)()
+		}
+	})
+	report, err := Run(s.ctx, Options{Addrs: s.Addrs(), Duration: 8 * time.Second, Dir: evidenceDir(t), Progress: saboteur})
+	s.ok(err)
+	if report.Violations > 0 || report.Commits == 0 || report.Faults > 0 {
+		t.Errorf("got %+v, want commits, and no faults or violations", report)
+	}
+}
+
+type writerFunc func()
+
+func (f writerFunc) Write(p []byte) (int, error) { f(); return len(p), nil }
+
+func TestADeathThatNobodyOrderedIsAViolation(t *testing.T) {
+	t.Parallel()
+	ctx, fail := context.WithCancelCause(t.Context())
+	c, err := startCluster(ctx, local.Options{Binary: binary, Dir: t.TempDir(), Nodes: 1}, fail)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.close()
+	c.must(c.Signal(0, syscall.SIGABRT))
+	sleep(ctx, patience)
+	if _, ok := errors.AsType[violation](context.Cause(ctx)); !ok {
+		t.Errorf("got %v, want a violation", context.Cause(ctx))
+	}
+}
+
+func TestAPartitionIsSilentAndDeliversLate(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	var mute atomic.Bool
+	wires := network{link: func(string) link { return link{Mute: mute.Load()} }, renew: func() {}}
+	near, err := wires.dial(t.Context(), listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	far, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer far.Close()
+
+	mute.Store(true)
+	_, _ = far.Write([]byte("!"))
+	if _, err := near.Read(make([]byte, 1)); err != nil {
+		t.Errorf("the open direction: %v", err)
+	}
+	_, _ = near.Write([]byte("late"))
+	near.Close()
+	_ = far.SetReadDeadline(time.Now().Add(10 * pollInterval))
+	if got, err := io.ReadAll(far); len(got) > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("across the partition came %q, %v", got, err)
+	}
+	mute.Store(false)
+	_ = far.SetReadDeadline(time.Time{})
+	if got, err := io.ReadAll(far); string(got) != "late" || err != nil {
+		t.Errorf("after it healed came %q, %v", got, err)
+	}
+}
