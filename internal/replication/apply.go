@@ -139,7 +139,7 @@ func (g *Group) applySplit(batch *pebble.Batch, e *raftpb.Entry, body []byte) (d
 	right.Id = split.Child
 	statepb.Store(batch, keys.Group(g.id, keys.Descriptor), left)
 	storeNewReplica(batch, right, g.self, e.GetTerm())
-	statepb.Store(batch, keys.Group(right.Shard(), keys.Vouching), g.bequeathDoubt(e.GetIndex()))
+	statepb.Store(batch, keys.Group(right.Shard(), keys.Vouching), &replpb.Vouching{Doubted: g.mayHaveApplied(e.GetIndex())})
 
 	if err := g.Machine().Split(batch, at, right.Shard()); err != nil {
 		return false, err
@@ -148,9 +148,9 @@ func (g *Group) applySplit(batch *pebble.Batch, e *raftpb.Entry, body []byte) (d
 	if err != nil {
 		return false, err
 	}
-	child.heir = g.Leads()
-	if !child.heir {
-		child.orphaned = -electionTicks // leave the first turns to the heir
+	child.favourite = g.Leads()
+	if !child.favourite {
+		child.orphaned = -electionTicks // leave the first turns to the favourite
 	}
 	// The keys must have an owner here at all times, or another replica could be adopted for them.
 	g.host.mu.Lock()

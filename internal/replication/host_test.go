@@ -130,6 +130,24 @@ func TestAcknowledgedWritesSurviveLosingAllPower(t *testing.T) {
 	})
 }
 
+func TestAReplicaThatMissedASplitStillCountsInTheChild(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		a := r.write("a9", "right")
+		b, c := a.others()
+		c.expect("a9", "right")
+		c.stop()
+		time.Sleep(2 * time.Second)
+		r.onLeader("a1", func(ctx context.Context, g *Group) error { return g.Split(ctx, "a5", 2) })
+		r.write("a9", "later")
+		for range 18 { // so that the log no longer has the split
+			r.write("a1", strings.Repeat("x", 1<<20))
+		}
+		b.stop()
+		c.start()
+		c.expect("a9", "later")
+	})
+}
+
 func TestAShardSplitsAndMovesWithItsData(t *testing.T) {
 	withRig(t, 6, oneShard, func(r *rig) {
 		r.write("a1", "left")

@@ -247,9 +247,12 @@ func (g *Group) Outlived(d *statepb.Descriptor) bool {
 	return d.Shard() == g.id && !d.Has(g.self) && d.Generation >= g.Descriptor().Generation
 }
 
+// Newcomer reports whether the replica has been adopted, and has yet to get its snapshot.
+func (g *Group) Newcomer() bool { return g.Machine() == nil && !g.Descriptor().Has(g.self) }
+
 // Abandoned reports whether the replica was adopted, and then heard nothing more.
 func (g *Group) Abandoned() (abandoned bool) {
-	g.do(func() { abandoned = g.Machine() == nil && g.unheard > 10*electionTicks })
+	g.do(func() { abandoned = g.Newcomer() && g.unheard > 10*electionTicks })
 	return abandoned
 }
 
@@ -270,6 +273,9 @@ func (g *Group) Destroy(last *statepb.Descriptor) error {
 	}
 	_ = batch.DeleteRange(keys.Group(g.id, 0), keys.Group(g.id, 0xff), nil)
 	statepb.Store(batch, keys.Group(g.id, keys.Tombstone), last)
+	if key, b := g.bequest(last); b != nil {
+		statepb.Store(batch, key, b)
+	}
 	if err := batch.Commit(pebble.Sync); err != nil {
 		h.fail(err)
 		return err

@@ -203,6 +203,11 @@ func (g *Group) ingest(tables *tables, d *statepb.Descriptor, hardState *raftpb.
 	); err != nil {
 		return nil, err
 	}
+	if key, b := g.bequest(d); b != nil {
+		if err := errors.Join(tables.begin(keys.Extent{Start: key, End: append(key, 0)}), tables.set(key, statepb.Encode(b)), tables.end()); err != nil {
+			return nil, err
+		}
+	}
 	if old := g.Machine(); old != nil {
 		old.Close()
 	}

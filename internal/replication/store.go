@@ -67,8 +67,10 @@ func (h *Host) loadGroup(id keys.ShardID) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	machine, err := h.Load(id, d.Span.Keys())
-	if err != nil {
+	var machine Machine
+	if progress.Applied == 0 { // an heir, which waits for its snapshot
+		log.conf = new(raftpb.ConfState)
+	} else if machine, err = h.Load(id, d.Span.Keys()); err != nil {
 		return nil, err
 	}
 	return h.newGroup(d, progress.Replica, log, machine, vouching)

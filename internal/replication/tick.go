@@ -26,8 +26,8 @@ type ticking struct {
 	// orphaned counts the ticks without a leader, and orphanedIn is the last leader's term.
 	orphaned   int
 	orphanedIn uint64
-	// heir: its node led the shard from which this one has just been split.
-	heir bool
+	// favourite: its node led the shard from which this one has just been split.
+	favourite bool
 	// unheard counts the ticks since any message arrived.
 	unheard int
 }
@@ -55,7 +55,11 @@ func (g *Group) tick(disturbed []statepb.NodeID) {
 	}
 	g.unheard++
 	for id := range g.absent {
-		g.absent[id]++
+		if g.absent[id]++; !g.Descriptor().Has(id) {
+			delete(g.absent, id)
+		} else if g.absent[id]%2 == 1 {
+			g.ask(id, 0)
+		}
 	}
 	if g.vouching.Doubted {
 		g.inquire()
@@ -138,11 +142,11 @@ func (g *Group) tickOrphan() {
 	slices.Sort(standing)
 	if turn := slices.Index(standing, g.self); turn >= 0 && g.term == g.orphanedIn && g.Machine() != nil {
 		turn = (turn + int(g.id%64)) % len(standing) // so that one node does not win them all
-		if g.heir || g.orphaned%(ticksPerTurn*len(standing)) == ticksPerTurn*turn {
+		if g.favourite || g.orphaned%(ticksPerTurn*len(standing)) == ticksPerTurn*turn {
 			_ = g.raft.Campaign()
 		}
 	}
 	g.orphaned++
-	g.heir = g.heir && g.orphaned < electionTicks
+	g.favourite = g.favourite && g.orphaned < electionTicks
 	g.doubtAgainIfStuck()
 }

@@ -261,6 +261,9 @@ func (h *Host) deliver(from statepb.NodeID, m *replpb.Message) {
 		return
 	}
 	g := h.replica(m.Shard, m.To)
+	if g == nil && m.Question != nil {
+		g = h.inherit(m.To, m.Question.Shard)
+	}
 	switch {
 	case g == nil && m.Answer == nil:
 		h.disown(m)

@@ -36,20 +36,20 @@ type inquiry struct {
 // inquire asks those who have yet to answer.
 func (g *Group) inquire() {
 	if g.inquiry == nil {
-		g.inquiry = &inquiry{rand.Uint64(), map[statepb.ReplicaID]*replpb.Testimony{}, g.Descriptor()}
+		g.inquiry = &inquiry{rand.Uint64() | 1, map[statepb.ReplicaID]*replpb.Testimony{}, g.Descriptor()}
 	}
 	awaited := g.awaited()
 	for _, id := range awaited {
-		g.ask(id)
+		g.ask(id, g.inquiry.round)
 	}
 	if len(awaited) == 0 {
 		g.conclude()
 	}
 }
 
-func (g *Group) ask(id statepb.ReplicaID) {
+func (g *Group) ask(id statepb.ReplicaID, round uint64) {
 	m := g.address(id)
-	m.Question = &replpb.Testimony{Round: g.inquiry.round, LogTerm: g.log.lastTerm(), LogIndex: g.log.last()}
+	m.Question = &replpb.Testimony{Round: round, LogTerm: g.log.lastTerm(), LogIndex: g.log.last(), Shard: g.Descriptor()}
 	g.host.transport.send(parcel{Message: m})
 }
 
@@ -94,15 +94,14 @@ func (g *Group) testify(to statepb.ReplicaID, question *replpb.Testimony) {
 		return // it will ask again, when the descriptor is up to date
 	}
 	delete(g.absent, to)
-	if g.Leads() {
-		g.restless = true
-		if g.overestimates(to, question) {
-			// Raft has no way to lower what it thinks a follower has, but a new term starts from nothing.
-			g.raiseTerm(g.term + 1)
-			_ = g.raft.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
-			return
-		}
-	} else if to == g.leader.Load() {
+	g.restless = true
+	switch restarted := question.Round != 0; {
+	case restarted && g.Leads() && g.overestimates(to, question):
+		// Raft has no way to lower what it thinks a follower has, but a new term starts from nothing.
+		g.raiseTerm(g.term + 1)
+		_ = g.raft.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+		return
+	case restarted && to == g.leader.Load():
 		g.forgetLeader()
 	}
 	// Speak only of what is on disk, after everything that is on its way there.
@@ -111,7 +110,7 @@ func (g *Group) testify(to statepb.ReplicaID, question *replpb.Testimony) {
 		m := g.address(to)
 		m.Answer = &replpb.Testimony{
 			Round: question.Round, Term: term, LogTerm: g.log.lastTerm(), LogIndex: g.log.last(),
-			Shard: g.Descriptor(), Absent: g.Machine() == nil,
+			Shard: g.Descriptor(), Absent: g.Newcomer(),
 		}
 		g.host.transport.send(parcel{Message: m})
 	}})
@@ -149,6 +148,7 @@ func (h *Host) disown(m *replpb.Message) {
 func (g *Group) hear(from statepb.ReplicaID, answer *replpb.Testimony) {
 	if _, known := g.absent[from]; !answer.Absent {
 		delete(g.absent, from)
+		g.restless = true
 	} else if !known && g.Descriptor().Has(from) {
 		g.absent[from] = 0
 	}
@@ -196,7 +196,7 @@ func (g *Group) caughtUp() bool { return satisfies(g.vouching, g.log.lastTerm(),
 func (g *Group) mayReceive(m *raftpb.Message) bool {
 	if g.vouching.Doubted {
 		if q := g.inquiry; q != nil && q.answers[m.GetFrom()] == nil && !slices.Contains(q.newest.Electors(), m.GetFrom()) {
-			g.ask(m.GetFrom()) // a stranger, who may know of a newer descriptor
+			g.ask(m.GetFrom(), q.round) // a stranger, who may know of a newer descriptor
 		}
 		return false
 	}
@@ -227,12 +227,4 @@ func (g *Group) everyVoterAnswers() bool {
 		node := statepb.NodeOf(id)
 		return !g.host.transport.alive(node) && !g.host.Peers.Lost(node)
 	})
-}
-
-// bequeathDoubt is the state of a child split off at an index. If this replica
-// may have got that far before, the child has lived before, and forgotten it all.
-func (g *Group) bequeathDoubt(index uint64) *replpb.Vouching {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return &replpb.Vouching{Doubted: g.vouching.Doubted || index <= g.vouching.Reach}
 }

@@ -93,6 +93,9 @@ func (w *writer) open(replicas []keys.ShardID) error {
 		if stored.Run != 0 {
 			h.Log.Info("this machine cannot vouch for the disk, so each replica will ask its peers", "replicas", len(replicas))
 		}
+		if err := h.doubtBequests(batch); err != nil {
+			return err
+		}
 		for _, id := range replicas {
 			v := new(replpb.Vouching)
 			if _, err := statepb.Load(h.DB, keys.Group(id, keys.Vouching), v); err != nil {

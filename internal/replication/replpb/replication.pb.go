@@ -269,7 +269,8 @@ type Testimony struct {
 	Term     uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	LogTerm  uint64 `protobuf:"varint,4,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	LogIndex uint64 `protobuf:"varint,5,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
-	// The newest that the node knows of, even if the replica is absent.
+	// The newest that the node knows of, even if the replica is absent. In a
+	// question, it lets a node that missed a split take up its place.
 	Shard         *statepb.Descriptor `protobuf:"bytes,6,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -703,6 +704,68 @@ func (x *Vouching) GetReach() uint64 {
 	return 0
 }
 
+// A Bequest is keys that a replica gave up without applying the splits that gave them away.
+type Bequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica uint64                 `protobuf:"fixed64,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Span    *statepb.Span          `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	// Its heirs may have lived on this node before, and been forgotten.
+	Doubted       bool `protobuf:"varint,3,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bequest) Reset() {
+	*x = Bequest{}
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bequest) ProtoMessage() {}
+
+func (x *Bequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
+func (*Bequest) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Bequest) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Bequest) GetSpan() *statepb.Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Bequest) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
+}
+
 // A Tally counts one run's synced writes.
 type Tally struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -714,7 +777,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +789,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +802,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tally) GetRun() uint64 {
@@ -808,7 +871,11 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x03 \x01(\x04R\alogTerm\x12\x1b\n" +
 	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x14\n" +
-	"\x05reach\x18\x05 \x01(\x04R\x05reach\"/\n" +
+	"\x05reach\x18\x05 \x01(\x04R\x05reach\"c\n" +
+	"\aBequest\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\x06R\areplica\x12$\n" +
+	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\x18\n" +
+	"\adoubted\x18\x03 \x01(\bR\adoubted\"/\n" +
 	"\x05Tally\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05syncs\x18\x02 \x01(\x04R\x05syncs2\xc9\x01\n" +
@@ -829,7 +896,7 @@ func file_internal_replication_replpb_replication_proto_rawDescGZIP() []byte {
 	return file_internal_replication_replpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_replication_replpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_replication_replpb_replication_proto_goTypes = []any{
 	(*Done)(nil),               // 0: mews.replication.Done
 	(*Hello)(nil),              // 1: mews.replication.Hello
@@ -841,31 +908,34 @@ var file_internal_replication_replpb_replication_proto_goTypes = []any{
 	(*Split)(nil),              // 7: mews.replication.Split
 	(*Progress)(nil),           // 8: mews.replication.Progress
 	(*Vouching)(nil),           // 9: mews.replication.Vouching
-	(*Tally)(nil),              // 10: mews.replication.Tally
-	(*statepb.Descriptor)(nil), // 11: mews.state.Descriptor
+	(*Bequest)(nil),            // 10: mews.replication.Bequest
+	(*Tally)(nil),              // 11: mews.replication.Tally
+	(*statepb.Descriptor)(nil), // 12: mews.state.Descriptor
+	(*statepb.Span)(nil),       // 13: mews.state.Span
 }
 var file_internal_replication_replpb_replication_proto_depIdxs = []int32{
 	1,  // 0: mews.replication.Frame.hello:type_name -> mews.replication.Hello
 	3,  // 1: mews.replication.Frame.messages:type_name -> mews.replication.Message
 	4,  // 2: mews.replication.Message.question:type_name -> mews.replication.Testimony
 	4,  // 3: mews.replication.Message.answer:type_name -> mews.replication.Testimony
-	11, // 4: mews.replication.Testimony.shard:type_name -> mews.state.Descriptor
+	12, // 4: mews.replication.Testimony.shard:type_name -> mews.state.Descriptor
 	1,  // 5: mews.replication.AdoptRequest.hello:type_name -> mews.replication.Hello
-	11, // 6: mews.replication.AdoptRequest.shard:type_name -> mews.state.Descriptor
+	12, // 6: mews.replication.AdoptRequest.shard:type_name -> mews.state.Descriptor
 	1,  // 7: mews.replication.Piece.hello:type_name -> mews.replication.Hello
 	3,  // 8: mews.replication.Piece.message:type_name -> mews.replication.Message
-	11, // 9: mews.replication.Piece.shard:type_name -> mews.state.Descriptor
-	2,  // 10: mews.replication.Replication.Send:input_type -> mews.replication.Frame
-	5,  // 11: mews.replication.Replication.Adopt:input_type -> mews.replication.AdoptRequest
-	6,  // 12: mews.replication.Replication.Install:input_type -> mews.replication.Piece
-	0,  // 13: mews.replication.Replication.Send:output_type -> mews.replication.Done
-	0,  // 14: mews.replication.Replication.Adopt:output_type -> mews.replication.Done
-	0,  // 15: mews.replication.Replication.Install:output_type -> mews.replication.Done
-	13, // [13:16] is the sub-list for method output_type
-	10, // [10:13] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 9: mews.replication.Piece.shard:type_name -> mews.state.Descriptor
+	13, // 10: mews.replication.Bequest.span:type_name -> mews.state.Span
+	2,  // 11: mews.replication.Replication.Send:input_type -> mews.replication.Frame
+	5,  // 12: mews.replication.Replication.Adopt:input_type -> mews.replication.AdoptRequest
+	6,  // 13: mews.replication.Replication.Install:input_type -> mews.replication.Piece
+	0,  // 14: mews.replication.Replication.Send:output_type -> mews.replication.Done
+	0,  // 15: mews.replication.Replication.Adopt:output_type -> mews.replication.Done
+	0,  // 16: mews.replication.Replication.Install:output_type -> mews.replication.Done
+	14, // [14:17] is the sub-list for method output_type
+	11, // [11:14] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replpb_replication_proto_init() }
@@ -879,7 +949,7 @@ func file_internal_replication_replpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replpb_replication_proto_rawDesc), len(file_internal_replication_replpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -52,7 +53,7 @@ type planner struct {
 
 func makePlan(ctx context.Context, t *Txn, past *past) (*plan, error) {
 	p := planner{
-		Txn: t, past: past, plan: plan{guards: slices.Clip(t.reads)},
+		Txn: t, past: past, plan: plan{guards: slices.Clone(t.reads)},
 		staged: btree.NewG(16, func(a, b *write) bool { return a.key < b.key }),
 		fresh:  map[workspace.Path]bool{}, parents: map[place]bool{},
 	}
@@ -65,7 +66,25 @@ func makePlan(ctx context.Context, t *Txn, past *past) (*plan, error) {
 			return nil, err
 		}
 	}
+	p.plan.guards = distinct(p.plan.guards)
 	return &p.plan, p.finish()
+}
+
+// distinct keeps the oldest of guards that are otherwise alike, so that repeating
+// a read cannot multiply the work of validating it.
+func distinct(guards []*statepb.Guard) []*statepb.Guard {
+	slices.SortFunc(guards, func(a, b *statepb.Guard) int { return cmp.Or(compareGuards(a, b), cmp.Compare(a.Since, b.Since)) })
+	return slices.CompactFunc(guards, func(a, b *statepb.Guard) bool { return compareGuards(a, b) == 0 })
+}
+
+func compareGuards(a, b *statepb.Guard) int {
+	switch order := cmp.Or(bytes.Compare(a.Path, b.Path), cmp.Compare(a.Why, b.Why)); {
+	case order != 0 || a.Below == b.Below:
+		return order
+	case a.Below:
+		return 1
+	}
+	return -1
 }
 
 func (p *planner) apply(ctx context.Context, c *change) error {
@@ -76,12 +95,10 @@ func (p *planner) apply(ctx context.Context, c *change) error {
 	if err := p.admit(c, old); err != nil {
 		return err
 	}
-	if !hidden {
-		if wrote := guard(c.path, workspace.Wrote, c.at, false); c.removes() && old == api.Kind_NONE {
-			p.plan.guards = append(p.plan.guards, wrote)
-		} else {
-			p.plan.locked = append(p.plan.locked, wrote)
-		}
+	if wrote := guard(c.path, workspace.Wrote, c.at, false); hidden || c.removes() && old == api.Kind_NONE {
+		p.plan.guards = append(p.plan.guards, wrote) // it may get no intent
+	} else {
+		p.plan.locked = append(p.plan.locked, wrote)
 	}
 	if old == api.Kind_DIR {
 		if err := p.clear(ctx, c, hidden); err != nil {
@@ -159,7 +176,7 @@ func (p *planner) clear(ctx context.Context, c *change, hidden bool) error {
 	var err error
 	span := keys.Subtree(c.path)
 	p.staged.AscendRange(&write{key: span.Start}, &write{key: span.End}, func(w *write) bool {
-		if path := w.key.Path(); !c.replace && w.version.Kind != api.Kind_NONE && path.Parent() == c.path && !p.leaves(path) {
+		if !c.replace && w.version.Kind != api.Kind_NONE && !p.leaves(w.key.Path(), c.path) {
 			err = workspace.Errorf(workspace.NotEmpty, "the directory is not empty; remove it with all that is in it").At(c.path)
 		}
 		w.version, w.source = &statepb.Version{}, place{}
@@ -168,12 +185,14 @@ func (p *planner) clear(ctx context.Context, c *change, hidden bool) error {
 	return err
 }
 
-// leaves reports whether the transaction removes path, or moves it away.
-func (p *planner) leaves(path workspace.Path) bool {
-	if c := p.changes[path]; c != nil {
-		return c.removes()
+// leaves reports whether the transaction removes path from under dir, or moves it away.
+func (p *planner) leaves(path, dir workspace.Path) bool {
+	for at := path; at != dir; at = at.Parent() {
+		if c := p.changes[at]; c != nil && c.removes() && (at == path || c.replace) || c == nil && p.sources[at] {
+			return true
+		}
 	}
-	return p.sources[path]
+	return false
 }
 
 // move gives w, and what is under it, the entries of c's source.

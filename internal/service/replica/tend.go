@@ -71,7 +71,7 @@ func (s *Server) Tend(ctx context.Context) {
 				}
 			case g.Abandoned():
 				_ = g.Destroy(d) // if it is busy, next time
-			case g.Machine() == nil || route == nil || !g.Outlived(route.Shard):
+			case g.Newcomer() || route == nil || !g.Outlived(route.Shard):
 			case outlived[g].IsZero():
 				outlived[g] = time.Now()
 			case time.Since(outlived[g]) > linger && g.Destroy(route.Shard) == nil:

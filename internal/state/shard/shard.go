@@ -5,7 +5,8 @@
 // other error is this replica's own failure, and must stop it.
 //
 // One goroutine applies commands, while any number read. Readers take no lock.
-// They use a View, which is published after the store has been written.
+// They use a View, which shows nothing before the store has it, and gives
+// everything up before the store does.
 package shard
 
 import (

@@ -11,13 +11,16 @@ import (
 // Versions stay where they are. Only what is stored by shard is dealt out: the
 // floor, the intents and the change index.
 func (s *Shard) Split(batch *pebble.Batch, at keys.Key, child keys.ShardID) error {
-	st := step{Shard: s, batch: batch, next: *s.View(), dirty: true}
+	st := step{Shard: s, batch: batch, next: *s.View()}
 	st.next.Span.End = at
 	statepb.Store(batch, keys.Local(child, keys.Floor), &statepb.Mark{At: uint64(st.next.Floor)})
 	st.splitIntents(at, child)
 	if err := st.splitChanges(at, child); err != nil {
 		return err
 	}
+	// The view gives the keys up first. The other way round, a validation could be
+	// admitted for them, and find them already gone from the change index.
+	s.replaceView(st.next)
 	return st.commit()
 }
 

@@ -1,0 +1,77 @@
+package commit_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/directory"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// These are requests that the SDK does not make, and other clients may.
+
+type raw struct {
+	*testing.T
+	api.MewsClient
+}
+
+func connect(t *testing.T) raw {
+	conn, err := directory.Connect(nodetest.Start(t, nodetest.Options{Nodes: 1}).Addrs()[0], func(ctx context.Context, addr string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.Close() })
+	return raw{t, api.NewMewsClient(conn)}
+}
+
+func (r raw) commit(changes ...*api.Change) (*api.CommitResponse, error) {
+	begun, err := r.Begin(r.Context(), &api.BeginRequest{})
+	if err != nil {
+		r.Fatal(err)
+	}
+	response, err := r.Commit(r.Context(), &api.CommitRequest{Txn: begun.Txn, Snapshot: begun.Snapshot, Changes: changes})
+	return response, api.FromStatus(err)
+}
+
+func (r raw) land(changes ...*api.Change) uint64 {
+	response, err := r.commit(changes...)
+	if r.Helper(); err != nil || response.Outcome.At == 0 {
+		r.Fatal(response, err)
+	}
+	return response.Outcome.At
+}
+
+func put(path string, at uint64) *api.Change {
+	return &api.Change{Path: path, At: at, Op: &api.Change_Put_{Put: &api.Change_Put{Text: "text"}}}
+}
+
+func remove(path string, at uint64) *api.Change {
+	return &api.Change{Path: path, At: at, Op: &api.Change_Remove_{Remove: &api.Change_Remove{}}}
+}
+
+func TestRemovingEmptyDirectoriesTakesNoFileWithThem(t *testing.T) {
+	r := connect(t)
+	r.land(put("d/e/f", 0))
+	if _, err := r.commit(remove("d", 0), remove("d/e", 0)); !errors.Is(err, workspace.NotEmpty) {
+		t.Fatalf("got %v, want not-empty", err)
+	}
+	r.land(remove("d", 0), remove("d/e", 0), remove("d/e/f", 0))
+}
+
+func TestAnOldChangeUnderANewDirectoryStillConflicts(t *testing.T) {
+	r := connect(t)
+	for dir, change := range map[string]func(string, uint64) *api.Change{"a": put, "b": remove} {
+		old := r.land(put(dir+"/f", 0))
+		r.land(change(dir+"/f", 0))
+		response, err := r.commit(&api.Change{Path: dir, Replace: true, Op: &api.Change_Mkdir_{Mkdir: &api.Change_Mkdir{}}}, change(dir+"/f", old))
+		if err != nil || len(response.Conflicts) != 1 || response.Conflicts[0].Path != dir+"/f" {
+			t.Errorf("got %v, %v; want a conflict at %s/f", response, err, dir)
+		}
+	}
+}
