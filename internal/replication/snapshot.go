@@ -139,7 +139,9 @@ func (h *Host) Install(stream replpb.Replication_InstallServer) error {
 	select {
 	case h.receiving <- struct{}{}:
 		defer func() { <-h.receiving }()
-	default:
+	case <-stream.Context().Done():
+		return stream.Context().Err()
+	case <-time.After(stalledSnapshot / 10): // the sender may have others to serve
 		return workspace.Errorf(workspace.Overloaded, "already receiving snapshots")
 	}
 

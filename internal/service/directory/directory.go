@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,8 +28,10 @@ type Directory struct {
 	// Doubts is signalled when someone has found the map wanting.
 	Doubts chan struct{}
 
-	mu    sync.Mutex // orders updates
-	known atomic.Pointer[knowledge]
+	// updating orders updates. It is held across a sync, and virtual time stands
+	// still while anyone waits for a mutex, so it is a channel with room for one.
+	updating chan struct{}
+	known    atomic.Pointer[knowledge]
 }
 
 // knowledge never changes.
@@ -47,7 +48,7 @@ var identityKey = keys.Node("identity")
 
 // Open recalls what the node knew when it last ran.
 func Open(db *pebble.DB, pool *Pool) (*Directory, error) {
-	d := &Directory{Pool: pool, db: db, Doubts: make(chan struct{}, 1)}
+	d := &Directory{Pool: pool, db: db, Doubts: make(chan struct{}, 1), updating: make(chan struct{}, 1)}
 	identity := new(peerpb.Identity)
 	if _, err := statepb.Load(db, identityKey, identity); err != nil {
 		return nil, err
@@ -64,8 +65,7 @@ func recalled(identity *peerpb.Identity) *knowledge {
 
 // Become makes a blank node a member. The identity is synced together with batch.
 func (d *Directory) Become(identity *peerpb.Identity, batch *pebble.Batch) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	defer d.lock()()
 	k := recalled(identity)
 	statepb.Store(batch, identityKey, k.identity())
 	if err := batch.Commit(pebble.Sync); err != nil {
@@ -73,6 +73,11 @@ func (d *Directory) Become(identity *peerpb.Identity, batch *pebble.Batch) error
 	}
 	d.known.Store(k)
 	return nil
+}
+
+func (d *Directory) lock() (unlock func()) {
+	d.updating <- struct{}{}
+	return func() { <-d.updating }
 }
 
 // Self is the node's cluster and its ID there, or zeros while it is blank.
@@ -140,8 +145,7 @@ func (d *Directory) Essentials() *statepb.Map { return d.known.Load().identity()
 // Learn takes in whatever m has that is newer. If m has a version, it must hold
 // all that the system shard's map gained between Version and that.
 func (d *Directory) Learn(m *statepb.Map) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	defer d.lock()()
 	k := *d.known.Load()
 	if k.learn(m) && d.db != nil {
 		if err := d.db.Set(identityKey, statepb.Encode(k.identity()), pebble.Sync); err != nil {
@@ -155,8 +159,7 @@ func (d *Directory) Learn(m *statepb.Map) error {
 
 // Close lets go of the store. Requests that are still winding down may yet call Learn.
 func (d *Directory) Close() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	defer d.lock()()
 	d.db = nil
 }
 

@@ -84,7 +84,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 	cluster, _ := s.Directory.Self()
 	status := &api.StatusResponse{Cluster: fmt.Sprintf("%016x", cluster), Settings: s.Directory.Settings()}
 	members := s.Directory.Members()
-	v := survey{leaders: map[uint64]leader{}, awaited: map[statepb.NodeID]int{}}
+	v := survey{leaders: map[uint64]leader{}, awaited: map[statepb.NodeID]int{}, knowing: map[edition]int{}}
 	for i, d := range s.describeAll(ctx, members, &peerpb.DescribeRequest{Replicas: true}) {
 		m, node := members[i], cmp.Or(d.GetStatus(), new(api.NodeStatus))
 		node.Name, node.Zone, node.Addr, node.Lost = m.Name, m.Zone, m.Addr, m.Lost
@@ -99,7 +99,9 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		d, leader := route.Shard, v.leaders[route.Shard.Id]
 		shard := &api.ShardStatus{
 			Id: d.Id, Start: route.Span.Start.String(), Leader: leader.name,
-			UnderReplicated: leader.healthy < max(wanted, len(d.Voters)), Unavailable: leader.healthy <= len(d.Voters)/2,
+			// Until its voters have all applied a change, they still count on the ones that it replaced.
+			UnderReplicated: min(leader.healthy, v.knowing[edition{d.Id, d.Generation}]) < max(wanted, len(d.Voters)) || len(d.Outgoing) > 0,
+			Unavailable:     leader.healthy <= len(d.Voters)/2,
 		}
 		for _, voter := range d.Voters {
 			shard.Replicas = append(shard.Replicas, s.Directory.Member(statepb.NodeOf(voter)).GetName())
@@ -121,7 +123,10 @@ type survey struct {
 	shards  []*statepb.Descriptor
 	leaders map[uint64]leader
 	awaited map[statepb.NodeID]int
+	knowing map[edition]int // how many replicas have each descriptor
 }
+
+type edition struct{ shard, generation uint64 }
 
 type leader struct {
 	name    string
@@ -134,6 +139,7 @@ func (v *survey) add(m *statepb.Member, d *peerpb.Description) {
 	}
 	for _, r := range d.GetReplicas() {
 		v.shards = append(v.shards, r.Shard)
+		v.knowing[edition{r.Shard.Id, r.Shard.Generation}]++
 		if r.Leads && int(r.Healthy) > v.leaders[r.Shard.Id].healthy {
 			v.leaders[r.Shard.Id] = leader{m.Name, int(r.Healthy)}
 		}
