@@ -23,21 +23,19 @@ func startMeter(w io.Writer, doing string, files, bytes int64) *meter {
 	if w == nil {
 		return m
 	}
-	counted := func() string {
-		return fmt.Sprintf("%s %s of %s files", doing, humanize.Comma(m.files.Load()), humanize.Comma(files))
+	line := func() string {
+		return fmt.Sprintf("%s %s of %s files, %s of %s", doing, humanize.Comma(m.files.Load()), humanize.Comma(files),
+			humanize.IBytes(uint64(m.bytes.Load())), humanize.IBytes(uint64(bytes)))
 	}
-	gap, erase := 5*time.Second, func() {}
-	draw := func() {
-		fmt.Fprintf(w, "%s, %s of %s\n", counted(), humanize.IBytes(uint64(m.bytes.Load())), humanize.IBytes(uint64(bytes)))
-	}
+	gap, draw, erase := 5*time.Second, func() { fmt.Fprintln(w, line()) }, func() {}
 	if f, ok := w.(*os.File); ok && term.IsTerminal(int(f.Fd())) {
-		// One more than the total, because a bar that is full stops drawing while the last commits land.
-		bar := progressbar.NewOptions64(bytes+1, progressbar.OptionSetWriter(w), progressbar.OptionSetWidth(20),
-			progressbar.OptionShowBytes(true), progressbar.OptionUseIECUnits(true), progressbar.OptionUseANSICodes(true))
+		// One more than the total, because a bar that is full stops drawing.
+		total := work(files, bytes)
+		bar := progressbar.NewOptions64(total+1, progressbar.OptionSetWriter(w), progressbar.OptionSetWidth(10), progressbar.OptionUseANSICodes(true))
 		gap, erase = 100*time.Millisecond, func() { _ = bar.Clear() }
 		draw = func() {
-			bar.Describe(counted())
-			_ = bar.Set64(min(m.bytes.Load(), bytes)) // a transfer does not fail with its display
+			bar.Describe(line())
+			_ = bar.Set64(min(work(m.files.Load(), m.bytes.Load()), total)) // a transfer does not fail with its display
 		}
 	}
 
@@ -55,6 +53,9 @@ func startMeter(w io.Writer, doing string, files, bytes int64) *meter {
 	}()
 	return m
 }
+
+// work puts files and bytes on one scale, so that the bar moves for a tree of any shape.
+func work(files, bytes int64) int64 { return files*16<<10 + bytes }
 
 // Write counts bytes on their way past.
 func (m *meter) Write(p []byte) (int, error) {
