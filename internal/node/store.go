@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -30,7 +31,7 @@ type store struct {
 func openStore(c Config, fail func(error)) (*store, error) {
 	disk := c.World.Disk
 	dir := disk.PathJoin(c.Dir, storeDir)
-	if err := disk.MkdirAll(c.Dir, 0o700); err != nil {
+	if err := makeDir(disk, c.Dir); err != nil {
 		return nil, fmt.Errorf("making the data directory: %w", err)
 	}
 	lock, err := pebble.LockDirectory(c.Dir, disk)
@@ -51,6 +52,28 @@ func openStore(c Config, fail func(error)) (*store, error) {
 		return s, fmt.Errorf("opening the store: %w", err)
 	}
 	return s, nil
+}
+
+// makeDir makes dir, and syncs its name into its parent. Without that, a power
+// cut could take the directory away, with all that has been synced inside it.
+func makeDir(disk vfs.FS, dir string) error {
+	dir = filepath.Clean(dir)
+	parent := disk.PathDir(dir)
+	if _, err := disk.Stat(dir); !errors.Is(err, os.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := makeDir(disk, parent); err != nil {
+		return err
+	}
+	if err := disk.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	names, err := disk.OpenDir(parent)
+	if err != nil {
+		return err
+	}
+	defer names.Close()
+	return names.Sync()
 }
 
 func storeOptions(c Config, fail func(error)) *pebble.Options {
