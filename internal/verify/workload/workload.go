@@ -39,6 +39,8 @@ type Config struct {
 	Seed uint64
 	// Editors is how many agents fight over the contended directories. The other roles have fixed numbers.
 	Editors int
+	// Leisure, if above one, stretches the rests between tasks by that factor, for a lighter load.
+	Leisure int
 }
 
 // A Workload is a fleet of agents. Its methods are safe for concurrent use.
@@ -76,7 +78,7 @@ func (w *Workload) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	repeat := func(a *agent, rest time.Duration, task func(*agent, context.Context)) {
 		wg.Go(func() {
-			for a.pause(ctx, rest) {
+			for a.pause(ctx, rest*time.Duration(max(w.config.Leisure, 1))) {
 				task(a, ctx)
 			}
 		})

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-works/mews/internal/node"
+	"github.com/kestrel-works/mews/internal/service/commit"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A machine is a disk, a memory and a clock, on which one node runs at a time.
+type machine struct {
+	world      *world
+	name, zone string
+	host       host
+	// Both are durations: how wrong the time of day is, and how long a sync may have to wait.
+	skew, syncDelay atomic.Int64
+
+	mu           sync.Mutex
+	rng          *rand.Rand
+	disk, memory *vfs.MemFS
+	backup       *vfs.MemFS // an old copy of the disk
+	process      *process   // nil while it is down
+	held         int        // by how many faults it is kept down
+}
+
+// A process is one run of a node.
+type process struct {
+	*node.Node
+	port *port
+}
+
+// A crash is a way for a node to end.
+type crash struct {
+	// power: the machine goes too, with its memory and all but kept percent of the unsynced writes.
+	power bool
+	kept  int
+}
+
+var kill = crash{kept: 100}
+
+func (c crash) String() string {
+	if c.power {
+		return fmt.Sprintf("power loss, keeping %d%% of unsynced writes", c.kept)
+	}
+	return "kill"
+}
+
+// start runs a node, always with the same configuration. The caller holds m.mu.
+func (m *machine) start() {
+	w := m.world
+	p := &process{port: w.net.attach(m.host)}
+	n, err := node.Start(node.Config{
+		Name: m.name, Zone: m.zone, Addr: string(m.host), Dir: "/var/mews", Join: w.addrs, CacheBytes: 8 << 20,
+		Log: w.log.With("node", m.name),
+		World: node.World{
+			Disk: m.disk, Memory: m.memory, Listener: p.port, Dial: p.port.dial,
+			Wall:         func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) },
+			SyncInterval: func() time.Duration { return time.Duration(m.syncDelay.Load()) },
+			Reached:      func(step commit.Step, _ workspace.TxnID) { w.traps.spring(step, m, p.port) },
+		},
+	})
+	if err != nil {
+		w.log.Error("the node would not start", "node", m.name, "err", err)
+		return
+	}
+	p.Node, m.process = n, p
+	w.processes.Go(func() {
+		if err := n.Wait(); err != nil {
+			w.log.Error("the node failed by itself", "node", m.name, "err", err)
+		}
+	})
+}
+
+// crash ends the node at this instant, and keeps it down until release is called.
+//
+// Goroutines cannot be killed. So the process is cut off from the network and
+// left with a disk and a memory that nobody will look at again, and then it is
+// asked to stop. Nothing that it does meanwhile can be seen.
+func (m *machine) crash(c crash) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.held++
+	if p := m.process; p != nil {
+		m.process = nil
+		p.port.sever(c.power)
+		m.memory = m.copy(m.memory, 100) // first, for it never runs ahead of the disk
+		m.disk = m.copy(m.disk, c.kept)
+		m.world.processes.Go(func() { _ = p.Stop() }) // start reports a failure
+	}
+	if c.power {
+		m.memory = vfs.NewCrashableMem()
+	}
+}
+
+func (m *machine) release() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.held--; m.held == 0 {
+		m.start()
+	}
+}
+
+func (m *machine) copy(fs *vfs.MemFS, kept int) *vfs.MemFS {
+	return fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: m.rng})
+}
+
+func (m *machine) backUp() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.backup = m.copy(m.disk, 100)
+}
+
+// forget swaps the disk of a machine that is down for an empty one, or for its backup.
+func (m *machine) forget(everything bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.disk = vfs.NewCrashableMem(); !everything {
+		m.disk = m.copy(m.backup, 100)
+	}
+}

@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// A host is a place on the network. A node's host is its address.
+type host string
+
+func (h host) Network() string { return "sim" }
+func (h host) String() string  { return string(h) }
+
+// A route is one direction between two hosts.
+type route struct{ from, to host }
+
+// The network carries connections as TCP does: in order and whole, or not at all.
+// So a blocked route loses nothing. It holds its bytes, to deliver them however
+// late, unless either end gives up first.
+type network struct {
+	// mu guards all of the network: its ports, its connections and their pipes.
+	mu      sync.Mutex
+	rng     *rand.Rand
+	latency time.Duration
+	blocked map[route]int // by how many faults
+	lag     map[host]time.Duration
+	ports   map[host]*port
+	conns   []*conn
+}
+
+func newNetwork(rng *rand.Rand, latency time.Duration) *network {
+	return &network{rng: rng, latency: latency, blocked: map[route]int{}, lag: map[host]time.Duration{}, ports: map[host]*port{}}
+}
+
+// delay has a long tail, so that now and then a message is overtaken by a whole exchange on another connection.
+func (n *network) delay(r route) time.Duration {
+	mean := n.latency + n.lag[r.from] + n.lag[r.to]
+	if n.rng.IntN(200) == 0 {
+		mean *= 20
+	}
+	return mean/2 + time.Duration(n.rng.Int64N(int64(mean)))
+}
+
+func (n *network) block(routes []route) (unblock func()) {
+	add := func(by int) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		for _, r := range routes {
+			n.blocked[r] += by
+		}
+		for _, c := range n.conns {
+			c.in.wake()
+		}
+	}
+	add(1)
+	return func() { add(-1) }
+}
+
+func (n *network) slow(h host, lag time.Duration) (restore func()) {
+	add := func(d time.Duration) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.lag[h] += d
+	}
+	add(lag)
+	return func() { add(-lag) }
+}
+
+// reset breaks the connections on these routes at once, and loses what is in them.
+func (n *network) reset(routes []route) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, c := range n.conns {
+		if slices.Contains(routes, c.out.route) {
+			c.in.fail(syscall.ECONNRESET)
+			c.out.fail(syscall.ECONNRESET)
+		}
+	}
+}
+
+// A port is one process's hold on the network. It is that process's net.Listener.
+type port struct {
+	net      *network
+	host     host
+	accepted chan net.Conn
+	closed   chan struct{}
+	// dead: the process has crashed. silent: so has its machine, and nobody is told.
+	dead, silent bool
+}
+
+func (n *network) attach(h host) *port {
+	const backlog = 128
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.ports[h] = &port{net: n, host: h, accepted: make(chan net.Conn, backlog), closed: make(chan struct{})}
+	return n.ports[h]
+}
+
+// sever cuts off a process that has crashed. What it has already sent still arrives.
+func (p *port) sever(silent bool) {
+	n := p.net
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	p.dead, p.silent = true, silent
+	for _, c := range slices.Clone(n.conns) {
+		if c.port == p {
+			c.close()
+		}
+	}
+}
+
+func (p *port) severed() bool {
+	p.net.mu.Lock()
+	defer p.net.mu.Unlock()
+	return p.dead
+}
+
+func (p *port) dial(ctx context.Context, addr string) (net.Conn, error) {
+	const retransmit = 200 * time.Millisecond
+	for wait := p.net.latency; sleep(ctx, wait); wait = retransmit {
+		if c, err := p.connect(host(addr)); c != nil || err != nil {
+			return c, err
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// connect returns neither a connection nor an error if nothing answers.
+func (p *port) connect(to host) (net.Conn, error) {
+	n := p.net
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	there, back, peer := route{p.host, to}, route{to, p.host}, n.ports[to]
+	switch {
+	case p.dead:
+		return nil, net.ErrClosed
+	case n.blocked[there]+n.blocked[back] > 0 || peer == nil || peer.silent:
+		return nil, nil
+	case peer.dead || len(peer.accepted) == cap(peer.accepted):
+		return nil, syscall.ECONNREFUSED
+	}
+	near := &conn{port: p, peer: peer, out: newPipe(there), in: newPipe(back)}
+	far := &conn{port: peer, peer: p, out: near.in, in: near.out}
+	n.conns = append(n.conns, near, far)
+	peer.accepted <- far
+	return near, nil
+}
+
+func (p *port) Accept() (net.Conn, error) {
+	select {
+	case c := <-p.accepted:
+		return c, nil
+	case <-p.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (p *port) Close() error {
+	p.net.mu.Lock()
+	defer p.net.mu.Unlock()
+	select {
+	case <-p.closed:
+	default:
+		close(p.closed)
+	}
+	return nil
+}
+
+func (p *port) Addr() net.Addr { return p.host }
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

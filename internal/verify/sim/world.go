@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-works/mews/client"
+)
+
+// A world is the machines, the clients and the network of one run.
+type world struct {
+	log      *slog.Logger
+	alarms   *alarms
+	net      *network
+	machines []*machine
+	addrs    []string
+	traps    traps
+
+	// agents reaches every node, and each of probes only one. operator is spared by partitions.
+	agents, operator *client.Client
+	probes           map[string]*client.Client
+
+	processes sync.WaitGroup
+}
+
+const agentsHost, operatorHost host = "agents", "operator"
+
+func nodeName(i int) string { return fmt.Sprint("n", i+1) }
+func nodeHost(i int) host   { return host(nodeName(i) + ":1") }
+func probeHost(i int) host  { return host("probe-" + nodeName(i)) }
+
+// newWorld starts blank nodes.
+func newWorld(p *Plan, log io.Writer) *world {
+	w := &world{net: newNetwork(dice(p.Seed, "network"), p.Latency), alarms: new(alarms), probes: map[string]*client.Client{}}
+	w.log = slog.New(slog.NewMultiHandler(
+		slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug}),
+		slog.NewTextHandler(w.alarms, &slog.HandlerOptions{Level: slog.LevelError}),
+	))
+	for i := range p.Nodes {
+		w.addrs = append(w.addrs, string(nodeHost(i)))
+	}
+	for range p.Nodes {
+		w.addMachine(p)
+	}
+	w.agents, w.operator = w.dial(agentsHost, w.addrs...), w.dial(operatorHost, w.addrs...)
+	return w
+}
+
+// addMachine starts a blank node, which waits to be founded or else joins.
+func (w *world) addMachine(p *Plan) {
+	i := len(w.machines)
+	m := &machine{
+		world: w, name: nodeName(i), zone: string(rune('a' + i%3)), host: nodeHost(i),
+		rng: dice(p.Seed, nodeName(i)), disk: vfs.NewCrashableMem(), memory: vfs.NewCrashableMem(), held: 1,
+	}
+	w.machines, w.probes[m.name] = append(w.machines, m), w.dial(probeHost(i), string(m.host))
+	m.release()
+}
+
+func (w *world) dial(from host, addrs ...string) *client.Client {
+	c, err := client.Dial(addrs, client.WithDialer(w.net.attach(from).dial))
+	if err != nil {
+		panic(err) // it has addresses, and does not yet connect
+	}
+	return c
+}
+
+// close returns once every node and client has stopped.
+func (w *world) close() {
+	for _, c := range w.probes {
+		c.Close()
+	}
+	w.agents.Close()
+	w.operator.Close()
+	for _, m := range w.machines {
+		m.crash(kill)
+	}
+	w.processes.Wait()
+}
+
+// awaitHealth returns once every node is up, and every shard has all its replicas.
+func (w *world) awaitHealth(ctx context.Context) error {
+	for last := error(nil); ; {
+		err := w.health(ctx)
+		if err == nil {
+			return nil
+		} else if ctx.Err() == nil {
+			last = err
+		}
+		if !sleep(ctx, 250*time.Millisecond) {
+			return errors.Join(last, ctx.Err())
+		}
+	}
+}
+
+func (w *world) health(ctx context.Context) error {
+	status, err := w.operator.Status(ctx)
+	for _, n := range status.GetNodes() {
+		if !n.Up {
+			err = errors.Join(err, fmt.Errorf("%s is down", n.Name))
+		}
+	}
+	for _, s := range status.GetShards() {
+		if s.UnderReplicated || s.Unavailable {
+			err = errors.Join(err, fmt.Errorf("shard {%v}", s))
+		}
+	}
+	for _, advice := range status.GetAdvice() {
+		err = errors.Join(err, errors.New(advice))
+	}
+	return err
+}
+
+// alarms collects what is logged as an error. No fault here is an excuse for one.
+type alarms struct {
+	mu  sync.Mutex
+	err error
+}
+
+func (a *alarms) Write(line []byte) (int, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.err == nil {
+		a.err = fmt.Errorf("a node failed: %s", line)
+	}
+	return len(line), nil
+}
+
+func (a *alarms) first() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.err
+}
