@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/service/commit"
 	"github.com/kestrel-works/mews/workspace"
@@ -86,12 +88,14 @@ func newWideStage(t testing.TB, role string, rest time.Duration) *wideStage {
 	return s
 }
 
-// writeAll signs every file with the transaction's ID.
-func writeAll(tx *client.Txn) (err error) {
+// writeAll signs every file with the transaction's ID. Each write looks its file
+// up, so one after another they would measure 200 round trips.
+func writeAll(tx *client.Txn) error {
+	var writes errgroup.Group
 	for i := range wideFiles {
-		err = errors.Join(err, tx.WriteFile(wideFile(i), []byte(tx.ID().String()), 0o644))
+		writes.Go(func() error { return tx.WriteFile(wideFile(i), []byte(tx.ID().String()), 0o644) })
 	}
-	return err
+	return writes.Wait()
 }
 
 // coordinator is the bystander, or else the node that leads most of the files' shards.

@@ -1,0 +1,10 @@
+# Bugs that the fault tests found
+
+- **An abort that named no path.** If the caller's context ended during a commit, the SDK learned of the conflict
+  from the outcome record, fetched the paths on the dead context, and dropped the error. Found by the checker
+  (`omitted-conflict`) as the crash tests, and then `mews chaos --nodes 9 --seed 2`, stopped their load. Fixed: the
+  paths are fetched on a context that lingers, and without them `Commit` fails rather than give an empty list.
+- **A minute to report a flipped bit.** Before Pebble reports a bad checksum it searches for the bit, with 327,680
+  checksums of the whole block, and a 1 MiB chunk is one block. The node hung for 50 to 140 seconds on a busy
+  machine, and a rebooted peer waited for it. No wrong answer. Found by the `corruption` fault of `mews chaos`,
+  as a stall of 102 seconds. Not fixed yet.
