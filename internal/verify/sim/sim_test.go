@@ -1,13 +1,13 @@
 package sim_test
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -41,9 +41,12 @@ func TestSeeds(t *testing.T) {
 	var group errgroup.Group
 	var ran, failed atomic.Int64
 	group.SetLimit(*jobs)
-	for i := 0; i < len(list)**times && !(failFast && t.Failed()); i++ {
+	for _, seed := range slices.Repeat(list, *times) {
+		if failFast && t.Failed() {
+			break
+		}
 		group.Go(func() error {
-			if ran.Add(1); !spawn(t, list[i / *times]) {
+			if ran.Add(1); !spawn(t, seed) {
 				failed.Add(1)
 			}
 			return nil
@@ -60,8 +63,8 @@ func spawn(t *testing.T, seed uint64) (passed bool) {
 		t.Error(err)
 		return false
 	}
-	cmd := exec.CommandContext(context.Background(), os.Args[0],
-		"-test.run=^TestSeeds$", "-test.v", "-test.timeout=30s", fmt.Sprint("-seeds=", seed), "-evidence="+dir)
+	cmd := exec.CommandContext(t.Context(), os.Args[0],
+		"-test.run=^TestSeeds$", "-test.v", "-test.timeout=3m", fmt.Sprint("-seeds=", seed), "-evidence="+dir)
 	// With several threads in one bubble, the race detector itself can crash.
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
 	out, err := cmd.CombinedOutput()

@@ -1,0 +1,126 @@
+package main
+
+// simulation runs seeds until the history checker reports one of these breaches.
+func simulation(breaches string) guard {
+	return guard{"internal/verify/sim", "TestSeeds", []string{"-seeds=1-300"}, `promises were broken: .*\b(` + breaches + `):.*`}
+}
+
+const wrongAnswer = "wrong-read|partial-commit|lost-commit"
+
+var defences = []defence{
+	// Validation.
+	{
+		name: "read-validation", file: "internal/service/commit/txn.go",
+		with:    "if p != workspace.Root {\n\t\tt.reads = ",
+		without: "if p != workspace.Root && why != workspace.Read {\n\t\tt.reads = ",
+		guard:   simulation("missed-conflict|not-serializable"),
+	},
+	{
+		name: "listing-validation", file: "internal/service/commit/txn.go",
+		with:    "if why != workspace.Read {",
+		without: "if why == workspace.Walked {",
+		guard:   simulation("missed-conflict|not-serializable"),
+	},
+	{
+		name: "write-validation", file: "internal/state/shard/tree.go",
+		with:    "s.overwritten(p.Writes)",
+		without: "s.overwritten(nil)",
+		guard:   simulation("missed-conflict|not-serializable"),
+	},
+	{
+		name: "parent-guard", file: "internal/service/commit/plan.go",
+		with:    "p.plan.guards = append(p.plan.guards, madeIn)",
+		without: "p.plan.locked = append(p.plan.locked, madeIn)", // still named in an abort, but never its cause
+		guard:   simulation("missed-conflict|not-serializable"),
+	},
+	{
+		name: "took-tree-guard", file: "internal/service/commit/plan.go",
+		with:    "p.plan.guards = append(p.plan.guards, guard(c.path, workspace.TookTree,",
+		without: "p.plan.locked = append(p.plan.locked, guard(c.path, workspace.TookTree,",
+		guard:   simulation("missed-conflict|not-serializable"),
+	},
+
+	// Snapshots.
+	{
+		name: "oracle-quorum", file: "internal/service/replica/oracle.go",
+		with:    "r.group.CatchUp(ctx)",
+		without: "ctx.Err()",
+		guard:   simulation("stale-snapshot|wrong-order"),
+	},
+	{
+		name: "read-index", file: "internal/service/replica/read.go",
+		with:    "if q.at > r.safe.Load() {",
+		without: "if q.at > r.safe.Load() && r.group.Leads() {",
+		guard:   simulation(wrongAnswer),
+	},
+	{
+		name: "waiting-for-intents", file: "internal/service/replica/read.go",
+		with:    "!view.Quiet() {",
+		without: "!view.Quiet() && q.by != nil {", // validation still waits
+		guard:   simulation(wrongAnswer),
+	},
+	{
+		name: "honouring-a-push", file: "internal/state/shard/outcome.go",
+		with:    "op.Decide.At > standing.Above",
+		without: "true",
+		guard:   simulation(wrongAnswer + "|missed-conflict"),
+	},
+	{
+		name: "future-timestamps", file: "internal/service/oracle/clock.go",
+		with:    "err == nil && ts > now",
+		without: "err == nil && ts > now && false",
+		guard:   guard{pkg: "client", test: "TestBadRequests", says: `FAIL: TestBadRequests/future_\w+|future read.*`},
+	},
+	{
+		name: "split-ownership", file: "internal/state/shard/shard.go",
+		with:    " || !s.next.Span.Covers(s.span) {",
+		without: " {",
+		guard:   simulation(wrongAnswer),
+	},
+
+	// Outcomes.
+	{
+		name: "outcome-fencing", file: "internal/service/commit/commit.go",
+		with:    "record, err := c.abort(ctx, id, workspace.Fenced)",
+		without: "record, err := c.Router.Amend(ctx, &statepb.Amend{Txn: id[:]})\nif err == nil && !record.Decided() {\nreturn workspace.Outcome{Reason: workspace.Fenced}, nil\n}",
+		guard:   simulation("changed-outcome"),
+	},
+	{
+		name: "attempt-fencing", file: "internal/state/shard/outcome.go",
+		with:    "if standing.Fenced {",
+		without: "if standing.Fenced && a.GetDecide() == nil {",
+		guard:   simulation(wrongAnswer),
+	},
+	{
+		name: "request-digest", file: "internal/service/commit/commit.go",
+		with:    "!bytes.Equal(record.Decision.Digest, t.digest)",
+		without: "!bytes.Equal(t.digest, t.digest)",
+		guard:   guard{pkg: "client", test: "TestOutcomes", says: `FAIL: TestOutcomes/of_two_bodies\S*`},
+	},
+
+	// Disks.
+	{
+		name: "sync-before-ack", file: "internal/replication/writer.go",
+		with:    "batch.Commit(pebble.Sync)",
+		without: "batch.Commit(pebble.NoSync)",
+		guard:   simulation(wrongAnswer + "|changed-outcome"),
+	},
+	{
+		name: "directory-sync", file: "internal/node/store.go",
+		with:    "return names.Sync()",
+		without: "return nil",
+		guard:   guard{"internal/verify/sim", "TestSeeds", []string{"-seeds=1-300"}, `the cluster stalled.*short of [a-z ]+`},
+	},
+	{
+		name: "old-disk-wait", file: "internal/replication/witness.go",
+		with:    "v.Doubted = true",
+		without: "",
+		guard:   simulation(wrongAnswer + "|stale-snapshot|changed-outcome"),
+	},
+	{
+		name: "witness-count", file: "internal/replication/witness.go",
+		with:    " || seen.Syncs > stored.Syncs",
+		without: "",
+		guard:   simulation(wrongAnswer + "|stale-snapshot|changed-outcome"),
+	},
+}
