@@ -4,6 +4,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-works/mews/internal/verify/workload"
 )
 
@@ -12,7 +14,7 @@ func TestWideCommitIsNeverSeenInPart(t *testing.T) {
 	if n := tr.treeShards(); n != len(workload.Cuts(root)) {
 		t.Fatalf("the wide files are on %d shards, want %d", n, len(workload.Cuts(root)))
 	}
-	tr.must(tr.Await(tr.ctx, func(p workload.Progress) bool { return p.Wide >= 15 && p.Beside >= 100 && p.Commits >= 300 }))
+	tr.must(tr.Await(tr.step(), func(p workload.Progress) bool { return p.Wide >= 15 && p.Beside >= 100 && p.Commits >= 300 }))
 	tr.judge()
 	tr.expectNoneDisrupted()
 }
@@ -21,20 +23,26 @@ func TestKillingOneNodeLosesNoCommitAndNoOpenTransaction(t *testing.T) {
 	tr := startTrial(t, 2)
 	for victim := range nodes {
 		// Several, so that each node will have served some, whichever the client picks.
-		var held []*workload.Held
-		for range 2 * nodes {
-			h, err := tr.Hold(tr.ctx)
-			tr.must(err)
-			held = append(held, h)
+		held := make([]*workload.Held, 2*nodes)
+		var opening errgroup.Group
+		for i := range held {
+			opening.Go(func() (err error) {
+				held[i], err = tr.Hold(t.Context())
+				return err
+			})
 		}
 		tr.work(50, 1)
+		tr.must(opening.Wait())
+
 		tr.must(tr.cluster.Kill(victim))
+		var landing errgroup.Group
 		for _, h := range held {
-			if err := h.Land(); err != nil {
-				t.Errorf("a transaction that was open when node %d died: %v", victim, err)
-			}
+			landing.Go(h.Land)
 		}
 		tr.work(50, 1)
+		if err := landing.Wait(); err != nil {
+			t.Errorf("a transaction that was open when node %d died: %v", victim, err)
+		}
 		tr.restart(victim)
 	}
 	tr.work(50, 1)

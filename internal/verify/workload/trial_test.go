@@ -24,7 +24,7 @@ import (
 const (
 	root  = "verify"
 	nodes = 3
-	// patience only keeps a stuck test from hanging. Faults are timed by progress, not by the clock.
+	// patience keeps a stuck step from hanging. Faults are timed by progress, not by the clock.
 	patience = 3 * time.Minute
 )
 
@@ -59,7 +59,6 @@ func build(to string) error {
 type trial struct {
 	*testing.T
 	*workload.Workload
-	ctx     context.Context
 	cluster *local.Cluster
 	client  *client.Client
 	record  *os.File
@@ -67,16 +66,14 @@ type trial struct {
 }
 
 func startTrial(t *testing.T, seed uint64) *trial {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	t.Cleanup(cancel)
-	tr, dir := &trial{T: t, ctx: ctx}, evidenceDir(t)
+	tr, dir := &trial{T: t}, evidenceDir(t)
 
 	var err error
-	tr.cluster, err = local.Start(ctx, local.Options{Binary: binary, Dir: dir, Nodes: nodes, Exited: tr.exited})
+	tr.cluster, err = local.Start(tr.step(), local.Options{Binary: binary, Dir: dir, Nodes: nodes, Exited: tr.exited})
 	tr.must(err)
 	t.Cleanup(func() { tr.cluster.Close() })
 	tr.client = tr.dial(tr.cluster.Addrs()...)
-	tr.must(tr.client.Cut(ctx, workload.Cuts(root)...))
+	tr.must(tr.client.Cut(tr.step(), workload.Cuts(root)...))
 
 	tr.record, err = os.Create(filepath.Join(dir, "history.jsonl"))
 	tr.must(err)
@@ -88,7 +85,7 @@ func startTrial(t *testing.T, seed uint64) *trial {
 	}
 	tr.Workload = workload.New(config)
 
-	running, halt := context.WithCancel(ctx)
+	running, halt := context.WithCancel(t.Context())
 	halted := make(chan struct{})
 	go func() { tr.Workload.Run(running); close(halted) }()
 	tr.stop = func() { halt(); <-halted; _ = recorder.Flush() }
@@ -110,6 +107,13 @@ func evidenceDir(t *testing.T) string {
 		}
 	})
 	return dir
+}
+
+// step is the context for one wait.
+func (tr *trial) step() context.Context {
+	ctx, cancel := context.WithTimeout(tr.Context(), patience)
+	tr.Cleanup(cancel)
+	return ctx
 }
 
 func (tr *trial) must(err error) {
@@ -136,7 +140,7 @@ func (tr *trial) exited(node local.Node, state *os.ProcessState) {
 func (tr *trial) work(commits, wide int) {
 	tr.Helper()
 	from := tr.Progress()
-	tr.must(tr.Await(tr.ctx, func(p workload.Progress) bool {
+	tr.must(tr.Await(tr.step(), func(p workload.Progress) bool {
 		return p.Commits >= from.Commits+commits && p.Wide >= from.Wide+wide &&
 			p.Conflicts > from.Conflicts && p.Probes > from.Probes
 	}))
@@ -149,13 +153,13 @@ func (tr *trial) restart(nodes ...int) {
 		tr.must(tr.cluster.Restart(i))
 	}
 	for _, i := range nodes {
-		tr.must(tr.cluster.AwaitHealthy(tr.ctx, i))
+		tr.must(tr.cluster.AwaitHealthy(tr.step(), i))
 	}
 }
 
 // treeShards counts the shards that start under the workload's root.
 func (tr *trial) treeShards() int {
-	status, err := tr.client.Status(tr.ctx)
+	status, err := tr.client.Status(tr.step())
 	tr.must(err)
 	return len(slices.DeleteFunc(status.GetShards(), func(s *api.ShardStatus) bool {
 		return !strings.HasPrefix(s.GetStart(), "tree /"+root+"/")
@@ -166,7 +170,7 @@ func (tr *trial) treeShards() int {
 func (tr *trial) judge() {
 	tr.Helper()
 	tr.stop()
-	if err := tr.Finish(tr.ctx); err != nil {
+	if err := tr.Finish(tr.step()); err != nil {
 		tr.Error(err)
 	}
 	_, err := tr.record.Seek(0, io.SeekStart)
