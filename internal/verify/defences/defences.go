@@ -69,7 +69,7 @@ var defences = []defence{
 		name: "future-timestamps", file: "internal/service/oracle/clock.go",
 		with:    "err == nil && ts > now",
 		without: "err == nil && ts > now && false",
-		guard:   guard{pkg: "client", test: "TestBadRequests", says: `FAIL: TestBadRequests/future_\w+|future read.*`},
+		guard:   guard{pkg: "client", test: "TestBadRequests", says: `FAIL: TestBadRequests/future_\w+`},
 	},
 	{
 		name: "split-ownership", file: "internal/state/shard/shard.go",

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 )
 
 // A defence is something that the server does to keep a promise.
@@ -46,10 +48,41 @@ func (d defence) try(ctx context.Context, root string) (_ verdict, detail string
 	if err != nil {
 		return broken, err.Error()
 	}
-	test := exec.CommandContext(ctx, binary, append([]string{"-test.run=^" + d.guard.test + "$", "-test.failfast", "-test.timeout=30m"}, d.guard.flags...)...)
-	test.Dir, test.Env = filepath.Join(root, d.guard.pkg), append(os.Environ(), "TMPDIR="+scratch)
-	output, err := test.CombinedOutput()
-	return d.guard.judge(string(output), err == nil)
+	output, passed := d.guard.run(ctx, binary, root, scratch)
+	return d.guard.judge(output, passed)
+}
+
+// run stops the test as soon as it has found the harm. A failure of another kind
+// does not stop it: a node that crashes is not yet a wrong answer.
+func (g guard) run(ctx context.Context, binary, root, scratch string) (output string, passed bool) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	test := exec.CommandContext(ctx, binary, append([]string{"-test.run=^" + g.test + "$", "-test.v", "-test.timeout=1h"}, g.flags...)...)
+	test.Dir, test.Env = filepath.Join(root, g.pkg), append(os.Environ(), "TMPDIR="+scratch)
+	test.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // it has processes of its own
+	test.Cancel = func() error { return syscall.Kill(-test.Process.Pid, syscall.SIGKILL) }
+	w := &watcher{says: regexp.MustCompile(g.says), found: stop}
+	test.Stdout, test.Stderr = w, w
+	err := test.Run()
+	return string(w.output), err == nil
+}
+
+// A watcher keeps a test's output, and looks through its whole lines as they come.
+type watcher struct {
+	says   *regexp.Regexp
+	found  func()
+	output []byte
+	seen   int
+}
+
+func (w *watcher) Write(b []byte) (int, error) {
+	w.output = append(w.output, b...)
+	whole := bytes.LastIndexByte(w.output, '\n') + 1
+	if w.says.Match(w.output[w.seen:whole]) {
+		w.found()
+	}
+	w.seen = whole
+	return len(b), nil
 }
 
 // build compiles the guard's package without the defence.
@@ -92,7 +125,7 @@ func (g guard) judge(output string, passed bool) (_ verdict, detail string) {
 	}
 	at := regexp.MustCompile(g.says).FindStringIndex(output)
 	if at == nil {
-		return broken, fmt.Sprintf("%s failed without saying %q:\n%s", g.test, g.says, output[:min(len(output), shown)])
+		return broken, fmt.Sprintf("%s failed without saying %q:\n%s", g.test, g.says, output[max(0, len(output)-shown):])
 	}
 	who := g.test
 	if seeds := failedSeed.FindAllString(output[:at[0]], -1); len(seeds) > 0 {

@@ -37,14 +37,10 @@ func TestSeeds(t *testing.T) {
 		simulate(t, list[0], *evidence)
 		return
 	}
-	failFast := flag.Lookup("test.failfast").Value.String() == "true"
 	var group errgroup.Group
 	var ran, failed atomic.Int64
 	group.SetLimit(*jobs)
 	for _, seed := range slices.Repeat(list, *times) {
-		if failFast && t.Failed() {
-			break
-		}
 		group.Go(func() error {
 			if ran.Add(1); !spawn(t, seed) {
 				failed.Add(1)
