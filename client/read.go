@@ -5,6 +5,7 @@ import (
 	"context"
 	"io/fs"
 	"path"
+	"strings"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/workspace"
@@ -120,12 +121,40 @@ func (t *Txn) follow(p workspace.Path, withContent bool) (item, error) {
 		if err != nil || kindOf(it.entry) != workspace.Symlink {
 			return it, err
 		}
-		target := string(it.content.GetData())
-		if p, err = workspace.ParsePath(path.Join(string(p.Parent()), target)); err != nil || path.IsAbs(target) {
-			return item{}, workspace.Errorf(workspace.NotExist, "the link to %q leads out of the tree", target)
+		if p, err = t.resolve(p, string(it.content.GetData())); err != nil {
+			return item{}, err
 		}
 	}
 	return item{}, workspace.Errorf(workspace.Invalid, "more than %d symbolic links in a row", maxLinks)
+}
+
+// resolve returns the path that a link's target names. A ".." cancels the name before
+// it only if that is a directory, so it is read: through a link, it would lead elsewhere.
+func (t *Txn) resolve(link workspace.Path, target string) (workspace.Path, error) {
+	dir := link.Parent()
+	end, err := workspace.ParsePath(path.Join(string(dir), target))
+	if err != nil || path.IsAbs(target) {
+		return "", workspace.Errorf(workspace.NotExist, "the link to %q leads out of the tree", target)
+	}
+	for name := range strings.SplitSeq(target, "/") {
+		if name == ".." && !dir.Contains(link.Parent()) {
+			it, err := t.read(dir, false)
+			if err != nil {
+				return "", err
+			}
+			if kindOf(it.entry) != workspace.Dir {
+				return "", workspace.Errorf(workspace.NotExist, "the link to %q passes through %q, which is not a directory", target, dir)
+			}
+		}
+		switch name {
+		case "", ".":
+		case "..":
+			dir = dir.Parent()
+		default:
+			dir = dir.Join(name)
+		}
+	}
+	return end, nil
 }
 
 // read returns what the transaction sees at p, and records what that rests on.
