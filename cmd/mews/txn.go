@@ -68,13 +68,23 @@ show, until "mews abort". If the outcome is unknown (exit 76), commit again or a
 "mews outcome".`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return a.inTxn(cmd.Context(), func(_ *client.Client, tx *client.Txn) error {
+			id, err := a.txnID()
+			if err != nil {
+				return err
+			}
+			err = a.inTxn(cmd.Context(), func(_ *client.Client, tx *client.Txn) error {
 				at, err := tx.Commit(message)
 				if err != nil {
-					return a.reportFailure(tx.ID(), err)
+					return err
 				}
-				return a.reportVerdict(verdictOf(tx.ID(), workspace.Outcome{Committed: true, At: at}))
+				return a.reportVerdict(verdictOf(id, workspace.Outcome{Committed: true, At: at}))
 			})
+			if e, ok := errors.AsType[*workspace.Error](err); ok && e.Op == "resume" {
+				// Its state goes when it lands, so exit 1 could send a script to do the work twice.
+				// We do not ask for the outcome ourselves: if it is open elsewhere, that would abort it.
+				err = workspace.Errorf(workspace.Unknown, "an earlier commit may have landed: %s", e.Message)
+			}
+			return a.reportFailure(id, err)
 		},
 	}
 	cmd.Flags().StringVarP(&message, "message", "m", "", "what the commit is for")
