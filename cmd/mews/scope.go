@@ -76,15 +76,19 @@ func (a *app) view(ctx context.Context, fn func(*client.Client, *client.Txn) err
 // the same as running the command a moment later.
 func (a *app) update(ctx context.Context, fn func(*client.Txn) error) (err error) {
 	var id workspace.TxnID
-	stage := func(tx *client.Txn) error { id = tx.ID(); return fn(tx) }
+	var changed bool
 	if a.txn != "" {
-		err = a.inTxn(ctx, func(_ *client.Client, tx *client.Txn) error { return stage(tx) })
+		err = a.inTxn(ctx, func(_ *client.Client, tx *client.Txn) error { id = tx.ID(); return fn(tx) })
 	} else {
 		var c *client.Client
 		if c, err = a.client(); err != nil {
 			return err
 		}
-		err = c.Transact(ctx, func(_ context.Context, tx *client.Txn) error { return stage(tx) })
+		err = c.Transact(ctx, func(_ context.Context, tx *client.Txn) error {
+			err := fn(tx)
+			id, changed = tx.ID(), len(tx.Changes()) > 0
+			return err
+		})
 	}
 	switch {
 	case err != nil:
@@ -93,6 +97,8 @@ func (a *app) update(ctx context.Context, fn func(*client.Txn) error) (err error
 		return nil
 	case a.txn != "":
 		return a.printJSON(verdict{Txn: id, Outcome: "open"})
+	case !changed: // no commit was sent, so the cluster would call it aborted
+		return a.printJSON(verdict{Txn: id, Outcome: "unchanged"})
 	}
 	return a.printJSON(verdict{Txn: id, Outcome: "committed"})
 }
