@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 func putCommand(a *app) *cobra.Command {
@@ -20,6 +22,9 @@ func putCommand(a *app) *cobra.Command {
 			path, err := pathArg(args, 0)
 			if err != nil {
 				return err
+			}
+			if strings.HasSuffix(args[0], "/") {
+				return errNamesDir(path.String())
 			}
 			ctx := cmd.Context()
 			input := interruptible(ctx, a.stdin)
@@ -105,7 +110,24 @@ func rmCommand(a *app) *cobra.Command {
 
 func mvCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{Use: "mv FROM TO", Short: "Rename a file or a whole directory, making the target's parents", Args: cobra.ExactArgs(2)}
-	return writer(a, cmd, func(tx *client.Txn, names []string) error { return tx.Rename(names[0], names[1]) })
+	return writer(a, cmd, func(tx *client.Txn, names []string) error {
+		if strings.HasSuffix(cmd.Flags().Arg(1), "/") {
+			info, err := tx.Lstat(names[0])
+			if err != nil {
+				return err
+			}
+			if !info.IsDir() {
+				return errNamesDir(names[1])
+			}
+		}
+		return tx.Rename(names[0], names[1])
+	})
+}
+
+// errNamesDir refuses "dir/" as the name of a file. Otherwise the first file sent
+// there would take the directory's name, and the second would overwrite it.
+func errNamesDir(name string) error {
+	return workspace.Errorf(workspace.IsDir, "%q names a directory; add the file's name", name+"/")
 }
 
 func mkdirCommand(a *app) *cobra.Command {
