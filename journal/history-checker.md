@@ -1,0 +1,29 @@
+# Checking a history by replaying it twice
+
+**The problem.** A checker that restates the conflict table shares any hole in the table. One that searches for
+a serial order cannot handle a million calls.
+
+**The choice.** Take the timestamps that clients were given as the claimed order. Run each transaction on a naive
+tree at its snapshot, and each commit again, alone, at its timestamp. The second run needs no table: if an answer
+differs, the order is not serial. The table is only used to judge which conflicts were named. A copy-on-write
+B-tree makes a snapshot free. No search-based checker was tried.
+
+**Speed.** Loading and checking a million events, with 1,000 transactions always open, took 33 s at first, half
+of it in B-tree lookups. One string as the key, and fewer lookups, brought it to 22 s (a busy, shared machine).
+
+**Can it fail?** Four faults were put into the client's RPC layer in turn, under `TestWideCommitIsNeverSeenInPart`:
+
+| Fault | Reported |
+|---|---|
+| listings left out of the commit | 9 missed-conflict, 9 not-serializable, 14 omitted-conflict |
+| 25 changes dropped from each wide commit | 499 partial-commit, 4 lost-commit, and others |
+| one shard read 50 ms in the past | 6 partial-commit, 4 wrong-read |
+| a read added that was never made | 64 false-conflict, 1 omitted-conflict |
+
+**What it found.** If the caller's context ended during a commit that had conflicted, the SDK reported the abort
+with no paths: it fetched their names on the dead context. Stopping the load hit this in about half the runs.
+
+**Wrong guesses.** The first checker raised six kinds of false alarm, all in corners. It refused a rename onto
+itself. It did not know that `MkdirAll` has looked at a directory that exists, or that a walk through a tree
+moved in has walked its source. And in three ways it judged a transaction's changes as a sequence, where a commit
+is their net result. Those three showed only in a denser run, of 32,000 racing commits on one small directory.
