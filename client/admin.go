@@ -9,7 +9,7 @@ import (
 )
 
 // survey is the pace of calls that ask every node in turn. They work without a
-// quorum, when probes do not, so they cannot be watched.
+// quorum, when no probe does, so watching could not tell a silent node from the rest.
 var survey = pace{patience: 5 * time.Second}
 
 // Init founds a cluster on the nodes at addrs, and returns once it serves.

@@ -50,7 +50,7 @@ func (c *Client) call(ctx context.Context, start int, p pace, do request) (int, 
 			return at, nil
 		case ctx.Err() != nil:
 			return at, ctx.Err()
-		case c.closed.Load():
+		case c.open.Err() != nil:
 			return at, workspace.Errorf(workspace.Invalid, "the client is closed")
 		case err.Kind == workspace.Corrupt:
 			if corrupt++; corrupt >= len(c.nodes) {
@@ -84,7 +84,7 @@ func (p pace) after(silences int) pace {
 func (c *Client) try(ctx context.Context, n *node, p pace, deadline time.Time, do request) (silent bool, _ *workspace.Error) {
 	if p.watched {
 		var stop context.CancelFunc
-		ctx, stop = n.watch(ctx, p.patience)
+		ctx, stop = c.watch(ctx, n, p.patience)
 		defer stop()
 	} else if sooner := time.Now().Add(p.patience); sooner.Before(deadline) {
 		deadline = sooner

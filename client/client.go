@@ -18,7 +18,7 @@
 //
 //   - draft, overlay, facts and plan decide what a transaction sees and stages. They do no I/O.
 //   - read, list, write and commit drive them, and journal keeps a draft on disk.
-//   - call and node get an answer out of a cluster in which some nodes are down.
+//   - call, node and health get an answer out of a cluster in which some nodes are down.
 package client
 
 import (
@@ -39,9 +39,12 @@ type Client struct {
 	dial    func(ctx context.Context, addr string) (net.Conn, error)
 
 	nodes    []*node
-	turn     atomic.Uint32 // spreads work over the nodes
-	answered atomic.Bool   // some node has, at some time: the addresses are right
-	closed   atomic.Bool
+	turn     atomic.Uint32         // spreads work over the nodes
+	answered atomic.Bool           // some node has, at some time: the addresses are right
+	pulse    atomic.Pointer[pulse] // the latest of any node
+
+	open  context.Context // until Close
+	close context.CancelFunc
 }
 
 // An Option adjusts a Client.
@@ -68,6 +71,7 @@ func Dial(addrs []string, opts ...Option) (*Client, error) {
 	if c.timeout <= 0 {
 		return nil, workspace.Errorf(workspace.Invalid, "the timeout must be above zero, not %v", c.timeout)
 	}
+	c.open, c.close = context.WithCancel(context.Background())
 	for _, addr := range addrs {
 		n, err := newNode(strings.TrimSpace(addr), c.dial)
 		if err != nil {
@@ -82,9 +86,10 @@ func Dial(addrs []string, opts ...Option) (*Client, error) {
 
 // Close drops the connections, and fails the calls that are under way.
 func (c *Client) Close() error {
-	if c.closed.Swap(true) {
+	if c.open.Err() != nil {
 		return nil
 	}
+	c.close()
 	var errs []error
 	for _, n := range c.nodes {
 		errs = append(errs, n.conn.Close())

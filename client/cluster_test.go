@@ -10,8 +10,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/node"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -21,7 +24,9 @@ var cuts = []string{"a", "a/b", "a/sub", "b", "b/a", "b/sub", "c"}
 
 func start(t *testing.T) (*nodetest.Cluster, *client.Client) {
 	t.Helper()
-	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3, Cuts: cuts})
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3, Cuts: cuts, Configure: func(_ int, c *node.Config) {
+		c.World.Disk = vfs.NewMem() // these tests make thousands of commits, and none is about disks
+	}})
 	return cluster, dial(t, cluster.Addrs())
 }
 

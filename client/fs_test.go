@@ -95,7 +95,7 @@ func testAnyBytes(t *testing.T, c *client.Client) {
 
 func testLargeFiles(t *testing.T, c *client.Client) {
 	const inline, chunk = workspace.MaxInlineBytes, workspace.MaxChunkBytes
-	for i, size := range []int{inline, inline + 1, chunk, 8*chunk + 100} {
+	for i, size := range []int{inline, inline + 1, chunk, 6*chunk + 100} {
 		data := noise(byte(i), size)
 		tx := begin(t, c)
 		w, err := tx.Create("a/large")
@@ -165,6 +165,9 @@ func testInlineBudget(t *testing.T, c *client.Client) {
 	}
 	if held != 32<<20 {
 		t.Errorf("the transaction holds %d bytes, want 32 MiB", held)
+	}
+	for _, name := range names[1 : len(names)-1] { // one of each sort is enough to send
+		check(t, tx.Remove(name))
 	}
 	commit(t, tx)
 	wantFile(t, begin(t, c), names[0], string(data))

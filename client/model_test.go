@@ -257,7 +257,7 @@ func (m *modelTxn) brokenBy(p path, was, is workspace.Kind) bool {
 	for q, made := range m.parents {
 		madeIn = madeIn || made && q.Parent() == p
 	}
-	return madeIn && (was != workspace.None || is != workspace.Dir)
+	return madeIn && !m.owns(p) && (was != workspace.None || is != workspace.Dir)
 }
 
 // applyTo returns the tree after a commit that has no conflicts.

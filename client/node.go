@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -16,9 +15,6 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// probeEvery is how often a node that is in doubt is asked for a sign of life.
-const probeEvery = time.Second
-
 // A node is the connection to one server, and what the client thinks of it.
 type node struct {
 	addr  string
@@ -26,10 +22,7 @@ type node struct {
 	mews  api.MewsClient
 	admin api.AdminClient
 
-	// A node that fails a call is suspect until it next succeeds. Probes find
-	// that out, so that a paused node delays each client once, not once in a while.
-	suspect  atomic.Bool
-	probedAt atomic.Int64 // Unix nanoseconds
+	health
 }
 
 func newNode(addr string, dial func(context.Context, string) (net.Conn, error)) (*node, error) {
@@ -60,65 +53,6 @@ func newNode(addr string, dial func(context.Context, string) (net.Conn, error)) 
 		return nil, workspace.Errorf(workspace.Invalid, "%q is not a node's address (%v); write it as HOST:PORT", addr, err)
 	}
 	return &node{addr: addr, conn: conn, mews: api.NewMewsClient(conn), admin: api.NewAdminClient(conn)}, nil
-}
-
-// pick returns the index of the first node from start on that is not suspect,
-// or start itself if they all are.
-func (c *Client) pick(start int) int {
-	for i := range c.nodes {
-		at := (start + i) % len(c.nodes)
-		n := c.nodes[at]
-		if !n.suspect.Load() {
-			return at
-		}
-		n.probeIfDue()
-	}
-	return start % len(c.nodes)
-}
-
-// anyNode takes the healthy nodes in turn.
-func (c *Client) anyNode() int {
-	at := 0
-	for range c.nodes {
-		at = int(c.turn.Add(1) % uint32(len(c.nodes)))
-		if !c.nodes[at].suspect.Load() {
-			break
-		}
-		c.nodes[at].probeIfDue()
-	}
-	return at
-}
-
-func (n *node) probeIfDue() {
-	last, now := n.probedAt.Load(), time.Now().UnixNano()
-	if time.Duration(now-last).Abs() < probeEvery || !n.probedAt.CompareAndSwap(last, now) {
-		return
-	}
-	go func() {
-		if n.probe(context.Background(), probeEvery) == nil {
-			n.suspect.Store(false)
-		}
-	}()
-}
-
-// probe asks for a snapshot, which costs a node little and shows that it can reach the cluster.
-func (n *node) probe(ctx context.Context, patience time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	_, err := n.mews.Begin(ctx, &api.BeginRequest{})
-	return err
-}
-
-// watch returns a context that ends once the node leaves a probe unanswered. It
-// tells a node that is busy with a long call from one that is paused or cut off.
-func (n *node) watch(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(probeEvery/2, func() {
-		defer cancel()
-		for isAnswer(n.probe(ctx, patience)) && sleep(ctx, probeEvery/2) == nil {
-		}
-	})
-	return ctx, func() { timer.Stop(); cancel() }
 }
 
 // connect waits for a working connection. While it fails, nothing has been sent.

@@ -132,7 +132,7 @@ func (o *overlay) find(p workspace.Path) place {
 		if c == nil {
 			continue
 		}
-		if c.Op == Move {
+		if c.Op == Move && (at == p || c.Kind == workspace.Dir) {
 			return place{staged: staged, shows: true, source: p.Rebase(at, c.From)}
 		}
 		if at == p && c.Op != Remove {

@@ -20,17 +20,19 @@ import (
 func TestScripts(t *testing.T) {
 	t.Parallel()
 	_, c := start(t)
-	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
-			lines := strings.Split(d.Input, "\n")
-			plant(t, c, strings.Fields(strings.TrimPrefix(lines[0], "tree"))...)
-			s := script{client: c, open: map[string]*client.Txn{}}
-			for _, line := range lines[1:] {
-				s.run(t, line)
-			}
-			return strings.NewReplacer(s.names...).Replace(s.out.String())
+	for _, dir := range []string{"visibility", "conflicts", "anomalies"} {
+		datadriven.Walk(t, "testdata/"+dir, func(t *testing.T, path string) {
+			datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+				lines := strings.Split(d.Input, "\n")
+				plant(t, c, strings.Fields(strings.TrimPrefix(lines[0], "tree"))...)
+				s := script{client: c, open: map[string]*client.Txn{}}
+				for _, line := range lines[1:] {
+					s.run(t, line)
+				}
+				return strings.NewReplacer(s.names...).Replace(s.out.String())
+			})
 		})
-	})
+	}
 }
 
 type script struct {

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+)
+
+const (
+	// probeEvery is the most often that a client probes one node, however many calls are waiting.
+	probeEvery   = 250 * time.Millisecond
+	probeTimeout = 5 * time.Second
+)
+
+// health is what the client thinks of a node.
+type health struct {
+	// A node that fails a call is suspect until it next succeeds. Probes find that
+	// out, so that a paused node delays a client once, and not once in a while.
+	suspect atomic.Bool
+	probing atomic.Bool
+	pulse   atomic.Pointer[pulse] // its latest
+}
+
+// A pulse is a probe that succeeded.
+type pulse struct {
+	at   time.Time
+	took time.Duration
+}
+
+// pick returns the index of the first node from start on that is not suspect,
+// or start itself if they all are.
+func (c *Client) pick(start int) int {
+	for i := range c.nodes {
+		if at := (start + i) % len(c.nodes); c.trusts(c.nodes[at]) {
+			return at
+		}
+	}
+	return start % len(c.nodes)
+}
+
+// anyNode takes the nodes in turn, and so shares a suspect's work among all the others.
+func (c *Client) anyNode() (at int) {
+	for range c.nodes {
+		if at = int(c.turn.Add(1) % uint32(len(c.nodes))); c.trusts(c.nodes[at]) {
+			break
+		}
+	}
+	return at
+}
+
+func (c *Client) trusts(n *node) bool {
+	if !n.suspect.Load() {
+		return true
+	}
+	c.probe(n)
+	return false
+}
+
+// probe asks n for a snapshot in the background, unless it has just been asked.
+// That costs it little, and shows that it can reach the rest of the cluster.
+func (c *Client) probe(n *node) {
+	if !n.probing.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer n.probing.Store(false)
+		ctx, cancel := context.WithTimeout(c.open, probeTimeout)
+		defer cancel()
+		began := time.Now()
+		if _, err := n.mews.Begin(ctx, &api.BeginRequest{}); err == nil {
+			p := &pulse{at: time.Now(), took: time.Since(began)}
+			n.pulse.Store(p)
+			c.pulse.Store(p)
+			n.suspect.Store(false)
+		}
+		_ = sleep(c.open, probeEvery)
+	}()
+}
+
+// watch returns a context for a long call to n. It ends if n is paused or cut off,
+// and not if n is merely busy.
+func (c *Client) watch(ctx context.Context, n *node, patience time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	began := time.Now()
+	timer := time.AfterFunc(probeEvery, func() {
+		defer cancel()
+		for !c.outrun(n, began, patience) && sleep(ctx, probeEvery/2) == nil {
+		}
+	})
+	return ctx, func() { timer.Stop(); cancel() }
+}
+
+// outrun reports whether n has been silent for far longer than another node took
+// to answer. Silence alone is not enough: if the whole cluster is slow, starting
+// the call again elsewhere throws away its progress and adds to the load.
+func (c *Client) outrun(n *node, heard time.Time, patience time.Duration) bool {
+	c.probe(n)
+	if own := n.pulse.Load(); own != nil && own.at.After(heard) {
+		heard = own.at
+	}
+	silence := time.Since(heard)
+	if silence < patience/2 {
+		return false
+	}
+	c.probe(c.nodes[c.anyNode()])
+	other := c.pulse.Load()
+	return other != nil && other.at.Sub(heard) > patience/2 && silence > patience+10*other.took
+}
