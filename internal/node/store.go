@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -78,7 +79,7 @@ func makeDir(disk vfs.FS, dir string) error {
 
 func storeOptions(c Config, fail func(error)) *pebble.Options {
 	o := &pebble.Options{
-		FS: c.World.Disk, Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
+		FS: stopWhenFull(c), Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
 		Logger:    storeLogger{c.Log},
 		CacheSize: c.CacheBytes, WALMinSyncInterval: c.World.SyncInterval,
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -131,6 +132,13 @@ func (l storeLogger) Errorf(format string, args ...any) { l.log.Error(fmt.Sprint
 func (l storeLogger) Fatalf(format string, args ...any) {
 	l.log.Error("the store has failed", "err", fmt.Sprintf(format, args...))
 	os.Exit(1)
+}
+
+// stopWhenFull says plainly what Pebble, at some of its writes, would say with an obscure panic.
+func stopWhenFull(c Config) vfs.FS {
+	return vfs.OnDiskFull(c.World.Disk, func() {
+		storeLogger{c.Log}.Fatalf("%s: %v; make room, and start the node again", c.Dir, syscall.ENOSPC)
+	})
 }
 
 // witness is in Linux's shared memory. Elsewhere there is none.
