@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -191,13 +192,15 @@ func (c *cluster) judge(m *member, killed bool) {
 
 var (
 	bugLine = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+	// Other goroutines may log between this and the exit.
+	fatalLine = regexp.MustCompile(`the store has failed.*`)
 	// A node survives these, and the caller may have been a peer who tried again.
 	survivedBug = regexp.MustCompile(`(?m)^WARNING: DATA RACE|a call panicked.{0,300}`)
 )
 
 // causeOfDeath is the one line of a dead node's output that counts.
 func causeOfDeath(output string) string {
-	if line := bugLine.FindString(output); line != "" {
+	if line := cmp.Or(bugLine.FindString(output), fatalLine.FindString(output)); line != "" {
 		return line
 	}
 	output = strings.TrimSpace(output)
