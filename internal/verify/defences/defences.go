@@ -2,7 +2,7 @@ package main
 
 // simulation runs seeds until the history checker reports one of these breaches.
 func simulation(breaches string) guard {
-	return guard{"internal/verify/sim", "TestSeeds", []string{"-seeds=1-300"}, `promises were broken: .*\b(` + breaches + `):.*`}
+	return guard{"internal/verify/sim", "TestSeeds", []string{"-seeds=1-1000"}, `promises were broken: .*\b(` + breaches + `):.*`}
 }
 
 const wrongAnswer = "wrong-read|partial-commit|lost-commit"
@@ -109,7 +109,7 @@ var defences = []defence{
 		name: "directory-sync", file: "internal/node/store.go",
 		with:    "return names.Sync()",
 		without: "return nil",
-		guard:   guard{"internal/verify/sim", "TestSeeds", []string{"-seeds=1-300"}, `the cluster stalled.*short of [a-z ]+`},
+		guard:   guard{"internal/verify/sim", "TestSeeds", []string{"-seeds=1-1000"}, `the cluster stalled.*short of [a-z ]+`},
 	},
 	{
 		name: "old-disk-wait", file: "internal/replication/witness.go",

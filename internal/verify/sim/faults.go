@@ -14,9 +14,9 @@ type kind func(*planner) Fault
 
 // kinds is what a seed chooses its mix from. Those named twice are chosen twice as often.
 var kinds = []kind{
-	partition, partition, brokenLink, pause, slowHost,
+	partition, partition, deposeOracle, deposeOracle, brokenLink, pause, slowHost,
 	crashOne, crashOne, blackout, slowDisk, clockJump,
-	forgetDisk, forgetBesideLaggard,
+	forgetDisk, forgetBesideLaggard, forgetBesideLaggard,
 	crashAtStep, crashAtStep, stallAtStep, stallAtStep,
 	cut, cut,
 }
@@ -37,6 +37,21 @@ func partition(p *planner) Fault {
 		}
 	}
 	return p.sever(few, rest)
+}
+
+// deposeOracle parts the system shard's leader from the other nodes, but not from
+// its clients. The others learn of it at once, so for a moment there are two oracles.
+func deposeOracle(p *planner) Fault {
+	hosts := p.nodeHosts()
+	return fault(func(w *world) func() {
+		leader := w.oracle()
+		if leader == nil {
+			return nil
+		}
+		routes := routesBetween([]host{leader.host}, hosts)
+		w.net.reset(routes)
+		return w.net.block(routes)
+	}, "reset and partition of the oracle's node")
 }
 
 // brokenLink parts two hosts that everyone else can reach.
@@ -133,13 +148,15 @@ var diskName = map[bool]string{true: "an empty disk", false: "an old disk"}
 // forgetBesideLaggard sets up the one quorum that knows nothing. The others commit
 // without the laggard; then it is left alone with a node that has forgotten that.
 func forgetBesideLaggard(p *planner) Fault {
-	i, how, empty, behind := pick(p, p.forgetful...), p.crash(), p.oneIn(3), p.between(time.Second, 3*time.Second)
+	i, how, empty, behind := pick(p, p.forgetful...), pick(p, kill, p.crash()), p.oneIn(4), p.between(1500*time.Millisecond, 3*time.Second)
 	others := slices.DeleteFunc(p.nodeHosts(), func(h host) bool { return h == nodeHost(i) })
 	laggard, rest := others[:1], others[1:]
 	p.lasts += 2 * time.Second
 	return fault(func(w *world) func() {
 		m := w.machines[i]
-		rejoin := w.net.block(routesBetween(laggard, append(slices.Clone(rest), m.host)))
+		apart := routesBetween(laggard, append(slices.Clone(rest), m.host, agentsHost))
+		w.net.reset(apart) // so that the others lose no time in going on without it
+		rejoin := w.net.block(apart)
 		m.backUp()
 		time.Sleep(behind)
 		m.crash(how)

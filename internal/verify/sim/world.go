@@ -85,6 +85,21 @@ func (w *world) close() {
 	w.processes.Wait()
 }
 
+// oracle is the machine that leads the system shard, or nil if that cannot be told soon.
+func (w *world) oracle() *machine {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	status, _ := w.operator.Status(ctx)
+	for _, s := range status.GetShards() {
+		for _, m := range w.machines {
+			if s.Start == "system" && s.Leader == m.name {
+				return m
+			}
+		}
+	}
+	return nil
+}
+
 // awaitHealth returns once every node is up, and every shard has all its replicas.
 func (w *world) awaitHealth(ctx context.Context) error {
 	for last := error(nil); ; {
