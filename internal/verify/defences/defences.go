@@ -5,6 +5,11 @@ func simulation(breaches string) guard {
 	return guard{"internal/verify/sim", "TestSeeds", []string{"-seeds=1-1000"}, `promises were broken: .*\b(` + breaches + `):.*`}
 }
 
+// afterSplit stands in for the simulation, in which a split too seldom falls between a request's admission and its effect.
+func afterSplit(doing string) guard {
+	return guard{pkg: "internal/state/shard", test: "TestTheOldOwnerRefusesKeysThatItHasSplitOff", says: doing + " right/f: got <nil>"}
+}
+
 const wrongAnswer = "wrong-read|partial-commit|lost-commit"
 
 var defences = []defence{
@@ -75,7 +80,13 @@ var defences = []defence{
 		name: "split-ownership", file: "internal/state/shard/shard.go",
 		with:    " || !s.next.Span.Covers(s.span) {",
 		without: " {",
-		guard:   simulation(wrongAnswer),
+		guard:   afterSplit("preparing"),
+	},
+	{
+		name: "split-reads", file: "internal/state/shard/shard.go",
+		with:    "if !v.Span.Covers(span) {",
+		without: "if false {",
+		guard:   afterSplit("reading"),
 	},
 
 	// Outcomes.
