@@ -43,7 +43,8 @@ func faulty(f fault, trigger string, charges int32) *network {
 func (n *network) option() client.Option {
 	return client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-		return &faultyConn{Conn: conn, network: n}, err
+		open, closed := context.WithCancel(context.Background())
+		return &faultyConn{Conn: conn, network: n, open: open, closed: closed}, err
 	})
 }
 
@@ -58,6 +59,13 @@ type faultyConn struct {
 	net.Conn
 	network *network
 	fault   atomic.Int32
+	open    context.Context
+	closed  context.CancelFunc
+}
+
+func (c *faultyConn) Close() error {
+	c.closed()
+	return c.Conn.Close()
 }
 
 func (c *faultyConn) Write(p []byte) (int, error) {
@@ -67,7 +75,11 @@ func (c *faultyConn) Write(p []byte) (int, error) {
 		c.fault.Store(int32(n.fault))
 		n.fired <- struct{}{}
 	}
-	if fault(c.fault.Load()) == loseRequest {
+	switch fault(c.fault.Load()) {
+	case loseReply:
+		_, _ = c.Conn.Write(p)
+		return len(p), nil
+	case loseRequest:
 		return len(p), nil
 	}
 	return c.Conn.Write(p)
@@ -81,6 +93,8 @@ func (c *faultyConn) Read(p []byte) (int, error) {
 			copy(p, bytes.ReplaceAll(p[:n], []byte("precious"), []byte("spurious")))
 		case f == loseReply && err == nil:
 			continue
+		case f != none && err != nil: // the client must not be rescued by the node hanging up
+			<-c.open.Done()
 		}
 		return n, err
 	}
