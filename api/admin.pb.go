@@ -313,9 +313,14 @@ type NodeStatus struct {
 	Replicas uint32                 `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Leaders  uint32                 `protobuf:"varint,6,opt,name=leaders,proto3" json:"leaders,omitempty"`
 	// Of the process, since it started.
-	CpuSeconds    float64 `protobuf:"fixed64,7,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
-	DiskBytes     uint64  `protobuf:"varint,8,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	Lost          bool    `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
+	CpuSeconds float64 `protobuf:"fixed64,7,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	DiskBytes  uint64  `protobuf:"varint,8,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	Lost       bool    `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
+	Draining   bool    `protobuf:"varint,10,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Of its replicas: their size before compression, and the keys read and written each second.
+	Bytes         uint64  `protobuf:"varint,11,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Load          float64 `protobuf:"fixed64,12,opt,name=load,proto3" json:"load,omitempty"`
+	MemoryBytes   uint64  `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +418,34 @@ func (x *NodeStatus) GetLost() bool {
 	return false
 }
 
+func (x *NodeStatus) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *NodeStatus) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetLoad() float64 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
 type ShardStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -423,6 +456,8 @@ type ShardStatus struct {
 	Leader          string   `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	UnderReplicated bool     `protobuf:"varint,5,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
 	Unavailable     bool     `protobuf:"varint,6,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	Bytes           uint64   `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Load            float64  `protobuf:"fixed64,8,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -497,6 +532,20 @@ func (x *ShardStatus) GetUnavailable() bool {
 		return x.Unavailable
 	}
 	return false
+}
+
+func (x *ShardStatus) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetLoad() float64 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
 }
 
 type CutRequest struct {
@@ -659,6 +708,174 @@ func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
+type DrainRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Cancel        bool                   `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainRequest) Reset() {
+	*x = DrainRequest{}
+	mi := &file_api_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainRequest) ProtoMessage() {}
+
+func (x *DrainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
+func (*DrainRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DrainRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *DrainRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+type DrainResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainResponse) Reset() {
+	*x = DrainResponse{}
+	mi := &file_api_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainResponse) ProtoMessage() {}
+
+func (x *DrainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
+func (*DrainResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
+}
+
+type RemoveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveRequest) Reset() {
+	*x = RemoveRequest{}
+	mi := &file_api_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveRequest) ProtoMessage() {}
+
+func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
+func (*RemoveRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RemoveRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type RemoveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveResponse) Reset() {
+	*x = RemoveResponse{}
+	mi := &file_api_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveResponse) ProtoMessage() {}
+
+func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
+func (*RemoveResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
+}
+
 var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
@@ -680,7 +897,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bsettings\x18\x02 \x01(\v2\x11.mews.v1.SettingsR\bsettings\x12)\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x13.mews.v1.NodeStatusR\x05nodes\x12,\n" +
 	"\x06shards\x18\x04 \x03(\v2\x14.mews.v1.ShardStatusR\x06shards\x12\x16\n" +
-	"\x06advice\x18\x05 \x03(\tR\x06advice\"\xe2\x01\n" +
+	"\x06advice\x18\x05 \x03(\tR\x06advice\"\xcb\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -693,26 +910,42 @@ const file_api_admin_proto_rawDesc = "" +
 	"cpuSeconds\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\x12\x12\n" +
-	"\x04lost\x18\t \x01(\bR\x04lost\"\xb4\x01\n" +
+	"\x04lost\x18\t \x01(\bR\x04lost\x12\x1a\n" +
+	"\bdraining\x18\n" +
+	" \x01(\bR\bdraining\x12\x14\n" +
+	"\x05bytes\x18\v \x01(\x04R\x05bytes\x12\x12\n" +
+	"\x04load\x18\f \x01(\x01R\x04load\x12!\n" +
+	"\fmemory_bytes\x18\r \x01(\x04R\vmemoryBytes\"\xde\x01\n" +
 	"\vShardStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\tR\x05start\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12)\n" +
 	"\x10under_replicated\x18\x05 \x01(\bR\x0funderReplicated\x12 \n" +
-	"\vunavailable\x18\x06 \x01(\bR\vunavailable\"\"\n" +
+	"\vunavailable\x18\x06 \x01(\bR\vunavailable\x12\x14\n" +
+	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x12\n" +
+	"\x04load\x18\b \x01(\x01R\x04load\"\"\n" +
 	"\n" +
 	"CutRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\"\r\n" +
 	"\vCutResponse\"(\n" +
 	"\x12DeclareLostRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x15\n" +
-	"\x13DeclareLostResponse2\xf3\x01\n" +
+	"\x13DeclareLostResponse\":\n" +
+	"\fDrainRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x0f\n" +
+	"\rDrainResponse\"#\n" +
+	"\rRemoveRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\x10\n" +
+	"\x0eRemoveResponse2\xe6\x02\n" +
 	"\x05Admin\x123\n" +
 	"\x04Init\x12\x14.mews.v1.InitRequest\x1a\x15.mews.v1.InitResponse\x129\n" +
 	"\x06Status\x12\x16.mews.v1.StatusRequest\x1a\x17.mews.v1.StatusResponse\x120\n" +
 	"\x03Cut\x12\x13.mews.v1.CutRequest\x1a\x14.mews.v1.CutResponse\x12H\n" +
-	"\vDeclareLost\x12\x1b.mews.v1.DeclareLostRequest\x1a\x1c.mews.v1.DeclareLostResponseB#Z!github.com/kestrel-works/mews/apib\x06proto3"
+	"\vDeclareLost\x12\x1b.mews.v1.DeclareLostRequest\x1a\x1c.mews.v1.DeclareLostResponse\x126\n" +
+	"\x05Drain\x12\x15.mews.v1.DrainRequest\x1a\x16.mews.v1.DrainResponse\x129\n" +
+	"\x06Remove\x12\x16.mews.v1.RemoveRequest\x1a\x17.mews.v1.RemoveResponseB#Z!github.com/kestrel-works/mews/apib\x06proto3"
 
 var (
 	file_api_admin_proto_rawDescOnce sync.Once
@@ -726,7 +959,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_admin_proto_goTypes = []any{
 	(*Settings)(nil),            // 0: mews.v1.Settings
 	(*InitRequest)(nil),         // 1: mews.v1.InitRequest
@@ -739,6 +972,10 @@ var file_api_admin_proto_goTypes = []any{
 	(*CutResponse)(nil),         // 8: mews.v1.CutResponse
 	(*DeclareLostRequest)(nil),  // 9: mews.v1.DeclareLostRequest
 	(*DeclareLostResponse)(nil), // 10: mews.v1.DeclareLostResponse
+	(*DrainRequest)(nil),        // 11: mews.v1.DrainRequest
+	(*DrainResponse)(nil),       // 12: mews.v1.DrainResponse
+	(*RemoveRequest)(nil),       // 13: mews.v1.RemoveRequest
+	(*RemoveResponse)(nil),      // 14: mews.v1.RemoveResponse
 }
 var file_api_admin_proto_depIdxs = []int32{
 	0,  // 0: mews.v1.InitRequest.settings:type_name -> mews.v1.Settings
@@ -749,12 +986,16 @@ var file_api_admin_proto_depIdxs = []int32{
 	3,  // 5: mews.v1.Admin.Status:input_type -> mews.v1.StatusRequest
 	7,  // 6: mews.v1.Admin.Cut:input_type -> mews.v1.CutRequest
 	9,  // 7: mews.v1.Admin.DeclareLost:input_type -> mews.v1.DeclareLostRequest
-	2,  // 8: mews.v1.Admin.Init:output_type -> mews.v1.InitResponse
-	4,  // 9: mews.v1.Admin.Status:output_type -> mews.v1.StatusResponse
-	8,  // 10: mews.v1.Admin.Cut:output_type -> mews.v1.CutResponse
-	10, // 11: mews.v1.Admin.DeclareLost:output_type -> mews.v1.DeclareLostResponse
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
+	11, // 8: mews.v1.Admin.Drain:input_type -> mews.v1.DrainRequest
+	13, // 9: mews.v1.Admin.Remove:input_type -> mews.v1.RemoveRequest
+	2,  // 10: mews.v1.Admin.Init:output_type -> mews.v1.InitResponse
+	4,  // 11: mews.v1.Admin.Status:output_type -> mews.v1.StatusResponse
+	8,  // 12: mews.v1.Admin.Cut:output_type -> mews.v1.CutResponse
+	10, // 13: mews.v1.Admin.DeclareLost:output_type -> mews.v1.DeclareLostResponse
+	12, // 14: mews.v1.Admin.Drain:output_type -> mews.v1.DrainResponse
+	14, // 15: mews.v1.Admin.Remove:output_type -> mews.v1.RemoveResponse
+	10, // [10:16] is the sub-list for method output_type
+	4,  // [4:10] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -771,7 +1012,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

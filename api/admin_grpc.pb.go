@@ -23,6 +23,8 @@ const (
 	Admin_Status_FullMethodName      = "/mews.v1.Admin/Status"
 	Admin_Cut_FullMethodName         = "/mews.v1.Admin/Cut"
 	Admin_DeclareLost_FullMethodName = "/mews.v1.Admin/DeclareLost"
+	Admin_Drain_FullMethodName       = "/mews.v1.Admin/Drain"
+	Admin_Remove_FullMethodName      = "/mews.v1.Admin/Remove"
 )
 
 // AdminClient is the client API for Admin service.
@@ -41,6 +43,10 @@ type AdminClient interface {
 	// DeclareLost tells every node that one member's disk is gone for good, so
 	// that restarted replicas stop waiting to hear from it.
 	DeclareLost(ctx context.Context, in *DeclareLostRequest, opts ...grpc.CallOption) (*DeclareLostResponse, error)
+	// Drain starts, or stops, moving every replica off a node. Status shows how far it has got.
+	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error)
+	// Remove takes a node that holds no replica out of the cluster. It then exits.
+	Remove(ctx context.Context, in *RemoveRequest, opts ...grpc.CallOption) (*RemoveResponse, error)
 }
 
 type adminClient struct {
@@ -91,6 +97,26 @@ func (c *adminClient) DeclareLost(ctx context.Context, in *DeclareLostRequest, o
 	return out, nil
 }
 
+func (c *adminClient) Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DrainResponse)
+	err := c.cc.Invoke(ctx, Admin_Drain_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Remove(ctx context.Context, in *RemoveRequest, opts ...grpc.CallOption) (*RemoveResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RemoveResponse)
+	err := c.cc.Invoke(ctx, Admin_Remove_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations should embed UnimplementedAdminServer
 // for forward compatibility.
@@ -107,6 +133,10 @@ type AdminServer interface {
 	// DeclareLost tells every node that one member's disk is gone for good, so
 	// that restarted replicas stop waiting to hear from it.
 	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
+	// Drain starts, or stops, moving every replica off a node. Status shows how far it has got.
+	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
+	// Remove takes a node that holds no replica out of the cluster. It then exits.
+	Remove(context.Context, *RemoveRequest) (*RemoveResponse, error)
 }
 
 // UnimplementedAdminServer should be embedded to have
@@ -127,6 +157,12 @@ func (UnimplementedAdminServer) Cut(context.Context, *CutRequest) (*CutResponse,
 }
 func (UnimplementedAdminServer) DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeclareLost not implemented")
+}
+func (UnimplementedAdminServer) Drain(context.Context, *DrainRequest) (*DrainResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Drain not implemented")
+}
+func (UnimplementedAdminServer) Remove(context.Context, *RemoveRequest) (*RemoveResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Remove not implemented")
 }
 func (UnimplementedAdminServer) testEmbeddedByValue() {}
 
@@ -220,6 +256,42 @@ func _Admin_DeclareLost_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Drain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DrainRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Drain(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Drain_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Drain(ctx, req.(*DrainRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Remove_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Remove(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Remove_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Remove(ctx, req.(*RemoveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -242,6 +314,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeclareLost",
 			Handler:    _Admin_DeclareLost_Handler,
+		},
+		{
+			MethodName: "Drain",
+			Handler:    _Admin_Drain_Handler,
+		},
+		{
+			MethodName: "Remove",
+			Handler:    _Admin_Remove_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -16,3 +16,5 @@ http:
     - {selector: mews.v1.Admin.Status, post: /v1/status, body: "*"}
     - {selector: mews.v1.Admin.Cut, post: /v1/cut, body: "*"}
     - {selector: mews.v1.Admin.DeclareLost, post: /v1/declare-lost, body: "*"}
+    - {selector: mews.v1.Admin.Drain, post: /v1/drain, body: "*"}
+    - {selector: mews.v1.Admin.Remove, post: /v1/remove, body: "*"}

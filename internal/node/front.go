@@ -66,7 +66,7 @@ func (n *Node) grpcServer() *grpc.Server {
 	s := grpc.NewServer(
 		grpc.ForceServerCodecV2(api.Codec{}), grpc.MaxRecvMsgSize(workspace.MaxRequestBytes),
 		grpc.StaticStreamWindowSize(directory.Window), grpc.StaticConnWindowSize(2*directory.Window),
-		grpc.NumStreamWorkers(uint32(16*runtime.GOMAXPROCS(0))), grpc.WaitForHandlers(true),
+		grpc.NumStreamWorkers(uint32(16*runtime.GOMAXPROCS(0))), grpc.WaitForHandlers(true), grpc.MaxConcurrentStreams(4096),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
@@ -75,7 +75,14 @@ func (n *Node) grpcServer() *grpc.Server {
 				ctx, cancel = context.WithTimeout(ctx, defaultDeadline)
 				defer cancel()
 			}
-			err = n.guard(info.FullMethod, func() (err error) { response, err = handler(ctx, request); return err })
+			err = n.guard(info.FullMethod, func() error {
+				done, err := n.admission.Admit(ctx, request)
+				if err == nil {
+					defer done()
+					response, err = handler(ctx, request)
+				}
+				return err
+			})
 			return response, err
 		}),
 		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-works/mews/internal/replication"
+	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/commit"
 	"github.com/kestrel-works/mews/internal/service/directory"
 	"github.com/kestrel-works/mews/internal/service/gateway"
@@ -22,6 +23,7 @@ import (
 	"github.com/kestrel-works/mews/internal/service/oracle"
 	"github.com/kestrel-works/mews/internal/service/replica"
 	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/service/steward"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -71,6 +73,8 @@ type Node struct {
 	replicas   *replica.Server
 	membership *membership.Service
 	gateway    *gateway.Gateway
+	steward    *steward.Steward
+	admission  *admission.Control
 	front      *front
 
 	// serving is set once the node is a member and its replicas are running.
@@ -187,8 +191,10 @@ func (n *Node) wire() {
 	}
 	n.membership = &membership.Service{
 		Self: &statepb.Member{Name: c.Name, Zone: c.Zone, Addr: c.Addr}, Seeds: c.Join,
-		DB: db, Directory: n.directory, Router: routes, Host: n.host, Wall: c.World.Wall, Log: c.Log, Serve: n.serve,
+		DB: db, Directory: n.directory, Router: routes, Replicas: n.replicas, Wall: c.World.Wall, Log: c.Log, Serve: n.serve,
 	}
+	n.steward = &steward.Steward{Router: routes, Clock: clock, InOffice: n.replicas.LeadsSystem, Survey: n.membership.Survey, Log: c.Log}
+	n.admission = admission.New()
 }
 
 // serve starts what only a member does.
@@ -199,6 +205,8 @@ func (n *Node) serve() error {
 	}
 	n.tasks.Go(func() { n.replicas.Sweep(n.ctx) })
 	n.tasks.Go(func() { n.replicas.Tend(n.ctx) })
+	n.tasks.Go(func() { n.replicas.Groom(n.ctx) })
+	n.tasks.Go(func() { n.steward.Run(n.ctx) })
 	n.serving.Store(true)
 	cluster, _ := n.directory.Self()
 	n.config.Log.Info("serving", "cluster", fmt.Sprintf("%016x", cluster), "addr", n.config.Addr, "replicas", len(n.host.Groups()))

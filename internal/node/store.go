@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -19,7 +20,7 @@ import (
 )
 
 // format names the layout of package keys and the stored messages.
-const format = "1"
+const format = "2"
 
 // A store is the node's Pebble database.
 type store struct {
@@ -87,6 +88,7 @@ func storeOptions(c Config, fail func(error)) *pebble.Options {
 		}},
 		// Memtables come out of the cache. Large ones let log entries be truncated before they are flushed.
 		MemTableSize: uint64(min(max(c.CacheBytes/8, 1<<20), 64<<20)), MemTableStopWritesThreshold: 4,
+		FlushDelayDeleteRange: 10 * time.Second, // so that a replica that has moved away gives its space back
 		L0CompactionThreshold: 2, L0StopWritesThreshold: 200,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
 	}

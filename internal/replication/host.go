@@ -26,6 +26,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -82,6 +83,7 @@ type Host struct {
 	transport transport
 	// Snapshots being sent, and being received.
 	sending, receiving chan struct{}
+	pace               *rate.Limiter
 
 	// mu orders changes to the set of groups. It is taken before any group's lock.
 	mu     sync.Mutex
@@ -98,6 +100,7 @@ type roster struct {
 func NewHost(c Config) *Host {
 	const concurrentSnapshots = 2
 	h := &Host{Config: c, sending: make(chan struct{}, concurrentSnapshots), receiving: make(chan struct{}, concurrentSnapshots)}
+	h.pace = rate.NewLimiter(snapshotBytesPerSecond, 4*pieceBytes)
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.writer = writer{host: h, wake: make(chan struct{}, 1)}
 	h.transport = transport{host: h, links: map[statepb.NodeID]*link{}}

@@ -19,6 +19,9 @@ import (
 
 const (
 	pieceBytes = 512 << 10
+	// snapshotBytesPerSecond is all that one node sends, so that rebuilding a
+	// lost node, which every node has a part in, leaves room for the agents.
+	snapshotBytesPerSecond = 32 << 20
 	// stalledSnapshot is how long a snapshot may make no progress.
 	stalledSnapshot = 30 * time.Second
 )
@@ -67,7 +70,9 @@ func (g *Group) streamSnapshot(m *raftpb.Message) error {
 		if err := statepb.Each(view, extent, func(key, value []byte) (err error) {
 			piece.Keys, piece.Values = append(piece.Keys, bytes.Clone(key)), append(piece.Values, bytes.Clone(value))
 			if size += len(key) + len(value); size >= pieceBytes {
-				err, piece, size = stream.Send(piece), new(replpb.Piece), 0
+				if err = h.pace.WaitN(ctx, min(size, h.pace.Burst())); err == nil {
+					err, piece, size = stream.Send(piece), new(replpb.Piece), 0
+				}
 				progressed()
 			}
 			return err

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/grpc"
@@ -89,20 +90,25 @@ func (d *Directory) Self() (cluster uint64, node statepb.NodeID) {
 // Settings is the cluster's settings.
 func (d *Directory) Settings() *api.Settings { return d.known.Load().settings }
 
+// Retention is how long a snapshot stays readable.
+func (d *Directory) Retention() time.Duration {
+	return time.Duration(d.Settings().GetRetentionMs()) * time.Millisecond
+}
+
 // Member is a node's record, or nil.
 func (d *Directory) Member(id statepb.NodeID) *statepb.Member { return d.known.Load().members[id] }
 
 // Members is all the records, lost nodes' too, in the order that they joined.
 func (d *Directory) Members() []*statepb.Member { return d.known.Load().sortedMembers() }
 
-// Named finds a member by its name, or nil.
-func (d *Directory) Named(name string) *statepb.Member {
+// Named finds the latest member to have had a name, or nil.
+func (d *Directory) Named(name string) (found *statepb.Member) {
 	for _, m := range d.known.Load().members {
-		if m.Name == name {
-			return m
+		if m.Name == name && m.Id > found.GetId() {
+			found = m
 		}
 	}
-	return nil
+	return found
 }
 
 // Zone implements replication.Peers.

@@ -78,13 +78,3 @@ func (rs routes) with(shards []*statepb.Descriptor) routes {
 func newer(d, old *statepb.Descriptor) bool {
 	return d.Generation > old.Generation || d.Generation == old.Generation && d.Version > old.Version
 }
-
-// Nodes is where the shard's voters are, the likely leader first.
-func (r *Route) Nodes() (nodes []statepb.NodeID) {
-	for _, voter := range r.Shard.Voters {
-		if nodes = append(nodes, statepb.NodeOf(voter)); statepb.NodeOf(voter) == r.Leader.Load() {
-			slices.Reverse(nodes)
-		}
-	}
-	return nodes
-}

@@ -180,6 +180,9 @@ func (g *Gateway) Commit(ctx context.Context, r *api.CommitRequest) (*api.Commit
 		return nil, err
 	}
 	outcome, conflicts, err := g.Coordinator.Commit(ctx, t)
+	if workspace.KindOf(err) == workspace.Overloaded { // to a client, that would mean that nothing had been done
+		err = workspace.Errorf(workspace.Unavailable, "%v", err)
+	}
 	return &api.CommitResponse{Outcome: api.FromOutcome(outcome), Conflicts: api.FromConflicts(conflicts)}, err
 }
 

@@ -7,10 +7,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-works/mews/api"
-	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/placement"
 	"github.com/kestrel-works/mews/internal/state/keys"
-	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -45,7 +43,7 @@ func (s *Service) split(ctx context.Context, cuts []keys.Key) error {
 		return nil
 	}
 	middle := len(cuts) / 2
-	if err := s.reshape(ctx, cuts[middle], &peerpb.Request{Op: &peerpb.Request_Split{Split: &peerpb.Split{}}}); err != nil {
+	if err := s.Router.Split(ctx, cuts[middle]); err != nil {
 		return err
 	}
 	var halves errgroup.Group
@@ -54,32 +52,25 @@ func (s *Service) split(ctx context.Context, cuts []keys.Key) error {
 	return halves.Wait()
 }
 
-// spread moves the new shards to the nodes that have least of the tree. While
-// any node is down it leaves them be, since its zone might end up with none.
+// spread deals the new shards out now, while they are empty and cheap to move.
+// While any node is down it leaves that to the steward, which knows how to wait.
 func (s *Service) spread(ctx context.Context, cuts []keys.Key) error {
-	members := slices.DeleteFunc(s.Directory.Members(), (*statepb.Member).GetLost)
-	if len(cuts) == 0 || slices.Contains(s.describeAll(ctx, members, &peerpb.DescribeRequest{}), nil) {
+	if len(cuts) == 0 {
 		return nil
 	}
-	spread := placement.NewSpread(members)
-	for _, route := range s.Directory.Routes() {
-		if _, isNew := slices.BinarySearch(cuts, route.Span.Start); !isNew && keys.Tree.Covers(route.Span) {
-			spread.Count(route.Nodes())
-		}
+	survey, err := s.Survey(ctx)
+	if err != nil || slices.ContainsFunc(survey.Nodes, func(n *placement.Node) bool { return !n.Up && !n.Lost }) {
+		return err
 	}
+	cluster := survey.Only(func(shard *placement.Shard) bool {
+		_, isNew := slices.BinarySearch(cuts, shard.Span.Start)
+		return !isNew && keys.Tree.Covers(shard.Span)
+	})
 	moves, ctx := errgroup.WithContext(ctx)
 	moves.SetLimit(8)
 	for _, at := range cuts {
-		move := &peerpb.Move{Nodes: spread.Place(int(s.Directory.Settings().Replicas))}
-		moves.Go(func() error { return s.reshape(ctx, at, &peerpb.Request{Op: &peerpb.Request_Move{Move: move}}) })
+		nodes := cluster.Place(keys.Tree)
+		moves.Go(func() error { return s.Router.Move(ctx, at, nodes) })
 	}
 	return moves.Wait()
-}
-
-func (s *Service) reshape(ctx context.Context, at keys.Key, request *peerpb.Request) error {
-	response, err := s.Router.Send(ctx, keys.Span{Start: at, End: at + "\x00"}, request)
-	if err != nil {
-		return err
-	}
-	return s.Directory.Learn(response.Map)
 }

@@ -121,7 +121,7 @@ func (s *Service) onEach(ctx context.Context, addrs []string, fn func(int, peerp
 // firstMap cuts the sections that are keyed by hash evenly, and leaves the tree whole.
 func firstMap(members []*statepb.Member, settings *api.Settings) *statepb.Map {
 	m := &statepb.Map{Version: replication.FirstGeneration, Members: members, Settings: settings}
-	spread := placement.NewSpread(members)
+	cluster := placement.Survey(settings, members, slices.Repeat([]*peerpb.Description{{}}, len(members)), nil)
 	add := func(section keys.Span, shards int) {
 		for i := range shards {
 			span := section
@@ -132,7 +132,7 @@ func firstMap(members []*statepb.Member, settings *api.Settings) *statepb.Map {
 				span.End = section.Start + keys.Key([]byte{byte(256 * (i + 1) / shards)})
 			}
 			d := &statepb.Descriptor{Id: uint64(len(m.Shards) + 1), Span: statepb.FromSpan(span), Generation: m.Version, Version: m.Version}
-			for _, node := range spread.Place(int(settings.Replicas)) {
+			for _, node := range cluster.Place(span) {
 				d.Voters = append(d.Voters, statepb.NewReplicaID(node))
 			}
 			m.Shards = append(m.Shards, d)
@@ -147,7 +147,11 @@ func firstMap(members []*statepb.Member, settings *api.Settings) *statepb.Map {
 
 func (s *Service) leaders(ctx context.Context, founding *peerpb.Founding) (n int) {
 	for _, d := range s.describeAll(ctx, founding.Map.Members, &peerpb.DescribeRequest{Cluster: founding.Cluster, Replicas: true}) {
-		n += int(d.GetStatus().GetLeaders())
+		for _, r := range d.GetReplicas() {
+			if r.Leads {
+				n++
+			}
+		}
 	}
 	return n
 }

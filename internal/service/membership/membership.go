@@ -18,9 +18,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kestrel-works/mews/api"
-	"github.com/kestrel-works/mews/internal/replication"
 	"github.com/kestrel-works/mews/internal/service/directory"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/replica"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
@@ -36,7 +36,7 @@ type Service struct {
 	DB        *pebble.DB
 	Directory *directory.Directory
 	Router    *router.Router
-	Host      *replication.Host
+	Replicas  *replica.Server
 	Wall      func() time.Time
 	Log       *slog.Logger
 	// Serve starts the node's work, once it is a member.
@@ -73,7 +73,7 @@ func (s *Service) become(identity *peerpb.Identity, batch *pebble.Batch) error {
 // Run makes the node a member, and then keeps its map fresh until ctx ends.
 // An error means that the cluster will not have this node.
 func (s *Service) Run(ctx context.Context) error {
-	const refreshInterval, leastInterval = 2 * time.Second, 20 * time.Millisecond
+	const refreshInterval, leastInterval = 2 * time.Second, 50 * time.Millisecond
 	for round := 0; s.blank(); round++ {
 		if err := s.join(ctx); err != nil {
 			return err
@@ -134,7 +134,7 @@ func (s *Service) Join(ctx context.Context, r *peerpb.JoinRequest) (*peerpb.Iden
 		return nil, workspace.Errorf(workspace.Unavailable, "this node is not in a cluster yet")
 	}
 	member := s.Directory.Named(r.Member.Name)
-	if member == nil {
+	if member == nil || member.Lost {
 		var err error
 		if member, err = s.enrol(ctx, &statepb.Member{Name: r.Member.Name, Zone: r.Member.Zone, Addr: r.Member.Addr}); err != nil {
 			return nil, err
@@ -161,7 +161,9 @@ func (s *Service) checkSelf(ctx context.Context) error {
 	if known.Addr != s.Self.Addr || known.Zone != s.Self.Zone {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		_, _ = s.enrol(ctx, &statepb.Member{Id: id, Name: known.Name, Zone: s.Self.Zone, Addr: s.Self.Addr}) // or next time
+		moved := known.Edit()
+		moved.Zone, moved.Addr = s.Self.Zone, s.Self.Addr
+		_, _ = s.enrol(ctx, moved) // or next time
 	}
 	if known.Lost {
 		return known.Admits(s.Self)

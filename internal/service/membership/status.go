@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/placement"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -34,22 +35,21 @@ func (s *Service) Describe(_ context.Context, r *peerpb.DescribeRequest) (*peerp
 	} else if !r.Replicas {
 		return &peerpb.Description{}, nil
 	}
-	d := &peerpb.Description{Status: &api.NodeStatus{Up: true, CpuSeconds: cpuTime().Seconds(), DiskBytes: s.DB.Metrics().DiskSpaceUsage()}}
-	for _, g := range s.Host.Groups() {
-		r := &peerpb.ReplicaStatus{Shard: g.Descriptor(), Leads: g.Leads(), Awaits: g.Awaits()}
-		if d.Status.Replicas++; r.Leads {
-			d.Status.Leaders++
-			r.Healthy = uint32(g.Health().Healthy)
-		}
-		d.Replicas = append(d.Replicas, r)
-	}
-	return d, nil
+	cpu, memory := usage()
+	return &peerpb.Description{
+		Status:   &api.NodeStatus{Up: true, CpuSeconds: cpu.Seconds(), MemoryBytes: memory, DiskBytes: s.DB.Metrics().DiskSpaceUsage()},
+		Replicas: s.Replicas.Describe(),
+	}, nil
 }
 
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it cannot fail for the process itself
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+// usage is the process's CPU time, and its resident memory where the system tells it.
+func usage() (cpu time.Duration, memory uint64) {
+	var self syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &self) // it cannot fail for the process itself
+	if statm, err := os.ReadFile("/proc/self/statm"); err == nil {
+		_, _ = fmt.Sscan(string(statm), new(uint64), &memory)
+	}
+	return time.Duration(self.Utime.Nano() + self.Stime.Nano()), memory * uint64(os.Getpagesize())
 }
 
 func (s *Service) describe(ctx context.Context, m *statepb.Member, r *peerpb.DescribeRequest) (*peerpb.Description, error) {
@@ -79,93 +79,48 @@ func (s *Service) describeAll(ctx context.Context, members []*statepb.Member, r 
 	return descriptions
 }
 
-// Status implements api.AdminServer.
-func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
-	cluster, _ := s.Directory.Self()
-	status := &api.StatusResponse{Cluster: fmt.Sprintf("%016x", cluster), Settings: s.Directory.Settings()}
+// Survey asks every member how it is, and how its replicas are.
+func (s *Service) Survey(ctx context.Context) (*placement.Cluster, error) {
 	members := s.Directory.Members()
-	v := survey{leaders: map[uint64]leader{}, awaited: map[statepb.NodeID]int{}, knowing: map[edition]int{}}
-	for i, d := range s.describeAll(ctx, members, &peerpb.DescribeRequest{Replicas: true}) {
-		m, node := members[i], cmp.Or(d.GetStatus(), new(api.NodeStatus))
-		node.Name, node.Zone, node.Addr, node.Lost = m.Name, m.Zone, m.Addr, m.Lost
-		status.Nodes = append(status.Nodes, node)
-		v.add(m, d)
+	descriptions := s.describeAll(ctx, members, &peerpb.DescribeRequest{Replicas: true})
+	seen := new(statepb.Map)
+	for _, d := range descriptions {
+		for _, r := range d.GetReplicas() {
+			seen.Shards = append(seen.Shards, r.Shard)
+		}
 	}
-	if err := s.Directory.Learn(&statepb.Map{Shards: v.shards}); err != nil {
+	if err := s.Directory.Learn(seen); err != nil {
 		return nil, err
 	}
-	wanted := min(int(status.Settings.Replicas), v.members)
-	for _, route := range s.Directory.Routes() {
-		d, leader := route.Shard, v.leaders[route.Shard.Id]
-		shard := &api.ShardStatus{
-			Id: d.Id, Start: route.Span.Start.String(), Leader: leader.name,
-			// Until its voters have all applied a change, they still count on the ones that it replaced.
-			UnderReplicated: min(leader.healthy, v.knowing[edition{d.Id, d.Generation}]) < max(wanted, len(d.Voters)) || len(d.Outgoing) > 0,
-			Unavailable:     leader.healthy <= len(d.Voters)/2,
-		}
-		for _, voter := range d.Voters {
-			shard.Replicas = append(shard.Replicas, s.Directory.Member(statepb.NodeOf(voter)).GetName())
-		}
-		slices.Sort(shard.Replicas)
-		status.Shards = append(status.Shards, shard)
+	return placement.Survey(s.Directory.Settings(), members, descriptions, s.Directory.Routes()), nil
+}
+
+// Status implements api.AdminServer.
+func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	c, err := s.Survey(ctx)
+	if err != nil {
+		return nil, err
 	}
-	for _, id := range slices.Sorted(maps.Keys(v.awaited)) {
-		status.Advice = append(status.Advice, fmt.Sprintf(
-			"%d restarted replicas cannot take part until they hear from %[2]s. Bring it back, or if its disk is gone for good: mews node lost %[2]s",
-			v.awaited[id], s.Directory.Member(id).GetName()))
+	cluster, _ := s.Directory.Self()
+	status := &api.StatusResponse{Cluster: fmt.Sprintf("%016x", cluster), Settings: s.Directory.Settings(), Advice: c.Advice()}
+	for _, n := range c.Nodes {
+		if !n.Lost || len(n.Shards) > 0 {
+			status.Nodes = append(status.Nodes, n.Status)
+		}
+	}
+	for _, shard := range c.Shards {
+		line := &api.ShardStatus{
+			Id: shard.Id, Start: shard.Span.Start.String(), Bytes: uint64(shard.Bytes), Load: shard.Load,
+			UnderReplicated: !c.Whole(shard), Unavailable: shard.Healthy <= len(shard.Nodes)/2,
+		}
+		if shard.Leader != nil {
+			line.Leader = shard.Leader.Name
+		}
+		for _, n := range shard.Nodes {
+			line.Replicas = append(line.Replicas, n.Name)
+		}
+		slices.Sort(line.Replicas)
+		status.Shards = append(status.Shards, line)
 	}
 	return status, nil
-}
-
-// A survey sums up what the nodes said.
-type survey struct {
-	members int
-	shards  []*statepb.Descriptor
-	leaders map[uint64]leader
-	awaited map[statepb.NodeID]int
-	knowing map[edition]int // how many replicas have each descriptor
-}
-
-type edition struct{ shard, generation uint64 }
-
-type leader struct {
-	name    string
-	healthy int
-}
-
-func (v *survey) add(m *statepb.Member, d *peerpb.Description) {
-	if !m.Lost {
-		v.members++
-	}
-	for _, r := range d.GetReplicas() {
-		v.shards = append(v.shards, r.Shard)
-		v.knowing[edition{r.Shard.Id, r.Shard.Generation}]++
-		if r.Leads && int(r.Healthy) > v.leaders[r.Shard.Id].healthy {
-			v.leaders[r.Shard.Id] = leader{m.Name, int(r.Healthy)}
-		}
-		for _, node := range r.Awaits {
-			v.awaited[node]++
-		}
-	}
-}
-
-// DeclareLost implements api.AdminServer. It tells each node directly, because
-// the system shard may be one of those that are waiting for the lost node.
-func (s *Service) DeclareLost(ctx context.Context, r *api.DeclareLostRequest) (*api.DeclareLostResponse, error) {
-	m := s.Directory.Named(r.Node)
-	if m == nil {
-		return nil, workspace.Errorf(workspace.NotExist, "no node is named %q; see mews status", r.Node)
-	}
-	if _, err := s.describe(ctx, m, &peerpb.DescribeRequest{}); err == nil {
-		return nil, workspace.Errorf(workspace.Invalid, "node %s is up, so it is not lost; stop it first", m.Name)
-	}
-	s.describeAll(ctx, s.Directory.Members(), &peerpb.DescribeRequest{Lost: m.Id})
-	_, err := s.enrol(ctx, lost(m))
-	return &api.DeclareLostResponse{}, err
-}
-
-func lost(m *statepb.Member) *statepb.Member {
-	m = m.Edit()
-	m.Lost = true
-	return m
 }

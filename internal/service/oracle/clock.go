@@ -3,6 +3,7 @@ package oracle
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/router"
@@ -41,6 +42,12 @@ func (c *Clock) Now(ctx context.Context) (workspace.Timestamp, error) {
 
 // Known is the highest timestamp that this node knows to have been issued.
 func (c *Clock) Known() workspace.Timestamp { return c.known.Load() }
+
+// Floor is below every timestamp issued within the last d. It allows for cluster
+// time running fast, and for a few new oracles, each of which jumps ahead.
+func (c *Clock) Floor(d time.Duration) workspace.Timestamp {
+	return c.Known().Add(-(d + d/slewDivisor + max(3*headroom, d/50)))
+}
 
 // Observe notes a timestamp that another node has vouched for.
 func (c *Clock) Observe(ts workspace.Timestamp) { c.known.Raise(ts) }

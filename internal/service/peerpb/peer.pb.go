@@ -38,6 +38,7 @@ type Request struct {
 	//	*Request_Validate
 	//	*Request_GetChunk
 	//	*Request_MapSince
+	//	*Request_Census
 	//	*Request_Command
 	//	*Request_Timestamps
 	//	*Request_Split
@@ -143,6 +144,15 @@ func (x *Request) GetMapSince() uint64 {
 	return 0
 }
 
+func (x *Request) GetCensus() *Census {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Census); ok {
+			return x.Census
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetCommand() *statepb.Command {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Command); ok {
@@ -204,6 +214,10 @@ type Request_MapSince struct {
 	MapSince uint64 `protobuf:"varint,7,opt,name=map_since,json=mapSince,proto3,oneof"`
 }
 
+type Request_Census struct {
+	Census *Census `protobuf:"bytes,12,opt,name=census,proto3,oneof"`
+}
+
 type Request_Command struct {
 	// Only the leader serves these.
 	Command *statepb.Command `protobuf:"bytes,8,opt,name=command,proto3,oneof"`
@@ -230,6 +244,8 @@ func (*Request_Validate) isRequest_Op() {}
 func (*Request_GetChunk) isRequest_Op() {}
 
 func (*Request_MapSince) isRequest_Op() {}
+
+func (*Request_Census) isRequest_Op() {}
 
 func (*Request_Command) isRequest_Op() {}
 
@@ -421,6 +437,52 @@ func (x *Validate) GetAttempt() *statepb.Attempt {
 	return nil
 }
 
+// A Census pages through what collection must know of a shard. Of the tree: the
+// chunks that it names. Of chunks: those last touched below a timestamp.
+type Census struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Below         uint64                 `protobuf:"varint,1,opt,name=below,proto3" json:"below,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Census) Reset() {
+	*x = Census{}
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Census) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Census) ProtoMessage() {}
+
+func (x *Census) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Census.ProtoReflect.Descriptor instead.
+func (*Census) Descriptor() ([]byte, []int) {
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Census) GetBelow() uint64 {
+	if x != nil {
+		return x.Below
+	}
+	return 0
+}
+
 // Split makes the start of the span the start of a shard.
 type Split struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -430,7 +492,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +504,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +517,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 // Move puts the shard's voters on these nodes, and its leader on the first.
@@ -468,7 +530,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +542,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +555,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Move) GetNodes() []uint32 {
@@ -516,14 +578,19 @@ type Response struct {
 	Map       *statepb.Map    `protobuf:"bytes,6,opt,name=map,proto3" json:"map,omitempty"`
 	Result    *statepb.Result `protobuf:"bytes,7,opt,name=result,proto3" json:"result,omitempty"`
 	// The first of the timestamps asked for. The others follow it.
-	Timestamp     uint64 `protobuf:"varint,8,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"varint,8,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// For Census, with next. Of the tree it also gives the shard's floor, and the
+	// birth of the oldest transaction with an intent there, if any.
+	Hashes        [][]byte `protobuf:"bytes,9,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	Floor         uint64   `protobuf:"varint,10,opt,name=floor,proto3" json:"floor,omitempty"`
+	OldestIntent  uint64   `protobuf:"varint,11,opt,name=oldest_intent,json=oldestIntent,proto3" json:"oldest_intent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +602,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +615,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Response) GetRedirect() *Redirect {
@@ -607,6 +674,27 @@ func (x *Response) GetTimestamp() uint64 {
 	return 0
 }
 
+func (x *Response) GetHashes() [][]byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *Response) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Response) GetOldestIntent() uint64 {
+	if x != nil {
+		return x.OldestIntent
+	}
+	return 0
+}
+
 type Redirect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node's replicas that own any of the span.
@@ -618,7 +706,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +718,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +731,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Redirect) GetShards() []*statepb.Descriptor {
@@ -668,7 +756,7 @@ type Done struct {
 
 func (x *Done) Reset() {
 	*x = Done{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +768,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +781,7 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 type Founding struct {
@@ -707,7 +795,7 @@ type Founding struct {
 
 func (x *Founding) Reset() {
 	*x = Founding{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +807,7 @@ func (x *Founding) String() string {
 func (*Founding) ProtoMessage() {}
 
 func (x *Founding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +820,7 @@ func (x *Founding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founding.ProtoReflect.Descriptor instead.
 func (*Founding) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Founding) GetCluster() uint64 {
@@ -767,7 +855,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +867,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +880,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JoinRequest) GetCluster() uint64 {
@@ -822,7 +910,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +922,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +935,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Identity) GetCluster() uint64 {
@@ -889,7 +977,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +989,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1002,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DescribeRequest) GetCluster() uint64 {
@@ -977,7 +1065,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1077,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1090,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Description) GetMap() *statepb.Map {
@@ -1033,14 +1121,22 @@ type ReplicaStatus struct {
 	// From the leader: the voters that answer and have their state.
 	Healthy uint32 `protobuf:"varint,3,opt,name=healthy,proto3" json:"healthy,omitempty"`
 	// From a restarted replica: the nodes that it has yet to hear from.
-	Awaits        []uint32 `protobuf:"varint,4,rep,packed,name=awaits,proto3" json:"awaits,omitempty"`
+	Awaits []uint32 `protobuf:"varint,4,rep,packed,name=awaits,proto3" json:"awaits,omitempty"`
+	// The keys read and written here each second, lately, and where a split would halve them.
+	Load       float32 `protobuf:"fixed32,5,opt,name=load,proto3" json:"load,omitempty"`
+	LoadMiddle []byte  `protobuf:"bytes,6,opt,name=load_middle,json=loadMiddle,proto3" json:"load_middle,omitempty"`
+	// The shard's size before compression, and where a split would halve that.
+	Bytes       uint64 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	BytesMiddle []byte `protobuf:"bytes,8,opt,name=bytes_middle,json=bytesMiddle,proto3" json:"bytes_middle,omitempty"`
+	// The four above are set.
+	Measured      bool `protobuf:"varint,9,opt,name=measured,proto3" json:"measured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1148,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1161,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaStatus) GetShard() *statepb.Descriptor {
@@ -1096,11 +1192,46 @@ func (x *ReplicaStatus) GetAwaits() []uint32 {
 	return nil
 }
 
+func (x *ReplicaStatus) GetLoad() float32 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLoadMiddle() []byte {
+	if x != nil {
+		return x.LoadMiddle
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetBytesMiddle() []byte {
+	if x != nil {
+		return x.BytesMiddle
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetMeasured() bool {
+	if x != nil {
+		return x.Measured
+	}
+	return false
+}
+
 var File_internal_service_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\"internal/state/statepb/state.proto\"\xaf\x03\n" +
+	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\"internal/state/statepb/state.proto\"\xdc\x03\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\"\n" +
@@ -1108,7 +1239,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x04scan\x18\x04 \x01(\v2\x0f.mews.peer.ScanH\x00R\x04scan\x121\n" +
 	"\bvalidate\x18\x05 \x01(\v2\x13.mews.peer.ValidateH\x00R\bvalidate\x12\x1d\n" +
 	"\tget_chunk\x18\x06 \x01(\fH\x00R\bgetChunk\x12\x1d\n" +
-	"\tmap_since\x18\a \x01(\x04H\x00R\bmapSince\x12/\n" +
+	"\tmap_since\x18\a \x01(\x04H\x00R\bmapSince\x12+\n" +
+	"\x06census\x18\f \x01(\v2\x11.mews.peer.CensusH\x00R\x06census\x12/\n" +
 	"\acommand\x18\b \x01(\v2\x13.mews.state.CommandH\x00R\acommand\x12 \n" +
 	"\n" +
 	"timestamps\x18\t \x01(\rH\x00R\n" +
@@ -1128,10 +1260,12 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bValidate\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x04R\x05until\x12)\n" +
 	"\x06guards\x18\x02 \x03(\v2\x11.mews.state.GuardR\x06guards\x12-\n" +
-	"\aattempt\x18\x03 \x01(\v2\x13.mews.state.AttemptR\aattempt\"\a\n" +
+	"\aattempt\x18\x03 \x01(\v2\x13.mews.state.AttemptR\aattempt\"\x1e\n" +
+	"\x06Census\x12\x14\n" +
+	"\x05below\x18\x01 \x01(\x04R\x05below\"\a\n" +
 	"\x05Split\"\x1c\n" +
 	"\x04Move\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xb3\x02\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x86\x03\n" +
 	"\bResponse\x12/\n" +
 	"\bredirect\x18\x01 \x01(\v2\x13.mews.peer.RedirectR\bredirect\x120\n" +
 	"\x05items\x18\x02 \x03(\v2\x1a.mews.v1.ListResponse.ItemR\x05items\x12\x12\n" +
@@ -1140,7 +1274,11 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12!\n" +
 	"\x03map\x18\x06 \x01(\v2\x0f.mews.state.MapR\x03map\x12*\n" +
 	"\x06result\x18\a \x01(\v2\x12.mews.state.ResultR\x06result\x12\x1c\n" +
-	"\ttimestamp\x18\b \x01(\x04R\ttimestamp\"R\n" +
+	"\ttimestamp\x18\b \x01(\x04R\ttimestamp\x12\x16\n" +
+	"\x06hashes\x18\t \x03(\fR\x06hashes\x12\x14\n" +
+	"\x05floor\x18\n" +
+	" \x01(\x04R\x05floor\x12#\n" +
+	"\roldest_intent\x18\v \x01(\x04R\foldestIntent\"R\n" +
 	"\bRedirect\x12.\n" +
 	"\x06shards\x18\x01 \x03(\v2\x16.mews.state.DescriptorR\x06shards\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\"\x06\n" +
@@ -1167,12 +1305,18 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\vDescription\x12!\n" +
 	"\x03map\x18\x01 \x01(\v2\x0f.mews.state.MapR\x03map\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.mews.v1.NodeStatusR\x06status\x124\n" +
-	"\breplicas\x18\x03 \x03(\v2\x18.mews.peer.ReplicaStatusR\breplicas\"\x85\x01\n" +
+	"\breplicas\x18\x03 \x03(\v2\x18.mews.peer.ReplicaStatusR\breplicas\"\x8f\x02\n" +
 	"\rReplicaStatus\x12,\n" +
 	"\x05shard\x18\x01 \x01(\v2\x16.mews.state.DescriptorR\x05shard\x12\x14\n" +
 	"\x05leads\x18\x02 \x01(\bR\x05leads\x12\x18\n" +
 	"\ahealthy\x18\x03 \x01(\rR\ahealthy\x12\x16\n" +
-	"\x06awaits\x18\x04 \x03(\rR\x06awaits29\n" +
+	"\x06awaits\x18\x04 \x03(\rR\x06awaits\x12\x12\n" +
+	"\x04load\x18\x05 \x01(\x02R\x04load\x12\x1f\n" +
+	"\vload_middle\x18\x06 \x01(\fR\n" +
+	"loadMiddle\x12\x14\n" +
+	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12!\n" +
+	"\fbytes_middle\x18\b \x01(\fR\vbytesMiddle\x12\x1a\n" +
+	"\bmeasured\x18\t \x01(\bR\bmeasured29\n" +
 	"\x06Shards\x12/\n" +
 	"\x04Call\x12\x12.mews.peer.Request\x1a\x13.mews.peer.Response2\xe1\x01\n" +
 	"\aMembers\x122\n" +
@@ -1193,75 +1337,77 @@ func file_internal_service_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_service_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_service_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_service_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*Request)(nil),               // 0: mews.peer.Request
 	(*Get)(nil),                   // 1: mews.peer.Get
 	(*Scan)(nil),                  // 2: mews.peer.Scan
 	(*Validate)(nil),              // 3: mews.peer.Validate
-	(*Split)(nil),                 // 4: mews.peer.Split
-	(*Move)(nil),                  // 5: mews.peer.Move
-	(*Response)(nil),              // 6: mews.peer.Response
-	(*Redirect)(nil),              // 7: mews.peer.Redirect
-	(*Done)(nil),                  // 8: mews.peer.Done
-	(*Founding)(nil),              // 9: mews.peer.Founding
-	(*JoinRequest)(nil),           // 10: mews.peer.JoinRequest
-	(*Identity)(nil),              // 11: mews.peer.Identity
-	(*DescribeRequest)(nil),       // 12: mews.peer.DescribeRequest
-	(*Description)(nil),           // 13: mews.peer.Description
-	(*ReplicaStatus)(nil),         // 14: mews.peer.ReplicaStatus
-	(*statepb.Span)(nil),          // 15: mews.state.Span
-	(*statepb.Command)(nil),       // 16: mews.state.Command
-	(api.ListRequest_Detail)(0),   // 17: mews.v1.ListRequest.Detail
-	(*statepb.Guard)(nil),         // 18: mews.state.Guard
-	(*statepb.Attempt)(nil),       // 19: mews.state.Attempt
-	(*api.ListResponse_Item)(nil), // 20: mews.v1.ListResponse.Item
-	(*api.Conflict)(nil),          // 21: mews.v1.Conflict
-	(*statepb.Map)(nil),           // 22: mews.state.Map
-	(*statepb.Result)(nil),        // 23: mews.state.Result
-	(*statepb.Descriptor)(nil),    // 24: mews.state.Descriptor
-	(*statepb.Member)(nil),        // 25: mews.state.Member
-	(*api.NodeStatus)(nil),        // 26: mews.v1.NodeStatus
+	(*Census)(nil),                // 4: mews.peer.Census
+	(*Split)(nil),                 // 5: mews.peer.Split
+	(*Move)(nil),                  // 6: mews.peer.Move
+	(*Response)(nil),              // 7: mews.peer.Response
+	(*Redirect)(nil),              // 8: mews.peer.Redirect
+	(*Done)(nil),                  // 9: mews.peer.Done
+	(*Founding)(nil),              // 10: mews.peer.Founding
+	(*JoinRequest)(nil),           // 11: mews.peer.JoinRequest
+	(*Identity)(nil),              // 12: mews.peer.Identity
+	(*DescribeRequest)(nil),       // 13: mews.peer.DescribeRequest
+	(*Description)(nil),           // 14: mews.peer.Description
+	(*ReplicaStatus)(nil),         // 15: mews.peer.ReplicaStatus
+	(*statepb.Span)(nil),          // 16: mews.state.Span
+	(*statepb.Command)(nil),       // 17: mews.state.Command
+	(api.ListRequest_Detail)(0),   // 18: mews.v1.ListRequest.Detail
+	(*statepb.Guard)(nil),         // 19: mews.state.Guard
+	(*statepb.Attempt)(nil),       // 20: mews.state.Attempt
+	(*api.ListResponse_Item)(nil), // 21: mews.v1.ListResponse.Item
+	(*api.Conflict)(nil),          // 22: mews.v1.Conflict
+	(*statepb.Map)(nil),           // 23: mews.state.Map
+	(*statepb.Result)(nil),        // 24: mews.state.Result
+	(*statepb.Descriptor)(nil),    // 25: mews.state.Descriptor
+	(*statepb.Member)(nil),        // 26: mews.state.Member
+	(*api.NodeStatus)(nil),        // 27: mews.v1.NodeStatus
 }
 var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
-	15, // 0: mews.peer.Request.span:type_name -> mews.state.Span
+	16, // 0: mews.peer.Request.span:type_name -> mews.state.Span
 	1,  // 1: mews.peer.Request.get:type_name -> mews.peer.Get
 	2,  // 2: mews.peer.Request.scan:type_name -> mews.peer.Scan
 	3,  // 3: mews.peer.Request.validate:type_name -> mews.peer.Validate
-	16, // 4: mews.peer.Request.command:type_name -> mews.state.Command
-	4,  // 5: mews.peer.Request.split:type_name -> mews.peer.Split
-	5,  // 6: mews.peer.Request.move:type_name -> mews.peer.Move
-	17, // 7: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
-	18, // 8: mews.peer.Validate.guards:type_name -> mews.state.Guard
-	19, // 9: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
-	7,  // 10: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
-	20, // 11: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
-	21, // 12: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
-	22, // 13: mews.peer.Response.map:type_name -> mews.state.Map
-	23, // 14: mews.peer.Response.result:type_name -> mews.state.Result
-	24, // 15: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
-	22, // 16: mews.peer.Founding.map:type_name -> mews.state.Map
-	25, // 17: mews.peer.JoinRequest.member:type_name -> mews.state.Member
-	22, // 18: mews.peer.Identity.map:type_name -> mews.state.Map
-	22, // 19: mews.peer.Description.map:type_name -> mews.state.Map
-	26, // 20: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
-	14, // 21: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
-	24, // 22: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
-	0,  // 23: mews.peer.Shards.Call:input_type -> mews.peer.Request
-	9,  // 24: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
-	9,  // 25: mews.peer.Members.Found:input_type -> mews.peer.Founding
-	10, // 26: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
-	12, // 27: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
-	6,  // 28: mews.peer.Shards.Call:output_type -> mews.peer.Response
-	25, // 29: mews.peer.Members.Reserve:output_type -> mews.state.Member
-	8,  // 30: mews.peer.Members.Found:output_type -> mews.peer.Done
-	11, // 31: mews.peer.Members.Join:output_type -> mews.peer.Identity
-	13, // 32: mews.peer.Members.Describe:output_type -> mews.peer.Description
-	28, // [28:33] is the sub-list for method output_type
-	23, // [23:28] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	4,  // 4: mews.peer.Request.census:type_name -> mews.peer.Census
+	17, // 5: mews.peer.Request.command:type_name -> mews.state.Command
+	5,  // 6: mews.peer.Request.split:type_name -> mews.peer.Split
+	6,  // 7: mews.peer.Request.move:type_name -> mews.peer.Move
+	18, // 8: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
+	19, // 9: mews.peer.Validate.guards:type_name -> mews.state.Guard
+	20, // 10: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
+	8,  // 11: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
+	21, // 12: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
+	22, // 13: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
+	23, // 14: mews.peer.Response.map:type_name -> mews.state.Map
+	24, // 15: mews.peer.Response.result:type_name -> mews.state.Result
+	25, // 16: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
+	23, // 17: mews.peer.Founding.map:type_name -> mews.state.Map
+	26, // 18: mews.peer.JoinRequest.member:type_name -> mews.state.Member
+	23, // 19: mews.peer.Identity.map:type_name -> mews.state.Map
+	23, // 20: mews.peer.Description.map:type_name -> mews.state.Map
+	27, // 21: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
+	15, // 22: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
+	25, // 23: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
+	0,  // 24: mews.peer.Shards.Call:input_type -> mews.peer.Request
+	10, // 25: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
+	10, // 26: mews.peer.Members.Found:input_type -> mews.peer.Founding
+	11, // 27: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
+	13, // 28: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
+	7,  // 29: mews.peer.Shards.Call:output_type -> mews.peer.Response
+	26, // 30: mews.peer.Members.Reserve:output_type -> mews.state.Member
+	9,  // 31: mews.peer.Members.Found:output_type -> mews.peer.Done
+	12, // 32: mews.peer.Members.Join:output_type -> mews.peer.Identity
+	14, // 33: mews.peer.Members.Describe:output_type -> mews.peer.Description
+	29, // [29:34] is the sub-list for method output_type
+	24, // [24:29] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_peerpb_peer_proto_init() }
@@ -1275,6 +1421,7 @@ func file_internal_service_peerpb_peer_proto_init() {
 		(*Request_Validate)(nil),
 		(*Request_GetChunk)(nil),
 		(*Request_MapSince)(nil),
+		(*Request_Census)(nil),
 		(*Request_Command)(nil),
 		(*Request_Timestamps)(nil),
 		(*Request_Split)(nil),
@@ -1286,7 +1433,7 @@ func file_internal_service_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_peerpb_peer_proto_rawDesc), len(file_internal_service_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -68,6 +68,7 @@ func (s *Server) get(ctx context.Context, r replica, span keys.Span, get *peerpb
 		if !span.Contains(k) {
 			return nil, errMalformed
 		}
+		r.gauge.note(k, 1)
 		version, err := reader.Get(k, at)
 		item := &api.ListResponse_Item{Entry: version.Entry()}
 		if err == nil && get.Content {
@@ -92,6 +93,7 @@ func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peer
 	}
 	defer reader.Close()
 	response, size := new(peerpb.Response), 0
+	defer func() { r.gauge.note(span.Start, 1+len(response.Items)/16) }()
 	return response, reader.Scan(span, at, func(k keys.Key, version mvcc.Version) (more bool, err error) {
 		if len(response.Items) >= max(int(scan.Limit), 1) || size >= pageBytes {
 			response.Next = []byte(k)
@@ -135,6 +137,7 @@ func (s *Server) getChunk(ctx context.Context, r replica, span keys.Span, wanted
 	if err != nil {
 		return nil, err
 	}
+	r.gauge.note(span.Start, chunkLoad)
 	data, err := r.Chunk(hash)
 	if err == nil && data == nil {
 		if err = r.group.CatchUp(ctx); err == nil {

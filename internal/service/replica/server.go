@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,7 +27,8 @@ import (
 type machine struct {
 	*shard.Shard
 	// Every commit stamped at or below safe has its versions, or its intents, here.
-	safe oracle.Watermark
+	safe  oracle.Watermark
+	gauge gauge
 }
 
 // Loader opens shards for replication.Config.
@@ -58,8 +60,14 @@ type Server struct {
 	log     *slog.Logger
 
 	// open is held for reading by each call, so that Close can wait for them all.
-	open sync.RWMutex
+	open  sync.RWMutex
+	reads atomic.Int32
+	// backlogged says that the store's compactions are behind.
+	backlogged atomic.Bool
 }
+
+// maxReads bounds what all the other nodes together can pile up on this one.
+const maxReads = 4096
 
 // NewServer returns a server whose background work ends with ctx.
 func NewServer(ctx context.Context, host *replication.Host, r *router.Router, clock *oracle.Clock, wall func() time.Time) *Server {
@@ -77,6 +85,12 @@ func (s *Server) Call(ctx context.Context, request *peerpb.Request) (*peerpb.Res
 		return nil, workspace.Errorf(workspace.Unavailable, "the node is stopping, or belongs to another cluster")
 	}
 	defer s.open.RUnlock()
+	if request.Sheddable() {
+		defer s.reads.Add(-1)
+		if s.reads.Add(1) > maxReads {
+			return nil, &workspace.Error{Kind: workspace.Overloaded, Message: "the node has too many reads waiting", RetryAfter: 100 * time.Millisecond}
+		}
+	}
 	span := request.Span.Keys()
 	r, err := s.owner(span)
 	var response *peerpb.Response
@@ -119,6 +133,8 @@ func (s *Server) serve(ctx context.Context, r replica, span keys.Span, request *
 		return s.validate(ctx, r, span, op.Validate)
 	case *peerpb.Request_GetChunk:
 		return s.getChunk(ctx, r, span, op.GetChunk)
+	case *peerpb.Request_Census:
+		return s.census(ctx, r, span, op.Census)
 	case *peerpb.Request_MapSince:
 		if m := r.View().Map; m != nil {
 			return &peerpb.Response{Map: m.Since(op.MapSince)}, nil
@@ -140,6 +156,10 @@ var errMalformed = workspace.Errorf(workspace.Invalid, "malformed request")
 
 // command proposes c. A Prepare first waits its turn here, beside the intents that are in its way.
 func (s *Server) command(ctx context.Context, r replica, c *statepb.Command) (*statepb.Result, error) {
+	r.gauge.command(c)
+	if err := s.yieldIfBulk(ctx, c); err != nil {
+		return nil, err
+	}
 	for {
 		if p := c.GetPrepare(); p != nil && r.group.Leads() {
 			if err := s.settler.settle(ctx, r, r.View().Blocking(p), claim{by: p.Attempt}); err != nil {
@@ -151,6 +171,18 @@ func (s *Server) command(ctx context.Context, r replica, c *statepb.Command) (*s
 			return result, err
 		}
 	}
+}
+
+// yieldIfBulk holds large writes back while compactions catch up. Otherwise an
+// import would deepen the store until every read was slow, and every write stalled.
+func (s *Server) yieldIfBulk(ctx context.Context, c *statepb.Command) error {
+	const bulk = 512 << 10
+	for s.backlogged.Load() && c.SizeVT() >= bulk {
+		if err := router.Pause(ctx, 8); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r replica) propose(ctx context.Context, c *statepb.Command) (*statepb.Result, error) {

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,8 +27,8 @@ type Router struct {
 	// Local is this node's own replicas, which are called without the network.
 	Local peerpb.ShardsServer
 
-	// shunned maps a node that has failed, or been outrun, to the time until which it is asked last.
-	shunned sync.Map
+	shunned shunned
+	reads   latency
 }
 
 // Command has the shard that owns span apply a command.

@@ -18,9 +18,8 @@ import (
 const (
 	// A silent replica cannot be told from a slow one, so a request is never taken
 	// away from it. After a while another is asked as well, and the first answer wins.
-	hedgeRead, hedgeOther = 100 * time.Millisecond, 300 * time.Millisecond
-	maxHedges             = 2
-	shunFor               = 2 * time.Second
+	hedgeCommand, hedgeChore = 300 * time.Millisecond, 5 * time.Second
+	maxHedges                = 2
 )
 
 // Send returns the answer of a replica that owns all of span, or ErrSplit.
@@ -28,11 +27,18 @@ func (r *Router) Send(ctx context.Context, span keys.Span, request *peerpb.Reque
 	c := &call{Router: r, span: span, request: request}
 	request.Span = statepb.FromSpan(span)
 	request.Cluster, c.self = r.Directory.Self()
-	delay := hedgeOther
+	delay := hedgeCommand
 	switch request.Op.(type) {
-	case *peerpb.Request_Get, *peerpb.Request_Scan, *peerpb.Request_GetChunk:
-		delay = hedgeRead
+	case *peerpb.Request_Get:
+		delay = r.reads.hedgeAfter()
+		defer r.reads.observe(time.Now())
+	case *peerpb.Request_Scan, *peerpb.Request_GetChunk:
+		delay = longestHedge
 	case *peerpb.Request_Validate, *peerpb.Request_MapSince:
+	case *peerpb.Request_Census:
+		delay = hedgeChore
+	case *peerpb.Request_Move:
+		delay, c.needsLeader = hedgeChore, true
 	default:
 		c.needsLeader = true
 	}
@@ -128,8 +134,8 @@ func (c *call) claim(route *directory.Route, tried []statepb.NodeID) (best state
 }
 
 func (c *call) cost(node statepb.NodeID, route *directory.Route) int {
-	switch until, ok := c.shunned.Load(node); {
-	case ok && time.Now().Before(until.(time.Time)):
+	switch {
+	case c.shunned.has(node):
 		return 4
 	case c.needsLeader && node == route.Leader.Load():
 		return 0
@@ -146,7 +152,7 @@ func (c *call) ask(ctx context.Context, node statepb.NodeID, route *directory.Ro
 	switch kind := workspace.KindOf(err); {
 	case ctx.Err() != nil && err != nil:
 	case kind == workspace.Unavailable || kind == workspace.Overloaded || kind == workspace.Corrupt || kind == workspace.Internal:
-		c.shun(node)
+		c.shunned.add(node)
 	case response.GetRedirect() != nil:
 		c.follow(response.Redirect)
 	default:
@@ -195,8 +201,6 @@ func (c *call) finish(node statepb.NodeID, response *peerpb.Response, err error)
 	c.answered, c.response, c.err = true, response, err
 	c.cancel()
 	for _, outrun := range c.inFlight[:max(0, slices.Index(c.inFlight, node))] {
-		c.shun(outrun)
+		c.shunned.add(outrun)
 	}
 }
-
-func (r *Router) shun(node statepb.NodeID) { r.shunned.Store(node, time.Now().Add(shunFor)) }

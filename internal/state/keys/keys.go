@@ -13,6 +13,7 @@
 package keys
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 
@@ -39,6 +40,12 @@ func Chunk(hash []byte) Key { return "c" + Key(hash) }
 // Outcome is the key of a transaction's outcome. A random byte spreads outcomes
 // over shards, and within that bucket they lie oldest first.
 func Outcome(txn workspace.TxnID) Key { return "o" + Key(txn[15:]) + Key(txn[:]) }
+
+// OutcomesBefore spans the transactions of one bucket that were born before ts.
+func OutcomesBefore(bucket byte, ts workspace.Timestamp) Span {
+	start := []byte{Outcomes.Start[0], bucket}
+	return Span{Key(start), Key(binary.BigEndian.AppendUint64(start, uint64(ts)))}
+}
 
 // Entry is the key of p, which must not be the root: the root has no entry.
 func Entry(p workspace.Path) Key {
@@ -112,7 +119,36 @@ func (k Key) IsBoundary() bool {
 	case Tree.Contains(k):
 		return strings.Count(string(k), "\x00") <= 1
 	case Chunks.Contains(k):
-		return len(k) <= len(workspace.Hash{})
+		return len(k) <= 1+len(workspace.Hash{})
 	}
 	return Outcomes.Contains(k) && len(k) <= 2
+}
+
+// Middle is where to cut so that about half of sorted lies on each side, or empty
+// if nowhere will do. In the tree it is the shallowest directory near the middle,
+// because an agent's work tends to stay within one.
+func Middle(sorted []Key) Key {
+	if len(sorted) < 2 {
+		return ""
+	}
+	low, high := sorted[(len(sorted)-1)*35/100], sorted[len(sorted)*65/100]
+	if Tree.Contains(high) {
+		dir, _, _ := strings.Cut(string(high), "\x00")
+		for end := range len(dir) {
+			if cut := Key(dir[:end+1]); dir[end] == '/' && cut > low {
+				return cut
+			}
+		}
+	}
+	for _, k := range sorted[len(sorted)/2:] {
+		if Chunks.Contains(k) {
+			k = k[:min(len(k), 5)]
+		} else if Outcomes.Contains(k) {
+			k = k[:min(len(k), 2)]
+		}
+		if k > sorted[0] && k.IsBoundary() {
+			return k
+		}
+	}
+	return ""
 }

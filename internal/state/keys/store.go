@@ -14,16 +14,18 @@ import (
 //	b <key> [NUL <attempt>]   bodies: a chunk's bytes, or the content of one version
 //	g <shard> ...             a replica's Raft state and log
 //	l <shard> ...             a shard's own state: floor, intents, changes in timestamp order
+//	m <key> NUL <attempt>     manifests: the content of a version that names chunks
 //	n ...                     the node's own state
 //	r <key> [NUL ^timestamp]  records: versions (newest first), outcomes, touches, the system
 //
 // Records and bodies are stored by key and not by shard, so a split moves neither.
 const (
-	bodies  = 'b'
-	groups  = 'g'
-	locals  = 'l'
-	node    = 'n'
-	records = 'r'
+	bodies    = 'b'
+	groups    = 'g'
+	locals    = 'l'
+	manifests = 'm'
+	node      = 'n'
+	records   = 'r'
 )
 
 // A ShardID names a shard, and its Raft group, for ever.
@@ -54,6 +56,25 @@ func ChunkBody(k Key) []byte { return append(append(make([]byte, 0, len(k)+10), 
 func Body(k Key, attempt uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(ChunkBody(k), 0), attempt)
 }
+
+// Manifest is Body for content that names chunks. These are kept apart, so that
+// finding the chunks in use costs as much as the large files, and not the whole tree.
+func Manifest(k Key, attempt uint64) []byte {
+	stored := Body(k, attempt)
+	stored[0] = manifests
+	return stored
+}
+
+// ManifestOwner is the key of the entry that a stored manifest belongs to.
+func ManifestOwner(stored []byte) Key { return Key(stored[1 : len(stored)-9]) }
+
+// Manifests holds those of a span.
+func Manifests(s Span) Extent {
+	return Extent{append([]byte{manifests}, s.Start...), append([]byte{manifests}, s.End...)}
+}
+
+// Records holds those of a span.
+func Records(s Span) Extent { return Extent{Record(s.Start), Record(s.End)} }
 
 // A Field is one kind of thing that a shard, or its replica, stores.
 type Field byte
@@ -107,7 +128,8 @@ func Extents(id ShardID, s Span) []Extent {
 	return []Extent{
 		{ChunkBody(s.Start), ChunkBody(s.End)},
 		{Local(id, 0), Local(id, 0xff)},
-		{Record(s.Start), Record(s.End)},
+		Manifests(s),
+		Records(s),
 	}
 }
 

@@ -94,7 +94,7 @@ func (r *Reader) Content(k keys.Key, v Version) (*api.Content, error) {
 	if v.GetBody() == 0 {
 		return nil, nil
 	}
-	if !r.it.SeekPrefixGE(keys.Body(k, v.Body)) {
+	if !r.it.SeekPrefixGE(v.BodyKey(k)) {
 		return nil, cmp.Or(r.it.Error(), fmt.Errorf("%w: the content of %q at %d is missing", workspace.Corrupt, k.Path(), v.At))
 	}
 	content := new(api.Content)
@@ -144,4 +144,27 @@ func (r *Reader) newest(span keys.Span, ts workspace.Timestamp, fn func(it *pebb
 		}
 	}
 	return it.Error()
+}
+
+// Superseded calls fn for each version that no snapshot at or above ts can see,
+// given that k changed at ts. Unless that was a removal, there is only the one
+// before it: any earlier went when that one's own change was collected.
+func (r *Reader) Superseded(k keys.Key, ts workspace.Timestamp, fn func(Version)) error {
+	changed, err := r.Get(k, ts)
+	if err != nil || changed.At != ts {
+		return err
+	}
+	if !changed.Exists() {
+		fn(changed)
+	}
+	for r.it.Next() {
+		older, err := current(r.it)
+		if err != nil {
+			return err
+		}
+		if fn(older); changed.Exists() {
+			break
+		}
+	}
+	return r.it.Error()
 }

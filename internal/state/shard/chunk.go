@@ -26,10 +26,8 @@ func (s *step) putChunk(p *statepb.PutChunk) (*statepb.Result, error) {
 
 // touch records that someone is about to name these chunks in a commit.
 func (s *step) touch(t *statepb.Touch) (*statepb.Result, error) {
-	for _, hash := range t.Hashes {
-		if len(hash) != len(workspace.Hash{}) || !s.span.Contains(keys.Chunk(hash)) {
-			return nil, malformed("hash")
-		}
+	if err := s.admitHashes(t.Hashes); err != nil {
+		return nil, err
 	}
 	result := new(statepb.Result)
 	for _, hash := range t.Hashes {
@@ -45,6 +43,15 @@ func (s *step) touch(t *statepb.Touch) (*statepb.Result, error) {
 		result.Sizes = append(result.Sizes, record.Size)
 	}
 	return result, nil
+}
+
+func (s *step) admitHashes(hashes [][]byte) error {
+	for _, hash := range hashes {
+		if len(hash) != len(workspace.Hash{}) || !s.span.Contains(keys.Chunk(hash)) {
+			return malformed("hash")
+		}
+	}
+	return nil
 }
 
 // Chunk returns the bytes that have this hash, or nil if this replica has none.

@@ -119,3 +119,13 @@ func (v *View) Unresolved() (found Obstacles) {
 
 // Holds reports whether i is still unresolved here.
 func (v *View) Holds(i Intent) bool { return v.intents.byKey.Has(i) }
+
+// OldestIntent is the birth of the oldest transaction with an intent here, or zero.
+func (v *View) OldestIntent() (oldest workspace.Timestamp) {
+	for _, p := range v.intents.parts {
+		if birth := statepb.TxnID(p.Attempt.Txn).Birth(); oldest == 0 || birth < oldest {
+			oldest = birth
+		}
+	}
+	return oldest
+}

@@ -25,7 +25,9 @@ func (s *step) amend(a *statepb.Amend) (*statepb.Result, error) {
 	if _, err := statepb.Load(s.db, keys.Record(k), record); err != nil {
 		return nil, err
 	}
-	if !record.Decided() && a.Op != nil {
+	if !record.Decided() && txn.Birth() < s.next.Closed {
+		record = &statepb.Outcome{State: api.Outcome_ABORTED, Reason: string(workspace.Expired)}
+	} else if !record.Decided() && a.Op != nil {
 		record = amended(record, a)
 		statepb.Store(s.batch, keys.Record(k), record)
 	}

@@ -30,6 +30,9 @@ type Shard struct {
 	db   *pebble.DB
 	id   keys.ShardID
 	view atomic.Pointer[View]
+
+	// Written and Freed count bytes, roughly, for whoever looks after the replica.
+	Written, Freed atomic.Int64
 }
 
 // A View is the part of a shard's state that is kept in memory. It never changes.
@@ -38,6 +41,8 @@ type View struct {
 	// Floor is the lowest snapshot that can still be read, or in a shard of
 	// outcomes, the birth of the oldest transaction that is still remembered.
 	Floor workspace.Timestamp
+	// Closed: no transaction born before this may commit any more.
+	Closed workspace.Timestamp
 	// Stale is closed when a newer view is published.
 	Stale chan struct{}
 
@@ -54,7 +59,7 @@ func Load(db *pebble.DB, id keys.ShardID, span keys.Span) (*Shard, error) {
 	v := &View{Span: span, Stale: make(chan struct{})}
 	floor := new(statepb.Mark)
 	_, err := statepb.Load(db, keys.Local(id, keys.Floor), floor)
-	v.Floor = workspace.Timestamp(floor.At)
+	v.Floor, v.Closed = workspace.Timestamp(floor.At), workspace.Timestamp(floor.Closed)
 	if err == nil {
 		err = s.loadIntents(v)
 	}
@@ -140,6 +145,10 @@ func (s *step) run(encoded []byte) (*statepb.Result, error) {
 		return s.putChunk(op.PutChunk)
 	case *statepb.Command_Touch:
 		return s.touch(op.Touch)
+	case *statepb.Command_Collect:
+		return s.collect(op.Collect)
+	case *statepb.Command_DropChunks:
+		return s.dropChunks(op.DropChunks)
 	case *statepb.Command_RaiseCeiling:
 		return s.raiseCeiling(op.RaiseCeiling)
 	case *statepb.Command_Enrol:
@@ -154,6 +163,7 @@ func malformed(what string) error { return workspace.Errorf(workspace.Invalid, "
 
 // commit needs no sync: the log has the command, and would apply it again.
 func (s *step) commit() error {
+	s.Written.Add(int64(s.batch.Len()))
 	if err := s.batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}

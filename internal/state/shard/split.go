@@ -13,7 +13,7 @@ import (
 func (s *Shard) Split(batch *pebble.Batch, at keys.Key, child keys.ShardID) error {
 	st := step{Shard: s, batch: batch, next: *s.View()}
 	st.next.Span.End = at
-	statepb.Store(batch, keys.Local(child, keys.Floor), &statepb.Mark{At: uint64(st.next.Floor)})
+	statepb.Store(batch, keys.Local(child, keys.Floor), st.next.marks())
 	st.splitIntents(at, child)
 	if err := st.splitChanges(at, child); err != nil {
 		return err

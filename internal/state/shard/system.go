@@ -73,11 +73,14 @@ func (s *step) enrol(asked *statepb.Member) (*statepb.Result, error) {
 	}
 	m, members := detached(asked, new(statepb.Member)), s.next.Map.Members
 	m.Id = statepb.NodeID(len(members) + 1) // members are never deleted
-	if i := slices.IndexFunc(members, func(old *statepb.Member) bool { return old.Name == m.Name }); i >= 0 {
-		if err := members[i].Admits(asked); err != nil {
-			return nil, err
+	for _, old := range members {
+		// A blank node may take the name of one that is lost, and is then a new member.
+		if old.Name == m.Name && (asked.Id == old.Id || asked.Id == 0 && !old.Lost) {
+			if err := old.Admits(asked); err != nil {
+				return nil, err
+			}
+			m.Id = old.Id
 		}
-		m.Id = members[i].Id
 	}
 	m.Version = s.index
 	s.updateMap(&statepb.Map{Members: []*statepb.Member{m}})

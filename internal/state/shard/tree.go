@@ -35,7 +35,7 @@ func (s *step) prepare(p *statepb.Prepare) (*statepb.Result, error) {
 	for _, w := range p.Writes {
 		if len(w.Body) > 0 {
 			w.Version.Body = p.Attempt.Id
-			_ = s.batch.Set(keys.Body(keys.Key(w.Key), p.Attempt.Id), w.Body, nil)
+			_ = s.batch.Set(w.Version.BodyKey(keys.Key(w.Key)), w.Body, nil)
 		}
 		w.Body, w.Since = nil, 0
 	}
@@ -127,7 +127,7 @@ func (s *step) land(p part, at workspace.Timestamp) {
 func (s *step) drop(p part) {
 	for _, w := range p.Writes {
 		if w.Version.Body != 0 {
-			_ = s.batch.Delete(keys.Body(keys.Key(w.Key), w.Version.Body), nil)
+			_ = s.batch.Delete(w.Version.BodyKey(keys.Key(w.Key)), nil)
 		}
 	}
 }

@@ -59,7 +59,7 @@ func (d *Descriptor) Edit() *Descriptor {
 
 // Edit returns a copy of m, which is otherwise immutable.
 func (m *Member) Edit() *Member {
-	return &Member{Id: m.Id, Name: m.Name, Zone: m.Zone, Addr: m.Addr, Lost: m.Lost}
+	return &Member{Id: m.Id, Name: m.Name, Zone: m.Zone, Addr: m.Addr, Lost: m.Lost, Draining: m.Draining}
 }
 
 // TxnID decodes a stored transaction ID.
@@ -161,9 +161,17 @@ func Encode(m Message) []byte {
 func (m *Member) Admits(asked *Member) error {
 	switch {
 	case m.Lost && !asked.Lost:
-		return workspace.Errorf(workspace.Exist, "node %s was declared lost; start this one with another --name and an empty directory", m.Name)
+		return workspace.Errorf(workspace.Exist, "node %s has been removed or declared lost; to bring it back as a new node, empty its directory", m.Name)
 	case asked.Id != m.Id && asked.Addr != m.Addr:
 		return workspace.Errorf(workspace.Exist, "the cluster already has a node named %s, at %s; choose another --name", m.Name, m.Addr)
 	}
 	return nil
+}
+
+// BodyKey is where the content of v, a version of k, is stored.
+func (v *Version) BodyKey(k keys.Key) []byte {
+	if v.Chunked {
+		return keys.Manifest(k, v.Body)
+	}
+	return keys.Body(k, v.Body)
 }

@@ -92,6 +92,8 @@ type Command struct {
 	//	*Command_RaiseCeiling
 	//	*Command_Enrol
 	//	*Command_Publish
+	//	*Command_Collect
+	//	*Command_DropChunks
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -213,6 +215,24 @@ func (x *Command) GetPublish() *Map {
 	return nil
 }
 
+func (x *Command) GetCollect() *Collect {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Collect); ok {
+			return x.Collect
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDropChunks() *DropChunks {
+	if x != nil {
+		if x, ok := x.Op.(*Command_DropChunks); ok {
+			return x.DropChunks
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -249,6 +269,14 @@ type Command_Publish struct {
 	Publish *Map `protobuf:"bytes,9,opt,name=publish,proto3,oneof"`
 }
 
+type Command_Collect struct {
+	Collect *Collect `protobuf:"bytes,10,opt,name=collect,proto3,oneof"`
+}
+
+type Command_DropChunks struct {
+	DropChunks *DropChunks `protobuf:"bytes,11,opt,name=drop_chunks,json=dropChunks,proto3,oneof"`
+}
+
 func (*Command_Prepare) isCommand_Op() {}
 
 func (*Command_Resolve) isCommand_Op() {}
@@ -265,6 +293,10 @@ func (*Command_Enrol) isCommand_Op() {}
 
 func (*Command_Publish) isCommand_Op() {}
 
+func (*Command_Collect) isCommand_Op() {}
+
+func (*Command_DropChunks) isCommand_Op() {}
+
 // A Result has the fields that belong to its command.
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -279,7 +311,9 @@ type Result struct {
 	// RaiseCeiling took effect.
 	Raised bool `protobuf:"varint,5,opt,name=raised,proto3" json:"raised,omitempty"`
 	// The member after enrol.
-	Member        *Member `protobuf:"bytes,6,opt,name=member,proto3" json:"member,omitempty"`
+	Member *Member `protobuf:"bytes,6,opt,name=member,proto3" json:"member,omitempty"`
+	// Collect stopped at its bound, and should be sent again.
+	More          bool `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +390,67 @@ func (x *Result) GetMember() *Member {
 	return nil
 }
 
+func (x *Result) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+// Collect raises a shard's floor, and deletes some of what has fallen below it.
+type Collect struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Floor uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	// For outcomes: no transaction born before this may commit any more.
+	Closed        uint64 `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Collect) Reset() {
+	*x = Collect{}
+	mi := &file_internal_state_statepb_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Collect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Collect) ProtoMessage() {}
+
+func (x *Collect) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_state_statepb_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Collect.ProtoReflect.Descriptor instead.
+func (*Collect) Descriptor() ([]byte, []int) {
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Collect) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Collect) GetClosed() uint64 {
+	if x != nil {
+		return x.Closed
+	}
+	return 0
+}
+
 // A Version is what one commit left at one path.
 type Version struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -378,7 +473,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +485,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +498,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Version) GetKind() api.Kind {
@@ -482,7 +577,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +589,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +602,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Attempt) GetTxn() []byte {
@@ -547,7 +642,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +654,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +667,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Write) GetKey() []byte {
@@ -624,7 +719,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +731,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +744,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Prepare) GetAttempt() *Attempt {
@@ -684,7 +779,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +791,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +804,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Resolve) GetAttempt() uint64 {
@@ -736,7 +831,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +843,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +856,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Changes) GetKeys() [][]byte {
@@ -786,7 +881,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +893,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +906,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Guard) GetPath() []byte {
@@ -858,7 +953,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +965,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +978,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcome) GetState() api.Outcome_State {
@@ -932,7 +1027,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1039,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1052,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Standing) GetAttempt() uint64 {
@@ -1021,7 +1116,7 @@ type Amend struct {
 
 func (x *Amend) Reset() {
 	*x = Amend{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1128,7 @@ func (x *Amend) String() string {
 func (*Amend) ProtoMessage() {}
 
 func (x *Amend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1141,7 @@ func (x *Amend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amend.ProtoReflect.Descriptor instead.
 func (*Amend) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Amend) GetTxn() []byte {
@@ -1163,7 +1258,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1270,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1283,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Decide) GetAttempt() uint64 {
@@ -1230,7 +1325,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1337,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1350,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Push) GetAbove() uint64 {
@@ -1283,7 +1378,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1390,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1403,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fence) GetBeats() uint64 {
@@ -1336,7 +1431,7 @@ type PutChunk struct {
 
 func (x *PutChunk) Reset() {
 	*x = PutChunk{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1443,7 @@ func (x *PutChunk) String() string {
 func (*PutChunk) ProtoMessage() {}
 
 func (x *PutChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1456,7 @@ func (x *PutChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutChunk.ProtoReflect.Descriptor instead.
 func (*PutChunk) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PutChunk) GetHash() []byte {
@@ -1395,7 +1490,7 @@ type Touch struct {
 
 func (x *Touch) Reset() {
 	*x = Touch{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1502,7 @@ func (x *Touch) String() string {
 func (*Touch) ProtoMessage() {}
 
 func (x *Touch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1515,7 @@ func (x *Touch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Touch.ProtoReflect.Descriptor instead.
 func (*Touch) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Touch) GetHashes() [][]byte {
@@ -1437,6 +1532,59 @@ func (x *Touch) GetAt() uint64 {
 	return 0
 }
 
+// DropChunks deletes those of the chunks that were last touched below a timestamp.
+type DropChunks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hashes        [][]byte               `protobuf:"bytes,1,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	Below         uint64                 `protobuf:"varint,2,opt,name=below,proto3" json:"below,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropChunks) Reset() {
+	*x = DropChunks{}
+	mi := &file_internal_state_statepb_state_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropChunks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropChunks) ProtoMessage() {}
+
+func (x *DropChunks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_state_statepb_state_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropChunks.ProtoReflect.Descriptor instead.
+func (*DropChunks) Descriptor() ([]byte, []int) {
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *DropChunks) GetHashes() [][]byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *DropChunks) GetBelow() uint64 {
+	if x != nil {
+		return x.Below
+	}
+	return 0
+}
+
 type ChunkRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Size          uint32                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
@@ -1447,7 +1595,7 @@ type ChunkRecord struct {
 
 func (x *ChunkRecord) Reset() {
 	*x = ChunkRecord{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1607,7 @@ func (x *ChunkRecord) String() string {
 func (*ChunkRecord) ProtoMessage() {}
 
 func (x *ChunkRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1620,7 @@ func (x *ChunkRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRecord.ProtoReflect.Descriptor instead.
 func (*ChunkRecord) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChunkRecord) GetSize() uint32 {
@@ -1500,7 +1648,7 @@ type RaiseCeiling struct {
 
 func (x *RaiseCeiling) Reset() {
 	*x = RaiseCeiling{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1660,7 @@ func (x *RaiseCeiling) String() string {
 func (*RaiseCeiling) ProtoMessage() {}
 
 func (x *RaiseCeiling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1673,7 @@ func (x *RaiseCeiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseCeiling.ProtoReflect.Descriptor instead.
 func (*RaiseCeiling) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RaiseCeiling) GetFrom() uint64 {
@@ -1552,14 +1700,16 @@ type Member struct {
 	// Its disk is gone for good, and nobody will talk to it again.
 	Lost bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	// The index in the system shard's log at which this last changed.
-	Version       uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	// It is to hold no replica.
+	Draining      bool `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[20]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1721,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[20]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1734,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Member) GetId() uint32 {
@@ -1629,6 +1779,13 @@ func (x *Member) GetVersion() uint64 {
 	return 0
 }
 
+func (x *Member) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
 // A Descriptor says which keys a shard owns, and who its replicas are.
 type Descriptor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1649,7 +1806,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[21]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1818,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[21]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1831,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Descriptor) GetId() uint64 {
@@ -1739,7 +1896,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[22]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1908,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[22]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1921,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Map) GetVersion() uint64 {
@@ -1797,15 +1954,17 @@ func (x *Map) GetSettings() *api.Settings {
 
 // A Mark is a stored timestamp: a floor, or the oracle's ceiling.
 type Mark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	At            uint64                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	At    uint64                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	// Beside a floor: as in Collect.
+	Closed        uint64 `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[23]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1976,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[23]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,12 +1989,19 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Mark) GetAt() uint64 {
 	if x != nil {
 		return x.At
+	}
+	return 0
+}
+
+func (x *Mark) GetClosed() uint64 {
+	if x != nil {
+		return x.Closed
 	}
 	return 0
 }
@@ -1848,7 +2014,7 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"mews.state\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xbc\x03\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xa8\x04\n" +
 	"\aCommand\x12$\n" +
 	"\x04span\x18\x01 \x01(\v2\x10.mews.state.SpanR\x04span\x12/\n" +
 	"\aprepare\x18\x02 \x01(\v2\x13.mews.state.PrepareH\x00R\aprepare\x12/\n" +
@@ -1858,15 +2024,23 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x05touch\x18\x06 \x01(\v2\x11.mews.state.TouchH\x00R\x05touch\x12?\n" +
 	"\rraise_ceiling\x18\a \x01(\v2\x18.mews.state.RaiseCeilingH\x00R\fraiseCeiling\x12*\n" +
 	"\x05enrol\x18\b \x01(\v2\x12.mews.state.MemberH\x00R\x05enrol\x12+\n" +
-	"\apublish\x18\t \x01(\v2\x0f.mews.state.MapH\x00R\apublishB\x04\n" +
-	"\x02op\"\xdc\x01\n" +
+	"\apublish\x18\t \x01(\v2\x0f.mews.state.MapH\x00R\apublish\x12/\n" +
+	"\acollect\x18\n" +
+	" \x01(\v2\x13.mews.state.CollectH\x00R\acollect\x129\n" +
+	"\vdrop_chunks\x18\v \x01(\v2\x16.mews.state.DropChunksH\x00R\n" +
+	"dropChunksB\x04\n" +
+	"\x02op\"\xf0\x01\n" +
 	"\x06Result\x12\x18\n" +
 	"\ablocked\x18\x01 \x01(\bR\ablocked\x12/\n" +
 	"\tconflicts\x18\x02 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\x12-\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x13.mews.state.OutcomeR\aoutcome\x12\x14\n" +
 	"\x05sizes\x18\x04 \x03(\rR\x05sizes\x12\x16\n" +
 	"\x06raised\x18\x05 \x01(\bR\x06raised\x12*\n" +
-	"\x06member\x18\x06 \x01(\v2\x12.mews.state.MemberR\x06member\"\xe2\x01\n" +
+	"\x06member\x18\x06 \x01(\v2\x12.mews.state.MemberR\x06member\x12\x12\n" +
+	"\x04more\x18\a \x01(\bR\x04more\"7\n" +
+	"\aCollect\x12\x14\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x16\n" +
+	"\x06closed\x18\x02 \x01(\x04R\x06closed\"\xe2\x01\n" +
 	"\aVersion\x12!\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\r.mews.v1.KindR\x04kind\x12\x1e\n" +
 	"\n" +
@@ -1941,20 +2115,25 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x02at\x18\x03 \x01(\x04R\x02at\"/\n" +
 	"\x05Touch\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x04R\x02at\";\n" +
+	"\x02at\x18\x02 \x01(\x04R\x02at\":\n" +
+	"\n" +
+	"DropChunks\x12\x16\n" +
+	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12\x14\n" +
+	"\x05below\x18\x02 \x01(\x04R\x05below\";\n" +
 	"\vChunkRecord\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x18\n" +
 	"\atouched\x18\x02 \x01(\x04R\atouched\"2\n" +
 	"\fRaiseCeiling\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\"\x82\x01\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"\x9e\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04addr\x18\x04 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x04R\aversion\"\xcc\x01\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x1a\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\"\xcc\x01\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
@@ -1970,9 +2149,10 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
 	"\amembers\x18\x02 \x03(\v2\x12.mews.state.MemberR\amembers\x12.\n" +
 	"\x06shards\x18\x03 \x03(\v2\x16.mews.state.DescriptorR\x06shards\x12-\n" +
-	"\bsettings\x18\x04 \x01(\v2\x11.mews.v1.SettingsR\bsettings\"\x16\n" +
+	"\bsettings\x18\x04 \x01(\v2\x11.mews.v1.SettingsR\bsettings\".\n" +
 	"\x04Mark\x12\x0e\n" +
-	"\x02at\x18\x01 \x01(\x04R\x02atB6Z4github.com/kestrel-works/mews/internal/state/statepbb\x06proto3"
+	"\x02at\x18\x01 \x01(\x04R\x02at\x12\x16\n" +
+	"\x06closed\x18\x02 \x01(\x04R\x06closedB6Z4github.com/kestrel-works/mews/internal/state/statepbb\x06proto3"
 
 var (
 	file_internal_state_statepb_state_proto_rawDescOnce sync.Once
@@ -1986,69 +2166,73 @@ func file_internal_state_statepb_state_proto_rawDescGZIP() []byte {
 	return file_internal_state_statepb_state_proto_rawDescData
 }
 
-var file_internal_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_state_statepb_state_proto_goTypes = []any{
 	(*Span)(nil),           // 0: mews.state.Span
 	(*Command)(nil),        // 1: mews.state.Command
 	(*Result)(nil),         // 2: mews.state.Result
-	(*Version)(nil),        // 3: mews.state.Version
-	(*Attempt)(nil),        // 4: mews.state.Attempt
-	(*Write)(nil),          // 5: mews.state.Write
-	(*Prepare)(nil),        // 6: mews.state.Prepare
-	(*Resolve)(nil),        // 7: mews.state.Resolve
-	(*Changes)(nil),        // 8: mews.state.Changes
-	(*Guard)(nil),          // 9: mews.state.Guard
-	(*Outcome)(nil),        // 10: mews.state.Outcome
-	(*Standing)(nil),       // 11: mews.state.Standing
-	(*Amend)(nil),          // 12: mews.state.Amend
-	(*Decide)(nil),         // 13: mews.state.Decide
-	(*Push)(nil),           // 14: mews.state.Push
-	(*Fence)(nil),          // 15: mews.state.Fence
-	(*PutChunk)(nil),       // 16: mews.state.PutChunk
-	(*Touch)(nil),          // 17: mews.state.Touch
-	(*ChunkRecord)(nil),    // 18: mews.state.ChunkRecord
-	(*RaiseCeiling)(nil),   // 19: mews.state.RaiseCeiling
-	(*Member)(nil),         // 20: mews.state.Member
-	(*Descriptor)(nil),     // 21: mews.state.Descriptor
-	(*Map)(nil),            // 22: mews.state.Map
-	(*Mark)(nil),           // 23: mews.state.Mark
-	(*api.Conflict)(nil),   // 24: mews.v1.Conflict
-	(api.Kind)(0),          // 25: mews.v1.Kind
-	(api.Outcome_State)(0), // 26: mews.v1.Outcome.State
-	(*api.Settings)(nil),   // 27: mews.v1.Settings
+	(*Collect)(nil),        // 3: mews.state.Collect
+	(*Version)(nil),        // 4: mews.state.Version
+	(*Attempt)(nil),        // 5: mews.state.Attempt
+	(*Write)(nil),          // 6: mews.state.Write
+	(*Prepare)(nil),        // 7: mews.state.Prepare
+	(*Resolve)(nil),        // 8: mews.state.Resolve
+	(*Changes)(nil),        // 9: mews.state.Changes
+	(*Guard)(nil),          // 10: mews.state.Guard
+	(*Outcome)(nil),        // 11: mews.state.Outcome
+	(*Standing)(nil),       // 12: mews.state.Standing
+	(*Amend)(nil),          // 13: mews.state.Amend
+	(*Decide)(nil),         // 14: mews.state.Decide
+	(*Push)(nil),           // 15: mews.state.Push
+	(*Fence)(nil),          // 16: mews.state.Fence
+	(*PutChunk)(nil),       // 17: mews.state.PutChunk
+	(*Touch)(nil),          // 18: mews.state.Touch
+	(*DropChunks)(nil),     // 19: mews.state.DropChunks
+	(*ChunkRecord)(nil),    // 20: mews.state.ChunkRecord
+	(*RaiseCeiling)(nil),   // 21: mews.state.RaiseCeiling
+	(*Member)(nil),         // 22: mews.state.Member
+	(*Descriptor)(nil),     // 23: mews.state.Descriptor
+	(*Map)(nil),            // 24: mews.state.Map
+	(*Mark)(nil),           // 25: mews.state.Mark
+	(*api.Conflict)(nil),   // 26: mews.v1.Conflict
+	(api.Kind)(0),          // 27: mews.v1.Kind
+	(api.Outcome_State)(0), // 28: mews.v1.Outcome.State
+	(*api.Settings)(nil),   // 29: mews.v1.Settings
 }
 var file_internal_state_statepb_state_proto_depIdxs = []int32{
 	0,  // 0: mews.state.Command.span:type_name -> mews.state.Span
-	6,  // 1: mews.state.Command.prepare:type_name -> mews.state.Prepare
-	7,  // 2: mews.state.Command.resolve:type_name -> mews.state.Resolve
-	12, // 3: mews.state.Command.amend:type_name -> mews.state.Amend
-	16, // 4: mews.state.Command.put_chunk:type_name -> mews.state.PutChunk
-	17, // 5: mews.state.Command.touch:type_name -> mews.state.Touch
-	19, // 6: mews.state.Command.raise_ceiling:type_name -> mews.state.RaiseCeiling
-	20, // 7: mews.state.Command.enrol:type_name -> mews.state.Member
-	22, // 8: mews.state.Command.publish:type_name -> mews.state.Map
-	24, // 9: mews.state.Result.conflicts:type_name -> mews.v1.Conflict
-	10, // 10: mews.state.Result.outcome:type_name -> mews.state.Outcome
-	20, // 11: mews.state.Result.member:type_name -> mews.state.Member
-	25, // 12: mews.state.Version.kind:type_name -> mews.v1.Kind
-	3,  // 13: mews.state.Write.version:type_name -> mews.state.Version
-	4,  // 14: mews.state.Prepare.attempt:type_name -> mews.state.Attempt
-	5,  // 15: mews.state.Prepare.writes:type_name -> mews.state.Write
-	26, // 16: mews.state.Outcome.state:type_name -> mews.v1.Outcome.State
-	13, // 17: mews.state.Outcome.decision:type_name -> mews.state.Decide
-	11, // 18: mews.state.Outcome.standings:type_name -> mews.state.Standing
-	13, // 19: mews.state.Amend.decide:type_name -> mews.state.Decide
-	14, // 20: mews.state.Amend.push:type_name -> mews.state.Push
-	15, // 21: mews.state.Amend.fence:type_name -> mews.state.Fence
-	0,  // 22: mews.state.Descriptor.span:type_name -> mews.state.Span
-	20, // 23: mews.state.Map.members:type_name -> mews.state.Member
-	21, // 24: mews.state.Map.shards:type_name -> mews.state.Descriptor
-	27, // 25: mews.state.Map.settings:type_name -> mews.v1.Settings
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	7,  // 1: mews.state.Command.prepare:type_name -> mews.state.Prepare
+	8,  // 2: mews.state.Command.resolve:type_name -> mews.state.Resolve
+	13, // 3: mews.state.Command.amend:type_name -> mews.state.Amend
+	17, // 4: mews.state.Command.put_chunk:type_name -> mews.state.PutChunk
+	18, // 5: mews.state.Command.touch:type_name -> mews.state.Touch
+	21, // 6: mews.state.Command.raise_ceiling:type_name -> mews.state.RaiseCeiling
+	22, // 7: mews.state.Command.enrol:type_name -> mews.state.Member
+	24, // 8: mews.state.Command.publish:type_name -> mews.state.Map
+	3,  // 9: mews.state.Command.collect:type_name -> mews.state.Collect
+	19, // 10: mews.state.Command.drop_chunks:type_name -> mews.state.DropChunks
+	26, // 11: mews.state.Result.conflicts:type_name -> mews.v1.Conflict
+	11, // 12: mews.state.Result.outcome:type_name -> mews.state.Outcome
+	22, // 13: mews.state.Result.member:type_name -> mews.state.Member
+	27, // 14: mews.state.Version.kind:type_name -> mews.v1.Kind
+	4,  // 15: mews.state.Write.version:type_name -> mews.state.Version
+	5,  // 16: mews.state.Prepare.attempt:type_name -> mews.state.Attempt
+	6,  // 17: mews.state.Prepare.writes:type_name -> mews.state.Write
+	28, // 18: mews.state.Outcome.state:type_name -> mews.v1.Outcome.State
+	14, // 19: mews.state.Outcome.decision:type_name -> mews.state.Decide
+	12, // 20: mews.state.Outcome.standings:type_name -> mews.state.Standing
+	14, // 21: mews.state.Amend.decide:type_name -> mews.state.Decide
+	15, // 22: mews.state.Amend.push:type_name -> mews.state.Push
+	16, // 23: mews.state.Amend.fence:type_name -> mews.state.Fence
+	0,  // 24: mews.state.Descriptor.span:type_name -> mews.state.Span
+	22, // 25: mews.state.Map.members:type_name -> mews.state.Member
+	23, // 26: mews.state.Map.shards:type_name -> mews.state.Descriptor
+	29, // 27: mews.state.Map.settings:type_name -> mews.v1.Settings
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_state_statepb_state_proto_init() }
@@ -2065,8 +2249,10 @@ func file_internal_state_statepb_state_proto_init() {
 		(*Command_RaiseCeiling)(nil),
 		(*Command_Enrol)(nil),
 		(*Command_Publish)(nil),
+		(*Command_Collect)(nil),
+		(*Command_DropChunks)(nil),
 	}
-	file_internal_state_statepb_state_proto_msgTypes[12].OneofWrappers = []any{
+	file_internal_state_statepb_state_proto_msgTypes[13].OneofWrappers = []any{
 		(*Amend_Decide)(nil),
 		(*Amend_Abort)(nil),
 		(*Amend_Push)(nil),
@@ -2079,7 +2265,7 @@ func file_internal_state_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_state_statepb_state_proto_rawDesc), len(file_internal_state_statepb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,167 @@
+package admission
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A gate bounds the weight of the requests that are running, and of those that wait.
+// The next to go in is always from the client that has the least running, so one
+// that floods it waits mostly behind itself.
+type gate struct {
+	least, most, maxWaiting int
+	// crowded, if set, says that the capacity should shrink. Otherwise it grows while anyone waits.
+	crowded func() bool
+
+	mu                         sync.Mutex
+	capacity, running, waiting int
+	clients                    map[any]*client
+	queued                     []*client // those with waiters, in turn
+	adjusting                  bool
+}
+
+type ticket struct {
+	client               any
+	weight               int
+	patience, retryAfter time.Duration
+}
+
+type client struct {
+	running int
+	queue   []*waiter
+}
+
+type waiter struct {
+	weight  int
+	since   time.Time
+	entered chan struct{}
+}
+
+func newGate(least, most, maxWaiting int, crowded func() bool) *gate {
+	return &gate{least: least, most: most, maxWaiting: maxWaiting, crowded: crowded, capacity: least, clients: map[any]*client{}}
+}
+
+func (g *gate) enter(ctx context.Context, t ticket) (leave func(), err error) {
+	t.weight = min(t.weight, g.least) // the largest runs alone
+	g.mu.Lock()
+	c := g.clients[t.client]
+	if c == nil {
+		c = new(client)
+		g.clients[t.client] = c
+	}
+	leave = func() { g.update(t.client, c, func() { g.run(c, -t.weight) }) }
+	if len(g.queued) == 0 && g.running+t.weight <= g.capacity {
+		g.run(c, t.weight)
+		if g.running > g.least {
+			g.keepAdjusting()
+		}
+		g.mu.Unlock()
+		return leave, nil
+	}
+	w := g.enqueue(c, t)
+	g.mu.Unlock()
+	if w != nil {
+		select {
+		case <-w.entered:
+			return leave, nil
+		case <-time.After(t.patience):
+		case <-ctx.Done():
+		}
+	}
+	entered := false
+	g.update(t.client, c, func() { entered = w != nil && !g.dequeue(c, w) })
+	if entered {
+		return leave, nil
+	}
+	return nil, &workspace.Error{Kind: workspace.Overloaded, Message: "the node is overloaded; try again shortly", RetryAfter: t.retryAfter}
+}
+
+// enqueue returns nil for a request that would wait too long, or has no room to.
+// Half the room is kept for clients that have no other request waiting.
+func (g *gate) enqueue(c *client, t ticket) *waiter {
+	now := time.Now()
+	if g.waiting+t.weight > g.maxWaiting || len(c.queue) > 0 && (g.waiting > g.maxWaiting/2 || now.Sub(c.queue[0].since) > t.patience) {
+		return nil
+	}
+	w := &waiter{t.weight, now, make(chan struct{})}
+	if c.queue, g.waiting = append(c.queue, w), g.waiting+w.weight; len(c.queue) == 1 {
+		g.queued = append(g.queued, c)
+	}
+	g.keepAdjusting()
+	return w
+}
+
+func (g *gate) keepAdjusting() {
+	if g.crowded != nil && !g.adjusting {
+		g.adjusting = true
+		go g.adjust()
+	}
+}
+
+// dequeue reports whether w was still waiting.
+func (g *gate) dequeue(c *client, w *waiter) bool {
+	i := slices.Index(c.queue, w)
+	if i < 0 {
+		return false
+	} else if i == 0 {
+		c.queue = c.queue[1:]
+	} else {
+		c.queue = slices.Delete(c.queue, i, i+1)
+	}
+	g.waiting -= w.weight
+	if g.queued = slices.DeleteFunc(g.queued, func(other *client) bool { return other == c }); len(c.queue) > 0 {
+		g.queued = append(g.queued, c)
+	}
+	return true
+}
+
+func (g *gate) run(c *client, weight int) { g.running, c.running = g.running+weight, c.running+weight }
+
+// update makes a change, and then lets in whoever now fits.
+func (g *gate) update(name any, c *client, change func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	change()
+	g.admit()
+	if c.running == 0 && len(c.queue) == 0 && g.clients[name] == c {
+		delete(g.clients, name)
+	}
+}
+
+func (g *gate) admit() {
+	for len(g.queued) > 0 {
+		c := slices.MinFunc(g.queued, func(a, b *client) int { return a.running - b.running })
+		w := c.queue[0]
+		if g.running+w.weight > g.capacity {
+			return
+		}
+		g.dequeue(c, w)
+		g.run(c, w.weight)
+		close(w.entered)
+	}
+}
+
+// adjust runs while the gate is busy. Requests that are only waiting for another node
+// use no CPU, so then the gate opens wider, up to what memory allows.
+func (g *gate) adjust() {
+	for more := true; more; {
+		crowded := g.crowded()
+		g.mu.Lock()
+		if step := max(g.capacity/8, 1); crowded {
+			g.capacity = max(g.capacity-step, g.least)
+		} else if len(g.queued) > 0 {
+			g.capacity = min(g.capacity+step, g.most)
+		}
+		g.admit()
+		more = len(g.queued) > 0 || g.running > g.least
+		g.adjusting = more
+		g.mu.Unlock()
+		if more {
+			time.Sleep(2 * time.Millisecond)
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package membership
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/placement"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// named returns a copy of a member's record, to be changed.
+func (s *Service) named(name string) (*statepb.Member, error) {
+	if m := s.Directory.Named(name); m != nil {
+		return m.Edit(), nil
+	}
+	return nil, workspace.Errorf(workspace.NotExist, "no node is named %q; see mews status", name)
+}
+
+// surveyed is a member, and the cluster around it, as they are now.
+func (s *Service) surveyed(ctx context.Context, m *statepb.Member) (*placement.Cluster, *placement.Node, error) {
+	c, err := s.Survey(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	return c, c.Nodes[slices.IndexFunc(c.Nodes, func(n *placement.Node) bool { return n.Id == m.Id })], nil
+}
+
+// Drain implements api.AdminServer.
+func (s *Service) Drain(ctx context.Context, r *api.DrainRequest) (*api.DrainResponse, error) {
+	s.refresh(ctx)
+	m, err := s.named(r.Node)
+	if err != nil || m.Lost {
+		return &api.DrainResponse{}, err
+	}
+	if m.Draining = !r.Cancel; m.Draining {
+		c, n, err := s.surveyed(ctx, m)
+		if err != nil {
+			return nil, err
+		} else if !c.CanSpare(n) {
+			return nil, workspace.Errorf(workspace.Invalid, "the replicas of node %s would have nowhere to go; first add a node in zone %s", m.Name, m.Zone)
+		}
+	}
+	_, err = s.enrol(ctx, m)
+	return &api.DrainResponse{}, err
+}
+
+// Remove implements api.AdminServer.
+func (s *Service) Remove(ctx context.Context, r *api.RemoveRequest) (*api.RemoveResponse, error) {
+	s.refresh(ctx)
+	m, err := s.named(r.Node)
+	if err != nil || m.Lost {
+		return &api.RemoveResponse{}, err
+	}
+	_, n, err := s.surveyed(ctx, m)
+	if err != nil {
+		return nil, err
+	} else if !m.Draining || len(n.Shards) > 0 || n.Status.Replicas > 0 {
+		return nil, workspace.Errorf(workspace.NotEmpty, "node %[1]s may still hold replicas; first run: mews node drain %[1]s", m.Name)
+	}
+	m.Lost = true
+	_, err = s.enrol(ctx, m)
+	return &api.RemoveResponse{}, err
+}
+
+// DeclareLost implements api.AdminServer. It tells each node directly, because
+// the system shard may be one of those that are waiting for the lost node.
+func (s *Service) DeclareLost(ctx context.Context, r *api.DeclareLostRequest) (*api.DeclareLostResponse, error) {
+	m, err := s.named(r.Node)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.describe(ctx, m, &peerpb.DescribeRequest{}); err == nil && !m.Lost {
+		return nil, workspace.Errorf(workspace.Invalid, "node %[1]s is up, so it is not lost; to take it out, run: mews node remove %[1]s", m.Name)
+	}
+	s.describeAll(ctx, s.Directory.Members(), &peerpb.DescribeRequest{Lost: m.Id})
+	_, err = s.enrol(ctx, lost(m))
+	return &api.DeclareLostResponse{}, err
+}
+
+func lost(m *statepb.Member) *statepb.Member {
+	m = m.Edit()
+	m.Lost = true
+	return m
+}

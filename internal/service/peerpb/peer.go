@@ -1,0 +1,11 @@
+// Package peerpb is what nodes ask of each other, apart from replication.
+package peerpb
+
+// Sheddable reports whether r is a read, which an overloaded node refuses before anything else.
+func (r *Request) Sheddable() bool {
+	switch r.Op.(type) {
+	case *Request_Get, *Request_Scan, *Request_GetChunk:
+		return true
+	}
+	return false
+}

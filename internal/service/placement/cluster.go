@@ -1,0 +1,224 @@
+// Package placement decides where shards are cut, and which nodes hold them.
+// It only decides: it is given a picture of the cluster, and returns what to do.
+//
+// Safety comes before balance. No zone is given a majority of a shard while
+// there are zones enough, even if that leaves a dead replica unreplaced: the
+// shard would no longer outlive the loss of that zone.
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/directory"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+// A Cluster is one picture of the nodes and the shards. Planning changes it, as if the plans had been carried out.
+type Cluster struct {
+	Nodes    []*Node
+	Shards   []*Shard
+	replicas int
+	zones    int // that have a node which is not leaving, up or not
+}
+
+// A Node is a member, with the shards of which it is a voter.
+type Node struct {
+	*statepb.Member
+	Status *api.NodeStatus
+	Up     bool
+	// Dead is for the caller to set, on a node that has been down for too long to wait for.
+	Dead   bool
+	Shards []*Shard
+
+	held     usage
+	leads    int
+	awaited  int // by restarted replicas
+	incoming int // replicas on their way
+}
+
+// A Shard is what its replicas have said of it.
+type Shard struct {
+	Id, Generation uint64
+	Span           keys.Span
+	Nodes          []*Node
+	// Leader is nil if none has been heard from.
+	Leader  *Node
+	Healthy int
+	Bytes   float64
+	// Load is that of the busiest replica.
+	Load                    float64
+	bytesMiddle, loadMiddle keys.Key
+
+	// Busy: it is being changed, so it is left alone.
+	Busy bool
+	// Resting is for the caller to set, on a shard whose load has yet to settle after a change.
+	Resting  bool
+	measured bool
+	// knowing counts the replicas that have applied its latest change. Until all
+	// have, they still count on the voters that it replaced.
+	knowing int
+}
+
+// Survey puts together what each of members has said, which is nil if it did not answer.
+func Survey(settings *api.Settings, members []*statepb.Member, said []*peerpb.Description, routes []*directory.Route) *Cluster {
+	c := &Cluster{replicas: int(settings.GetReplicas())}
+	nodes, shards := map[statepb.NodeID]*Node{}, map[uint64]*Shard{}
+	for i, m := range members {
+		n := &Node{Member: m, Up: said[i] != nil, Status: cmp.Or(said[i].GetStatus(), new(api.NodeStatus))}
+		n.Status.Name, n.Status.Zone, n.Status.Addr, n.Status.Lost, n.Status.Draining = m.Name, m.Zone, m.Addr, m.Lost, m.Draining
+		c.Nodes, nodes[m.Id] = append(c.Nodes, n), n
+	}
+	c.countZones()
+	for _, route := range routes {
+		d := route.Shard
+		s := &Shard{Id: d.Id, Span: route.Span, Generation: d.Generation, Busy: len(d.Learners)+len(d.Outgoing) > 0 || route.Span != d.Span.Keys()}
+		for _, voter := range d.Voters {
+			if n := nodes[statepb.NodeOf(voter)]; n != nil {
+				s.Nodes = append(s.Nodes, n)
+			}
+		}
+		c.Shards, shards[d.Id] = append(c.Shards, s), s
+	}
+	for i, n := range c.Nodes {
+		for _, r := range said[i].GetReplicas() {
+			n.hear(r, shards[r.Shard.Id])
+			for _, id := range r.Awaits {
+				cmp.Or(nodes[id], new(Node)).awaited++
+			}
+		}
+	}
+	for _, s := range c.Shards {
+		s.settle(s.Nodes, s.Leader)
+	}
+	return c
+}
+
+func (n *Node) hear(r *peerpb.ReplicaStatus, s *Shard) {
+	n.Status.Replicas++
+	n.Status.Bytes += r.Bytes
+	n.Status.Load += float64(r.Load)
+	if s == nil || !slices.Contains(s.Nodes, n) {
+		return
+	}
+	if r.Shard.Generation == s.Generation && len(r.Shard.Outgoing) == 0 {
+		s.knowing++
+	}
+	if load := float64(r.Load); load > s.Load {
+		s.Load, s.loadMiddle = load, keys.Key(r.LoadMiddle)
+	}
+	if r.Leads && int(r.Healthy) > s.Healthy {
+		n.Status.Leaders++
+		s.Leader, s.Healthy = n, int(r.Healthy)
+		s.measured, s.Bytes, s.bytesMiddle = r.Measured, float64(r.Bytes), keys.Key(r.BytesMiddle)
+	}
+}
+
+func (c *Cluster) countZones() {
+	zones := map[string]bool{}
+	for _, n := range c.Nodes {
+		if !n.leaving() {
+			zones[n.Zone] = true
+		}
+	}
+	c.zones = len(zones)
+}
+
+// settle records that s is on nodes, and nowhere else.
+func (s *Shard) settle(nodes []*Node, leader *Node) {
+	s.Nodes, s.Leader = nodes, leader
+	for _, n := range nodes {
+		n.Shards, n.held = append(n.Shards, s), n.held.plus(s.usage(), 1)
+	}
+	if leader != nil {
+		leader.leads++
+	}
+}
+
+func (s *Shard) unsettle() {
+	for _, n := range s.Nodes {
+		n.Shards, n.held = slices.DeleteFunc(n.Shards, func(t *Shard) bool { return t == s }), n.held.plus(s.usage(), -1)
+	}
+	if s.Leader != nil {
+		s.Leader.leads--
+	}
+}
+
+// Only takes the other shards out of the picture.
+func (c *Cluster) Only(keep func(*Shard) bool) *Cluster {
+	c.Shards = slices.DeleteFunc(c.Shards, func(s *Shard) bool {
+		if !keep(s) {
+			s.unsettle()
+		}
+		return !keep(s)
+	})
+	return c
+}
+
+func (n *Node) leaving() bool { return n.Lost || n.Draining }
+
+// open reports whether n may be given a replica.
+func (n *Node) open() bool { return n.Up && !n.leaving() }
+
+// wanted is how many replicas a shard should have, and the most that one zone may.
+func (c *Cluster) wanted(span keys.Span) (replicas, perZone int) {
+	limit := func(replicas int) int { return (replicas + c.zones - 1) / max(c.zones, 1) }
+	if span == keys.System && c.room(max(limit(5), 2)) >= 5 {
+		return 5, max(limit(5), 2)
+	}
+	perZone = limit(c.replicas)
+	if c.replicas == 5 {
+		perZone = max(perZone, 2)
+	}
+	return min(c.replicas, c.room(perZone)), perZone
+}
+
+// room is how many replicas of one shard the nodes that are staying could hold.
+func (c *Cluster) room(perZone int) (room int) {
+	inZone := map[string]int{}
+	for _, n := range c.Nodes {
+		if !n.leaving() && inZone[n.Zone] < perZone {
+			inZone[n.Zone]++
+			room++
+		}
+	}
+	return room
+}
+
+// Whole reports whether a shard has all its replicas, and all are up to date.
+func (c *Cluster) Whole(s *Shard) bool {
+	replicas, _ := c.wanted(keys.Tree)
+	return min(s.Healthy, s.knowing) >= max(replicas, len(s.Nodes))
+}
+
+// CanSpare reports whether every shard could be as safe without n as it is with it.
+func (c *Cluster) CanSpare(n *Node) bool {
+	without := &Cluster{Nodes: slices.DeleteFunc(slices.Clone(c.Nodes), func(m *Node) bool { return m == n }), replicas: c.replicas}
+	without.countZones()
+	replicas, perZone := c.wanted(keys.Tree)
+	return without.room(perZone) >= max(replicas, 1)
+}
+
+// Advice is what needs a person.
+func (c *Cluster) Advice() (advice []string) {
+	for _, n := range c.Nodes {
+		switch {
+		case n.Lost:
+		case n.awaited > 0 && !n.Up:
+			advice = append(advice, fmt.Sprintf(
+				"%d restarted replicas cannot take part until they hear from %[2]s. Bring it back, or if its disk is gone for good: mews node lost %[2]s",
+				n.awaited, n.Name))
+		case !n.Up && len(n.Shards) > 0 && !slices.ContainsFunc(c.Nodes, func(m *Node) bool { return m.open() && m.Zone == n.Zone }) && c.zones <= c.replicas:
+			advice = append(advice, fmt.Sprintf(
+				"%s is down, and its replicas cannot be rebuilt, because no node in zone %s is up. Bring it back, or start another there.", n.Name, n.Zone))
+		}
+	}
+	if c.zones < 3 {
+		advice = append(advice, fmt.Sprintf("The nodes are in %d zones, so the loss of one can stop the cluster. Start nodes in three.", c.zones))
+	}
+	return advice
+}

@@ -1,0 +1,202 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+// An Order is one thing to do to one shard: split it, or else move it.
+type Order struct {
+	Shard   uint64
+	Start   keys.Key
+	SplitAt keys.Key
+	// Nodes is where its voters are to be, the leader's first.
+	Nodes []statepb.NodeID
+	Why   string
+}
+
+// These bound what is under way at once, so that agents do not notice it.
+const (
+	maxIncoming = 2 // replicas being copied to one node
+	maxSplits   = 16
+	maxBalances = 32
+)
+
+// Assume changes the picture as if an order that is under way had been carried
+// out. It returns false if that is now unlikely: a node that it needs is down.
+func (c *Cluster) Assume(o Order) bool {
+	i := slices.IndexFunc(c.Shards, func(s *Shard) bool { return s.Id == o.Shard })
+	if i < 0 {
+		return false
+	}
+	s := c.Shards[i]
+	s.Busy = true
+	var nodes []*Node
+	for _, id := range o.Nodes {
+		n := c.Nodes[slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Id == id })]
+		if !n.Up && (id == o.Nodes[0] || !slices.Contains(s.Nodes, n)) {
+			return false
+		}
+		nodes = append(nodes, n)
+	}
+	if len(nodes) > 0 {
+		s.move(nodes, "")
+	}
+	return true
+}
+
+// move returns the order that puts s on nodes, and counts it as done.
+func (s *Shard) move(nodes []*Node, why string) Order {
+	order := Order{Shard: s.Id, Start: s.Span.Start, Why: why}
+	for _, n := range nodes {
+		if order.Nodes = append(order.Nodes, n.Id); !slices.Contains(s.Nodes, n) {
+			n.incoming++
+		}
+	}
+	s.unsettle()
+	s.settle(nodes, nodes[0])
+	s.Busy = true
+	return order
+}
+
+// Plan is what to start now, the most urgent first.
+func (c *Cluster) Plan() []Order {
+	return slices.Concat(c.repairs(), c.splits(), c.balances(), c.handOvers())
+}
+
+// Place picks the nodes for a new, empty shard, the leader's first.
+func (c *Cluster) Place(span keys.Span) []statepb.NodeID {
+	s := &Shard{Span: span}
+	c.Shards = append(c.Shards, s)
+	nodes := c.fill(s, nil, func(a, b *Node) int { return cmp.Compare(len(a.Shards), len(b.Shards)) })
+	slices.SortStableFunc(nodes, func(a, b *Node) int { return cmp.Compare(a.leads, b.leads) })
+	return s.move(nodes, "").Nodes
+}
+
+// fill adds to nodes until s has all that it wants, or the zones allow no more.
+func (c *Cluster) fill(s *Shard, nodes []*Node, better func(a, b *Node) int) []*Node {
+	replicas, perZone := c.wanted(s.Span)
+	for len(nodes) < replicas {
+		candidates := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool {
+			return !n.open() || slices.Contains(nodes, n) || inZone(nodes, n.Zone) >= perZone
+		})
+		if len(candidates) == 0 {
+			break
+		}
+		nodes = append(nodes, slices.MinFunc(candidates, func(a, b *Node) int {
+			return cmp.Or(cmp.Compare(inZone(nodes, a.Zone), inZone(nodes, b.Zone)), better(a, b))
+		}))
+	}
+	return nodes
+}
+
+func inZone(nodes []*Node, zone string) (count int) {
+	for _, n := range nodes {
+		if n.Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// repairs replaces the voters that are dead, leaving or crowded into a zone, and adds those that are missing.
+func (c *Cluster) repairs() (orders []Order) {
+	scale := c.scale()
+	weakestFirst := slices.SortedStableFunc(slices.Values(c.Shards), func(a, b *Shard) int { return cmp.Compare(a.Healthy, b.Healthy) })
+	for _, s := range weakestFirst {
+		if s.Busy || s.Healthy <= len(s.Nodes)/2 {
+			continue
+		}
+		replicas, perZone := c.wanted(s.Span)
+		var kept, unwanted []*Node
+		for _, n := range s.byWorth() {
+			if n.Dead || n.leaving() || inZone(kept, n.Zone) >= perZone || len(kept) >= replicas {
+				unwanted = append(unwanted, n)
+			} else {
+				kept = append(kept, n)
+			}
+		}
+		if len(unwanted) == 0 && len(kept) == replicas {
+			continue
+		}
+		nodes := c.fill(s, kept, func(a, b *Node) int {
+			return cmp.Or(cmp.Compare(a.incoming/maxIncoming, b.incoming/maxIncoming), cmp.Compare(scale.gain(a, s), scale.gain(b, s)))
+		})
+		if slices.ContainsFunc(nodes[len(kept):], func(n *Node) bool { return n.incoming >= maxIncoming }) {
+			continue
+		}
+		// A voter that nothing can replace stays: it may yet come back, and fewer would be no safer.
+		for _, n := range unwanted {
+			if len(nodes) < min(len(s.Nodes), max(replicas, c.replicas)) {
+				nodes = append(nodes, n)
+			}
+		}
+		changed := len(nodes) != len(s.Nodes) || slices.ContainsFunc(nodes, func(n *Node) bool { return !slices.Contains(s.Nodes, n) })
+		if changed && nodes[0].Up {
+			orders = append(orders, s.move(nodes, "repair"))
+		}
+	}
+	return orders
+}
+
+// byWorth is the shard's nodes, with its leader first and those that are down last.
+func (s *Shard) byWorth() []*Node {
+	rank := func(n *Node) int {
+		if n == s.Leader {
+			return 0
+		} else if n.Up {
+			return 1
+		}
+		return 2
+	}
+	return slices.SortedStableFunc(slices.Values(s.Nodes), func(a, b *Node) int { return cmp.Compare(rank(a), rank(b)) })
+}
+
+// splits cuts each shard that is too much of a node's share to be dealt out evenly.
+// Shards never merge, so there is a least size and load worth cutting, and a most to a node.
+func (c *Cluster) splits() (orders []Order) {
+	const (
+		shardsPerShare          = 8
+		leastBytes, mostBytes   = 4 << 20, 256 << 20
+		mostTreeBytes           = 128 << 20
+		leastLoad, mostReplicas = 200, 500
+	)
+	share := c.mean()
+	for _, s := range c.Shards {
+		if s.Busy || !s.measured || !c.Whole(s) || len(orders) == maxSplits {
+			continue
+		}
+		limit := float64(mostBytes)
+		if keys.Tree.Covers(s.Span) {
+			limit = mostTreeBytes
+		}
+		order := Order{Shard: s.Id, Start: s.Span.Start}
+		switch {
+		case s.Bytes > min(max(share.bytes/shardsPerShare, leastBytes), limit) && s.bytesMiddle != "":
+			order.SplitAt, order.Why = s.bytesMiddle, "size"
+		case s.Load > max(share.load/shardsPerShare, leastLoad) && !s.Resting && share.replicas < mostReplicas:
+			order.SplitAt, order.Why = s.loadMiddle, "load"
+		}
+		if order.SplitAt > s.Span.Start && order.SplitAt < s.Span.End {
+			orders, s.Busy = append(orders, order), true
+		}
+	}
+	return orders
+}
+
+// handOvers evens out the leaders. The system shard's stays put, since all commits pause while it moves.
+func (c *Cluster) handOvers() (orders []Order) {
+	for _, s := range c.Shards {
+		if s.Busy || !c.Whole(s) || s.Span == keys.System || len(orders) == maxBalances {
+			continue
+		}
+		nodes := slices.SortedStableFunc(slices.Values(s.Nodes), func(a, b *Node) int { return cmp.Compare(a.leads, b.leads) })
+		if nodes[0].open() && nodes[0].leads+2 <= s.Leader.leads {
+			orders = append(orders, s.move(nodes, "leader"))
+		}
+	}
+	return orders
+}

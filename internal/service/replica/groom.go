@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/shard"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Groom keeps the data of this node's replicas in shape, until ctx ends: it
+// measures them, collects their old versions, and gives the space back.
+func (s *Server) Groom(ctx context.Context) {
+	var chores sync.WaitGroup
+	defer chores.Wait()
+	retention := s.router.Directory.Retention()
+	chores.Go(func() { s.every(ctx, time.Second, s.measure) })
+	chores.Go(func() { s.every(ctx, min(max(retention/32, 250*time.Millisecond), 10*time.Second), s.collect) })
+	chores.Go(func() { s.every(ctx, 2*time.Second, s.compact) })
+	chores.Go(func() { s.watchBacklog(ctx) })
+}
+
+// every does a chore for each replica in turn, and again after a pause.
+func (s *Server) every(ctx context.Context, pause time.Duration, chore func(context.Context, replica) error) {
+	for ticker := time.NewTicker(pause); ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		for _, g := range s.host.Groups() {
+			if r, ok := replicaOf(g); ok && ctx.Err() == nil {
+				if err := chore(ctx, r); err != nil {
+					s.log.Debug("left for the next round", "shard", g.Descriptor().Id, "err", err)
+				}
+			}
+		}
+	}
+}
+
+// measure scans a shard only once a tenth of it has changed, so that it costs a fixed share of the writes.
+func (s *Server) measure(_ context.Context, r replica) error {
+	g, span := &r.gauge, r.View().Span
+	g.tick()
+	changed := r.Written.Load() + r.Freed.Load()
+	if span == g.measured && changed-g.changed <= g.bytes/10+4<<10 { // only this goroutine writes these
+		return nil
+	}
+	bytes, middle, err := r.Measure()
+	if err == nil {
+		g.changed = changed
+		g.resized(span, bytes, middle)
+	}
+	return err
+}
+
+// collect is the leader's to start. A shard that has no garbage logs nothing, and stays quiet.
+func (s *Server) collect(ctx context.Context, r replica) error {
+	span := r.View().Span
+	if !r.group.Leads() || span.Empty() || !keys.Tree.Covers(span) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	floor := s.clock.Floor(s.router.Directory.Retention())
+	for more, err := r.HasGarbage(floor); ; {
+		if !more || err != nil {
+			return err
+		}
+		var result *statepb.Result
+		result, err = r.propose(ctx, &statepb.Command{Span: statepb.FromSpan(span), Op: &statepb.Command_Collect{Collect: &statepb.Collect{Floor: uint64(floor)}}})
+		more = result.GetMore()
+	}
+}
+
+// compact does not leave deleted data for Pebble to come across, which on a
+// quiet store it never would. It waits until there is half as much as is live.
+func (s *Server) compact(ctx context.Context, r replica) error {
+	const least = 4 << 20
+	freed, span := r.Freed.Load(), r.View().Span
+	if span.Empty() || freed-r.gauge.compacted < max(least, r.gauge.size()/2) {
+		return nil
+	}
+	r.gauge.compacted = freed
+	for _, e := range keys.Extents(r.group.Descriptor().Shard(), span) {
+		if err := s.host.DB.Compact(ctx, e.Start, e.End, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Server) watchBacklog(ctx context.Context) {
+	const deepest = 12 // files that a read may have to look in, above the sorted levels
+	for ticker := time.NewTicker(time.Second); ; {
+		select {
+		case <-ticker.C:
+			s.backlogged.Store(s.host.DB.Metrics().Levels[0].Sublevels > deepest)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// census catches up first, and takes the floor last: see the steward's sweep.
+func (s *Server) census(ctx context.Context, r replica, span keys.Span, c *peerpb.Census) (_ *peerpb.Response, err error) {
+	if err := r.group.CatchUp(ctx); err != nil {
+		return nil, err
+	}
+	response := &peerpb.Response{OldestIntent: uint64(r.View().OldestIntent())}
+	var next keys.Key
+	switch {
+	case keys.Tree.Covers(span):
+		response.Hashes, next, err = r.ChunksNamed(span)
+	case keys.Chunks.Covers(span):
+		response.Hashes, next, err = r.ChunksUntouched(span, workspace.Timestamp(c.GetBelow()))
+	default:
+		return nil, errMalformed
+	}
+	view := r.View()
+	if !view.Span.Covers(span) {
+		return nil, shard.ErrNotOwned
+	}
+	response.Next, response.Floor = []byte(next), uint64(view.Floor)
+	return response, err
+}

@@ -1,0 +1,164 @@
+// Package steward runs the cluster, so that nobody has to: it splits, moves and
+// repairs shards, and sweeps away the chunks and outcomes that nothing needs.
+//
+// Every node has a steward, and the one beside the system shard's leader is in
+// office. It remembers nothing that matters, and all that it does is safe to do
+// twice, so it is no harm if two believe themselves in office for a while.
+package steward
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/kestrel-works/mews/internal/service/oracle"
+	"github.com/kestrel-works/mews/internal/service/placement"
+	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+// A Steward needs all its fields set.
+type Steward struct {
+	Router   *router.Router
+	Clock    *oracle.Clock
+	InOffice func() bool
+	Survey   func(context.Context) (*placement.Cluster, error)
+	Log      *slog.Logger
+}
+
+const (
+	roundInterval = time.Second
+	// rest is how long a shard's load takes to settle after it has been split or moved.
+	rest         = 20 * time.Second
+	orderTimeout = 10 * time.Minute
+)
+
+// Run works whenever this node is in office, until ctx ends.
+func (s *Steward) Run(ctx context.Context) {
+	for sleep(ctx, roundInterval) {
+		if s.InOffice() {
+			s.serveTerm(ctx)
+		}
+	}
+}
+
+// A term is one stretch in office.
+type term struct {
+	*Steward
+	work      sync.WaitGroup
+	downSince map[statepb.NodeID]time.Time
+	changed   map[uint64]change
+
+	mu       sync.Mutex
+	underWay map[uint64]*errand
+}
+
+// A change is when a shard was first seen as it now is.
+type change struct {
+	generation uint64
+	at         time.Time
+}
+
+type errand struct {
+	placement.Order
+	cancel context.CancelFunc
+}
+
+func (s *Steward) serveTerm(ctx context.Context) {
+	t := &term{Steward: s, downSince: map[statepb.NodeID]time.Time{}, changed: map[uint64]change{}, underWay: map[uint64]*errand{}}
+	ctx, cancel := context.WithCancel(ctx)
+	defer t.work.Wait()
+	defer cancel()
+	t.work.Go(func() { s.sweepForever(ctx) })
+	for s.InOffice() {
+		began := time.Now()
+		t.round(ctx)
+		if !sleep(ctx, max(roundInterval, 4*time.Since(began)/3)) {
+			return
+		}
+	}
+}
+
+func (t *term) round(ctx context.Context) {
+	// A steward that has been cut off would take everyone else for dead. This also keeps cluster time moving.
+	soon, cancel := context.WithTimeout(ctx, 2*roundInterval)
+	_, err := t.Clock.Now(soon)
+	cancel()
+	if err != nil {
+		return
+	}
+	t.mu.Lock()
+	var underWay []*errand // taken first, so that one which ends during the survey still counts
+	for _, e := range t.underWay {
+		underWay = append(underWay, e)
+	}
+	t.mu.Unlock()
+	cluster, err := t.Survey(ctx)
+	if err != nil {
+		return
+	}
+	t.recall(cluster)
+	for _, e := range underWay {
+		if !cluster.Assume(e.Order) {
+			e.cancel()
+		}
+	}
+	for _, order := range cluster.Plan() {
+		t.start(ctx, order)
+	}
+}
+
+// recall adds to the picture what only time can tell.
+func (t *term) recall(c *placement.Cluster) {
+	now, repairAfter := time.Now(), time.Duration(t.Router.Directory.Settings().RepairAfterMs)*time.Millisecond
+	for _, n := range c.Nodes {
+		if since, down := t.downSince[n.Id]; n.Up {
+			delete(t.downSince, n.Id)
+		} else if down {
+			n.Dead = now.Sub(since) >= repairAfter
+		} else {
+			t.downSince[n.Id] = now
+		}
+	}
+	for _, s := range c.Shards {
+		if t.changed[s.Id].generation != s.Generation {
+			t.changed[s.Id] = change{s.Generation, now}
+		}
+		s.Resting = now.Sub(t.changed[s.Id].at) < rest
+	}
+}
+
+func (t *term) start(ctx context.Context, order placement.Order) {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.underWay[order.Shard] = &errand{order, cancel}
+	t.work.Go(func() {
+		defer cancel()
+		began, err := time.Now(), error(nil)
+		if order.SplitAt != "" {
+			err = t.Router.Split(ctx, order.SplitAt)
+		} else {
+			err = t.Router.Move(ctx, order.Start, order.Nodes)
+		}
+		level := slog.LevelDebug
+		if order.Why == "repair" {
+			level = slog.LevelInfo
+		}
+		t.Log.Log(ctx, level, "reshaped", "why", order.Why, "shard", order.Start.String(), "nodes", order.Nodes, "took", time.Since(began), "err", err)
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.underWay, order.Shard)
+	})
+}
+
+// sleep returns false if ctx has ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,171 @@
+package shard
+
+import (
+	"errors"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/mvcc"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// collectBound is how many keys one command collects, so that commits never wait long behind it.
+const collectBound = 1000
+
+// errEnough stops a scan.
+var errEnough = errors.New("enough")
+
+func unlessEnough(err error) (more bool, _ error) {
+	if errors.Is(err, errEnough) {
+		return true, nil
+	}
+	return false, err
+}
+
+func (v *View) marks() *statepb.Mark {
+	return &statepb.Mark{At: uint64(v.Floor), Closed: uint64(v.Closed)}
+}
+
+// collect goes by age alone. Nobody tells a shard what they are reading, so an
+// open transaction costs it nothing, and cannot hold its garbage back.
+func (s *step) collect(c *statepb.Collect) (_ *statepb.Result, err error) {
+	if s.next.Map != nil || c.Floor >= uint64(mvcc.Latest) {
+		return nil, malformed("collection")
+	}
+	s.next.Floor = max(s.next.Floor, workspace.Timestamp(c.Floor))
+	s.next.Closed = max(s.next.Closed, workspace.Timestamp(c.Closed))
+	// The floor is stored with the first deletions, and readers hear of it before them.
+	statepb.Store(s.batch, keys.Local(s.id, keys.Floor), s.next.marks())
+	s.replaceView(s.next)
+
+	result := new(statepb.Result)
+	switch {
+	case keys.Tree.Covers(s.next.Span):
+		result.More, err = unlessEnough(s.collectVersions())
+	case keys.Outcomes.Covers(s.next.Span):
+		result.More, err = unlessEnough(s.collectOutcomes())
+	}
+	return result, err
+}
+
+// collectVersions follows the change index, so its cost is that of the writes and not of the tree.
+func (s *step) collectVersions() error {
+	r, err := mvcc.Open(s.db, s.id)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	budget := collectBound
+	return statepb.Each(s.db, s.changesUpTo(s.next.Floor), func(stored, value []byte) error {
+		var changes statepb.Changes
+		if budget <= 0 {
+			return errEnough
+		} else if err := changes.UnmarshalVTUnsafe(value); err != nil {
+			return err
+		}
+		budget -= len(changes.Keys)
+		for _, changed := range changes.Keys {
+			k := keys.Key(changed)
+			if err := r.Superseded(k, workspace.Timestamp(keys.Number(stored, 0)), func(v mvcc.Version) { s.dropVersion(k, v) }); err != nil {
+				return err
+			}
+		}
+		return s.batch.Delete(stored, nil)
+	})
+}
+
+func (s *Shard) changesUpTo(ts workspace.Timestamp) keys.Extent {
+	return keys.Extent{Start: keys.Local(s.id, keys.Changes), End: keys.Local(s.id, keys.Changes, uint64(ts)+1)}
+}
+
+func (s *step) dropVersion(k keys.Key, v mvcc.Version) {
+	_ = s.batch.Delete(keys.Version(k, v.At), nil)
+	if v.Body != 0 {
+		_ = s.batch.Delete(v.BodyKey(k), nil)
+	}
+	s.Freed.Add(weight(k, v.Version))
+}
+
+// collectOutcomes takes the start of each bucket, where the oldest are.
+func (s *step) collectOutcomes() error {
+	budget := collectBound
+	for bucket := range 256 {
+		old := keys.OutcomesBefore(byte(bucket), s.next.Floor).Clip(s.next.Span)
+		if old.Empty() {
+			continue
+		}
+		if err := statepb.Each(s.db, keys.Records(old), func(stored, value []byte) error {
+			if budget--; budget < 0 {
+				return errEnough
+			}
+			s.Freed.Add(int64(len(stored) + len(value)))
+			return s.batch.Delete(stored, nil)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropChunks spares any that has been touched since it was found unused.
+func (s *step) dropChunks(d *statepb.DropChunks) (*statepb.Result, error) {
+	if err := s.admitHashes(d.Hashes); err != nil {
+		return nil, err
+	}
+	for _, hash := range d.Hashes {
+		k, record := keys.Chunk(hash), new(statepb.ChunkRecord)
+		if found, err := statepb.Load(s.db, keys.Record(k), record); err != nil {
+			return nil, err
+		} else if found && record.Touched < d.Below {
+			_ = s.batch.Delete(keys.Record(k), nil)
+			_ = s.batch.Delete(keys.ChunkBody(k), nil)
+			s.Freed.Add(int64(record.Size))
+		}
+	}
+	return &statepb.Result{}, nil
+}
+
+// HasGarbage reports whether collecting up to floor would find anything in the tree.
+func (s *Shard) HasGarbage(floor workspace.Timestamp) (bool, error) {
+	return unlessEnough(statepb.Each(s.db, s.changesUpTo(floor), func(_, _ []byte) error { return errEnough }))
+}
+
+// censusBound is roughly how many hashes make a page.
+const censusBound = 50_000
+
+// ChunksNamed is the hashes that the versions and intents in span name, and where the next page starts.
+func (s *Shard) ChunksNamed(span keys.Span) (hashes [][]byte, next keys.Key, err error) {
+	var last keys.Key
+	_, err = unlessEnough(statepb.Each(s.db, keys.Manifests(span), func(stored, value []byte) error {
+		k, content := keys.ManifestOwner(stored), new(api.Content)
+		if len(hashes) >= censusBound && k != last {
+			next = k
+			return errEnough
+		}
+		last = k
+		err := content.UnmarshalVT(value)
+		for _, chunk := range content.Chunks {
+			hashes = append(hashes, chunk.GetHash())
+		}
+		return err
+	}))
+	return hashes, next, err
+}
+
+// ChunksUntouched is the hashes in span that were last touched below ts, and where the next page starts.
+func (s *Shard) ChunksUntouched(span keys.Span, ts workspace.Timestamp) (hashes [][]byte, next keys.Key, err error) {
+	_, err = unlessEnough(statepb.Each(s.db, keys.Records(span), func(stored, value []byte) error {
+		k, record := keys.Key(stored[1:]), new(statepb.ChunkRecord)
+		if len(hashes) >= censusBound {
+			next = k
+			return errEnough
+		}
+		err := record.UnmarshalVT(value)
+		if record.Touched < uint64(ts) {
+			hashes = append(hashes, []byte(k[1:]))
+		}
+		return err
+	}))
+	return hashes, next, err
+}
