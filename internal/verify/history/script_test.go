@@ -22,7 +22,7 @@ import (
 //
 // Each call is sent after the one before it returned. One that starts with
 // "&" is sent before that, and one that starts with "^" is on another clock.
-func script(t *testing.T, text string) []*Event {
+func script(t testing.TB, text string) []*Event {
 	t.Helper()
 	var events []*Event
 	for _, line := range strings.FieldsFunc(text, func(r rune) bool { return r == '\n' || r == ';' }) {
@@ -53,7 +53,7 @@ func script(t *testing.T, text string) []*Event {
 	return events
 }
 
-func fill(t *testing.T, e *Event, words []string) {
+func fill(t testing.TB, e *Event, words []string) {
 	switch e.Op {
 	case Begin:
 		e.Snapshot = stamp(t, words[0])
@@ -85,7 +85,7 @@ func fill(t *testing.T, e *Event, words []string) {
 	}
 }
 
-func conflicts(t *testing.T, words []string) (out []workspace.Conflict) {
+func conflicts(t testing.TB, words []string) (out []workspace.Conflict) {
 	for _, word := range words {
 		f := strings.Split(word, ",")
 		by := version(t, f[2])
@@ -102,12 +102,12 @@ func id(name string) (id workspace.TxnID) {
 	return id
 }
 
-func version(t *testing.T, word string) Version {
+func version(t testing.TB, word string) Version {
 	name, at, _ := strings.Cut(word, "@")
 	return Version{id(name), stamp(t, at)}
 }
 
-func stamp(t *testing.T, word string) workspace.Timestamp {
+func stamp(t testing.TB, word string) workspace.Timestamp {
 	n, err := strconv.Atoi(word)
 	if err != nil {
 		t.Fatal(err)
