@@ -62,6 +62,8 @@ type machine struct {
 	// What is lost on the way from it: everything (and to it too), all of Raft, or all of one shard.
 	isolated, muted atomic.Bool
 	silenced        atomic.Uint64
+	// syncTime is the least time from one sync of its disk to the next.
+	syncTime atomic.Int64
 
 	*Host
 	server *grpc.Server
@@ -112,6 +114,7 @@ func (m *machine) must(err error) {
 
 func (m *machine) start(founded ...*statepb.Descriptor) {
 	options := &pebble.Options{FS: m.disk, Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatNewest, Logger: quiet{}}
+	options.WALMinSyncInterval = func() time.Duration { return time.Duration(m.syncTime.Load()) }
 	options.EnsureDefaults()
 	db, err := pebble.Open("", options)
 	m.must(err)
