@@ -5,11 +5,6 @@ func simulation(breaches string) guard {
 	return guard{"internal/verify/sim", "TestSeeds", []string{"-seeds=1-1000"}, `promises were broken: .*\b(` + breaches + `):.*`}
 }
 
-// afterSplit stands in for the simulation, in which a split too seldom falls between a request's admission and its effect.
-func afterSplit(doing string) guard {
-	return guard{pkg: "internal/state/shard", test: "TestTheOldOwnerRefusesKeysThatItHasSplitOff", says: doing + " right/f: got <nil>"}
-}
-
 const wrongAnswer = "wrong-read|partial-commit|lost-commit"
 
 var defences = []defence{
@@ -77,16 +72,16 @@ var defences = []defence{
 		guard:   guard{pkg: "client", test: "TestBadRequests", says: `FAIL: TestBadRequests/future_\w+`},
 	},
 	{
-		name: "split-ownership", file: "internal/state/shard/shard.go",
-		with:    " || !s.next.Span.Covers(s.span) {",
-		without: " {",
-		guard:   afterSplit("preparing"),
+		name: "split-ownership", file: "internal/state/shard/split.go",
+		with:    "st.next.Span.End = at", // a prepare is checked against it twice, so taking either check away shows nothing
+		without: "",
+		guard:   simulation(wrongAnswer),
 	},
 	{
 		name: "split-reads", file: "internal/state/shard/shard.go",
 		with:    "if !v.Span.Covers(span) {",
 		without: "if false {",
-		guard:   afterSplit("reading"),
+		guard:   guard{pkg: "internal/state/shard", test: "TestASplitDealsOutIntentsAndChanges", says: "the old owner answered a read.*"},
 	},
 
 	// Outcomes.
