@@ -11,3 +11,7 @@
 - **A full disk looked like a bug.** If it filled as Pebble changed logs, the node died of "unlock of unlocked
   mutex", and never mentioned space. Found by the `full-disk` fault in `TestShortRun`, as a death that nothing
   explained. Fixed: the store stops at its first ENOSPC, and says to make room.
+- **A power cut could take a node's whole directory.** The node made its data directory, and never synced that name
+  into the parent; Pebble syncs only the directories that it makes itself. On a file system that keeps no more than
+  it must, a young cluster came back from a power loss with every node blank. Found by three of the simulation's
+  first 24 seeds, as a stall. Fixed: the node syncs each directory that it makes.
