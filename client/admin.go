@@ -52,6 +52,22 @@ func (c *Client) DeclareLost(ctx context.Context, name string) error {
 	})
 }
 
+// Drain starts moving every replica off the named node, or with false, lets it have them again.
+func (c *Client) Drain(ctx context.Context, name string, drain bool) error {
+	return c.administer(ctx, "drain", survey, func(ctx context.Context, n *node) error {
+		_, err := n.admin.Drain(ctx, &api.DrainRequest{Node: name, Cancel: !drain})
+		return err
+	})
+}
+
+// Remove takes a drained node out of the cluster. While it has replicas, the error has the kind NotEmpty.
+func (c *Client) Remove(ctx context.Context, name string) error {
+	return c.administer(ctx, "remove", survey, func(ctx context.Context, n *node) error {
+		_, err := n.admin.Remove(ctx, &api.RemoveRequest{Node: name})
+		return err
+	})
+}
+
 func (c *Client) administer(ctx context.Context, op string, p pace, do request) error {
 	_, err := c.call(ctx, c.anyNode(), p, func(ctx context.Context, n *node) error {
 		// Operators call when nodes are down: spend no patience on one that does not even greet us.

@@ -24,7 +24,8 @@ after a crash, a reboot, or the loss of its disk.`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return a.runNode(cmd.Context(), c) },
 	}
 	nodeFlags(cmd, &c)
-	return withLost(a, cmd)
+	cmd.AddCommand(drainCommand(a), undrainCommand(a), removeCommand(a), lostCommand(a))
+	return cmd
 }
 
 func nodeFlags(cmd *cobra.Command, c *node.Config) {

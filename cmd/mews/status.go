@@ -54,15 +54,19 @@ type health struct {
 }
 
 type nodeHealth struct {
-	Name       string  `json:"name"`
-	Zone       string  `json:"zone"`
-	Addr       string  `json:"addr"`
-	Up         bool    `json:"up"`
-	Lost       bool    `json:"lost"`
-	Replicas   uint32  `json:"replicas"`
-	Leaders    uint32  `json:"leaders"`
-	CPUSeconds float64 `json:"cpu_seconds"`
-	DiskBytes  uint64  `json:"disk_bytes"`
+	Name        string  `json:"name"`
+	Zone        string  `json:"zone"`
+	Addr        string  `json:"addr"`
+	Up          bool    `json:"up"`
+	Lost        bool    `json:"lost"`
+	Draining    bool    `json:"draining"`
+	Replicas    uint32  `json:"replicas"`
+	Leaders     uint32  `json:"leaders"`
+	CPUSeconds  float64 `json:"cpu_seconds"`
+	DiskBytes   uint64  `json:"disk_bytes"`
+	MemoryBytes uint64  `json:"memory_bytes"`
+	Bytes       uint64  `json:"bytes"`
+	Load        float64 `json:"load"`
 }
 
 type shardHealth struct {
@@ -71,6 +75,8 @@ type shardHealth struct {
 	State    string   `json:"state"`
 	Leader   string   `json:"leader"`
 	Replicas []string `json:"replicas"`
+	Bytes    uint64   `json:"bytes"`
+	Load     float64  `json:"load"`
 }
 
 func healthOf(status *api.StatusResponse, withShards bool) health {
@@ -81,7 +87,9 @@ func healthOf(status *api.StatusResponse, withShards bool) health {
 		Replicas: settings.GetReplicas(), Retention: duration(settings.GetRetentionMs()), RepairAfter: duration(settings.GetRepairAfterMs()),
 	}
 	for _, n := range status.Nodes {
-		h.Nodes = append(h.Nodes, nodeHealth{n.Name, n.Zone, n.Addr, n.Up, n.Lost, n.Replicas, n.Leaders, n.CpuSeconds, n.DiskBytes})
+		h.Nodes = append(h.Nodes, nodeHealth{
+			n.Name, n.Zone, n.Addr, n.Up, n.Lost, n.Draining, n.Replicas, n.Leaders, n.CpuSeconds, n.DiskBytes, n.MemoryBytes, n.Bytes, n.Load,
+		})
 	}
 	for _, s := range status.Shards {
 		state := "ok"
@@ -94,7 +102,7 @@ func healthOf(status *api.StatusResponse, withShards bool) health {
 			h.Unavailable++
 		}
 		if withShards {
-			h.ShardList = append(h.ShardList, shardHealth{s.Id, s.Start, state, s.Leader, s.Replicas})
+			h.ShardList = append(h.ShardList, shardHealth{s.Id, s.Start, state, s.Leader, s.Replicas, s.Bytes, s.Load})
 		}
 	}
 	return h
@@ -103,21 +111,25 @@ func healthOf(status *api.StatusResponse, withShards bool) health {
 func (h health) print(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "cluster %s: %s, %d under-replicated, %d unavailable\n", h.Cluster, count(h.Shards, "shard"), h.UnderReplicated, h.Unavailable)
-	fmt.Fprintln(w, "\nNODE\tZONE\tADDRESS\tSTATE\tREPLICAS\tLEADERS\tDISK")
+	fmt.Fprintln(w, "\nNODE\tZONE\tADDRESS\tSTATE\tREPLICAS\tLEADERS\tDATA\tLOAD\tDISK")
 	for _, n := range h.Nodes {
 		state := "down"
-		if n.Up {
+		switch {
+		case n.Up && n.Draining:
+			state = "draining"
+		case n.Up:
 			state = "up"
-		} else if n.Lost {
+		case n.Lost:
 			state = "lost"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%s\n", n.Name, n.Zone, n.Addr, state, n.Replicas, n.Leaders, humanize.IBytes(n.DiskBytes))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%s\t%.0f/s\t%s\n",
+			n.Name, n.Zone, n.Addr, state, n.Replicas, n.Leaders, humanize.IBytes(n.Bytes), n.Load, humanize.IBytes(n.DiskBytes))
 	}
 	if len(h.ShardList) > 0 {
-		fmt.Fprintln(w, "\nSHARD\tSTART\tSTATE\tLEADER\tREPLICAS")
+		fmt.Fprintln(w, "\nSHARD\tSTART\tSTATE\tDATA\tLOAD\tLEADER\tREPLICAS")
 	}
 	for _, s := range h.ShardList {
-		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\n", s.ID, s.Start, s.State, s.Leader, strings.Join(s.Replicas, " "))
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%.0f/s\t%s\t%s\n", s.ID, s.Start, s.State, humanize.IBytes(s.Bytes), s.Load, s.Leader, strings.Join(s.Replicas, " "))
 	}
 	for _, advice := range h.Advice {
 		fmt.Fprintf(w, "\n%s\n", advice)

@@ -82,6 +82,9 @@ type Node struct {
 	stopped chan struct{}
 }
 
+// ErrRemoved is why a node stops once it is no longer a member.
+var ErrRemoved = membership.ErrRemoved
+
 var errStopped = errors.New("stopped")
 
 // Start opens the node's directory and its port. The node runs until it is stopped, or fails.

@@ -50,6 +50,9 @@ type Service struct {
 	caller atomic.Pointer[string]
 }
 
+// ErrRemoved stops a node that is no longer a member.
+var ErrRemoved = workspace.Errorf(workspace.Invalid, "this node has been removed or declared lost; to bring it back as a new node, empty its directory")
+
 const callTimeout = 2 * time.Second
 
 func (s *Service) blank() bool {
@@ -166,7 +169,7 @@ func (s *Service) checkSelf(ctx context.Context) error {
 		_, _ = s.enrol(ctx, moved) // or next time
 	}
 	if known.Lost {
-		return known.Admits(s.Self)
+		return ErrRemoved
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package nodetest
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -27,37 +28,21 @@ type Options struct {
 
 // A Cluster lasts until its test ends.
 type Cluster struct {
-	t       testing.TB
-	configs []node.Config
-	nodes   []*node.Node
+	t         testing.TB
+	configs   []node.Config
+	nodes     []*node.Node
+	configure func(int, *node.Config)
 }
 
 // Start returns a cluster that is serving.
 func Start(t testing.TB, o Options) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, nodes: make([]*node.Node, cmp.Or(o.Nodes, 3))}
-	for i := range c.nodes {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		name := fmt.Sprint("n", i+1)
-		c.configs = append(c.configs, node.Config{
-			Name: name, Zone: string(rune('a' + i%3)), Addr: listener.Addr().String(), Dir: t.TempDir(), CacheBytes: 64 << 20,
-			Log:   slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", name),
-			World: node.World{Listener: listener, Memory: vfs.NewMem()},
-		})
+	c := &Cluster{t: t, configure: o.Configure}
+	for range cmp.Or(o.Nodes, 3) {
+		c.prepare()
 	}
-	t.Cleanup(func() {
-		for i := range c.nodes {
-			c.Stop(i)
-		}
-	})
 	for i := range c.nodes {
-		if c.configs[i].Join = c.Addrs(); o.Configure != nil {
-			o.Configure(i, &c.configs[i])
-		}
-		c.Restart(i)
+		c.first(i)
 	}
 	admin := c.Client()
 	if err := admin.Init(t.Context(), c.Addrs(), o.Settings); err != nil {
@@ -67,6 +52,37 @@ func Start(t testing.TB, o Options) *Cluster {
 		t.Fatal(err)
 	}
 	return c
+}
+
+// Grow starts one more node, in the next zone, and returns its number.
+func (c *Cluster) Grow() int {
+	c.t.Helper()
+	c.prepare()
+	c.first(len(c.nodes) - 1)
+	return len(c.nodes) - 1
+}
+
+func (c *Cluster) prepare() {
+	t, i := c.t, len(c.nodes)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	name := fmt.Sprint("n", i+1)
+	c.configs = append(c.configs, node.Config{
+		Name: name, Zone: string(rune('a' + i%3)), Addr: listener.Addr().String(), Dir: t.TempDir(), CacheBytes: 64 << 20,
+		Log:   slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", name),
+		World: node.World{Listener: listener, Memory: vfs.NewMem()},
+	})
+	c.nodes = append(c.nodes, nil)
+	t.Cleanup(func() { c.Stop(i) })
+}
+
+func (c *Cluster) first(i int) {
+	if c.configs[i].Join = c.Addrs(); c.configure != nil {
+		c.configure(i, &c.configs[i])
+	}
+	c.Restart(i)
 }
 
 // Addrs is where the nodes listen.
@@ -101,7 +117,7 @@ func (c *Cluster) Config(i int) *node.Config { return &c.configs[i] }
 // Stop stops a node, if it is running.
 func (c *Cluster) Stop(i int) {
 	if n := c.nodes[i]; n != nil {
-		if err := n.Stop(); err != nil {
+		if err := n.Stop(); err != nil && !errors.Is(err, node.ErrRemoved) {
 			c.t.Errorf("node %s had failed: %v", c.configs[i].Name, err)
 		}
 		c.nodes[i] = nil

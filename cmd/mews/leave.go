@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// onNode makes the body of a command that does something to the node that it names.
+func (a *app) onNode(done string, do func(ctx context.Context, c *client.Client, name string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		c, err := a.client()
+		if err == nil {
+			err = do(cmd.Context(), c, args[0])
+		}
+		if err != nil {
+			return err
+		}
+		return a.report(object{cmd.Name(): args[0]}, done, args[0])
+	}
+}
+
+func drainCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "drain NAME",
+		Short: "Move every replica off a node",
+		Long: `Drain returns once the node holds no replica. It still serves clients, and is given
+none until "mews node undrain". If drain is interrupted, the cluster carries on with it.`,
+		Args: cobra.ExactArgs(1),
+		RunE: a.onNode("drained node %s", a.drain),
+	}
+}
+
+func undrainCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "undrain NAME",
+		Short: "Let a drained node hold replicas again",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.onNode("node %s may hold replicas again", func(ctx context.Context, c *client.Client, name string) error {
+			return c.Drain(ctx, name, false)
+		}),
+	}
+}
+
+func removeCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "remove NAME",
+		Short: "Drain a node, and take it out of the cluster",
+		Long:  `Remove works on a node that is up or down. One that is up exits soon afterwards.`,
+		Args:  cobra.ExactArgs(1),
+		RunE: a.onNode("removed node %s", func(ctx context.Context, c *client.Client, name string) error {
+			for {
+				if err := a.drain(ctx, c, name); err != nil {
+					return err
+				}
+				if err := c.Remove(ctx, name); !errors.Is(err, workspace.NotEmpty) { // a move may have been on its way there
+					return err
+				}
+			}
+		}),
+	}
+}
+
+func lostCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "lost NAME",
+		Short: "Declare that a node's disk is gone for good",
+		Long: `After a reboot, a replica waits to hear from its peers before it trusts its own disk.
+Lost tells the cluster to stop waiting for one of them, and to rebuild its replicas now.
+Use it only if that node's disk will never come back: "mews status" says when it is needed.`,
+		Args: cobra.ExactArgs(1),
+		RunE: a.onNode("declared node %s lost", func(ctx context.Context, c *client.Client, name string) error {
+			return c.DeclareLost(ctx, name)
+		}),
+	}
+}
+
+func (a *app) drain(ctx context.Context, c *client.Client, name string) error {
+	if err := c.Drain(ctx, name, true); err != nil {
+		return err
+	}
+	for last := -1; ; {
+		select {
+		case <-time.After(500 * time.Millisecond):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		status, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		left := replicasOn(status, name)
+		if left == 0 {
+			return nil
+		} else if left != last {
+			fmt.Fprintf(a.stderr, "%s left on %s\n", count(left, "replica"), name)
+		}
+		last = left
+	}
+}
+
+// replicasOn counts those that the map names, or those that the node has, if they are more.
+func replicasOn(status *api.StatusResponse, name string) (n int) {
+	for _, shard := range status.Shards {
+		if slices.Contains(shard.Replicas, name) {
+			n++
+		}
+	}
+	for _, node := range status.Nodes {
+		if node.Name == name {
+			n = max(n, int(node.Replicas))
+		}
+	}
+	return n
+}

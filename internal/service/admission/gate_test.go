@@ -1,0 +1,84 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// flood keeps n requests of one client at the gate, each of which runs for 10 ms.
+func flood(ctx context.Context, g *gate, n int, served *atomic.Int64) (wait func()) {
+	var callers sync.WaitGroup
+	for range n {
+		callers.Go(func() {
+			for ctx.Err() == nil {
+				leave, err := g.enter(ctx, ticket{client: "greedy", weight: 1, patience: time.Second})
+				time.Sleep(10 * time.Millisecond)
+				if err == nil {
+					served.Add(1)
+					leave()
+				}
+			}
+		})
+	}
+	return callers.Wait
+}
+
+func TestAGreedyClientWaitsBehindItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, served := newGate(4, 4, 100, nil), new(atomic.Int64)
+		ctx, stop := context.WithCancel(t.Context())
+		wait := flood(ctx, g, 500, served)
+		time.Sleep(time.Second)
+
+		newWork := ticket{client: "polite", weight: 1, patience: 25 * time.Millisecond, retryAfter: time.Second}
+		for range 20 {
+			leave, err := g.enter(t.Context(), newWork)
+			if err != nil {
+				t.Fatalf("the polite client: %v", err)
+			}
+			leave()
+		}
+		newWork.client = "greedy"
+		began := time.Now()
+		_, err := g.enter(t.Context(), newWork)
+		if refusal, ok := errors.AsType[*workspace.Error](err); !ok || refusal.Kind != workspace.Overloaded || refusal.RetryAfter == 0 || time.Since(began) > 0 {
+			t.Errorf("the greedy client got %v after %v, want a refusal at once, with a hint", err, time.Since(began))
+		}
+		stop()
+		wait()
+		if n := served.Load(); n < 400 {
+			t.Errorf("only %d were served: the gate stood idle", n)
+		}
+		if g.running != 0 || g.waiting != 0 || len(g.clients)+len(g.queued) != 0 {
+			t.Errorf("left behind: %+v", g)
+		}
+	})
+}
+
+func TestTheGateOpensWiderOnlyWhileTheCPUKeepsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var crowded atomic.Bool
+		g := newGate(4, 64, 100, crowded.Load)
+		ctx, stop := context.WithCancel(t.Context())
+		wait := flood(ctx, g, 200, new(atomic.Int64))
+		for _, want := range []int{64, 4, 64} {
+			crowded.Store(want == 4)
+			time.Sleep(time.Second)
+			g.mu.Lock()
+			if g.running != want {
+				t.Errorf("%d are running, want %d", g.running, want)
+			}
+			g.mu.Unlock()
+		}
+		stop()
+		wait()
+		time.Sleep(time.Second)
+	})
+}
