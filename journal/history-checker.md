@@ -23,7 +23,9 @@ of it in B-tree lookups. One string as the key, and fewer lookups, brought it to
 **What it found.** If the caller's context ended during a commit that had conflicted, the SDK reported the abort
 with no paths: it fetched their names on the dead context. Stopping the load hit this in about half the runs.
 
-**Wrong guesses.** The first checker raised six kinds of false alarm, all in corners. It refused a rename onto
-itself. It did not know that `MkdirAll` has looked at a directory that exists, or that a walk through a tree
-moved in has walked its source. And in three ways it judged a transaction's changes as a sequence, where a commit
-is their net result. Those three showed only in a denser run, of 32,000 racing commits on one small directory.
+**Wrong guesses.** The first checker raised false alarms in corners. It refused a rename onto itself, and did not
+know that `MkdirAll` has looked at a directory that exists. Most of all it judged the reason given for a conflict
+by the sequence of calls, where a commit is their net result: a tree that a transaction has moved may be named by
+where it was or by where it went. The crash tests seldom reach such cases. They showed in denser runs, of pairs of
+long transactions racing on one or two small directories: some 300,000 commits sent in all, none of which missed a
+conflict or broke the serial order.

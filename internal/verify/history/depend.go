@@ -80,8 +80,9 @@ func (ds dependencies) noteGlances(e *Event, snapshot tree, v *view) {
 	}
 	for _, p := range paths {
 		if e.Err == workspace.NotDir || e.Op.mutates() {
-			if obstacle, blocked := v.obstacle(p); blocked {
-				ds.look(e, may, snapshot, v.source(obstacle))
+			obstacle, blocked := v.obstacle(p)
+			for dir := p.Parent(); blocked && obstacle.Contains(dir); dir = dir.Parent() {
+				ds.look(e, may, snapshot, v.source(dir))
 			}
 		}
 		for _, p := range slices.Compact([]workspace.Path{p, v.source(p)}) {
@@ -95,10 +96,10 @@ func (ds dependencies) noteGlances(e *Event, snapshot tree, v *view) {
 		}
 	}
 	if e.Op == Walk && len(v.moves) > 0 {
-		// It also walked each tree that it had moved in, and that has another name in the snapshot.
+		// It also walked each tree that it had moved in, under the name that it has in the snapshot.
 		for _, n := range v.descendants(e.Path) {
-			if source := v.source(n.path); n.Kind == Dir && source != n.path {
-				ds.add(e, may, workspace.Walked, source)
+			if _, touched := v.was[n.path]; touched && n.Kind == Dir && n.madeBy.Txn != e.Txn {
+				ds.add(e, may, workspace.Walked, v.source(n.path))
 			}
 		}
 	}
@@ -168,7 +169,7 @@ func (ds dependencies) noteTaking(e *Event, snapshot tree, v *view) {
 		if !touched && !ds.owns(e.Path) {
 			ds.add(e, must, workspace.TookTree, e.Path)
 		}
-		ds.relaxUnder(e.Path)
+		ds.relaxUnder(e)
 	}
 	if touched && was.Kind == "" {
 		// A name that came and went leaves no change to rest on its parents,
@@ -180,6 +181,7 @@ func (ds dependencies) noteTaking(e *Event, snapshot tree, v *view) {
 		}
 	}
 	ds.add(e, may, workspace.TookTree, e.Path)
+	ds.add(e, may, workspace.TookTree, v.source(e.Path))
 	ds.noteWrite(e, e.Path)
 	for _, n := range v.descendants(e.Path) {
 		ds.add(e, may, workspace.Wrote, n.path)
@@ -189,13 +191,20 @@ func (ds dependencies) noteTaking(e *Event, snapshot tree, v *view) {
 	}
 }
 
-// relaxUnder is for a directory that the transaction takes away. A commit is a
-// net result, so its earlier changes in there need not be named. Whatever would
-// have met them meets the taking of the directory.
-func (ds dependencies) relaxUnder(dir workspace.Path) {
+// relaxUnder is for a directory that e takes away. A commit is a net result, so
+// earlier changes in there need not be named, and after a rename may go by their
+// new names. Whatever would have met them meets the taking of the directory.
+func (ds dependencies) relaxUnder(e *Event) {
 	for d, r := range ds {
-		if d.via != dir && dir.Contains(d.via) && (d.why == workspace.Wrote || d.why == workspace.MadeIn) {
+		changed := d.why == workspace.Wrote || d.why == workspace.MadeIn || d.why == workspace.TookTree
+		if !changed || !e.Path.Contains(d.via) {
+			continue
+		}
+		if d.via != e.Path && d.why != workspace.TookTree {
 			ds[d] = reliance{may: r.may}
+		}
+		if e.Op == Rename {
+			ds.add(e, may, d.why, d.via.Rebase(e.Path, e.To))
 		}
 	}
 }

@@ -109,6 +109,14 @@ func TestWhatMayConflict(t *testing.T) {
 	}
 }
 
+func TestAChangeMovesWithItsDirectory(t *testing.T) {
+	expect(t, race("remove d/f; rename d n", "write n/f f1")+abort([]string{"n,created,wrote,n", "n/f,created,wrote,n/f"}))
+}
+
+func TestATreeMovedTwiceKeepsItsFirstName(t *testing.T) {
+	expect(t, race("rename d n; rename n/sub m", "write d/sub/h h1")+abort([]string{"d/sub/h,modified,took-tree,d/sub"}))
+}
+
 func TestAChangeUndoneByAnotherCommitStillConflicts(t *testing.T) {
 	expect(t, race("read d/x !not-exist", "write d/x x1")+"c begin 31; c remove d/x; c commit 35; a commit 40", MissedConflict)
 }
