@@ -15,3 +15,7 @@
   into the parent; Pebble syncs only the directories that it makes itself. On a file system that keeps no more than
   it must, a young cluster came back from a power loss with every node blank. Found by three of the simulation's
   first 24 seeds, as a stall. Fixed: the node syncs each directory that it makes.
+- **The only replica that could lead never learned the term.** Two rebooted replicas had heard of the third's log,
+  and would vote for no other. They were a term ahead of it, and dropped its pre-votes as too old instead of
+  refusing them, so it stayed behind for ever. Found by simulation seed 3932, in 1 of 200 runs, as a stall.
+  Fixed: only real votes are held to the reported term.

@@ -201,7 +201,9 @@ func (g *Group) mayReceive(m *raftpb.Message) bool {
 		return false
 	}
 	switch m.GetType() {
-	case raftpb.MsgPreVote, raftpb.MsgVote:
+	case raftpb.MsgPreVote: // it promises nothing, and may be the only way for its sender to learn the term
+		return satisfies(g.vouching, m.GetLogTerm(), m.GetIndex())
+	case raftpb.MsgVote:
 		return m.GetTerm() > g.vouching.Term && satisfies(g.vouching, m.GetLogTerm(), m.GetIndex())
 	case raftpb.MsgTimeoutNow:
 		return g.caughtUp()

@@ -153,3 +153,35 @@ func TestAChildSplitOffAgainIsDoubted(t *testing.T) {
 		b.expect("a9", "present")
 	})
 }
+
+// Only A may be elected, since the others have heard of its log. They are a term ahead of it.
+func TestTheOnlyPossibleLeaderLearnsThatItsTermIsOld(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		a := r.write("a", "past")
+		b, c := a.others()
+		b.expect("a", "past")
+		c.expect("a", "past")
+		a.muted.Store(true)
+		for _, m := range []*machine{b, c} {
+			m.muted.Store(true)
+			g := m.group("a")
+			g.do(func() { g.raiseTerm(g.term + 1) })
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+		defer cancel()
+		if _, err := a.group("a").Propose(ctx, &statepb.PutChunk{Hash: []byte("a"), Data: []byte("unheard")}); err == nil {
+			r.Fatal("A committed alone")
+		}
+		g := a.group("a")
+		r.eventually("A steps down", func() bool { b.isolated.Store(true); c.isolated.Store(true); return !g.Leads() })
+		for _, m := range []*machine{b, c} {
+			m.isolated.Store(false)
+			m.reboot()
+		}
+		time.Sleep(time.Second)
+		for _, m := range r.nodes[1:] {
+			m.muted.Store(false)
+		}
+		r.write("a", "present")
+	})
+}
