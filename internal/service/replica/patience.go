@@ -32,6 +32,8 @@ type findings struct {
 	met, asked, renewed time.Time
 	// wanted is the highest snapshot that any reader has waited with.
 	wanted workspace.Timestamp
+	// forgotten: the outcome is no longer kept.
+	forgotten bool
 }
 
 // A move is what to do about an intent.
@@ -54,6 +56,11 @@ func (f *findings) next(c claim, now time.Time) move {
 	reader, senior := c.at != 0, c.by.SeniorTo(f.attempt)
 	if at, over := f.record.Fate(f.attempt.Id); over {
 		return move{pass: reader && (at == 0 || at > c.at), resolve: true, wait: 5 * pollInterval}
+	}
+	if f.forgotten {
+		// It can no longer commit, and if it did, the shard's log has resolved it already.
+		// So what the log still holds may be dropped, but a replica that lags must not guess.
+		return move{resolve: true, wait: 5 * pollInterval}
 	}
 	standing := f.record.Standing(f.attempt.Id)
 	if reader && uint64(c.at) <= standing.GetAbove() {

@@ -9,7 +9,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/shard"
 	"github.com/kestrel-works/mews/internal/state/statepb"
@@ -109,16 +108,13 @@ func (s *settler) ask(w *watch, amend *statepb.Amend) {
 	ctx, cancel := context.WithTimeout(s.ctx, settleTimeout)
 	defer cancel()
 	record, err := s.router.Amend(ctx, amend)
-	if errors.Is(err, workspace.Forgotten) {
-		// A commit is remembered for as long as it has intents, and a forgotten ID can no longer commit.
-		record, err = &statepb.Outcome{State: api.Outcome_ABORTED}, nil
-	}
-	if err != nil {
+	forgotten := errors.Is(err, workspace.Forgotten)
+	if err != nil && !forgotten {
 		_ = router.Pause(context.Background(), 8)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if err == nil {
+	if w.forgotten = forgotten; err == nil {
 		w.learn(record, time.Now())
 	}
 	close(w.news)
