@@ -76,7 +76,9 @@ func Survey(settings *api.Settings, members []*statepb.Member, said []*peerpb.De
 	c.countZones()
 	for _, route := range routes {
 		d := route.Shard
-		s := &Shard{Id: d.Id, Span: route.Span, Generation: d.Generation, Busy: len(d.Learners)+len(d.Outgoing) > 0 || route.Span != d.Span.Keys()}
+		// A learner on a node that is down is getting nowhere, and only a repair may ever remove it.
+		learning := slices.ContainsFunc(d.Learners, func(id statepb.ReplicaID) bool { return cmp.Or(nodes[statepb.NodeOf(id)], new(Node)).Up })
+		s := &Shard{Id: d.Id, Span: route.Span, Generation: d.Generation, Busy: learning || len(d.Outgoing) > 0 || route.Span != d.Span.Keys()}
 		for _, voter := range d.Voters {
 			if n := nodes[statepb.NodeOf(voter)]; n != nil {
 				s.Nodes = append(s.Nodes, n)
