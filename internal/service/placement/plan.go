@@ -129,10 +129,9 @@ func (c *Cluster) repairs() (orders []Order) {
 			continue
 		}
 		// A voter that nothing can replace stays: it may yet come back, and fewer would be no safer.
-		for _, n := range unwanted {
-			if len(nodes) < min(len(s.Nodes), max(replicas, c.replicas)) {
-				nodes = append(nodes, n)
-			}
+		for len(unwanted) > 0 && len(nodes) < min(len(s.Nodes), max(replicas, c.replicas)) {
+			stays := slices.MinFunc(unwanted, func(a, b *Node) int { return cmp.Compare(inZone(nodes, a.Zone), inZone(nodes, b.Zone)) })
+			nodes, unwanted = append(nodes, stays), slices.DeleteFunc(unwanted, func(n *Node) bool { return n == stays })
 		}
 		changed := len(nodes) != len(s.Nodes) || slices.ContainsFunc(nodes, func(n *Node) bool { return !slices.Contains(s.Nodes, n) })
 		if changed && nodes[0].Up {

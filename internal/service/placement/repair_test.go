@@ -1,0 +1,28 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+// expectOn checks which nodes the first shard is on.
+func expectOn(t *testing.T, c *Cluster, want ...statepb.NodeID) {
+	t.Helper()
+	var got []statepb.NodeID
+	for _, n := range c.Shards[0].Nodes {
+		got = append(got, n.Id)
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		t.Errorf("the shard is on nodes %v, want %v", got, want)
+	}
+}
+
+func TestADrainWhileAZoneIsDeadGivesNoZoneAMajority(t *testing.T) {
+	c := newCluster(5, usage{})
+	c.Nodes[1].Draining = true
+	c.Nodes[2].Up, c.Nodes[2].Dead = false, true
+	run(t, c)
+	expectOn(t, c, 1, 3, 5)
+}
