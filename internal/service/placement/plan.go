@@ -134,11 +134,19 @@ func (c *Cluster) repairs() (orders []Order) {
 			nodes, unwanted = append(nodes, stays), slices.DeleteFunc(unwanted, func(n *Node) bool { return n == stays })
 		}
 		changed := len(nodes) != len(s.Nodes) || slices.ContainsFunc(nodes, func(n *Node) bool { return !slices.Contains(s.Nodes, n) })
-		if changed && nodes[0].Up {
+		if changed && nodes[0].Up && !s.weakenedBy(nodes, replicas) {
 			orders = append(orders, s.move(nodes, "repair"))
 		}
 	}
 	return orders
+}
+
+// weakenedBy reports whether changing the number of voters to that of nodes would leave s easier to stop.
+func (s *Shard) weakenedBy(nodes []*Node, wanted int) bool {
+	if len(nodes) < len(s.Nodes) { // its majority may rest on those that would go
+		return slices.ContainsFunc(nodes, func(n *Node) bool { return !n.Up })
+	}
+	return len(s.Nodes) == 3 && len(nodes) == 4 && wanted > 4 // a zone would have half
 }
 
 // byWorth is the shard's nodes, with its leader first and those that are down last.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 )
 
@@ -25,4 +26,26 @@ func TestADrainWhileAZoneIsDeadGivesNoZoneAMajority(t *testing.T) {
 	c.Nodes[2].Up, c.Nodes[2].Dead = false, true
 	run(t, c)
 	expectOn(t, c, 1, 3, 5)
+}
+
+func TestTheSystemShardShedsNoVoterWhileOneThatStaysIsDown(t *testing.T) {
+	c := newCluster(5, usage{})
+	c.Shards[0].Span = keys.System
+	run(t, c)
+	c.Nodes[4].Draining = true
+	c.Nodes[1].Up, c.Nodes[2].Up = false, false
+	run(t, c)
+	expectOn(t, c, 1, 2, 3, 4, 5)
+	c.Nodes[1].Up, c.Nodes[2].Up = true, true
+	run(t, c)
+	expectOn(t, c, 1, 2, 3)
+}
+
+// With two of four in one zone, it would not outlive that zone.
+func TestTheSystemShardDoesNotGrowToFour(t *testing.T) {
+	c := newCluster(5, usage{})
+	c.Shards[0].Span = keys.System
+	c.Nodes[4].Up = false
+	run(t, c)
+	expectOn(t, c, 1, 2, 3)
 }
