@@ -57,7 +57,7 @@ func FuzzSnapshotPieces(f *testing.F) {
 	extents := keys.Extents(1, keys.Span{Start: "a", End: "b"})
 	values := [][]byte{[]byte("one"), []byte("two")}
 	for _, last := range [][]byte{keys.Record("a2"), keys.Record("b"), keys.Local(1, keys.Changes)} {
-		f.Add(statepb.Encode(&replpb.Piece{Keys: [][]byte{keys.ChunkBody("a1"), keys.Local(1, keys.Floor)}, Values: values}),
+		f.Add(statepb.Encode(&replpb.Piece{Keys: [][]byte{keys.ChunkPiece("a1", 0), keys.Local(1, keys.Floor)}, Values: values}),
 			statepb.Encode(&replpb.Piece{Keys: [][]byte{keys.Record("a1"), last}, Values: values, Last: true}))
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {

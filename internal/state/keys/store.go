@@ -11,7 +11,7 @@ import (
 
 // A node keeps everything in one Pebble store, under these prefixes:
 //
-//	b <key> [NUL <attempt>]   bodies: a chunk's bytes, or the content of one version
+//	b <key> NUL <number>      bodies: a piece of a chunk, or the content that an attempt wrote
 //	g <shard> ...             a replica's Raft state and log
 //	l <shard> ...             a shard's own state: floor, intents, changes in timestamp order
 //	m <key> NUL <attempt>     manifests: the content of a version that names chunks
@@ -48,13 +48,18 @@ func ParseVersion(stored []byte) (key []byte, ts workspace.Timestamp) {
 	return stored[1 : n-1], workspace.Timestamp(^binary.BigEndian.Uint64(stored[n:]))
 }
 
-// ChunkBody is where the bytes of the chunk at k are stored.
-func ChunkBody(k Key) []byte { return append(append(make([]byte, 0, len(k)+10), bodies), k...) }
+func body(k Key) []byte { return append(append(make([]byte, 0, len(k)+10), bodies), k...) }
+
+// ChunkPiece is where one piece of the bytes of the chunk at k is stored.
+func ChunkPiece(k Key, piece int) []byte { return append(body(k), 0, byte(piece)) }
+
+// Bodies holds those of a span.
+func Bodies(s Span) Extent { return Extent{body(s.Start), body(s.End)} }
 
 // Body is where the content that an attempt wrote to k is stored. It is named
 // by attempt and not by timestamp so that it can be written once, at prepare.
 func Body(k Key, attempt uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(ChunkBody(k), 0), attempt)
+	return binary.BigEndian.AppendUint64(append(body(k), 0), attempt)
 }
 
 // Manifest is Body for content that names chunks. These are kept apart, so that
@@ -126,7 +131,7 @@ func Node(name string) []byte { return append([]byte{node}, name...) }
 // Extents lists, in order, the parts of the store that hold a shard's replicated state.
 func Extents(id ShardID, s Span) []Extent {
 	return []Extent{
-		{ChunkBody(s.Start), ChunkBody(s.End)},
+		Bodies(s),
 		{Local(id, 0), Local(id, 0xff)},
 		Manifests(s),
 		Records(s),

@@ -2,23 +2,28 @@ package shard
 
 import (
 	"bytes"
-	"errors"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
 
+// pieceBytes keeps Pebble's blocks small. Before it reports a bad checksum it hunts
+// for the flipped bit, which in a block as large as a chunk takes it a minute.
+const pieceBytes = 32 << 10
+
 func (s *step) putChunk(p *statepb.PutChunk) (*statepb.Result, error) {
-	if len(p.Data) == 0 {
+	if len(p.Data) == 0 || len(p.Data) > workspace.MaxChunkBytes {
 		return nil, malformed("chunk")
 	}
 	result, err := s.touch(&statepb.Touch{Hashes: [][]byte{p.Hash}, At: p.At})
 	if err == nil && result.Sizes[0] == 0 {
 		k := keys.Chunk(p.Hash)
-		_ = s.batch.Set(keys.ChunkBody(k), p.Data, nil)
+		for piece, rest := 0, p.Data; len(rest) > 0; piece++ {
+			n := min(len(rest), pieceBytes)
+			_ = s.batch.Set(keys.ChunkPiece(k, piece), rest[:n], nil)
+			rest = rest[n:]
+		}
 		statepb.Store(s.batch, keys.Record(k), &statepb.ChunkRecord{Size: uint32(len(p.Data)), Touched: p.At})
 	}
 	return result, err
@@ -57,15 +62,16 @@ func (s *step) admitHashes(hashes [][]byte) error {
 // Chunk returns the bytes that have this hash, or nil if this replica has none.
 // The hash checks the answer, so it does not matter how far the replica lags.
 func (s *Shard) Chunk(hash workspace.Hash) ([]byte, error) {
-	data, closer, err := s.db.Get(keys.ChunkBody(keys.Chunk(hash[:])))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
+	var pieces [][]byte
+	if err := statepb.Each(s.db, keys.Bodies(keys.Chunk(hash[:]).Only()), func(_, piece []byte) error {
+		pieces = append(pieces, bytes.Clone(piece))
+		return nil
+	}); err != nil || len(pieces) == 0 {
 		return nil, err
 	}
-	defer closer.Close()
+	data := bytes.Join(pieces, nil)
 	if workspace.HashOf(data) != hash {
 		return nil, workspace.Errorf(workspace.Corrupt, "the stored copy of chunk %s does not match its hash", hash)
 	}
-	return bytes.Clone(data), nil
+	return data, nil
 }

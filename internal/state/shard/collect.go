@@ -119,7 +119,9 @@ func (s *step) dropChunks(d *statepb.DropChunks) (*statepb.Result, error) {
 			return nil, err
 		} else if found && record.Touched < d.Below {
 			_ = s.batch.Delete(keys.Record(k), nil)
-			_ = s.batch.Delete(keys.ChunkBody(k), nil)
+			for piece := 0; piece*pieceBytes < int(record.Size); piece++ {
+				_ = s.batch.Delete(keys.ChunkPiece(k, piece), nil)
+			}
 			s.Freed.Add(int64(record.Size))
 		}
 	}

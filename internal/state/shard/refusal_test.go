@@ -34,7 +34,7 @@ func TestNothingRestsOnASnapshotBelowTheFloor(t *testing.T) {
 
 func TestAChunkThatFailsItsHashIsNotServed(t *testing.T) {
 	f, hash := newFixture(t, keys.Chunks), workspace.HashOf([]byte("right"))
-	f.must(f.db.Set(keys.ChunkBody(keys.Chunk(hash[:])), []byte("wrong"), pebble.NoSync))
+	f.must(f.db.Set(keys.ChunkPiece(keys.Chunk(hash[:]), 0), []byte("wrong"), pebble.NoSync))
 	if data, err := f.Chunk(hash); data != nil || !errors.Is(err, workspace.Corrupt) {
 		t.Errorf("got %q, %v", data, err)
 	}
