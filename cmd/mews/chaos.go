@@ -72,8 +72,9 @@ func (a *app) runChaos(ctx context.Context, opts chaos.Options) (err error) {
 	if report, err = chaos.Run(ctx, opts); err != nil {
 		return err
 	}
-	if err := a.report(report, "%s under %s: %s",
-		count(report.Commits, "commit"), count(report.Faults, "fault"), count(report.Violations, "violation")); err != nil || report.Violations == 0 {
+	if err := a.report(report, "%s under %s, %s and %s: %s",
+		count(report.Commits, "commit"), count(report.Faults, "fault"), count(report.Splits, "split"), count(report.Moves, "move"),
+		count(report.Violations, "violation")); err != nil || report.Violations == 0 {
 		return err
 	}
 	return fmt.Errorf("%s\n\nthe record and the logs are in %s", strings.Join(report.Explanations, "\n\n"), opts.Dir)

@@ -5,10 +5,10 @@
 // A run is a series of rounds, so that memory stays bounded however long it is:
 //
 //	round   the recorded workload, in a directory of its own        round.go
-//	  bout    one to three faults that overlap, then none           bout.go, faults.go, damage.go
+//	  bout    one to three faults that overlap, then none           bout.go, faults.go, damage.go, turnover.go
 //	          a demand for progress                                 demand.go
 //	  bout    ...
-//	  a demand for full replication, the final read, the checker
+//	  a demand for full replication and for collection, the final read, the checker
 //	  the trees of all earlier rounds must be as they were
 //
 // A seed fixes the order of the faults, their victims and their lengths. It cannot
@@ -30,8 +30,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/history"
 	"github.com/kestrel-works/mews/internal/verify/local"
+	"github.com/kestrel-works/mews/internal/verify/workload"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -61,6 +64,10 @@ type Report struct {
 	Aborts       int            `json:"aborts"`
 	Faults       int            `json:"faults"`
 	FaultsByKind map[string]int `json:"faults_by_kind"`
+	workload.Reshaping
+	// Expired and Forgotten count the refusals for age, which show that collection was under way.
+	Expired   int `json:"expired"`
+	Forgotten int `json:"forgotten"`
 	// Violations counts broken promises, deaths that no fault explains, and stalls.
 	Violations   int      `json:"violations"`
 	Explanations []string `json:"explanations,omitempty"`
@@ -81,9 +88,10 @@ type run struct {
 	kinds, deck []fault
 	steps       atomic.Uint64 // crashes ordered so far
 
-	top  string
-	root workspace.Path            // of this round
-	past map[workspace.Path]string // the fingerprint of each round's tree
+	terms history.Terms
+	top   string
+	root  workspace.Path            // of this round
+	past  map[workspace.Path]string // the fingerprint of each round's tree
 
 	counting sync.Mutex // guards the report during a bout, and the log
 	report   Report
@@ -118,12 +126,15 @@ func Run(ctx context.Context, opts Options) (*Report, error) {
 	return &r.report, nil
 }
 
+// hasty makes a cluster collect all the time, and start repairs in the course of ordinary faults.
+var hasty = &api.Settings{RetentionMs: 8_000, OutcomeRetentionMs: 35_000, RepairAfterMs: 3_000}
+
 var errDone = errors.New("done")
 
 func (r *run) execute(ctx context.Context, fail func(error)) (err error) {
 	addrs, longest := r.Addrs, r.Duration // a gap in the load might hide somebody else's fault
 	if len(addrs) == 0 {
-		if r.cluster, err = startCluster(ctx, local.Options{Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes}, fail); err != nil {
+		if r.cluster, err = startCluster(ctx, local.Options{Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes, Settings: hasty}, fail); err != nil {
 			return err
 		}
 		defer r.close()
@@ -133,6 +144,11 @@ func (r *run) execute(ctx context.Context, fail func(error)) (err error) {
 	if err := r.connect(ctx, addrs); err != nil {
 		return err
 	}
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	watching.Go(func() { r.report.Watch(ctx, r.admin) })
 	for left := r.Duration; left > 0; left -= longest {
 		if err := r.round(ctx, min(left, longest)); err != nil {
 			return err
@@ -201,6 +217,7 @@ func (r *run) connect(ctx context.Context, addrs []string) (err error) {
 	if err != nil {
 		return err
 	}
+	r.terms = workload.TermsOf(status.Settings)
 	for _, n := range status.Nodes {
 		if n.Lost {
 			continue

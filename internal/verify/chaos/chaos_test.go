@@ -24,7 +24,7 @@ func TestShortRun(t *testing.T) {
 	if report.Violations > 0 {
 		t.Fatal(strings.Join(report.Explanations, "\n\n"))
 	}
-	if report.Commits == 0 || report.Faults == 0 {
+	if min(report.Commits, report.Faults, report.Splits, report.Moves, report.Expired, report.Forgotten) == 0 {
 		t.Errorf("the run proves nothing: %+v", report)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-works/mews/internal/node"
 	"github.com/kestrel-works/mews/internal/verify/local"
 )
 
@@ -41,8 +42,9 @@ type member struct {
 	holds int  // reasons to keep it down
 	dead  bool // and its death has been judged
 
-	starved atomic.Bool  // its disk has been full
-	crashes atomic.Int32 // at a step
+	starved   atomic.Bool  // its disk has been full
+	dismissed atomic.Bool  // it has been removed or declared lost, or is about to be
+	crashes   atomic.Int32 // at a step
 }
 
 // An order adds a fault to the conditions of a member, or of the clients if that is nil.
@@ -146,13 +148,23 @@ func (c *cluster) down(members ...*member) (up func()) {
 		})
 	}
 	killing.Wait()
-	return func() {
-		for _, m := range members {
-			m.mu.Lock()
-			m.holds--
-			m.mu.Unlock()
-			c.revive(m)
-		}
+	return func() { c.release(members...) }
+}
+
+// hold leaves m running, but if it ends, keeps it dead until up is called.
+func (c *cluster) hold(m *member) (up func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.holds++
+	return func() { c.release(m) }
+}
+
+func (c *cluster) release(members ...*member) {
+	for _, m := range members {
+		m.mu.Lock()
+		m.holds--
+		m.mu.Unlock()
+		c.revive(m)
 	}
 }
 
@@ -184,6 +196,8 @@ func (c *cluster) judge(m *member, killed bool) {
 	case end.ExitCode() == exitAtStep:
 		m.crashes.Add(1)
 	case m.starved.Load() && strings.Contains(cause, syscall.ENOSPC.Error()):
+	case m.dismissed.Load() && strings.Contains(cause, node.ErrRemoved.Message):
+		c.must(os.RemoveAll(m.Dir)) // as the message says to
 	default:
 		m.holds++ // leave its disk as it is
 		c.fail(violationf("%s died unbidden (%s): %s\nsee %s", m.Name, end, cause, m.Log))

@@ -27,7 +27,7 @@ func (r *run) makeWhole(ctx context.Context) error {
 			r.fail(violationf("%v threw away a store that nobody had corrupted; see %s", m, m.Log))
 		}
 	}
-	if err := awaitReplication(ctx, r.admin); err != nil || r.corrupted == nil {
+	if err := awaitReplication(ctx, r.admin, len(r.members)); err != nil || r.corrupted == nil {
 		return err
 	}
 	m, waste := r.corrupted, setAside(r.corrupted)
@@ -44,7 +44,7 @@ func (r *run) makeWhole(ctx context.Context) error {
 	}
 	up()
 	r.corrupted = nil
-	return awaitReplication(ctx, r.admin)
+	return awaitReplication(ctx, r.admin, len(r.members))
 }
 
 // setAside lists the stores that m has found damaged.

@@ -32,7 +32,7 @@ func (r *run) demand(ctx context.Context, what string, await func(context.Contex
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
-	state := checkReplication(ctx, r.admin)
+	state := checkReplication(ctx, r.admin, len(r.members))
 	r.dumpStacks()
 	return violationf("no %s within %v of healing: %w\nstatus: %v\nthe nodes' logs end with their stacks", what, patience, err, state)
 }
@@ -47,24 +47,27 @@ func awaitProgress(ctx context.Context, w *workload.Workload) error {
 
 // awaitReplication returns once every shard has had all its replicas for long
 // enough that a leader would have noticed one that came back without its state.
-func awaitReplication(ctx context.Context, admin *client.Client) error {
+func awaitReplication(ctx context.Context, admin *client.Client, nodes int) error {
 	const inARow, gap = 4, 400 * time.Millisecond
 	var last error
 	for good := 0; good < inARow; good++ {
 		if !sleep(ctx, gap) {
 			return errors.Join(last, ctx.Err())
 		}
-		if err := checkReplication(ctx, admin); err != nil {
+		if err := checkReplication(ctx, admin, nodes); err != nil {
 			last, good = err, -1
 		}
 	}
 	return nil
 }
 
-func checkReplication(ctx context.Context, admin *client.Client) error {
+func checkReplication(ctx context.Context, admin *client.Client, nodes int) error {
 	status, err := admin.Status(ctx)
 	if err != nil {
 		return err
+	}
+	if len(status.Nodes) != nodes {
+		return fmt.Errorf("there are %d members, and should be %d", len(status.Nodes), nodes)
 	}
 	if wrong := shortfalls(status); len(wrong) > 0 {
 		return errors.New(strings.Join(wrong, "; "))

@@ -39,6 +39,9 @@ var faults = []fault{
 	{"old-disk", true, func(s *strike, ctx context.Context) { s.oldDisk(ctx, false) }},
 	{"old-disk-reboot", true, func(s *strike, ctx context.Context) { s.oldDisk(ctx, true) }},
 	{"corruption", true, (*strike).corrupt},
+	{"drain", true, (*strike).drain},
+	{"destroy", true, func(s *strike, ctx context.Context) { s.destroy(ctx, true) }},
+	{"lost", true, func(s *strike, ctx context.Context) { s.destroy(ctx, false) }},
 }
 
 // FaultNames lists the kinds of fault.

@@ -36,7 +36,14 @@ func (r *run) round(ctx context.Context, length time.Duration) error {
 	recorder := history.NewRecorder(string(r.root), record)
 	w := workload.New(workload.Config{
 		Client: r.agents, Nodes: r.probes, Root: r.root, Recorder: recorder, Seed: r.dice.Uint64(), Editors: editors,
+		Retention: r.terms.Retention, Settler: r.admin,
 	})
+	var litter *workload.Litter
+	if r.cluster != nil {
+		if err := persist(ctx, func() (err error) { litter, err = w.Litter(ctx); return err }); err != nil {
+			return err
+		}
+	}
 
 	var load sync.WaitGroup
 	loading, halt := context.WithCancel(ctx)
@@ -44,6 +51,9 @@ func (r *run) round(ctx context.Context, length time.Duration) error {
 	err = r.torment(ctx, w, length)
 	halt()
 	load.Wait()
+	if err == nil && litter != nil {
+		err = r.demand(ctx, "collection", func(ctx context.Context) error { return errors.Join(w.Settle(ctx), litter.AwaitCollection(ctx)) })
+	}
 	if err == nil {
 		err = r.demand(ctx, "final read", w.Finish)
 	}
@@ -95,17 +105,19 @@ func (r *run) check(record io.ReadSeeker, finished bool) error {
 	if err != nil {
 		return err
 	}
-	verdict := history.Check(events)
+	verdict := r.terms.Check(events)
 	if !finished { // nobody has asked for the missing outcomes, and without them the model is a guess
 		if slices.ContainsFunc(verdict.Violations, func(v history.Violation) bool { return v.Breach == history.NoOutcome }) {
 			verdict.Violations = nil
 		}
 	}
-	r.logf("round %d: %d calls, %d commits, %d aborts, %d unanswered, %d violations",
-		r.report.Rounds, verdict.Events, verdict.Commits, verdict.Aborts, verdict.Unanswered, len(verdict.Violations))
+	r.logf("round %d: %d calls, %d commits, %d aborts, %d unanswered, %d expired, %d forgotten, %d violations",
+		r.report.Rounds, verdict.Events, verdict.Commits, verdict.Aborts, verdict.Unanswered, verdict.Expired, verdict.Forgotten, len(verdict.Violations))
 	r.report.Calls += verdict.Events
 	r.report.Commits += verdict.Commits
 	r.report.Aborts += verdict.Aborts
+	r.report.Expired += verdict.Expired
+	r.report.Forgotten += verdict.Forgotten
 	if err := verdict.Err(); err != nil {
 		r.report.Violations += len(verdict.Violations)
 		r.report.Explanations = append(r.report.Explanations, err.Error())
@@ -152,11 +164,11 @@ func fingerprint(ctx context.Context, c *client.Client, root workspace.Path) (st
 	return string(sum.Sum(nil)), err
 }
 
-// persist tries again for as long as the cluster only refuses to serve.
+// persist tries again for as long as the cluster only refuses to serve, or is too slow for one snapshot.
 func persist(ctx context.Context, try func() error) error {
 	for {
 		err := try()
-		if !refused(err) || !sleep(ctx, time.Second) {
+		if !refused(err) && !errors.Is(err, workspace.Expired) || !sleep(ctx, time.Second) {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 // A checker holds what the passes of [Check] learn, each for the later ones.
 type checker struct {
+	Terms
 	txns    []*txn // in the order of their first events
 	byID    map[workspace.TxnID]*txn
 	commits []*txn              // in the order that the cluster claims
@@ -18,9 +19,13 @@ type checker struct {
 	report  Report
 }
 
+// Check is [Terms.Check] on the default terms.
+func Check(events []*Event) *Report { return DefaultTerms.Check(events) }
+
 // Check holds a record against every promise. The events may come in any order.
-func Check(events []*Event) *Report {
+func (terms Terms) Check(events []*Event) *Report {
 	c := &checker{
+		Terms:   terms,
 		byID:    map[workspace.TxnID]*txn{},
 		writers: map[string]*txn{},
 		known:   map[string][]moment{},

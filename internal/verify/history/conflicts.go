@@ -37,6 +37,9 @@ func (c *checker) checkVerdict(t *txn) {
 	}
 	for _, e := range t.commits {
 		if e.Outcome != nil {
+			if len(e.Conflicts) == 0 && t.outlived(c.Retention, e) {
+				break
+			}
 			c.checkNamed(t, e)
 			if len(e.Conflicts) == 0 {
 				c.violate(OmittedConflict, t, "it aborted for a conflict, and named no path")
@@ -44,7 +47,7 @@ func (c *checker) checkVerdict(t *txn) {
 			return
 		}
 	}
-	// The reply was lost, so only the reason can be checked.
+	// The reply was lost, or the snapshot expired before the paths could be named, so only the reason can be checked.
 	if c.firstBreak(t, first, may, endOfTime, func(ch *change) bool { return !t.told[0].before(ch.by.commits[0]) }) == nil {
 		c.violate(FalseConflict, t, "it aborted for a conflict, but nothing that it relied on had changed")
 	}

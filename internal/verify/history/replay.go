@@ -14,9 +14,11 @@ const endOfTime = workspace.Timestamp(math.MaxUint64)
 // of it taken as its snapshot goes by.
 func (c *checker) replay() {
 	present, pending := newTree(), c.commits
+	audited := map[workspace.Path]bool{} // since the last commit
 	advance := func(to workspace.Timestamp) {
 		for ; len(pending) > 0 && pending[0].outcome().At <= to; pending = pending[1:] {
 			c.replayCommit(pending[0], present)
+			clear(audited)
 		}
 	}
 	bySnapshot := func(a, b *txn) int { return cmp.Compare(a.snapshot(), b.snapshot()) }
@@ -24,7 +26,7 @@ func (c *checker) replay() {
 	for _, t := range slices.SortedStableFunc(slices.Values(c.txns), bySnapshot) {
 		advance(t.snapshot())
 		c.replaySnapshot(t, present)
-		if t.audited() {
+		if t.completesAudit(audited) {
 			c.report.Unaudited = len(pending)
 		}
 	}
@@ -110,13 +112,13 @@ func (c *checker) writerOf(e *Event) *txn {
 	return c.writers[e.Entry.Digest]
 }
 
-// audited reports whether t walked the whole tree and read every file in it.
-func (t *txn) audited() bool {
+// completesAudit reports whether t walked the whole tree, and every file in it has now been read.
+// An audit may outlast a snapshot, and go on in another that has the same commits.
+func (t *txn) completesAudit(read map[workspace.Path]bool) bool {
 	i := slices.IndexFunc(t.calls, func(e *Event) bool { return e.Op == Audit && e.Answered() })
 	if i < 0 {
 		return false
 	}
-	read := map[workspace.Path]bool{}
 	for _, e := range t.calls {
 		if e.Op == Read && e.Answered() {
 			read[e.Path] = true

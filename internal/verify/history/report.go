@@ -37,6 +37,9 @@ type Report struct {
 	Commits    int `json:"commits"`
 	Aborts     int `json:"aborts"`
 	Unanswered int `json:"unanswered"` // calls that failed as a fault allows
+	// Expired and Forgotten count the refusals that age allows.
+	Expired   int `json:"expired"`
+	Forgotten int `json:"forgotten"`
 	// Conflicts counts those that were named and found real, by their reason.
 	Conflicts map[workspace.Dependency]int `json:"conflicts"`
 	// Unaudited counts the commits after the last complete Audit. Their loss might go unseen.

@@ -3,13 +3,9 @@ package history
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/kestrel-works/mews/workspace"
 )
-
-// snapshotLife is how long a snapshot must stay readable.
-const snapshotLife = 30 * time.Minute
 
 // A txn is everything that the record says about one transaction.
 type txn struct {
@@ -21,6 +17,8 @@ type txn struct {
 
 	deps   dependencies // once replayed, if it asked for a verdict on them
 	misled bool         // it got a wrong answer, so nothing else that it did is held against the cluster
+	// forgotten: it was asked about too late. If nobody had been told, it is held to have left no trace.
+	forgotten bool
 }
 
 func (t *txn) snapshot() workspace.Timestamp { return t.begin.Snapshot }
@@ -90,8 +88,11 @@ func (c *checker) checkFailure(t *txn, e *Event) {
 	case e.Op.onTree() && e.Answered():
 	case e.Err == workspace.Unavailable, e.Err == workspace.Overloaded, e.Err == workspace.Unknown && e.Op == Commit:
 		c.report.Unanswered++
-	case e.Err == workspace.Expired && t.begin != nil && e.Done-t.begin.Sent >= snapshotLife:
-		c.report.Unanswered++
+	case c.expired(t, e):
+		c.report.Expired++
+	case c.forgotten(t, e):
+		c.report.Forgotten++
+		t.forgotten = true
 	default:
 		c.violate(WrongError, t, "no fault excuses the error %q", e.Err).show(t, e)
 	}
@@ -104,10 +105,11 @@ func (c *checker) checkOutcomes() {
 		if i := slices.IndexFunc(t.told, func(e *Event) bool { return *e.Outcome != outcome }); i >= 0 {
 			c.violate(ChangedOutcome, t, "clients were told two outcomes").show(t, t.told[0], t.told[i])
 		}
+		c.checkExpiry(t)
 		switch {
 		case len(t.commits) == 0 && outcome.Committed:
 			c.violate(ChangedOutcome, t, "it is said to have committed, but no commit was sent")
-		case len(t.commits) == 0:
+		case len(t.commits) == 0, len(t.told) == 0 && t.forgotten:
 		case len(t.told) == 0:
 			c.violate(NoOutcome, t, "a commit was sent, and no outcome was ever learned")
 		case outcome.Committed:

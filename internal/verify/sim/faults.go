@@ -6,7 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/service/commit"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // A kind draws one fault. It rolls all its dice now, and none when the fault is injected.
@@ -18,7 +22,7 @@ var kinds = []kind{
 	crashOne, crashOne, blackout, slowDisk, clockJump,
 	forgetDisk, forgetBesideLaggard, forgetBesideLaggard,
 	crashAtStep, crashAtStep, stallAtStep, stallAtStep,
-	cut, cut,
+	cut, cut, swell,
 }
 
 func fault(inject func(*world) func(), format string, args ...any) Fault {
@@ -28,7 +32,7 @@ func fault(inject func(*world) func(), format string, args ...any) Fault {
 // partition may leave the clients out of it, so that they can see both sides.
 func partition(p *planner) Fault {
 	hosts := p.nodeHosts()
-	n := 1 + p.IntN(p.Nodes/2)
+	n := 1 + p.IntN(len(hosts)/2)
 	few, rest := slices.Clone(hosts[:n]), hosts[n:]
 	if p.oneIn(3) {
 		for _, h := range p.clientHosts() {
@@ -94,7 +98,7 @@ func slowHost(p *planner) Fault {
 }
 
 func slowDisk(p *planner) Fault {
-	i, delay := p.IntN(p.Nodes), p.between(20*time.Millisecond, time.Second)
+	i, delay := pick(p, p.members...), p.between(20*time.Millisecond, time.Second)
 	return fault(func(w *world) func() {
 		w.machines[i].syncDelay.Add(int64(delay))
 		return func() { w.machines[i].syncDelay.Add(-int64(delay)) }
@@ -103,7 +107,7 @@ func slowDisk(p *planner) Fault {
 
 // clockJump is never put right.
 func clockJump(p *planner) Fault {
-	i, jump := p.IntN(p.Nodes), pick[time.Duration](p, 1, -1)*pick(p, time.Second, time.Hour, 365*24*time.Hour)
+	i, jump := pick(p, p.members...), pick[time.Duration](p, 1, -1)*pick(p, time.Second, time.Hour, 365*24*time.Hour)
 	return fault(func(w *world) func() {
 		w.machines[i].skew.Add(int64(jump))
 		return nil
@@ -111,7 +115,7 @@ func clockJump(p *planner) Fault {
 }
 
 func crashOne(p *planner) Fault {
-	i, how := p.IntN(p.Nodes), p.crash()
+	i, how := pick(p, p.members...), p.crash()
 	return fault(func(w *world) func() {
 		w.machines[i].crash(how)
 		return w.machines[i].release
@@ -220,20 +224,42 @@ func cut(p *planner) Fault {
 	}, "cut at %v", dirs)
 }
 
+// swell makes a shard large enough for the steward to split. It writes beside the
+// workload's tree, so unless that has been cut off, the shard is one that agents are using.
+func swell(p *planner) Fault {
+	if p.swollen {
+		return cut(p)
+	}
+	p.swollen = true
+	return fault(func(w *world) func() {
+		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+		defer cancel()
+		w.log.Info("swell", "err", w.operator.Transact(ctx, func(_ context.Context, tx *client.Txn) error {
+			var writes errgroup.Group
+			for i := range 100 {
+				content := make([]byte, workspace.MaxInlineBytes*3/4)
+				writes.Go(func() error { return tx.WriteFile(fmt.Sprintf("ballast/d%d/f%d", i%4, i), content, 0o644) })
+			}
+			return writes.Wait()
+		}))
+		return nil
+	}, "a shard swells")
+}
+
 func (p *planner) crash() crash     { return pick(p, kill, p.powerLoss()) }
 func (p *planner) powerLoss() crash { return crash{power: true, kept: pick(p, 0, 0, 50, 90)} }
 
 // nodeHosts is in a random order.
 func (p *planner) nodeHosts() (hosts []host) {
-	for _, i := range p.Perm(p.Nodes) {
-		hosts = append(hosts, nodeHost(i))
+	for _, i := range p.Perm(len(p.members)) {
+		hosts = append(hosts, nodeHost(p.members[i]))
 	}
 	return hosts
 }
 
 func (p *planner) clientHosts() []host {
 	hosts := []host{agentsHost}
-	for i := range p.Nodes {
+	for _, i := range p.members {
 		hosts = append(hosts, probeHost(i))
 	}
 	return hosts

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -21,6 +22,8 @@ type machine struct {
 	host       host
 	// Both are durations: how wrong the time of day is, and how long a sync may have to wait.
 	skew, syncDelay atomic.Int64
+	// dismissed: it is being removed, so it may stop when it hears that it has been.
+	dismissed atomic.Bool
 
 	mu           sync.Mutex
 	rng          *rand.Rand
@@ -72,7 +75,7 @@ func (m *machine) start() {
 	}
 	p.Node, m.process = n, p
 	w.processes.Go(func() {
-		if err := n.Wait(); err != nil {
+		if err := n.Wait(); err != nil && (!m.dismissed.Load() || !errors.Is(err, node.ErrRemoved)) {
 			w.log.Error("the node failed by itself", "node", m.name, "err", err)
 		}
 	})

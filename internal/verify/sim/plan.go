@@ -16,14 +16,21 @@ import (
 // A Plan is all that a seed decides.
 type Plan struct {
 	Seed     uint64
-	Nodes    int
+	Nodes    int      // that found the cluster; one more joins in each storm
+	zones    []string // by node, founder or not
 	Settings *api.Settings
 	// Latency is the usual time that a message takes, and SyncDelay the longest that a sync waits.
 	Latency, SyncDelay time.Duration
 	Editors, Leisure   int      // see workload.Config
 	Cuts               []string // made before the load starts
 	// Each storm is followed by a calm, in which the cluster must recover.
-	Storms [][]Fault
+	Storms []Storm
+}
+
+// A Storm is faults, and a change of members that has to be made in spite of them.
+type Storm struct {
+	Faults   []Fault
+	Turnover Turnover
 }
 
 // A Fault is one thing that goes wrong, and later comes right.
@@ -43,7 +50,9 @@ func dice(seed uint64, part string) *rand.Rand {
 type planner struct {
 	*Plan
 	*rand.Rand
-	uncut []string
+	uncut   []string
+	swollen bool
+	members []int // in this storm, the newcomer included
 	// forgetful is the nodes that may lose their disks in this storm: too few to be any shard's majority.
 	forgetful []int
 	lasts     time.Duration // of the fault being drawn
@@ -58,6 +67,12 @@ func NewPlan(seed uint64) *Plan {
 	}
 	p.Latency, p.SyncDelay = p.between(200*time.Microsecond, 8*time.Millisecond), pick(p, 0, p.between(time.Millisecond, 20*time.Millisecond))
 	p.Editors, p.Leisure = pick(p, 4, 8, 12), pick(p, 15, 30, 60)
+	p.Settings.RetentionMs = pick[uint64](p, 1000, 1000, 2000, 5000, 10_000)
+	p.Settings.OutcomeRetentionMs = p.Settings.RetentionMs + pick[uint64](p, 12_000, 20_000)
+	p.Settings.RepairAfterMs = pick[uint64](p, 1, 1000, 3000, 10_000)
+	for i := range p.Nodes {
+		p.members, p.zones = append(p.members, i), append(p.zones, string(rune('a'+i%3)))
+	}
 	p.uncut = cuts()
 	p.Shuffle(len(p.uncut), func(i, j int) { p.uncut[i], p.uncut[j] = p.uncut[j], p.uncut[i] })
 	n := p.IntN(8)
@@ -75,16 +90,24 @@ func NewPlan(seed uint64) *Plan {
 	return p.Plan
 }
 
-func (p *planner) storm(mix []kind, length time.Duration) (faults []Fault) {
-	p.forgetful = p.Perm(p.Nodes)[:p.Settings.Replicas/2]
+func (p *planner) storm(mix []kind, length time.Duration) (s Storm) {
+	p.Shuffle(len(p.members), func(i, j int) { p.members[i], p.members[j] = p.members[j], p.members[i] })
+	p.forgetful = slices.Clone(p.members[:p.Settings.Replicas/2])
+	s.Turnover = p.turnover(length)
+	p.members = append(p.members, s.Turnover.Newcomer)
+	drawn := []kind{cut}
 	for range 3 + p.IntN(pick(p, 5, 10, 20)) {
-		p.lasts = p.between(20*time.Millisecond, pick(p, time.Second, 3*time.Second, 8*time.Second))
-		f := pick(p, mix...)(p)
-		f.At, f.For = p.between(0, length), p.lasts
-		faults = append(faults, f)
+		drawn = append(drawn, pick(p, mix...))
 	}
-	slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
-	return faults
+	for _, kind := range drawn {
+		p.lasts = p.between(20*time.Millisecond, pick(p, time.Second, 3*time.Second, 8*time.Second))
+		f := kind(p)
+		f.At, f.For = p.between(0, length), p.lasts
+		s.Faults = append(s.Faults, f)
+	}
+	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	p.members = slices.DeleteFunc(p.members, func(i int) bool { return i == s.Turnover.Leaver && s.Turnover.Exit != stays })
+	return s
 }
 
 // cuts is everywhere that a shard may start: the workload's own choices, and through its contended directories.
@@ -108,9 +131,10 @@ func (p *Plan) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "seed %d: %d nodes, %d replicas, latency %v, sync delay %v, %d editors, leisure %d, cuts %v",
 		p.Seed, p.Nodes, p.Settings.Replicas, p.Latency, p.SyncDelay, p.Editors, p.Leisure, p.Cuts)
+	fmt.Fprintf(&b, "\nretention %d ms, of outcomes %d ms, repair after %d ms", p.Settings.RetentionMs, p.Settings.OutcomeRetentionMs, p.Settings.RepairAfterMs)
 	for i, storm := range p.Storms {
-		fmt.Fprintf(&b, "\nstorm %d", i+1)
-		for _, f := range storm {
+		fmt.Fprintf(&b, "\nstorm %d: %v", i+1, storm.Turnover)
+		for _, f := range storm.Faults {
 			fmt.Fprintf(&b, "\n  at %6.3fs for %.3fs: %s", f.At.Seconds(), f.For.Seconds(), f.What)
 		}
 	}

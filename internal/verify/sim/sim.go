@@ -2,6 +2,7 @@
 // virtual time of testing/synctest, and does its worst to them.
 //
 //	plan.go, faults.go     a seed becomes a cluster, a load and storms of faults
+//	turnover.go            in each storm a node joins, and another leaves
 //	network.go, conn.go    connections that lag, stall and break
 //	machine.go, trap.go    disks, clocks and crashes, even in mid-commit
 //	sim.go                 the run, and what it demands
@@ -32,10 +33,16 @@ const (
 // ErrStalled says that the cluster did not recover, though every fault had healed.
 var ErrStalled = errors.New("the cluster stalled")
 
+// A Report is the checker's, with what became of the shards meanwhile.
+type Report struct {
+	*history.Report
+	workload.Reshaping
+}
+
 // Run carries out a plan inside a synctest bubble. It writes the clients' calls to
 // record, and what the faults and the nodes did to log. It fails if a promise was
 // broken, if the cluster stalled, or if a node failed by itself.
-func Run(p *Plan, record, log io.Writer) (*history.Report, error) {
+func Run(p *Plan, record, log io.Writer) (*Report, error) {
 	var recorded bytes.Buffer
 	recorder := history.NewRecorder("virtual", io.MultiWriter(record, &recorded))
 	w := newWorld(p, log)
@@ -48,7 +55,7 @@ func Run(p *Plan, record, log io.Writer) (*history.Report, error) {
 	if err := errors.Join(flushed, err); err != nil {
 		return nil, err
 	}
-	report := history.Check(events)
+	report := &Report{workload.TermsOf(p.Settings).Check(events), w.reshaping}
 	if stall == nil && report.Unaudited > 0 {
 		err = fmt.Errorf("%d commits came after the last full read", report.Unaudited)
 	}
@@ -58,7 +65,7 @@ func Run(p *Plan, record, log io.Writer) (*history.Report, error) {
 // live founds the cluster, takes it through the storms under load, and reads all that it has.
 func (w *world) live(p *Plan, recorder *history.Recorder) error {
 	if err := demand("founding", func(ctx context.Context) error {
-		return errors.Join(w.operator.Init(ctx, w.addrs, p.Settings), w.operator.Cut(ctx, p.Cuts...))
+		return errors.Join(w.operator.Init(ctx, w.addrs[:p.Nodes], p.Settings), w.operator.Cut(ctx, p.Cuts...))
 	}); err != nil {
 		return err
 	}
@@ -67,19 +74,34 @@ func (w *world) live(p *Plan, recorder *history.Recorder) error {
 	}
 	load := workload.New(workload.Config{
 		Client: w.agents, Nodes: w.probes, Root: root, Recorder: recorder, Seed: p.Seed, Editors: p.Editors, Leisure: p.Leisure,
+		Retention: workload.TermsOf(p.Settings).Retention, Settler: w.operator,
 	})
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	watching.Go(func() { w.reshaping.Watch(ctx, w.operator) })
+	litter, err := load.Litter(ctx)
+	if err != nil {
+		return fmt.Errorf("before any fault: %w", err)
+	}
 	for _, storm := range p.Storms {
-		w.weather(storm, load)
+		if err := w.weather(storm, load); err != nil {
+			return err
+		}
 		if err := w.recover(load); err != nil {
 			return err
 		}
 	}
+	if err := demand("collection", litter.AwaitCollection); err != nil {
+		return err
+	}
 	return demand("the last reading", load.Finish)
 }
 
-// weather returns a little after the last fault has healed. Only then does the
-// load stop, so that it sees the first answers of every node that has come back.
-func (w *world) weather(storm []Fault, load *workload.Workload) {
+// weather returns once the turnover is complete. The load stops a little after the last
+// fault has healed, so that it sees the first answers of every node that has come back.
+func (w *world) weather(storm Storm, load *workload.Workload) error {
 	const aftermath = time.Second
 	ctx, stop := context.WithCancel(context.Background())
 	var agents, faults sync.WaitGroup
@@ -87,21 +109,35 @@ func (w *world) weather(storm []Fault, load *workload.Workload) {
 	for _, m := range w.machines {
 		m.backUp()
 	}
-	for _, f := range storm {
-		faults.Go(func() {
-			time.Sleep(f.At)
-			w.log.Info("fault", "what", f.What)
-			if heal := f.inject(w); heal != nil {
-				time.Sleep(f.For)
-				w.log.Info("healed", "what", f.What)
-				heal()
-			}
-		})
+	turning, giveUp := context.WithCancel(context.Background())
+	defer giveUp()
+	turned := make(chan error, 1)
+	go func() { turned <- w.turnOver(turning, storm.Turnover) }()
+	faults.Go(func() { time.Sleep(storm.Turnover.At + storm.Turnover.Gap + 2*aftermath) })
+	for _, f := range storm.Faults {
+		faults.Go(func() { w.suffer(f) })
 	}
 	faults.Wait()
 	time.Sleep(aftermath)
 	stop()
 	agents.Wait()
+	if t := storm.Turnover; t.Exit != stays {
+		load.Retire(nodeName(t.Leaver))
+	}
+	return demand("the turnover", func(ctx context.Context) error {
+		context.AfterFunc(ctx, giveUp)
+		return errors.Join(load.Settle(ctx), <-turned)
+	})
+}
+
+func (w *world) suffer(f Fault) {
+	time.Sleep(f.At)
+	w.log.Info("fault", "what", f.What)
+	if heal := f.inject(w); heal != nil {
+		time.Sleep(f.For)
+		w.log.Info("healed", "what", f.What)
+		heal()
+	}
 }
 
 // recover demands that the cluster, unaided, gets all its replicas back and

@@ -92,7 +92,8 @@ func simulate(t *testing.T, seed uint64, dir string) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		t.Logf("passed: %d calls, %d unanswered, %d commits, %d aborts", report.Events, report.Unanswered, report.Commits, report.Aborts)
+		t.Logf("passed: %d calls, %d unanswered, %d commits, %d aborts, %d splits, %d moves, %d expired, %d forgotten",
+			report.Events, report.Unanswered, report.Commits, report.Aborts, report.Splits, report.Moves, report.Expired, report.Forgotten)
 	})
 }
 

@@ -12,16 +12,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/workload"
 )
 
 // A world is the machines, the clients and the network of one run.
 type world struct {
-	log      *slog.Logger
-	alarms   *alarms
-	net      *network
-	machines []*machine
-	addrs    []string
-	traps    traps
+	log       *slog.Logger
+	alarms    *alarms
+	net       *network
+	machines  []*machine
+	addrs     []string
+	traps     traps
+	reshaping workload.Reshaping
 
 	// agents reaches every node, and each of probes only one. operator is spared by partitions.
 	agents, operator *client.Client
@@ -36,32 +38,34 @@ func nodeName(i int) string { return fmt.Sprint("n", i+1) }
 func nodeHost(i int) host   { return host(nodeName(i) + ":1") }
 func probeHost(i int) host  { return host("probe-" + nodeName(i)) }
 
-// newWorld starts blank nodes.
+// newWorld starts the founders, blank.
 func newWorld(p *Plan, log io.Writer) *world {
 	w := &world{net: newNetwork(dice(p.Seed, "network"), p.Latency), alarms: new(alarms), probes: map[string]*client.Client{}}
 	w.log = slog.New(slog.NewMultiHandler(
 		slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug}),
 		slog.NewTextHandler(w.alarms, &slog.HandlerOptions{Level: slog.LevelError}),
 	))
-	for i := range p.Nodes {
+	for i := range p.zones {
 		w.addrs = append(w.addrs, string(nodeHost(i)))
 	}
-	for range p.Nodes {
+	for range p.zones {
 		w.addMachine(p)
+	}
+	for _, m := range w.machines[:p.Nodes] {
+		m.release()
 	}
 	w.agents, w.operator = w.dial(agentsHost, w.addrs...), w.dial(operatorHost, w.addrs...)
 	return w
 }
 
-// addMachine starts a blank node, which waits to be founded or else joins.
+// addMachine adds one that is switched off. Once released, it waits to be founded or else joins.
 func (w *world) addMachine(p *Plan) {
 	i := len(w.machines)
 	m := &machine{
-		world: w, name: nodeName(i), zone: string(rune('a' + i%3)), host: nodeHost(i),
+		world: w, name: nodeName(i), zone: p.zones[i], host: nodeHost(i),
 		rng: dice(p.Seed, nodeName(i)), disk: vfs.NewCrashableMem(), memory: vfs.NewCrashableMem(), held: 1,
 	}
 	w.machines, w.probes[m.name] = append(w.machines, m), w.dial(probeHost(i), string(m.host))
-	m.release()
 }
 
 func (w *world) dial(from host, addrs ...string) *client.Client {
@@ -101,9 +105,12 @@ func (w *world) oracle() *machine {
 }
 
 // awaitHealth returns once every node is up, and every shard has all its replicas.
-func (w *world) awaitHealth(ctx context.Context) error {
+func (w *world) awaitHealth(ctx context.Context) error { return insist(ctx, w.health) }
+
+// insist tries until it succeeds, or ctx ends.
+func insist(ctx context.Context, try func(context.Context) error) error {
 	for last := error(nil); ; {
-		err := w.health(ctx)
+		err := try(ctx)
 		if err == nil {
 			return nil
 		} else if ctx.Err() == nil {

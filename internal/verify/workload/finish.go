@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-works/mews/internal/verify/history"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // Finish completes the record. It asks for every outcome that is unknown and
@@ -20,23 +21,39 @@ import (
 func (w *Workload) Finish(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, w.config.Recorder.Flush()) }()
 
-	var asking errgroup.Group
-	asking.SetLimit(16)
-	for _, id := range w.ledger.all() {
-		a := w.newAgent("")
-		asking.Go(func() error { return a.persist(ctx, func() error { return a.ask(ctx, id) }) })
+	if err := w.askAll(ctx, w.ledger.all()); err != nil {
+		return err
 	}
-	if err := asking.Wait(); err != nil {
-		return fmt.Errorf("settling outcomes: %w", err)
-	}
-
 	var auditing errgroup.Group
 	for _, node := range append(slices.Sorted(maps.Keys(w.config.Nodes)), "") {
-		a := w.newAgent(node)
-		auditing.Go(func() error { return a.persist(ctx, func() error { return a.audit(ctx) }) })
+		a, read := w.newAgent(node), map[workspace.Path]bool{}
+		auditing.Go(func() error { return a.persist(ctx, func() error { return a.audit(ctx, read) }) })
 	}
 	if err := auditing.Wait(); err != nil {
 		return fmt.Errorf("reading the whole tree: %w", err)
+	}
+	return nil
+}
+
+// Settle learns the outcomes that are unknown, which must be done before they are forgotten.
+func (w *Workload) Settle(ctx context.Context) error { return w.askAll(ctx, w.ledger.unsettled()) }
+
+func (w *Workload) askAll(ctx context.Context, ids []workspace.TxnID) error {
+	var asking errgroup.Group
+	asking.SetLimit(16)
+	for _, id := range ids {
+		a := w.newAgent("")
+		asking.Go(func() error {
+			return a.persist(ctx, func() error {
+				if err := a.ask(ctx, id); !errors.Is(err, workspace.Forgotten) {
+					return err
+				}
+				return nil // the checker judges whether it was too soon
+			})
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return fmt.Errorf("settling outcomes: %w", err)
 	}
 	return nil
 }
@@ -49,14 +66,19 @@ func (a *agent) persist(ctx context.Context, try func() error) error {
 	}
 }
 
-func (a *agent) audit(ctx context.Context) error {
+// audit reads the files that are not yet in read. Only an expired snapshot leaves
+// any there for the next try, and the checker sees to it that no commit came between.
+func (a *agent) audit(ctx context.Context, read map[workspace.Path]bool) error {
 	s := a.begin(ctx)
 	for _, item := range s.walk(history.Audit, a.config.Root).Items {
-		if item.Kind != history.Dir {
+		if item.Kind != history.Dir && !read[item.Path] {
 			s.read(item.Path)
 			s.stat(item.Path)
+			read[item.Path] = s.err == nil
 		}
 	}
-	s.end()
+	if s.end(); !errors.Is(s.err, workspace.Expired) {
+		clear(read)
+	}
 	return s.err
 }

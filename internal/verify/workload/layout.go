@@ -11,6 +11,7 @@ import (
 //	ROOT/area0/hot/    a few names that the editors fight over
 //	ROOT/area0/wide/   this area's share of the files that are always written together
 //	ROOT/area0/held/   files that only one transaction ever touches
+//	ROOT/area0/big     a chunked file, whose content has been used before
 const areas = 8
 
 // WideFiles is how many files a wide commit changes, evenly over all the shards.
@@ -31,6 +32,10 @@ func area(root workspace.Path, i int) workspace.Path { return root.Join(fmt.Spri
 func (a *agent) wideDir(i int) workspace.Path { return area(a.config.Root, i%areas).Join("wide") }
 
 func (a *agent) wideFile(i int) workspace.Path { return a.wideDir(i).Join(fmt.Sprint("w", i)) }
+
+func (a *agent) bigFile() workspace.Path {
+	return area(a.config.Root, a.rng.IntN(areas/2)*2).Join("big")
+}
 
 // hotAreas of the areas are contended: few enough that transactions often meet.
 const hotAreas = 4

@@ -71,6 +71,8 @@ func (a *agent) ask(ctx context.Context, id workspace.TxnID) error {
 		outcome, err := a.client.Outcome(ctx, id)
 		if err == nil {
 			e.Outcome = &outcome
+		}
+		if err == nil || errors.Is(err, workspace.Forgotten) {
 			a.ledger.settle(id)
 		}
 		return err
@@ -88,15 +90,20 @@ func (a *agent) askAgain(ctx context.Context) {
 type ledger struct {
 	mu      sync.Mutex
 	recent  []workspace.TxnID
+	added   int
+	sample  []workspace.TxnID // of those however old, so that some are asked about as they are forgotten
 	unknown map[workspace.TxnID]bool
 }
 
-const ledgerLength = 1000
+const ledgerLength, sampleGap = 1000, 50
 
 func (l *ledger) add(id workspace.TxnID, known bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.recent = append(l.recent[max(0, len(l.recent)-ledgerLength+1):], id)
+	if l.added++; l.added%sampleGap == 1 {
+		l.sample = append(l.sample[max(0, len(l.sample)-ledgerLength+1):], id)
+	}
 	if !known {
 		l.unknown[id] = true
 	}
@@ -114,7 +121,17 @@ func (l *ledger) pick(roll uint64) (workspace.TxnID, bool) {
 	if len(l.recent) == 0 {
 		return workspace.TxnID{}, false
 	}
-	return l.recent[roll%uint64(len(l.recent))], true
+	from := l.recent
+	if roll>>61 == 0 {
+		from = l.sample
+	}
+	return from[roll%uint64(len(from))], true
+}
+
+func (l *ledger) unsettled() []workspace.TxnID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(l.unknown), workspace.TxnID.Compare)
 }
 
 // all lists the recent commits, and those of unknown fate however old.

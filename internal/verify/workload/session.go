@@ -123,8 +123,9 @@ func (s *session) walk(op history.Op, dir workspace.Path) *history.Event {
 	})
 }
 
-func (s *session) write(p workspace.Path, size int) {
-	content := s.content(size)
+func (s *session) write(p workspace.Path, size int) { s.put(p, s.content(size)) }
+
+func (s *session) put(p workspace.Path, content []byte) {
 	entry := history.Entry{Kind: history.File, Size: int64(len(content)), Digest: history.Digest(content)}
 	s.call(history.Event{Op: history.Write, Path: p, Entry: entry}, func(_ *history.Event, name string) error {
 		return s.tx.WriteFile(name, content, 0o644)

@@ -11,6 +11,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -41,6 +42,10 @@ type Config struct {
 	Editors int
 	// Leisure, if above one, stretches the rests between tasks by that factor, for a lighter load.
 	Leisure int
+	// Retention, if set, is the cluster's, and is short. It adds the agents that race with collection.
+	Retention time.Duration
+	// Settler learns unknown outcomes before they are forgotten, so faults should spare it. It is Client by default.
+	Settler *client.Client
 }
 
 // A Workload is a fleet of agents. Its methods are safe for concurrent use.
@@ -70,15 +75,20 @@ type Progress struct {
 
 // New makes a workload, and does not yet call the cluster.
 func New(config Config) *Workload {
+	config.Nodes, config.Settler = maps.Clone(config.Nodes), cmp.Or(config.Settler, config.Client)
 	return &Workload{config: config, ledger: ledger{unknown: map[workspace.TxnID]bool{}}, changed: make(chan struct{})}
 }
+
+// Retire forgets a node that has left for good. Neither Run nor Finish may be under way.
+func (w *Workload) Retire(node string) { delete(w.config.Nodes, node) }
 
 // Run works until ctx ends, cutting short whatever calls are then under way.
 func (w *Workload) Run(ctx context.Context) {
 	var wg sync.WaitGroup
+	leisure := time.Duration(max(w.config.Leisure, 1))
 	repeat := func(a *agent, rest time.Duration, task func(*agent, context.Context)) {
 		wg.Go(func() {
-			for a.pause(ctx, rest*time.Duration(max(w.config.Leisure, 1))) {
+			for a.pause(ctx, rest) {
 				task(a, ctx)
 			}
 		})
@@ -95,11 +105,20 @@ func (w *Workload) Run(ctx context.Context) {
 		{1, 40 * time.Millisecond, (*agent).askAgain},
 	} {
 		for range role.count {
-			repeat(w.newAgent(""), role.rest, role.task)
+			repeat(w.newAgent(""), role.rest*leisure, role.task)
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(w.config.Nodes)) {
-		repeat(w.newAgent(node), 20*time.Millisecond, (*agent).probe)
+		repeat(w.newAgent(node), 20*time.Millisecond*leisure, (*agent).probe)
+	}
+	if w.config.Retention > 0 {
+		settler := w.newAgent("")
+		settler.client = w.config.Settler
+		repeat(settler, time.Millisecond, (*agent).settle)
+		repeat(w.newAgent(""), w.horizon()/stockSize, (*agent).recycle)
+		for range 3 {
+			repeat(w.newAgent(""), w.horizon()/10, (*agent).outstay)
+		}
 	}
 	wg.Wait()
 }
