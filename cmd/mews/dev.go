@@ -11,13 +11,14 @@ import (
 )
 
 func devCommand(a *app) *cobra.Command {
-	var opts local.Options
+	opts := local.Options{Share: true}
 	var f founding
 	cmd := &cobra.Command{
 		Use:   "dev --dir DIR",
 		Short: "Run a local cluster, one process a node, over three zones",
 		Long: `Dev runs a cluster on this machine until it is interrupted. It keeps its data in DIR,
-and resumes from there. It does not restart a node that dies.
+and resumes from there. It does not restart a node that dies. The nodes share the
+machine's cores, and at most 4 GiB of cache.
 
 Once the cluster serves, DIR/cluster.json has each node's name, zone, address,
 process ID and data directory, and the command that starts it again.`,
@@ -39,6 +40,7 @@ process ID and data directory, and the command that starts it again.`,
 	cmd.Flags().StringVar(&opts.Dir, "dir", "", "the `directory` that holds the cluster (required)")
 	cmd.Flags().IntVar(&opts.Nodes, "nodes", 0, "how many nodes (default 3)")
 	cmd.Flags().IntVar(&opts.Port, "port", 0, "the first node's port; the others follow it (default: any that are free)")
+	cmd.Flags().Var((*byteSize)(&opts.CacheBytes), "cache", "memory for each node's cache, in place of its share")
 	f.addFlags(cmd.Flags())
 	return cmd
 }

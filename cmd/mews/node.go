@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/dustin/go-humanize"
@@ -14,6 +15,7 @@ import (
 
 func nodeCommand(a *app) *cobra.Command {
 	var c node.Config
+	var cores int
 	cmd := &cobra.Command{
 		Use:   "node --name NAME --zone ZONE --addr HOST:PORT --dir DIR [--join ADDRS]",
 		Short: "Run one node",
@@ -21,9 +23,16 @@ func nodeCommand(a *app) *cobra.Command {
 or joins the cluster of the --join addresses. Always start it with the same command:
 after a crash, a reboot, or the loss of its disk.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return a.runNode(cmd.Context(), c) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if cores < 0 {
+				return usagef("--cores cannot be negative")
+			}
+			runtime.GOMAXPROCS(cores) // zero changes nothing
+			return a.runNode(cmd.Context(), c)
+		},
 	}
 	nodeFlags(cmd, &c)
+	cmd.Flags().IntVar(&cores, "cores", 0, "how many cores to use, on a machine shared with others (default: all)")
 	cmd.AddCommand(drainCommand(a), undrainCommand(a), removeCommand(a), lostCommand(a))
 	return cmd
 }

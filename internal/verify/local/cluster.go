@@ -36,6 +36,10 @@ type Options struct {
 	Settings *api.Settings
 	// Cuts are directories at which shards should start.
 	Cuts []string
+	// Share gives each node only its part of the machine's cores. CacheBytes is then
+	// the size of each one's cache, if it is not to be a share too.
+	Share      bool
+	CacheBytes int64
 	// Command, if set, replaces a node's command line, which it finds in Node.Command.
 	Command func(Node) []string
 	// Exited, if set, hears of each node that ends before Close, and how it ended.
@@ -112,6 +116,9 @@ func (c *Cluster) launch(plan *layout) error {
 	defer c.mu.Unlock()
 	c.plan = plan
 	for _, n := range plan.nodes(cmp.Or(c.opts.Binary, self), c.dir)[len(c.nodes):] {
+		if c.opts.Share {
+			n.Command = append(n.Command, plan.share(c.opts.CacheBytes)...)
+		}
 		if c.opts.Command != nil {
 			n.Command = c.opts.Command(n)
 		}

@@ -9,8 +9,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
+
+	"github.com/kestrel-works/mews/internal/node"
 )
 
 const (
@@ -105,6 +108,15 @@ func (l *layout) nodes(binary, dir string) []Node {
 		}
 	}
 	return nodes
+}
+
+// share is the flags that keep a node to its part of the machine. One that takes
+// every core for its own spends much of them on threads that look for work.
+func (l *layout) share(cache int64) []string {
+	const leastCores, allCaches, leastCache = 2, 4 << 30, 16 << 20
+	cores := max((runtime.GOMAXPROCS(0)+l.Nodes-1)/l.Nodes, leastCores)
+	cache = cmp.Or(cache, min(max(allCaches/int64(l.Nodes), leastCache), node.DefaultCacheBytes))
+	return []string{"--cores", strconv.Itoa(cores), "--cache", strconv.FormatInt(cache, 10)}
 }
 
 // writeJSON replaces a file in one step, so that nobody reads half of it.
