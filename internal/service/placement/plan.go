@@ -33,11 +33,14 @@ func (c *Cluster) Assume(o Order) bool {
 		return false
 	}
 	s := c.Shards[i]
+	// A voter that is down may have to be rebuilt where it is, which blocks the whole order.
+	// So unless a copy is being made, an order that names one is better thought out again.
+	copying := s.Busy
 	s.Busy = true
 	var nodes []*Node
 	for _, id := range o.Nodes {
 		n := c.Nodes[slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Id == id })]
-		if !n.Up && (id == o.Nodes[0] || !slices.Contains(s.Nodes, n)) {
+		if !n.Up && (!copying || id == o.Nodes[0] || !slices.Contains(s.Nodes, n)) {
 			return false
 		}
 		nodes = append(nodes, n)

@@ -105,3 +105,13 @@ func TestTheSystemShardGetsFiveReplicasWhereThereIsRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrderThatWaitsOnADeadVoterIsGivenUp(t *testing.T) {
+	for _, copying := range []bool{false, true} {
+		c := newCluster(5, usage{})
+		c.Nodes[2].Up, c.Shards[0].Busy = false, copying
+		if kept := c.Assume(Order{Shard: 1, Nodes: []statepb.NodeID{1, 2, 3, 4, 5}}); kept != copying {
+			t.Errorf("with a copy under way: %v, the order is kept: %v", copying, kept)
+		}
+	}
+}
