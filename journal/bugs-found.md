@@ -20,3 +20,8 @@
   and would vote for no other. They were a term ahead of it, and dropped its pre-votes as too old instead of
   refusing them, so it stayed behind for ever. Found by simulation seed 3932, in 1 of 200 runs, as a stall.
   Fixed: only real votes are held to the reported term.
+- **A repair could wait ten minutes on a dead node.** An order to grow the system shard named a voter whose disk had
+  been wiped, and whose machine then died. The leader kept trying to rebuild it there, and the steward kept waiting for
+  the order. Found by simulation seed 3, as a stall. Fixed: such an order is given up, unless a copy is under way.
+- **An abort named some of its conflicts, as if they were all,** when the snapshot expired in mid-commit. Found by
+  simulation seed 15, as `omitted-conflict`. Fixed: it then names none.

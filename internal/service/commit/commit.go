@@ -192,14 +192,14 @@ func (j *job) heldUntil(ts workspace.Timestamp) {
 
 // explain names every conflict, not only those that happened to be found first.
 // If it cannot, the client gets an error and asks again, because a short list
-// would pass for a whole one. Only an expired snapshot makes that pointless.
+// would pass for a whole one. Once the snapshot has expired, it can name none.
 func (j *job) explain(ctx context.Context) ([]workspace.Conflict, error) {
 	if j.plan == nil {
 		return nil, nil
 	}
 	_, all, err := j.validateNow(ctx, slices.Concat(j.guards, j.locked), j.latest)
 	if errors.Is(err, workspace.Expired) {
-		return j.conflicts, nil
+		return nil, nil
 	}
 	return all, err
 }
