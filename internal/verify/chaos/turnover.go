@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/verify/workload"
 )
 
 // The faults here take a member out of the cluster for good. A blank node then
@@ -34,7 +34,7 @@ func (s *strike) drain(ctx context.Context) {
 	m.dismissed.Store(true)
 	var up func()
 	s.insist(ctx, "drain of "+m.Name, func(ctx context.Context) error {
-		if err := errors.Join(s.admin.Drain(ctx, m.Name, true), s.unburdened(ctx, m)); err != nil {
+		if err := errors.Join(s.admin.Drain(ctx, m.Name, true), s.drained(ctx, m)); err != nil {
 			return err
 		}
 		// Or it might rejoin before we hear that it has been removed, and be drained again.
@@ -50,6 +50,14 @@ func (s *strike) drain(ctx context.Context) {
 	}
 }
 
+func (s *strike) drained(ctx context.Context, m *member) error {
+	status, err := s.admin.Status(ctx)
+	if i := slices.IndexFunc(status.GetShards(), func(s *api.ShardStatus) bool { return slices.Contains(s.Replicas, m.Name) }); i >= 0 {
+		return fmt.Errorf("%v is still in shard {%v}", m, status.Shards[i])
+	}
+	return err
+}
+
 // destroy declares the node lost, either at once or only when its replicas have been rebuilt unaided.
 func (s *strike) destroy(ctx context.Context, unaided bool) {
 	m := s.anyNode()
@@ -63,23 +71,10 @@ func (s *strike) destroy(ctx context.Context, unaided bool) {
 	s.forget(m)
 	s.last(ctx, "%v", m)
 	if unaided {
-		s.insist(ctx, "repair of "+m.Name, func(ctx context.Context) error { return s.unburdened(ctx, m) })
+		s.insist(ctx, "repair of "+m.Name, func(ctx context.Context) error { return workload.Repaired(ctx, s.admin, m.Name) })
 	}
 	m.dismissed.Store(true)
 	s.insist(ctx, "declaration that "+m.Name+" is lost", func(ctx context.Context) error { return s.admin.DeclareLost(ctx, m.Name) })
-}
-
-// unburdened fails while any shard counts on m, unless the cluster says that it
-// cannot go on until m is declared lost, because a peer has rebooted.
-func (s *strike) unburdened(ctx context.Context, m *member) error {
-	status, err := s.admin.Status(ctx)
-	if err != nil || slices.ContainsFunc(status.Advice, func(a string) bool { return strings.HasSuffix(a, "mews node lost "+m.Name) }) {
-		return err
-	}
-	if i := slices.IndexFunc(status.Shards, func(s *api.ShardStatus) bool { return slices.Contains(s.Replicas, m.Name) }); i >= 0 {
-		return fmt.Errorf("%v is still in shard {%v}", m, status.Shards[i])
-	}
-	return nil
 }
 
 // insist tries for as long as the run has patience. The rest of the bout is over long before that.

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
-	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/verify/workload"
 )
 
 // A Turnover is a node joining, and then as a rule an older one in its zone leaving for good.
@@ -66,24 +64,11 @@ func (w *world) turnOver(ctx context.Context, t Turnover) error {
 	w.log.Info("gone for good", "node", m.name)
 	m.crash(crash{power: true})
 	if t.Exit == repaired {
-		err = insist(ctx, func(ctx context.Context) error { return w.relieved(ctx, m) })
+		err = insist(ctx, func(ctx context.Context) error { return workload.Repaired(ctx, w.operator, m.name) })
 	}
 	if err != nil {
 		return fmt.Errorf("%s %s: %w", m.name, t.Exit, err)
 	}
 	// Even if it was removed: with an empty disk it may have joined anew.
 	return insist(ctx, func(ctx context.Context) error { return w.operator.DeclareLost(ctx, m.name) })
-}
-
-// relieved fails until m's replicas have been rebuilt, or the cluster says that
-// it cannot go on unless m is declared lost, because a peer has rebooted.
-func (w *world) relieved(ctx context.Context, m *machine) error {
-	status, err := w.operator.Status(ctx)
-	if err != nil || slices.ContainsFunc(status.Advice, func(a string) bool { return strings.HasSuffix(a, "mews node lost "+m.name) }) {
-		return err
-	}
-	if i := slices.IndexFunc(status.Shards, func(s *api.ShardStatus) bool { return slices.Contains(s.Replicas, m.name) }); i >= 0 {
-		return fmt.Errorf("it is still in shard {%v}", status.Shards[i])
-	}
-	return nil
 }

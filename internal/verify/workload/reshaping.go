@@ -2,7 +2,9 @@ package workload
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
@@ -45,4 +47,31 @@ func (r *Reshaping) see(shards []*api.ShardStatus) {
 			}
 		}
 	}
+}
+
+// Repaired fails while a shard still counts on a dead node, and could do without it.
+// Repair is excused if the cluster asks for the node to be declared lost, as it must
+// when a peer has rebooted, or if the system shard has no other node to go to.
+func Repaired(ctx context.Context, admin *client.Client, dead string) error {
+	status, err := admin.Status(ctx)
+	if err != nil || slices.ContainsFunc(status.Advice, func(a string) bool { return strings.HasSuffix(a, "mews node lost "+dead) }) {
+		return err
+	}
+	for _, s := range status.Shards {
+		if slices.Contains(s.Replicas, dead) && (s.Start != "system" || hasRoom(status.Nodes, s.Replicas, dead)) {
+			return fmt.Errorf("%s is still in shard {%v}", dead, s)
+		}
+	}
+	return nil
+}
+
+// hasRoom reports whether a node could take over from a dead one, without making three in its zone.
+func hasRoom(nodes []*api.NodeStatus, replicas []string, dead string) bool {
+	inZone := map[string]int{}
+	for _, n := range nodes {
+		if n.Name != dead && slices.Contains(replicas, n.Name) {
+			inZone[n.Zone]++
+		}
+	}
+	return slices.ContainsFunc(nodes, func(n *api.NodeStatus) bool { return !slices.Contains(replicas, n.Name) && inZone[n.Zone] < 2 })
 }
