@@ -19,6 +19,7 @@ import (
 
 var (
 	binary    = flag.String("mews", "bin/mews", "the program that the nodes run")
+	cache     = flag.Int64("cache", 0, "MiB of cache for each node (default: its share, as in mews dev)")
 	nodes     = flag.Int("nodes", 0, "how many nodes (default 60 for scale, 3 for churn)")
 	files     = flag.Int("files", 2_000_000, "scale: files in the large tree")
 	open      = flag.Int("open", 4000, "churn: transactions kept open")
@@ -48,7 +49,7 @@ func withCluster(ctx context.Context, nodes int, settings *api.Settings, fn func
 	}
 	defer os.RemoveAll(dir)
 	cluster, err := local.Start(ctx, local.Options{
-		Binary: *binary, Dir: dir, Nodes: nodes, Settings: settings, Share: true,
+		Binary: *binary, Dir: dir, Nodes: nodes, Settings: settings, Share: true, CacheBytes: *cache << 20,
 		Exited: func(n local.Node, end *os.ProcessState) { log.Printf("node %s ended: %s", n.Name, end) },
 	})
 	if err != nil {

@@ -111,6 +111,9 @@ func (c *Cluster) Client(nodes ...int) *client.Client {
 	return cl
 }
 
+// Node is a running node, or nil.
+func (c *Cluster) Node(i int) *node.Node { return c.nodes[i] }
+
 // Config is how a node will next be started.
 func (c *Cluster) Config(i int) *node.Config { return &c.configs[i] }
 

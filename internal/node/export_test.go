@@ -1,0 +1,13 @@
+package node
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kestrel-works/mews/internal/service/oracle"
+)
+
+// Clock is where the node's gateway gets its snapshots.
+func (n *Node) Clock() *oracle.Clock { return n.gateway.Clock }
+
+// Store is all that the node keeps.
+func (n *Node) Store() pebble.Reader { return n.store.DB }
