@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 
@@ -59,6 +60,9 @@ func (c *Client) getChunk(ctx context.Context, chunk *api.Chunk) (data []byte, e
 		data = resp.Data
 		return nil
 	})
+	if errors.Is(err, workspace.MissingChunk) { // a chunk outlasts every readable version that names it
+		err = workspace.Errorf(workspace.Expired, "the content is older than the cluster keeps; begin a new transaction")
+	}
 	return data, err
 }
 

@@ -30,7 +30,7 @@ func New() *Control {
 	cores := runtime.GOMAXPROCS(0)
 	return &Control{
 		reads:   newGate(min(8*cores, 256), 2048, 32<<10, cpuIsBehind),
-		commits: newGate(1024, 1024, 4096, nil),
+		commits: newGate(1024, 4096, 4096, cpuIsBehind),
 		bulk:    newGate(768, 768, 2048, nil),
 	}
 }
@@ -66,7 +66,9 @@ func (c *Control) Admit(ctx context.Context, request any) (done func(), err erro
 		g, t = c.bulk, bulkTicket(1+len(r.Data)/unitBytes)
 	case *api.KeepChunksRequest:
 		g, t = c.bulk, bulkTicket(1+len(r.Hashes)/256)
-	default: // outcomes, operators and other nodes
+	case *api.OutcomeRequest: // it is a write, and settles a commit
+		g, t = c.forWork(0, 0, nil)
+	default: // operators and other nodes
 		return func() {}, nil
 	}
 	t.client = clientOf(ctx)

@@ -15,7 +15,9 @@ import (
 
 func (s *Steward) sweepForever(ctx context.Context) {
 	retention := s.Router.Directory.Retention()
-	for sleep(ctx, max(retention/4, time.Second)) {
+	// The first comes early, or stewards who each served a short term would never sweep.
+	interval := max(retention/4, time.Second)
+	for pause := min(interval, time.Minute); sleep(ctx, pause); pause = interval {
 		soon, cancel := context.WithTimeout(ctx, max(retention, 10*time.Second))
 		if err := s.Sweep(soon); err != nil && ctx.Err() == nil {
 			s.Log.Info("the sweep will be tried again", "err", err)
