@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"io"
 	"slices"
 
@@ -60,9 +59,6 @@ func (c *Client) getChunk(ctx context.Context, chunk *api.Chunk) (data []byte, e
 		data = resp.Data
 		return nil
 	})
-	if errors.Is(err, workspace.MissingChunk) { // a chunk outlasts every readable version that names it
-		err = workspace.Errorf(workspace.Expired, "the content is older than the cluster keeps; begin a new transaction")
-	}
 	return data, err
 }
 

@@ -153,5 +153,5 @@ func (s *Server) getChunk(ctx context.Context, r replica, span keys.Span, wanted
 	case !r.View().Span.Covers(span):
 		return nil, shard.ErrNotOwned
 	}
-	return nil, workspace.Errorf(workspace.MissingChunk, "there is no chunk %s", hash)
+	return nil, workspace.Errorf(workspace.MissingChunk, "there is no chunk %s; if it was read from a snapshot, that has expired", hash)
 }
