@@ -7,6 +7,13 @@ func simulation(breaches string) guard {
 
 const wrongAnswer = "wrong-read|partial-commit|lost-commit"
 
+// sweep is a test that steps into a sweep, where the simulation's window is too narrow.
+func sweep(test, says string) guard {
+	return guard{pkg: "internal/service/steward", test: test, says: says}
+}
+
+const lostChunk = "a committed chunk is missing"
+
 var defences = []defence{
 	// Validation.
 	{
@@ -102,6 +109,50 @@ var defences = []defence{
 		with:    "!bytes.Equal(record.Decision.Digest, t.digest)",
 		without: "!bytes.Equal(t.digest, t.digest)",
 		guard:   guard{pkg: "client", test: "TestOutcomes", says: `FAIL: TestOutcomes/of_two_bodies\S*`},
+	},
+
+	// Collection.
+	{
+		name: "read-floor", file: "internal/state/shard/shard.go",
+		with:    "s.View().admits(span, oldest)",
+		without: "s.View().admits(span, mvcc.Latest)",
+		guard:   simulation("wrong-read|partial-commit|missed-conflict|omitted-conflict|not-serializable"),
+	},
+	{
+		name: "stored-floor", file: "internal/state/shard/collect.go",
+		with:    "statepb.Store(s.batch, keys.Local(s.id, keys.Floor), s.next.marks())",
+		without: "",
+		guard:   guard{pkg: "internal/state/shard", test: "TestACrashDuringCollectionChangesNoAnswer", says: "after a crash, a read below the floor was answered"},
+	},
+	{
+		name: "tombstone-takes-older", file: "internal/state/mvcc/mvcc.go",
+		with:    "\t\tfn(changed)\n",
+		without: "\t\tfn(changed)\nreturn nil\n",
+		guard:   simulation(wrongAnswer),
+	},
+	{
+		name: "touch-floor", file: "internal/state/shard/tree.go",
+		with:    "if p.Touched != 0 {",
+		without: "if false {",
+		guard:   sweep("TestACommitThatStallsAfterFindingItsChunkNeverLandsWithoutIt", lostChunk),
+	},
+	{
+		name: "conditional-drop", file: "internal/state/shard/collect.go",
+		with:    "found && record.Touched < d.Below",
+		without: "found",
+		guard:   sweep("TestAChunkThatIsFoundDuringASweepIsKept", lostChunk),
+	},
+	{
+		name: "mark-floor", file: "internal/service/steward/sweep.go",
+		with:    "workspace.Timestamp(page.Floor) > m.began",
+		without: "false",
+		guard:   sweep("TestAFileThatIsRenamedDuringASweepKeepsItsChunk", lostChunk),
+	},
+	{
+		name: "outcomes-with-intents", file: "internal/service/steward/sweep.go",
+		with:    "if page.OldestIntent != 0 {",
+		without: "if false {",
+		guard:   sweep("TestADecisionOutlivesItsIntents", "a decision was dropped before its intent"),
 	},
 
 	// Disks.
