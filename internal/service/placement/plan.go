@@ -125,9 +125,13 @@ func (c *Cluster) repairs() (orders []Order) {
 		if len(unwanted) == 0 && len(kept) == replicas {
 			continue
 		}
-		nodes := c.fill(s, kept, func(a, b *Node) int {
+		better := func(a, b *Node) int {
 			return cmp.Or(cmp.Compare(a.incoming/maxIncoming, b.incoming/maxIncoming), cmp.Compare(scale.gain(a, s), scale.gain(b, s)))
-		})
+		}
+		nodes := c.fill(s, kept, better)
+		if len(nodes) > len(s.Nodes) && s.weakenedBy(nodes, replicas) { // it cannot grow yet, but can be repaired like any other
+			nodes = c.fill(&Shard{Span: keys.Tree}, kept, better)
+		}
 		if slices.ContainsFunc(nodes[len(kept):], func(n *Node) bool { return n.incoming >= maxIncoming }) {
 			continue
 		}

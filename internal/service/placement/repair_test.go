@@ -49,3 +49,11 @@ func TestTheSystemShardDoesNotGrowToFour(t *testing.T) {
 	run(t, c)
 	expectOn(t, c, 1, 2, 3)
 }
+
+func TestASystemShardThatCannotGrowIsStillRepaired(t *testing.T) {
+	c := newCluster(5, usage{})
+	c.Shards[0].Span = keys.System
+	c.Nodes[1].Up, c.Nodes[1].Dead = false, true
+	run(t, c)
+	expectOn(t, c, 1, 3, 5)
+}
