@@ -25,3 +25,8 @@
   the order. Found by simulation seed 3, as a stall. Fixed: such an order is given up, unless a copy is under way.
 - **An abort named some of its conflicts, as if they were all,** when the snapshot expired in mid-commit. Found by
   simulation seed 15, as `omitted-conflict`. Fixed: it then names none.
+- **A system shard that could not grow to five was not repaired either.** With five members and one dead, the only
+  plan was for four replicas, which is refused. Found by simulation seeds 3 and 25, as a stall. Fixed: it stays at three.
+- **A node with an old disk never heard of a newer member.** It fetched the map from its own replica of the system
+  shard, which was out of date and could not reach that member. Found by simulation seed 74, as a drain that was refused
+  for ever. Fixed: a node that meets a stranger asks another member for the map.

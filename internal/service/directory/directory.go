@@ -28,6 +28,8 @@ type Directory struct {
 	db   *pebble.DB
 	// Doubts is signalled when someone has found the map wanting.
 	Doubts chan struct{}
+	// Stranger is set when someone has wanted to reach a node that the map lacks.
+	Stranger atomic.Bool
 
 	// updating orders updates. It is held across a sync, and virtual time stands
 	// still while anyone waits for a mutex, so it is a channel with room for one.
@@ -126,6 +128,7 @@ func (d *Directory) Conn(id statepb.NodeID) (grpc.ClientConnInterface, error) {
 func (d *Directory) Dial(id statepb.NodeID, lane Lane) (*grpc.ClientConn, error) {
 	m := d.Member(id)
 	if m == nil {
+		d.Stranger.Store(true)
 		d.Doubt()
 	}
 	if m == nil || m.Lost {

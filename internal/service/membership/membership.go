@@ -181,7 +181,8 @@ func (s *Service) refresh(ctx context.Context) {
 	defer cancel()
 	response, err := s.Router.Send(soon, keys.System, &peerpb.Request{Op: &peerpb.Request_MapSince{MapSince: s.Directory.Version()}})
 	_ = s.Directory.Learn(response.GetMap()) // if the store has failed, the node is stopping
-	if err != nil {
+	// The answer may have come from our own replica, which cannot catch up without the very node that it lacks.
+	if s.Directory.Stranger.Swap(false) || err != nil {
 		s.visit(ctx, true)
 	}
 }

@@ -32,8 +32,12 @@ func (s *Server) split(ctx context.Context, r replica, at keys.Key) (*peerpb.Res
 }
 
 func (s *Server) move(ctx context.Context, r replica, nodes []statepb.NodeID) (*peerpb.Response, error) {
-	if len(nodes) == 0 || slices.ContainsFunc(nodes, func(n statepb.NodeID) bool { return s.router.Directory.Member(n) == nil }) {
+	if len(nodes) == 0 {
 		return nil, errMalformed
+	}
+	if slices.ContainsFunc(nodes, func(n statepb.NodeID) bool { return s.router.Directory.Member(n) == nil }) {
+		s.router.Directory.Doubt()
+		return nil, replication.ErrElsewhere // the caller asks again, and by then this node may have heard of it
 	}
 	if err := r.group.Move(ctx, nodes); err != nil {
 		return nil, err
