@@ -58,7 +58,9 @@ func (c *Client) call(ctx context.Context, start int, p pace, do request) (int, 
 			}
 		case err.Kind == workspace.Unavailable:
 			n.suspect.Store(true)
-		case err.Kind != workspace.Overloaded:
+		case err.Kind == workspace.Overloaded:
+			c.refusals.Add(1)
+		default:
 			return at, err
 		}
 		if silent {

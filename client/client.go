@@ -42,6 +42,7 @@ type Client struct {
 	turn     atomic.Uint32         // spreads work over the nodes
 	answered atomic.Bool           // some node has, at some time: the addresses are right
 	pulse    atomic.Pointer[pulse] // the latest of any node
+	refusals atomic.Int64
 
 	open  context.Context // until Close
 	close context.CancelFunc
@@ -83,6 +84,10 @@ func Dial(addrs []string, opts ...Option) (*Client, error) {
 	c.turn.Store(rand.Uint32N(uint32(len(c.nodes))))
 	return c, nil
 }
+
+// Refusals counts the times that a node has turned a call away for overload. The
+// client tries again by itself, so short of its timeout, callers see only the delay.
+func (c *Client) Refusals() int { return int(c.refusals.Load()) }
 
 // Close drops the connections, and fails the calls that are under way.
 func (c *Client) Close() error {

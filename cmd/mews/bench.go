@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,6 +23,7 @@ type benchFlags struct {
 	bench.Options
 	scale                         workload.Options
 	traceDir, workload, writeInto string
+	timeline                      string
 }
 
 func benchCommand(a *app) *cobra.Command {
@@ -51,6 +53,7 @@ agents times speedup is 4,000. The peer workload never thinks, and goes flat out
 	flags.StringVar((*string)(&f.scale.Sharing), "sharing", "", "how much fleet's agents read each other's work: low (default), medium or high")
 	flags.Uint64Var(&f.scale.Seed, "seed", 0, "choose another workload of the same shape")
 	flags.StringVar(&f.writeInto, "write-trace", "", "play nothing, and save the workload as a trace in this `directory`")
+	flags.StringVar(&f.timeline, "timeline", "", "write each second's figures to this `file`, as lines of JSON")
 	cmd.MarkFlagsOneRequired("workload", "trace")
 	for _, name := range []string{"workload", "agents", "files", "sharing", "seed", "write-trace"} {
 		cmd.MarkFlagsMutuallyExclusive("trace", name)
@@ -82,6 +85,14 @@ func (f *benchFlags) run(cmd *cobra.Command, a *app) (err error) {
 		}
 		defer dir.Close()
 		f.Trace = dir
+	}
+	if f.timeline != "" {
+		file, err := os.Create(f.timeline)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		f.Timeline = file
 	}
 
 	f.Log, f.Progress = a.stderr, benchProgress(a)

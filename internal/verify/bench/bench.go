@@ -46,6 +46,8 @@ type Options struct {
 	Log io.Writer
 	// Progress is called a few times a second, one call at a time, from when the agents start.
 	Progress func(Progress)
+	// Timeline is given a [Second] each second, as a line of JSON.
+	Timeline io.Writer
 }
 
 // Progress is how a run stands.
@@ -90,6 +92,8 @@ type run struct {
 	root   workspace.Path // the trace's paths are under this
 	ledger *ledger.Ledger
 	meter  *meter
+	// refusedBefore is the client's count of refusals when the agents started.
+	refusedBefore int
 
 	over  <-chan struct{}  // closed when the agents should stop
 	ended func() time.Time // when that was; not to be called before
@@ -100,6 +104,7 @@ func (r *run) play(ctx context.Context) (time.Duration, error) {
 	calls, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer hangUp()
 	start := time.Now()
+	r.refusedBefore = r.client.Refusals()
 	if r.Duration > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, start.Add(r.Duration))
@@ -115,10 +120,13 @@ func (r *run) play(ctx context.Context) (time.Duration, error) {
 	for number := range r.Trace.Agents() {
 		agents.Go(func() error { return r.agent(calls, number, start) })
 	}
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
 	if r.Progress != nil {
-		var watcher sync.WaitGroup
-		watcher.Go(func() { r.watch(start) })
-		defer watcher.Wait()
+		watchers.Go(func() { r.watch(start) })
+	}
+	if r.Timeline != nil {
+		watchers.Go(func() { r.chronicle(start) })
 	}
 	err := agents.Wait()
 	return r.ended().Sub(start), err
@@ -137,6 +145,8 @@ func (r *run) watch(start time.Time) {
 		}
 	}
 }
+
+func (r *run) refusals() int { return r.client.Refusals() - r.refusedBefore }
 
 func (r *run) isOver() bool {
 	select {

@@ -1,13 +1,10 @@
 package bench
 
 import (
-	"errors"
 	"sync"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
-
-	"github.com/kestrel-works/mews/workspace"
 )
 
 // The latency targets are for reads and commits up to these sizes. Larger ones are timed apart.
@@ -37,21 +34,24 @@ const (
 type meter struct {
 	latencies [callKinds]struct {
 		sync.Mutex
-		*hdrhistogram.Histogram // in microseconds
+		*hdrhistogram.Histogram                         // in microseconds
+		lately                  *hdrhistogram.Histogram // since the timeline's last line
 	}
 
 	mu         sync.Mutex
 	scorer     scorer
 	thought    bool // some task had think time
 	counts     Progress
-	refusals   int
 	firstError error
+	lastCommit time.Time
+	longestGap time.Duration // between commits, since the timeline's last line
 }
 
 func newMeter() *meter {
 	m := &meter{}
 	for kind := range m.latencies {
 		m.latencies[kind].Histogram = hdrhistogram.New(1, time.Hour.Microseconds(), 3)
+		m.latencies[kind].lately = roughHistogram()
 	}
 	return m
 }
@@ -65,6 +65,7 @@ func (m *meter) time(kind callKind, start time.Time, err error) {
 	h.Lock()
 	defer h.Unlock()
 	record(h.Histogram, took.Microseconds())
+	record(h.lately, took.Microseconds())
 }
 
 func (m *meter) latency(kind callKind) Latency {
@@ -104,6 +105,8 @@ func (m *meter) commit() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.counts.Commits++
+	m.noteGap()
+	m.lastCommit = time.Now()
 }
 
 // fail counts an attempt that was lost to anything but a conflict.
@@ -111,9 +114,6 @@ func (m *meter) fail(err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.counts.Errors++
-	if errors.Is(err, workspace.Overloaded) {
-		m.refusals++
-	}
 	if m.firstError == nil {
 		m.firstError = err
 	}

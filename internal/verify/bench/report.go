@@ -25,7 +25,7 @@ type Report struct {
 	Ideal         Score   `json:"ideal"`
 	IdealLostTime float64 `json:"ideal_lost_time"`
 
-	// Errors counts attempts lost to anything but a conflict, and Refusals those among them lost to overload.
+	// Errors counts attempts lost to anything but a conflict, and Refusals the calls turned away for overload, retried or not.
 	Errors     int    `json:"errors"`
 	Refusals   int    `json:"refusals"`
 	FirstError string `json:"first_error,omitempty"`
@@ -64,7 +64,7 @@ func (r *run) report(elapsed time.Duration, findings ledger.Findings, cpu cpuUse
 	msPerTask := func(seconds float64) float64 { return share(1000*seconds, float64(counts.Landed)) }
 	report := Report{
 		Root: r.root, Agents: r.Trace.Agents(), Speedup: r.Speedup, Seconds: elapsed.Seconds(),
-		Score: r.meter.scorer.score(), Findings: findings, Errors: counts.Errors, Refusals: r.meter.refusals,
+		Score: r.meter.scorer.score(), Findings: findings, Errors: counts.Errors, Refusals: r.refusals(),
 		TasksPerSecond: perSecond(counts.Landed), CommitsPerSecond: perSecond(counts.Commits), ReadsPerSecond: perSecond(counts.Reads),
 		ReadP99: read.P99, ReadP999: read.P999, ReadMax: read.Max,
 		CommitP99: commit.P99, CommitP999: commit.P999, CommitMax: commit.Max, Latency: map[string]Latency{},
@@ -94,7 +94,8 @@ func (r Report) String() string {
 	w := tabwriter.NewWriter(&b, 0, 0, 3, ' ', 0)
 	row := func(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
 
-	row("landed\t%d tasks by %d agents in %.1fs, with %d aborts and %d errors", r.Landed, r.Agents, r.Seconds, r.Aborts, r.Errors)
+	row("landed\t%d tasks by %d agents in %.1fs, with %d aborts, %d errors and %d refusals",
+		r.Landed, r.Agents, r.Seconds, r.Aborts, r.Errors, r.Refusals)
 	if r.Ideal.Classes != nil {
 		row("lost time\t%.1f%%; the ideal store loses %.1f%%", 100*r.LostTime, 100*r.IdealLostTime)
 	}
