@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -34,7 +35,9 @@ func (r *Router) Send(ctx context.Context, span keys.Span, request *peerpb.Reque
 		defer r.reads.observe(time.Now())
 	case *peerpb.Request_Scan, *peerpb.Request_GetChunk:
 		delay = longestHedge
-	case *peerpb.Request_Validate, *peerpb.Request_MapSince:
+	case *peerpb.Request_Validate:
+	case *peerpb.Request_MapSince:
+		c.anyOne = true // the nearest may have been removed, which only a newer map would tell it
 	case *peerpb.Request_Census:
 		delay = hedgeChore
 	case *peerpb.Request_Move:
@@ -70,6 +73,7 @@ type call struct {
 	span        keys.Span
 	request     *peerpb.Request
 	needsLeader bool
+	anyOne      bool // ask a replica picked at random
 	cancel      context.CancelFunc
 
 	mu       sync.Mutex
@@ -137,6 +141,8 @@ func (c *call) cost(node statepb.NodeID, route *directory.Route) int {
 	switch {
 	case c.shunned.has(node):
 		return 4
+	case c.anyOne:
+		return rand.N(4)
 	case c.needsLeader && node == route.Leader.Load():
 		return 0
 	case node == c.self:
