@@ -25,6 +25,7 @@ type gauge struct {
 
 	mu      sync.Mutex
 	load    float64
+	weight  float64    // of the seconds that load averages, each less as it ages
 	samples []keys.Key // a ring of recently used keys
 	oldest  int
 
@@ -72,14 +73,18 @@ func (g *gauge) command(c *statepb.Command) {
 }
 
 // tick folds the latest count into an average over the last ten seconds or so.
+// A new replica averages only over its own life, and so need not climb from zero.
 func (g *gauge) tick() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
-	elapsed := min(max(now.Sub(g.ticked), time.Second), 10*time.Second)
-	g.ticked = now
-	kept := math.Exp(-elapsed.Seconds() / 10)
-	g.load = kept*g.load + (1-kept)*float64(g.count.Swap(0))/elapsed.Seconds()
+	count, elapsed, first := float64(g.count.Swap(0)), max(now.Sub(g.ticked), time.Second).Seconds(), g.ticked.IsZero()
+	if g.ticked = now; first {
+		return // nobody knows how long that count took
+	}
+	past := g.weight * math.Exp(-elapsed/10)
+	g.weight = past + elapsed
+	g.load = (past*g.load + count) / g.weight
 }
 
 // resized takes a new measurement. After a split it keeps only this half's share of the load.

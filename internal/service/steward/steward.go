@@ -30,7 +30,7 @@ type Steward struct {
 const (
 	roundInterval = time.Second
 	// rest is how long a shard's load takes to settle after it has been split or moved.
-	rest         = 20 * time.Second
+	rest         = 6 * time.Second
 	orderTimeout = 10 * time.Minute
 )
 
