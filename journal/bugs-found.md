@@ -29,4 +29,5 @@
   plan was for four replicas, which is refused. Found by simulation seeds 3 and 25, as a stall. Fixed: it stays at three.
 - **A node with an old disk never heard of a newer member.** It fetched the map from its own replica of the system
   shard, which was out of date and could not reach that member. Found by simulation seed 74, as a drain that was refused
-  for ever. Fixed: a node that meets a stranger asks another member for the map.
+  for ever. Seed 160 found the same in a rebooted node, which went on waiting for a peer that had been declared lost.
+  Fixed: a replica that awaits its peers gives out no map, and a node that meets a stranger asks another member.

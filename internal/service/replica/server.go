@@ -136,6 +136,9 @@ func (s *Server) serve(ctx context.Context, r replica, span keys.Span, request *
 	case *peerpb.Request_Census:
 		return s.census(ctx, r, span, op.Census)
 	case *peerpb.Request_MapSince:
+		if len(r.group.Awaits()) > 0 { // it may be waiting for a node that a newer map says is lost
+			return nil, replication.ErrElsewhere
+		}
 		if m := r.View().Map; m != nil {
 			return &peerpb.Response{Map: m.Since(op.MapSince)}, nil
 		}
