@@ -45,6 +45,13 @@ func (r *run) deal() (hand []fault) {
 		destroys = destroys || r.deck[0].destroys
 		hand, r.deck = append(hand, r.deck[0]), r.deck[1:]
 	}
+	// Every other bout has replicas on the move.
+	shuffles := func(f fault) bool { return f.name == "shuffle" }
+	if r.bouts++; r.bouts%2 == 1 && !slices.ContainsFunc(hand, shuffles) {
+		if i := slices.IndexFunc(r.kinds, shuffles); i >= 0 {
+			hand = append([]fault{r.kinds[i]}, hand...)
+		}
+	}
 	return hand
 }
 

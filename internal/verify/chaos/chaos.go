@@ -86,6 +86,7 @@ type run struct {
 
 	dice        *rand.Rand
 	kinds, deck []fault
+	bouts       int
 	steps       atomic.Uint64 // crashes ordered so far
 
 	terms history.Terms

@@ -29,6 +29,22 @@ func TestShortRun(t *testing.T) {
 	}
 }
 
+func TestMembersLeaveAndJoinUnderLoad(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"drain", "destroy", "lost"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			report, err := Run(t.Context(), Options{Binary: binary, Nodes: 4, Duration: 5 * time.Second, Seed: 1, Faults: []string{fault}, Dir: evidenceDir(t), Progress: t.Output()})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if report.Violations > 0 || report.Faults == 0 {
+				t.Errorf("got %+v, want the fault, and no violation", report)
+			}
+		})
+	}
+}
+
 func TestRunAgainstAClusterThatSomebodyElseBreaks(t *testing.T) {
 	t.Parallel()
 	s := newStage(t)

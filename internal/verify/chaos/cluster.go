@@ -64,7 +64,7 @@ func startCluster(ctx context.Context, opts local.Options, fail func(error)) (*c
 	return c, nil
 }
 
-// grow adds a node, which holds no replica yet. No fault may be coming or going meanwhile.
+// grow adds a node. No fault may be coming or going meanwhile.
 func (c *cluster) grow(ctx context.Context) error {
 	defer c.enlist()
 	return c.Grow(ctx)

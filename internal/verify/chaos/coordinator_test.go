@@ -66,7 +66,7 @@ type waits struct{ calm, read, write time.Duration }
 
 type wideStage struct {
 	*stage
-	bystander *member       // holds no replica; nil if the coordinator is to be a leader
+	bystander *member       // drained, so it holds no replica; nil if the coordinator is to be a leader
 	rest      time.Duration // a reader's longest, between snapshots
 	readers   *client.Client
 }
@@ -82,6 +82,11 @@ func newWideStage(t testing.TB, role string, rest time.Duration) *wideStage {
 	if role == roles[0] {
 		s.ok(s.grow(s.ctx))
 		s.bystander = s.members[len(s.members)-1]
+		s.ok(s.admin.Drain(s.ctx, s.bystander.Name, true))
+		// The steward may have started a move before it heard of that.
+		for s.awaitWhole(); drained(s.ctx, s.admin, s.bystander) != nil; {
+			s.awaitWhole()
+		}
 	}
 	s.readers = s.dial(s.members...)
 	s.ok(s.admin.Transact(s.ctx, func(_ context.Context, tx *client.Txn) error { return writeAll(tx) }))

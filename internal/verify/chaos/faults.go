@@ -34,6 +34,7 @@ var faults = []fault{
 	{"slow-links", false, (*strike).slowLinks},
 	{"clock-jump", false, (*strike).jumpClock},
 	{"cut", false, (*strike).cut},
+	{"shuffle", false, (*strike).shuffle},
 	{"full-disk", false, (*strike).fillDisk},
 	{"empty-disk", true, (*strike).emptyDisk},
 	{"old-disk", true, func(s *strike, ctx context.Context) { s.oldDisk(ctx, false) }},

@@ -8,10 +8,11 @@ import (
 	"slices"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/verify/workload"
 )
 
-// The faults here take a member out of the cluster for good. A blank node then
+// All but shuffle of the faults here take a member out of the cluster for good. A blank node then
 // joins in its place, under the same name, and the steward moves replicas to it.
 
 // anySpare is a node whose zone has another, or nil.
@@ -25,6 +26,17 @@ func (s *strike) anySpare() *member {
 	return pick(s, spares...)
 }
 
+// shuffle drains a node, and soon thinks better of it. So replicas move away, and later back.
+func (s *strike) shuffle(ctx context.Context) {
+	m := s.anySpare()
+	if m == nil {
+		return
+	}
+	_ = s.admin.Drain(ctx, m.Name, true) // another fault may stand in the way
+	s.last(ctx, "%v", m)
+	s.insist(ctx, "end to the drain of "+m.Name, func(ctx context.Context) error { return s.admin.Drain(ctx, m.Name, false) })
+}
+
 func (s *strike) drain(ctx context.Context) {
 	m := s.anySpare()
 	if m == nil {
@@ -34,7 +46,7 @@ func (s *strike) drain(ctx context.Context) {
 	m.dismissed.Store(true)
 	var up func()
 	s.insist(ctx, "drain of "+m.Name, func(ctx context.Context) error {
-		if err := errors.Join(s.admin.Drain(ctx, m.Name, true), s.drained(ctx, m)); err != nil {
+		if err := errors.Join(s.admin.Drain(ctx, m.Name, true), drained(ctx, s.admin, m)); err != nil {
 			return err
 		}
 		// Or it might rejoin before we hear that it has been removed, and be drained again.
@@ -50,8 +62,9 @@ func (s *strike) drain(ctx context.Context) {
 	}
 }
 
-func (s *strike) drained(ctx context.Context, m *member) error {
-	status, err := s.admin.Status(ctx)
+// drained fails while any shard counts on m.
+func drained(ctx context.Context, admin *client.Client, m *member) error {
+	status, err := admin.Status(ctx)
 	if i := slices.IndexFunc(status.GetShards(), func(s *api.ShardStatus) bool { return slices.Contains(s.Replicas, m.Name) }); i >= 0 {
 		return fmt.Errorf("%v is still in shard {%v}", m, status.Shards[i])
 	}

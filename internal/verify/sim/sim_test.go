@@ -39,10 +39,11 @@ func TestSeeds(t *testing.T) {
 	}
 	var group errgroup.Group
 	var ran, failed atomic.Int64
+	var total tally
 	group.SetLimit(*jobs)
 	for _, seed := range slices.Repeat(list, *times) {
 		group.Go(func() error {
-			if ran.Add(1); !spawn(t, seed) {
+			if ran.Add(1); !spawn(t, seed, &total) {
 				failed.Add(1)
 			}
 			return nil
@@ -50,10 +51,18 @@ func TestSeeds(t *testing.T) {
 	}
 	_ = group.Wait()
 	t.Logf("%d of %d runs failed", failed.Load(), ran.Load())
+	// Each seed demands collection. But one may have all its cuts abandoned, or a newcomer that is given nothing.
+	if splits, moves := total.splits.Load(), total.moves.Load(); len(list) >= 6 && min(splits, moves) < ran.Load()-failed.Load() {
+		t.Errorf("only %d splits and %d moves: the runs prove too little", splits, moves)
+	}
 }
 
+type tally struct{ splits, moves atomic.Int64 }
+
+const reshaped = "%d splits, %d moves"
+
 // spawn keeps the evidence of a seed that fails.
-func spawn(t *testing.T, seed uint64) (passed bool) {
+func spawn(t *testing.T, seed uint64, total *tally) (passed bool) {
 	dir, err := os.MkdirTemp("", fmt.Sprintf("mews-seed-%d-", seed))
 	if err != nil {
 		t.Error(err)
@@ -67,6 +76,10 @@ func spawn(t *testing.T, seed uint64) (passed bool) {
 	if err == nil {
 		_, summary, _ := strings.Cut(string(out), "passed: ")
 		summary, _, _ = strings.Cut(summary, "\n")
+		var splits, moves int64
+		_, _ = fmt.Sscanf(summary, reshaped, &splits, &moves) // or they stay zero, which TestSeeds notices
+		total.splits.Add(splits)
+		total.moves.Add(moves)
 		t.Logf("seed %d: %s, %.1f CPU seconds", seed, summary, (cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Seconds())
 		return os.RemoveAll(dir) == nil
 	}
@@ -92,8 +105,8 @@ func simulate(t *testing.T, seed uint64, dir string) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		t.Logf("passed: %d calls, %d unanswered, %d commits, %d aborts, %d splits, %d moves, %d expired, %d forgotten",
-			report.Events, report.Unanswered, report.Commits, report.Aborts, report.Splits, report.Moves, report.Expired, report.Forgotten)
+		t.Logf("passed: "+reshaped+", %d calls, %d unanswered, %d commits, %d aborts, %d expired, %d forgotten",
+			report.Splits, report.Moves, report.Events, report.Unanswered, report.Commits, report.Aborts, report.Expired, report.Forgotten)
 	})
 }
 

@@ -48,7 +48,7 @@ func (l *Litter) AwaitCollection(ctx context.Context) error {
 	} {
 		for err := piece.look(); !errors.Is(err, piece.gone); err = piece.look() {
 			if !sleep(ctx, time.Second) {
-				return fmt.Errorf("an old %s has not been collected (last answer: %v): %w", piece.what, err, ctx.Err())
+				return fmt.Errorf("an old %s has not been collected: %w", piece.what, errors.Join(err, ctx.Err()))
 			}
 		}
 	}
