@@ -42,7 +42,8 @@ func (c *Client) call(ctx context.Context, start int, p pace, do request) (int, 
 	began := time.Now()
 	deadline := began.Add(c.timeout + p.extra)
 	silences, corrupt := 0, 0
-	for tries, at := 1, c.pick(start); ; tries, at = tries+1, c.pick(at+1) {
+	for tries, next := 1, start; ; tries++ {
+		at := c.pick(next)
 		n := c.nodes[at]
 		silent, err := c.try(ctx, n, p.after(silences), deadline, do)
 		switch {
@@ -63,8 +64,9 @@ func (c *Client) call(ctx context.Context, start int, p pace, do request) (int, 
 		default:
 			return at, err
 		}
+		next = at + 1
 		if silent {
-			silences++
+			silences, next = silences+1, c.scout(ctx, at, deadline)
 		}
 		pause := c.pauseAfter(tries, err)
 		refused := silences == 0 && !c.answered.Load() && time.Since(began) > wrongAddressAfter

@@ -5,10 +5,14 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
@@ -118,6 +122,28 @@ func TestEveryNodeMayStop(t *testing.T) {
 		cluster.Restart(i)
 		wantFile(t, begin(t, c), name+"/c", string(noise(2, 100_000)))
 	}
+}
+
+// Addresses are often listed zone by zone. Waiting for each silent one in turn would outlast the timeout.
+func TestALongRunOfSilentNodesIsSteppedOver(t *testing.T) {
+	t.Parallel()
+	cluster, _ := start(t)
+	addrs := slices.Concat(numbered("silent:%d", 40), slices.Repeat(cluster.Addrs(), 7))
+	dialer := client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		if strings.HasPrefix(addr, "silent:") {
+			<-ctx.Done()
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	})
+	var newcomers errgroup.Group
+	for range 20 { // each starts at a node picked at random
+		c := dial(t, addrs, dialer)
+		newcomers.Go(func() error {
+			_, err := c.Begin(t.Context())
+			return err
+		})
+	}
+	check(t, newcomers.Wait())
 }
 
 func TestFaultyConnections(t *testing.T) {

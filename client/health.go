@@ -50,6 +50,26 @@ func (c *Client) anyNode() (at int) {
 	return at
 }
 
+// scout says where to go after a node has been silent. Its whole zone may be, and
+// may come next in the list, so a few nodes from all round it are probed at once.
+func (c *Client) scout(ctx context.Context, silent int, deadline time.Time) int {
+	const zones, scouts = 3, 4
+	began := time.Now()
+	for len(c.nodes) > zones && time.Since(began) < min(2*probeEvery, deadline.Sub(began)) {
+		for i := range scouts {
+			at := (silent + 1 + i*(len(c.nodes)-1)/scouts) % len(c.nodes)
+			if p := c.nodes[at].pulse.Load(); p != nil && began.Sub(p.at) < probeEvery {
+				return at
+			}
+			c.probe(c.nodes[at])
+		}
+		if sleep(ctx, probeEvery/25) != nil {
+			break
+		}
+	}
+	return silent + 1
+}
+
 func (c *Client) trusts(n *node) bool {
 	if !n.suspect.Load() {
 		return true
