@@ -60,9 +60,12 @@ func (s *Service) Remove(ctx context.Context, r *api.RemoveRequest) (*api.Remove
 	} else if !m.Draining || len(n.Shards) > 0 || n.Status.Replicas > 0 {
 		return nil, workspace.Errorf(workspace.NotEmpty, "node %[1]s may still hold replicas; first run: mews node drain %[1]s", m.Name)
 	}
-	m.Lost = true
-	_, err = s.enrol(ctx, m)
-	return &api.RemoveResponse{}, err
+	if _, err := s.enrol(ctx, lost(m)); err != nil {
+		return nil, err
+	}
+	// Otherwise the others would show it as down, until they next fetch the map.
+	s.describeAll(ctx, s.Directory.Members(), &peerpb.DescribeRequest{Lost: m.Id})
+	return &api.RemoveResponse{}, nil
 }
 
 // DeclareLost implements api.AdminServer. It tells each node directly, because
