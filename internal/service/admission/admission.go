@@ -29,7 +29,7 @@ type Control struct{ reads, commits, bulk *gate }
 func New() *Control {
 	cores := runtime.GOMAXPROCS(0)
 	return &Control{
-		reads:   newGate(min(8*cores, 256), 2048, 32<<10, cpuIsBehind),
+		reads:   newGate(min(4*cores, 256), 2048, 32<<10, cpuIsBehind),
 		commits: newGate(1024, 4096, 4096, cpuIsBehind),
 		bulk:    newGate(768, 768, 2048, nil),
 	}
@@ -38,10 +38,9 @@ func New() *Control {
 // cpuIsBehind reports that goroutines are queueing for the cores. Letting in more
 // reads would then add nothing, but make Raft and commits queue behind them.
 func cpuIsBehind() bool {
-	const perCore = 8
 	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(sample)
-	return sample[0].Value.Uint64() > perCore*uint64(runtime.GOMAXPROCS(0))
+	return sample[0].Value.Uint64() > uint64(runtime.GOMAXPROCS(0))
 }
 
 // Admit returns once a request may run, with the function to call when it has.

@@ -121,12 +121,13 @@ func (g *gate) dequeue(c *client, w *waiter) bool {
 
 func (g *gate) run(c *client, weight int) { g.running, c.running = g.running+weight, c.running+weight }
 
-// update makes a change, and then lets in whoever now fits.
+// update makes a change, and then lets in whoever now fits, unless that is left to adjust.
 func (g *gate) update(name any, c *client, change func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	change()
-	g.admit()
+	if change(); g.crowded == nil {
+		g.admit()
+	}
 	if c.running == 0 && len(c.queue) == 0 && g.clients[name] == c {
 		delete(g.clients, name)
 	}
@@ -147,8 +148,13 @@ func (g *gate) admit() {
 
 // adjust runs while the gate is busy. Requests that are only waiting for another node
 // use no CPU, so then the gate opens wider, up to what memory allows.
+//
+// It lets waiters in only once the CPU has caught up. If each request made way for
+// the next at once, Go's scheduler would never run out of work, and then it looks at
+// the network only every 10 ms: Raft and every other client would wait outside.
 func (g *gate) adjust() {
-	for more := true; more; {
+	const tick, longestHold = 500 * time.Microsecond, 10 // ticks
+	for more, held := true, 0; more; {
 		crowded := g.crowded()
 		g.mu.Lock()
 		if step := max(g.capacity/8, 1); crowded {
@@ -156,12 +162,15 @@ func (g *gate) adjust() {
 		} else if len(g.queued) > 0 {
 			g.capacity = min(g.capacity+step, g.most)
 		}
-		g.admit()
+		if held++; !crowded || held > longestHold {
+			g.admit()
+			held = 0
+		}
 		more = len(g.queued) > 0 || g.running > g.least
 		g.adjusting = more
 		g.mu.Unlock()
 		if more {
-			time.Sleep(2 * time.Millisecond)
+			time.Sleep(tick)
 		}
 	}
 }

@@ -71,14 +71,47 @@ func TestTheGateOpensWiderOnlyWhileTheCPUKeepsUp(t *testing.T) {
 		for _, want := range []int{64, 4, 64} {
 			crowded.Store(want == 4)
 			time.Sleep(time.Second)
-			g.mu.Lock()
-			if g.running != want {
-				t.Errorf("%d are running, want %d", g.running, want)
+			most := 0 // waiters go in by ticks, so the number rises and falls
+			for range 200 {
+				time.Sleep(100 * time.Microsecond)
+				g.mu.Lock()
+				most = max(most, g.running)
+				g.mu.Unlock()
 			}
-			g.mu.Unlock()
+			if most != want {
+				t.Errorf("up to %d are running, want %d", most, want)
+			}
 		}
 		stop()
 		wait()
 		time.Sleep(time.Second)
 	})
+}
+
+func TestAWaiterGoesInOnceTheCPUHasCaughtUpOrHasHadItsChance(t *testing.T) {
+	for _, catchesUp := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			var crowded, entered atomic.Bool
+			crowded.Store(true)
+			g, one := newGate(1, 1, 100, crowded.Load), ticket{weight: 1, patience: time.Second}
+			leave, _ := g.enter(t.Context(), one)
+			go func() {
+				_, err := g.enter(t.Context(), one)
+				entered.Store(err == nil)
+			}()
+			synctest.Wait()
+			leave()
+			if time.Sleep(2 * time.Millisecond); entered.Load() {
+				t.Fatal("it went in while goroutines were queueing for the cores")
+			}
+			wait := 10 * time.Millisecond
+			if crowded.Store(!catchesUp); catchesUp {
+				wait = time.Millisecond
+			}
+			if time.Sleep(wait); !entered.Load() {
+				t.Errorf("it is still waiting after %v more", wait)
+			}
+			time.Sleep(time.Second)
+		})
+	}
 }
