@@ -31,3 +31,6 @@
   shard, which was out of date and could not reach that member. Found by simulation seed 74, as a drain that was refused
   for ever. Seed 160 found the same in a rebooted node, which went on waiting for a peer that had been declared lost.
   Fixed: a replica that awaits its peers gives out no map, and a node that meets a stranger asks another member.
+- **A shard waited for a dead node, and status did not say so.** A rebooted replica had heard of a peer's log, and that
+  peer was destroyed before it had caught up. Only declaring it lost could help, but no advice named it. Found by
+  simulation seed 725, as a stall. Fixed: such a replica counts as awaiting the silent voters.

@@ -76,13 +76,18 @@ func (g *Group) awaited() (awaited []statepb.ReplicaID) {
 	return awaited
 }
 
-// Awaits is the nodes that a doubted replica has yet to hear from.
+// Awaits is the nodes that a doubted replica has yet to hear from, or that
+// have fallen silent with a log which it must have before it can help elect a leader.
 func (g *Group) Awaits() (nodes []statepb.NodeID) {
 	g.do(func() {
+		var awaited []statepb.ReplicaID
 		if g.inquiry != nil {
-			for _, id := range g.awaited() {
-				nodes = append(nodes, statepb.NodeOf(id))
-			}
+			awaited = g.awaited()
+		} else if g.stuck() {
+			awaited = g.silentVoters()
+		}
+		for _, id := range awaited {
+			nodes = append(nodes, statepb.NodeOf(id))
 		}
 	})
 	return nodes
@@ -219,14 +224,16 @@ func (g *Group) maySend(m *raftpb.Message) bool {
 // doubtAgainIfStuck starts over when nobody turns up with the log that was
 // reported, as happens if its only holder has since lost its own disk.
 func (g *Group) doubtAgainIfStuck() {
-	if g.orphaned > 5*electionTicks && !g.caughtUp() && g.everyVoterAnswers() {
+	if g.stuck() && len(g.silentVoters()) == 0 {
 		g.vouching = &replpb.Vouching{Doubted: true, Term: g.vouching.Term, Reach: g.vouching.Reach}
 	}
 }
 
-func (g *Group) everyVoterAnswers() bool {
-	return !slices.ContainsFunc(g.Descriptor().Electors(), func(id statepb.ReplicaID) bool {
+func (g *Group) stuck() bool { return g.orphaned > 5*electionTicks && !g.caughtUp() }
+
+func (g *Group) silentVoters() []statepb.ReplicaID {
+	return slices.DeleteFunc(slices.Clone(g.Descriptor().Electors()), func(id statepb.ReplicaID) bool {
 		node := statepb.NodeOf(id)
-		return !g.host.transport.alive(node) && !g.host.Peers.Lost(node)
+		return g.host.transport.alive(node) || g.host.Peers.Lost(node)
 	})
 }
