@@ -244,8 +244,8 @@ func (m *machine) read(k keys.Key) (string, error) {
 	return string(value), nil
 }
 
-// eventually returns how long done took to come true.
-func (r *rig) eventually(what string, done func() bool) time.Duration {
+// eventually returns once done is true.
+func (r *rig) eventually(what string, done func() bool) {
 	r.Helper()
 	start := time.Now()
 	for !done() {
@@ -253,7 +253,6 @@ func (r *rig) eventually(what string, done func() bool) time.Duration {
 			r.Fatalf("a minute has passed, and still not: %s", what)
 		}
 	}
-	return time.Since(start)
 }
 
 // onLeader calls fn with whichever replica leads k's shard, until that succeeds.
