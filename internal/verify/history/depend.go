@@ -12,12 +12,13 @@ type dependencies map[dependency]reliance
 // A reliance says from which call on a dependency may be enforced, and must be. Nil is never.
 type reliance struct {
 	may, must *Event
+	waived    *Event // from this call on, must is only may
 }
 
 // strength is how far a dependency bound the transaction when it sent e.
 func (r reliance) strength(e *Event) verdict {
 	switch {
-	case r.must != nil && r.must.Sent < e.Sent:
+	case r.must != nil && r.must.Sent < e.Sent && (r.waived == nil || e.Sent < r.waived.Sent):
 		return must
 	case r.may != nil && r.may.Sent < e.Sent:
 		return may
@@ -71,7 +72,7 @@ func (ds dependencies) note(e *Event, snapshot tree, v *view) {
 // noteGlances allows for what a client may have had to look at in order to
 // answer e, whether the call then succeeded, was refused or timed out.
 func (ds dependencies) noteGlances(e *Event, snapshot tree, v *view) {
-	if e.Err == "" && (e.Op == Write || e.Op == MkdirAll && v.get(e.Path).Kind == "") {
+	if e.Err == "" && (e.Op == Write || e.Op == MkdirAll && !v.inherited(e.Txn, e.Path)) {
 		return // these are blind
 	}
 	paths := []workspace.Path{e.Path}
@@ -98,7 +99,7 @@ func (ds dependencies) noteGlances(e *Event, snapshot tree, v *view) {
 	if e.Op == Walk && len(v.moves) > 0 {
 		// It also walked each tree that it had moved in, under the name that it has in the snapshot.
 		for _, n := range v.descendants(e.Path) {
-			if _, touched := v.was[n.path]; touched && n.Kind == Dir && n.madeBy.Txn != e.Txn {
+			if _, touched := v.was[n.path]; touched && v.inherited(e.Txn, n.path) {
 				ds.add(e, may, workspace.Walked, v.source(n.path))
 			}
 		}
@@ -200,8 +201,9 @@ func (ds dependencies) relaxUnder(e *Event) {
 		if !changed || !e.Path.Contains(d.via) {
 			continue
 		}
-		if d.via != e.Path && d.why != workspace.TookTree {
-			ds[d] = reliance{may: r.may}
+		if d.via != e.Path && d.why != workspace.TookTree && r.waived == nil {
+			r.waived = e
+			ds[d] = r
 		}
 		if e.Op == Rename {
 			ds.add(e, may, d.why, d.via.Rebase(e.Path, e.To))

@@ -84,6 +84,7 @@ func TestWhatMustNotConflict(t *testing.T) {
 		{"write n/x x1", "write n/y y1", "n,created,made-in,n"},
 		{"write n/x x1", "mkdir-all n", "n,created,wrote,n"},
 		{"mkdir-all n", "rename d/f n/f", "n,created,absent,n"},
+		{"write n/x x1; mkdir-all n", "write n/y y1", "n,created,absent,n"},
 		{"rename d/sub e/sub", "write d/f f1", "d/f,modified,took-tree,d/sub"},
 		{"read d/x !not-exist", "write d/x x1; remove d/x", "d/x,created,absent,d/x"},
 	} {
@@ -119,4 +120,10 @@ func TestATreeMovedTwiceKeepsItsFirstName(t *testing.T) {
 
 func TestAChangeUndoneByAnotherCommitStillConflicts(t *testing.T) {
 	expect(t, race("read d/x !not-exist", "write d/x x1")+"c begin 31; c remove d/x; c commit 35; a commit 40", MissedConflict)
+}
+
+func TestALaterCallExcusesNoEarlierCheck(t *testing.T) {
+	text := race("write d/f f2", "write d/f f1")
+	expect(t, text+"a check d/f,modified,b@30,wrote,d/f; a remove-all d")
+	expect(t, text+"a check; a remove-all d", OmittedConflict)
 }

@@ -183,6 +183,12 @@ func (v *view) touch(p workspace.Path, n node) {
 // vacant reports whether nothing is at p, and nothing was to begin with.
 func (v *view) vacant(p workspace.Path) bool { return v.get(p).Kind == "" && v.was[p].Kind == "" }
 
+// inherited reports whether p is a directory that the transaction did not make itself.
+func (v *view) inherited(id workspace.TxnID, p workspace.Path) bool {
+	n := v.get(p)
+	return n.Kind == Dir && (p == workspace.Root || n.madeBy.Txn != id)
+}
+
 // source is where p was before the view's renames.
 func (v *view) source(p workspace.Path) workspace.Path {
 	for _, move := range slices.Backward(v.moves) {
