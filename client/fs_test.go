@@ -166,10 +166,7 @@ func testInlineBudget(t *testing.T, c *client.Client) {
 	if held != 32<<20 {
 		t.Errorf("the transaction holds %d bytes, want 32 MiB", held)
 	}
-	for _, name := range names[1 : len(names)-1] { // one of each sort is enough to send
-		check(t, tx.Remove(name))
-	}
-	commit(t, tx)
+	commit(t, tx) // the budget is only right if a commit that has used it all can land
 	wantFile(t, begin(t, c), names[0], string(data))
 	wantFile(t, begin(t, c), names[len(names)-1], string(data))
 }
