@@ -41,6 +41,9 @@ func TestRunAgainstAClusterThatSomebodyElseBreaks(t *testing.T) {
 	})
 	report, err := Run(s.ctx, Options{Addrs: s.Addrs(), Duration: 8 * time.Second, Dir: evidenceDir(t), Progress: saboteur})
 	s.ok(err)
+	if !struck.Load() {
+		t.Error("nobody broke the cluster")
+	}
 	if report.Violations > 0 || report.Commits == 0 || report.Faults > 0 {
 		t.Errorf("got %+v, want commits, and no faults or violations", report)
 	}
