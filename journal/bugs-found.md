@@ -19,3 +19,10 @@
   and would vote for no other. They were a term ahead of it, and dropped its pre-votes as too old instead of
   refusing them, so it stayed behind for ever. Found by simulation seed 3932, in 1 of 200 runs, as a stall.
   Fixed: only real votes are held to the reported term.
+- **Five replicas became four.** With two disks wiped, the learner on one node took the place of the other node's
+  missing voter. The move was then interrupted, and the next knew only of four nodes. Found by simulation seed 3213,
+  as a shard that stayed under-replicated. Fixed: a learner replaces the voter on its own node first.
+- **`mews status` called a shard whole in the middle of a swap.** A test that trusted it wiped the next node while
+  the shard still counted on the first. Fixed: a change is done when every voter has applied it.
+- **Found by review, not by a test:** a validation that raced a split missed conflicts; a replica that skipped a split
+  left the child one voter short; and nested removals of "empty" directories deleted files. Each now has a test.

@@ -123,14 +123,16 @@ func (g *Group) nextStep(nodes []statepb.NodeID) func(context.Context) error {
 	return nil
 }
 
-// replacedBy picks the voter to go when a learner is promoted: one that is
-// already of no use, or else the one in the learner's zone.
+// replacedBy picks the voter to go when a learner is promoted: the one on its own
+// node, or else one that is already of no use, or else the one in its zone.
 func (g *Group) replacedBy(learner statepb.ReplicaID, surplus []statepb.ReplicaID) statepb.ReplicaID {
-	zone := g.host.Peers.Zone(statepb.NodeOf(learner))
-	if i := slices.IndexFunc(surplus, func(id statepb.ReplicaID) bool { return !g.answers(id) }); i >= 0 {
-		return surplus[i]
+	node := statepb.NodeOf(learner)
+	rank := func(id statepb.ReplicaID) int {
+		return slices.Index([]bool{
+			statepb.NodeOf(id) == node, !g.answers(id), g.host.Peers.Zone(statepb.NodeOf(id)) == g.host.Peers.Zone(node), true,
+		}, true)
 	}
-	return surplus[max(0, slices.IndexFunc(surplus, func(id statepb.ReplicaID) bool { return g.host.Peers.Zone(statepb.NodeOf(id)) == zone }))]
+	return slices.MinFunc(surplus, func(a, b statepb.ReplicaID) int { return rank(a) - rank(b) })
 }
 
 // on is the one of replicas that is on a node, or zero.
