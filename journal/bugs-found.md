@@ -34,3 +34,10 @@
 - **A shard waited for a dead node, and status did not say so.** A rebooted replica had heard of a peer's log, and that
   peer was destroyed before it had caught up. Only declaring it lost could help, but no advice named it. Found by
   simulation seed 725, as a stall. Fixed: such a replica counts as awaiting the silent voters.
+- **Five replicas became four.** With two disks wiped, the learner on one node took the place of the other node's
+  missing voter. The move was then interrupted, and the next knew only of four nodes. Found by simulation seed 3213,
+  as a shard that stayed under-replicated. Fixed: a learner replaces the voter on its own node first.
+- **`mews status` called a shard whole in the middle of a swap.** A test that trusted it wiped the next node while
+  the shard still counted on the first. Fixed: a change is done when every voter has applied it.
+- **Found by review, not by a test:** a validation that raced a split missed conflicts; a replica that skipped a split
+  left the child one voter short; and nested removals of "empty" directories deleted files. Each now has a test.
