@@ -27,7 +27,7 @@ func newCluster(nodes int, shards ...usage) *Cluster {
 
 // run carries out plans until there are no more, and checks the zones after each.
 func run(t rapid.TB, c *Cluster) (orders int) {
-	for round := 0; round < 1000; round++ {
+	for range 1000 {
 		c.countZones()
 		for _, n := range c.Nodes {
 			n.incoming = 0
