@@ -41,3 +41,7 @@
   the shard still counted on the first. Fixed: a change is done when every voter has applied it.
 - **Found by review, not by a test:** a validation that raced a split missed conflicts; a replica that skipped a split
   left the child one voter short; and nested removals of "empty" directories deleted files. Each now has a test.
+- **An old disk vouched for itself.** Both the peers that it knew of had since left the cluster, and a lost peer counts
+  as heard, so it heard nobody and took part again. The shard was alive on two other nodes. Found by
+  `mews chaos --nodes 9 --seed 4`, when Raft stopped the node for a commit index past the end of its log; it could as
+  well have voted. Fixed: some voter that still has its replica must answer, and the map's descriptor is heeded too.

@@ -98,6 +98,8 @@ func withRig(t *testing.T, n int, starts []keys.Key, test func(*rig)) {
 func (m *machine) Self() (uint64, statepb.NodeID) { return 1, m.id }
 func (m *machine) Zone(id statepb.NodeID) string  { return fmt.Sprint(id % 3) }
 
+func (m *machine) Newest(keys.Key) *statepb.Descriptor { return nil }
+
 func (m *machine) Lost(id statepb.NodeID) bool {
 	m.rig.mu.Lock()
 	defer m.rig.mu.Unlock()

@@ -51,6 +51,8 @@ type Peers interface {
 	// Conn is a connection to a node that is kept for replication.
 	Conn(statepb.NodeID) (grpc.ClientConnInterface, error)
 	Zone(statepb.NodeID) string
+	// Newest is the latest known descriptor of the shard that has a key, or nil.
+	Newest(keys.Key) *statepb.Descriptor
 	// Lost reports whether the operator has declared the node's disk gone for good.
 	Lost(statepb.NodeID) bool
 }

@@ -38,11 +38,31 @@ func (g *Group) inquire() {
 	if g.inquiry == nil {
 		g.inquiry = &inquiry{rand.Uint64() | 1, map[statepb.ReplicaID]*replpb.Testimony{}, g.Descriptor()}
 	}
-	awaited := g.awaited()
-	for _, id := range awaited {
+	g.inquiry.consider(g.host.Peers.Newest(g.start))
+	for _, id := range g.awaited() {
 		g.ask(id, g.inquiry.round)
 	}
-	if len(awaited) == 0 {
+	g.concludeIfHeard()
+}
+
+func (q *inquiry) consider(d *statepb.Descriptor) {
+	if d.GetId() == q.newest.Id && d.Generation > q.newest.Generation {
+		q.newest = d
+	}
+}
+
+// seconded reports whether any other voter has answered, and still has its replica.
+// Without one, the shard may well be alive on nodes that this disk has never heard of.
+func (g *Group) seconded() bool {
+	return slices.ContainsFunc(g.inquiry.newest.Electors(), func(id statepb.ReplicaID) bool {
+		answer := g.inquiry.answers[id]
+		return answer != nil && !answer.Absent
+	})
+}
+
+func (g *Group) concludeIfHeard() {
+	alone := slices.Equal(g.inquiry.newest.Electors(), []statepb.ReplicaID{g.self})
+	if alone || g.seconded() && len(g.awaited()) == 0 {
 		g.conclude()
 	}
 }
@@ -53,27 +73,12 @@ func (g *Group) ask(id statepb.ReplicaID, round uint64) {
 	g.host.transport.send(parcel{Message: m})
 }
 
-// awaited is the voters that must still be heard. One whose node has no such
-// replica counts as heard, but only beside one that does: if all are absent, the
-// shard may well be alive on nodes that this disk has never heard of.
-func (g *Group) awaited() (awaited []statepb.ReplicaID) {
-	var absent []statepb.ReplicaID
-	present := false
-	for _, id := range g.inquiry.newest.Electors() {
-		switch answer := g.inquiry.answers[id]; {
-		case id == g.self || g.host.Peers.Lost(statepb.NodeOf(id)):
-		case answer == nil:
-			awaited = append(awaited, id)
-		case answer.Absent:
-			absent = append(absent, id)
-		default:
-			present = true
-		}
-	}
-	if !present {
-		return append(awaited, absent...)
-	}
-	return awaited
+// awaited is the voters that must still be asked. One whose node is lost, or has no such replica, counts as heard.
+func (g *Group) awaited() []statepb.ReplicaID {
+	seconded := g.seconded()
+	return slices.DeleteFunc(slices.Clone(g.inquiry.newest.Electors()), func(id statepb.ReplicaID) bool {
+		return id == g.self || g.host.Peers.Lost(statepb.NodeOf(id)) || g.inquiry.answers[id] != nil && seconded
+	})
 }
 
 // Awaits is the nodes that a doubted replica has yet to hear from, or that
@@ -162,12 +167,8 @@ func (g *Group) hear(from statepb.ReplicaID, answer *replpb.Testimony) {
 		return
 	}
 	q.answers[from] = answer
-	if answer.Shard.GetGeneration() > q.newest.Generation {
-		q.newest = answer.Shard
-	}
-	if len(g.awaited()) == 0 {
-		g.conclude()
-	}
+	q.consider(answer.Shard)
+	g.concludeIfHeard()
 }
 
 // conclude takes on every promise that the replica might have made.

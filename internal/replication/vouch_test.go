@@ -185,3 +185,29 @@ func TestTheOnlyPossibleLeaderLearnsThatItsTermIsOld(t *testing.T) {
 		r.write("a", "present")
 	})
 }
+
+// The old disk names two peers, and both have since left the cluster. The shard has not.
+func TestADiskThatKnowsOnlyLostPeersIsNotVouchedFor(t *testing.T) {
+	withRig(t, 5, oneShard, func(r *rig) {
+		b := r.nodes[1]
+		r.write("a", "past")
+		b.expect("a", "past")
+		old := b.image()
+		r.onLeader("a", func(ctx context.Context, g *Group) error { return g.Move(ctx, []statepb.NodeID{4, 1, 5}) })
+		r.write("a", "present")
+		b.expect("a", "present")
+		for _, id := range []statepb.NodeID{2, 3} {
+			r.nodes[id].stop()
+			r.mu.Lock()
+			r.lost[id] = true
+			r.mu.Unlock()
+		}
+		b.stop()
+		b.disk = old
+		b.isolated.Store(true)
+		b.start()
+		time.Sleep(time.Second)
+		b.isolated.Store(false)
+		b.expect("a", "present")
+	})
+}

@@ -78,3 +78,11 @@ func (rs routes) with(shards []*statepb.Descriptor) routes {
 func newer(d, old *statepb.Descriptor) bool {
 	return d.Generation > old.Generation || d.Generation == old.Generation && d.Version > old.Version
 }
+
+// Newest implements replication.Peers.
+func (d *Directory) Newest(k keys.Key) *statepb.Descriptor {
+	if route := d.Route(k); route != nil {
+		return route.Shard
+	}
+	return nil
+}
