@@ -27,8 +27,16 @@ func (r *run) makeWhole(ctx context.Context) error {
 			r.fail(violationf("%v threw away a store that nobody had corrupted; see %s", m, m.Log))
 		}
 	}
-	if err := awaitReplication(ctx, r.admin, len(r.members)); err != nil || r.corrupted == nil {
+	if err := awaitReplication(ctx, r.admin, len(r.members)); err != nil {
 		return err
+	}
+	for _, m := range r.members {
+		if m != r.copied { // it is a member again, and has no disk from before it left
+			m.dismissed.Store(false)
+		}
+	}
+	if r.corrupted == nil {
+		return nil
 	}
 	m, waste := r.corrupted, setAside(r.corrupted)
 	up := func() {}

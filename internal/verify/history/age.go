@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-works/mews/workspace"
@@ -40,4 +41,31 @@ func (c *checker) checkExpiry(t *txn) {
 	if c.report.Expired++; !t.outlived(c.Retention, t.told[0]) {
 		c.violate(WrongError, t, "it was aborted as expired, though younger than %v", c.Retention)
 	}
+}
+
+// checkChunks allows age to excuse a missing chunk only if no live file need have named it.
+func (c *checker) checkChunks() {
+	for _, t := range c.txns {
+		for _, e := range slices.Concat(t.calls, t.commits) {
+			if e.Err == workspace.MissingChunk && c.expired(t, e) && !t.staged(e) && !c.superseded(t, e) {
+				c.violate(WrongError, t, "a chunk is missing, though its file is still in the tree").show(t, e)
+			}
+		}
+	}
+}
+
+// staged reports whether the content that e reads or commits may be t's own doing.
+func (t *txn) staged(e *Event) bool {
+	return slices.ContainsFunc(t.calls, func(f *Event) bool {
+		if e.Op == Commit {
+			return f.Op == Write || f.Op == Chmod
+		}
+		return f.before(e) && (f.Op == Write && f.Path == e.Path || f.Op == Rename && f.To.Contains(e.Path))
+	})
+}
+
+// superseded reports whether another commit may by then have changed the file that e reads.
+func (c *checker) superseded(t *txn, e *Event) bool {
+	later := between(c.changes.at[e.Path], t.snapshot(), endOfTime)
+	return e.Op == Read && slices.ContainsFunc(later, func(ch *change) bool { return !e.before(ch.by.commits[0]) })
 }

@@ -37,6 +37,7 @@ func (terms Terms) Check(events []*Event) *Report {
 	c.checkOrder()
 	c.replay()
 	c.checkConflicts()
+	c.checkChunks()
 
 	// One wrong commit makes many later reads look wrong, so the cause comes first.
 	slices.SortStableFunc(c.report.Violations, func(a, b Violation) int { return cmp.Compare(a.at, b.at) })

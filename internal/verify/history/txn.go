@@ -31,6 +31,13 @@ func (t *txn) outcome() workspace.Outcome {
 	return *t.told[0].Outcome
 }
 
+// turnedAway reports whether every commit of t got an error which says that it did not land.
+func (t *txn) turnedAway() bool {
+	return !slices.ContainsFunc(t.commits, func(e *Event) bool {
+		return e.Err != workspace.Expired && e.Err != workspace.MissingChunk && e.Err != workspace.Overloaded
+	})
+}
+
 // gather sorts events into transactions.
 func (c *checker) gather(events []*Event) {
 	for _, e := range events {
@@ -113,6 +120,9 @@ func (c *checker) checkOutcomes() {
 		case len(t.told) == 0:
 			c.violate(NoOutcome, t, "a commit was sent, and no outcome was ever learned")
 		case outcome.Committed:
+			if t.turnedAway() {
+				c.violate(ChangedOutcome, t, "it committed, though it was told that its commit had been refused")
+			}
 			c.commits = append(c.commits, t)
 		default:
 			c.report.Aborts++

@@ -21,7 +21,7 @@ import (
 func (w *Workload) Finish(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, w.config.Recorder.Flush()) }()
 
-	if err := w.askAll(ctx, w.ledger.all()); err != nil {
+	if err := w.Settle(ctx); err != nil {
 		return err
 	}
 	var auditing errgroup.Group
@@ -35,8 +35,14 @@ func (w *Workload) Finish(ctx context.Context) (err error) {
 	return nil
 }
 
-// Settle learns the outcomes that are unknown, which must be done before they are forgotten.
-func (w *Workload) Settle(ctx context.Context) error { return w.askAll(ctx, w.ledger.unsettled()) }
+// Settle learns the outcomes that are unknown, and then asks for the recent ones again.
+// Call it as soon as faults have healed: once an outcome is forgotten, a change in it cannot be seen.
+func (w *Workload) Settle(ctx context.Context) error {
+	if err := w.askAll(ctx, w.ledger.unsettled()); err != nil {
+		return err
+	}
+	return w.askAll(ctx, w.ledger.all())
+}
 
 func (w *Workload) askAll(ctx context.Context, ids []workspace.TxnID) error {
 	var asking errgroup.Group

@@ -50,12 +50,18 @@ func (r *Reshaping) see(shards []*api.ShardStatus) {
 }
 
 // Repaired fails while a shard still counts on a dead node, and could do without it.
-// Repair is excused if the cluster asks for the node to be declared lost, as it must
-// when a peer has rebooted, or if the system shard has no other node to go to.
+// Repair is excused if the system shard has no other node to go to, or if the cluster needs a person.
 func Repaired(ctx context.Context, admin *client.Client, dead string) error {
 	status, err := admin.Status(ctx)
-	if err != nil || slices.ContainsFunc(status.Advice, func(a string) bool { return strings.HasSuffix(a, "mews node lost "+dead) }) {
+	if err != nil {
 		return err
+	}
+	return repaired(status, dead)
+}
+
+func repaired(status *api.StatusResponse, dead string) error {
+	if needsPerson(status, dead) {
+		return nil
 	}
 	for _, s := range status.Shards {
 		if slices.Contains(s.Replicas, dead) && (s.Start != "system" || hasRoom(status.Nodes, s.Replicas, dead)) {
@@ -63,6 +69,13 @@ func Repaired(ctx context.Context, admin *client.Client, dead string) error {
 		}
 	}
 	return nil
+}
+
+// needsPerson reports whether the cluster asks for a node to be declared lost, as it must when
+// a peer has rebooted, and has cause to: a shard of that node has no majority to repair it.
+func needsPerson(status *api.StatusResponse, dead string) bool {
+	return slices.ContainsFunc(status.Advice, func(a string) bool { return strings.HasSuffix(a, "mews node lost "+dead) }) &&
+		slices.ContainsFunc(status.Shards, func(s *api.ShardStatus) bool { return s.Unavailable && slices.Contains(s.Replicas, dead) })
 }
 
 // hasRoom reports whether a node could take over from a dead one, without making three in its zone.
