@@ -45,3 +45,7 @@
   as heard, so it heard nobody and took part again. The shard was alive on two other nodes. Found by
   `mews chaos --nodes 9 --seed 4`, when Raft stopped the node for a commit index past the end of its log; it could as
   well have voted. Fixed: some voter that still has its replica must answer, and the map's descriptor is heeded too.
+- **A newcomer took an heir's place.** A node had skipped a split, and the child's leader offered it a new replica just
+  before it would have inherited the old one. Another voter died before the newcomer was added, and the shard stayed
+  down with two nodes of three up. Found by simulation seed 3308, as a stall. Fixed: the heir comes first, and a
+  newcomer that is given up leaves no tombstone to bar it.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kestrel-works/mews/internal/replication/replpb"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 )
@@ -143,7 +144,16 @@ func TestAReplicaThatMissedASplitStillCountsInTheChild(t *testing.T) {
 			r.write("a1", strings.Repeat("x", 1<<20))
 		}
 		b.stop()
+		a.silenced.Store(2)
 		c.start()
+		c.expect("a1", strings.Repeat("x", 1<<20))
+
+		// The child's leader, which takes C's voter for missing, offers a new replica first.
+		offer := &replpb.AdoptRequest{Hello: &replpb.Hello{Cluster: 1, From: a.id, To: c.id}, Replica: statepb.NewReplicaID(c.id), Shard: a.group("a9").Descriptor()}
+		if _, err := c.Adopt(r.Context(), offer); err == nil {
+			r.Error("a newcomer has taken the heir's place")
+		}
+		a.silenced.Store(0)
 		c.expect("a9", "later")
 	})
 }

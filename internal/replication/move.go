@@ -230,6 +230,10 @@ func (h *Host) Adopt(_ context.Context, r *replpb.AdoptRequest) (*replpb.Done, e
 			return nil, err
 		}
 	}
+	// An heir comes first: it can vote at once, and a newcomer in its place would need the quorum that it makes.
+	if voter := on(r.Shard.Electors(), h.self); voter != 0 {
+		h.inherit(voter, r.Shard)
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if held := h.Overlapping(span); len(held) > 0 {
@@ -273,8 +277,10 @@ func (g *Group) Destroy(last *statepb.Descriptor) error {
 			_ = batch.DeleteRange(e.Start, e.End, nil)
 		}
 	}
-	_ = batch.DeleteRange(keys.Group(g.id, 0), keys.Group(g.id, 0xff), nil)
-	statepb.Store(batch, keys.Group(g.id, keys.Tombstone), last)
+	if !g.Newcomer() { // which never lived here
+		_ = batch.DeleteRange(keys.Group(g.id, 0), keys.Group(g.id, 0xff), nil)
+		statepb.Store(batch, keys.Group(g.id, keys.Tombstone), last)
+	}
 	if key, b := g.bequest(last); b != nil {
 		statepb.Store(batch, key, b)
 	}
