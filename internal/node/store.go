@@ -81,7 +81,7 @@ func makeDir(disk vfs.FS, dir string) error {
 func storeOptions(c Config, fail func(error)) *pebble.Options {
 	o := &pebble.Options{
 		FS: stopWhenFull(c), Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
-		Logger:    storeLogger{c.Log},
+		Logger: storeLogger{c.Log}, Cleaner: noRecycling{},
 		CacheSize: c.CacheBytes, WALMinSyncInterval: c.World.SyncInterval,
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 			fail(fmt.Errorf("%w: %s: %v", workspace.Corrupt, info.Path, info.Details)) //nolint:errorlint // only the kind matters
@@ -99,6 +99,15 @@ func storeOptions(c Config, fail func(error)) *pebble.Options {
 	o.EnsureDefaults()
 	return o
 }
+
+// noRecycling deletes old logs. Pebble would keep five of them for reuse, at full
+// size however little the node holds, unless its cleaner looks like one that archives.
+type noRecycling struct {
+	pebble.DeleteCleaner
+	archiver // deeper, so that it lends only its marker method
+}
+
+type archiver struct{ pebble.ArchiveCleaner }
 
 func (s *store) checkFormat(dir string) error {
 	found, closer, err := s.Get(keys.Node("format"))
