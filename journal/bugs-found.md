@@ -49,3 +49,6 @@
   before it would have inherited the old one. Another voter died before the newcomer was added, and the shard stayed
   down with two nodes of three up. Found by simulation seed 3308, as a stall. Fixed: the heir comes first, and a
   newcomer that is given up leaves no tombstone to bar it.
+- **`mews node lost` named the wrong node.** A removed node had just rejoined under its old name. The node that was
+  asked had not heard, declared the old member lost again, and reported success. Found by simulation seed 2882, as a
+  stall. Fixed: it fetches the map first.

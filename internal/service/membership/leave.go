@@ -11,8 +11,10 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// named returns a copy of a member's record, to be changed.
-func (s *Service) named(name string) (*statepb.Member, error) {
+// named returns a copy of a member's record, to be changed. It fetches the map
+// first, because a new member may have taken the name of one that has just left.
+func (s *Service) named(ctx context.Context, name string) (*statepb.Member, error) {
+	s.refresh(ctx)
 	if m := s.Directory.Named(name); m != nil {
 		return m.Edit(), nil
 	}
@@ -30,8 +32,7 @@ func (s *Service) surveyed(ctx context.Context, m *statepb.Member) (*placement.C
 
 // Drain implements api.AdminServer.
 func (s *Service) Drain(ctx context.Context, r *api.DrainRequest) (*api.DrainResponse, error) {
-	s.refresh(ctx)
-	m, err := s.named(r.Node)
+	m, err := s.named(ctx, r.Node)
 	if err != nil || m.Lost {
 		return &api.DrainResponse{}, err
 	}
@@ -49,8 +50,7 @@ func (s *Service) Drain(ctx context.Context, r *api.DrainRequest) (*api.DrainRes
 
 // Remove implements api.AdminServer.
 func (s *Service) Remove(ctx context.Context, r *api.RemoveRequest) (*api.RemoveResponse, error) {
-	s.refresh(ctx)
-	m, err := s.named(r.Node)
+	m, err := s.named(ctx, r.Node)
 	if err != nil || m.Lost {
 		return &api.RemoveResponse{}, err
 	}
@@ -71,7 +71,7 @@ func (s *Service) Remove(ctx context.Context, r *api.RemoveRequest) (*api.Remove
 // DeclareLost implements api.AdminServer. It tells each node directly, because
 // the system shard may be one of those that are waiting for the lost node.
 func (s *Service) DeclareLost(ctx context.Context, r *api.DeclareLostRequest) (*api.DeclareLostResponse, error) {
-	m, err := s.named(r.Node)
+	m, err := s.named(ctx, r.Node)
 	if err != nil {
 		return nil, err
 	}

@@ -136,6 +136,9 @@ func (s *Service) Join(ctx context.Context, r *peerpb.JoinRequest) (*peerpb.Iden
 	if s.blank() || r.Member == nil {
 		return nil, workspace.Errorf(workspace.Unavailable, "this node is not in a cluster yet")
 	}
+	if member := s.Directory.Named(r.Member.Name); member != nil && member.Draining {
+		s.refresh(ctx) // it may have been removed by now
+	}
 	member := s.Directory.Named(r.Member.Name)
 	if member == nil || member.Lost {
 		var err error
