@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -36,8 +37,12 @@ func (c *Cluster) mean() usage {
 type scale usage
 
 func (c *Cluster) scale() scale {
-	const leastBytes, leastLoad = 4 << 20, 200
+	const leastBytes, leastLoad, busy = 4 << 20, 200, 400
 	mean := c.mean()
+	// A light load is a few commits falling where they may. Chasing it would cost more than serving it.
+	if !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.held.load >= busy }) {
+		mean.load = math.Inf(1)
+	}
 	// Replicas matter less in themselves, so they are measured against three shares.
 	return scale{max(mean.bytes, leastBytes), max(mean.load, leastLoad), 3 * max(mean.replicas, 1)}
 }
