@@ -99,9 +99,7 @@ func (c *churner) work(ctx context.Context) {
 	})
 	start(4, c.list)
 	start(1, c.readLate)
-	if *open > 0 {
-		start(float64(*open)/(*retention/2).Seconds(), c.holdOpen)
-	}
+	start(readerRate(), c.holdOpen)
 }
 
 func (c *churner) change(ctx context.Context, i int) {
@@ -125,7 +123,11 @@ func (c *churner) list(ctx context.Context, _ int) {
 	c.lists.note(start, err)
 }
 
-// holdOpen reads a file at each end of half the retention time.
+// readerRate would keep 4,000 open, if each lasted half the retention time. It is
+// the same however many are open, so that two runs differ in nothing else.
+func readerRate() float64 { return 4000 / (*retention / 2).Seconds() }
+
+// holdOpen reads a file at each end of its transaction.
 func (c *churner) holdOpen(ctx context.Context, _ int) {
 	start := time.Now()
 	tx, err := c.Begin(ctx)
@@ -134,7 +136,7 @@ func (c *churner) holdOpen(ctx context.Context, _ int) {
 		defer c.opened.Add(-1)
 		_, err = tx.ReadFile(smallFile(rand.Int()))
 	}
-	if err == nil && sleep(ctx, *retention/2) {
+	if err == nil && sleep(ctx, time.Duration(float64(*open)/readerRate()*1e9)) {
 		_, err = tx.ReadFile(smallFile(rand.Int()))
 	}
 	c.others.note(start, err)
@@ -163,9 +165,8 @@ func (c *churner) readLate(ctx context.Context, i int) {
 
 func (c *churner) sample(ctx context.Context) (failed error) {
 	const mib = 1 << 20
-	bound := 2 * replicas * (liveBytes + writtenPerSecond*retention.Seconds())
-	tight := replicas * (2*liveBytes + writtenPerSecond*retention.Seconds())
-	fmt.Println("seconds open disk held bound tight memory commit50 commit99 list50 late failed shards")
+	bound := replicas * (2*liveBytes + writtenPerSecond*retention.Seconds())
+	fmt.Println("seconds open disk held bound memory commit50 commit99 list50 late failed shards")
 	for start := time.Now(); sleep(ctx, sampleEvery); {
 		status, err := c.Status(context.WithoutCancel(ctx))
 		if err != nil {
@@ -177,8 +178,8 @@ func (c *churner) sample(ctx context.Context) (failed error) {
 		}
 		commits, others, lists, late := c.commits.take(), c.others.take(), c.lists.take(), c.lateReads.take()
 		failed = cmp.Or(failed, commits.first, others.first, lists.first, late.first)
-		fmt.Printf("%.0f %d %d %d %.0f %.0f %d %.2f %.2f %.2f %d %d %d\n", time.Since(start).Seconds(), c.opened.Load(),
-			disk/mib, held/mib, bound/mib, tight/mib, memory/mib, commits.ms(0.5), commits.ms(0.99), lists.ms(0.5),
+		fmt.Printf("%.0f %d %d %d %.0f %d %.2f %.2f %.2f %d %d %d\n", time.Since(start).Seconds(), c.opened.Load(),
+			disk/mib, held/mib, bound/mib, memory/mib, commits.ms(0.5), commits.ms(0.99), lists.ms(0.5),
 			len(late.took), commits.failed+others.failed+lists.failed+late.failed, len(status.Shards))
 	}
 	return failed
