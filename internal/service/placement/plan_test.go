@@ -115,3 +115,22 @@ func TestAnOrderThatWaitsOnADeadVoterIsGivenUp(t *testing.T) {
 		}
 	}
 }
+
+func TestLoadMovesReplicasOnlyOnceSomeNodeIsBusy(t *testing.T) {
+	for load, moves := range map[float64]bool{40: false, 400: true} {
+		shards := make([]usage, 8)
+		for i := range 4 {
+			shards[i].load = load
+		}
+		c := newCluster(6, shards...)
+		for i, s := range c.Shards {
+			if i >= 4 { // the idle half goes to the other three nodes, so only the load is uneven
+				s.move(slices.Clone(c.Nodes[3:]), "")
+			}
+		}
+		before := c.Nodes[0].held.load
+		if run(t, c); (c.Nodes[0].held.load != before) != moves {
+			t.Errorf("a node's load went from %v to %v", before, c.Nodes[0].held.load)
+		}
+	}
+}
