@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/api/pipe"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -36,8 +37,14 @@ type Pool struct {
 	dial Dialer
 
 	mu     sync.RWMutex
-	conns  map[endpoint]*grpc.ClientConn
+	conns  map[endpoint]*Conn
 	closed bool
+}
+
+// A Conn is a connection, and a cheaper way to make small calls on it.
+type Conn struct {
+	*grpc.ClientConn
+	Pipe *pipe.Conn
 }
 
 type endpoint struct {
@@ -46,10 +53,10 @@ type endpoint struct {
 }
 
 // NewPool returns an empty pool.
-func NewPool(dial Dialer) *Pool { return &Pool{dial: dial, conns: map[endpoint]*grpc.ClientConn{}} }
+func NewPool(dial Dialer) *Pool { return &Pool{dial: dial, conns: map[endpoint]*Conn{}} }
 
 // Conn never waits for the network.
-func (p *Pool) Conn(addr string, lane Lane) (*grpc.ClientConn, error) {
+func (p *Pool) Conn(addr string, lane Lane) (*Conn, error) {
 	at := endpoint{addr, lane}
 	p.mu.RLock()
 	conn := p.conns[at]
@@ -65,11 +72,12 @@ func (p *Pool) Conn(addr string, lane Lane) (*grpc.ClientConn, error) {
 	if conn = p.conns[at]; conn != nil {
 		return conn, nil
 	}
-	conn, err := Connect(addr, p.dial)
-	if err == nil {
-		p.conns[at] = conn
+	plain, err := Connect(addr, p.dial)
+	if err != nil {
+		return nil, err
 	}
-	return conn, err
+	p.conns[at] = &Conn{plain, pipe.Over(plain)}
+	return p.conns[at], nil
 }
 
 // Connect makes a connection that belongs to no pool.
