@@ -13,4 +13,3 @@ plugins:
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-grpc-gateway]
     out: .
     opt: [paths=source_relative, grpc_api_configuration=api/http.yaml]
-    strategy: all

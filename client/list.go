@@ -226,11 +226,7 @@ func (t *Txn) pages(dir workspace.Path, how listing) iter.Seq2[*api.ListResponse
 			req := &api.ListRequest{Snapshot: uint64(t.snapshot), Path: api.Escape(dir), Recursive: how.recursive, Detail: how.detail, After: after}
 			var page *api.ListResponse
 			err := t.call(p, func(ctx context.Context, n *node) (err error) {
-				mews := n.piped
-				if p == long {
-					mews = n.mews
-				}
-				if page, err = mews.List(ctx, req); err != nil || how.detail != api.ListRequest_CONTENT {
+				if page, err = n.mews.List(ctx, req); err != nil || how.detail != api.ListRequest_CONTENT {
 					return err
 				}
 				for _, it := range page.Items {

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kestrel-works/mews/api"
-	"github.com/kestrel-works/mews/api/pipe"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -21,7 +20,6 @@ type node struct {
 	addr  string
 	conn  *grpc.ClientConn
 	mews  api.MewsClient
-	piped api.MewsClient // cheaper, for small requests with small answers
 	admin api.AdminClient
 
 	health
@@ -54,7 +52,7 @@ func newNode(addr string, dial func(context.Context, string) (net.Conn, error)) 
 	if err != nil {
 		return nil, workspace.Errorf(workspace.Invalid, "%q is not a node's address (%v); write it as HOST:PORT", addr, err)
 	}
-	return &node{addr: addr, conn: conn, mews: api.NewMewsClient(conn), piped: api.NewMewsClient(pipe.Over(conn)), admin: api.NewAdminClient(conn)}, nil
+	return &node{addr: addr, conn: conn, mews: api.NewMewsClient(conn), admin: api.NewAdminClient(conn)}, nil
 }
 
 // connect waits for a working connection. While it fails, nothing has been sent.

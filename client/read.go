@@ -205,7 +205,7 @@ func (t *Txn) readSnapshot(p workspace.Path, withContent bool) (item, error) {
 func (t *Txn) fetch(p workspace.Path, withContent bool) (resp *api.ReadResponse, err error) {
 	req := &api.ReadRequest{Snapshot: uint64(t.snapshot), Path: api.Escape(p), StatOnly: !withContent}
 	err = t.call(quick, func(ctx context.Context, n *node) (err error) {
-		if resp, err = n.piped.Read(ctx, req); err != nil || !withContent {
+		if resp, err = n.mews.Read(ctx, req); err != nil || !withContent {
 			return err
 		}
 		return verify(n, resp.Entry, resp.Content)

@@ -37,7 +37,7 @@ type Txn struct {
 func (c *Client) Begin(ctx context.Context) (*Txn, error) {
 	var resp *api.BeginResponse
 	home, err := c.call(ctx, c.anyNode(), quick, func(ctx context.Context, n *node) (err error) {
-		resp, err = n.piped.Begin(ctx, &api.BeginRequest{})
+		resp, err = n.mews.Begin(ctx, &api.BeginRequest{})
 		return err
 	})
 	if err != nil {

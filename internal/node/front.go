@@ -17,7 +17,6 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/kestrel-works/mews/api"
-	"github.com/kestrel-works/mews/api/pipe"
 	"github.com/kestrel-works/mews/internal/replication/replpb"
 	"github.com/kestrel-works/mews/internal/service/directory"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
@@ -67,22 +66,33 @@ func (n *Node) grpcServer() *grpc.Server {
 	s := grpc.NewServer(
 		grpc.ForceServerCodecV2(api.Codec{}), grpc.MaxRecvMsgSize(workspace.MaxRequestBytes),
 		grpc.StaticStreamWindowSize(directory.Window), grpc.StaticConnWindowSize(2*directory.Window),
-		grpc.NumStreamWorkers(uint32(2*runtime.GOMAXPROCS(0))), grpc.WaitForHandlers(true), grpc.MaxConcurrentStreams(4096),
+		grpc.NumStreamWorkers(uint32(16*runtime.GOMAXPROCS(0))), grpc.WaitForHandlers(true), grpc.MaxConcurrentStreams(4096),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
-		grpc.UnaryInterceptor(n.intercept),
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
+			if _, ok := ctx.Deadline(); !ok {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, defaultDeadline)
+				defer cancel()
+			}
+			err = n.guard(info.FullMethod, func() error {
+				done, err := n.admission.Admit(ctx, request)
+				if err == nil {
+					defer done()
+					response, err = handler(ctx, request)
+				}
+				return err
+			})
+			return response, err
+		}),
 		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 			return n.guard(info.FullMethod, func() error { return handler(server, stream) })
 		}),
 	)
-	pipes := &pipe.Server{Interceptor: n.intercept, Timeout: defaultDeadline}
-	for _, r := range []grpc.ServiceRegistrar{s, pipes} {
-		api.RegisterMewsServer(r, n.gateway)
-		peerpb.RegisterShardsServer(r, n.replicas)
-	}
-	pipe.RegisterPipeServer(s, pipes)
+	api.RegisterMewsServer(s, n.gateway)
 	api.RegisterAdminServer(s, n.membership)
 	peerpb.RegisterMembersServer(s, n.membership)
+	peerpb.RegisterShardsServer(s, n.replicas)
 	replpb.RegisterReplicationServer(s, n.host)
 	reflection.Register(s)
 	return s
@@ -90,23 +100,6 @@ func (n *Node) grpcServer() *grpc.Server {
 
 // defaultDeadline is for a caller that has set none.
 const defaultDeadline = 30 * time.Second
-
-func (n *Node) intercept(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
-	if _, ok := ctx.Deadline(); !ok {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, defaultDeadline)
-		defer cancel()
-	}
-	err = n.guard(info.FullMethod, func() error {
-		done, err := n.admission.Admit(ctx, request)
-		if err == nil {
-			defer done()
-			response, err = handler(ctx, request)
-		}
-		return err
-	})
-	return response, err
-}
 
 // guard stands around every call. It keeps a blank node from answering, gives
 // errors their status, and keeps one bad request from taking the node down.
@@ -129,7 +122,7 @@ func (n *Node) guard(method string, call func() error) (err error) {
 
 var foundingCalls = map[string]bool{
 	api.Admin_Init_FullMethodName: true, peerpb.Members_Reserve_FullMethodName: true, peerpb.Members_Found_FullMethodName: true,
-	peerpb.Members_Describe_FullMethodName: true, pipe.Pipe_Open_FullMethodName: true,
+	peerpb.Members_Describe_FullMethodName: true,
 }
 
 func (n *Node) errBlank() error {

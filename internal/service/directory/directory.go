@@ -125,7 +125,7 @@ func (d *Directory) Conn(id statepb.NodeID) (grpc.ClientConnInterface, error) {
 }
 
 // Dial is a connection to a member.
-func (d *Directory) Dial(id statepb.NodeID, lane Lane) (*Conn, error) {
+func (d *Directory) Dial(id statepb.NodeID, lane Lane) (*grpc.ClientConn, error) {
 	m := d.Member(id)
 	if m == nil {
 		d.Stranger.Store(true)

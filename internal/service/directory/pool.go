@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/kestrel-works/mews/api"
-	"github.com/kestrel-works/mews/api/pipe"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -37,14 +36,8 @@ type Pool struct {
 	dial Dialer
 
 	mu     sync.RWMutex
-	conns  map[endpoint]*Conn
+	conns  map[endpoint]*grpc.ClientConn
 	closed bool
-}
-
-// A Conn is a connection, and a cheaper way to make small calls on it.
-type Conn struct {
-	*grpc.ClientConn
-	Pipe *pipe.Conn
 }
 
 type endpoint struct {
@@ -53,10 +46,10 @@ type endpoint struct {
 }
 
 // NewPool returns an empty pool.
-func NewPool(dial Dialer) *Pool { return &Pool{dial: dial, conns: map[endpoint]*Conn{}} }
+func NewPool(dial Dialer) *Pool { return &Pool{dial: dial, conns: map[endpoint]*grpc.ClientConn{}} }
 
 // Conn never waits for the network.
-func (p *Pool) Conn(addr string, lane Lane) (*Conn, error) {
+func (p *Pool) Conn(addr string, lane Lane) (*grpc.ClientConn, error) {
 	at := endpoint{addr, lane}
 	p.mu.RLock()
 	conn := p.conns[at]
@@ -72,12 +65,11 @@ func (p *Pool) Conn(addr string, lane Lane) (*Conn, error) {
 	if conn = p.conns[at]; conn != nil {
 		return conn, nil
 	}
-	plain, err := Connect(addr, p.dial)
-	if err != nil {
-		return nil, err
+	conn, err := Connect(addr, p.dial)
+	if err == nil {
+		p.conns[at] = conn
 	}
-	p.conns[at] = &Conn{plain, pipe.Over(plain)}
-	return p.conns[at], nil
+	return conn, err
 }
 
 // Connect makes a connection that belongs to no pool.

@@ -183,11 +183,7 @@ func (c *call) invoke(ctx context.Context, node statepb.NodeID) (*peerpb.Respons
 	if err != nil {
 		return nil, err
 	}
-	shards := peerpb.NewShardsClient(conn)
-	if c.request.Small() {
-		shards = peerpb.NewShardsClient(conn.Pipe)
-	}
-	response, err := shards.Call(ctx, c.request)
+	response, err := peerpb.NewShardsClient(conn).Call(ctx, c.request)
 	return response, api.FromStatus(err)
 }
 
