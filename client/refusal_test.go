@@ -27,7 +27,6 @@ func (n *busyNode) Begin(context.Context, *api.BeginRequest) (*api.BeginResponse
 }
 
 func TestRefusalsAreRetriedAndCounted(t *testing.T) {
-	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	server, busy := grpc.NewServer(grpc.ForceServerCodecV2(api.Codec{})), new(busyNode)

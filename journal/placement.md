@@ -13,7 +13,7 @@ sends 32 MB a second.
 ## Measured
 
 All nodes and the bench shared one 8-core VM. The load is 120 `fleet` agents, about 29 commits and 6,000 reads a
-second, which is a third of what that machine holds. No run had a failed task or a wrong answer.
+second, well within what that machine holds. No run had a failed task or a wrong answer.
 
 `bench/grow` goes from 3 nodes to 12. The figures are the emptiest and the fullest node, against the mean:
 
@@ -28,21 +28,22 @@ second. Nine nodes are filled at once there, from the same eight cores.
 `bench/hotspot` aims 3,800 reads a second at one flat directory of 2 MB, on 9 nodes. With the long rest it stayed
 on three nodes for 80 s. With the short one all nine served it after 30 s, and after 40 s they had 87-114% of the mean.
 
-`bench/repair` kills one node of six, which holds 480 MB, with `--repair-after 5s`:
+`bench/repair` kills one node of six, which holds 430 to 480 MB, with `--repair-after 5s`:
 
 | Run | Whole again after | Read p99 before | From death to repair | While copying |
 |---|---|---|---|---|
 | 1 | 21 s | 2.4 ms | 3.7 ms | 4.4 ms |
 | 2 | 22 s | 2.3 ms | 3.6 ms | 3.8 ms |
+| 3 | 21 s | 2.8 ms | 3.5 ms | 3.7 ms |
 
 That is inside twice the usual, but not by much. With two nodes to a zone, the survivor must take everything.
 
-`bench/zone` takes away the zone that leads the system shard, three times in each way:
+`bench/zone` takes away the zone that leads the system shard, three times in each way. Over two runs:
 
 | | Longest gap between commits | Slowest commit |
 |---|---|---|
-| SIGSTOP | 1.04 to 1.17 s | 0.98 to 1.16 s |
-| SIGKILL | 0.25 to 0.33 s (0.26 s with no fault) | 0.12, 0.21 and 1.41 s |
+| SIGSTOP | 1.03 to 1.17 s | 0.98 to 1.31 s |
+| SIGKILL | 0.25 to 0.37 s (0.26 s with no fault) | 0.12 to 0.23 s, and once 1.41 s |
 
 ## What I got wrong
 
