@@ -51,4 +51,4 @@
   newcomer that is given up leaves no tombstone to bar it.
 - **`mews node lost` named the wrong node.** A removed node had just rejoined under its old name. The node that was
   asked had not heard, declared the old member lost again, and reported success. Found by simulation seed 2882, as a
-  stall. Fixed: it fetches the map first.
+  stall. Fetching the map first made it rarer; now the system shard's own answer says if the name has passed on.

@@ -79,7 +79,10 @@ func (s *Service) DeclareLost(ctx context.Context, r *api.DeclareLostRequest) (*
 		return nil, workspace.Errorf(workspace.Invalid, "node %[1]s is up, so it is not lost; to take it out, run: mews node remove %[1]s", m.Name)
 	}
 	s.describeAll(ctx, s.Directory.Members(), &peerpb.DescribeRequest{Lost: m.Id})
-	_, err = s.enrol(ctx, lost(m))
+	latest, err := s.enrol(ctx, lost(m))
+	if err == nil && latest.Id != m.Id { // the map was out of date after all
+		return s.DeclareLost(ctx, r)
+	}
 	return &api.DeclareLostResponse{}, err
 }
 

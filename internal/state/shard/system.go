@@ -66,7 +66,7 @@ func (s *step) raiseCeiling(r *statepb.RaiseCeiling) (*statepb.Result, error) {
 	return &statepb.Result{Raised: true}, nil
 }
 
-// enrol adds a member, or updates the one of that name.
+// enrol adds a member or updates one, and answers with the latest to have that name.
 func (s *step) enrol(asked *statepb.Member) (*statepb.Result, error) {
 	if s.next.Map == nil || asked.Name == "" {
 		return nil, malformed("member")
@@ -84,6 +84,11 @@ func (s *step) enrol(asked *statepb.Member) (*statepb.Result, error) {
 	}
 	m.Version = s.index
 	s.updateMap(&statepb.Map{Members: []*statepb.Member{m}})
+	for _, later := range members[min(int(m.Id), len(members)):] {
+		if later.Name == m.Name {
+			m = later
+		}
+	}
 	return &statepb.Result{Member: m}, nil
 }
 
