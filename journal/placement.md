@@ -21,6 +21,7 @@ second, well within what that machine holds. No run had a failed task or a wrong
 |---|---|---|---|---|
 | Shards rest 20 s | 80 s | 98-104% | 83-115% | not measured |
 | Shards rest 6 s | 30 s | 95-105% | 85-118% | 81-123% |
+| The same again | 30 s | 94-103% | 84-120% | 80-129% |
 
 Agents do notice it. Read p99 went from 2.0 ms to 12 ms over the 70 s of the second run, and to 41 ms in its worst
 second. Nine nodes are filled at once there, from the same eight cores.
@@ -50,6 +51,8 @@ That is inside twice the usual, but not by much. With two nodes to a zone, the s
 - *A shard must rest 20 s after any change, for its load to settle.* It needed that only because a new replica's
   moving average climbed from zero. A hot shard is halved several times and then moved a replica at a time, and
   rested after every step. The gauge now divides by the time that it has really seen.
+- *A short rest has no price.* One 32 MiB commit now looked like a hot spot, and under the race detector it
+  outlasted its timeout again and again. Bulk writes no longer count as load. The figures above are from before that.
 - *Any replica of the system shard can hand out the map, so ask the nearest.* A node drained of its system replica
   need never apply its own removal, and went on asking itself. Only a newer map would have told it to drop that
   replica, so `mews node remove` hung with three left, for the two minutes until the test gave up. The map now

@@ -62,6 +62,9 @@ func (g *gauge) note(k keys.Key, load int) {
 func (g *gauge) command(c *statepb.Command) {
 	switch op := c.GetOp().(type) {
 	case *statepb.Command_Prepare:
+		if c.SizeVT() >= bulkBytes {
+			return // a passing burst, which a split would only interrupt; what it leaves counts as size
+		}
 		for _, w := range op.Prepare.GetWrites() {
 			g.note(keys.Key(w.GetKey()), writeLoad)
 		}

@@ -176,11 +176,13 @@ func (s *Server) command(ctx context.Context, r replica, c *statepb.Command) (*s
 	}
 }
 
+// bulkBytes is the size from which a command is taken for part of an import.
+const bulkBytes = 512 << 10
+
 // yieldIfBulk holds large writes back while compactions catch up. Otherwise an
 // import would deepen the store until every read was slow, and every write stalled.
 func (s *Server) yieldIfBulk(ctx context.Context, c *statepb.Command) error {
-	const bulk = 512 << 10
-	for s.backlogged.Load() && c.SizeVT() >= bulk {
+	for s.backlogged.Load() && c.SizeVT() >= bulkBytes {
 		if err := router.Pause(ctx, 8); err != nil {
 			return err
 		}
