@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,7 +28,7 @@ func start(t *testing.T) (*nodetest.Cluster, *client.Client) {
 	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3, Cuts: cuts, Configure: func(_ int, c *node.Config) {
 		c.World.Disk = vfs.NewMem() // these tests make thousands of commits, and none is about disks
 	}})
-	return cluster, dial(t, cluster.Addrs())
+	return cluster, dial(t, cluster.Addrs(), client.WithTimeout(5*time.Minute)) // nor about speed
 }
 
 func dial(t *testing.T, addrs []string, opts ...client.Option) *client.Client {

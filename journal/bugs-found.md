@@ -52,3 +52,6 @@
 - **`mews node lost` named the wrong node.** A removed node had just rejoined under its old name. The node that was
   asked had not heard, declared the old member lost again, and reported success. Found by simulation seed 2882, as a
   stall. Fetching the map first made it rarer; now the system shard's own answer says if the name has passed on.
+- **A large commit started over at every split.** Its own writes made the shard split, and each time it prepared all
+  its parts again. Found by a 32 MiB commit in the SDK's tests, which ran out of time under the race detector.
+  Fixed: it carries on with the writes that have no intent yet.

@@ -3,6 +3,7 @@ package commit
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kestrel-works/mews/internal/service/router"
@@ -108,6 +109,8 @@ func (a *attempt) renewLease(ctx context.Context) *statepb.Outcome {
 func (a *attempt) prepare(ctx context.Context) ([]workspace.Conflict, error) {
 	var found conflictSet
 	err := router.Scatter(ctx, a.Router, a.writes, (*write).span, func(ctx context.Context, span keys.Span, writes []*write) error {
+		// After a split, carry on from where it came: starting over, a large commit might never get through.
+		writes = slices.DeleteFunc(slices.Clone(writes), func(w *write) bool { return w.laidBy == a.name.Id })
 		for len(writes) > 0 {
 			var part []*write
 			part, writes = nextPart(writes)
@@ -119,6 +122,9 @@ func (a *attempt) prepare(ctx context.Context) ([]workspace.Conflict, error) {
 			if err != nil || len(result.Conflicts) > 0 {
 				found.add(result.GetConflicts())
 				return err
+			}
+			for _, w := range part {
+				w.laidBy = a.name.Id
 			}
 			a.reached(PartPrepared)
 		}

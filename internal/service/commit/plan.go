@@ -36,6 +36,7 @@ type write struct {
 	// The content is in hand, or if the entry has been moved, still at its source.
 	content *api.Content
 	source  place
+	laidBy  uint64 // the last attempt known to have its intent
 }
 
 func (w *write) span() keys.Span { return w.key.Only() }
