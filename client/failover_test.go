@@ -106,7 +106,8 @@ func (c *faultyConn) Read(p []byte) (int, error) {
 
 func TestEveryNodeMayStop(t *testing.T) {
 	t.Parallel()
-	cluster, c := start(t)
+	cluster, _ := start(t)
+	c := dial(t, cluster.Addrs()) // failing over must fit in the default timeout
 	plant(t, c, "a/x=1", "b/y=2")
 	for i, name := range numbered("c/%d", 3) {
 		var txs []*client.Txn // one at home on each node
@@ -127,7 +128,7 @@ func TestEveryNodeMayStop(t *testing.T) {
 // Addresses are often listed zone by zone. Waiting for each silent one in turn would outlast the timeout.
 func TestALongRunOfSilentNodesIsSteppedOver(t *testing.T) {
 	cluster, _ := start(t)
-	addrs := slices.Concat(numbered("silent:%d", 24), slices.Repeat(cluster.Addrs(), 4))
+	addrs := slices.Concat(numbered("silent:%d", 40), slices.Repeat(cluster.Addrs(), 7))
 	dialer := client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 		if strings.HasPrefix(addr, "silent:") {
 			<-ctx.Done()
@@ -135,7 +136,7 @@ func TestALongRunOfSilentNodesIsSteppedOver(t *testing.T) {
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	})
 	var newcomers errgroup.Group
-	for range 8 { // each starts at a node picked at random
+	for range 20 { // each starts at a node picked at random
 		c := dial(t, addrs, dialer)
 		newcomers.Go(func() error {
 			_, err := c.Begin(t.Context())

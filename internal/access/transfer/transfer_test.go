@@ -117,6 +117,9 @@ func TestWhatCannotBeLoadedIsLeftOutWhole(t *testing.T) {
 		t.Errorf("the tree holds %v (%v)", names, err)
 	}
 
+	if _, err := transfer.Load(t.Context(), c, src, transfer.Options{}); err == nil { // the bad files race to be its error
+		t.Error("with nobody to tell, a load of several bad files succeeded")
+	}
 	if _, err := transfer.Load(t.Context(), c, sourceOf(vanished, file("fine")), transfer.Options{}); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("with nobody to tell, a load must fail; got %v", err)
 	}

@@ -71,15 +71,19 @@ func TestTheGateOpensWiderOnlyWhileTheCPUKeepsUp(t *testing.T) {
 		for _, want := range []int{64, 4, 64} {
 			crowded.Store(want == 4)
 			time.Sleep(time.Second)
-			most := 0 // waiters go in by ticks, so the number rises and falls
+			most, sum := 0, 0 // waiters go in by ticks, so the number rises and falls
 			for range 200 {
 				time.Sleep(100 * time.Microsecond)
 				g.mu.Lock()
-				most = max(most, g.running)
+				most, sum = max(most, g.running), sum+g.running
 				g.mu.Unlock()
 			}
-			if most != want {
-				t.Errorf("up to %d are running, want %d", most, want)
+			full := 0.9 // a place that falls free stays so for a tick
+			if crowded.Load() {
+				full = 0.6 // or for the longest hold
+			}
+			if mean := float64(sum) / 200; most != want || mean < full*float64(want) {
+				t.Errorf("up to %d are running, and %.1f on average; want %d", most, mean, want)
 			}
 		}
 		stop()
