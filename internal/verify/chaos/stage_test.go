@@ -2,45 +2,18 @@ package chaos
 
 import (
 	"context"
-	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
-	"runtime/debug"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/verify/local"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
 var binary string
 
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "mews-binary-")
-	if err == nil {
-		defer os.RemoveAll(dir)
-		binary = filepath.Join(dir, "mews")
-		err = build(binary)
-	}
-	if err != nil {
-		panic(err)
-	}
-	m.Run()
-}
-
-// build compiles the server as this test was compiled, so that -race covers the nodes too.
-func build(to string) error {
-	args := []string{"build", "-o", to}
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		args = append(args, "-race")
-	}
-	if out, err := exec.Command("go", append(args, "github.com/kestrel-works/mews/cmd/mews")...).CombinedOutput(); err != nil {
-		return fmt.Errorf("building mews: %w\n%s", err, out)
-	}
-	return os.Setenv("GORACE", "halt_on_error=1")
-}
+func TestMain(m *testing.M) { nodetest.MainWithBinary(m, &binary) }
 
 // evidenceDir outlives a test that fails.
 func evidenceDir(t testing.TB) string {

@@ -2,12 +2,9 @@ package workload_test
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -18,6 +15,7 @@ import (
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/verify/history"
 	"github.com/kestrel-works/mews/internal/verify/local"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/internal/verify/workload"
 )
 
@@ -30,30 +28,7 @@ const (
 
 var binary string
 
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "mews-binary-")
-	if err == nil {
-		defer os.RemoveAll(dir)
-		binary = filepath.Join(dir, "mews")
-		err = build(binary)
-	}
-	if err != nil {
-		panic(err)
-	}
-	m.Run()
-}
-
-// build compiles the server as this test was compiled, so that -race covers the nodes too.
-func build(to string) error {
-	args := []string{"build", "-o", to}
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		args = append(args, "-race")
-	}
-	if out, err := exec.Command("go", append(args, "github.com/kestrel-works/mews/cmd/mews")...).CombinedOutput(); err != nil {
-		return fmt.Errorf("building mews: %w\n%s", err, out)
-	}
-	return os.Setenv("GORACE", "halt_on_error=1") // a node that races dies, and the trial notices
-}
+func TestMain(m *testing.M) { nodetest.MainWithBinary(m, &binary) }
 
 // A trial is a cluster of real processes with the workload running against it.
 type trial struct {
