@@ -66,9 +66,28 @@ func (n *network) slow(h host, lag time.Duration) (restore func()) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.lag[h] += d
+		if d < 0 {
+			n.hurry(h)
+		}
 	}
 	add(lag)
 	return func() { add(-lag) }
+}
+
+// hurry makes what is on its way to or from h arrive no later than if it were sent now.
+// Otherwise the long tail of a slow link would go on blocking it for many seconds after it has healed.
+func (n *network) hurry(h host) {
+	for _, c := range n.conns {
+		if p := c.in; p.from == h || p.to == h {
+			latest := time.Now().Add(n.delay(p.route))
+			for i := range p.segments {
+				if p.segments[i].due.After(latest) {
+					p.segments[i].due = latest
+				}
+			}
+			p.wake()
+		}
+	}
 }
 
 // reset breaks the connections on these routes at once, and loses what is in them.
