@@ -20,6 +20,14 @@ over all six. No run had a wrong answer, a false conflict or an error.
 
 Thinking is sped up ten times and reads are not, so most of the lost time here is 200 reads of 1.3 ms in a task of 4 s.
 
+At 440 agents it falls just short of 100 commits a second, because that is all they offer once their reads take time.
+With 480, for 45 s, alternately with the version that added placement, collection and admission (`930878e`):
+
+| | Commits a second | Reads a second | Read p99 | Commit p99 | Lost (ideal 3.7%) | Server CPU a task |
+|---|---|---|---|---|---|---|
+| `baseline` | 105.8, 106.1, 106.4 | 22,000 to 22,200 | 10.0, 9.0, 8.5 ms | 45, 40, 40 ms | 15.4, 15.2, 14.9% | 162, 157, 158 ms |
+| `930878e` | 108.4, 108.9, 109.1 | 22,600 to 22,800 | 6.7, 6.2, 6.0 ms | 40, 43, 43 ms | 13.1, 12.7, 12.5% | 157, 157, 158 ms |
+
 **CPU depends on the machine more than I expected.** On 8 cores the same six nodes spent 38 ms on a peer task, and
-about 70 ms on a fleet task. With 32 threads in each process and little for each to do, most of the time goes on
-waking threads and putting them back to sleep, which is dear in a virtual machine.
+about 70 ms on a fleet task. I guessed that 32 idle threads in each process were to blame. But `930878e` shares the
+cores out among the nodes, and spends the same, so I do not know why.
