@@ -55,3 +55,6 @@
 - **A large commit started over at every split.** Its own writes made the shard split, and each time it prepared all
   its parts again. Found by a 32 MiB commit in the SDK's tests, which ran out of time under the race detector.
   Fixed: it carries on with the writes that have no intent yet.
+- **Not the system: a storm that was not over.** Seed 3061 demanded a commit at the first try while a slow link's long
+  tail still blocked one connection, and it expired. My first fix cut the tail short; an independent check showed that
+  this lost all the very late deliveries. The simulation now keeps them, and waits them out before that demand.

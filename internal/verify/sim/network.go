@@ -66,28 +66,25 @@ func (n *network) slow(h host, lag time.Duration) (restore func()) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.lag[h] += d
-		if d < 0 {
-			n.hurry(h)
-		}
 	}
 	add(lag)
 	return func() { add(-lag) }
 }
 
-// hurry makes what is on its way to or from h arrive no later than if it were sent now.
-// Otherwise the long tail of a slow link would go on blocking it for many seconds after it has healed.
-func (n *network) hurry(h host) {
+// lastDue is when all that is now on its way will have arrived. The long tail of a
+// slow link can go on blocking a connection for many seconds after the link has healed.
+func (n *network) lastDue() time.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	last := time.Now()
 	for _, c := range n.conns {
-		if p := c.in; p.from == h || p.to == h {
-			latest := time.Now().Add(n.delay(p.route))
-			for i := range p.segments {
-				if p.segments[i].due.After(latest) {
-					p.segments[i].due = latest
-				}
+		for _, s := range c.in.segments {
+			if s.due.After(last) {
+				last = s.due
 			}
-			p.wake()
 		}
 	}
+	return last
 }
 
 // reset breaks the connections on these routes at once, and loses what is in them.

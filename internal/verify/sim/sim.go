@@ -146,6 +146,7 @@ func (w *world) recover(load *workload.Workload) error {
 	if err := demand("full replication", w.awaitHealth); err != nil {
 		return err
 	}
+	time.Sleep(time.Until(w.net.lastDue())) // it gets only one try, so the storm must really be over
 	if err := demand("a commit", func(ctx context.Context) error {
 		held, err := load.Hold(ctx)
 		if err != nil {
