@@ -69,3 +69,16 @@ the most that these VMs ever landed, 68, the chosen gate has 65% and 70%. So it 
   afterwards, against 6 to 10 ms before. It was 18 against 12 with no gates. The cluster holds six times the data by then.
 - Memory includes a cache of 512 MiB.
 - The bench used to count only the refusals that outlasted the SDK's retries. It would have said 12 of that last run's 21,000.
+
+## Again, on one 8-core machine
+
+`bench/overload 560 30`, three nodes and the clients together, in commits a second. The last two runs also measure the
+full load again afterwards, when the cluster holds as much data as it did at the triple load.
+
+| Full | Triple | Full again | Half again | Triple against full | Against full again | Largest node |
+|---|---|---|---|---|---|---|
+| 85 | 66 | | 71 | 78% | | 1,086 MB |
+| 113 | 69 | 87 | 71 | 61% | 79% | 1,030 MB |
+| 108 | 81 | 83 | 67 | 75% | 98% | 1,016 MB |
+
+So about half of the drop comes with the data and not with the load. The rest has not been profiled, and 80% is still not shown.
