@@ -72,7 +72,7 @@ the most that these VMs ever landed, 68, the chosen gate has 65% and 70%. So it 
 
 ## Again, on one 8-core machine
 
-`bench/overload 560 30`, three nodes and the clients together, in commits a second. The last two runs also measure the
+`bench/overload 560 30`, three nodes and the clients together, in commits a second. The last three runs also measure the
 full load again afterwards, when the cluster holds as much data as it did at the triple load.
 
 | Full | Triple | Full again | Half again | Triple against full | Against full again | Largest node |
@@ -80,5 +80,7 @@ full load again afterwards, when the cluster holds as much data as it did at the
 | 85 | 66 | | 71 | 78% | | 1,086 MB |
 | 113 | 69 | 87 | 71 | 61% | 79% | 1,030 MB |
 | 108 | 81 | 83 | 67 | 75% | 98% | 1,016 MB |
+| 78 | 79 | 75 | 69 | 101% | 106% | 1,024 MB |
 
-So about half of the drop comes with the data and not with the load. The rest has not been profiled, and 80% is still not shown.
+Much of the drop seems to come with the data and not with the load, but the runs differ more than the stages do.
+It has not been profiled, and 80% is still not shown.
