@@ -408,7 +408,7 @@ func (x *AdoptRequest) GetShard() *statepb.Descriptor {
 	return nil
 }
 
-// A snapshot is a Piece with the first four fields, and then the store's pairs in order.
+// A snapshot is a Piece with the first three fields, and then the store's pairs in order.
 type Piece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hello         *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`

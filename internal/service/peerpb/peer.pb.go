@@ -845,10 +845,8 @@ func (x *Founding) GetMap() *statepb.Map {
 }
 
 type JoinRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero from a blank node.
-	Cluster       uint64          `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Member        *statepb.Member `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        *statepb.Member        `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -881,13 +879,6 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
 	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *JoinRequest) GetCluster() uint64 {
-	if x != nil {
-		return x.Cluster
-	}
-	return 0
 }
 
 func (x *JoinRequest) GetMember() *statepb.Member {
@@ -1286,9 +1277,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bFounding\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12!\n" +
-	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"S\n" +
-	"\vJoinRequest\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\x06R\acluster\x12*\n" +
+	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"9\n" +
+	"\vJoinRequest\x12*\n" +
 	"\x06member\x18\x02 \x01(\v2\x12.mews.state.MemberR\x06member\"[\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +

@@ -83,9 +83,6 @@ func (s Span) Contains(k Key) bool { return s.Start <= k && k < s.End }
 // Covers reports whether all of t is in s.
 func (s Span) Covers(t Span) bool { return s.Start <= t.Start && t.End <= s.End }
 
-// Overlaps reports whether any key is in both.
-func (s Span) Overlaps(t Span) bool { return !s.Clip(t).Empty() }
-
 // Clip is the part of s that is in t.
 func (s Span) Clip(t Span) Span { return Span{max(s.Start, t.Start), min(s.End, t.End)} }
 
