@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/pprof"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
@@ -31,6 +32,8 @@ func (n *Node) httpHandler(loopback *grpc.ClientConn) http.Handler {
 
 	mux := http.NewServeMux()
 	mux.Handle("/v1/", http.MaxBytesHandler(json, workspace.MaxRequestBytes))
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		if !n.serving.Load() {
 			http.Error(w, n.errBlank().Error(), http.StatusServiceUnavailable)
