@@ -22,6 +22,10 @@ const (
 	silentTicks = 10  // a node that has sent nothing for this long is taken for dead
 	unusedTicks = 300 // a link that no group has needed for this long is closed
 
+	// A link that has carried no message for dozeTicks counts time dozeFactor times
+	// slower, at both ends. Nobody is waiting on it, and the first message wakes it.
+	dozeTicks, dozeFactor = 100, 10
+
 	maxQueueBytes = 32 << 20
 	maxFrameBytes = 1 << 20
 )
@@ -42,9 +46,9 @@ type link struct {
 	wake  chan struct{}
 	close context.CancelFunc
 
-	silent, unused atomic.Int32 // in ticks
-	disturbed      atomic.Bool  // messages may have been lost, either way
-	sent           atomic.Bool
+	silent, unused, idle atomic.Int32 // in ticks
+	disturbed            atomic.Bool  // messages may have been lost, either way
+	sent                 atomic.Bool
 
 	mu     sync.Mutex
 	queue  []parcel
@@ -101,6 +105,7 @@ func (t *transport) alive(node statepb.NodeID) bool {
 // send never blocks. If the queue is full the message is lost, which Raft survives.
 func (t *transport) send(p parcel) {
 	l := t.use(statepb.NodeOf(p.To))
+	l.idle.Store(0)
 	l.mu.Lock()
 	if l.queued < maxQueueBytes && !t.muted.Load() {
 		l.queue, l.queued = append(l.queue, p), l.queued+p.size()
@@ -123,17 +128,28 @@ func (t *transport) tick(mute bool) (disturbed []statepb.NodeID) {
 			delete(t.links, node)
 			continue
 		}
-		if l.silent.Load() < silentTicks {
-			l.silent.Add(1)
-		}
-		if t.ticks%pulseTicks == 0 && !l.sent.Swap(false) {
-			signal(l.wake)
-		}
+		l.tick(t.ticks)
 		if l.disturbed.Swap(false) {
 			disturbed = append(disturbed, node)
 		}
 	}
 	return disturbed
+}
+
+func (l *link) tick(now int) {
+	if l.idle.Load() < dozeTicks {
+		l.idle.Add(1)
+	} else if now%dozeFactor == 0 {
+		now /= dozeFactor
+	} else {
+		return
+	}
+	if l.silent.Load() < silentTicks {
+		l.silent.Add(1)
+	}
+	if now%pulseTicks == 0 && !l.sent.Swap(false) {
+		signal(l.wake)
+	}
 }
 
 // take empties the queue, up to a frame's worth.
@@ -236,6 +252,7 @@ func (h *Host) Send(stream replpb.Replication_SendServer) error {
 	for err = stream.Send(&replpb.Done{}); err == nil; {
 		if l.silent.Swap(0) >= silentTicks || frame.Hello != nil {
 			l.disturbed.Store(true)
+			l.idle.Store(0)
 		}
 		if frame, err = stream.Recv(); err == nil {
 			err = h.greet(hello)
@@ -248,6 +265,7 @@ func (h *Host) Send(stream replpb.Replication_SendServer) error {
 			l.silent.Store(silentTicks) // no need to wait and see
 		default:
 			for _, m := range frame.Messages {
+				l.idle.Store(0)
 				h.deliver(hello.From, m)
 			}
 		}

@@ -9,6 +9,7 @@ package steward
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,6 +30,8 @@ type Steward struct {
 
 const (
 	roundInterval = time.Second
+	// A cluster that has needed nothing for calmAfter is surveyed less often.
+	calmAfter, calmInterval = 10 * time.Second, 3 * time.Second
 	// rest is how long a shard's load takes to settle after it has been split or moved.
 	rest         = 6 * time.Second
 	orderTimeout = 10 * time.Minute
@@ -71,22 +74,28 @@ func (s *Steward) serveTerm(ctx context.Context) {
 	defer t.work.Wait()
 	defer cancel()
 	t.work.Go(func() { s.sweepForever(ctx) })
-	for s.InOffice() {
+	for lastBusy := time.Now(); s.InOffice(); {
 		began := time.Now()
-		t.round(ctx)
-		if !sleep(ctx, max(roundInterval, 4*time.Since(began)/3)) {
+		pause := roundInterval
+		if busy := t.round(ctx); busy {
+			lastBusy = began
+		} else if began.Sub(lastBusy) > calmAfter {
+			pause = calmInterval
+		}
+		if !sleep(ctx, max(pause, 4*time.Since(began)/3)) {
 			return
 		}
 	}
 }
 
-func (t *term) round(ctx context.Context) {
+// round reports whether anything is amiss, or under way.
+func (t *term) round(ctx context.Context) (busy bool) {
 	// A steward that has been cut off would take everyone else for dead. This also keeps cluster time moving.
 	soon, cancel := context.WithTimeout(ctx, 2*roundInterval)
 	_, err := t.Clock.Now(soon)
 	cancel()
 	if err != nil {
-		return
+		return true
 	}
 	t.mu.Lock()
 	var underWay []*errand // taken first, so that one which ends during the survey still counts
@@ -96,7 +105,7 @@ func (t *term) round(ctx context.Context) {
 	t.mu.Unlock()
 	cluster, err := t.Survey(ctx)
 	if err != nil {
-		return
+		return true
 	}
 	t.recall(cluster)
 	for _, e := range underWay {
@@ -104,9 +113,11 @@ func (t *term) round(ctx context.Context) {
 			e.cancel()
 		}
 	}
-	for _, order := range cluster.Plan() {
+	orders := cluster.Plan()
+	for _, order := range orders {
 		t.start(ctx, order)
 	}
+	return len(orders)+len(underWay) > 0 || slices.ContainsFunc(cluster.Nodes, func(n *placement.Node) bool { return !n.Up && !n.Lost })
 }
 
 // recall adds to the picture what only time can tell.
