@@ -68,7 +68,7 @@ func (c *Client) call(ctx context.Context, start int, p pace, do request) (int, 
 		if silent {
 			silences, next = silences+1, c.scout(ctx, at, deadline)
 		}
-		pause := c.pauseAfter(tries, err)
+		pause := c.pauseAfter(tries, err, time.Until(deadline))
 		refused := silences == 0 && !c.answered.Load() && time.Since(began) > wrongAddressAfter
 		if refused || pause >= time.Until(deadline) {
 			return at, c.gaveUp(time.Since(began), n, err)
@@ -116,9 +116,12 @@ func (c *Client) try(ctx context.Context, n *node, p pace, deadline time.Time, d
 }
 
 // pauseAfter is nothing while there are nodes left to try, unless one asked for it.
-func (c *Client) pauseAfter(tries int, err *workspace.Error) time.Duration {
+// A call with little time left comes back sooner than it was asked to, so the
+// places that fall free go mostly to the calls that have waited longest.
+func (c *Client) pauseAfter(tries int, err *workspace.Error, left time.Duration) time.Duration {
 	if err.RetryAfter > 0 {
-		return err.RetryAfter + rand.N(err.RetryAfter)
+		hint := min(err.RetryAfter, max(left/20, 50*time.Millisecond))
+		return hint + rand.N(hint)
 	}
 	rounds := tries / len(c.nodes)
 	if err.Kind == workspace.Overloaded {

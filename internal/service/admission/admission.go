@@ -49,7 +49,7 @@ func (c *Control) Admit(ctx context.Context, request any) (done func(), err erro
 	g, t := c.reads, ticket{weight: 1, patience: 400 * time.Millisecond, retryAfter: 100 * time.Millisecond}
 	switch r := request.(type) {
 	case *api.BeginRequest:
-		t.patience, t.retryAfter = 25*time.Millisecond, 250*time.Millisecond
+		t.patience, t.retryAfter = 25*time.Millisecond, time.Second // refusals cost CPU too, so ask for few
 	case *api.ReadRequest:
 	case *api.ListRequest:
 		if r.Recursive || r.Detail != api.ListRequest_NAMES {
