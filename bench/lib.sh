@@ -63,7 +63,7 @@ between() {
       | def rate(f): map(f) | add / $seconds * 10 | round / 10;
         (map(.read_us[]?) | sort_by(-.[0])) as $times | ($times | map(.[1]) | add / 100) as $tail
       | first(foreach $times[] as [$us, $count] (0; . + $count; select(. > $tail) | $us / 100 | round / 10)) as $p99
-      | "\($what): \(rate(.commits)) commits/s, \(rate(.refusals)) refusals/s, \(map(.errors) | add) errors;"
+      | "\($what): \(rate(.commits)) commits/s, \(rate(.reads) | round) reads/s, \(rate(.refusals)) refusals/s, \(map(.errors) | add) errors;"
       + " read p99 \($p99) ms, \(map(.read_p99_ms) | max | round) in the worst second;"
       + " slowest commit \(map(.commit_max_ms) | max | round) ms, longest gap \(map(.commit_gap_ms) | max) ms"'
 }
