@@ -53,6 +53,21 @@ func TestIdleGroupsAreSilentAndStillFailOver(t *testing.T) {
 	})
 }
 
+func TestALinkThatNoGroupNeedsClosesAtBothEnds(t *testing.T) {
+	withRig(t, 5, manyShards(1), func(r *rig) {
+		a, b := r.nodes[4], r.nodes[5]
+		a.transport.use(b.id)
+		time.Sleep(10 * time.Second)
+		b.transport.use(a.id) // so that the two ends run out at different times
+		for range 3 {
+			time.Sleep(time.Minute)
+			if a.transport.find(b.id) != nil || b.transport.find(a.id) != nil {
+				r.Fatal("the two ends keep opening each other")
+			}
+		}
+	})
+}
+
 func TestGroupsShareSyncs(t *testing.T) {
 	starts := manyShards(50)
 	withRig(t, 1, starts, func(r *rig) {

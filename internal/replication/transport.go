@@ -74,11 +74,16 @@ func (p parcel) size() int {
 	return size
 }
 
-// link finds or makes the link to a node.
-func (t *transport) link(node statepb.NodeID) *link {
+// find is the link to a node, or nil.
+func (t *transport) find(node statepb.NodeID) *link {
 	t.mu.RLock()
-	l := t.links[node]
-	t.mu.RUnlock()
+	defer t.mu.RUnlock()
+	return t.links[node]
+}
+
+// use finds or makes the link to a node, and keeps it open.
+func (t *transport) use(node statepb.NodeID) *link {
+	l := t.find(node)
 	if l == nil {
 		t.mu.Lock()
 		if l = t.links[node]; l == nil {
@@ -89,11 +94,6 @@ func (t *transport) link(node statepb.NodeID) *link {
 		}
 		t.mu.Unlock()
 	}
-	return l
-}
-
-func (t *transport) use(node statepb.NodeID) *link {
-	l := t.link(node)
 	l.unused.Store(0)
 	return l
 }
@@ -123,9 +123,7 @@ func (t *transport) tick(mute bool) (disturbed []statepb.NodeID) {
 	t.ticks++
 	t.muted.Store(mute)
 	for node, l := range t.links {
-		if l.unused.Add(1) > unusedTicks {
-			l.close()
-			delete(t.links, node)
+		if l.unused.Add(1); t.closeIfUnused(l, unusedTicks) {
 			continue
 		}
 		l.tick(t.ticks)
@@ -134,6 +132,16 @@ func (t *transport) tick(mute bool) (disturbed []statepb.NodeID) {
 		}
 	}
 	return disturbed
+}
+
+// closeIfUnused needs the lock.
+func (t *transport) closeIfUnused(l *link, ticks int32) bool {
+	if l.unused.Load() <= ticks || t.links[l.node] != l {
+		return false
+	}
+	l.close()
+	delete(t.links, l.node)
+	return true
 }
 
 func (l *link) tick(now int) {
@@ -175,6 +183,10 @@ func (t *transport) carry(ctx context.Context, l *link) {
 		l.mu.Lock()
 		l.queue, l.queued = nil, 0
 		l.mu.Unlock()
+		// To call again for no reason would reopen the other end, which would do the same in its turn.
+		t.mu.Lock()
+		t.closeIfUnused(l, silentTicks)
+		t.mu.Unlock()
 		select {
 		case <-time.After(tickInterval):
 		case <-ctx.Done():
@@ -259,7 +271,7 @@ func (h *Host) Send(stream replpb.Replication_SendServer) error {
 		}
 		l.inboundMu.Lock()
 		switch {
-		case l.inbound != mine || h.transport.link(hello.From) != l:
+		case l.inbound != mine || h.transport.find(hello.From) != l:
 			err = errSuperseded
 		case err != nil:
 			l.silent.Store(silentTicks) // no need to wait and see
