@@ -53,6 +53,25 @@ func TestIdleGroupsAreSilentAndStillFailOver(t *testing.T) {
 	})
 }
 
+// Node 2 watches node 1, and node 1 watches node 5, so no other link to node 1 is awake when it goes.
+func TestAnAlarmWakesDozingLinks(t *testing.T) {
+	starts, homes := manyShards(4), [][]statepb.NodeID{{1, 3, 4}, {1, 2, 5}, {3, 2, 4}, {4, 3, 5}}
+	withRig(t, 5, starts, func(r *rig) {
+		for i, k := range starts {
+			r.onLeader(k, func(ctx context.Context, g *Group) error { return g.Move(ctx, homes[i]) })
+		}
+		time.Sleep(time.Minute)
+		if r.nodes[3].transport.find(1).idle.Load() < dozeTicks || r.nodes[4].transport.find(1).idle.Load() < dozeTicks {
+			r.Fatal("the links to node 1 are not dozing")
+		}
+		r.nodes[1].isolated.Store(true)
+		start := time.Now()
+		if r.write(starts[0], "two"); time.Since(start) > 2*time.Second {
+			r.Errorf("writes resumed after %v of virtual time", time.Since(start))
+		}
+	})
+}
+
 func TestALinkThatNoGroupNeedsClosesAtBothEnds(t *testing.T) {
 	withRig(t, 5, manyShards(1), func(r *rig) {
 		a, b := r.nodes[4], r.nodes[5]

@@ -22,10 +22,6 @@ const (
 	silentTicks = 10  // a node that has sent nothing for this long is taken for dead
 	unusedTicks = 300 // a link that no group has needed for this long is closed
 
-	// A link that has carried no message for dozeTicks counts time dozeFactor times
-	// slower, at both ends. Nobody is waiting on it, and the first message wakes it.
-	dozeTicks, dozeFactor = 100, 10
-
 	maxQueueBytes = 32 << 20
 	maxFrameBytes = 1 << 20
 )
@@ -39,6 +35,7 @@ type transport struct {
 	links map[statepb.NodeID]*link
 	ticks int
 	muted atomic.Bool
+	alertness
 }
 
 type link struct {
@@ -48,7 +45,7 @@ type link struct {
 
 	silent, unused, idle atomic.Int32 // in ticks
 	disturbed            atomic.Bool  // messages may have been lost, either way
-	sent                 atomic.Bool
+	sent, alarm          atomic.Bool
 
 	mu     sync.Mutex
 	queue  []parcel
@@ -122,11 +119,12 @@ func (t *transport) tick(mute bool) (disturbed []statepb.NodeID) {
 	defer t.mu.Unlock()
 	t.ticks++
 	t.muted.Store(mute)
+	t.stayAlert()
 	for node, l := range t.links {
 		if l.unused.Add(1); t.closeIfUnused(l, unusedTicks) {
 			continue
 		}
-		l.tick(t.ticks)
+		t.tickLink(l)
 		if l.disturbed.Swap(false) {
 			disturbed = append(disturbed, node)
 		}
@@ -142,22 +140,6 @@ func (t *transport) closeIfUnused(l *link, ticks int32) bool {
 	l.close()
 	delete(t.links, l.node)
 	return true
-}
-
-func (l *link) tick(now int) {
-	if l.idle.Load() < dozeTicks {
-		l.idle.Add(1)
-	} else if now%dozeFactor == 0 {
-		now /= dozeFactor
-	} else {
-		return
-	}
-	if l.silent.Load() < silentTicks {
-		l.silent.Add(1)
-	}
-	if now%pulseTicks == 0 && !l.sent.Swap(false) {
-		signal(l.wake)
-	}
 }
 
 // take empties the queue, up to a frame's worth.
@@ -218,7 +200,7 @@ func (t *transport) stream(ctx context.Context, l *link) error {
 		if t.muted.Load() {
 			continue
 		}
-		frame := new(replpb.Frame)
+		frame := &replpb.Frame{Watch: t.watcher.Load() == l.node, Alarm: l.alarm.Swap(false)}
 		for _, p := range l.take() {
 			if p.raft != nil {
 				p.Raft = encode(p.raft)
@@ -276,8 +258,8 @@ func (h *Host) Send(stream replpb.Replication_SendServer) error {
 		case err != nil:
 			l.silent.Store(silentTicks) // no need to wait and see
 		default:
+			h.transport.heard(l, frame)
 			for _, m := range frame.Messages {
-				l.idle.Store(0)
 				h.deliver(hello.From, m)
 			}
 		}

@@ -122,9 +122,13 @@ func (x *Hello) GetTo() uint32 {
 
 // A Frame with nothing in it says that its sender is alive.
 type Frame struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hello         *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
-	Messages      []*Message             `protobuf:"bytes,2,rep,name=messages,proto3" json:"messages,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Hello    *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
+	Messages []*Message             `protobuf:"bytes,2,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The sender asks to be watched closely, so the link must not doze.
+	Watch bool `protobuf:"varint,3,opt,name=watch,proto3" json:"watch,omitempty"`
+	// Some node may have died, so no link should.
+	Alarm         bool `protobuf:"varint,4,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +175,20 @@ func (x *Frame) GetMessages() []*Message {
 		return x.Messages
 	}
 	return nil
+}
+
+func (x *Frame) GetWatch() bool {
+	if x != nil {
+		return x.Watch
+	}
+	return false
+}
+
+func (x *Frame) GetAlarm() bool {
+	if x != nil {
+		return x.Alarm
+	}
+	return false
 }
 
 type Message struct {
@@ -828,10 +846,12 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\rR\x02to\"m\n" +
+	"\x02to\x18\x03 \x01(\rR\x02to\"\x99\x01\n" +
 	"\x05Frame\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.mews.replication.HelloR\x05hello\x125\n" +
-	"\bmessages\x18\x02 \x03(\v2\x19.mews.replication.MessageR\bmessages\"\xc5\x01\n" +
+	"\bmessages\x18\x02 \x03(\v2\x19.mews.replication.MessageR\bmessages\x12\x14\n" +
+	"\x05watch\x18\x03 \x01(\bR\x05watch\x12\x14\n" +
+	"\x05alarm\x18\x04 \x01(\bR\x05alarm\"\xc5\x01\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
