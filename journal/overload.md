@@ -7,9 +7,9 @@ memory, and recover. An import, or one greedy client, must not starve the rest.
 none. A gate bounds the weight of what runs and of what waits, and lets in the client with the least running. A
 new transaction waits 25 ms at most, so it is refused first, before it has anything to lose. The read gate widens
 while its requests are only waiting, and narrows while goroutines queue for the cores. A refusal carries a hint,
-which the SDK follows with jitter.
+which the SDK follows with jitter. A call whose time is running out comes back sooner, which favours the oldest.
 
-Everything below ran on three 2-core VMs, 2 ms apart, with the clients on a fourth. Two such clusters were used, A and B.
+The first three sections ran on three 2-core VMs, 2 ms apart, with the clients on a fourth. Two such clusters were used, A and B.
 The same VMs drifted by 15% or more within the half hour, so small differences mean nothing. "No gates" is a build
 whose `Admit` lets everything in.
 
@@ -38,7 +38,7 @@ scheduler. Too strict a pace halves the throughput, as the last row shows.
 Beside an import of 50,000 files the same 40 agents land 4.9 to 6.3 commits a second, with a read p99 of 45 to 78 ms.
 **The gates make no difference**: with none it was 5.8 and 47 ms. I guessed that too many bulk writes ran at once, but
 one at a time slowed the import from 13 s to 21 s, and left the agents at 5.9 and 64 ms. They are slowed, not starved,
-and at ten times real speed. But they miss the latency target, and the cause is not found.
+and at ten times real speed. But they miss the latency target. The last section has a profile.
 
 ## Three times the load
 
@@ -83,4 +83,67 @@ full load again afterwards, when the cluster holds as much data as it did at the
 | 78 | 79 | 75 | 69 | 101% | 106% | 1,024 MB |
 
 Much of the drop seems to come with the data and not with the load, but the runs differ more than the stages do.
-It has not been profiled, and 80% is still not shown.
+Both experiments were confounded, so the script was replaced, and its arguments now mean something else.
+
+## With all the data loaded first
+
+`bench/overload` now loads six shares of agents, holds them with SIGSTOP, and releases as many as a step needs. It ran on
+three clusters, A to C, each of three 2-core VMs with no added delay, and an 8-core VM for the clients. They held
+53 to 67 commits a second in the first ten minutes, and 40 to 48 afterwards, with either build. So compare only within a row.
+
+A share of 140, 200 or 280 agents offers 36, 52 or 73 commits a second. Six shares are thus 4 to 10 times what the cluster
+holds, and three shares 2 to 4 times. The columns are shares at work, in order, and the cells are commits a second.
+"Of peak" is six shares against the best step of the run. Reads are the stricter measure: a task makes about 207,
+and a step can land commits whose reads were made in the step before.
+
+| Build | Cluster, share, step | 1 | 2 | 3 | 6 | 2 | 1 | Commits, of peak | Reads, of peak | Refusals/s | Failed attempts | Largest node |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Hint of 250 ms* | A, 140, 15 s | 32 | 47 | 53 | 54 | 51 | 31 | 100% | 100% | 311 | 0 | 768 MB |
+| Hint of 250 ms* | B, 200, 15 s | 46 | 62 | 59 | 59 | 61 | 46 | 96% | 79% | 886 | 0 | 827 MB |
+| Hint of 250 ms* | C, 280, 15 s | 61 | 67 | 60 | 56 | | 56 | 84% | 62% | 2,094 | 4 | 860 MB |
+| Hint of 250 ms | B, 200, 25 s | 40 | 40 | 40 | 38 | | | 94% | 80% | 1,379 | 50 | 783 MB |
+| No gates* | A, 140, 15 s | | 58 | 52 | 61 | | | 100% | 100% | 0 | 0 | 903 MB |
+| Slow signal, 1 s* | B, 200, 15 s | | 61 | 62 | 59 | | | 95% | 88% | 446 | 4 | 755 MB |
+| The same, looser pace* | C, 280, 15 s | | 59 | 51 | 49 | | | 83% | 79% | 682 | 44 | 999 MB |
+| Slow signal, 1 s, oldest sooner | A, 200, 15 s | | 57 | | 53 | 58 | | 92% | 83% | 451 | 0 | 802 MB |
+| The same, values kept apart | B, 200, 15 s | | 62 | | 55 | 56 | | 88% | 86% | 478 | 0 | 797 MB |
+| **1 s, oldest sooner** | C, 200, 15 s | | 54 | | 56 | 55 | | 100% | 83% | 324 | 0 | 779 MB |
+| **1 s, oldest sooner** | A, 200, 25 s | 41 | 44 | 42 | 37 | 35 | 34 | 83% | 76% | 605 | 31 | 863 MB |
+| **1 s, oldest sooner** | B, 200, 25 s | 40 | 41 | 35 | 40 | 38 | 31 | 97% | 80% | 561 | 16 | 919 MB |
+| **1 s, oldest sooner** | C, 200, 25 s | 43 | 48 | 33 | 45 | 44 | 36 | 95% | 88% | 423 | 1 | 909 MB |
+| **1 s, oldest sooner** | C, 140, 25 s | 31 | 44 | 40 | 38 | 34 | 29 | 86% | 75% | 261 | 0 | 847 MB |
+| **1 s, oldest sooner** | A, 280, 40 s | | 43 | | 39 | 42 | | 92% | 74% | 1,231 | 332 | 911 MB |
+
+\* Before the script ran each agent's short first task ahead of the steps. That flatters commits.
+
+The slow signal refused new transactions while the smoothed wait of reads was above 8 ms. It was not clearly better,
+and was left out. The longer hint was kept because it more than halves the refusals; it shows no clear gain in commits.
+
+- **80% holds in commits at the heaviest step, with little to spare**: 83 to 100% in six runs of the chosen build.
+  But one step of three shares, which is 3.3 times that run's peak, landed 69%. And reads are at 74 to 88%, so a
+  longer surge may well settle below 80%.
+- **Recovery is not complete within a minute.** Two shares afterwards land 78 to 102% of what they did before, and one
+  share 78 to 91%. With no surge, two shares landed 41, 40, 41 and 41 in four steps running, so time alone does not explain it.
+  The held shares' open transactions might; that was not tested.
+- **A Begin can still starve.** The failed attempts are probably Begins refused for 30 s; their kinds were not recorded.
+  Coming back sooner favours the oldest, but it is no queue.
+- **No wrong answers** in any run that got to its verdict. `mews chaos --addr` beside six shares of 200 checked 45,817 calls
+  and 942 commits, with no violation. It injected no faults. The shares landed 33 a second meanwhile, with 198 failed attempts.
+
+**Where the CPU goes.** Nine nodes' profiles look the same at two shares and at six: compactions and flushes 25% and 26%,
+system calls 18% and 18%, serving reads 17% and 17%, growing stacks 3% and 4%, and the gates 1% and 2%. My guess that
+the tick was dear was wrong. The same CPU serves fewer reads, and no one function accounts for it. The one run with no gates lost nothing, so the pacing is the likeliest cause.
+Its price there was a slowest commit of 1,180 ms, against 123.
+
+**The neighbours**, from `bench/neighbours 40 50000 1000`. Alone, the 40 land 8.8 to 9.0 a second.
+
+| Build | Beside an import | Read p99 | The import | Beside a greedy client | Read p99 | The greedy client |
+|---|---|---|---|---|---|---|
+| Hint of 250 ms | 5.3 | 78 ms | 21 s | 5.0 | 47 ms | 33 |
+| **1 s, oldest sooner** (2 runs) | 5.3, 5.2 | 64, 70 ms | 20, 21 s | 4.6, 5.3 | 47, 49 ms | 38, 41 |
+| The same, no compression | 5.7 | 57 ms | 18 s | 5.8 | 28 ms | 51 |
+| The same, values kept apart | 6.4 | 53 ms | 15 s | 6.0 | 28 ms | 51 |
+
+During an import, compactions and flushes take 47% of a node's profile, most of it in Snappy, and pass no gate. Keeping
+values of 1 KiB or more out of Pebble's tables halved that, to 23%. It looks worth having, but it is one run, and was not
+tested under faults, so it is not in. It gave back only a third of the agents' loss: compaction is one cause, not the whole.
