@@ -7,14 +7,19 @@ package api
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/zeebo/blake3"
 
 	"github.com/kestrel-works/mews/workspace"
 )
+
+// ListenBeat is the longest that either end, while it lives, leaves a Listen stream silent.
+const ListenBeat = 2 * time.Second
 
 // Escape makes any bytes valid UTF-8, as a protobuf string must be. No name
 // contains NUL, so NUL is free to mark an escaped byte.
@@ -66,19 +71,40 @@ func (c *Content) Len() uint64 {
 	return n
 }
 
-// Hash names c. Without chunks it is the BLAKE3 of the bytes. With them it covers
-// their hashes, under a key of its own so that no small file can share it.
+// Hash names c. For a small file it is the BLAKE3 of the bytes. Otherwise it covers
+// the hashes of the chunks, under a key of its own so that no small file can share
+// it, and data counts as the chunks that it would be cut into.
 func (c *Content) Hash() workspace.Hash {
-	if len(c.GetChunks()) == 0 {
+	if len(c.GetChunks()) == 0 && len(c.GetData()) <= workspace.MaxInlineBytes {
 		return workspace.HashOf(c.GetData())
 	}
-	list := binary.BigEndian.AppendUint32(nil, uint32(len(c.Chunks)))
+	var list []byte
 	for _, chunk := range c.Chunks {
 		list = binary.BigEndian.AppendUint32(append(list, chunk.GetHash()...), chunk.GetSize())
 	}
+	for piece := range slices.Chunk(c.Data, workspace.MaxChunkBytes) {
+		hash := workspace.HashOf(piece)
+		list = binary.BigEndian.AppendUint32(append(list, hash[:]...), uint32(len(piece)))
+	}
 	var h workspace.Hash
-	blake3.DeriveKey("mews chunked content v1", append(list, c.Data...), h[:])
+	blake3.DeriveKey("mews chunked content v2", list, h[:])
 	return h
+}
+
+// Spill returns the same content with no more data than a commit may carry. put stores a chunk.
+func (c *Content) Spill(put func([]byte) (hash []byte, err error)) (*Content, error) {
+	if len(c.GetData()) <= workspace.MaxInlineBytes {
+		return c, nil
+	}
+	spilled := &Content{Chunks: slices.Clone(c.Chunks)}
+	for piece := range slices.Chunk(c.Data, workspace.MaxChunkBytes) {
+		hash, err := put(piece)
+		if err != nil {
+			return nil, err
+		}
+		spilled.Chunks = append(spilled.Chunks, &Chunk{Hash: hash, Size: uint32(len(piece))})
+	}
+	return spilled, nil
 }
 
 // FromConflicts encodes conflicts for a response.
@@ -87,7 +113,7 @@ func FromConflicts(conflicts []workspace.Conflict) []*Conflict {
 	for i, c := range conflicts {
 		out[i] = &Conflict{
 			Path: Escape(c.Path), Effect: string(c.Effect), By: c.By.String(), At: uint64(c.At),
-			Why: string(c.Why), Via: Escape(c.Via),
+			Why: string(c.Why), Via: Escape(c.Via), Advice: c.Advice,
 		}
 	}
 	return out
@@ -100,7 +126,7 @@ func ToConflicts(conflicts []*Conflict) []workspace.Conflict {
 		by, _ := workspace.ParseTxnID(c.By) // a server wrote it
 		out = append(out, workspace.Conflict{
 			Path: workspace.Path(Unescape(c.Path)), Effect: workspace.Effect(c.Effect), By: by, At: workspace.Timestamp(c.At),
-			Why: workspace.Dependency(c.Why), Via: workspace.Path(Unescape(c.Via)),
+			Why: workspace.Dependency(c.Why), Via: workspace.Path(Unescape(c.Via)), Advice: c.Advice,
 		})
 	}
 	return out

@@ -21,6 +21,8 @@ var codeOf = map[workspace.ErrorKind]codes.Code{
 	workspace.IsDir:        codes.FailedPrecondition,
 	workspace.NotEmpty:     codes.FailedPrecondition,
 	workspace.MissingChunk: codes.FailedPrecondition,
+	workspace.NoMatch:      codes.FailedPrecondition,
+	workspace.Reserved:     codes.Unavailable,
 	workspace.Expired:      codes.OutOfRange,
 	workspace.Forgotten:    codes.OutOfRange,
 	workspace.Unavailable:  codes.Unavailable,
@@ -45,12 +47,8 @@ func ToStatus(err error) error {
 	if !ok {
 		code = codes.Internal
 	}
-	const longestPath = 1024 // a status travels in a header, where space is short
 	st := status.New(code, strings.ToValidUTF8(e.Error(), "?"))
-	if detailed, err := st.WithDetails(&Error{
-		Op: e.Op, Path: Escape(e.Path[:min(len(e.Path), longestPath)]), Kind: string(e.Kind),
-		Message: strings.ToValidUTF8(e.Message, "?"), RetryAfterMs: uint32(e.RetryAfter.Milliseconds()),
-	}); err == nil {
+	if detailed, err := st.WithDetails(FromError(e)); err == nil {
 		st = detailed
 	}
 	return st.Err()
@@ -65,14 +63,28 @@ func FromStatus(err error) error {
 	st := status.Convert(err)
 	for _, detail := range st.Details() {
 		if e, ok := detail.(*Error); ok {
-			return &workspace.Error{
-				Op: e.Op, Path: workspace.Path(Unescape(e.Path)), Kind: workspace.ErrorKind(e.Kind),
-				Message: e.Message, RetryAfter: time.Duration(e.RetryAfterMs) * time.Millisecond,
-			}
+			return ToError(e)
 		}
 	}
 	if st.Code() == codes.ResourceExhausted {
 		return workspace.Errorf(workspace.TooLarge, "%s", st.Message())
 	}
 	return workspace.Errorf(workspace.Unavailable, "%s", st.Message())
+}
+
+// FromError encodes an error.
+func FromError(e *workspace.Error) *Error {
+	const longestPath = 1024 // a status travels in a header, where space is short
+	return &Error{
+		Op: e.Op, Path: Escape(e.Path[:min(len(e.Path), longestPath)]), Kind: string(e.Kind),
+		Message: strings.ToValidUTF8(e.Message, "?"), RetryAfterMs: uint32(e.RetryAfter.Milliseconds()),
+	}
+}
+
+// ToError decodes an error.
+func ToError(e *Error) *workspace.Error {
+	return &workspace.Error{
+		Op: e.Op, Path: workspace.Path(Unescape(e.Path)), Kind: workspace.ErrorKind(e.Kind),
+		Message: e.Message, RetryAfter: time.Duration(e.RetryAfterMs) * time.Millisecond,
+	}
 }

@@ -12,6 +12,8 @@ http:
     - {selector: mews.v1.Mews.Check, post: /v1/check, body: "*"}
     - {selector: mews.v1.Mews.Commit, post: /v1/commit, body: "*"}
     - {selector: mews.v1.Mews.Outcome, post: /v1/outcome, body: "*"}
+    - {selector: mews.v1.Mews.Watch, post: /v1/watch, body: "*"}
+    - {selector: mews.v1.Mews.Hot, post: /v1/hot, body: "*"}
     - {selector: mews.v1.Admin.Init, post: /v1/init, body: "*"}
     - {selector: mews.v1.Admin.Status, post: /v1/status, body: "*"}
     - {selector: mews.v1.Admin.Cut, post: /v1/cut, body: "*"}

@@ -229,7 +229,7 @@ func (x Outcome_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_State.Descriptor instead.
 func (Outcome_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{22, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // An Entry is what stat shows. A directory has only a kind, because its entry
@@ -324,7 +324,7 @@ func (x *Entry) GetTxn() string {
 type Content struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Chunks []*Chunk               `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	// At most 64 KiB.
+	// At most 64 KiB in a commit. A read of a file that has been patched may return more.
 	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -517,10 +517,12 @@ func (x *BeginResponse) GetSnapshot() uint64 {
 }
 
 type ReadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot      uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	StatOnly      bool                   `protobuf:"varint,3,opt,name=stat_only,json=statOnly,proto3" json:"stat_only,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Path     string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	StatOnly bool                   `protobuf:"varint,3,opt,name=stat_only,json=statOnly,proto3" json:"stat_only,omitempty"`
+	// Of the entry, only the kind and the executable bit are wanted.
+	KindOnly      bool `protobuf:"varint,4,opt,name=kind_only,json=kindOnly,proto3" json:"kind_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,11 +578,20 @@ func (x *ReadRequest) GetStatOnly() bool {
 	return false
 }
 
+func (x *ReadRequest) GetKindOnly() bool {
+	if x != nil {
+		return x.KindOnly
+	}
+	return false
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if nothing is there.
-	Entry         *Entry   `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	Content       *Content `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	Entry   *Entry   `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	Content *Content `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	// A hint that a later snapshot would give another answer.
+	Outdated      bool `protobuf:"varint,3,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -627,6 +638,13 @@ func (x *ReadResponse) GetContent() *Content {
 		return x.Content
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
+	}
+	return false
 }
 
 type ListRequest struct {
@@ -722,7 +740,9 @@ type ListResponse struct {
 	// Each directory's items come together, sorted by name, and after that directory's own item.
 	Items []*ListResponse_Item `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
 	// Empty on the last page.
-	Next          []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	Next []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	// As in ReadResponse, of this page.
+	Outdated      bool `protobuf:"varint,4,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +796,13 @@ func (x *ListResponse) GetNext() []byte {
 		return x.Next
 	}
 	return nil
+}
+
+func (x *ListResponse) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
+	}
+	return false
 }
 
 type PutChunkRequest struct {
@@ -1118,6 +1145,7 @@ type Change struct {
 	//	*Change_Mkdir_
 	//	*Change_Remove_
 	//	*Change_Move_
+	//	*Change_Patches
 	Op isChange_Op `protobuf_oneof:"op"`
 	// Whatever is at the path may go, even a directory and all that is under it.
 	// Without this, put, symlink and move do not replace a directory, mkdir
@@ -1218,6 +1246,15 @@ func (x *Change) GetMove() *Change_Move {
 	return nil
 }
 
+func (x *Change) GetPatches() *Patches {
+	if x != nil {
+		if x, ok := x.Op.(*Change_Patches); ok {
+			return x.Patches
+		}
+	}
+	return nil
+}
+
 func (x *Change) GetReplace() bool {
 	if x != nil {
 		return x.Replace
@@ -1256,6 +1293,10 @@ type Change_Move_ struct {
 	Move *Change_Move `protobuf:"bytes,6,opt,name=move,proto3,oneof"`
 }
 
+type Change_Patches struct {
+	Patches *Patches `protobuf:"bytes,9,opt,name=patches,proto3,oneof"`
+}
+
 func (*Change_Put_) isChange_Op() {}
 
 func (*Change_Symlink_) isChange_Op() {}
@@ -1266,6 +1307,107 @@ func (*Change_Remove_) isChange_Op() {}
 
 func (*Change_Move_) isChange_Op() {}
 
+func (*Change_Patches) isChange_Op() {}
+
+// Patches are applied, in order, to what the file holds at the instant of the commit.
+type Patches struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	List          []*Patch               `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Patches) Reset() {
+	*x = Patches{}
+	mi := &file_api_mews_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Patches) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Patches) ProtoMessage() {}
+
+func (x *Patches) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Patches.ProtoReflect.Descriptor instead.
+func (*Patches) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Patches) GetList() []*Patch {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+// A Patch swaps old, which must occur exactly once, for new. With no old it
+// appends new, and makes the file if it is missing.
+type Patch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Old           []byte                 `protobuf:"bytes,1,opt,name=old,proto3" json:"old,omitempty"`
+	New           []byte                 `protobuf:"bytes,2,opt,name=new,proto3" json:"new,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Patch) Reset() {
+	*x = Patch{}
+	mi := &file_api_mews_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Patch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Patch) ProtoMessage() {}
+
+func (x *Patch) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Patch.ProtoReflect.Descriptor instead.
+func (*Patch) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Patch) GetOld() []byte {
+	if x != nil {
+		return x.Old
+	}
+	return nil
+}
+
+func (x *Patch) GetNew() []byte {
+	if x != nil {
+		return x.New
+	}
+	return nil
+}
+
 type Conflict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What changed, and how: created, modified, replaced, deleted or moved.
@@ -1274,17 +1416,19 @@ type Conflict struct {
 	// The commit that changed it.
 	By string `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
 	At uint64 `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
-	// What this transaction had done (read, absent, listed, walked, wrote, made-in
-	// or took-tree), and to which path: the one that changed, or a directory above it.
-	Why           string `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`
-	Via           string `protobuf:"bytes,6,opt,name=via,proto3" json:"via,omitempty"`
+	// What this transaction had done (read, absent, listed, walked, wrote, made-in, took-tree,
+	// appended or swapped), and to which path: the one that changed, or a directory above it.
+	Why string `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`
+	Via string `protobuf:"bytes,6,opt,name=via,proto3" json:"via,omitempty"`
+	// Set if doing the same work again is likely to meet the same conflict: what to do instead.
+	Advice        string `protobuf:"bytes,7,opt,name=advice,proto3" json:"advice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_api_mews_proto_msgTypes[17]
+	mi := &file_api_mews_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1440,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[17]
+	mi := &file_api_mews_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1453,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{17}
+	return file_api_mews_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Conflict) GetPath() string {
@@ -1354,19 +1498,34 @@ func (x *Conflict) GetVia() string {
 	return ""
 }
 
+func (x *Conflict) GetAdvice() string {
+	if x != nil {
+		return x.Advice
+	}
+	return ""
+}
+
 type CheckRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Reads    []*Observation         `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
 	// Their content may be left out.
-	Changes       []*Change `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*Change `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Optional.
+	Txn string `protobuf:"bytes,4,opt,name=txn,proto3" json:"txn,omitempty"`
+	// Check up to this snapshot, and not up to the present.
+	Until uint64 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`
+	// The caller only hopes to move its snapshot, so a conflict costs it nothing yet.
+	Advancing bool `protobuf:"varint,6,opt,name=advancing,proto3" json:"advancing,omitempty"`
+	// If set, as in CommitRequest, the response says if a reservation is in the way.
+	Age           uint64 `protobuf:"varint,7,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_api_mews_proto_msgTypes[18]
+	mi := &file_api_mews_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1537,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[18]
+	mi := &file_api_mews_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1550,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{18}
+	return file_api_mews_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckRequest) GetSnapshot() uint64 {
@@ -1415,18 +1574,47 @@ func (x *CheckRequest) GetChanges() []*Change {
 	return nil
 }
 
+func (x *CheckRequest) GetTxn() string {
+	if x != nil {
+		return x.Txn
+	}
+	return ""
+}
+
+func (x *CheckRequest) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *CheckRequest) GetAdvancing() bool {
+	if x != nil {
+		return x.Advancing
+	}
+	return false
+}
+
+func (x *CheckRequest) GetAge() uint64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
 type CheckResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The present, as of which the conflicts are complete.
+	// The snapshot as of which the conflicts are complete.
 	At            uint64      `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
 	Conflicts     []*Conflict `protobuf:"bytes,2,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	Reserved      bool        `protobuf:"varint,3,opt,name=reserved,proto3" json:"reserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_api_mews_proto_msgTypes[19]
+	mi := &file_api_mews_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1626,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[19]
+	mi := &file_api_mews_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1639,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{19}
+	return file_api_mews_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckResponse) GetAt() uint64 {
@@ -1468,20 +1656,30 @@ func (x *CheckResponse) GetConflicts() []*Conflict {
 	return nil
 }
 
+func (x *CheckResponse) GetReserved() bool {
+	if x != nil {
+		return x.Reserved
+	}
+	return false
+}
+
 type CommitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Txn           string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
-	Snapshot      uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Reads         []*Observation         `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`
-	Changes       []*Change              `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
-	Message       string                 `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Txn      string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	Snapshot uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Reads    []*Observation         `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`
+	Changes  []*Change              `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	Message  string                 `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	// The snapshot that the task's first transaction began with, if this is not the first.
+	// A commit is refused as "reserved" while an older task holds what it would change.
+	Age           uint64 `protobuf:"varint,6,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_api_mews_proto_msgTypes[20]
+	mi := &file_api_mews_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1691,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[20]
+	mi := &file_api_mews_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1704,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{20}
+	return file_api_mews_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommitRequest) GetTxn() string {
@@ -1544,6 +1742,13 @@ func (x *CommitRequest) GetMessage() string {
 	return ""
 }
 
+func (x *CommitRequest) GetAge() uint64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
 // Over HTTP, an abort has status 409.
 type CommitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1555,7 +1760,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_api_mews_proto_msgTypes[21]
+	mi := &file_api_mews_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1772,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[21]
+	mi := &file_api_mews_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1785,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{21}
+	return file_api_mews_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CommitResponse) GetOutcome() *Outcome {
@@ -1610,7 +1815,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_mews_proto_msgTypes[22]
+	mi := &file_api_mews_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1827,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[22]
+	mi := &file_api_mews_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1840,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{22}
+	return file_api_mews_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Outcome) GetState() Outcome_State {
@@ -1668,7 +1873,7 @@ type OutcomeRequest struct {
 
 func (x *OutcomeRequest) Reset() {
 	*x = OutcomeRequest{}
-	mi := &file_api_mews_proto_msgTypes[23]
+	mi := &file_api_mews_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1885,7 @@ func (x *OutcomeRequest) String() string {
 func (*OutcomeRequest) ProtoMessage() {}
 
 func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[23]
+	mi := &file_api_mews_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1898,7 @@ func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRequest.ProtoReflect.Descriptor instead.
 func (*OutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{23}
+	return file_api_mews_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OutcomeRequest) GetTxn() string {
@@ -1712,7 +1917,7 @@ type OutcomeResponse struct {
 
 func (x *OutcomeResponse) Reset() {
 	*x = OutcomeResponse{}
-	mi := &file_api_mews_proto_msgTypes[24]
+	mi := &file_api_mews_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1929,7 @@ func (x *OutcomeResponse) String() string {
 func (*OutcomeResponse) ProtoMessage() {}
 
 func (x *OutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[24]
+	mi := &file_api_mews_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1942,7 @@ func (x *OutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeResponse.ProtoReflect.Descriptor instead.
 func (*OutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{24}
+	return file_api_mews_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OutcomeResponse) GetOutcome() *Outcome {
@@ -1745,6 +1950,565 @@ func (x *OutcomeResponse) GetOutcome() *Outcome {
 		return x.Outcome
 	}
 	return nil
+}
+
+type ListenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Send an empty list after two seconds of silence, or the node takes the client for dead.
+	Interests     []*Interest `protobuf:"bytes,1,rep,name=interests,proto3" json:"interests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListenRequest) Reset() {
+	*x = ListenRequest{}
+	mi := &file_api_mews_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListenRequest) ProtoMessage() {}
+
+func (x *ListenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListenRequest.ProtoReflect.Descriptor instead.
+func (*ListenRequest) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListenRequest) GetInterests() []*Interest {
+	if x != nil {
+		return x.Interests
+	}
+	return nil
+}
+
+// An Interest adds to what has been said of a transaction on this stream.
+type Interest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Txn   string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	// For reads and changes that have no at.
+	Snapshot uint64         `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Reads    []*Observation `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`
+	// The content of a put may be left out.
+	Changes []*Change `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// If set, as in CommitRequest, all this is reserved against younger tasks.
+	ReserveAge uint64 `protobuf:"varint,5,opt,name=reserve_age,json=reserveAge,proto3" json:"reserve_age,omitempty"`
+	// These are only reserved: the task expects to read them.
+	Ahead []*Observation `protobuf:"bytes,6,rep,name=ahead,proto3" json:"ahead,omitempty"`
+	// The transaction has ended.
+	Forget        bool `protobuf:"varint,7,opt,name=forget,proto3" json:"forget,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Interest) Reset() {
+	*x = Interest{}
+	mi := &file_api_mews_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Interest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Interest) ProtoMessage() {}
+
+func (x *Interest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Interest.ProtoReflect.Descriptor instead.
+func (*Interest) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Interest) GetTxn() string {
+	if x != nil {
+		return x.Txn
+	}
+	return ""
+}
+
+func (x *Interest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *Interest) GetReads() []*Observation {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *Interest) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *Interest) GetReserveAge() uint64 {
+	if x != nil {
+		return x.ReserveAge
+	}
+	return 0
+}
+
+func (x *Interest) GetAhead() []*Observation {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
+func (x *Interest) GetForget() bool {
+	if x != nil {
+		return x.Forget
+	}
+	return false
+}
+
+type ListenResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Transactions that may be doomed. An empty list comes every two seconds, to show that the node is alive.
+	Txns          []string `protobuf:"bytes,1,rep,name=txns,proto3" json:"txns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListenResponse) Reset() {
+	*x = ListenResponse{}
+	mi := &file_api_mews_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListenResponse) ProtoMessage() {}
+
+func (x *ListenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListenResponse.ProtoReflect.Descriptor instead.
+func (*ListenResponse) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ListenResponse) GetTxns() []string {
+	if x != nil {
+		return x.Txns
+	}
+	return nil
+}
+
+type WatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// The through of the last response, or any snapshot. Zero is as far back as the cluster keeps.
+	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// If set, a snapshot: the call does not wait, and through goes no higher.
+	// Otherwise it waits a few seconds for a commit.
+	Until         uint64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_api_mews_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *WatchRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+type WatchResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Commits []*Commit              `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
+	// No commit at or below this is still to come.
+	Through       uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_api_mews_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *WatchResponse) GetCommits() []*Commit {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+type Commit struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Txn     string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	At      uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	// Those at or under the path that was asked about, sorted.
+	Changes       []*Commit_Changed `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Commit) Reset() {
+	*x = Commit{}
+	mi := &file_api_mews_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Commit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Commit) ProtoMessage() {}
+
+func (x *Commit) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Commit.ProtoReflect.Descriptor instead.
+func (*Commit) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Commit) GetTxn() string {
+	if x != nil {
+		return x.Txn
+	}
+	return ""
+}
+
+func (x *Commit) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Commit) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Commit) GetChanges() []*Commit_Changed {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type HotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HotRequest) Reset() {
+	*x = HotRequest{}
+	mi := &file_api_mews_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotRequest) ProtoMessage() {}
+
+func (x *HotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotRequest.ProtoReflect.Descriptor instead.
+func (*HotRequest) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{33}
+}
+
+type HotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The costliest first.
+	Paths []*HotPath `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	// How far back the figures go.
+	WindowMs      uint64 `protobuf:"varint,2,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HotResponse) Reset() {
+	*x = HotResponse{}
+	mi := &file_api_mews_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotResponse) ProtoMessage() {}
+
+func (x *HotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotResponse.ProtoReflect.Descriptor instead.
+func (*HotResponse) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *HotResponse) GetPaths() []*HotPath {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *HotResponse) GetWindowMs() uint64 {
+	if x != nil {
+		return x.WindowMs
+	}
+	return 0
+}
+
+type HotPath struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// The transactions that it doomed, and how long they had been open.
+	Aborts uint64 `protobuf:"varint,2,opt,name=aborts,proto3" json:"aborts,omitempty"`
+	LostMs uint64 `protobuf:"varint,3,opt,name=lost_ms,json=lostMs,proto3" json:"lost_ms,omitempty"`
+	// How long commits have waited for its reservations.
+	WaitedMs uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	// In about the last minute.
+	Changes uint32 `protobuf:"varint,5,opt,name=changes,proto3" json:"changes,omitempty"`
+	// What the last of the doomed had done to it, as in Conflict.
+	Why           string `protobuf:"bytes,6,opt,name=why,proto3" json:"why,omitempty"`
+	Advice        string `protobuf:"bytes,7,opt,name=advice,proto3" json:"advice,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HotPath) Reset() {
+	*x = HotPath{}
+	mi := &file_api_mews_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotPath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotPath) ProtoMessage() {}
+
+func (x *HotPath) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotPath.ProtoReflect.Descriptor instead.
+func (*HotPath) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *HotPath) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *HotPath) GetAborts() uint64 {
+	if x != nil {
+		return x.Aborts
+	}
+	return 0
+}
+
+func (x *HotPath) GetLostMs() uint64 {
+	if x != nil {
+		return x.LostMs
+	}
+	return 0
+}
+
+func (x *HotPath) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
+}
+
+func (x *HotPath) GetChanges() uint32 {
+	if x != nil {
+		return x.Changes
+	}
+	return 0
+}
+
+func (x *HotPath) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
+func (x *HotPath) GetAdvice() string {
+	if x != nil {
+		return x.Advice
+	}
+	return ""
 }
 
 // Error is the detail of every error status.
@@ -1761,7 +2525,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_mews_proto_msgTypes[25]
+	mi := &file_api_mews_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +2537,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[25]
+	mi := &file_api_mews_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +2550,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{25}
+	return file_api_mews_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Error) GetOp() string {
@@ -1836,7 +2600,7 @@ type ListResponse_Item struct {
 
 func (x *ListResponse_Item) Reset() {
 	*x = ListResponse_Item{}
-	mi := &file_api_mews_proto_msgTypes[26]
+	mi := &file_api_mews_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +2612,7 @@ func (x *ListResponse_Item) String() string {
 func (*ListResponse_Item) ProtoMessage() {}
 
 func (x *ListResponse_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[26]
+	mi := &file_api_mews_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2661,7 @@ type Change_Put struct {
 
 func (x *Change_Put) Reset() {
 	*x = Change_Put{}
-	mi := &file_api_mews_proto_msgTypes[27]
+	mi := &file_api_mews_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2673,7 @@ func (x *Change_Put) String() string {
 func (*Change_Put) ProtoMessage() {}
 
 func (x *Change_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[27]
+	mi := &file_api_mews_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2720,7 @@ type Change_Symlink struct {
 
 func (x *Change_Symlink) Reset() {
 	*x = Change_Symlink{}
-	mi := &file_api_mews_proto_msgTypes[28]
+	mi := &file_api_mews_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2732,7 @@ func (x *Change_Symlink) String() string {
 func (*Change_Symlink) ProtoMessage() {}
 
 func (x *Change_Symlink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[28]
+	mi := &file_api_mews_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2765,7 @@ type Change_Mkdir struct {
 
 func (x *Change_Mkdir) Reset() {
 	*x = Change_Mkdir{}
-	mi := &file_api_mews_proto_msgTypes[29]
+	mi := &file_api_mews_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2777,7 @@ func (x *Change_Mkdir) String() string {
 func (*Change_Mkdir) ProtoMessage() {}
 
 func (x *Change_Mkdir) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[29]
+	mi := &file_api_mews_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2809,7 @@ type Change_Remove struct {
 
 func (x *Change_Remove) Reset() {
 	*x = Change_Remove{}
-	mi := &file_api_mews_proto_msgTypes[30]
+	mi := &file_api_mews_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2821,7 @@ func (x *Change_Remove) String() string {
 func (*Change_Remove) ProtoMessage() {}
 
 func (x *Change_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[30]
+	mi := &file_api_mews_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2848,7 @@ type Change_Move struct {
 
 func (x *Change_Move) Reset() {
 	*x = Change_Move{}
-	mi := &file_api_mews_proto_msgTypes[31]
+	mi := &file_api_mews_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2860,7 @@ func (x *Change_Move) String() string {
 func (*Change_Move) ProtoMessage() {}
 
 func (x *Change_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[31]
+	mi := &file_api_mews_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,6 +2881,76 @@ func (x *Change_Move) GetFrom() string {
 		return x.From
 	}
 	return ""
+}
+
+type Commit_Changed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// As in Conflict.
+	Effect string `protobuf:"bytes,2,opt,name=effect,proto3" json:"effect,omitempty"`
+	// What is there now, and what was before.
+	Kind          Kind `protobuf:"varint,3,opt,name=kind,proto3,enum=mews.v1.Kind" json:"kind,omitempty"`
+	Was           Kind `protobuf:"varint,4,opt,name=was,proto3,enum=mews.v1.Kind" json:"was,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Commit_Changed) Reset() {
+	*x = Commit_Changed{}
+	mi := &file_api_mews_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Commit_Changed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Commit_Changed) ProtoMessage() {}
+
+func (x *Commit_Changed) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Commit_Changed.ProtoReflect.Descriptor instead.
+func (*Commit_Changed) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{32, 0}
+}
+
+func (x *Commit_Changed) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Commit_Changed) GetEffect() string {
+	if x != nil {
+		return x.Effect
+	}
+	return ""
+}
+
+func (x *Commit_Changed) GetKind() Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Kind_NONE
+}
+
+func (x *Commit_Changed) GetWas() Kind {
+	if x != nil {
+		return x.Was
+	}
+	return Kind_NONE
 }
 
 var File_api_mews_proto protoreflect.FileDescriptor
@@ -2142,14 +2976,16 @@ const file_api_mews_proto_rawDesc = "" +
 	"\fBeginRequest\"=\n" +
 	"\rBeginResponse\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\"Z\n" +
+	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\"w\n" +
 	"\vReadRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1b\n" +
-	"\tstat_only\x18\x03 \x01(\bR\bstatOnly\"`\n" +
+	"\tstat_only\x18\x03 \x01(\bR\bstatOnly\x12\x1b\n" +
+	"\tkind_only\x18\x04 \x01(\bR\bkindOnly\"|\n" +
 	"\fReadResponse\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.mews.v1.EntryR\x05entry\x12*\n" +
-	"\acontent\x18\x02 \x01(\v2\x10.mews.v1.ContentR\acontent\"\xeb\x01\n" +
+	"\acontent\x18\x02 \x01(\v2\x10.mews.v1.ContentR\acontent\x12\x1a\n" +
+	"\boutdated\x18\x03 \x01(\bR\boutdated\"\xeb\x01\n" +
 	"\vListRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1c\n" +
@@ -2160,11 +2996,12 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x06Detail\x12\t\n" +
 	"\x05NAMES\x10\x00\x12\v\n" +
 	"\aENTRIES\x10\x01\x12\v\n" +
-	"\aCONTENT\x10\x02\"\xe5\x01\n" +
+	"\aCONTENT\x10\x02\"\x81\x02\n" +
 	"\fListResponse\x12!\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\r.mews.v1.KindR\x04kind\x120\n" +
 	"\x05items\x18\x02 \x03(\v2\x1a.mews.v1.ListResponse.ItemR\x05items\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\fR\x04next\x1al\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\x12\x1a\n" +
+	"\boutdated\x18\x04 \x01(\bR\boutdated\x1al\n" +
 	"\x04Item\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12$\n" +
 	"\x05entry\x18\x02 \x01(\v2\x0e.mews.v1.EntryR\x05entry\x12*\n" +
@@ -2188,14 +3025,15 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x03How\x12\b\n" +
 	"\x04READ\x10\x00\x12\b\n" +
 	"\x04LIST\x10\x01\x12\b\n" +
-	"\x04WALK\x10\x02\"\x88\x04\n" +
+	"\x04WALK\x10\x02\"\xb6\x04\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12'\n" +
 	"\x03put\x18\x02 \x01(\v2\x13.mews.v1.Change.PutH\x00R\x03put\x123\n" +
 	"\asymlink\x18\x03 \x01(\v2\x17.mews.v1.Change.SymlinkH\x00R\asymlink\x12-\n" +
 	"\x05mkdir\x18\x04 \x01(\v2\x15.mews.v1.Change.MkdirH\x00R\x05mkdir\x120\n" +
 	"\x06remove\x18\x05 \x01(\v2\x16.mews.v1.Change.RemoveH\x00R\x06remove\x12*\n" +
-	"\x04move\x18\x06 \x01(\v2\x14.mews.v1.Change.MoveH\x00R\x04move\x12\x18\n" +
+	"\x04move\x18\x06 \x01(\v2\x14.mews.v1.Change.MoveH\x00R\x04move\x12,\n" +
+	"\apatches\x18\t \x01(\v2\x10.mews.v1.PatchesH\x00R\apatches\x12\x18\n" +
 	"\areplace\x18\a \x01(\bR\areplace\x12\x0e\n" +
 	"\x02at\x18\b \x01(\x04R\x02at\x1ae\n" +
 	"\x03Put\x12*\n" +
@@ -2211,27 +3049,39 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x06Remove\x1a\x1a\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04fromB\x04\n" +
-	"\x02op\"z\n" +
+	"\x02op\"-\n" +
+	"\aPatches\x12\"\n" +
+	"\x04list\x18\x01 \x03(\v2\x0e.mews.v1.PatchR\x04list\"+\n" +
+	"\x05Patch\x12\x10\n" +
+	"\x03old\x18\x01 \x01(\fR\x03old\x12\x10\n" +
+	"\x03new\x18\x02 \x01(\fR\x03new\"\x92\x01\n" +
 	"\bConflict\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06effect\x18\x02 \x01(\tR\x06effect\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x04R\x02at\x12\x10\n" +
 	"\x03why\x18\x05 \x01(\tR\x03why\x12\x10\n" +
-	"\x03via\x18\x06 \x01(\tR\x03via\"\x81\x01\n" +
+	"\x03via\x18\x06 \x01(\tR\x03via\x12\x16\n" +
+	"\x06advice\x18\a \x01(\tR\x06advice\"\xd9\x01\n" +
 	"\fCheckRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12*\n" +
 	"\x05reads\x18\x02 \x03(\v2\x14.mews.v1.ObservationR\x05reads\x12)\n" +
-	"\achanges\x18\x03 \x03(\v2\x0f.mews.v1.ChangeR\achanges\"P\n" +
+	"\achanges\x18\x03 \x03(\v2\x0f.mews.v1.ChangeR\achanges\x12\x10\n" +
+	"\x03txn\x18\x04 \x01(\tR\x03txn\x12\x14\n" +
+	"\x05until\x18\x05 \x01(\x04R\x05until\x12\x1c\n" +
+	"\tadvancing\x18\x06 \x01(\bR\tadvancing\x12\x10\n" +
+	"\x03age\x18\a \x01(\x04R\x03age\"l\n" +
 	"\rCheckResponse\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12/\n" +
-	"\tconflicts\x18\x02 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\xae\x01\n" +
+	"\tconflicts\x18\x02 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\x12\x1a\n" +
+	"\breserved\x18\x03 \x01(\bR\breserved\"\xc0\x01\n" +
 	"\rCommitRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12*\n" +
 	"\x05reads\x18\x03 \x03(\v2\x14.mews.v1.ObservationR\x05reads\x12)\n" +
 	"\achanges\x18\x04 \x03(\v2\x0f.mews.v1.ChangeR\achanges\x12\x18\n" +
-	"\amessage\x18\x05 \x01(\tR\amessage\"m\n" +
+	"\amessage\x18\x05 \x01(\tR\amessage\x12\x10\n" +
+	"\x03age\x18\x06 \x01(\x04R\x03age\"m\n" +
 	"\x0eCommitResponse\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x10.mews.v1.OutcomeR\aoutcome\x12/\n" +
 	"\tconflicts\x18\x02 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\x8f\x01\n" +
@@ -2246,7 +3096,50 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x0eOutcomeRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\"=\n" +
 	"\x0fOutcomeResponse\x12*\n" +
-	"\aoutcome\x18\x01 \x01(\v2\x10.mews.v1.OutcomeR\aoutcome\"\x7f\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x10.mews.v1.OutcomeR\aoutcome\"@\n" +
+	"\rListenRequest\x12/\n" +
+	"\tinterests\x18\x01 \x03(\v2\x11.mews.v1.InterestR\tinterests\"\xf4\x01\n" +
+	"\bInterest\x12\x10\n" +
+	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12*\n" +
+	"\x05reads\x18\x03 \x03(\v2\x14.mews.v1.ObservationR\x05reads\x12)\n" +
+	"\achanges\x18\x04 \x03(\v2\x0f.mews.v1.ChangeR\achanges\x12\x1f\n" +
+	"\vreserve_age\x18\x05 \x01(\x04R\n" +
+	"reserveAge\x12*\n" +
+	"\x05ahead\x18\x06 \x03(\v2\x14.mews.v1.ObservationR\x05ahead\x12\x16\n" +
+	"\x06forget\x18\a \x01(\bR\x06forget\"$\n" +
+	"\x0eListenResponse\x12\x12\n" +
+	"\x04txns\x18\x01 \x03(\tR\x04txns\"N\n" +
+	"\fWatchRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x04R\x05until\"T\n" +
+	"\rWatchResponse\x12)\n" +
+	"\acommits\x18\x01 \x03(\v2\x0f.mews.v1.CommitR\acommits\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"\xf2\x01\n" +
+	"\x06Commit\x12\x10\n" +
+	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x121\n" +
+	"\achanges\x18\x04 \x03(\v2\x17.mews.v1.Commit.ChangedR\achanges\x1ay\n" +
+	"\aChanged\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
+	"\x06effect\x18\x02 \x01(\tR\x06effect\x12!\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\r.mews.v1.KindR\x04kind\x12\x1f\n" +
+	"\x03was\x18\x04 \x01(\x0e2\r.mews.v1.KindR\x03was\"\f\n" +
+	"\n" +
+	"HotRequest\"R\n" +
+	"\vHotResponse\x12&\n" +
+	"\x05paths\x18\x01 \x03(\v2\x10.mews.v1.HotPathR\x05paths\x12\x1b\n" +
+	"\twindow_ms\x18\x02 \x01(\x04R\bwindowMs\"\xaf\x01\n" +
+	"\aHotPath\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
+	"\x06aborts\x18\x02 \x01(\x04R\x06aborts\x12\x17\n" +
+	"\alost_ms\x18\x03 \x01(\x04R\x06lostMs\x12\x1b\n" +
+	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\x12\x18\n" +
+	"\achanges\x18\x05 \x01(\rR\achanges\x12\x10\n" +
+	"\x03why\x18\x06 \x01(\tR\x03why\x12\x16\n" +
+	"\x06advice\x18\a \x01(\tR\x06advice\"\x7f\n" +
 	"\x05Error\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -2257,7 +3150,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04FILE\x10\x01\x12\a\n" +
 	"\x03DIR\x10\x02\x12\v\n" +
-	"\aSYMLINK\x10\x032\xa2\x04\n" +
+	"\aSYMLINK\x10\x032\xcb\x05\n" +
 	"\x04Mews\x126\n" +
 	"\x05Begin\x12\x15.mews.v1.BeginRequest\x1a\x16.mews.v1.BeginResponse\x123\n" +
 	"\x04Read\x12\x14.mews.v1.ReadRequest\x1a\x15.mews.v1.ReadResponse\x123\n" +
@@ -2268,7 +3161,10 @@ const file_api_mews_proto_rawDesc = "" +
 	"\bGetChunk\x12\x18.mews.v1.GetChunkRequest\x1a\x19.mews.v1.GetChunkResponse\x126\n" +
 	"\x05Check\x12\x15.mews.v1.CheckRequest\x1a\x16.mews.v1.CheckResponse\x129\n" +
 	"\x06Commit\x12\x16.mews.v1.CommitRequest\x1a\x17.mews.v1.CommitResponse\x12<\n" +
-	"\aOutcome\x12\x17.mews.v1.OutcomeRequest\x1a\x18.mews.v1.OutcomeResponseB#Z!github.com/kestrel-works/mews/apib\x06proto3"
+	"\aOutcome\x12\x17.mews.v1.OutcomeRequest\x1a\x18.mews.v1.OutcomeResponse\x12=\n" +
+	"\x06Listen\x12\x16.mews.v1.ListenRequest\x1a\x17.mews.v1.ListenResponse(\x010\x01\x126\n" +
+	"\x05Watch\x12\x15.mews.v1.WatchRequest\x1a\x16.mews.v1.WatchResponse\x120\n" +
+	"\x03Hot\x12\x13.mews.v1.HotRequest\x1a\x14.mews.v1.HotResponseB#Z!github.com/kestrel-works/mews/apib\x06proto3"
 
 var (
 	file_api_mews_proto_rawDescOnce sync.Once
@@ -2283,7 +3179,7 @@ func file_api_mews_proto_rawDescGZIP() []byte {
 }
 
 var file_api_mews_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_mews_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_api_mews_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_api_mews_proto_goTypes = []any{
 	(Kind)(0),                  // 0: mews.v1.Kind
 	(ListRequest_Detail)(0),    // 1: mews.v1.ListRequest.Detail
@@ -2306,21 +3202,33 @@ var file_api_mews_proto_goTypes = []any{
 	(*GetChunkResponse)(nil),   // 18: mews.v1.GetChunkResponse
 	(*Observation)(nil),        // 19: mews.v1.Observation
 	(*Change)(nil),             // 20: mews.v1.Change
-	(*Conflict)(nil),           // 21: mews.v1.Conflict
-	(*CheckRequest)(nil),       // 22: mews.v1.CheckRequest
-	(*CheckResponse)(nil),      // 23: mews.v1.CheckResponse
-	(*CommitRequest)(nil),      // 24: mews.v1.CommitRequest
-	(*CommitResponse)(nil),     // 25: mews.v1.CommitResponse
-	(*Outcome)(nil),            // 26: mews.v1.Outcome
-	(*OutcomeRequest)(nil),     // 27: mews.v1.OutcomeRequest
-	(*OutcomeResponse)(nil),    // 28: mews.v1.OutcomeResponse
-	(*Error)(nil),              // 29: mews.v1.Error
-	(*ListResponse_Item)(nil),  // 30: mews.v1.ListResponse.Item
-	(*Change_Put)(nil),         // 31: mews.v1.Change.Put
-	(*Change_Symlink)(nil),     // 32: mews.v1.Change.Symlink
-	(*Change_Mkdir)(nil),       // 33: mews.v1.Change.Mkdir
-	(*Change_Remove)(nil),      // 34: mews.v1.Change.Remove
-	(*Change_Move)(nil),        // 35: mews.v1.Change.Move
+	(*Patches)(nil),            // 21: mews.v1.Patches
+	(*Patch)(nil),              // 22: mews.v1.Patch
+	(*Conflict)(nil),           // 23: mews.v1.Conflict
+	(*CheckRequest)(nil),       // 24: mews.v1.CheckRequest
+	(*CheckResponse)(nil),      // 25: mews.v1.CheckResponse
+	(*CommitRequest)(nil),      // 26: mews.v1.CommitRequest
+	(*CommitResponse)(nil),     // 27: mews.v1.CommitResponse
+	(*Outcome)(nil),            // 28: mews.v1.Outcome
+	(*OutcomeRequest)(nil),     // 29: mews.v1.OutcomeRequest
+	(*OutcomeResponse)(nil),    // 30: mews.v1.OutcomeResponse
+	(*ListenRequest)(nil),      // 31: mews.v1.ListenRequest
+	(*Interest)(nil),           // 32: mews.v1.Interest
+	(*ListenResponse)(nil),     // 33: mews.v1.ListenResponse
+	(*WatchRequest)(nil),       // 34: mews.v1.WatchRequest
+	(*WatchResponse)(nil),      // 35: mews.v1.WatchResponse
+	(*Commit)(nil),             // 36: mews.v1.Commit
+	(*HotRequest)(nil),         // 37: mews.v1.HotRequest
+	(*HotResponse)(nil),        // 38: mews.v1.HotResponse
+	(*HotPath)(nil),            // 39: mews.v1.HotPath
+	(*Error)(nil),              // 40: mews.v1.Error
+	(*ListResponse_Item)(nil),  // 41: mews.v1.ListResponse.Item
+	(*Change_Put)(nil),         // 42: mews.v1.Change.Put
+	(*Change_Symlink)(nil),     // 43: mews.v1.Change.Symlink
+	(*Change_Mkdir)(nil),       // 44: mews.v1.Change.Mkdir
+	(*Change_Remove)(nil),      // 45: mews.v1.Change.Remove
+	(*Change_Move)(nil),        // 46: mews.v1.Change.Move
+	(*Commit_Changed)(nil),     // 47: mews.v1.Commit.Changed
 }
 var file_api_mews_proto_depIdxs = []int32{
 	0,  // 0: mews.v1.Entry.kind:type_name -> mews.v1.Kind
@@ -2329,49 +3237,66 @@ var file_api_mews_proto_depIdxs = []int32{
 	5,  // 3: mews.v1.ReadResponse.content:type_name -> mews.v1.Content
 	1,  // 4: mews.v1.ListRequest.detail:type_name -> mews.v1.ListRequest.Detail
 	0,  // 5: mews.v1.ListResponse.kind:type_name -> mews.v1.Kind
-	30, // 6: mews.v1.ListResponse.items:type_name -> mews.v1.ListResponse.Item
+	41, // 6: mews.v1.ListResponse.items:type_name -> mews.v1.ListResponse.Item
 	6,  // 7: mews.v1.PutChunkResponse.chunk:type_name -> mews.v1.Chunk
 	2,  // 8: mews.v1.Observation.how:type_name -> mews.v1.Observation.How
-	31, // 9: mews.v1.Change.put:type_name -> mews.v1.Change.Put
-	32, // 10: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
-	33, // 11: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
-	34, // 12: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
-	35, // 13: mews.v1.Change.move:type_name -> mews.v1.Change.Move
-	19, // 14: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
-	20, // 15: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
-	21, // 16: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
-	19, // 17: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
-	20, // 18: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
-	26, // 19: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
-	21, // 20: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
-	3,  // 21: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
-	26, // 22: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
-	4,  // 23: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
-	5,  // 24: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
-	5,  // 25: mews.v1.Change.Put.content:type_name -> mews.v1.Content
-	7,  // 26: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
-	9,  // 27: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
-	11, // 28: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
-	13, // 29: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
-	15, // 30: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
-	17, // 31: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
-	22, // 32: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
-	24, // 33: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
-	27, // 34: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
-	8,  // 35: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
-	10, // 36: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
-	12, // 37: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
-	14, // 38: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
-	16, // 39: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
-	18, // 40: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
-	23, // 41: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
-	25, // 42: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
-	28, // 43: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
-	35, // [35:44] is the sub-list for method output_type
-	26, // [26:35] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	42, // 9: mews.v1.Change.put:type_name -> mews.v1.Change.Put
+	43, // 10: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
+	44, // 11: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
+	45, // 12: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
+	46, // 13: mews.v1.Change.move:type_name -> mews.v1.Change.Move
+	21, // 14: mews.v1.Change.patches:type_name -> mews.v1.Patches
+	22, // 15: mews.v1.Patches.list:type_name -> mews.v1.Patch
+	19, // 16: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
+	20, // 17: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
+	23, // 18: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
+	19, // 19: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
+	20, // 20: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
+	28, // 21: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
+	23, // 22: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
+	3,  // 23: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
+	28, // 24: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
+	32, // 25: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
+	19, // 26: mews.v1.Interest.reads:type_name -> mews.v1.Observation
+	20, // 27: mews.v1.Interest.changes:type_name -> mews.v1.Change
+	19, // 28: mews.v1.Interest.ahead:type_name -> mews.v1.Observation
+	36, // 29: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
+	47, // 30: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
+	39, // 31: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
+	4,  // 32: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
+	5,  // 33: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
+	5,  // 34: mews.v1.Change.Put.content:type_name -> mews.v1.Content
+	0,  // 35: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
+	0,  // 36: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
+	7,  // 37: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
+	9,  // 38: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
+	11, // 39: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
+	13, // 40: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
+	15, // 41: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
+	17, // 42: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
+	24, // 43: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
+	26, // 44: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
+	29, // 45: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
+	31, // 46: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
+	34, // 47: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
+	37, // 48: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
+	8,  // 49: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
+	10, // 50: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
+	12, // 51: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
+	14, // 52: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
+	16, // 53: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
+	18, // 54: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
+	25, // 55: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
+	27, // 56: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
+	30, // 57: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
+	33, // 58: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
+	35, // 59: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
+	38, // 60: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
+	49, // [49:61] is the sub-list for method output_type
+	37, // [37:49] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_api_mews_proto_init() }
@@ -2385,6 +3310,7 @@ func file_api_mews_proto_init() {
 		(*Change_Mkdir_)(nil),
 		(*Change_Remove_)(nil),
 		(*Change_Move_)(nil),
+		(*Change_Patches)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2392,7 +3318,7 @@ func file_api_mews_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_mews_proto_rawDesc), len(file_api_mews_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   32,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

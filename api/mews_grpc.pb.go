@@ -38,6 +38,9 @@ const (
 	Mews_Check_FullMethodName      = "/mews.v1.Mews/Check"
 	Mews_Commit_FullMethodName     = "/mews.v1.Mews/Commit"
 	Mews_Outcome_FullMethodName    = "/mews.v1.Mews/Outcome"
+	Mews_Listen_FullMethodName     = "/mews.v1.Mews/Listen"
+	Mews_Watch_FullMethodName      = "/mews.v1.Mews/Watch"
+	Mews_Hot_FullMethodName        = "/mews.v1.Mews/Hot"
 )
 
 // MewsClient is the client API for Mews service.
@@ -62,6 +65,13 @@ type MewsClient interface {
 	Commit(ctx context.Context, in *CommitRequest, opts ...grpc.CallOption) (*CommitResponse, error)
 	// Outcome says how a transaction ended. If it had not, this aborts it for good.
 	Outcome(ctx context.Context, in *OutcomeRequest, opts ...grpc.CallOption) (*OutcomeResponse, error)
+	// Listen is told what open transactions rely on, and says when one of them should
+	// call Check. It also holds their reservations. It may miss things, and Commit never does.
+	Listen(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ListenRequest, ListenResponse], error)
+	// Watch returns the next commits that changed anything at or under a path, in order.
+	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (*WatchResponse, error)
+	// Hot returns the paths that have lately cost agents most time.
+	Hot(ctx context.Context, in *HotRequest, opts ...grpc.CallOption) (*HotResponse, error)
 }
 
 type mewsClient struct {
@@ -162,6 +172,39 @@ func (c *mewsClient) Outcome(ctx context.Context, in *OutcomeRequest, opts ...gr
 	return out, nil
 }
 
+func (c *mewsClient) Listen(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ListenRequest, ListenResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Mews_ServiceDesc.Streams[0], Mews_Listen_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ListenRequest, ListenResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Mews_ListenClient = grpc.BidiStreamingClient[ListenRequest, ListenResponse]
+
+func (c *mewsClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (*WatchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WatchResponse)
+	err := c.cc.Invoke(ctx, Mews_Watch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *mewsClient) Hot(ctx context.Context, in *HotRequest, opts ...grpc.CallOption) (*HotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HotResponse)
+	err := c.cc.Invoke(ctx, Mews_Hot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MewsServer is the server API for Mews service.
 // All implementations should embed UnimplementedMewsServer
 // for forward compatibility.
@@ -184,6 +227,13 @@ type MewsServer interface {
 	Commit(context.Context, *CommitRequest) (*CommitResponse, error)
 	// Outcome says how a transaction ended. If it had not, this aborts it for good.
 	Outcome(context.Context, *OutcomeRequest) (*OutcomeResponse, error)
+	// Listen is told what open transactions rely on, and says when one of them should
+	// call Check. It also holds their reservations. It may miss things, and Commit never does.
+	Listen(grpc.BidiStreamingServer[ListenRequest, ListenResponse]) error
+	// Watch returns the next commits that changed anything at or under a path, in order.
+	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
+	// Hot returns the paths that have lately cost agents most time.
+	Hot(context.Context, *HotRequest) (*HotResponse, error)
 }
 
 // UnimplementedMewsServer should be embedded to have
@@ -219,6 +269,15 @@ func (UnimplementedMewsServer) Commit(context.Context, *CommitRequest) (*CommitR
 }
 func (UnimplementedMewsServer) Outcome(context.Context, *OutcomeRequest) (*OutcomeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Outcome not implemented")
+}
+func (UnimplementedMewsServer) Listen(grpc.BidiStreamingServer[ListenRequest, ListenResponse]) error {
+	return status.Error(codes.Unimplemented, "method Listen not implemented")
+}
+func (UnimplementedMewsServer) Watch(context.Context, *WatchRequest) (*WatchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Watch not implemented")
+}
+func (UnimplementedMewsServer) Hot(context.Context, *HotRequest) (*HotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Hot not implemented")
 }
 func (UnimplementedMewsServer) testEmbeddedByValue() {}
 
@@ -402,6 +461,49 @@ func _Mews_Outcome_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Mews_Listen_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(MewsServer).Listen(&grpc.GenericServerStream[ListenRequest, ListenResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Mews_ListenServer = grpc.BidiStreamingServer[ListenRequest, ListenResponse]
+
+func _Mews_Watch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WatchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MewsServer).Watch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Mews_Watch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MewsServer).Watch(ctx, req.(*WatchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Mews_Hot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MewsServer).Hot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Mews_Hot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MewsServer).Hot(ctx, req.(*HotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Mews_ServiceDesc is the grpc.ServiceDesc for Mews service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -445,7 +547,22 @@ var Mews_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Outcome",
 			Handler:    _Mews_Outcome_Handler,
 		},
+		{
+			MethodName: "Watch",
+			Handler:    _Mews_Watch_Handler,
+		},
+		{
+			MethodName: "Hot",
+			Handler:    _Mews_Hot_Handler,
+		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Listen",
+			Handler:       _Mews_Listen_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+	},
 	Metadata: "api/mews.proto",
 }

@@ -78,3 +78,12 @@ func (c *Client) administer(ctx context.Context, op string, p pace, do request) 
 	})
 	return failed(op, workspace.Root, err)
 }
+
+// Hot returns the paths that have lately cost agents most time, and what to do about each.
+func (c *Client) Hot(ctx context.Context) (resp *api.HotResponse, err error) {
+	_, err = c.call(ctx, c.anyNode(), quick, func(ctx context.Context, n *node) (err error) {
+		resp, err = n.mews.Hot(ctx, &api.HotRequest{})
+		return err
+	})
+	return resp, failed("hot", workspace.Root, err)
+}

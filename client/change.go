@@ -17,6 +17,7 @@ const (
 	Mkdir   Op = "mkdir"
 	Remove  Op = "remove"
 	Move    Op = "move"
+	Patch   Op = "patch" // appends and swaps
 )
 
 // A Change says what one path will be after the commit. A transaction's changes
@@ -31,12 +32,29 @@ type Change struct {
 	Content    *api.Content   // of a Put, or the target of a Symlink; not to be modified
 	Executable bool           // of a Put
 	From       workspace.Path // of a Move: the source in the snapshot, which has a change of its own
+	Patches    *api.Patches   // of a Patch; not to be modified
+
+	// Undone says that a retry found it in conflict, and its path has since been read
+	// again. It is only shown, until the path is written again or dropped.
+	Undone bool
 
 	shared bool                // a Mkdir that others may make too
 	at     workspace.Timestamp // the snapshot that it rests on
 }
 
-// entry is what stat shows for a change other than a Move.
+func (c *Change) restingOn(snapshot workspace.Timestamp) *Change {
+	moved := *c
+	moved.at = snapshot
+	return &moved
+}
+
+// showsThrough reports whether the change is made on top of what the snapshot has, and not in its place.
+func (c *Change) showsThrough() bool { return c.shared || c.Op == Patch }
+
+// onlySwaps reports whether the change says nothing about what is at its path.
+func (c *Change) onlySwaps() bool { return c.Op == Patch && !c.Patches.Appends() }
+
+// entry is what stat shows for a change other than a Move or a Patch.
 func (c *Change) entry() *api.Entry {
 	switch c.Op {
 	case Remove:
@@ -51,7 +69,7 @@ func (c *Change) entry() *api.Entry {
 func (c *Change) encode() *api.Change {
 	out := &api.Change{
 		Path:    api.Escape(c.Path),
-		Replace: c.Was == workspace.Dir || c.Was != workspace.None && c.Op == Mkdir,
+		Replace: !c.showsThrough() && (c.Was == workspace.Dir || c.Was != workspace.None && c.Op == Mkdir),
 		At:      uint64(c.at),
 	}
 	switch c.Op {
@@ -65,8 +83,18 @@ func (c *Change) encode() *api.Change {
 		out.Op = &api.Change_Remove_{Remove: &api.Change_Remove{}}
 	case Move:
 		out.Op = &api.Change_Move_{Move: &api.Change_Move{From: api.Escape(c.From)}}
+	case Patch:
+		out.Op = &api.Change_Patches{Patches: c.Patches}
 	}
 	return out
+}
+
+// outline is c without the content, which plays no part in conflicts.
+func outline(c *api.Change) *api.Change {
+	if c.GetPut() == nil {
+		return c
+	}
+	return &api.Change{Path: c.Path, Replace: c.Replace, At: c.At, Op: &api.Change_Put_{Put: &api.Change_Put{}}}
 }
 
 // decodeChange is the inverse of encode, given the two kinds that it leaves out.
@@ -81,6 +109,8 @@ func decodeChange(in *api.Change, was, kind workspace.Kind) *Change {
 		c.Op, c.shared = Mkdir, op.Mkdir.GetShared()
 	case *api.Change_Move_:
 		c.Op, c.From = Move, decodePath(op.Move.GetFrom())
+	case *api.Change_Patches:
+		c.Op, c.Patches = Patch, op.Patches
 	}
 	return c
 }

@@ -16,9 +16,10 @@
 //
 // The package has three layers:
 //
-//   - draft, overlay, facts and plan decide what a transaction sees and stages. They do no I/O.
-//   - read, list, write and commit drive them, and journal keeps a draft on disk.
-//   - call, node and health get an answer out of a cluster in which some nodes are down.
+//   - draft, overlay, facts, plan and dispute decide what a transaction sees and stages. They do no I/O.
+//   - read, list, write, patch, advance, retry and commit drive them, and journal keeps a draft on disk.
+//   - call, node and health get an answer out of a cluster in which some nodes are down, and
+//     doom and listener keep an ear open for conflicts.
 package client
 
 import (
@@ -43,6 +44,7 @@ type Client struct {
 	answered atomic.Bool           // some node has, at some time: the addresses are right
 	pulse    atomic.Pointer[pulse] // the latest of any node
 	refusals atomic.Int64
+	listener listener
 
 	open  context.Context // until Close
 	close context.CancelFunc

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,32 +15,40 @@ import (
 const lastWord = 2 * time.Second
 
 // Check returns the conflicts that [Txn.Commit] would meet now. It changes nothing.
-func (t *Txn) Check() ([]workspace.Conflict, error) {
-	req := &api.CommitRequest{Snapshot: uint64(t.snapshot)}
-	err := t.locked(func() (err error) {
-		req.Reads, req.Changes, err = t.draft.encode(t.snapshot)
+func (t *Txn) Check() (conflicts []workspace.Conflict, err error) {
+	var req *api.CommitRequest
+	var disputed []workspace.Conflict
+	err = t.locked(func() (err error) {
+		req, err = t.request("")
+		disputed = t.draft.conflicts()
 		return err
 	})
-	if err != nil {
-		return nil, failed("check", workspace.Root, err)
+	if err == nil {
+		conflicts, err = t.check(t.ctx, req)
 	}
-	conflicts, err := t.check(t.ctx, req)
-	return conflicts, failed("check", workspace.Root, err)
+	return merged(conflicts, disputed), failed("check", workspace.Root, err)
+}
+
+// request needs the lock.
+func (t *Txn) request(message string) (_ *api.CommitRequest, err error) {
+	req := &api.CommitRequest{Txn: t.id.String(), Snapshot: uint64(t.draft.snapshot), Message: message, Age: uint64(t.draft.task.Age)}
+	req.Reads, req.Changes, err = t.draft.encode()
+	return req, err
 }
 
 func (t *Txn) check(ctx context.Context, commit *api.CommitRequest) ([]workspace.Conflict, error) {
-	req := &api.CheckRequest{Snapshot: commit.Snapshot, Reads: commit.Reads, Changes: slices.Clone(commit.Changes)}
-	for i, c := range req.Changes {
-		if c.GetPut() != nil { // content plays no part in conflicts
-			req.Changes[i] = &api.Change{Path: c.Path, Replace: c.Replace, At: c.At, Op: &api.Change_Put_{Put: &api.Change_Put{}}}
-		}
-	}
-	var resp *api.CheckResponse
-	_, err := t.client.call(ctx, int(t.home.Load()), paceOf(commit), func(ctx context.Context, n *node) (err error) {
+	resp, err := t.ask(ctx, commit, new(api.CheckRequest))
+	return api.ToConflicts(resp.GetConflicts()), err
+}
+
+// ask sends a Check of what commit holds, with the options that req has.
+func (t *Txn) ask(ctx context.Context, commit *api.CommitRequest, req *api.CheckRequest) (resp *api.CheckResponse, err error) {
+	req.Txn, req.Snapshot, req.Reads, req.Changes = commit.Txn, commit.Snapshot, commit.Reads, mapped(commit.Changes, outline)
+	_, err = t.client.call(ctx, int(t.home.Load()), paceOf(commit), func(ctx context.Context, n *node) (err error) {
 		resp, err = n.mews.Check(ctx, req)
 		return err
 	})
-	return api.ToConflicts(resp.GetConflicts()), err
+	return resp, err
 }
 
 // Commit lands all the staged changes or none, and returns their place in the order
@@ -49,6 +56,7 @@ func (t *Txn) check(ctx context.Context, commit *api.CommitRequest) ([]workspace
 //
 //   - a [*workspace.AbortError]: it did not land and never will. The changes stay staged.
 //   - of the kind Unknown: it may have landed. Call Commit again, or [Client.Outcome].
+//   - of the kind Reserved: it has waited for an older task for the client's timeout. Call Commit again.
 //   - any other: it did not land, and the transaction is still open.
 func (t *Txn) Commit(message string) (workspace.Timestamp, error) {
 	req, again, err := t.freeze(message)
@@ -75,11 +83,11 @@ func (t *Txn) freeze(message string) (req *api.CommitRequest, again bool, err er
 	if len(message) > workspace.MaxMessageBytes {
 		return nil, false, workspace.Errorf(workspace.TooLarge, "a message of %d bytes is over the limit of %d", len(message), workspace.MaxMessageBytes)
 	}
-	req = &api.CommitRequest{Txn: t.id.String(), Snapshot: uint64(t.snapshot), Message: strings.ToValidUTF8(message, "\uFFFD")}
 	err = t.locked(func() (err error) {
-		if req.Reads, req.Changes, err = t.draft.encode(t.snapshot); err != nil {
+		if req, err = t.request(strings.ToValidUTF8(message, "\uFFFD")); err != nil {
 			return err
 		}
+		req.Reads = append(req.Reads, t.draft.objections()...)
 		if size := req.SizeVT(); size > workspace.MaxRequestBytes {
 			return workspace.Errorf(workspace.TooLarge,
 				"a commit of %d bytes is over the limit of %d; commit the work in parts", size, workspace.MaxRequestBytes)
@@ -107,22 +115,38 @@ func (t *Txn) turnedAway(err error) (workspace.Timestamp, error) {
 // send offers the same request to one node after another. It is in doubt once any
 // try has left this process and not come back with a refusal.
 func (t *Txn) send(req *api.CommitRequest) (resp *api.CommitResponse, inDoubt bool, err error) {
-	err = t.call(paceOf(req), func(ctx context.Context, n *node) (err error) {
-		if err := cmp.Or(ctx.Err(), n.connect(ctx, quick.patience)); err != nil {
+	for began := time.Now(); ; {
+		err = t.call(paceOf(req), func(ctx context.Context, n *node) (err error) {
+			if err := cmp.Or(ctx.Err(), n.connect(ctx, quick.patience)); err != nil {
+				return err
+			}
+			resp, err = n.mews.Commit(ctx, req)
+			inDoubt = inDoubt || err != nil && !isRefusal(err)
 			return err
+		})
+		if !errors.Is(err, workspace.Reserved) || !t.standBy(req, began) {
+			return resp, inDoubt, err
 		}
-		resp, err = n.mews.Commit(ctx, req)
-		inDoubt = inDoubt || err != nil && !isRefusal(err)
-		return err
-	})
-	return resp, inDoubt, err
+	}
+}
+
+// standBy waits until the commit would not be refused as reserved. It returns false if time runs out first.
+func (t *Txn) standBy(req *api.CommitRequest, began time.Time) bool {
+	const soonest, latest = 20 * time.Millisecond, time.Second
+	for time.Since(began) < t.client.timeout && sleep(t.ctx, min(max(time.Since(began)/4, soonest), latest)) == nil {
+		if resp, _ := t.ask(t.ctx, req, &api.CheckRequest{Age: req.Age}); !resp.GetReserved() {
+			return true
+		}
+	}
+	return false
 }
 
 // isRefusal reports whether a node said that it has not committed the request, and will not.
 func isRefusal(err error) bool {
 	switch workspace.KindOf(api.FromStatus(err)) {
 	case workspace.Invalid, workspace.TooLarge, workspace.NotExist, workspace.Exist, workspace.NotDir,
-		workspace.IsDir, workspace.NotEmpty, workspace.MissingChunk, workspace.Expired, workspace.Overloaded:
+		workspace.IsDir, workspace.NotEmpty, workspace.MissingChunk, workspace.Expired, workspace.Overloaded,
+		workspace.NoMatch, workspace.Reserved:
 		return isAnswer(err)
 	}
 	return false
@@ -162,7 +186,7 @@ func (t *Txn) explain(req *api.CommitRequest, abort *workspace.AbortError) (err 
 	ctx, cancel := t.lingering()
 	defer cancel()
 	if abort.Conflicts, err = t.check(ctx, req); err == nil || errors.Is(err, workspace.Expired) {
-		return abort
+		return nil
 	}
 	return workspace.Errorf(workspace.Unavailable,
 		"transaction %s met a conflict and did not land; commit again to learn the paths (%v)", t.id, err).During("commit")
@@ -177,7 +201,15 @@ func (t *Txn) conclude(req *api.CommitRequest, resp *api.CommitResponse) (worksp
 	case api.Outcome_ABORTED:
 		abort := &workspace.AbortError{Txn: t.id, Reason: outcome.Reason, Conflicts: api.ToConflicts(resp.Conflicts)}
 		if abort.Reason == workspace.Conflicted && len(abort.Conflicts) == 0 {
-			return 0, t.explain(req, abort)
+			if err := t.explain(req, abort); err != nil {
+				return 0, err
+			}
+		}
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.ear.close()
+		if t.aborted = true; abort.Reason == workspace.Conflicted {
+			abort.Conflicts = t.draft.rename(abort.Conflicts)
 		}
 		return 0, abort
 	}

@@ -12,7 +12,13 @@ import (
 // only by edits, so processes that apply the same edits hold the same draft.
 type draft struct {
 	overlay
-	reads map[observation]workspace.Timestamp // the snapshot that each was seen at
+	disputes
+	task task
+	// Every read holds at the snapshot. So does every change that is not in dispute.
+	snapshot workspace.Timestamp
+	reads    map[observation]bool
+	// edits counts those applied, to tell whether anything has happened meanwhile.
+	edits int
 	// overflowed says that reads were let go to bound memory. Reading may go on, but no commit.
 	overflowed bool
 	// sends counts the commits that were started and not refused outright. While
@@ -28,28 +34,44 @@ type observation struct {
 	how  api.Observation_How
 }
 
+func (o observation) encode() *api.Observation {
+	return &api.Observation{Path: api.Escape(o.path), How: o.how}
+}
+
 // An edit is one step of a draft, taken whole or not at all.
 type edit struct {
-	reads  []observation
-	at     workspace.Timestamp // of the reads
-	drop   []workspace.Path    // goes before set
-	set    []*Change
+	task *task
+	// advance is a new snapshot, up to which everything has been validated.
+	advance workspace.Timestamp
+	at      workspace.Timestamp // the snapshot that it was planned at
+	reads   []observation
+	drop    []workspace.Path // goes before set
+	set     []*Change
+	ruling
 	sends  int
 	end    bool
 	landed workspace.Timestamp
 }
 
-func newDraft() draft {
-	return draft{overlay: newOverlay(), reads: map[observation]workspace.Timestamp{}}
+func newDraft(snapshot workspace.Timestamp) draft {
+	return draft{overlay: newOverlay(), snapshot: snapshot, reads: map[observation]bool{}}
 }
 
 func (d *draft) apply(e edit) {
+	d.edits++
+	if e.task != nil {
+		d.task = *e.task
+	}
+	if e.advance != 0 {
+		d.snapshot = e.advance
+		for c := range d.clone().under(workspace.Root) {
+			d.set(c.restingOn(e.advance))
+		}
+	}
 	for _, o := range e.reads {
-		switch {
-		case d.has(o):
-		case len(d.reads) < workspace.MaxReads:
-			d.reads[o] = e.at
-		default:
+		if d.reread(o); len(d.reads) < workspace.MaxReads {
+			d.reads[o] = true
+		} else if !d.reads[o] {
 			d.overflowed = true
 		}
 	}
@@ -58,15 +80,15 @@ func (d *draft) apply(e edit) {
 	}
 	for _, c := range e.set {
 		d.set(c)
+		d.rewritten(c)
 	}
+	d.rule(e.ruling)
 	d.sends += e.sends
 	d.ended, d.landed = d.ended || e.end, max(d.landed, e.landed)
 }
 
-func (d *draft) has(o observation) bool {
-	_, ok := d.reads[o]
-	return ok
-}
+// has reports whether observing o would change nothing.
+func (d *draft) has(o observation) bool { return d.reads[o] && len(d.open) == 0 }
 
 // admits checks that e keeps the draft within the limit on changes. A move and the
 // removal of its source count as one. What is under a directory, only the server can count.
@@ -87,20 +109,14 @@ func (d *draft) admits(e edit) error {
 }
 
 // encode returns the reads and the changes, always in the same order.
-func (d *draft) encode(snapshot workspace.Timestamp) ([]*api.Observation, []*api.Change, error) {
+func (d *draft) encode() ([]*api.Observation, []*api.Change, error) {
 	if d.overflowed {
 		return nil, nil, workspace.Errorf(workspace.TooLarge,
 			"the transaction has read more than the limit of %d paths; split the work", workspace.MaxReads)
 	}
-	ifLower := func(at uint64) uint64 {
-		if at < uint64(snapshot) {
-			return at
-		}
-		return 0
-	}
 	reads := make([]*api.Observation, 0, len(d.reads))
-	for o, at := range d.reads {
-		reads = append(reads, &api.Observation{Path: api.Escape(o.path), How: o.how, At: ifLower(uint64(at))})
+	for o := range d.reads {
+		reads = append(reads, o.encode())
 	}
 	slices.SortFunc(reads, func(a, b *api.Observation) int {
 		return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.How, b.How))
@@ -108,7 +124,9 @@ func (d *draft) encode(snapshot workspace.Timestamp) ([]*api.Observation, []*api
 	changes := make([]*api.Change, 0, d.len())
 	for c := range d.under(workspace.Root) {
 		change := c.encode()
-		change.At = ifLower(change.At)
+		if c.at == d.snapshot {
+			change.At = 0
+		}
 		changes = append(changes, change)
 	}
 	return reads, changes, nil

@@ -43,6 +43,17 @@ func (f *facts) learn(p workspace.Path, entry *api.Entry) {
 	}
 }
 
+// only is the facts about the paths that pass a test.
+func (f *facts) only(keep func(workspace.Path) bool) facts {
+	kept := newFacts()
+	for p, s := range f.shapes {
+		if keep(p) {
+			kept.learn(p, &api.Entry{Kind: api.Kind(s.kind), Executable: s.executable})
+		}
+	}
+	return kept
+}
+
 // shape returns what is at p, if that is known. Nothing is under what is not a directory.
 func (f *facts) shape(p workspace.Path) (_ shape, known bool) {
 	if p == workspace.Root {

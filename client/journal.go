@@ -29,7 +29,7 @@ type journal struct {
 }
 
 const (
-	journalMagic = "mews transaction 1\n"
+	journalMagic = "mews transaction 2\n"
 	// A frame starts with its payload's length and checksum, and a checksum of those.
 	frameHeaderBytes = 12
 )

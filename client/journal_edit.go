@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"encoding/json"
+	"slices"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/workspace"
@@ -9,13 +11,18 @@ import (
 
 // A storedEdit is an edit as a journal holds it. Paths are escaped as in the API.
 type storedEdit struct {
-	Reads  []storedRead        `json:"reads,omitempty"`
-	At     workspace.Timestamp `json:"at,omitempty"`
-	Drop   []string            `json:"drop,omitempty"`
-	Set    []storedChange      `json:"set,omitempty"`
-	Sends  int                 `json:"sends,omitempty"`
-	End    bool                `json:"end,omitempty"`
-	Landed workspace.Timestamp `json:"landed,omitempty"`
+	Reads   []storedRead        `json:"reads,omitempty"`
+	Task    *task               `json:"task,omitempty"`
+	Advance workspace.Timestamp `json:"advance,omitempty"`
+	Open    []*api.Conflict     `json:"open,omitempty"`
+	Owed    []storedDebt        `json:"owed,omitempty"`
+	Lift    []string            `json:"lift,omitempty"`
+	Waive   []string            `json:"waive,omitempty"`
+	Drop    []string            `json:"drop,omitempty"`
+	Set     []storedChange      `json:"set,omitempty"`
+	Sends   int                 `json:"sends,omitempty"`
+	End     bool                `json:"end,omitempty"`
+	Landed  workspace.Timestamp `json:"landed,omitempty"`
 }
 
 type storedRead struct {
@@ -29,42 +36,63 @@ type storedChange struct {
 	Change []byte   `json:"change"` // an api.Change
 }
 
+type storedDebt struct {
+	Change   storedChange  `json:"change"`
+	Conflict *api.Conflict `json:"conflict"`
+}
+
 func encodeEdit(e edit) ([]byte, error) {
-	out := storedEdit{At: e.at, Sends: e.sends, End: e.end, Landed: e.landed}
+	out := storedEdit{
+		Task: e.task, Advance: e.advance, Sends: e.sends, End: e.end, Landed: e.landed,
+		Drop: mapped(e.drop, api.Escape), Set: mapped(e.set, storeChange),
+		Open: api.FromConflicts(e.open), Lift: mapped(e.lift, api.Escape), Waive: mapped(e.waive, api.Escape),
+	}
 	for _, o := range e.reads {
 		out.Reads = append(out.Reads, storedRead{api.Escape(o.path), o.how})
 	}
-	for _, p := range e.drop {
-		out.Drop = append(out.Drop, api.Escape(p))
-	}
-	for _, c := range e.set {
-		change, err := c.encode().MarshalVT()
-		if err != nil {
-			return nil, err
-		}
-		out.Set = append(out.Set, storedChange{api.Kind(c.Was), api.Kind(c.Kind), change})
+	for _, d := range e.owed {
+		out.Owed = append(out.Owed, storedDebt{storeChange(d.change), api.FromConflicts([]workspace.Conflict{d.conflict})[0]})
 	}
 	return json.Marshal(out)
 }
 
-func decodeEdit(payload []byte) (edit, error) {
+func storeChange(c *Change) storedChange {
+	change, _ := c.encode().MarshalVT() // it cannot fail
+	return storedChange{api.Kind(c.Was), api.Kind(c.Kind), change}
+}
+
+func decodeEdit(payload []byte) (e edit, err error) {
 	var in storedEdit
 	if err := json.Unmarshal(payload, &in); err != nil {
 		return edit{}, err
 	}
-	e := edit{at: in.At, sends: in.Sends, end: in.End, landed: in.Landed}
+	if slices.Contains(in.Open, nil) || slices.ContainsFunc(in.Owed, func(d storedDebt) bool { return d.Conflict == nil }) {
+		return edit{}, workspace.Corrupt
+	}
+	loadChange := func(c storedChange) *Change {
+		var change api.Change
+		if err = cmp.Or(err, change.UnmarshalVT(c.Change)); change.GetPatches() != nil && change.GetPatches().Check() != nil {
+			err = workspace.Corrupt
+		}
+		return decodeChange(&change, workspace.Kind(c.Was), workspace.Kind(c.Kind))
+	}
+	e = edit{
+		task: in.Task, advance: in.Advance, sends: in.Sends, end: in.End, landed: in.Landed,
+		drop: mapped(in.Drop, decodePath), set: mapped(in.Set, loadChange),
+		ruling: ruling{open: api.ToConflicts(in.Open), lift: mapped(in.Lift, decodePath), waive: mapped(in.Waive, decodePath)},
+	}
 	for _, o := range in.Reads {
 		e.reads = append(e.reads, observation{decodePath(o.Path), o.How})
 	}
-	for _, p := range in.Drop {
-		e.drop = append(e.drop, decodePath(p))
+	for _, d := range in.Owed {
+		e.owed = append(e.owed, debt{loadChange(d.Change), api.ToConflicts([]*api.Conflict{d.Conflict})[0]})
 	}
-	for _, c := range in.Set {
-		var change api.Change
-		if err := change.UnmarshalVT(c.Change); err != nil {
-			return edit{}, err
-		}
-		e.set = append(e.set, decodeChange(&change, workspace.Kind(c.Was), workspace.Kind(c.Kind)))
+	return e, err
+}
+
+func mapped[A, B any](as []A, fn func(A) B) (bs []B) {
+	for _, a := range as {
+		bs = append(bs, fn(a))
 	}
-	return e, nil
+	return bs
 }

@@ -43,7 +43,7 @@ func FuzzJournal(f *testing.F) {
 				return nil, workspace.KindOf(err)
 			}
 			defer tx.Close()
-			_, _, _ = tx.draft.encode(tx.snapshot)
+			_, _, _ = tx.draft.encode()
 			return tx.Changes(), ""
 		}
 		changes, kind := resume()

@@ -13,15 +13,28 @@ import (
 // stateDir, so that it outlives this process and others can [Client.Resume] it.
 // Every read and change is on disk before its call returns. The file goes once the
 // transaction commits or is discarded, and stays after an abort.
-func (c *Client) BeginIn(ctx context.Context, stateDir string) (*Txn, error) {
-	t, err := c.Begin(ctx)
+func (c *Client) BeginIn(ctx context.Context, stateDir string, opts ...TxnOption) (*Txn, error) {
+	t, err := c.Begin(ctx, opts...)
+	if err == nil {
+		err = failed("begin", workspace.Root, t.keep(stateDir, edit{}))
+	}
 	if err != nil {
 		return nil, err
 	}
-	if t.journal, err = createJournal(journalPath(stateDir, t.id), t.snapshot); err != nil {
-		return nil, failed("begin", workspace.Root, err)
-	}
 	return t, nil
+}
+
+// keep gives a transaction that nobody else has yet a journal, which starts with first.
+func (t *Txn) keep(stateDir string, first edit) (err error) {
+	if t.journal, err = createJournal(journalPath(stateDir, t.id), t.draft.snapshot); err != nil {
+		return err
+	}
+	task := t.draft.task
+	first.task = &task
+	if err = t.locked(func() error { return t.record(first) }); err != nil {
+		return errors.Join(err, t.journal.remove())
+	}
+	return nil
 }
 
 // Resume joins a transaction that [Client.BeginIn] started in stateDir. Any number
@@ -44,11 +57,11 @@ func (c *Client) Resume(ctx context.Context, stateDir string, id workspace.TxnID
 	return t, nil
 }
 
-// Close lets go of a kept transaction without ending it. On any other it does nothing.
+// Close stops listening for [Txn.Doomed], and lets go of a kept transaction without ending it.
 func (t *Txn) Close() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.journal == nil {
+	if t.ear.close(); t.journal == nil {
 		return nil
 	}
 	return failed("close", workspace.Root, t.journal.close())

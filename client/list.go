@@ -87,7 +87,11 @@ type listing struct {
 func (t *Txn) list(dir workspace.Path, how listing) iter.Seq2[item, error] {
 	return func(yield func(item, error) bool) {
 		l := lister{txn: t, listing: how, yield: yield}
-		err := t.locked(func() error { l.staged = t.draft.clone(); return nil })
+		err := t.locked(func() error {
+			err := t.revisit(dir)
+			l.staged = t.draft.clone()
+			return err
+		})
 		if err == nil {
 			err = l.run(dir)
 		}
@@ -113,6 +117,8 @@ func (l *lister) emit(it item) error {
 
 func (l *lister) run(dir workspace.Path) error {
 	switch at := l.staged.find(dir); {
+	case at.staged != nil && at.staged.onlySwaps():
+		return l.snapshot(dir, place{shows: true, source: dir})
 	case at.staged != nil && at.staged.Kind != workspace.Dir:
 		return errNotDir
 	case at.staged == nil && !at.shows:
@@ -138,12 +144,16 @@ func (l *lister) change(c *Change) (err error) {
 	withContent := l.detail == api.ListRequest_CONTENT
 	var it item
 	switch {
-	case c.Op == Remove:
+	case c.Op == Remove || c.onlySwaps():
 		return nil
 	case l.detail == api.ListRequest_NAMES:
 		it.entry = &api.Entry{Kind: api.Kind(c.Kind)}
 	case c.Op == Move:
 		if it, err = l.txn.readSnapshot(c.From, withContent); err != nil {
+			return err
+		}
+	case c.Op == Patch:
+		if it, err = l.txn.readPatched(c, withContent); err != nil {
 			return err
 		}
 	default:
@@ -158,43 +168,58 @@ func (l *lister) change(c *Change) (err error) {
 
 // snapshot emits what dir gets from its source, but for what is staged over that.
 func (l *lister) snapshot(dir workspace.Path, at place) error {
-	first := true
-	for page, err := range l.txn.pages(at.source, l.listing) {
-		if err == nil && first {
-			err, first = l.observeDir(at, workspace.Kind(page.Kind)), false
+	for after, more := []byte(nil), true; more; more = len(after) > 0 {
+		var page *api.ListResponse
+		var items []item
+		err := l.txn.consult(func(snapshot workspace.Timestamp) (_ bool, err error) {
+			page, err = l.txn.page(at.source, l.listing, snapshot, after)
+			return page.GetOutdated(), err
+		}, func() (err error) {
+			if after == nil {
+				err = l.observeDir(at, workspace.Kind(page.Kind))
+			}
+			if err == nil {
+				items, err = l.observeItems(dir, at, page)
+			}
+			return err
+		})
+		for _, it := range items {
+			if c := l.staged.get(it.path); c != nil && l.detail != api.ListRequest_NAMES && err == nil {
+				it, err = l.txn.readPatched(c, l.detail == api.ListRequest_CONTENT) // only a swap lets its entry show
+			}
+			if err == nil {
+				err = l.emit(it)
+			}
 		}
 		if err != nil {
 			return err
 		}
-		var items []item
-		var reads []observation
-		for _, it := range page.Items {
-			source := decodePath(it.Path)
-			p := source
-			if dir != at.source {
-				p = source.Rebase(at.source, dir)
-			}
-			if l.staged.hides(dir, p) {
-				continue
-			}
-			items = append(items, item{p, it.Entry, it.Content})
-			if l.detail != api.ListRequest_NAMES && kindOf(it.Entry) != workspace.Dir {
-				reads = append(reads, observation{source, api.Observation_READ})
-			}
-		}
-		if err := l.txn.locked(func() error { return l.txn.observe(reads...) }); err != nil {
-			return err
-		}
-		for _, it := range items {
-			if err := l.emit(it); err != nil {
-				return err
-			}
-		}
+		after = page.Next
 	}
 	return nil
 }
 
-// observeDir records the listing; or, if there is no directory to list, just what is there.
+// observeItems returns the items of a page that show through. It needs the lock.
+func (l *lister) observeItems(dir workspace.Path, at place, page *api.ListResponse) (items []item, _ error) {
+	var reads []observation
+	for _, it := range page.Items {
+		source := decodePath(it.Path)
+		p := source
+		if dir != at.source {
+			p = source.Rebase(at.source, dir)
+		}
+		if l.staged.hides(dir, p) {
+			continue
+		}
+		items = append(items, item{p, it.Entry, it.Content})
+		if l.detail != api.ListRequest_NAMES && kindOf(it.Entry) != workspace.Dir {
+			reads = append(reads, observation{source, api.Observation_READ})
+		}
+	}
+	return items, l.txn.observe(reads...)
+}
+
+// observeDir records the listing; or, if there is no directory to list, just what is there. It needs the lock.
 func (l *lister) observeDir(at place, kind workspace.Kind) error {
 	seen, refusal := observation{at.source, api.Observation_READ}, error(nil)
 	switch {
@@ -207,37 +232,27 @@ func (l *lister) observeDir(at place, kind workspace.Kind) error {
 	default:
 		seen.how = api.Observation_LIST
 	}
-	return cmp.Or(l.txn.locked(func() error {
-		if kind != workspace.File { // whose executable bit a listing does not tell
-			l.txn.facts.learn(at.source, &api.Entry{Kind: api.Kind(kind)})
-		}
-		return l.txn.observe(seen)
-	}), refusal)
+	if kind != workspace.File { // whose executable bit a listing does not tell
+		l.txn.facts.learn(at.source, &api.Entry{Kind: api.Kind(kind)})
+	}
+	return cmp.Or(l.txn.observe(seen), refusal)
 }
 
-// pages asks for a listing of the snapshot, and records nothing.
-func (t *Txn) pages(dir workspace.Path, how listing) iter.Seq2[*api.ListResponse, error] {
-	return func(yield func(*api.ListResponse, error) bool) {
-		p := quick
-		if how.recursive {
-			p = long
-		}
-		for after := []byte(nil); ; {
-			req := &api.ListRequest{Snapshot: uint64(t.snapshot), Path: api.Escape(dir), Recursive: how.recursive, Detail: how.detail, After: after}
-			var page *api.ListResponse
-			err := t.call(p, func(ctx context.Context, n *node) (err error) {
-				if page, err = n.mews.List(ctx, req); err != nil || how.detail != api.ListRequest_CONTENT {
-					return err
-				}
-				for _, it := range page.Items {
-					err = cmp.Or(err, verify(n, it.Entry, it.Content))
-				}
-				return err
-			})
-			if !yield(page, err) || err != nil || len(page.Next) == 0 {
-				return
-			}
-			after = page.Next
-		}
+// page asks for part of a listing of a snapshot, and records nothing.
+func (t *Txn) page(dir workspace.Path, how listing, at workspace.Timestamp, after []byte) (page *api.ListResponse, err error) {
+	p := quick
+	if how.recursive {
+		p = long
 	}
+	req := &api.ListRequest{Snapshot: uint64(at), Path: api.Escape(dir), Recursive: how.recursive, Detail: how.detail, After: after}
+	err = t.call(p, func(ctx context.Context, n *node) (err error) {
+		if page, err = n.mews.List(ctx, req); err != nil || how.detail != api.ListRequest_CONTENT {
+			return err
+		}
+		for _, it := range page.Items {
+			err = cmp.Or(err, verify(n, it.Entry, it.Content))
+		}
+		return err
+	})
+	return page, err
 }

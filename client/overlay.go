@@ -22,7 +22,7 @@ import (
 // and the nearest change at or above a path says where to look for it: b/new is
 // staged, b/old and a/x are gone, b/x is the snapshot's a/x, and c is its c.
 //
-// The parent of every change is a directory in the result. Changes are never
+// The parent of every change but a swap is a directory in the result. Changes are never
 // modified once they are in, so a clone is a stable view.
 type overlay struct {
 	changes *btree.BTreeG[slot]
@@ -43,7 +43,7 @@ func (l *load) count(c *Change, sign int) {
 		l.moves += sign
 	default:
 		l.others += sign
-		l.inline += sign * len(c.Content.GetData())
+		l.inline += sign * (len(c.Content.GetData()) + c.Patches.SizeVT())
 	}
 }
 
@@ -121,6 +121,7 @@ type place struct {
 	staged *Change
 	// shows says that the snapshot shows through, and source is the path there.
 	// A shared Mkdir has both: it exists, but others may be putting names in it.
+	// So has a Patch, which applies to whatever is there.
 	shows  bool
 	source workspace.Path
 }
@@ -138,7 +139,7 @@ func (o *overlay) find(p workspace.Path) place {
 		if at == p && c.Op != Remove {
 			staged = c
 		}
-		if !c.shared {
+		if !c.shared && (at != p || c.Op != Patch) {
 			return place{staged: staged}
 		}
 	}
@@ -148,7 +149,7 @@ func (o *overlay) find(p workspace.Path) place {
 // hides reports whether a change below dir covers what the snapshot has at p.
 func (o *overlay) hides(dir, p workspace.Path) bool {
 	for at := p; at != dir && o.len() > 0; at = at.Parent() {
-		if c := o.get(at); c != nil && (at == p || !c.shared) {
+		if c := o.get(at); c != nil && (at == p && !c.onlySwaps() || at != p && !c.shared) {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/kestrel-works/mews/api"
@@ -25,6 +26,10 @@ type plan struct {
 type need struct {
 	path  workspace.Path
 	names bool // those in it, and not its shape
+	// patched asks for the patches at path to be made into content, so that they can be moved.
+	patched bool
+	// behind says that the fact will not be relied on, so there is no need to follow for it.
+	behind bool
 }
 
 func (*need) Error() string { return "a fact is missing" }
@@ -45,6 +50,63 @@ func (pl *plan) put(c Change, keepMode bool) error {
 	}
 	pl.set(c, old.kind)
 	return pl.makeDirs(c.Path.Parent())
+}
+
+// errOwnContent says that a file cannot be patched on the server, because the transaction has replaced or moved it.
+var errOwnContent = errors.New("the file's content is the transaction's own")
+
+func (pl *plan) patch(p workspace.Path, patch *api.Patch) error {
+	at := pl.staged.find(p)
+	if !at.shows || at.source != p {
+		return errOwnContent
+	}
+	if at.staged != nil && at.staged.Op != Patch {
+		return errIsDir
+	}
+	var old shape
+	if !patch.IsSwap() {
+		var err error
+		if old, err = pl.look(p); err != nil {
+			if missing, ok := errors.AsType[*need](err); ok {
+				missing.behind = true
+			}
+			return err
+		}
+		if err := checkPatchable(old.kind); err != nil {
+			return err
+		}
+	}
+	patches := &api.Patches{List: []*api.Patch{patch}}
+	if at.staged != nil {
+		patches = then(at.staged.Patches, patch)
+	}
+	if patches.Check() != nil {
+		return errOwnContent
+	}
+	pl.set(Change{Path: p, Op: Patch, Kind: workspace.File, Patches: patches}, old.kind)
+	if patch.IsSwap() {
+		return nil
+	}
+	return pl.makeDirs(p.Parent())
+}
+
+func checkPatchable(kind workspace.Kind) error {
+	switch kind {
+	case workspace.Dir:
+		return errIsDir
+	case workspace.Symlink:
+		return workspace.Errorf(workspace.Invalid, "it is a symbolic link; name its target")
+	}
+	return nil
+}
+
+// then is patches followed by one more. Appends in a row are joined.
+func then(patches *api.Patches, next *api.Patch) *api.Patches {
+	list := slices.Clone(patches.List)
+	if last := len(list) - 1; !next.IsSwap() && !list[last].IsSwap() {
+		list, next = list[:last], &api.Patch{New: slices.Concat(list[last].New, next.New)}
+	}
+	return &api.Patches{List: append(list, next)}
 }
 
 func (pl *plan) mkdir(p workspace.Path) error {
@@ -97,7 +159,7 @@ func (pl *plan) remove(p workspace.Path, all bool) error {
 
 func (pl *plan) checkEmpty(dir workspace.Path) error {
 	for c := range pl.staged.children(dir) {
-		if c.Op != Remove {
+		if c.Op != Remove && !c.onlySwaps() {
 			return errNotEmpty
 		}
 	}
@@ -109,7 +171,7 @@ func (pl *plan) checkEmpty(dir workspace.Path) error {
 	if !known {
 		return &need{path: at.source, names: true}
 	}
-	if slices.ContainsFunc(names, func(name string) bool { return pl.staged.get(dir.Join(name)) == nil }) {
+	if slices.ContainsFunc(names, func(name string) bool { return !pl.staged.hides(dir, dir.Join(name)) }) {
 		pl.saw = append(pl.saw, observation{at.source, api.Observation_LIST})
 		return errNotEmpty
 	}
@@ -155,12 +217,19 @@ func (pl *plan) rename(from, to workspace.Path) error {
 func (pl *plan) carry(from, to workspace.Path, kind, covers workspace.Kind) error {
 	at := pl.staged.find(from)
 	top := Change{Op: Move, Kind: kind, From: at.source}
-	if at.staged != nil {
+	switch {
+	case at.staged == nil:
+	case at.staged.Op == Patch:
+		return &need{path: from, patched: true}
+	case pl.beneath(at).kind != workspace.Dir: // since advancing, the snapshot may have a shared directory too
 		top = *at.staged
 	}
 	top.Path, top.shared = to, false
 	pl.set(top, covers)
 	for c := range pl.staged.under(from) {
+		if c.Op == Patch {
+			return &need{path: c.Path, patched: true}
+		}
 		moved := *c
 		moved.Path = c.Path.Rebase(from, to)
 		if err := moved.Path.CheckLength(); err != nil {
@@ -189,7 +258,9 @@ func (pl *plan) vacate(p workspace.Path, kind workspace.Kind) {
 func (pl *plan) set(c Change, sees workspace.Kind) *Change {
 	c.Was, c.at = sees, pl.edit.at
 	if old := pl.staged.get(c.Path); old != nil {
-		c.Was, c.at = old.Was, min(c.at, old.at)
+		if c.Was, c.at = old.Was, min(c.at, old.at); old.showsThrough() && !c.showsThrough() {
+			c.Was = pl.beneath(pl.staged.find(c.Path)).kind
+		}
 	}
 	pl.edit.set = append(pl.edit.set, &c)
 	return &c
@@ -198,18 +269,23 @@ func (pl *plan) set(c Change, sees workspace.Kind) *Change {
 // look returns what the transaction sees at p.
 func (pl *plan) look(p workspace.Path) (shape, error) {
 	at := pl.staged.find(p)
-	if at.staged != nil {
-		return shape{at.staged.Kind, at.staged.Executable}, nil
-	}
-	if !at.shows {
-		return shape{}, nil
-	}
-	s, known := pl.facts.shape(at.source)
-	if !known {
+	if _, known := pl.facts.shape(at.source); at.shows && !known {
 		return shape{}, &need{path: at.source}
 	}
-	if at.source != workspace.Root {
+	s := pl.beneath(at)
+	switch {
+	case at.staged != nil && !at.staged.onlySwaps():
+		return shape{at.staged.Kind, at.staged.Executable || s.executable}, nil
+	case at.shows && at.source != workspace.Root:
 		pl.saw = append(pl.saw, observation{at.source, api.Observation_READ})
 	}
 	return s, nil
+}
+
+// beneath is what shows through of the snapshot at a place that has been looked at.
+func (pl *plan) beneath(at place) (s shape) {
+	if at.shows {
+		s, _ = pl.facts.shape(at.source)
+	}
+	return s
 }

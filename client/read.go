@@ -168,13 +168,20 @@ func (t *Txn) read(p workspace.Path, withContent bool) (item, error) {
 	return it, err
 }
 
+// find is for a caller that is about to read p.
 func (t *Txn) find(p workspace.Path) (at place, err error) {
-	err = t.locked(func() error { at = t.draft.find(p); return nil })
+	err = t.locked(func() error {
+		err := t.revisit(p)
+		at = t.draft.find(p)
+		return err
+	})
 	return at, err
 }
 
 func (t *Txn) readAt(at place, withContent bool) (item, error) {
 	switch {
+	case at.staged != nil && at.staged.Op == Patch:
+		return t.readPatched(at.staged, withContent)
 	case at.staged != nil:
 		return at.staged.item(withContent), nil
 	case at.shows:
@@ -184,11 +191,11 @@ func (t *Txn) readAt(at place, withContent bool) (item, error) {
 }
 
 func (t *Txn) readSnapshot(p workspace.Path, withContent bool) (item, error) {
-	resp, err := t.fetch(p, withContent)
-	if err != nil {
-		return item{}, err
-	}
-	err = t.locked(func() error {
+	var resp *api.ReadResponse
+	err := t.consult(func(at workspace.Timestamp) (_ bool, err error) {
+		resp, err = t.fetch(&api.ReadRequest{Snapshot: uint64(at), Path: api.Escape(p), StatOnly: !withContent})
+		return resp.GetOutdated(), err
+	}, func() error {
 		if p == workspace.Root {
 			return nil // it never changes
 		}
@@ -198,14 +205,13 @@ func (t *Txn) readSnapshot(p workspace.Path, withContent bool) (item, error) {
 	if err == nil && kindOf(resp.Entry) == workspace.None {
 		err = errNotExist
 	}
-	return item{p, resp.Entry, resp.Content}, err
+	return item{p, resp.GetEntry(), resp.GetContent()}, err
 }
 
-// fetch asks for an entry of the snapshot, and records nothing.
-func (t *Txn) fetch(p workspace.Path, withContent bool) (resp *api.ReadResponse, err error) {
-	req := &api.ReadRequest{Snapshot: uint64(t.snapshot), Path: api.Escape(p), StatOnly: !withContent}
+// fetch asks for an entry of a snapshot, and records nothing.
+func (t *Txn) fetch(req *api.ReadRequest) (resp *api.ReadResponse, err error) {
 	err = t.call(quick, func(ctx context.Context, n *node) (err error) {
-		if resp, err = n.mews.Read(ctx, req); err != nil || !withContent {
+		if resp, err = n.mews.Read(ctx, req); err != nil || req.StatOnly || req.KindOnly {
 			return err
 		}
 		return verify(n, resp.Entry, resp.Content)

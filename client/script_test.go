@@ -20,19 +20,27 @@ import (
 func TestScripts(t *testing.T) {
 	t.Parallel()
 	_, c := start(t)
-	for _, dir := range []string{"visibility", "conflicts", "anomalies"} {
+	for _, dir := range []string{"visibility", "conflicts", "anomalies", "contention"} {
 		datadriven.Walk(t, "testdata/"+dir, func(t *testing.T, path string) {
 			datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
-				lines := strings.Split(d.Input, "\n")
-				plant(t, c, strings.Fields(strings.TrimPrefix(lines[0], "tree"))...)
-				s := script{client: c, open: map[string]*client.Txn{}}
-				for _, line := range lines[1:] {
-					s.run(t, line)
+				out := play(t, c, "", d.Input)
+				if kept := play(t, c, t.TempDir(), d.Input); kept != out {
+					t.Errorf("%s: kept on disk, the transactions give instead:\n%s", d.Pos, kept)
 				}
-				return strings.NewReplacer(s.names...).Replace(s.out.String())
+				return out
 			})
 		})
 	}
+}
+
+func play(t *testing.T, c *client.Client, kept, input string) string {
+	lines := strings.Split(input, "\n")
+	plant(t, c, strings.Fields(strings.TrimPrefix(lines[0], "tree"))...)
+	s := script{client: c, kept: kept, open: map[string]*client.Txn{}}
+	for _, line := range lines[1:] {
+		s.run(t, line)
+	}
+	return strings.NewReplacer(s.names...).Replace(s.out.String())
 }
 
 type script struct {
@@ -40,31 +48,65 @@ type script struct {
 	open   map[string]*client.Txn
 	names  []string // each ID, then the name to show for it
 	out    strings.Builder
+	kept   string // the directory of the transactions, if they are on disk
 }
 
 func (s *script) run(t *testing.T, line string) {
 	who, step, _ := strings.Cut(line, " ")
 	tx := s.open[who]
 	if tx == nil || who == "other" {
-		tx = begin(t, s.client)
+		var opts []client.TxnOption
+		if step == "follow" {
+			opts, step = append(opts, client.Follow()), "begin"
+		}
+		var err error
+		tx, err = s.begin(t, who, opts)
+		check(t, err)
 		s.open[who], s.names = tx, append(s.names, tx.ID().String(), who)
 	}
-	result, err := perform(tx, step)
+	if s.kept != "" && who != "other" {
+		if resumed, err := s.client.Resume(t.Context(), s.kept, tx.ID()); err == nil { // unless it has ended
+			tx = resumed
+			defer resumed.Close()
+		}
+	}
+	result, err := "", error(nil)
+	if step == "retry" {
+		var conflicts []workspace.Conflict
+		s.open[who], conflicts, err = tx.Retry()
+		result = "ok" + listed(conflicts)
+	} else {
+		result, err = perform(tx, step)
+	}
 	if who == "other" {
 		check(t, err)
 		commit(t, tx)
 	}
 	if abort, ok := errors.AsType[*workspace.AbortError](err); ok {
-		result = fmt.Sprintf("aborted (%s)", abort.Reason)
-		for _, c := range abort.Conflicts {
-			result += "\n  " + c.String()
-		}
+		result = fmt.Sprintf("aborted (%s)", abort.Reason) + listed(abort.Conflicts)
 	} else if err != nil {
 		result = string(workspace.KindOf(err))
 	}
 	if result != "" {
 		fmt.Fprintf(&s.out, "%s: %s\n", line, result)
 	}
+}
+
+// begin keeps a transaction on disk if the script is run that way, to be resumed for each step.
+func (s *script) begin(t *testing.T, who string, opts []client.TxnOption) (*client.Txn, error) {
+	if s.kept == "" || who == "other" {
+		return s.client.Begin(t.Context(), opts...)
+	}
+	return s.client.BeginIn(t.Context(), s.kept, opts...)
+}
+
+// listed leaves out advice, which depends on what other scripts have done.
+func listed(conflicts []workspace.Conflict) (lines string) {
+	for _, c := range conflicts {
+		c.Advice = ""
+		lines += "\n  " + c.String()
+	}
+	return lines
 }
 
 // perform takes one step, such as "mv a b", and returns what it showed.
@@ -79,6 +121,18 @@ func perform(tx *client.Txn, step string) (string, error) {
 		return "committed", err
 	case "put":
 		return "", tx.WriteFile(name, []byte(arg), 0o644)
+	case "append":
+		return "", tx.Append(name, []byte(arg))
+	case "swap":
+		return "", tx.Swap(name, []byte(arg), []byte(args[3]))
+	case "peek":
+		data, err := tx.Peek(name)
+		return string(data), err
+	case "advance":
+		conflicts, err := tx.Advance()
+		return map[bool]string{true: "ok", false: "stuck"}[len(conflicts) == 0] + listed(conflicts), err
+	case "drop":
+		return "", tx.Drop(name)
 	case "chmod+x":
 		return "", tx.Chmod(name, 0o755)
 	case "ln":

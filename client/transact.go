@@ -16,36 +16,47 @@ const maxAttempts = 1000
 // outside tx. If fn fails, nothing is committed and its error is returned. If it
 // changes nothing there is no commit, and so no abort.
 //
+// Unless told to be [Plain], it follows, cancels fn's context as soon as the transaction
+// is doomed, and reserves what a task relies on once it keeps losing. Calls on tx work
+// even then. Work that is known only to read should use [Client.Begin] instead.
+//
 // An error of the kind Unknown is returned as it is, since the work may have landed.
-func (c *Client) Transact(ctx context.Context, fn func(ctx context.Context, tx *Txn) error) error {
-	for attempt := 1; ; attempt++ {
-		err := c.attempt(ctx, fn)
-		if !worthRedoing(err) || attempt == maxAttempts {
-			return err
+func (c *Client) Transact(ctx context.Context, fn func(ctx context.Context, tx *Txn) error, opts ...TxnOption) error {
+	tx, err := c.Begin(ctx, append([]TxnOption{Follow()}, opts...)...)
+	for attempt := 1; err == nil; attempt++ {
+		if err = tx.attempt(fn); !worthRedoing(err) || attempt == maxAttempts {
+			break
 		}
 		// The pause parts rivals that would otherwise keep meeting.
 		if stop := sleep(ctx, jitter(time.Millisecond<<min(attempt, 7))); stop != nil {
 			return causedError{err, stop}
 		}
-	}
-}
-
-func (c *Client) attempt(ctx context.Context, fn func(context.Context, *Txn) error) error {
-	tx, err := c.Begin(ctx)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = tx.Discard() }() // only a kept transaction can fail to end
-	if err := fn(ctx, tx); err != nil {
-		return err
-	}
-	tx.mu.Lock()
-	changed := tx.draft.len() > 0
-	tx.mu.Unlock()
-	if changed {
-		_, err = tx.Commit("")
+		tx, err = tx.Restart()
 	}
 	return err
+}
+
+func (t *Txn) attempt(fn func(context.Context, *Txn) error) error {
+	defer func() { _ = t.Discard() }() // only a kept transaction can fail to end
+	ctx, cancel := t.ctx, context.CancelFunc(func() {})
+	if !t.draft.task.Plain {
+		ctx, cancel = t.UntilDoomed()
+	}
+	defer cancel()
+	if err := fn(ctx, t); errors.Is(err, context.Canceled) && ctx.Err() != nil && t.ctx.Err() == nil {
+		return context.Cause(ctx)
+	} else if err != nil {
+		return err
+	}
+	t.mu.Lock()
+	changed := t.draft.len() > 0
+	t.mu.Unlock()
+	for changed {
+		if _, err := t.Commit(""); !errors.Is(err, workspace.Reserved) || t.ctx.Err() != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func worthRedoing(err error) bool {

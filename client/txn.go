@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -18,23 +19,43 @@ import (
 // UTF-8. They are literal: a symbolic link is followed only as the last element,
 // and only by Open, ReadFile, ReadDir and Stat. Errors are [*workspace.Error].
 //
-// An open Txn holds nothing on the servers, so one that only reads needs no ending.
+// An open Txn holds nothing on the servers, so one that only reads needs no ending,
+// unless it has been asked for [Txn.Doomed].
 type Txn struct {
-	client   *Client
-	ctx      context.Context
-	id       workspace.TxnID
-	snapshot workspace.Timestamp
-	home     atomic.Int32 // the node that last answered, and so has caught up with the snapshot
+	client *Client
+	ctx    context.Context
+	id     workspace.TxnID
+	home   atomic.Int32 // the node that last answered, and so has caught up with the snapshot
 
 	mu      sync.Mutex // never held across a request
 	draft   draft
 	facts   facts
 	journal *journal // nil unless the transaction is kept on disk
+	// validating, while set, holds off all other use of the draft. It is closed when done.
+	validating chan struct{}
+	// stuck says that the snapshot cannot advance, and aborted that the cluster has said so.
+	stuck, aborted bool
+	ear            *ear // nil until someone asks for Doomed
+	// ahead is what the task's last attempt read.
+	ahead []observation
 }
 
 // Begin starts a transaction that sees every commit acknowledged so far.
 // The context governs all of its later calls.
-func (c *Client) Begin(ctx context.Context) (*Txn, error) {
+func (c *Client) Begin(ctx context.Context, opts ...TxnOption) (*Txn, error) {
+	task := newTask()
+	for _, opt := range opts {
+		opt(&task)
+	}
+	return c.begin(ctx, task)
+}
+
+// At is the tree as it was at a past snapshot or commit, for as long as the cluster keeps that. It cannot commit.
+func (c *Client) At(ctx context.Context, snapshot workspace.Timestamp) *Txn {
+	return c.newTxn(ctx, workspace.TxnID{}, snapshot, c.anyNode())
+}
+
+func (c *Client) begin(ctx context.Context, task task) (*Txn, error) {
 	var resp *api.BeginResponse
 	home, err := c.call(ctx, c.anyNode(), quick, func(ctx context.Context, n *node) (err error) {
 		resp, err = n.mews.Begin(ctx, &api.BeginRequest{})
@@ -47,11 +68,14 @@ func (c *Client) Begin(ctx context.Context) (*Txn, error) {
 	if err != nil {
 		return nil, failed("begin", workspace.Root, err)
 	}
-	return c.newTxn(ctx, id, workspace.Timestamp(resp.Snapshot), home), nil
+	t := c.newTxn(ctx, id, workspace.Timestamp(resp.Snapshot), home)
+	task.Age, task.Attempt = cmp.Or(task.Age, id.Birth()), task.Attempt+1
+	t.draft.task = task
+	return t, nil
 }
 
 func (c *Client) newTxn(ctx context.Context, id workspace.TxnID, snapshot workspace.Timestamp, home int) *Txn {
-	t := &Txn{client: c, ctx: ctx, id: id, snapshot: snapshot, draft: newDraft(), facts: newFacts()}
+	t := &Txn{client: c, ctx: ctx, id: id, draft: newDraft(snapshot), facts: newFacts()}
 	t.home.Store(int32(home))
 	return t
 }
@@ -60,7 +84,11 @@ func (c *Client) newTxn(ctx context.Context, id workspace.TxnID, snapshot worksp
 func (t *Txn) ID() workspace.TxnID { return t.id }
 
 // Snapshot is the point in the order of commits that the transaction reads at.
-func (t *Txn) Snapshot() workspace.Timestamp { return t.snapshot }
+func (t *Txn) Snapshot() workspace.Timestamp {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.draft.snapshot
+}
 
 // Changes returns what is staged, sorted by path. An abort leaves it as it was.
 func (t *Txn) Changes() []Change {
@@ -70,6 +98,10 @@ func (t *Txn) Changes() []Change {
 	changes := make([]Change, 0, t.draft.len())
 	for c := range t.draft.under(workspace.Root) {
 		changes = append(changes, *c)
+	}
+	for _, d := range t.draft.owed {
+		changes = append(changes, *d.change)
+		changes[len(changes)-1].Undone = true
 	}
 	slices.SortFunc(changes, func(a, b Change) int { return strings.Compare(string(a.Path), string(b.Path)) })
 	return changes
@@ -83,7 +115,7 @@ func (t *Txn) Discard() error {
 		if err := t.end(0); err != nil {
 			return err
 		}
-		t.draft.overlay = newOverlay()
+		t.draft.overlay, t.draft.disputes = newOverlay(), disputes{}
 		return nil
 	})
 	t.mu.Lock()
@@ -99,8 +131,18 @@ func (t *Txn) Discard() error {
 func (t *Txn) locked(fn func() error) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	for done := t.validating; done != nil; done = t.validating {
+		t.mu.Unlock()
+		<-done
+		t.mu.Lock()
+	}
+	return t.synced(fn)
+}
+
+// synced is locked, for a caller that has t.mu and need not wait for a validation.
+func (t *Txn) synced(fn func() error) error {
 	if t.journal != nil && !t.draft.ended {
-		if err := t.journal.lock(t.draft.apply); err != nil {
+		if err := t.journal.lock(t.apply); err != nil {
 			return err
 		}
 		defer t.journal.unlock()
@@ -118,8 +160,17 @@ func (t *Txn) record(e edit) error {
 			return err
 		}
 	}
-	t.draft.apply(e)
+	t.apply(e)
 	return nil
+}
+
+func (t *Txn) apply(e edit) {
+	t.ear.note(e, &t.draft)
+	t.draft.apply(e)
+	if e.advance != 0 {
+		// Only what was read is known to hold there too.
+		t.facts = t.facts.only(func(p workspace.Path) bool { return t.draft.reads[observation{p, api.Observation_READ}] })
+	}
 }
 
 // observe adds to the reads. It needs the lock, and comes before the caller is shown anything.
@@ -130,7 +181,7 @@ func (t *Txn) observe(reads ...observation) error {
 			return nil
 		}
 	}
-	return t.record(edit{reads: reads, at: t.snapshot})
+	return t.record(edit{reads: reads})
 }
 
 // end is for a transaction that has landed, or with zero, is discarded. It needs the lock.

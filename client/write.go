@@ -33,22 +33,10 @@ func (t *Txn) WriteContent(name string, content *api.Content, perm fs.FileMode) 
 	if err != nil {
 		return err
 	}
-	content = cloneContent(content)
-	if err := checkContent(content); err != nil {
-		return failed("write", p, err)
+	if content.Len() > workspace.MaxFileBytes {
+		return failed("write", p, errFileTooLarge)
 	}
-	return failed("write", p, t.put(p, content, perm, false))
-}
-
-func checkContent(c *api.Content) error {
-	if len(c.Data) > workspace.MaxInlineBytes {
-		return workspace.Errorf(workspace.TooLarge,
-			"%d bytes of inline content are over the limit of %d; use Upload", len(c.Data), workspace.MaxInlineBytes)
-	}
-	if c.Len() > workspace.MaxFileBytes {
-		return errFileTooLarge
-	}
-	return nil
+	return failed("write", p, t.put(p, cloneContent(content), perm, false))
 }
 
 // put takes over content.
@@ -60,8 +48,12 @@ func (t *Txn) put(p workspace.Path, content *api.Content, perm fs.FileMode, keep
 	return t.stage(func(pl *plan) error { return pl.put(c, keepMode) })
 }
 
-// newPut uploads inline content for which the budget has no room.
+// newPut uploads inline content for which the commit or the budget has no room.
 func (t *Txn) newPut(p workspace.Path, content *api.Content, perm fs.FileMode) (Change, error) {
+	content, err := content.Spill(func(data []byte) ([]byte, error) { return t.client.putChunk(t.ctx, data) })
+	if err != nil {
+		return Change{}, err
+	}
 	t.mu.Lock()
 	full := t.draft.inline+len(content.Data) > inlineBudget
 	t.mu.Unlock()
@@ -84,32 +76,48 @@ func (t *Txn) Chmod(name string, perm fs.FileMode) error {
 	if err != nil {
 		return err
 	}
-	for err = errOvertaken; errors.Is(err, errOvertaken); {
-		err = t.chmod(p, perm)
-	}
-	return failed("chmod", p, err)
+	return failed("chmod", p, t.rewrite(p, func(it *item) (changed bool, err error) {
+		switch kindOf(it.entry) {
+		case workspace.None:
+			return false, errNotExist
+		case workspace.Symlink:
+			return false, workspace.Errorf(workspace.Invalid, "a symbolic link has no mode; name its target")
+		case workspace.Dir:
+			return false, nil
+		}
+		was := it.entry.Executable
+		it.entry.Executable = isExecutable(perm)
+		return was != it.entry.Executable, nil
+	}))
 }
 
 var errOvertaken = errors.New("another goroutine or process staged a change to the file meanwhile")
 
-func (t *Txn) chmod(p workspace.Path, perm fs.FileMode) error {
+// rewrite reads p, lets fn change its content or its mode, and puts it back. fn gets no entry if p is absent.
+func (t *Txn) rewrite(p workspace.Path, fn func(*item) (changed bool, err error)) (err error) {
+	for err = errOvertaken; errors.Is(err, errOvertaken); {
+		err = t.rewriteOnce(p, fn)
+	}
+	return err
+}
+
+func (t *Txn) rewriteOnce(p workspace.Path, fn func(*item) (bool, error)) error {
 	at, err := t.find(p)
 	if err != nil {
 		return err
 	}
 	it, err := t.readAt(at, true)
-	switch {
-	case err != nil:
+	if err != nil && !errors.Is(err, workspace.NotExist) {
 		return err
-	case kindOf(it.entry) == workspace.Symlink:
-		return workspace.Errorf(workspace.Invalid, "a symbolic link has no mode; name its target")
-	case kindOf(it.entry) == workspace.Dir || it.entry.Executable == isExecutable(perm):
-		return nil
 	}
-	c, err := t.newPut(p, cmp.Or(it.content, &api.Content{}), perm)
+	if changed, err := fn(&it); err != nil || !changed {
+		return err
+	}
+	c, err := t.newPut(p, cmp.Or(it.content, &api.Content{}), 0)
 	if err != nil {
 		return err
 	}
+	c.Executable = it.entry.GetExecutable()
 	return t.stage(func(pl *plan) error {
 		if pl.staged.find(p) != at {
 			return errOvertaken
@@ -181,10 +189,10 @@ func (t *Txn) stage(work func(*plan) error) error {
 }
 
 func (t *Txn) carryOut(work func(*plan) error) error {
-	if t.draft.sends > 0 {
-		return workspace.Errorf(workspace.Invalid, "transaction %s has been sent to commit and takes no more changes; begin a new one", t.id)
+	if err := t.checkUnsent(); err != nil {
+		return err
 	}
-	pl := plan{staged: &t.draft.overlay, facts: &t.facts, edit: edit{at: t.snapshot}}
+	pl := plan{staged: &t.draft.overlay, facts: &t.facts, edit: edit{at: t.draft.snapshot}}
 	err := work(&pl)
 	if _, ok := errors.AsType[*need](err); ok {
 		return err
@@ -198,22 +206,39 @@ func (t *Txn) carryOut(work func(*plan) error) error {
 	return t.record(pl.edit)
 }
 
+func (t *Txn) checkUnsent() error {
+	if t.draft.sends > 0 {
+		return workspace.Errorf(workspace.Invalid, "transaction %s has been sent to commit and takes no more changes; retry it, or begin a new one", t.id)
+	}
+	return nil
+}
+
 func (t *Txn) learn(missing *need) error {
-	if !missing.names {
-		resp, err := t.fetch(missing.path, false)
-		if err != nil {
-			return err
-		}
-		return t.locked(func() error { t.facts.learn(missing.path, resp.Entry); return nil })
+	switch {
+	case missing.patched:
+		return t.rewrite(missing.path, func(*item) (bool, error) { return true, nil })
+	case missing.names:
+		return t.learnNames(missing.path)
 	}
+	var resp *api.ReadResponse
+	return t.consult(func(at workspace.Timestamp) (_ bool, err error) {
+		resp, err = t.fetch(&api.ReadRequest{Snapshot: uint64(at), Path: api.Escape(missing.path), KindOnly: true})
+		return resp.GetOutdated() && !missing.behind, err
+	}, func() error { t.facts.learn(missing.path, resp.Entry); return nil })
+}
+
+func (t *Txn) learnNames(dir workspace.Path) error {
 	var names []string
-	for page, err := range t.pages(missing.path, listing{}) {
-		if err != nil {
-			return err
+	return t.consult(func(at workspace.Timestamp) (outdated bool, _ error) {
+		names = nil
+		for after := []byte(nil); ; {
+			page, err := t.page(dir, listing{}, at, after)
+			for _, it := range page.GetItems() {
+				names = append(names, decodePath(it.Path).Name())
+			}
+			if outdated, after = outdated || page.GetOutdated(), page.GetNext(); err != nil || len(after) == 0 {
+				return outdated, err
+			}
 		}
-		for _, it := range page.Items {
-			names = append(names, decodePath(it.Path).Name())
-		}
-	}
-	return t.locked(func() error { t.facts.names[missing.path] = names; return nil })
+	}, func() error { t.facts.names[dir] = names; return nil })
 }

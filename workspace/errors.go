@@ -23,6 +23,8 @@ const (
 	IsDir        ErrorKind = "is-dir"        // a directory was in the way
 	NotEmpty     ErrorKind = "not-empty"     // the directory has entries
 	MissingChunk ErrorKind = "missing-chunk" // upload the content again, then commit again
+	NoMatch      ErrorKind = "no-match"      // the old text of a swap is not there exactly once
+	Reserved     ErrorKind = "reserved"      // an older task holds a path that the commit would change; commit again later
 
 	Conflicted ErrorKind = "conflict"  // aborted: something it relied on has changed
 	Fenced     ErrorKind = "fenced"    // aborted: its outcome was asked for before it committed

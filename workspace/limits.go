@@ -13,6 +13,12 @@ const (
 	// MaxFileChunks leaves other clients room to cut chunks of half the size.
 	MaxFileChunks = 2 * MaxFileBytes / MaxChunkBytes
 
+	// MaxPatchBytes bounds the text that one commit appends to one file, or swaps in it.
+	MaxPatchBytes = 4 << 20
+	MaxPatches    = 1000
+	// MaxSwapFileBytes is the largest file in which text can be swapped.
+	MaxSwapFileBytes = 16 << 20
+
 	// MaxChanges counts every entry that a commit makes, writes, removes or moves.
 	MaxChanges = 100_000
 	MaxReads   = 1_000_000

@@ -82,6 +82,8 @@ const (
 	Wrote    Dependency = "wrote"     // made, wrote, removed or renamed it: any change to it
 	MadeIn   Dependency = "made-in"   // made a new name in it: its removal or replacement
 	TookTree Dependency = "took-tree" // removed or renamed this directory: any change under it
+	Appended Dependency = "appended"  // its removal or replacement
+	Swapped  Dependency = "swapped"   // a change that leaves the old text there other than exactly once
 )
 
 // An Effect is what a commit did to a path.
@@ -104,6 +106,8 @@ type Conflict struct {
 	At     Timestamp  `json:"at"`
 	Why    Dependency `json:"why"` // what the transaction had done...
 	Via    Path       `json:"via"` // ...and to which path: Path itself, or a directory above it
+	// Advice is set if doing the same work again is likely to meet the same conflict.
+	Advice string `json:"advice,omitempty"`
 }
 
 // Compare orders conflicts by path, and then by the dependency that they broke.
@@ -124,6 +128,13 @@ func (c Conflict) String() string {
 		did = "made a new name in it"
 	case TookTree:
 		did = "removed or renamed " + via
+	case Appended:
+		did = "appended to it"
+	case Swapped:
+		did = "swapped text in it, which is no longer there exactly once"
+	}
+	if c.Advice != "" {
+		did += " (" + c.Advice + ")"
 	}
 	return fmt.Sprintf("%s: %s by %s after you %s", c.Path, c.Effect, c.By, did)
 }

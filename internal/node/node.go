@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-works/mews/internal/service/directory"
 	"github.com/kestrel-works/mews/internal/service/gateway"
 	"github.com/kestrel-works/mews/internal/service/membership"
+	"github.com/kestrel-works/mews/internal/service/notice"
 	"github.com/kestrel-works/mews/internal/service/oracle"
 	"github.com/kestrel-works/mews/internal/service/replica"
 	"github.com/kestrel-works/mews/internal/service/router"
@@ -188,9 +189,10 @@ func (n *Node) wire() {
 	clock := oracle.NewClock(n.ctx, routes)
 	n.replicas = replica.NewServer(n.ctx, n.host, routes, clock, c.World.Wall)
 	routes.Local = n.replicas
+	relay := notice.NewRelay(n.ctx, routes)
 	n.gateway = &gateway.Gateway{
-		Router: routes, Clock: clock,
-		Coordinator: &commit.Coordinator{Background: n.ctx, Router: routes, Clock: clock, Reached: c.World.Reached},
+		Router: routes, Clock: clock, Relay: relay,
+		Coordinator: &commit.Coordinator{Background: n.ctx, Router: routes, Clock: clock, Relay: relay, Reached: c.World.Reached},
 	}
 	n.membership = &membership.Service{
 		Self: &statepb.Member{Name: c.Name, Zone: c.Zone, Addr: c.Addr}, Seeds: c.Join,

@@ -20,7 +20,7 @@ import (
 )
 
 // format names the layout of package keys and the stored messages.
-const format = "2"
+const format = "3"
 
 // A store is the node's Pebble database.
 type store struct {

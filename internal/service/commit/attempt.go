@@ -1,11 +1,13 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
@@ -58,8 +60,11 @@ func (a *attempt) run(ctx context.Context) (*statepb.Outcome, error) {
 			return nil, err
 		}
 		a.reached(Stamped)
-		if a.conflicts, err = a.validate(ctx, a.unchecked, stamp, a.name); err != nil || len(a.conflicts) > 0 {
+		found, err := a.validate(ctx, a.unchecked, stamp, a.name)
+		if a.conflicts = found.sorted(); err != nil || len(a.conflicts) > 0 {
 			return nil, err
+		} else if found.misfit != nil {
+			return nil, found.misfit
 		}
 		a.reached(Validated)
 
@@ -139,7 +144,7 @@ func nextPart(writes []*write) (part, rest []*write) {
 	n := 0
 	for size := 0; n < len(writes) && size < partBytes; n++ {
 		v := writes[n].version
-		size += overhead + len(writes[n].key) + int(min(v.Size, workspace.MaxInlineBytes)+v.Size/workspace.MaxChunkBytes*overhead)
+		size += overhead + len(writes[n].key) + v.Patches.SizeVT() + int(min(v.Size, workspace.MaxInlineBytes)+v.Size/workspace.MaxChunkBytes*overhead)
 	}
 	return writes[:n], writes[n:]
 }
@@ -153,7 +158,7 @@ func (a *attempt) encode(ctx context.Context, part []*write) (*statepb.Prepare, 
 			sources = append(sources, w.source)
 		}
 	}
-	moved, err := fetch(ctx, a.Router, sources, true)
+	moved, err := fetch(ctx, a.Router, sources, api.ListRequest_CONTENT)
 	if err != nil {
 		return nil, err
 	}
@@ -161,13 +166,19 @@ func (a *attempt) encode(ctx context.Context, part []*write) (*statepb.Prepare, 
 	for i, w := range part {
 		content, v := w.content, w.version
 		if item := moved[w.source]; item != nil {
-			content = item.Content
+			if content = item.Content; len(content.GetData()) > workspace.MaxInlineBytes { // it has been patched
+				prepare.Touched = cmp.Or(prepare.Touched, a.name.Bound)
+				if content, err = a.Router.Spill(ctx, content, a.Clock.Known()); err != nil {
+					return nil, err
+				}
+			}
 		}
 		prepare.Writes[i] = &statepb.Write{
 			Key: []byte(w.key), Since: uint64(w.since), Edit: w.was == v.Kind, Body: statepb.Encode(content),
 			Version: &statepb.Version{
 				Kind: v.Kind, Executable: v.Executable, Size: v.Size, Hash: v.Hash,
 				Shared: v.Shared, Moved: v.Moved, Chunked: len(content.GetChunks()) > 0,
+				Patches: v.Patches, Partial: v.Partial,
 			},
 		}
 	}
@@ -185,6 +196,9 @@ func (a *attempt) resolve(record *statepb.Outcome) {
 		if at, over = fenced.Fate(a.name.Id); err != nil || !over {
 			return
 		}
+	}
+	if at != 0 {
+		a.Relay.Announce(at, a.edits())
 	}
 	_ = router.Scatter(ctx, a.Router, a.writes, (*write).span, func(ctx context.Context, span keys.Span, _ []*write) error {
 		_, err := a.Router.Command(ctx, span, &statepb.Command{Op: &statepb.Command_Resolve{

@@ -18,12 +18,14 @@ package commit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/notice"
 	"github.com/kestrel-works/mews/internal/service/oracle"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/router"
@@ -55,6 +57,7 @@ type Coordinator struct {
 	Background context.Context
 	Router     *router.Router
 	Clock      *oracle.Clock
+	Relay      *notice.Relay
 	// Reached, if set, is called at each step.
 	Reached func(Step, workspace.TxnID)
 }
@@ -79,7 +82,7 @@ func (c *Coordinator) Commit(ctx context.Context, t *Txn) (workspace.Outcome, []
 		return outcome, nil, nil
 	}
 	conflicts, err := j.explain(ctx)
-	return outcome, conflicts, err
+	return outcome, c.lost(ctx, t, conflicts), err
 }
 
 // Outcome settles a transaction: if it has not been decided, it is now aborted.
@@ -91,13 +94,34 @@ func (c *Coordinator) Outcome(ctx context.Context, id workspace.TxnID) (workspac
 	return record.Public(), nil
 }
 
-// Check returns a new snapshot, and every conflict that t has up to it.
-func (c *Coordinator) Check(ctx context.Context, t *Txn) (workspace.Timestamp, []workspace.Conflict, error) {
+// Check returns every conflict that t has up to a snapshot, which is a new one if until is zero.
+// Unless t is only hoping to advance, it is taken to be lost if there are any.
+func (c *Coordinator) Check(ctx context.Context, t *Txn, until workspace.Timestamp, advancing bool) (*api.CheckResponse, error) {
 	p, err := makePlan(ctx, t, newPast(c.Router))
-	if err != nil {
-		return 0, nil, err
+	if err == nil && until == 0 {
+		until, err = c.Clock.Now(ctx)
 	}
-	return c.validateNow(ctx, slices.Concat(p.guards, p.locked), nil)
+	if err != nil {
+		return nil, err
+	}
+	found, err := c.validate(ctx, slices.Concat(p.guards, p.locked), until, nil)
+	if err != nil {
+		return nil, err
+	}
+	conflicts := found.sorted()
+	if !advancing {
+		conflicts = c.lost(ctx, t, conflicts)
+	}
+	reserved := len(conflicts) == 0 && t.age != 0 && c.Relay.Yield(ctx, t.id, t.age, p.edits()) != nil
+	return &api.CheckResponse{At: uint64(until), Conflicts: api.FromConflicts(conflicts), Reserved: reserved}, nil
+}
+
+// lost counts what conflicts have cost, and returns them with any advice.
+func (c *Coordinator) lost(ctx context.Context, t *Txn, conflicts []workspace.Conflict) []workspace.Conflict {
+	if len(conflicts) > 0 && t.birth != 0 {
+		c.Relay.Report(ctx, t.id, c.Clock.Known().Time().Sub(t.birth.Time()), conflicts)
+	}
+	return conflicts
 }
 
 // abort may find that the transaction has committed: an abort, too, counts only once its write has won.
@@ -123,6 +147,9 @@ func (j *job) run(ctx context.Context) (record *statepb.Outcome, err error) {
 		return nil, err
 	}
 	j.unchecked = j.guards
+	if reserved := j.Relay.Yield(ctx, j.id, j.age, j.edits()); reserved != nil {
+		return j.standBack(ctx, reserved)
+	}
 	if err := j.touchChunks(ctx); err != nil {
 		return nil, err
 	}
@@ -138,6 +165,14 @@ func (j *job) run(ctx context.Context) (record *statepb.Outcome, err error) {
 		if len(j.conflicts) == 0 && router.Pause(ctx, round+2) != nil {
 			return nil, ctx.Err()
 		}
+	}
+	return j.abort(ctx, j.id, workspace.Conflicted)
+}
+
+// standBack refuses the commit for now, unless it is doomed and so has nothing to wait for.
+func (j *job) standBack(ctx context.Context, reserved error) (*statepb.Outcome, error) {
+	if _, conflicts, err := j.validateNow(ctx, slices.Concat(j.guards, j.locked), nil); err != nil || len(conflicts) == 0 {
+		return nil, cmp.Or(err, reserved)
 	}
 	return j.abort(ctx, j.id, workspace.Conflicted)
 }
@@ -185,7 +220,7 @@ func (j *job) validateEarly(ctx context.Context) error {
 func (j *job) heldUntil(ts workspace.Timestamp) {
 	moved := make([]*statepb.Guard, len(j.unchecked))
 	for i, g := range j.unchecked {
-		moved[i] = &statepb.Guard{Path: g.Path, Why: g.Why, Below: g.Below, Since: uint64(ts)}
+		moved[i] = &statepb.Guard{Path: g.Path, Why: g.Why, Below: g.Below, Since: uint64(ts), Patches: g.Patches, BlameSince: g.BlameSince}
 	}
 	j.unchecked = moved
 }
@@ -215,13 +250,13 @@ func (c *Coordinator) validateNow(ctx context.Context, guards []*statepb.Guard, 
 	if err != nil {
 		return 0, nil, err
 	}
-	conflicts, err := c.validate(ctx, guards, now, by)
-	return now, conflicts, err
+	found, err := c.validate(ctx, guards, now, by)
+	return now, found.sorted(), err
 }
 
-func (c *Coordinator) validate(ctx context.Context, guards []*statepb.Guard, until workspace.Timestamp, by *statepb.Attempt) ([]workspace.Conflict, error) {
+func (c *Coordinator) validate(ctx context.Context, guards []*statepb.Guard, until workspace.Timestamp, by *statepb.Attempt) (*conflictSet, error) {
 	const perRequest = 20_000
-	var found conflictSet
+	found := new(conflictSet)
 	err := router.Scatter(ctx, c.Router, guards, (*statepb.Guard).Span, func(ctx context.Context, span keys.Span, guards []*statepb.Guard) error {
 		for some := range slices.Chunk(guards, perRequest) {
 			response, err := c.Router.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Validate{
@@ -230,23 +265,28 @@ func (c *Coordinator) validate(ctx context.Context, guards []*statepb.Guard, unt
 			if err != nil {
 				return err
 			}
-			found.add(response.Conflicts)
+			found.add(response.Conflicts, response.Misfits...)
 		}
 		return nil
 	})
-	return found.sorted(), err
+	return found, err
 }
 
 // A conflictSet gathers conflicts from several shards at once.
 type conflictSet struct {
 	mu  sync.Mutex
 	all []workspace.Conflict
+	// misfit is a swap that does not apply, through no other commit's fault.
+	misfit error
 }
 
-func (s *conflictSet) add(conflicts []*api.Conflict) {
+func (s *conflictSet) add(conflicts []*api.Conflict, misfits ...*api.Error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.all = append(s.all, api.ToConflicts(conflicts)...)
+	if len(misfits) > 0 {
+		s.misfit = api.ToError(misfits[0])
+	}
 }
 
 func (s *conflictSet) sorted() []workspace.Conflict {

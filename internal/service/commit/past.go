@@ -1,7 +1,9 @@
 package commit
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
@@ -36,16 +38,16 @@ func newPast(r *router.Router) *past {
 // prefetch reads every entry that planning will look at, in two rounds: the
 // paths themselves, and then the directories above those that are new.
 func (p *past) prefetch(ctx context.Context, changes []*change) error {
-	var wanted []place
+	var wanted, sources []place
 	for _, c := range changes {
 		if wanted = append(wanted, place{c.path, c.at}); c.from != workspace.Root {
-			wanted = append(wanted, place{c.from, c.at})
+			sources = append(sources, place{c.from, c.at})
 		}
 	}
-	if err := p.fetch(ctx, wanted); err != nil {
+	if err := cmp.Or(p.fetch(ctx, wanted, api.ListRequest_NAMES), p.fetch(ctx, sources, api.ListRequest_ENTRIES)); err != nil {
 		return err
 	}
-	for _, known := range wanted {
+	for _, known := range slices.Concat(wanted, sources) {
 		if p.entries[known] != nil {
 			for dir := range known.path.Ancestors() {
 				p.entries[place{dir, known.at}] = isDir
@@ -64,27 +66,27 @@ func (p *past) prefetch(ctx context.Context, changes []*change) error {
 			}
 		}
 	}
-	return p.fetch(ctx, wanted)
+	return p.fetch(ctx, wanted, api.ListRequest_NAMES)
 }
 
 var isDir = &api.Entry{Kind: api.Kind_DIR}
 
-func (p *past) fetch(ctx context.Context, wanted []place) error {
-	items, err := fetch(ctx, p.router, wanted, false)
+func (p *past) fetch(ctx context.Context, wanted []place, detail router.Detail) error {
+	items, err := fetch(ctx, p.router, wanted, detail)
 	for at, item := range items {
 		p.entries[at] = item.Entry
 	}
 	return err
 }
 
-func fetch(ctx context.Context, r *router.Router, wanted []place, content bool) (map[place]*router.Item, error) {
+func fetch(ctx context.Context, r *router.Router, wanted []place, detail router.Detail) (map[place]*router.Item, error) {
 	bySnapshot := map[workspace.Timestamp][]workspace.Path{}
 	for _, w := range wanted {
 		bySnapshot[w.at] = append(bySnapshot[w.at], w.path)
 	}
 	found := make(map[place]*router.Item, len(wanted))
 	for at, paths := range bySnapshot {
-		items, err := r.Get(ctx, at, content, paths...)
+		items, err := r.Get(ctx, at, detail, paths...)
 		if err != nil {
 			return nil, err
 		}
@@ -103,12 +105,12 @@ func (p *past) subtree(ctx context.Context, dir place) ([]located, error) {
 	var entries []located
 	scan := &peerpb.Scan{At: uint64(dir.at), Detail: api.ListRequest_ENTRIES, Limit: 10_000}
 	for rest := keys.Subtree(dir.path); !rest.Empty(); {
-		var items []*router.Item
+		var page *peerpb.Response
 		var err error
-		if items, rest, err = p.router.Scan(ctx, rest, scan); err != nil {
+		if page, rest, err = p.router.Scan(ctx, rest, scan); err != nil {
 			return nil, err
 		}
-		for _, item := range items {
+		for _, item := range page.Items {
 			entries = append(entries, located{workspace.Path(api.Unescape(item.Path)), item.Entry})
 		}
 		if len(entries) > workspace.MaxChanges {

@@ -10,6 +10,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/notice"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
@@ -40,6 +41,15 @@ type write struct {
 }
 
 func (w *write) span() keys.Span { return w.key.Only() }
+
+// edits is the writes, as those who listen for them need to know them.
+func (p *plan) edits() []notice.Edit {
+	edits := make([]notice.Edit, 0, len(p.writes))
+	for _, w := range p.writes {
+		edits = append(edits, notice.Edit{Path: w.key.Path(), Renames: w.was != w.version.Kind || w.was == api.Kind_DIR, Patches: w.version.Patches})
+	}
+	return edits
+}
 
 // A planner applies changes, parents first, to an overlay on the snapshot.
 type planner struct {
@@ -92,6 +102,9 @@ func (p *planner) apply(ctx context.Context, c *change) error {
 	if c.shared {
 		return p.ensureDir(c.path, c.at)
 	}
+	if c.patches != nil {
+		return p.patch(c)
+	}
 	old, hidden := p.kindAt(c.path, c.at), p.hidden(c.path)
 	if err := p.admit(c, old); err != nil {
 		return err
@@ -119,6 +132,33 @@ func (p *planner) apply(ctx context.Context, c *change) error {
 	if c.kind == api.Kind_FILE || c.kind == api.Kind_SYMLINK {
 		hash := c.content.Hash()
 		w.version.Executable, w.version.Size, w.version.Hash = c.executable, c.content.Len(), hash[:]
+	}
+	return nil
+}
+
+// patch relies on the snapshot only as far as an append may make a new name.
+func (p *planner) patch(c *change) error {
+	if p.hidden(c.path) {
+		return workspace.Errorf(workspace.Invalid, "it cannot be patched under a directory that the commit makes, moves or replaces; put its content instead").At(c.path)
+	}
+	w := p.stage(c.path, c.at)
+	w.version, p.fresh[c.path] = &statepb.Version{Kind: api.Kind_FILE, Patches: c.patches, Partial: true}, true
+	if c.patches.Swaps() {
+		swapped := guard(c.path, workspace.Swapped, c.at, false)
+		swapped.Patches, swapped.BlameSince = c.patches, uint64(min(c.at, cmp.Or(p.birth, c.at)))
+		p.plan.guards = append(p.plan.guards, swapped)
+	}
+	switch {
+	case !c.patches.Appends():
+		w.was = api.Kind_FILE // or else it does not land
+		return nil
+	case w.was == api.Kind_DIR:
+		return workspace.Errorf(workspace.IsDir, "it is a directory, so nothing can be appended to it").At(c.path)
+	case w.was == api.Kind_SYMLINK:
+		return workspace.Errorf(workspace.Invalid, "it is a symbolic link; append to its target").At(c.path)
+	}
+	if p.plan.locked = append(p.plan.locked, guard(c.path, workspace.Appended, c.at, false)); w.was == api.Kind_NONE {
+		return p.ensureDir(c.path.Parent(), c.at)
 	}
 	return nil
 }

@@ -17,6 +17,8 @@ type Txn struct {
 	id      workspace.TxnID
 	message string
 	digest  []byte
+	// age is when its task began, and birth when it did, if that is known.
+	age, birth workspace.Timestamp
 
 	reads   []*statepb.Guard
 	changes map[workspace.Path]*change
@@ -30,6 +32,7 @@ type change struct {
 	// kind is NONE for a removal, and for a move, whose kind is its source's.
 	kind       api.Kind
 	content    *api.Content
+	patches    *api.Patches
 	executable bool
 	shared     bool
 	replace    bool
@@ -47,17 +50,28 @@ func Parse(r *api.CommitRequest) (*Txn, error) {
 	if len(r.Message) > workspace.MaxMessageBytes {
 		return nil, workspace.Errorf(workspace.TooLarge, "a message of %d bytes is over the limit of %d", len(r.Message), workspace.MaxMessageBytes)
 	}
-	t, err := ParseWork(workspace.Timestamp(r.Snapshot), r.Reads, r.Changes)
+	t, err := parseWork(workspace.Timestamp(r.Snapshot), r.Reads, r.Changes)
 	if err != nil {
 		return nil, err
 	}
 	digest := blake3.Sum256(statepb.Encode(r))
-	t.id, t.message, t.digest = id, r.Message, digest[:16]
+	t.message, t.digest = r.Message, digest[:16]
+	t.id, t.birth, t.age = id, id.Birth(), cmp.Or(workspace.Timestamp(r.Age), id.Birth())
 	return t, nil
 }
 
-// ParseWork checks reads and changes.
-func ParseWork(snapshot workspace.Timestamp, reads []*api.Observation, changes []*api.Change) (*Txn, error) {
+// ParseCheck checks a check.
+func ParseCheck(r *api.CheckRequest) (*Txn, error) {
+	t, err := parseWork(workspace.Timestamp(r.Snapshot), r.Reads, r.Changes)
+	if err != nil || r.Txn == "" {
+		return t, err
+	}
+	t.id, err = workspace.ParseTxnID(r.Txn)
+	t.birth, t.age = t.id.Birth(), workspace.Timestamp(r.Age)
+	return t, err
+}
+
+func parseWork(snapshot workspace.Timestamp, reads []*api.Observation, changes []*api.Change) (*Txn, error) {
 	if len(reads) > workspace.MaxReads {
 		return nil, workspace.Errorf(workspace.TooLarge, "%d reads are over the limit of %d in one commit", len(reads), workspace.MaxReads)
 	}
@@ -148,6 +162,12 @@ func (c *change) parseOp(asked *api.Change) *workspace.Error {
 			c.content = &api.Content{Data: []byte(text)}
 		}
 		return checkContent(c.content)
+	case *api.Change_Patches:
+		if c.replace {
+			return workspace.Errorf(workspace.Invalid, "patches replace nothing; leave replace out")
+		}
+		c.kind, c.patches = api.Kind_FILE, op.Patches
+		return c.patches.Check()
 	case *api.Change_Symlink_:
 		target := api.Unescape(op.Symlink.GetTarget())
 		if target == "" || len(target) > workspace.MaxPathBytes || strings.Contains(target, "\x00") {
@@ -165,7 +185,7 @@ func (c *change) parseOp(asked *api.Change) *workspace.Error {
 			return workspace.Errorf(workspace.Invalid, "the root cannot be moved; give the move a from")
 		}
 	default:
-		return workspace.Errorf(workspace.Invalid, "a change needs one of put, symlink, mkdir, remove and move")
+		return workspace.Errorf(workspace.Invalid, "a change needs one of put, symlink, mkdir, remove, move and patches")
 	}
 	return nil
 }
@@ -198,6 +218,8 @@ func (t *Txn) vacateSources() error {
 	slices.SortFunc(moves, func(a, b *change) int { return cmp.Compare(a.from, b.from) })
 	for _, c := range moves {
 		switch own := t.changes[c.from]; {
+		case own != nil && own.patches != nil:
+			return workspace.Errorf(workspace.Invalid, "it cannot be both moved and patched; put its content instead").At(c.from)
 		case own != nil:
 			own.replace, own.shared = true, false
 		case t.supplanted(c.from):

@@ -8,11 +8,11 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/commit"
+	"github.com/kestrel-works/mews/internal/service/notice"
 	"github.com/kestrel-works/mews/internal/service/oracle"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
-	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -21,6 +21,7 @@ type Gateway struct {
 	Router      *router.Router
 	Clock       *oracle.Clock
 	Coordinator *commit.Coordinator
+	Relay       *notice.Relay
 }
 
 // Begin implements api.MewsServer.
@@ -41,15 +42,12 @@ func (g *Gateway) locate(ctx context.Context, path string, snapshot uint64) (wor
 	return p, workspace.Timestamp(snapshot), err
 }
 
-func (g *Gateway) lookUp(ctx context.Context, p workspace.Path, at workspace.Timestamp, content bool) (*router.Item, error) {
+func (g *Gateway) lookUp(ctx context.Context, p workspace.Path, at workspace.Timestamp, detail router.Detail) (*api.ReadResponse, error) {
 	if p == workspace.Root {
-		return &router.Item{Entry: &api.Entry{Kind: api.Kind_DIR}}, nil
+		return &api.ReadResponse{Entry: &api.Entry{Kind: api.Kind_DIR}}, nil
 	}
-	items, err := g.Router.Get(ctx, at, content, p)
-	if err != nil {
-		return nil, err
-	}
-	return items[0], nil
+	item, outdated, err := g.Router.Read(ctx, at, detail, p)
+	return &api.ReadResponse{Entry: item.GetEntry(), Content: item.GetContent(), Outdated: outdated}, err
 }
 
 // Read implements api.MewsServer.
@@ -58,8 +56,13 @@ func (g *Gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespon
 	if err != nil {
 		return nil, err
 	}
-	item, err := g.lookUp(ctx, p, at, !r.StatOnly)
-	return &api.ReadResponse{Entry: item.GetEntry(), Content: item.GetContent()}, err
+	detail := api.ListRequest_CONTENT
+	if r.KindOnly {
+		detail = api.ListRequest_NAMES
+	} else if r.StatOnly {
+		detail = api.ListRequest_ENTRIES
+	}
+	return g.lookUp(ctx, p, at, detail)
 }
 
 // List implements api.MewsServer. A page ends at a key and is read at the same
@@ -83,19 +86,21 @@ func (g *Gateway) List(ctx context.Context, r *api.ListRequest) (*api.ListRespon
 	scan := &peerpb.Scan{At: r.Snapshot, Detail: r.Detail, Limit: min(cmp.Or(r.Limit, longestPage), longestPage)}
 	response := new(api.ListResponse)
 	for len(response.Items) == 0 && !span.Empty() {
-		if response.Items, span, err = g.Router.Scan(ctx, span, scan); err != nil {
+		var page *peerpb.Response
+		if page, span, err = g.Router.Scan(ctx, span, scan); err != nil {
 			return nil, err
 		}
+		response.Items, response.Outdated = page.Items, response.Outdated || page.Outdated
 	}
 	if !span.Empty() {
 		response.Next = []byte(span.Start)
 	}
 	if response.Kind = api.Kind_DIR; len(response.Items) == 0 && len(r.After) == 0 {
-		item, err := g.lookUp(ctx, p, at, false)
+		own, err := g.lookUp(ctx, p, at, api.ListRequest_NAMES)
 		if err != nil {
 			return nil, err
 		}
-		response.Kind = item.Entry.GetKind()
+		response.Kind, response.Outdated = own.Entry.GetKind(), response.Outdated || own.Outdated
 	}
 	return response, nil
 }
@@ -111,11 +116,8 @@ func (g *Gateway) PutChunk(ctx context.Context, r *api.PutChunkRequest) (*api.Pu
 	if err != nil {
 		return nil, err
 	}
-	hash := workspace.HashOf(r.Data)
-	_, err = g.Router.Command(ctx, keys.Chunk(hash[:]).Only(), &statepb.Command{Op: &statepb.Command_PutChunk{
-		PutChunk: &statepb.PutChunk{Hash: hash[:], Data: r.Data, At: uint64(now)},
-	}})
-	return &api.PutChunkResponse{Chunk: &api.Chunk{Hash: hash[:], Size: uint32(len(r.Data))}}, err
+	hash, err := g.Router.PutChunk(ctx, r.Data, now)
+	return &api.PutChunkResponse{Chunk: &api.Chunk{Hash: hash, Size: uint32(len(r.Data))}}, err
 }
 
 // KeepChunks implements api.MewsServer.
@@ -150,21 +152,37 @@ func (g *Gateway) GetChunk(ctx context.Context, r *api.GetChunkRequest) (*api.Ge
 	if _, err := workspace.ParseHash(r.Hash); err != nil {
 		return nil, err
 	}
-	response, err := g.Router.Send(ctx, keys.Chunk(r.Hash).Only(), &peerpb.Request{Op: &peerpb.Request_GetChunk{GetChunk: r.Hash}})
-	return &api.GetChunkResponse{Data: response.GetData()}, err
+	data, err := g.Router.GetChunk(ctx, r.Hash)
+	return &api.GetChunkResponse{Data: data}, err
 }
 
 // Check implements api.MewsServer.
 func (g *Gateway) Check(ctx context.Context, r *api.CheckRequest) (*api.CheckResponse, error) {
-	if err := g.Clock.Vouch(ctx, workspace.Timestamp(r.Snapshot)); err != nil {
+	if r.Snapshot == 0 || r.Until != 0 && r.Until < r.Snapshot {
+		return nil, workspace.Errorf(workspace.Invalid, "give the snapshot that begin returned, and no until that is lower")
+	}
+	if err := g.Clock.Vouch(ctx, workspace.Timestamp(max(r.Snapshot, r.Until))); err != nil {
 		return nil, err
 	}
-	t, err := commit.ParseWork(workspace.Timestamp(r.Snapshot), r.Reads, r.Changes)
+	t, err := commit.ParseCheck(r)
 	if err != nil {
 		return nil, err
 	}
-	at, conflicts, err := g.Coordinator.Check(ctx, t)
-	return &api.CheckResponse{At: uint64(at), Conflicts: api.FromConflicts(conflicts)}, err
+	return g.Coordinator.Check(ctx, t, workspace.Timestamp(r.Until), r.Advancing)
+}
+
+// Listen implements api.MewsServer.
+func (g *Gateway) Listen(stream api.Mews_ListenServer) error { return g.Relay.Listen(stream) }
+
+// Hot implements api.MewsServer.
+func (g *Gateway) Hot(ctx context.Context, r *api.HotRequest) (*api.HotResponse, error) {
+	response, err := g.Router.Send(ctx, keys.System, &peerpb.Request{Op: &peerpb.Request_Hot{Hot: r}})
+	return response.GetHot(), err
+}
+
+// Watch implements api.MewsServer.
+func (g *Gateway) Watch(context.Context, *api.WatchRequest) (*api.WatchResponse, error) {
+	return nil, workspace.Errorf(workspace.Internal, "not written yet")
 }
 
 // Commit implements api.MewsServer.

@@ -43,6 +43,10 @@ type Request struct {
 	//	*Request_Timestamps
 	//	*Request_Split
 	//	*Request_Move
+	//	*Request_Exchange
+	//	*Request_Yield
+	//	*Request_Loss
+	//	*Request_Hot
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -189,6 +193,42 @@ func (x *Request) GetMove() *Move {
 	return nil
 }
 
+func (x *Request) GetExchange() *Exchange {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Exchange); ok {
+			return x.Exchange
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetYield() *Yield {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Yield); ok {
+			return x.Yield
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetLoss() *Loss {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Loss); ok {
+			return x.Loss
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetHot() *api.HotRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Hot); ok {
+			return x.Hot
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -235,6 +275,23 @@ type Request_Move struct {
 	Move *Move `protobuf:"bytes,11,opt,name=move,proto3,oneof"`
 }
 
+type Request_Exchange struct {
+	// Only the system shard's leader serves these.
+	Exchange *Exchange `protobuf:"bytes,13,opt,name=exchange,proto3,oneof"`
+}
+
+type Request_Yield struct {
+	Yield *Yield `protobuf:"bytes,14,opt,name=yield,proto3,oneof"`
+}
+
+type Request_Loss struct {
+	Loss *Loss `protobuf:"bytes,15,opt,name=loss,proto3,oneof"`
+}
+
+type Request_Hot struct {
+	Hot *api.HotRequest `protobuf:"bytes,16,opt,name=hot,proto3,oneof"`
+}
+
 func (*Request_Get) isRequest_Op() {}
 
 func (*Request_Scan) isRequest_Op() {}
@@ -255,11 +312,20 @@ func (*Request_Split) isRequest_Op() {}
 
 func (*Request_Move) isRequest_Op() {}
 
+func (*Request_Exchange) isRequest_Op() {}
+
+func (*Request_Yield) isRequest_Op() {}
+
+func (*Request_Loss) isRequest_Op() {}
+
+func (*Request_Hot) isRequest_Op() {}
+
 type Get struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	At            uint64                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	Content       bool                   `protobuf:"varint,3,opt,name=content,proto3" json:"content,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	At    uint64                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Keys  [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// NAMES also tells the executable bit.
+	Detail        api.ListRequest_Detail `protobuf:"varint,3,opt,name=detail,proto3,enum=mews.v1.ListRequest_Detail" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,11 +374,11 @@ func (x *Get) GetKeys() [][]byte {
 	return nil
 }
 
-func (x *Get) GetContent() bool {
+func (x *Get) GetDetail() api.ListRequest_Detail {
 	if x != nil {
-		return x.Content
+		return x.Detail
 	}
-	return false
+	return api.ListRequest_Detail(0)
 }
 
 // Scan reads from the start of the span.
@@ -565,6 +631,461 @@ func (x *Move) GetNodes() []uint32 {
 	return nil
 }
 
+// An Exchange is a node's regular call on the hub. Topics are those of package notice.
+type Exchange struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Landings []*Landing             `protobuf:"bytes,1,rep,name=landings,proto3" json:"landings,omitempty"`
+	Holds    []*Hold                `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
+	// If anyone on the node is listening: the cursor that the last Bulletin gave.
+	Cursor        *Cursor `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exchange) Reset() {
+	*x = Exchange{}
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exchange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exchange) ProtoMessage() {}
+
+func (x *Exchange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
+func (*Exchange) Descriptor() ([]byte, []int) {
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Exchange) GetLandings() []*Landing {
+	if x != nil {
+		return x.Landings
+	}
+	return nil
+}
+
+func (x *Exchange) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *Exchange) GetCursor() *Cursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+// A Landing is a commit, by the topics that it touched.
+type Landing struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	At     uint64                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Topics []uint64               `protobuf:"fixed64,2,rep,packed,name=topics,proto3" json:"topics,omitempty"`
+	// By topic, for the files that were only patched.
+	Patches       map[uint64]*api.Patches `protobuf:"bytes,3,rep,name=patches,proto3" json:"patches,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Landing) Reset() {
+	*x = Landing{}
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Landing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Landing) ProtoMessage() {}
+
+func (x *Landing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Landing.ProtoReflect.Descriptor instead.
+func (*Landing) Descriptor() ([]byte, []int) {
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Landing) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Landing) GetTopics() []uint64 {
+	if x != nil {
+		return x.Topics
+	}
+	return nil
+}
+
+func (x *Landing) GetPatches() map[uint64]*api.Patches {
+	if x != nil {
+		return x.Patches
+	}
+	return nil
+}
+
+type Cursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hub           uint64                 `protobuf:"fixed64,1,opt,name=hub,proto3" json:"hub,omitempty"`
+	Next          uint64                 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cursor) Reset() {
+	*x = Cursor{}
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cursor) ProtoMessage() {}
+
+func (x *Cursor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
+func (*Cursor) Descriptor() ([]byte, []int) {
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Cursor) GetHub() uint64 {
+	if x != nil {
+		return x.Hub
+	}
+	return 0
+}
+
+func (x *Cursor) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+// A Hold renews a transaction's reservation, and adds to it.
+type Hold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Txn   []byte                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	Age   uint64                 `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
+	// The topics after the first so many, which were sent before.
+	From          uint32   `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	Topics        []uint64 `protobuf:"fixed64,4,rep,packed,name=topics,proto3" json:"topics,omitempty"`
+	Release       bool     `protobuf:"varint,5,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Hold) GetTxn() []byte {
+	if x != nil {
+		return x.Txn
+	}
+	return nil
+}
+
+func (x *Hold) GetAge() uint64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *Hold) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Hold) GetTopics() []uint64 {
+	if x != nil {
+		return x.Topics
+	}
+	return nil
+}
+
+func (x *Hold) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
+type Bulletin struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Landings []*Landing             `protobuf:"bytes,1,rep,name=landings,proto3" json:"landings,omitempty"`
+	Cursor   *Cursor                `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Some landings since the caller's cursor are missing.
+	Gap bool `protobuf:"varint,3,opt,name=gap,proto3" json:"gap,omitempty"`
+	// The holds whose earlier topics the hub does not have.
+	Unknown       [][]byte `protobuf:"bytes,4,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bulletin) Reset() {
+	*x = Bulletin{}
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bulletin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bulletin) ProtoMessage() {}
+
+func (x *Bulletin) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
+func (*Bulletin) Descriptor() ([]byte, []int) {
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Bulletin) GetLandings() []*Landing {
+	if x != nil {
+		return x.Landings
+	}
+	return nil
+}
+
+func (x *Bulletin) GetCursor() *Cursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *Bulletin) GetGap() bool {
+	if x != nil {
+		return x.Gap
+	}
+	return false
+}
+
+func (x *Bulletin) GetUnknown() [][]byte {
+	if x != nil {
+		return x.Unknown
+	}
+	return nil
+}
+
+// Yield asks if a commit should wait.
+type Yield struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Txn   []byte                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	Age   uint64                 `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
+	// The paths that it would change: those whose names it adds or removes, and the rest.
+	Renamed       [][]byte `protobuf:"bytes,3,rep,name=renamed,proto3" json:"renamed,omitempty"`
+	Edited        [][]byte `protobuf:"bytes,4,rep,name=edited,proto3" json:"edited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Yield) Reset() {
+	*x = Yield{}
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Yield) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Yield) ProtoMessage() {}
+
+func (x *Yield) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Yield.ProtoReflect.Descriptor instead.
+func (*Yield) Descriptor() ([]byte, []int) {
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Yield) GetTxn() []byte {
+	if x != nil {
+		return x.Txn
+	}
+	return nil
+}
+
+func (x *Yield) GetAge() uint64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *Yield) GetRenamed() [][]byte {
+	if x != nil {
+		return x.Renamed
+	}
+	return nil
+}
+
+func (x *Yield) GetEdited() [][]byte {
+	if x != nil {
+		return x.Edited
+	}
+	return nil
+}
+
+// A Loss reports a doomed transaction.
+type Loss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Txn           []byte                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	OpenMs        uint64                 `protobuf:"varint,2,opt,name=open_ms,json=openMs,proto3" json:"open_ms,omitempty"`
+	Conflicts     []*api.Conflict        `protobuf:"bytes,3,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Loss) GetTxn() []byte {
+	if x != nil {
+		return x.Txn
+	}
+	return nil
+}
+
+func (x *Loss) GetOpenMs() uint64 {
+	if x != nil {
+		return x.OpenMs
+	}
+	return 0
+}
+
+func (x *Loss) GetConflicts() []*api.Conflict {
+	if x != nil {
+		return x.Conflicts
+	}
+	return nil
+}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, nothing else is, and the request should go elsewhere.
@@ -581,16 +1102,25 @@ type Response struct {
 	Timestamp uint64 `protobuf:"varint,8,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// For Census, with next. Of the tree it also gives the shard's floor, and the
 	// birth of the oldest transaction with an intent there, if any.
-	Hashes        [][]byte `protobuf:"bytes,9,rep,name=hashes,proto3" json:"hashes,omitempty"`
-	Floor         uint64   `protobuf:"varint,10,opt,name=floor,proto3" json:"floor,omitempty"`
-	OldestIntent  uint64   `protobuf:"varint,11,opt,name=oldest_intent,json=oldestIntent,proto3" json:"oldest_intent,omitempty"`
+	Hashes       [][]byte `protobuf:"bytes,9,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	Floor        uint64   `protobuf:"varint,10,opt,name=floor,proto3" json:"floor,omitempty"`
+	OldestIntent uint64   `protobuf:"varint,11,opt,name=oldest_intent,json=oldestIntent,proto3" json:"oldest_intent,omitempty"`
+	// For Get and Scan: as in mews.v1.ReadResponse.
+	Outdated bool `protobuf:"varint,12,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	// For Validate: why swaps do not apply, where no commit is to blame.
+	Misfits  []*api.Error `protobuf:"bytes,13,rep,name=misfits,proto3" json:"misfits,omitempty"`
+	Bulletin *Bulletin    `protobuf:"bytes,14,opt,name=bulletin,proto3" json:"bulletin,omitempty"`
+	// For Yield: the transaction to wait for, if any, and the path that it holds.
+	Holder        []byte           `protobuf:"bytes,15,opt,name=holder,proto3" json:"holder,omitempty"`
+	Held          []byte           `protobuf:"bytes,16,opt,name=held,proto3" json:"held,omitempty"`
+	Hot           *api.HotResponse `protobuf:"bytes,17,opt,name=hot,proto3" json:"hot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +1132,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +1145,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Response) GetRedirect() *Redirect {
@@ -695,6 +1225,48 @@ func (x *Response) GetOldestIntent() uint64 {
 	return 0
 }
 
+func (x *Response) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
+	}
+	return false
+}
+
+func (x *Response) GetMisfits() []*api.Error {
+	if x != nil {
+		return x.Misfits
+	}
+	return nil
+}
+
+func (x *Response) GetBulletin() *Bulletin {
+	if x != nil {
+		return x.Bulletin
+	}
+	return nil
+}
+
+func (x *Response) GetHolder() []byte {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
+func (x *Response) GetHeld() []byte {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Response) GetHot() *api.HotResponse {
+	if x != nil {
+		return x.Hot
+	}
+	return nil
+}
+
 type Redirect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node's replicas that own any of the span.
@@ -706,7 +1278,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +1290,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +1303,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Redirect) GetShards() []*statepb.Descriptor {
@@ -756,7 +1328,7 @@ type Done struct {
 
 func (x *Done) Reset() {
 	*x = Done{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +1340,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +1353,7 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 type Founding struct {
@@ -795,7 +1367,7 @@ type Founding struct {
 
 func (x *Founding) Reset() {
 	*x = Founding{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +1379,7 @@ func (x *Founding) String() string {
 func (*Founding) ProtoMessage() {}
 
 func (x *Founding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +1392,7 @@ func (x *Founding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founding.ProtoReflect.Descriptor instead.
 func (*Founding) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Founding) GetCluster() uint64 {
@@ -853,7 +1425,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +1437,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +1450,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JoinRequest) GetMember() *statepb.Member {
@@ -901,7 +1473,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1485,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1498,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Identity) GetCluster() uint64 {
@@ -968,7 +1540,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1552,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1565,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DescribeRequest) GetCluster() uint64 {
@@ -1056,7 +1628,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1640,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1653,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Description) GetMap() *statepb.Map {
@@ -1127,7 +1699,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1711,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1724,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaStatus) GetShard() *statepb.Descriptor {
@@ -1222,7 +1794,7 @@ var File_internal_service_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\"internal/state/statepb/state.proto\"\xdc\x03\n" +
+	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\"internal/state/statepb/state.proto\"\x89\x05\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\"\n" +
@@ -1238,12 +1810,16 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"timestamps\x12(\n" +
 	"\x05split\x18\n" +
 	" \x01(\v2\x10.mews.peer.SplitH\x00R\x05split\x12%\n" +
-	"\x04move\x18\v \x01(\v2\x0f.mews.peer.MoveH\x00R\x04moveB\x04\n" +
-	"\x02op\"C\n" +
+	"\x04move\x18\v \x01(\v2\x0f.mews.peer.MoveH\x00R\x04move\x121\n" +
+	"\bexchange\x18\r \x01(\v2\x13.mews.peer.ExchangeH\x00R\bexchange\x12(\n" +
+	"\x05yield\x18\x0e \x01(\v2\x10.mews.peer.YieldH\x00R\x05yield\x12%\n" +
+	"\x04loss\x18\x0f \x01(\v2\x0f.mews.peer.LossH\x00R\x04loss\x12'\n" +
+	"\x03hot\x18\x10 \x01(\v2\x13.mews.v1.HotRequestH\x00R\x03hotB\x04\n" +
+	"\x02op\"^\n" +
 	"\x03Get\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\bR\acontent\"a\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x123\n" +
+	"\x06detail\x18\x03 \x01(\x0e2\x1b.mews.v1.ListRequest.DetailR\x06detail\"a\n" +
 	"\x04Scan\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x123\n" +
 	"\x06detail\x18\x02 \x01(\x0e2\x1b.mews.v1.ListRequest.DetailR\x06detail\x12\x14\n" +
@@ -1256,7 +1832,41 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x05below\x18\x01 \x01(\x04R\x05below\"\a\n" +
 	"\x05Split\"\x1c\n" +
 	"\x04Move\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x86\x03\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x8c\x01\n" +
+	"\bExchange\x12.\n" +
+	"\blandings\x18\x01 \x03(\v2\x12.mews.peer.LandingR\blandings\x12%\n" +
+	"\x05holds\x18\x02 \x03(\v2\x0f.mews.peer.HoldR\x05holds\x12)\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x11.mews.peer.CursorR\x06cursor\"\xba\x01\n" +
+	"\aLanding\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x04R\x02at\x12\x16\n" +
+	"\x06topics\x18\x02 \x03(\x06R\x06topics\x129\n" +
+	"\apatches\x18\x03 \x03(\v2\x1f.mews.peer.Landing.PatchesEntryR\apatches\x1aL\n" +
+	"\fPatchesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.mews.v1.PatchesR\x05value:\x028\x01\".\n" +
+	"\x06Cursor\x12\x10\n" +
+	"\x03hub\x18\x01 \x01(\x06R\x03hub\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"p\n" +
+	"\x04Hold\x12\x10\n" +
+	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x10\n" +
+	"\x03age\x18\x02 \x01(\x04R\x03age\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\x12\x16\n" +
+	"\x06topics\x18\x04 \x03(\x06R\x06topics\x12\x18\n" +
+	"\arelease\x18\x05 \x01(\bR\arelease\"\x91\x01\n" +
+	"\bBulletin\x12.\n" +
+	"\blandings\x18\x01 \x03(\v2\x12.mews.peer.LandingR\blandings\x12)\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x11.mews.peer.CursorR\x06cursor\x12\x10\n" +
+	"\x03gap\x18\x03 \x01(\bR\x03gap\x12\x18\n" +
+	"\aunknown\x18\x04 \x03(\fR\aunknown\"]\n" +
+	"\x05Yield\x12\x10\n" +
+	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x10\n" +
+	"\x03age\x18\x02 \x01(\x04R\x03age\x12\x18\n" +
+	"\arenamed\x18\x03 \x03(\fR\arenamed\x12\x16\n" +
+	"\x06edited\x18\x04 \x03(\fR\x06edited\"b\n" +
+	"\x04Loss\x12\x10\n" +
+	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x17\n" +
+	"\aopen_ms\x18\x02 \x01(\x04R\x06openMs\x12/\n" +
+	"\tconflicts\x18\x03 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\xd1\x04\n" +
 	"\bResponse\x12/\n" +
 	"\bredirect\x18\x01 \x01(\v2\x13.mews.peer.RedirectR\bredirect\x120\n" +
 	"\x05items\x18\x02 \x03(\v2\x1a.mews.v1.ListResponse.ItemR\x05items\x12\x12\n" +
@@ -1269,7 +1879,13 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x06hashes\x18\t \x03(\fR\x06hashes\x12\x14\n" +
 	"\x05floor\x18\n" +
 	" \x01(\x04R\x05floor\x12#\n" +
-	"\roldest_intent\x18\v \x01(\x04R\foldestIntent\"R\n" +
+	"\roldest_intent\x18\v \x01(\x04R\foldestIntent\x12\x1a\n" +
+	"\boutdated\x18\f \x01(\bR\boutdated\x12(\n" +
+	"\amisfits\x18\r \x03(\v2\x0e.mews.v1.ErrorR\amisfits\x12/\n" +
+	"\bbulletin\x18\x0e \x01(\v2\x13.mews.peer.BulletinR\bbulletin\x12\x16\n" +
+	"\x06holder\x18\x0f \x01(\fR\x06holder\x12\x12\n" +
+	"\x04held\x18\x10 \x01(\fR\x04held\x12&\n" +
+	"\x03hot\x18\x11 \x01(\v2\x14.mews.v1.HotResponseR\x03hot\"R\n" +
 	"\bRedirect\x12.\n" +
 	"\x06shards\x18\x01 \x03(\v2\x16.mews.state.DescriptorR\x06shards\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\"\x06\n" +
@@ -1327,7 +1943,7 @@ func file_internal_service_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_service_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_service_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_service_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*Request)(nil),               // 0: mews.peer.Request
 	(*Get)(nil),                   // 1: mews.peer.Get
@@ -1336,68 +1952,96 @@ var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*Census)(nil),                // 4: mews.peer.Census
 	(*Split)(nil),                 // 5: mews.peer.Split
 	(*Move)(nil),                  // 6: mews.peer.Move
-	(*Response)(nil),              // 7: mews.peer.Response
-	(*Redirect)(nil),              // 8: mews.peer.Redirect
-	(*Done)(nil),                  // 9: mews.peer.Done
-	(*Founding)(nil),              // 10: mews.peer.Founding
-	(*JoinRequest)(nil),           // 11: mews.peer.JoinRequest
-	(*Identity)(nil),              // 12: mews.peer.Identity
-	(*DescribeRequest)(nil),       // 13: mews.peer.DescribeRequest
-	(*Description)(nil),           // 14: mews.peer.Description
-	(*ReplicaStatus)(nil),         // 15: mews.peer.ReplicaStatus
-	(*statepb.Span)(nil),          // 16: mews.state.Span
-	(*statepb.Command)(nil),       // 17: mews.state.Command
-	(api.ListRequest_Detail)(0),   // 18: mews.v1.ListRequest.Detail
-	(*statepb.Guard)(nil),         // 19: mews.state.Guard
-	(*statepb.Attempt)(nil),       // 20: mews.state.Attempt
-	(*api.ListResponse_Item)(nil), // 21: mews.v1.ListResponse.Item
-	(*api.Conflict)(nil),          // 22: mews.v1.Conflict
-	(*statepb.Map)(nil),           // 23: mews.state.Map
-	(*statepb.Result)(nil),        // 24: mews.state.Result
-	(*statepb.Descriptor)(nil),    // 25: mews.state.Descriptor
-	(*statepb.Member)(nil),        // 26: mews.state.Member
-	(*api.NodeStatus)(nil),        // 27: mews.v1.NodeStatus
+	(*Exchange)(nil),              // 7: mews.peer.Exchange
+	(*Landing)(nil),               // 8: mews.peer.Landing
+	(*Cursor)(nil),                // 9: mews.peer.Cursor
+	(*Hold)(nil),                  // 10: mews.peer.Hold
+	(*Bulletin)(nil),              // 11: mews.peer.Bulletin
+	(*Yield)(nil),                 // 12: mews.peer.Yield
+	(*Loss)(nil),                  // 13: mews.peer.Loss
+	(*Response)(nil),              // 14: mews.peer.Response
+	(*Redirect)(nil),              // 15: mews.peer.Redirect
+	(*Done)(nil),                  // 16: mews.peer.Done
+	(*Founding)(nil),              // 17: mews.peer.Founding
+	(*JoinRequest)(nil),           // 18: mews.peer.JoinRequest
+	(*Identity)(nil),              // 19: mews.peer.Identity
+	(*DescribeRequest)(nil),       // 20: mews.peer.DescribeRequest
+	(*Description)(nil),           // 21: mews.peer.Description
+	(*ReplicaStatus)(nil),         // 22: mews.peer.ReplicaStatus
+	nil,                           // 23: mews.peer.Landing.PatchesEntry
+	(*statepb.Span)(nil),          // 24: mews.state.Span
+	(*statepb.Command)(nil),       // 25: mews.state.Command
+	(*api.HotRequest)(nil),        // 26: mews.v1.HotRequest
+	(api.ListRequest_Detail)(0),   // 27: mews.v1.ListRequest.Detail
+	(*statepb.Guard)(nil),         // 28: mews.state.Guard
+	(*statepb.Attempt)(nil),       // 29: mews.state.Attempt
+	(*api.Conflict)(nil),          // 30: mews.v1.Conflict
+	(*api.ListResponse_Item)(nil), // 31: mews.v1.ListResponse.Item
+	(*statepb.Map)(nil),           // 32: mews.state.Map
+	(*statepb.Result)(nil),        // 33: mews.state.Result
+	(*api.Error)(nil),             // 34: mews.v1.Error
+	(*api.HotResponse)(nil),       // 35: mews.v1.HotResponse
+	(*statepb.Descriptor)(nil),    // 36: mews.state.Descriptor
+	(*statepb.Member)(nil),        // 37: mews.state.Member
+	(*api.NodeStatus)(nil),        // 38: mews.v1.NodeStatus
+	(*api.Patches)(nil),           // 39: mews.v1.Patches
 }
 var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
-	16, // 0: mews.peer.Request.span:type_name -> mews.state.Span
+	24, // 0: mews.peer.Request.span:type_name -> mews.state.Span
 	1,  // 1: mews.peer.Request.get:type_name -> mews.peer.Get
 	2,  // 2: mews.peer.Request.scan:type_name -> mews.peer.Scan
 	3,  // 3: mews.peer.Request.validate:type_name -> mews.peer.Validate
 	4,  // 4: mews.peer.Request.census:type_name -> mews.peer.Census
-	17, // 5: mews.peer.Request.command:type_name -> mews.state.Command
+	25, // 5: mews.peer.Request.command:type_name -> mews.state.Command
 	5,  // 6: mews.peer.Request.split:type_name -> mews.peer.Split
 	6,  // 7: mews.peer.Request.move:type_name -> mews.peer.Move
-	18, // 8: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
-	19, // 9: mews.peer.Validate.guards:type_name -> mews.state.Guard
-	20, // 10: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
-	8,  // 11: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
-	21, // 12: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
-	22, // 13: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
-	23, // 14: mews.peer.Response.map:type_name -> mews.state.Map
-	24, // 15: mews.peer.Response.result:type_name -> mews.state.Result
-	25, // 16: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
-	23, // 17: mews.peer.Founding.map:type_name -> mews.state.Map
-	26, // 18: mews.peer.JoinRequest.member:type_name -> mews.state.Member
-	23, // 19: mews.peer.Identity.map:type_name -> mews.state.Map
-	23, // 20: mews.peer.Description.map:type_name -> mews.state.Map
-	27, // 21: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
-	15, // 22: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
-	25, // 23: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
-	0,  // 24: mews.peer.Shards.Call:input_type -> mews.peer.Request
-	10, // 25: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
-	10, // 26: mews.peer.Members.Found:input_type -> mews.peer.Founding
-	11, // 27: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
-	13, // 28: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
-	7,  // 29: mews.peer.Shards.Call:output_type -> mews.peer.Response
-	26, // 30: mews.peer.Members.Reserve:output_type -> mews.state.Member
-	9,  // 31: mews.peer.Members.Found:output_type -> mews.peer.Done
-	12, // 32: mews.peer.Members.Join:output_type -> mews.peer.Identity
-	14, // 33: mews.peer.Members.Describe:output_type -> mews.peer.Description
-	29, // [29:34] is the sub-list for method output_type
-	24, // [24:29] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	7,  // 8: mews.peer.Request.exchange:type_name -> mews.peer.Exchange
+	12, // 9: mews.peer.Request.yield:type_name -> mews.peer.Yield
+	13, // 10: mews.peer.Request.loss:type_name -> mews.peer.Loss
+	26, // 11: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
+	27, // 12: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
+	27, // 13: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
+	28, // 14: mews.peer.Validate.guards:type_name -> mews.state.Guard
+	29, // 15: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
+	8,  // 16: mews.peer.Exchange.landings:type_name -> mews.peer.Landing
+	10, // 17: mews.peer.Exchange.holds:type_name -> mews.peer.Hold
+	9,  // 18: mews.peer.Exchange.cursor:type_name -> mews.peer.Cursor
+	23, // 19: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
+	8,  // 20: mews.peer.Bulletin.landings:type_name -> mews.peer.Landing
+	9,  // 21: mews.peer.Bulletin.cursor:type_name -> mews.peer.Cursor
+	30, // 22: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
+	15, // 23: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
+	31, // 24: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
+	30, // 25: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
+	32, // 26: mews.peer.Response.map:type_name -> mews.state.Map
+	33, // 27: mews.peer.Response.result:type_name -> mews.state.Result
+	34, // 28: mews.peer.Response.misfits:type_name -> mews.v1.Error
+	11, // 29: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
+	35, // 30: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
+	36, // 31: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
+	32, // 32: mews.peer.Founding.map:type_name -> mews.state.Map
+	37, // 33: mews.peer.JoinRequest.member:type_name -> mews.state.Member
+	32, // 34: mews.peer.Identity.map:type_name -> mews.state.Map
+	32, // 35: mews.peer.Description.map:type_name -> mews.state.Map
+	38, // 36: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
+	22, // 37: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
+	36, // 38: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
+	39, // 39: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
+	0,  // 40: mews.peer.Shards.Call:input_type -> mews.peer.Request
+	17, // 41: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
+	17, // 42: mews.peer.Members.Found:input_type -> mews.peer.Founding
+	18, // 43: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
+	20, // 44: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
+	14, // 45: mews.peer.Shards.Call:output_type -> mews.peer.Response
+	37, // 46: mews.peer.Members.Reserve:output_type -> mews.state.Member
+	16, // 47: mews.peer.Members.Found:output_type -> mews.peer.Done
+	19, // 48: mews.peer.Members.Join:output_type -> mews.peer.Identity
+	21, // 49: mews.peer.Members.Describe:output_type -> mews.peer.Description
+	45, // [45:50] is the sub-list for method output_type
+	40, // [40:45] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_peerpb_peer_proto_init() }
@@ -1416,6 +2060,10 @@ func file_internal_service_peerpb_peer_proto_init() {
 		(*Request_Timestamps)(nil),
 		(*Request_Split)(nil),
 		(*Request_Move)(nil),
+		(*Request_Exchange)(nil),
+		(*Request_Yield)(nil),
+		(*Request_Loss)(nil),
+		(*Request_Hot)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1423,7 +2071,7 @@ func file_internal_service_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_peerpb_peer_proto_rawDesc), len(file_internal_service_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -6,9 +6,11 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/mvcc"
 	"github.com/kestrel-works/mews/internal/state/shard"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -51,84 +53,134 @@ func (s *Server) read(ctx context.Context, r replica, q reading) (*mvcc.Reader, 
 	return r.Read(q.span, q.oldest)
 }
 
+// A looking is a Get or a Scan.
+type looking struct {
+	at     workspace.Timestamp
+	detail router.Detail
+	peerpb.Response
+}
+
+// hiding adds the intents that could change what is seen of span.
+func (l *looking) hiding(v *shard.View, found *shard.Obstacles, span keys.Span, matters func(*statepb.Write) bool) {
+	if v.Hiding(found, span, l.at, matters) {
+		l.Outdated = true
+	}
+}
+
+// item is as much of a version of k as is wanted.
+func (s *Server) item(ctx context.Context, reader *mvcc.Reader, k keys.Key, v mvcc.Version, detail router.Detail) (_ *router.Item, err error) {
+	item := &router.Item{Entry: v.Entry()}
+	switch {
+	case !v.Exists():
+	case detail == api.ListRequest_NAMES:
+		item.Entry = &api.Entry{Kind: v.Kind, Executable: v.Executable}
+	case v.Partial:
+		content, err := s.assembler.content(ctx, reader, k, v.At)
+		if err != nil {
+			return nil, err
+		}
+		hash := content.Hash()
+		if item.Entry.Size, item.Entry.Hash = content.Len(), hash[:]; detail == api.ListRequest_CONTENT {
+			item.Content = content
+		}
+	case detail == api.ListRequest_CONTENT:
+		item.Content, err = reader.Content(k, v)
+	}
+	return item, err
+}
+
 func (s *Server) get(ctx context.Context, r replica, span keys.Span, get *peerpb.Get) (*peerpb.Response, error) {
-	at := workspace.Timestamp(get.At)
-	reader, err := s.read(ctx, r, reading{span, at, claim{at: at}, func(v *shard.View, found *shard.Obstacles) {
+	l := &looking{at: workspace.Timestamp(get.At), detail: get.Detail}
+	// A patch to a file that is there keeps its kind and its mode.
+	matters := func(w *statepb.Write) bool { return l.detail != api.ListRequest_NAMES || !w.Edit || !w.Version.Partial }
+	reader, err := s.read(ctx, r, reading{span, l.at, claim{at: l.at}, func(v *shard.View, found *shard.Obstacles) {
 		for _, k := range get.Keys {
-			v.Hiding(found, keys.Key(k).Only(), at, false)
+			l.hiding(v, found, keys.Key(k).Only(), matters)
 		}
 	}})
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	response := &peerpb.Response{Items: make([]*api.ListResponse_Item, len(get.Keys))}
+	l.Items = make([]*router.Item, len(get.Keys))
 	for i, wanted := range get.Keys {
 		k := keys.Key(wanted)
 		if !span.Contains(k) {
 			return nil, errMalformed
 		}
 		r.gauge.note(k, 1)
-		version, err := reader.Get(k, at)
-		item := &api.ListResponse_Item{Entry: version.Entry()}
-		if err == nil && get.Content {
-			item.Content, err = reader.Content(k, version)
+		version, outdated, err := reader.Look(k, l.at)
+		if l.Outdated = l.Outdated || outdated; err == nil {
+			l.Items[i], err = s.item(ctx, reader, k, version, l.detail)
 		}
 		if err != nil {
 			return nil, err
 		}
-		response.Items[i] = item
 	}
-	return response, nil
+	return &l.Response, nil
 }
 
 func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peerpb.Scan) (*peerpb.Response, error) {
 	const pageBytes = 2 << 20
-	at, namesOnly := workspace.Timestamp(scan.At), scan.Detail == api.ListRequest_NAMES
-	reader, err := s.read(ctx, r, reading{span, at, claim{at: at}, func(v *shard.View, found *shard.Obstacles) {
-		v.Hiding(found, span, at, namesOnly)
+	l := &looking{at: workspace.Timestamp(scan.At), detail: scan.Detail}
+	namesOnly := l.detail == api.ListRequest_NAMES
+	reader, err := s.read(ctx, r, reading{span, l.at, claim{at: l.at}, func(v *shard.View, found *shard.Obstacles) {
+		l.hiding(v, found, span, func(w *statepb.Write) bool { return !namesOnly || !w.Edit })
 	}})
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	response, size := new(peerpb.Response), 0
-	defer func() { r.gauge.note(span.Start, 1+len(response.Items)/16) }()
-	return response, reader.Scan(span, at, func(k keys.Key, version mvcc.Version) (more bool, err error) {
-		if len(response.Items) >= max(int(scan.Limit), 1) || size >= pageBytes {
-			response.Next = []byte(k)
+	size := 0
+	outdated, err := reader.Scan(span, l.at, namesOnly, func(k keys.Key, version mvcc.Version) (more bool, err error) {
+		if len(l.Items) >= max(int(scan.Limit), 1) || size >= pageBytes {
+			l.Next = []byte(k)
 			return false, nil
 		}
-		item := &api.ListResponse_Item{Path: api.Escape(k.Path()), Entry: &api.Entry{Kind: version.Kind}}
+		item := &router.Item{Entry: &api.Entry{Kind: version.Kind}}
 		if !namesOnly {
-			item.Entry = version.Entry()
+			if item, err = s.item(ctx, reader, k, version, l.detail); err != nil {
+				return false, err
+			}
 		}
-		if scan.Detail == api.ListRequest_CONTENT {
-			item.Content, err = reader.Content(k, version)
-		}
-		response.Items, size = append(response.Items, item), size+item.SizeVT()
-		return true, err
+		item.Path = api.Escape(k.Path())
+		l.Items, size = append(l.Items, item), size+item.SizeVT()
+		return true, nil
 	})
+	r.gauge.note(span.Start, 1+len(l.Items)/16)
+	l.Outdated = l.Outdated || outdated
+	return &l.Response, err
 }
 
 // validate is only a read, at the timestamp that the commit hopes to land at.
 func (s *Server) validate(ctx context.Context, r replica, span keys.Span, v *peerpb.Validate) (*peerpb.Response, error) {
 	until := workspace.Timestamp(v.Until)
 	oldest := until
+	var swaps, others []*statepb.Guard
 	for _, g := range v.Guards {
-		oldest = min(oldest, workspace.Timestamp(g.Since))
+		if oldest = min(oldest, workspace.Timestamp(g.Since)); g.Patches != nil {
+			swaps = append(swaps, g)
+		} else {
+			others = append(others, g)
+		}
 	}
 	reader, err := s.read(ctx, r, reading{span, oldest, claim{until, v.Attempt}, func(view *shard.View, found *shard.Obstacles) {
 		for _, g := range v.Guards {
-			view.Hiding(found, g.Span().Clip(span), until, g.NamesOnly())
+			view.Hiding(found, g.Span().Clip(span), until, g.Minds)
 		}
 	}})
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	conflicts, err := reader.Conflicts(v.Guards, span, until)
-	return &peerpb.Response{Conflicts: api.FromConflicts(conflicts)}, err
+	conflicts, err := reader.Conflicts(others, span, until)
+	response := &peerpb.Response{Conflicts: api.FromConflicts(conflicts)}
+	for _, g := range swaps {
+		if err == nil {
+			err = s.trySwaps(ctx, reader, g, until, response)
+		}
+	}
+	return response, err
 }
 
 // getChunk must catch up only to say that there is no such chunk.

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kestrel-works/mews/internal/replication"
+	"github.com/kestrel-works/mews/internal/service/notice"
 	"github.com/kestrel-works/mews/internal/service/oracle"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/router"
@@ -29,6 +30,7 @@ type machine struct {
 	// Every commit stamped at or below safe has its versions, or its intents, here.
 	safe  oracle.Watermark
 	gauge gauge
+	line  line
 }
 
 // Loader opens shards for replication.Config.
@@ -52,12 +54,16 @@ func replicaOf(g *replication.Group) (replica, bool) {
 
 // A Server implements peerpb.ShardsServer.
 type Server struct {
-	host    *replication.Host
-	router  *router.Router
-	clock   *oracle.Clock
-	oracle  *oracle.Oracle
-	settler *settler
-	log     *slog.Logger
+	host      *replication.Host
+	router    *router.Router
+	clock     *oracle.Clock
+	oracle    *oracle.Oracle
+	settler   *settler
+	assembler *assembler
+	hub       *notice.Hub
+	log       *slog.Logger
+
+	folding sync.Map // the keys being folded
 
 	// open is held for reading by each call, so that Close can wait for them all.
 	open  sync.RWMutex
@@ -71,7 +77,7 @@ const maxReads = 4096
 
 // NewServer returns a server whose background work ends with ctx.
 func NewServer(ctx context.Context, host *replication.Host, r *router.Router, clock *oracle.Clock, wall func() time.Time) *Server {
-	s := &Server{host: host, router: r, clock: clock, settler: newSettler(ctx, r), log: host.Log}
+	s := &Server{host: host, router: r, clock: clock, settler: newSettler(ctx, r), assembler: newAssembler(r), hub: notice.NewHub(), log: host.Log}
 	s.oracle = oracle.New(ctx, ceiling{s}, wall)
 	return s
 }
@@ -151,6 +157,11 @@ func (s *Server) serve(ctx context.Context, r replica, span keys.Span, request *
 		return s.split(ctx, r, span.Start)
 	case *peerpb.Request_Move:
 		return s.move(ctx, r, op.Move.GetNodes())
+	case *peerpb.Request_Exchange, *peerpb.Request_Yield, *peerpb.Request_Loss, *peerpb.Request_Hot:
+		if !r.group.Leads() {
+			return nil, replication.ErrElsewhere
+		}
+		return s.hub.Serve(request), nil
 	}
 	return nil, errMalformed
 }
@@ -163,6 +174,12 @@ func (s *Server) command(ctx context.Context, r replica, c *statepb.Command) (*s
 	if err := s.yieldIfBulk(ctx, c); err != nil {
 		return nil, err
 	}
+	leave, err := r.line.join(ctx, c.GetPrepare())
+	defer leave()
+	if err != nil {
+		return nil, err
+	}
+	defer s.tendChains(r, c.GetPrepare())
 	for {
 		if p := c.GetPrepare(); p != nil && r.group.Leads() {
 			if err := s.settler.settle(ctx, r, r.View().Blocking(p), claim{by: p.Attempt}); err != nil {

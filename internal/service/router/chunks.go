@@ -4,10 +4,32 @@ import (
 	"context"
 	"slices"
 
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
+
+// PutChunk makes data durable, as touched at a time, and returns its hash.
+func (r *Router) PutChunk(ctx context.Context, data []byte, at workspace.Timestamp) ([]byte, error) {
+	hash := workspace.HashOf(data)
+	_, err := r.Command(ctx, keys.Chunk(hash[:]).Only(), &statepb.Command{Op: &statepb.Command_PutChunk{
+		PutChunk: &statepb.PutChunk{Hash: hash[:], Data: data, At: uint64(at)},
+	}})
+	return hash[:], err
+}
+
+// GetChunk fetches the bytes that have a hash.
+func (r *Router) GetChunk(ctx context.Context, hash []byte) ([]byte, error) {
+	response, err := r.Send(ctx, keys.Chunk(hash).Only(), &peerpb.Request{Op: &peerpb.Request_GetChunk{GetChunk: hash}})
+	return response.GetData(), err
+}
+
+// Spill makes content fit to be stored, with chunks that are touched at a time.
+func (r *Router) Spill(ctx context.Context, c *api.Content, at workspace.Timestamp) (*api.Content, error) {
+	return c.Spill(func(data []byte) ([]byte, error) { return r.PutChunk(ctx, data, at) })
+}
 
 // Touch records that chunks were wanted at a time, which keeps them from being
 // collected. It returns the size of each, or zero for one that is not there.

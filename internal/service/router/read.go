@@ -13,18 +13,25 @@ import (
 // An Item is an entry of the tree, with no entry if it is absent.
 type Item = api.ListResponse_Item
 
-// Get reads paths, none of them the root, at a snapshot that has been issued.
-func (r *Router) Get(ctx context.Context, at workspace.Timestamp, content bool, paths ...workspace.Path) ([]*Item, error) {
-	get := func(ctx context.Context, span keys.Span, wanted [][]byte) ([]*Item, error) {
-		response, err := r.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Get{
-			Get: &peerpb.Get{At: uint64(at), Keys: wanted, Content: content},
-		}})
-		return response.GetItems(), err
+// Detail is how much of an Item is wanted.
+type Detail = api.ListRequest_Detail
+
+// Read reads a path other than the root, at a snapshot that has been issued.
+func (r *Router) Read(ctx context.Context, at workspace.Timestamp, detail Detail, p workspace.Path) (item *Item, outdated bool, err error) {
+	k := keys.Entry(p)
+	response, err := r.get(ctx, k.Only(), at, detail, [][]byte{[]byte(k)})
+	if err != nil {
+		return nil, false, err
 	}
-	if len(paths) == 1 {
-		k := keys.Entry(paths[0])
-		return get(ctx, k.Only(), [][]byte{[]byte(k)})
-	}
+	return response.Items[0], response.Outdated, nil
+}
+
+func (r *Router) get(ctx context.Context, span keys.Span, at workspace.Timestamp, detail Detail, wanted [][]byte) (*peerpb.Response, error) {
+	return r.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Get{Get: &peerpb.Get{At: uint64(at), Keys: wanted, Detail: detail}}})
+}
+
+// Get is Read for many paths at once.
+func (r *Router) Get(ctx context.Context, at workspace.Timestamp, detail Detail, paths ...workspace.Path) ([]*Item, error) {
 	items, positions := make([]*Item, len(paths)), indexes(len(paths))
 	spanOf := func(i int) keys.Span { return keys.Entry(paths[i]).Only() }
 	return items, Scatter(ctx, r, positions, spanOf, func(ctx context.Context, span keys.Span, positions []int) error {
@@ -32,8 +39,8 @@ func (r *Router) Get(ctx context.Context, at workspace.Timestamp, content bool, 
 		for n, i := range positions {
 			wanted[n] = []byte(keys.Entry(paths[i]))
 		}
-		found, err := get(ctx, span, wanted)
-		for n, item := range found {
+		response, err := r.get(ctx, span, at, detail, wanted)
+		for n, item := range response.GetItems() {
 			items[positions[n]] = item
 		}
 		return err
@@ -41,7 +48,7 @@ func (r *Router) Get(ctx context.Context, at workspace.Timestamp, content bool, 
 }
 
 // Scan reads one page from the start of span, and returns what is left of the span.
-func (r *Router) Scan(ctx context.Context, span keys.Span, scan *peerpb.Scan) (items []*Item, rest keys.Span, err error) {
+func (r *Router) Scan(ctx context.Context, span keys.Span, scan *peerpb.Scan) (page *peerpb.Response, rest keys.Span, err error) {
 	for {
 		first, err := r.First(ctx, span)
 		if err != nil {
@@ -56,6 +63,6 @@ func (r *Router) Scan(ctx context.Context, span keys.Span, scan *peerpb.Scan) (i
 		if span.Start = first.End; len(response.Next) > 0 {
 			span.Start = keys.Key(response.Next)
 		}
-		return response.Items, span, nil
+		return response, span, nil
 	}
 }

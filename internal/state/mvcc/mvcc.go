@@ -12,6 +12,8 @@
 // the deletion. One that listed "a" at 15 and commits at 25 does not conflict,
 // because the version at 20 kept the name and the kind.
 //
+// An append or a swap leaves a partial version, which is only the patch: see patch.go.
+//
 // The package knows only resolved versions. Whoever calls it must first have
 // settled the intents that could land at or below the timestamp in question.
 package mvcc
@@ -38,7 +40,7 @@ type Version struct {
 // Exists reports whether anything is at the path.
 func (v Version) Exists() bool { return v.GetKind() != api.Kind_NONE }
 
-// Entry is v as clients see it, or nil.
+// Entry is v as clients see it, or nil. That of a partial version lacks its true size and hash.
 func (v Version) Entry() *api.Entry {
 	switch v.GetKind() {
 	case api.Kind_NONE:
@@ -70,6 +72,23 @@ func (r *Reader) Close() { _ = r.it.Close() } // each read has reported its own 
 // Get is the version of k in the snapshot at ts.
 func (r *Reader) Get(k keys.Key, ts workspace.Timestamp) (Version, error) {
 	if !r.it.SeekPrefixGE(keys.Version(k, ts)) {
+		return Version{}, r.it.Error()
+	}
+	return current(r.it)
+}
+
+// Look is Get, but also reports whether k has a later version.
+func (r *Reader) Look(k keys.Key, ts workspace.Timestamp) (v Version, outdated bool, err error) {
+	if v, err = r.Get(k, Latest); err != nil || v.At <= ts {
+		return v, false, err
+	}
+	v, err = r.Get(k, ts)
+	return v, true, err
+}
+
+// previous is the version before the one that the reader has just returned.
+func (r *Reader) previous() (Version, error) {
+	if !r.it.Next() {
 		return Version{}, r.it.Error()
 	}
 	return current(r.it)
@@ -107,18 +126,26 @@ func (r *Reader) within(start, end []byte) (*pebble.Iterator, error) {
 }
 
 // Scan calls fn, in key order and until it returns false, for each entry of span in the snapshot at ts.
-func (r *Reader) Scan(span keys.Span, ts workspace.Timestamp, fn func(keys.Key, Version) (bool, error)) error {
-	return r.newest(span, ts, func(it *pebble.Iterator, key []byte) (bool, error) {
+// It reports whether it passed a later version: with namesOnly, one that is more than an edit.
+func (r *Reader) Scan(span keys.Span, ts workspace.Timestamp, namesOnly bool, fn func(keys.Key, Version) (bool, error)) (outdated bool, err error) {
+	later := func(it *pebble.Iterator) error {
+		v, err := current(it)
+		outdated = outdated || !namesOnly || v.FileSince == 0 || v.FileSince > uint64(ts)
+		return err
+	}
+	err = r.newest(span, ts, later, func(it *pebble.Iterator, key []byte) (bool, error) {
 		v, err := current(it)
 		if err != nil || !v.Exists() {
 			return true, err
 		}
 		return fn(keys.Key(key), v)
 	})
+	return outdated, err
 }
 
 // newest stops the iterator at each key's newest version at or below ts, tombstone or not.
-func (r *Reader) newest(span keys.Span, ts workspace.Timestamp, fn func(it *pebble.Iterator, key []byte) (bool, error)) error {
+// Before that it stops for later, if set, at the key's newest of all, if that is above ts.
+func (r *Reader) newest(span keys.Span, ts workspace.Timestamp, later func(*pebble.Iterator) error, fn func(it *pebble.Iterator, key []byte) (bool, error)) error {
 	if span.Empty() {
 		return nil
 	}
@@ -134,6 +161,11 @@ func (r *Reader) newest(span keys.Span, ts workspace.Timestamp, fn func(it *pebb
 		case bytes.Equal(key, last):
 			ok = it.SeekGE(keys.Record(keys.Key(key).Only().End))
 		case at > ts:
+			if later != nil {
+				if err := later(it); err != nil {
+					return err
+				}
+			}
 			ok = it.SeekGE(keys.Version(keys.Key(key), ts))
 		default:
 			last = append(last[:0], key...)
@@ -146,25 +178,24 @@ func (r *Reader) newest(span keys.Span, ts workspace.Timestamp, fn func(it *pebb
 	return it.Error()
 }
 
-// Superseded calls fn for each version that no snapshot at or above ts can see,
-// given that k changed at ts. Unless that was a removal, there is only the one
-// before it: any earlier went when that one's own change was collected.
+// Superseded calls fn for each version that no snapshot at or above ts can see or
+// rest on, given that k changed at ts. Unless that was a removal, it stops at the first
+// whole one: any earlier went when that one's own change was collected.
 func (r *Reader) Superseded(k keys.Key, ts workspace.Timestamp, fn func(Version)) error {
 	changed, err := r.Get(k, ts)
-	if err != nil || changed.At != ts {
+	if err != nil || changed.At != ts || changed.Partial {
 		return err
 	}
 	if !changed.Exists() {
 		fn(changed)
 	}
-	for r.it.Next() {
-		older, err := current(r.it)
-		if err != nil {
+	for {
+		older, err := r.previous()
+		if err != nil || older.Version == nil {
 			return err
 		}
-		if fn(older); changed.Exists() {
-			break
+		if fn(older); changed.Exists() && !older.Partial {
+			return nil
 		}
 	}
-	return r.it.Error()
 }

@@ -112,7 +112,7 @@ func (v *validation) fromGuards(guards []*statepb.Guard) error {
 	for _, g := range guards {
 		var err error
 		if g.Below {
-			err = v.newest(g.Span().Clip(v.span), v.until, func(it *pebble.Iterator, key []byte) (bool, error) {
+			err = v.newest(g.Span().Clip(v.span), v.until, nil, func(it *pebble.Iterator, key []byte) (bool, error) {
 				if _, at := keys.ParseVersion(it.Key()); uint64(at) <= g.Since {
 					return true, nil
 				}
@@ -140,28 +140,25 @@ func (v *validation) judge(g *statepb.Guard, k keys.Key) error {
 }
 
 // Breaks finds the first change to k that breaks g, at or below until.
-// This is the one place that says what conflicts.
+// Apart from swaps, this is the one place that says what conflicts.
 func (r *Reader) Breaks(g *statepb.Guard, k keys.Key, until workspace.Timestamp) (c workspace.Conflict, broken bool, err error) {
 	why := workspace.Dependency(g.Why)
 	after, err := r.Get(k, until)
 	for err == nil && uint64(after.At) > g.Since {
-		var before Version
-		if r.it.Next() {
-			before, err = current(r.it)
-		} else {
-			err = r.it.Error()
+		if after.FileSince != 0 && (g.NamesOnly() || why == workspace.Appended) {
+			after, err = r.Get(k, workspace.Timestamp(after.FileSince)) // past all the edits of a hot file
+			continue
 		}
+		var before Version
+		before, err = r.previous()
 		effect := effectOf(before, after)
 		switch {
 		case effect == "":
 		case g.NamesOnly() && before.GetKind() == after.Kind:
 		case why == workspace.MadeIn && effect == workspace.Created && after.Kind == api.Kind_DIR:
+		case why == workspace.Appended && after.Kind == api.Kind_FILE:
 		default:
-			c = workspace.Conflict{
-				Path: k.Path(), Effect: effect, By: statepb.TxnID(after.Txn), At: after.At,
-				Why: why, Via: workspace.Path(g.Path),
-			}
-			broken = true
+			c, broken = conflict(g, k, effect, after), true
 		}
 		after = before
 	}
@@ -169,6 +166,13 @@ func (r *Reader) Breaks(g *statepb.Guard, k keys.Key, until workspace.Timestamp)
 		c.Why = workspace.Absent
 	}
 	return c, broken && err == nil, err
+}
+
+func conflict(g *statepb.Guard, k keys.Key, effect workspace.Effect, v Version) workspace.Conflict {
+	return workspace.Conflict{
+		Path: k.Path(), Effect: effect, By: statepb.TxnID(v.Txn), At: v.At,
+		Why: workspace.Dependency(g.Why), Via: workspace.Path(g.Path),
+	}
 }
 
 // effectOf is what a version did to the one before it, or empty if it did nothing.

@@ -15,8 +15,7 @@ import (
 type Intent struct {
 	Key     keys.Key
 	Attempt *statepb.Attempt
-	shared  bool
-	edit    bool
+	write   *statepb.Write
 }
 
 // A part is one applied Prepare, named by its log index.
@@ -46,7 +45,7 @@ func (in intents) edit() intents {
 func (in *intents) add(p part) {
 	in.parts = append(in.parts, p)
 	for _, w := range p.Writes {
-		in.byKey.ReplaceOrInsert(Intent{keys.Key(w.Key), p.Attempt, w.Version.Shared, w.Edit})
+		in.byKey.ReplaceOrInsert(Intent{keys.Key(w.Key), p.Attempt, w})
 	}
 }
 
@@ -86,12 +85,22 @@ func (o *Obstacles) add(i Intent) {
 func (v *View) Quiet() bool { return len(v.intents.parts) == 0 }
 
 // Hiding adds the intents that might change what span holds in the snapshot at ts.
-func (v *View) Hiding(found *Obstacles, span keys.Span, ts workspace.Timestamp, namesOnly bool) {
+// It reports whether there are any that might change it later.
+func (v *View) Hiding(found *Obstacles, span keys.Span, ts workspace.Timestamp, matters func(*statepb.Write) bool) (coming bool) {
 	v.intents.each(span, func(i Intent) {
-		if workspace.Timestamp(i.Attempt.Bound) < ts && (!namesOnly || !i.edit) {
-			found.add(i)
+		if matters(i.write) {
+			if coming = true; workspace.Timestamp(i.Attempt.Bound) < ts {
+				found.add(i)
+			}
 		}
 	})
+	return coming
+}
+
+// Settled is the highest timestamp, up to limit, at or below which no intent in span can land.
+func (v *View) Settled(span keys.Span, limit workspace.Timestamp) workspace.Timestamp {
+	v.intents.each(span, func(i Intent) { limit = min(limit, workspace.Timestamp(i.Attempt.Bound)) })
+	return limit
 }
 
 // Blocking finds the intents of other attempts that p must wait for.
@@ -101,7 +110,7 @@ func (v *View) Blocking(p *statepb.Prepare) (found Obstacles) {
 	}
 	for _, w := range p.GetWrites() {
 		v.intents.each(keys.Key(w.Key).Only(), func(i Intent) {
-			if i.Attempt.Id != p.Attempt.GetId() && (!i.shared || !w.Version.GetShared()) {
+			if i.Attempt.Id != p.Attempt.GetId() && !i.write.Shares(w) {
 				found.add(i)
 			}
 		})

@@ -8,10 +8,14 @@ import (
 // weight is about what a version takes up, before compression.
 func weight(k keys.Key, v *statepb.Version) int64 {
 	const overhead, perChunk = 100, 40
-	if v.Chunked {
-		return int64(overhead + 2*len(k) + perChunk*int(v.Size>>20))
+	record := overhead + 2*len(k) + v.Patches.SizeVT()
+	switch {
+	case v.Partial:
+		return int64(record)
+	case v.Chunked:
+		return int64(record + perChunk*int(v.Size>>20))
 	}
-	return int64(overhead + 2*len(k) + int(v.Size))
+	return int64(record + int(v.Size))
 }
 
 // Measure is the shard's size, and where a split would halve it. It reads the

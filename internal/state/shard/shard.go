@@ -139,6 +139,8 @@ func (s *step) run(encoded []byte) (*statepb.Result, error) {
 		return s.prepare(op.Prepare)
 	case *statepb.Command_Resolve:
 		return s.resolve(op.Resolve)
+	case *statepb.Command_Fold:
+		return s.fold(op.Fold)
 	case *statepb.Command_Amend:
 		return s.amend(op.Amend)
 	case *statepb.Command_PutChunk:

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kestrel-works/mews/api"
@@ -11,7 +12,8 @@ import (
 )
 
 // prepare lays an intent for every write, or for none. From here until they
-// are resolved nobody else can change those keys, so they need no validation.
+// are resolved nobody else can change those keys, so they need no validation. The
+// exception is patches, which share a key if they cannot affect each other.
 //
 // It may arrive after its attempt has been aborted. That is harmless: only the
 // outcome record can make an intent count.
@@ -28,7 +30,7 @@ func (s *step) prepare(p *statepb.Prepare) (*statepb.Result, error) {
 	if len(p.Writes) == 0 {
 		return &statepb.Result{}, nil
 	}
-	if conflicts, err := s.overwritten(p.Writes); err != nil || len(conflicts) > 0 {
+	if conflicts, err := s.follow(p.Writes); err != nil || len(conflicts) > 0 {
 		return &statepb.Result{Conflicts: api.FromConflicts(conflicts)}, err
 	}
 
@@ -60,7 +62,7 @@ func (s *step) admitPrepare(p *statepb.Prepare) error {
 	}
 	for _, w := range p.Writes {
 		k := keys.Key(w.Key)
-		if w.Version == nil || !s.span.Contains(k) || !k.IsEntry() {
+		if w.Version == nil || !s.span.Contains(k) || !k.IsEntry() || w.Version.Partial != (w.Version.Patches != nil) {
 			return malformed("write")
 		}
 		oldest = min(oldest, workspace.Timestamp(w.Since))
@@ -68,8 +70,8 @@ func (s *step) admitPrepare(p *statepb.Prepare) error {
 	return s.next.admits(s.span, oldest)
 }
 
-// overwritten finds the writes whose keys have changed since their snapshots.
-func (s *step) overwritten(writes []*statepb.Write) (conflicts []workspace.Conflict, err error) {
+// follow fits each write on to its key's latest version, and finds those whose keys have changed under them.
+func (s *step) follow(writes []*statepb.Write) (conflicts []workspace.Conflict, err error) {
 	r, err := mvcc.Open(s.db, s.id)
 	if err != nil {
 		return nil, err
@@ -77,18 +79,72 @@ func (s *step) overwritten(writes []*statepb.Write) (conflicts []workspace.Confl
 	defer r.Close()
 	for _, w := range writes {
 		k := keys.Key(w.Key)
-		guard := statepb.Guard{Path: []byte(k.Path()), Why: string(workspace.Wrote), Since: w.Since}
-		if w.Version.Shared {
-			guard.Why = string(workspace.MadeIn)
+		latest, err := r.Get(k, mvcc.Latest)
+		if err == nil {
+			err = inherit(w, latest)
 		}
-		conflict, broken, err := r.Breaks(&guard, k, mvcc.Latest)
 		if err != nil {
 			return nil, err
-		} else if broken {
-			conflicts = append(conflicts, conflict)
+		}
+		if guard := guardOf(w); uint64(latest.At) > w.Since && guard != nil {
+			if conflict, broken, err := r.Breaks(guard, k, mvcc.Latest); err != nil {
+				return nil, err
+			} else if broken {
+				conflicts = append(conflicts, conflict)
+			}
 		}
 	}
 	return conflicts, nil
+}
+
+// guardOf is nil for swaps, which are judged by the file's content when the commit is validated.
+func guardOf(w *statepb.Write) *statepb.Guard {
+	why := workspace.Wrote
+	switch v := w.Version; {
+	case v.Shared:
+		why = workspace.MadeIn
+	case v.Patches.Appends():
+		why = workspace.Appended
+	case v.Partial:
+		return nil
+	}
+	return &statepb.Guard{Path: []byte(keys.Key(w.Key).Path()), Why: string(why), Since: w.Since}
+}
+
+func inherit(w *statepb.Write, latest mvcc.Version) error {
+	v, size := w.Version, 0
+	if v.Kind == api.Kind_FILE && latest.GetKind() == api.Kind_FILE {
+		v.FileSince, size = cmp.Or(latest.FileSince, uint64(latest.At)), int(latest.Size)
+		v.Executable = v.Executable || v.Partial && latest.Executable
+	}
+	if v.Partial {
+		if v.Size = uint64(max(size+v.Patches.Growth(), 0)); v.Size > workspace.MaxFileBytes {
+			return workspace.Errorf(workspace.TooLarge, "the file would be over the limit of %d bytes", workspace.MaxFileBytes).At(keys.Key(w.Key).Path())
+		}
+	}
+	return nil
+}
+
+// fold makes a partial version whole. One at or below the floor is left, because
+// collection has passed it, and would never come back for what it rests on.
+func (s *step) fold(f *statepb.Fold) (*statepb.Result, error) {
+	k, at := keys.Key(f.Key), workspace.Timestamp(f.At)
+	if !s.span.Contains(k) || !k.IsEntry() || f.Body == 0 || at == 0 {
+		return nil, malformed("fold")
+	}
+	if err := s.next.admits(s.span, min(at-1, workspace.Timestamp(f.Touched))); err != nil {
+		return nil, err
+	}
+	v := new(statepb.Version)
+	if _, err := statepb.Load(s.db, keys.Version(k, at), v); err != nil || !v.Partial {
+		return &statepb.Result{}, err
+	}
+	hash := f.Content.Hash()
+	v.Partial, v.Size, v.Hash = false, f.Content.Len(), hash[:]
+	v.Body, v.Chunked = f.Body, len(f.Content.GetChunks()) > 0
+	statepb.Store(s.batch, v.BodyKey(k), f.Content)
+	statepb.Store(s.batch, keys.Version(k, at), v)
+	return &statepb.Result{}, nil
 }
 
 // resolve carries out an attempt's fate on all its intents in this shard.

@@ -122,6 +122,20 @@ func (g *Guard) Span() keys.Span {
 // NamesOnly reports whether edits leave g unbroken.
 func (g *Guard) NamesOnly() bool { return g.Below && g.Why != string(workspace.TookTree) }
 
+// Minds reports whether w could break g.
+func (g *Guard) Minds(w *Write) bool {
+	if g.Patches != nil {
+		return !w.Version.Partial || !w.Version.Patches.Independent(g.Patches)
+	}
+	return !w.Edit || !g.NamesOnly() && g.Why != string(workspace.Appended)
+}
+
+// Shares reports whether two writes to one key may have intents at the same time.
+func (w *Write) Shares(other *Write) bool {
+	a, b := w.GetVersion(), other.GetVersion()
+	return a.GetShared() && b.GetShared() || a.GetPartial() && b.GetPartial() && a.Patches.Independent(b.Patches)
+}
+
 // Since is the part of m that changed after a version.
 func (m *Map) Since(version uint64) *Map {
 	delta := &Map{Version: m.Version, Settings: m.Settings}

@@ -94,6 +94,7 @@ type Command struct {
 	//	*Command_Publish
 	//	*Command_Collect
 	//	*Command_DropChunks
+	//	*Command_Fold
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -233,6 +234,15 @@ func (x *Command) GetDropChunks() *DropChunks {
 	return nil
 }
 
+func (x *Command) GetFold() *Fold {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Fold); ok {
+			return x.Fold
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -277,6 +287,10 @@ type Command_DropChunks struct {
 	DropChunks *DropChunks `protobuf:"bytes,11,opt,name=drop_chunks,json=dropChunks,proto3,oneof"`
 }
 
+type Command_Fold struct {
+	Fold *Fold `protobuf:"bytes,12,opt,name=fold,proto3,oneof"`
+}
+
 func (*Command_Prepare) isCommand_Op() {}
 
 func (*Command_Resolve) isCommand_Op() {}
@@ -296,6 +310,8 @@ func (*Command_Publish) isCommand_Op() {}
 func (*Command_Collect) isCommand_Op() {}
 
 func (*Command_DropChunks) isCommand_Op() {}
+
+func (*Command_Fold) isCommand_Op() {}
 
 // A Result has the fields that belong to its command.
 type Result struct {
@@ -466,7 +482,13 @@ type Version struct {
 	// A directory made as a missing parent. It changes nothing if one is already there.
 	Shared bool `protobuf:"varint,8,opt,name=shared,proto3" json:"shared,omitempty"`
 	// A tombstone left by a rename.
-	Moved         bool `protobuf:"varint,9,opt,name=moved,proto3" json:"moved,omitempty"`
+	Moved bool `protobuf:"varint,9,opt,name=moved,proto3" json:"moved,omitempty"`
+	// What the commit did to the version before, if it appended or swapped.
+	Patches *api.Patches `protobuf:"bytes,10,opt,name=patches,proto3" json:"patches,omitempty"`
+	// The version is only its patches: it has no hash and no body, and its size is a guess.
+	Partial bool `protobuf:"varint,11,opt,name=partial,proto3" json:"partial,omitempty"`
+	// An earlier version from which the entry has been a file without a break, if any.
+	FileSince     uint64 `protobuf:"varint,12,opt,name=file_since,json=fileSince,proto3" json:"file_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +586,106 @@ func (x *Version) GetMoved() bool {
 	return false
 }
 
+func (x *Version) GetPatches() *api.Patches {
+	if x != nil {
+		return x.Patches
+	}
+	return nil
+}
+
+func (x *Version) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *Version) GetFileSince() uint64 {
+	if x != nil {
+		return x.FileSince
+	}
+	return 0
+}
+
+// Fold gives a partial version its whole content, which changes nothing that a reader sees.
+type Fold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	At    uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	// The name for the body, as an attempt would be.
+	Body    uint64       `protobuf:"fixed64,3,opt,name=body,proto3" json:"body,omitempty"`
+	Content *api.Content `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`
+	// As in Prepare.
+	Touched       uint64 `protobuf:"varint,5,opt,name=touched,proto3" json:"touched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fold) Reset() {
+	*x = Fold{}
+	mi := &file_internal_state_statepb_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fold) ProtoMessage() {}
+
+func (x *Fold) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_state_statepb_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fold.ProtoReflect.Descriptor instead.
+func (*Fold) Descriptor() ([]byte, []int) {
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Fold) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Fold) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Fold) GetBody() uint64 {
+	if x != nil {
+		return x.Body
+	}
+	return 0
+}
+
+func (x *Fold) GetContent() *api.Content {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *Fold) GetTouched() uint64 {
+	if x != nil {
+		return x.Touched
+	}
+	return 0
+}
+
 // An Attempt is one coordinator's try at committing a transaction.
 type Attempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -577,7 +699,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +711,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +724,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attempt) GetTxn() []byte {
@@ -642,7 +764,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +776,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +789,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Write) GetKey() []byte {
@@ -719,7 +841,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +853,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +866,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Prepare) GetAttempt() *Attempt {
@@ -779,7 +901,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +913,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +926,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Resolve) GetAttempt() uint64 {
@@ -831,7 +953,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +965,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +978,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Changes) GetKeys() [][]byte {
@@ -873,15 +995,18 @@ type Guard struct {
 	// A workspace.Dependency.
 	Why string `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
 	// It guards what lies under the path, and not the path's own entry.
-	Below         bool   `protobuf:"varint,3,opt,name=below,proto3" json:"below,omitempty"`
-	Since         uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	Below bool   `protobuf:"varint,3,opt,name=below,proto3" json:"below,omitempty"`
+	Since uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	// For swaps: the patches that must apply, and how far back to look for whom to blame if they do not.
+	Patches       *api.Patches `protobuf:"bytes,5,opt,name=patches,proto3" json:"patches,omitempty"`
+	BlameSince    uint64       `protobuf:"varint,6,opt,name=blame_since,json=blameSince,proto3" json:"blame_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1018,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1031,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Guard) GetPath() []byte {
@@ -937,6 +1062,20 @@ func (x *Guard) GetSince() uint64 {
 	return 0
 }
 
+func (x *Guard) GetPatches() *api.Patches {
+	if x != nil {
+		return x.Patches
+	}
+	return nil
+}
+
+func (x *Guard) GetBlameSince() uint64 {
+	if x != nil {
+		return x.BlameSince
+	}
+	return 0
+}
+
 // An Outcome record is the one place where a transaction is decided.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -953,7 +1092,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1104,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1117,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Outcome) GetState() api.Outcome_State {
@@ -1027,7 +1166,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1178,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1191,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Standing) GetAttempt() uint64 {
@@ -1116,7 +1255,7 @@ type Amend struct {
 
 func (x *Amend) Reset() {
 	*x = Amend{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1267,7 @@ func (x *Amend) String() string {
 func (*Amend) ProtoMessage() {}
 
 func (x *Amend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1280,7 @@ func (x *Amend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amend.ProtoReflect.Descriptor instead.
 func (*Amend) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Amend) GetTxn() []byte {
@@ -1258,7 +1397,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1409,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1422,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Decide) GetAttempt() uint64 {
@@ -1325,7 +1464,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1476,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1489,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Push) GetAbove() uint64 {
@@ -1378,7 +1517,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1529,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1542,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fence) GetBeats() uint64 {
@@ -1431,7 +1570,7 @@ type PutChunk struct {
 
 func (x *PutChunk) Reset() {
 	*x = PutChunk{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1582,7 @@ func (x *PutChunk) String() string {
 func (*PutChunk) ProtoMessage() {}
 
 func (x *PutChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1595,7 @@ func (x *PutChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutChunk.ProtoReflect.Descriptor instead.
 func (*PutChunk) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PutChunk) GetHash() []byte {
@@ -1490,7 +1629,7 @@ type Touch struct {
 
 func (x *Touch) Reset() {
 	*x = Touch{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1641,7 @@ func (x *Touch) String() string {
 func (*Touch) ProtoMessage() {}
 
 func (x *Touch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1654,7 @@ func (x *Touch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Touch.ProtoReflect.Descriptor instead.
 func (*Touch) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Touch) GetHashes() [][]byte {
@@ -1543,7 +1682,7 @@ type DropChunks struct {
 
 func (x *DropChunks) Reset() {
 	*x = DropChunks{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1694,7 @@ func (x *DropChunks) String() string {
 func (*DropChunks) ProtoMessage() {}
 
 func (x *DropChunks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1707,7 @@ func (x *DropChunks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropChunks.ProtoReflect.Descriptor instead.
 func (*DropChunks) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DropChunks) GetHashes() [][]byte {
@@ -1595,7 +1734,7 @@ type ChunkRecord struct {
 
 func (x *ChunkRecord) Reset() {
 	*x = ChunkRecord{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[20]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1746,7 @@ func (x *ChunkRecord) String() string {
 func (*ChunkRecord) ProtoMessage() {}
 
 func (x *ChunkRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[20]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1759,7 @@ func (x *ChunkRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRecord.ProtoReflect.Descriptor instead.
 func (*ChunkRecord) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChunkRecord) GetSize() uint32 {
@@ -1648,7 +1787,7 @@ type RaiseCeiling struct {
 
 func (x *RaiseCeiling) Reset() {
 	*x = RaiseCeiling{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[21]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1799,7 @@ func (x *RaiseCeiling) String() string {
 func (*RaiseCeiling) ProtoMessage() {}
 
 func (x *RaiseCeiling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[21]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1812,7 @@ func (x *RaiseCeiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseCeiling.ProtoReflect.Descriptor instead.
 func (*RaiseCeiling) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RaiseCeiling) GetFrom() uint64 {
@@ -1709,7 +1848,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[22]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1860,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[22]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1873,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Member) GetId() uint32 {
@@ -1806,7 +1945,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[23]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1957,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[23]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1970,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Descriptor) GetId() uint64 {
@@ -1896,7 +2035,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[24]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2047,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[24]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2060,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Map) GetVersion() uint64 {
@@ -1964,7 +2103,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[25]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2115,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[25]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2128,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Mark) GetAt() uint64 {
@@ -2014,7 +2153,7 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"mews.state\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xa8\x04\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xd0\x04\n" +
 	"\aCommand\x12$\n" +
 	"\x04span\x18\x01 \x01(\v2\x10.mews.state.SpanR\x04span\x12/\n" +
 	"\aprepare\x18\x02 \x01(\v2\x13.mews.state.PrepareH\x00R\aprepare\x12/\n" +
@@ -2028,7 +2167,8 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\acollect\x18\n" +
 	" \x01(\v2\x13.mews.state.CollectH\x00R\acollect\x129\n" +
 	"\vdrop_chunks\x18\v \x01(\v2\x16.mews.state.DropChunksH\x00R\n" +
-	"dropChunksB\x04\n" +
+	"dropChunks\x12&\n" +
+	"\x04fold\x18\f \x01(\v2\x10.mews.state.FoldH\x00R\x04foldB\x04\n" +
 	"\x02op\"\xf0\x01\n" +
 	"\x06Result\x12\x18\n" +
 	"\ablocked\x18\x01 \x01(\bR\ablocked\x12/\n" +
@@ -2040,7 +2180,7 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x04more\x18\a \x01(\bR\x04more\"7\n" +
 	"\aCollect\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x16\n" +
-	"\x06closed\x18\x02 \x01(\x04R\x06closed\"\xe2\x01\n" +
+	"\x06closed\x18\x02 \x01(\x04R\x06closed\"\xc7\x02\n" +
 	"\aVersion\x12!\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\r.mews.v1.KindR\x04kind\x12\x1e\n" +
 	"\n" +
@@ -2052,7 +2192,18 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x04body\x18\x06 \x01(\x06R\x04body\x12\x18\n" +
 	"\achunked\x18\a \x01(\bR\achunked\x12\x16\n" +
 	"\x06shared\x18\b \x01(\bR\x06shared\x12\x14\n" +
-	"\x05moved\x18\t \x01(\bR\x05moved\"A\n" +
+	"\x05moved\x18\t \x01(\bR\x05moved\x12*\n" +
+	"\apatches\x18\n" +
+	" \x01(\v2\x10.mews.v1.PatchesR\apatches\x12\x18\n" +
+	"\apartial\x18\v \x01(\bR\apartial\x12\x1d\n" +
+	"\n" +
+	"file_since\x18\f \x01(\x04R\tfileSince\"\x82\x01\n" +
+	"\x04Fold\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x12\n" +
+	"\x04body\x18\x03 \x01(\x06R\x04body\x12*\n" +
+	"\acontent\x18\x04 \x01(\v2\x10.mews.v1.ContentR\acontent\x12\x18\n" +
+	"\atouched\x18\x05 \x01(\x04R\atouched\"A\n" +
 	"\aAttempt\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -2071,12 +2222,15 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\"\x1d\n" +
 	"\aChanges\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"Y\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xa6\x01\n" +
 	"\x05Guard\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x14\n" +
 	"\x05below\x18\x03 \x01(\bR\x05below\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x04R\x05since\"\xb3\x01\n" +
+	"\x05since\x18\x04 \x01(\x04R\x05since\x12*\n" +
+	"\apatches\x18\x05 \x01(\v2\x10.mews.v1.PatchesR\apatches\x12\x1f\n" +
+	"\vblame_since\x18\x06 \x01(\x04R\n" +
+	"blameSince\"\xb3\x01\n" +
 	"\aOutcome\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.mews.v1.Outcome.StateR\x05state\x12.\n" +
 	"\bdecision\x18\x02 \x01(\v2\x12.mews.state.DecideR\bdecision\x12\x16\n" +
@@ -2166,73 +2320,80 @@ func file_internal_state_statepb_state_proto_rawDescGZIP() []byte {
 	return file_internal_state_statepb_state_proto_rawDescData
 }
 
-var file_internal_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_state_statepb_state_proto_goTypes = []any{
 	(*Span)(nil),           // 0: mews.state.Span
 	(*Command)(nil),        // 1: mews.state.Command
 	(*Result)(nil),         // 2: mews.state.Result
 	(*Collect)(nil),        // 3: mews.state.Collect
 	(*Version)(nil),        // 4: mews.state.Version
-	(*Attempt)(nil),        // 5: mews.state.Attempt
-	(*Write)(nil),          // 6: mews.state.Write
-	(*Prepare)(nil),        // 7: mews.state.Prepare
-	(*Resolve)(nil),        // 8: mews.state.Resolve
-	(*Changes)(nil),        // 9: mews.state.Changes
-	(*Guard)(nil),          // 10: mews.state.Guard
-	(*Outcome)(nil),        // 11: mews.state.Outcome
-	(*Standing)(nil),       // 12: mews.state.Standing
-	(*Amend)(nil),          // 13: mews.state.Amend
-	(*Decide)(nil),         // 14: mews.state.Decide
-	(*Push)(nil),           // 15: mews.state.Push
-	(*Fence)(nil),          // 16: mews.state.Fence
-	(*PutChunk)(nil),       // 17: mews.state.PutChunk
-	(*Touch)(nil),          // 18: mews.state.Touch
-	(*DropChunks)(nil),     // 19: mews.state.DropChunks
-	(*ChunkRecord)(nil),    // 20: mews.state.ChunkRecord
-	(*RaiseCeiling)(nil),   // 21: mews.state.RaiseCeiling
-	(*Member)(nil),         // 22: mews.state.Member
-	(*Descriptor)(nil),     // 23: mews.state.Descriptor
-	(*Map)(nil),            // 24: mews.state.Map
-	(*Mark)(nil),           // 25: mews.state.Mark
-	(*api.Conflict)(nil),   // 26: mews.v1.Conflict
-	(api.Kind)(0),          // 27: mews.v1.Kind
-	(api.Outcome_State)(0), // 28: mews.v1.Outcome.State
-	(*api.Settings)(nil),   // 29: mews.v1.Settings
+	(*Fold)(nil),           // 5: mews.state.Fold
+	(*Attempt)(nil),        // 6: mews.state.Attempt
+	(*Write)(nil),          // 7: mews.state.Write
+	(*Prepare)(nil),        // 8: mews.state.Prepare
+	(*Resolve)(nil),        // 9: mews.state.Resolve
+	(*Changes)(nil),        // 10: mews.state.Changes
+	(*Guard)(nil),          // 11: mews.state.Guard
+	(*Outcome)(nil),        // 12: mews.state.Outcome
+	(*Standing)(nil),       // 13: mews.state.Standing
+	(*Amend)(nil),          // 14: mews.state.Amend
+	(*Decide)(nil),         // 15: mews.state.Decide
+	(*Push)(nil),           // 16: mews.state.Push
+	(*Fence)(nil),          // 17: mews.state.Fence
+	(*PutChunk)(nil),       // 18: mews.state.PutChunk
+	(*Touch)(nil),          // 19: mews.state.Touch
+	(*DropChunks)(nil),     // 20: mews.state.DropChunks
+	(*ChunkRecord)(nil),    // 21: mews.state.ChunkRecord
+	(*RaiseCeiling)(nil),   // 22: mews.state.RaiseCeiling
+	(*Member)(nil),         // 23: mews.state.Member
+	(*Descriptor)(nil),     // 24: mews.state.Descriptor
+	(*Map)(nil),            // 25: mews.state.Map
+	(*Mark)(nil),           // 26: mews.state.Mark
+	(*api.Conflict)(nil),   // 27: mews.v1.Conflict
+	(api.Kind)(0),          // 28: mews.v1.Kind
+	(*api.Patches)(nil),    // 29: mews.v1.Patches
+	(*api.Content)(nil),    // 30: mews.v1.Content
+	(api.Outcome_State)(0), // 31: mews.v1.Outcome.State
+	(*api.Settings)(nil),   // 32: mews.v1.Settings
 }
 var file_internal_state_statepb_state_proto_depIdxs = []int32{
 	0,  // 0: mews.state.Command.span:type_name -> mews.state.Span
-	7,  // 1: mews.state.Command.prepare:type_name -> mews.state.Prepare
-	8,  // 2: mews.state.Command.resolve:type_name -> mews.state.Resolve
-	13, // 3: mews.state.Command.amend:type_name -> mews.state.Amend
-	17, // 4: mews.state.Command.put_chunk:type_name -> mews.state.PutChunk
-	18, // 5: mews.state.Command.touch:type_name -> mews.state.Touch
-	21, // 6: mews.state.Command.raise_ceiling:type_name -> mews.state.RaiseCeiling
-	22, // 7: mews.state.Command.enrol:type_name -> mews.state.Member
-	24, // 8: mews.state.Command.publish:type_name -> mews.state.Map
+	8,  // 1: mews.state.Command.prepare:type_name -> mews.state.Prepare
+	9,  // 2: mews.state.Command.resolve:type_name -> mews.state.Resolve
+	14, // 3: mews.state.Command.amend:type_name -> mews.state.Amend
+	18, // 4: mews.state.Command.put_chunk:type_name -> mews.state.PutChunk
+	19, // 5: mews.state.Command.touch:type_name -> mews.state.Touch
+	22, // 6: mews.state.Command.raise_ceiling:type_name -> mews.state.RaiseCeiling
+	23, // 7: mews.state.Command.enrol:type_name -> mews.state.Member
+	25, // 8: mews.state.Command.publish:type_name -> mews.state.Map
 	3,  // 9: mews.state.Command.collect:type_name -> mews.state.Collect
-	19, // 10: mews.state.Command.drop_chunks:type_name -> mews.state.DropChunks
-	26, // 11: mews.state.Result.conflicts:type_name -> mews.v1.Conflict
-	11, // 12: mews.state.Result.outcome:type_name -> mews.state.Outcome
-	22, // 13: mews.state.Result.member:type_name -> mews.state.Member
-	27, // 14: mews.state.Version.kind:type_name -> mews.v1.Kind
-	4,  // 15: mews.state.Write.version:type_name -> mews.state.Version
-	5,  // 16: mews.state.Prepare.attempt:type_name -> mews.state.Attempt
-	6,  // 17: mews.state.Prepare.writes:type_name -> mews.state.Write
-	28, // 18: mews.state.Outcome.state:type_name -> mews.v1.Outcome.State
-	14, // 19: mews.state.Outcome.decision:type_name -> mews.state.Decide
-	12, // 20: mews.state.Outcome.standings:type_name -> mews.state.Standing
-	14, // 21: mews.state.Amend.decide:type_name -> mews.state.Decide
-	15, // 22: mews.state.Amend.push:type_name -> mews.state.Push
-	16, // 23: mews.state.Amend.fence:type_name -> mews.state.Fence
-	0,  // 24: mews.state.Descriptor.span:type_name -> mews.state.Span
-	22, // 25: mews.state.Map.members:type_name -> mews.state.Member
-	23, // 26: mews.state.Map.shards:type_name -> mews.state.Descriptor
-	29, // 27: mews.state.Map.settings:type_name -> mews.v1.Settings
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	20, // 10: mews.state.Command.drop_chunks:type_name -> mews.state.DropChunks
+	5,  // 11: mews.state.Command.fold:type_name -> mews.state.Fold
+	27, // 12: mews.state.Result.conflicts:type_name -> mews.v1.Conflict
+	12, // 13: mews.state.Result.outcome:type_name -> mews.state.Outcome
+	23, // 14: mews.state.Result.member:type_name -> mews.state.Member
+	28, // 15: mews.state.Version.kind:type_name -> mews.v1.Kind
+	29, // 16: mews.state.Version.patches:type_name -> mews.v1.Patches
+	30, // 17: mews.state.Fold.content:type_name -> mews.v1.Content
+	4,  // 18: mews.state.Write.version:type_name -> mews.state.Version
+	6,  // 19: mews.state.Prepare.attempt:type_name -> mews.state.Attempt
+	7,  // 20: mews.state.Prepare.writes:type_name -> mews.state.Write
+	29, // 21: mews.state.Guard.patches:type_name -> mews.v1.Patches
+	31, // 22: mews.state.Outcome.state:type_name -> mews.v1.Outcome.State
+	15, // 23: mews.state.Outcome.decision:type_name -> mews.state.Decide
+	13, // 24: mews.state.Outcome.standings:type_name -> mews.state.Standing
+	15, // 25: mews.state.Amend.decide:type_name -> mews.state.Decide
+	16, // 26: mews.state.Amend.push:type_name -> mews.state.Push
+	17, // 27: mews.state.Amend.fence:type_name -> mews.state.Fence
+	0,  // 28: mews.state.Descriptor.span:type_name -> mews.state.Span
+	23, // 29: mews.state.Map.members:type_name -> mews.state.Member
+	24, // 30: mews.state.Map.shards:type_name -> mews.state.Descriptor
+	32, // 31: mews.state.Map.settings:type_name -> mews.v1.Settings
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_state_statepb_state_proto_init() }
@@ -2251,8 +2412,9 @@ func file_internal_state_statepb_state_proto_init() {
 		(*Command_Publish)(nil),
 		(*Command_Collect)(nil),
 		(*Command_DropChunks)(nil),
+		(*Command_Fold)(nil),
 	}
-	file_internal_state_statepb_state_proto_msgTypes[13].OneofWrappers = []any{
+	file_internal_state_statepb_state_proto_msgTypes[14].OneofWrappers = []any{
 		(*Amend_Decide)(nil),
 		(*Amend_Abort)(nil),
 		(*Amend_Push)(nil),
@@ -2265,7 +2427,7 @@ func file_internal_state_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_state_statepb_state_proto_rawDesc), len(file_internal_state_statepb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

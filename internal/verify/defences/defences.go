@@ -30,7 +30,7 @@ var defences = []defence{
 	},
 	{
 		name: "write-validation", file: "internal/state/shard/tree.go",
-		with:    "s.overwritten(p.Writes)",
+		with:    "s.follow(p.Writes)",
 		without: "s.overwritten(nil)",
 		guard:   simulation("missed-conflict|not-serializable"),
 	},

@@ -1,0 +1,135 @@
+package api
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// IsSwap reports whether p has old text. If not, it is an append.
+func (p *Patch) IsSwap() bool { return len(p.GetOld()) > 0 }
+
+// Swaps reports whether any of ps is a swap.
+func (ps *Patches) Swaps() bool { return slices.ContainsFunc(ps.GetList(), (*Patch).IsSwap) }
+
+// Appends reports whether any of ps is an append.
+func (ps *Patches) Appends() bool {
+	return slices.ContainsFunc(ps.GetList(), func(p *Patch) bool { return !p.IsSwap() })
+}
+
+// Growth is how many bytes ps adds to a file.
+func (ps *Patches) Growth() (n int) {
+	for _, p := range ps.GetList() {
+		n += len(p.GetNew()) - len(p.GetOld())
+	}
+	return n
+}
+
+// Check reports patches that are too many or too long for one commit.
+func (ps *Patches) Check() *workspace.Error {
+	size := 0
+	for _, p := range ps.GetList() {
+		size += len(p.GetOld()) + len(p.GetNew())
+	}
+	switch {
+	case len(ps.GetList()) == 0:
+		return workspace.Errorf(workspace.Invalid, "the list of patches is empty")
+	case len(ps.List) > workspace.MaxPatches:
+		return workspace.Errorf(workspace.TooLarge, "%d patches to one file are over the limit of %d; write the file instead", len(ps.List), workspace.MaxPatches)
+	case size > workspace.MaxPatchBytes:
+		return workspace.Errorf(workspace.TooLarge, "%d bytes of patches to one file are over the limit of %d; write the file instead", size, workspace.MaxPatchBytes)
+	}
+	return nil
+}
+
+// Apply returns data with the patches applied. It takes data over, even if it fails.
+func (ps *Patches) Apply(data []byte) ([]byte, error) {
+	for _, p := range ps.GetList() {
+		at := len(data)
+		if p.IsSwap() {
+			if at = bytes.Index(data, p.Old); at < 0 {
+				return nil, workspace.Errorf(workspace.NoMatch, "the text %.80q is not in the file; peek at it, and swap what is there", p.Old)
+			} else if bytes.Contains(data[at+1:], p.Old) {
+				return nil, workspace.Errorf(workspace.NoMatch, "the text %.80q is in the file more than once; give more of what is around it", p.Old)
+			}
+		}
+		data = slices.Replace(data, at, at+len(p.GetOld()), p.GetNew()...)
+	}
+	return data, nil
+}
+
+// Open readies c for patches: it returns content with the same bytes, whose data
+// the caller may change, and holds all that a swap, or else an append, can reach.
+func (c *Content) Open(forSwap bool, get func(*Chunk) ([]byte, error)) (*Content, error) {
+	kept := c.GetChunks()
+	if n := len(kept); forSwap {
+		kept = nil
+	} else if n > 0 && kept[n-1].Size < workspace.MaxChunkBytes {
+		kept = kept[:n-1] // so that a growing file is cut into whole chunks
+	}
+	opened := &Content{Chunks: slices.Clip(kept)}
+	for _, chunk := range c.GetChunks()[len(kept):] {
+		data, err := get(chunk)
+		if err != nil {
+			return nil, err
+		}
+		opened.Data = append(opened.Data, data...)
+	}
+	opened.Data = append(opened.Data, c.GetData()...)
+	return opened, nil
+}
+
+// CheckSwappable reports content that is too large to swap text in.
+func (c *Content) CheckSwappable() *workspace.Error {
+	if c.Len() > workspace.MaxSwapFileBytes {
+		return workspace.Errorf(workspace.TooLarge, "a file of %d bytes is over the limit of %d for a swap; write the file instead", c.Len(), workspace.MaxSwapFileBytes)
+	}
+	return nil
+}
+
+// Independent reports that neither ps nor qs can affect whether the other applies,
+// whatever the file holds and whichever comes first. It errs towards no.
+//
+// A patch can make or break an occurrence of some text only if the two share bytes
+// of the file. So it cannot if neither what it takes out nor what it puts in could
+// lie across that text. Two rows of a board pass, because each ends in its only newline.
+func (ps *Patches) Independent(qs *Patches) bool {
+	const mostPairs = 256
+	if !ps.Swaps() && !qs.Swaps() {
+		return true
+	}
+	return len(ps.GetList())*len(qs.GetList()) <= mostPairs && ps.safeFrom(qs) && qs.safeFrom(ps)
+}
+
+func (ps *Patches) safeFrom(qs *Patches) bool {
+	appended := false
+	for _, p := range ps.GetList() {
+		if !p.IsSwap() {
+			appended = true
+			continue
+		}
+		for _, q := range qs.GetList() {
+			// After our own append, the old text may span the place where theirs would go.
+			if appended || mayOverlap(p.Old, q.GetNew()) || q.IsSwap() && mayOverlap(p.Old, q.Old) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// mayOverlap reports whether a and b can share bytes of some file. Empty text can lie inside any.
+func mayOverlap(a, b []byte) bool {
+	const longestTried = 4 << 10 // the cost is quadratic
+	shorter := min(len(a), len(b))
+	if shorter > longestTried || bytes.Contains(a, b) || bytes.Contains(b, a) {
+		return true
+	}
+	for n := 1; n < shorter; n++ {
+		if a[0] == b[len(b)-n] && bytes.HasSuffix(b, a[:n]) || b[0] == a[len(a)-n] && bytes.HasSuffix(a, b[:n]) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,177 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Doomed returns a channel that is closed soon after another commit has made it certain that
+// this transaction cannot land. [Txn.Check] then says why. Conflicts that a retry carried over do
+// not count. A notice can be lost, so an open channel proves nothing: only Commit is sure.
+//
+// The first call starts listening, until the transaction or its context ends. Meanwhile a task
+// that keeps losing holds its reservations: see [Reserving].
+func (t *Txn) Doomed() <-chan struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ear == nil {
+		t.ear = &ear{doomed: make(chan struct{}), suspicion: make(chan struct{}, 1)}
+		t.ear.open, t.ear.cancel = context.WithCancel(t.ctx)
+		if t.draft.ended || t.aborted {
+			t.ear.close()
+		} else if len(t.draft.reads)+t.draft.len() > 0 {
+			t.ear.suspect()
+		}
+		go t.listen(t.ear)
+	}
+	return t.ear.doomed
+}
+
+// UntilDoomed returns the transaction's context, cancelled once it is [Txn.Doomed].
+// The cause is then a [*workspace.AbortError] with the conflicts.
+func (t *Txn) UntilDoomed() (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(t.ctx)
+	doomed := t.Doomed()
+	go func() {
+		select {
+		case <-doomed:
+			cancel(&workspace.AbortError{Txn: t.id, Reason: workspace.Conflicted, Conflicts: t.ear.conflicts})
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// An ear is a transaction's part in listening. The transaction's lock guards unsaid and said.
+// Its methods do nothing on nil.
+type ear struct {
+	open      context.Context
+	cancel    context.CancelFunc
+	suspicion chan struct{}
+
+	doomed    chan struct{}
+	conflicts []workspace.Conflict // set before doomed is closed
+
+	// unsaid is what the stream numbered said has yet to be told.
+	unsaid edit
+	said   int
+}
+
+// mostSaid is how many reads and changes a node is told of at once. It has room for fewer, and then has us poll.
+const mostSaid = 1 << 17
+
+// note is told each edit, before the draft is.
+func (e *ear) note(next edit, d *draft) {
+	switch {
+	case e == nil || e.open.Err() != nil:
+	case next.end:
+		e.close()
+	case len(e.unsaid.reads)+len(e.unsaid.set) < mostSaid:
+		for _, o := range next.reads {
+			if !d.reads[o] {
+				e.unsaid.reads = append(e.unsaid.reads, o)
+			}
+		}
+		e.unsaid.set = append(e.unsaid.set, next.set...)
+	}
+}
+
+func (e *ear) suspect() {
+	if e != nil {
+		select {
+		case e.suspicion <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (e *ear) close() {
+	if e != nil {
+		e.cancel()
+	}
+}
+
+// listen turns suspicions into checks.
+func (t *Txn) listen(e *ear) {
+	// A false alarm is rare, but a hot file could raise many.
+	const between, journalPoll = 250 * time.Millisecond, 200 * time.Millisecond
+	defer t.client.listenFor(t)()
+	defer e.close()
+	var poll <-chan time.Time
+	if t.journal != nil {
+		poll = time.Tick(journalPoll)
+	}
+	for {
+		select {
+		case <-e.open.Done():
+			return
+		case <-poll:
+			t.overhear()
+			continue
+		case <-e.suspicion:
+		}
+		conflicts, err := t.newConflicts(e.open)
+		if len(conflicts) > 0 {
+			e.conflicts = conflicts
+			close(e.doomed)
+			return
+		}
+		if workspace.KindOf(err) == workspace.Unavailable || workspace.KindOf(err) == workspace.Overloaded {
+			e.suspect()
+		}
+		_ = sleep(e.open, between+rand.N(between))
+	}
+}
+
+// overhear takes in what other processes have done. What they read may have been outdated already.
+func (t *Txn) overhear() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	before := t.draft.edits
+	if _ = t.synced(func() error { return nil }); t.draft.edits != before {
+		t.ear.suspect()
+	}
+}
+
+// newConflicts finds none while a commit is under way, which might be what has changed things.
+func (t *Txn) newConflicts(ctx context.Context) ([]workspace.Conflict, error) {
+	var req *api.CommitRequest
+	if err := t.locked(func() (err error) {
+		if t.draft.sends == 0 {
+			req, err = t.request("")
+		}
+		return err
+	}); err != nil || req == nil {
+		return nil, err
+	}
+	found, err := t.check(ctx, req)
+	return slices.DeleteFunc(found, func(c workspace.Conflict) bool {
+		return c.By == t.id || uint64(c.At) <= req.Snapshot // carried over
+	}), err
+}
+
+// interest is what a stream has yet to be told of the transaction, or nil.
+func (t *Txn) interest(stream int) *api.Interest {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	in := &api.Interest{Txn: t.id.String(), Snapshot: uint64(t.draft.snapshot)}
+	unsaid, first := t.ear.unsaid, t.ear.said != stream
+	if first {
+		unsaid = edit{reads: slices.Collect(maps.Keys(t.draft.reads)), set: slices.Collect(t.draft.under(workspace.Root))}
+	} else if len(unsaid.reads)+len(unsaid.set) == 0 {
+		return nil
+	}
+	if first && t.draft.task.reserves() {
+		in.ReserveAge, in.Ahead = uint64(t.draft.task.Age), mapped(t.ahead[:min(len(t.ahead), mostSaid)], observation.encode)
+	}
+	t.ear.unsaid, t.ear.said = edit{}, stream
+	in.Reads = mapped(unsaid.reads[:min(len(unsaid.reads), mostSaid)], observation.encode)
+	in.Changes = mapped(unsaid.set[:min(len(unsaid.set), mostSaid)], func(c *Change) *api.Change { return outline(c.encode()) })
+	return in
+}

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Append adds data to the end of whatever the file holds when the transaction commits,
+// and makes it if it is missing. It is not a read, so it conflicts only with the file's
+// removal. Past [workspace.MaxPatchBytes] to one file, it becomes a read and a write.
+func (t *Txn) Append(name string, data []byte) error {
+	return t.patch("append", name, &api.Patch{New: bytes.Clone(data)})
+}
+
+// Swap replaces text, which must be in the file exactly once when the transaction commits.
+// It is not a read, so changes elsewhere in the file do not conflict. If another commit has
+// taken the text the transaction aborts; if it was never there, Commit fails with NoMatch.
+func (t *Txn) Swap(name string, text, replacement []byte) error {
+	if len(text) == 0 {
+		return workspace.Errorf(workspace.Invalid, "the text to replace is empty; to add to a file, append").During("swap")
+	}
+	return t.patch("swap", name, &api.Patch{Old: bytes.Clone(text), New: bytes.Clone(replacement)})
+}
+
+func (t *Txn) patch(op, name string, patch *api.Patch) error {
+	p, err := parseName(op, name)
+	if err != nil {
+		return err
+	} else if p == workspace.Root {
+		return failed(op, p, errIsDir)
+	}
+	if err = t.stage(func(pl *plan) error { return pl.patch(p, patch) }); errors.Is(err, errOwnContent) {
+		err = t.rewrite(p, func(it *item) (bool, error) { return true, t.applyTo(it, &api.Patches{List: []*api.Patch{patch}}) })
+	}
+	return failed(op, p, err)
+}
+
+// readPatched is an ordinary read of the snapshot, with the patches applied.
+func (t *Txn) readPatched(c *Change, withContent bool) (item, error) {
+	it, err := t.readSnapshot(c.Path, true)
+	if err == nil || errors.Is(err, workspace.NotExist) {
+		err = t.applyTo(&it, c.Patches)
+	}
+	if !withContent {
+		it.content = nil
+	}
+	return it, err
+}
+
+// applyTo patches an item that was read with its content, or found absent.
+func (t *Txn) applyTo(it *item, patches *api.Patches) error {
+	if err := checkPatchable(kindOf(it.entry)); err != nil {
+		return err
+	}
+	if tooLarge := it.content.CheckSwappable(); patches.Swaps() && tooLarge != nil {
+		return tooLarge
+	}
+	content, err := it.content.Open(patches.Swaps(), func(chunk *api.Chunk) ([]byte, error) { return t.client.getChunk(t.ctx, chunk) })
+	if err != nil {
+		return err
+	}
+	if content.Data, err = patches.Apply(content.Data); err != nil {
+		return err
+	} else if content.Len() > workspace.MaxFileBytes {
+		return errFileTooLarge
+	}
+	*it = (&Change{Path: it.path, Op: Put, Kind: workspace.File, Content: content, Executable: it.entry.GetExecutable()}).item(true)
+	return nil
+}
+
+// Peek returns what a file holds after the newest commit.
+func (c *Client) Peek(ctx context.Context, name string) ([]byte, error) {
+	tx, err := c.Begin(ctx)
+	if err != nil {
+		return nil, failed("peek", workspace.Root, err)
+	}
+	data, err := tx.ReadFile(name)
+	return data, failed("peek", workspace.Root, err)
+}
+
+// Peek is [Client.Peek]: it shows neither the snapshot nor the staged changes, and can cause
+// no conflict. After a [Txn.Retry], it counts as reading again a file whose swap was in conflict.
+func (t *Txn) Peek(name string) ([]byte, error) {
+	p, err := parseName("peek", name)
+	if err != nil {
+		return nil, err
+	}
+	data, peekErr := t.client.Peek(t.ctx, name)
+	if peekErr != nil && !errors.Is(peekErr, workspace.NotExist) {
+		return nil, peekErr
+	}
+	if err := t.locked(func() error {
+		if !t.draft.onlyOverSwaps(p) || t.draft.sends > 0 {
+			return nil
+		}
+		e := t.draft.undoAt(p)
+		e.lift = []workspace.Path{p}
+		return t.record(e)
+	}); err != nil {
+		return nil, failed("peek", p, err)
+	}
+	return data, peekErr
+}

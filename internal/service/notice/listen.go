@@ -1,0 +1,140 @@
+package notice
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+const (
+	mostListeners  = 1 << 17
+	longestSilence = 3 // beats, after which a client is taken for dead
+)
+
+// A session is one client's stream. The relay's lock guards it.
+type session struct {
+	*Relay
+	listeners map[workspace.TxnID]*listener
+	untold    map[workspace.TxnID]bool
+	wake      chan struct{}
+	silent    atomic.Int32
+}
+
+// Listen serves a client's stream. When that breaks, its reservations are released.
+func (r *Relay) Listen(stream api.Mews_ListenServer) error {
+	s := &session{Relay: r, listeners: map[workspace.TxnID]*listener{}, untold: map[workspace.TxnID]bool{}, wake: make(chan struct{}, 1)}
+	defer s.close()
+	failed := make(chan error, 1)
+	go func() { failed <- s.receive(stream) }()
+	for beat := time.NewTicker(api.ListenBeat); ; {
+		select {
+		case <-s.wake:
+		case <-beat.C:
+			if s.silent.Add(1) > longestSilence {
+				return workspace.Errorf(workspace.Unavailable, "the stream was silent; send an empty request every %v", api.ListenBeat)
+			}
+		case err := <-failed:
+			return err
+		}
+		if err := stream.Send(s.takeUntold()); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) receive(stream api.Mews_ListenServer) error {
+	for {
+		request, err := stream.Recv()
+		s.silent.Store(0)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		for _, interest := range request.GetInterests() {
+			err = cmp.Or(err, s.note(interest))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) note(in *api.Interest) error {
+	txn, err := workspace.ParseTxnID(in.GetTxn())
+	if err != nil {
+		return err
+	}
+	var minded, ahead []concern
+	for _, o := range in.Reads {
+		minded = append(minded, concernsOfRead(o, workspace.Timestamp(cmp.Or(o.GetAt(), in.Snapshot)))...)
+	}
+	for _, c := range in.Changes {
+		minded = append(minded, concernsOfChange(c, workspace.Timestamp(cmp.Or(c.GetAt(), in.Snapshot)))...)
+	}
+	for _, o := range in.Ahead {
+		ahead = append(ahead, concernsOfRead(o, 0)...)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := s.listeners[txn]
+	switch {
+	case in.Forget || s.listeners == nil:
+		s.forget(l)
+		return nil
+	case l != nil:
+	case len(s.audience.listeners) >= mostListeners:
+		return workspace.Errorf(workspace.Overloaded, "the node has too many transactions listening; try another")
+	default:
+		l = &listener{txn: txn, tell: s.tell, age: in.ReserveAge}
+		s.listeners[txn], s.audience.listeners[l] = l, true
+		s.keepCalling()
+	}
+	s.audience.mind(l, minded)
+	l.reserve(minded)
+	l.reserve(ahead)
+	return nil
+}
+
+func (s *session) tell(txn workspace.TxnID) {
+	s.untold[txn] = true
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *session) takeUntold() *api.ListenResponse {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	response := new(api.ListenResponse)
+	for txn := range s.untold {
+		response.Txns = append(response.Txns, txn.String())
+	}
+	clear(s.untold)
+	return response
+}
+
+func (s *session) forget(l *listener) {
+	if l == nil {
+		return
+	}
+	delete(s.listeners, l.txn)
+	delete(s.audience.listeners, l)
+	if s.audience.concerns -= len(l.concerns); len(l.holds) > 0 {
+		s.releases = append(s.releases, &peerpb.Hold{Txn: l.txn[:], Release: true})
+	}
+}
+
+func (s *session) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.listeners {
+		s.forget(l)
+	}
+	s.listeners = nil
+}

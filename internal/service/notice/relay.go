@@ -1,0 +1,147 @@
+package notice
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+const (
+	// A commit would rather go on without the hub than wait longer than this for it.
+	hubPatience = 250 * time.Millisecond
+	// Past these, the rest of a commit's paths or a transaction's conflicts are not mentioned to the hub.
+	mostYielded, mostReported = 5000, 100
+	mostUnsent                = 1 << 20 // topics
+)
+
+// A Relay is one node's way to the hub. While it has anything to say or anyone
+// listening, it calls a few times a second. Otherwise it is silent.
+type Relay struct {
+	ctx    context.Context
+	router *router.Router
+
+	mu       sync.Mutex
+	calling  bool
+	unsent   []*peerpb.Landing
+	topics   int // in unsent
+	releases []*peerpb.Hold
+	audience audience
+}
+
+// NewRelay returns a relay that works until ctx ends.
+func NewRelay(ctx context.Context, r *router.Router) *Relay {
+	return &Relay{ctx: ctx, router: r, audience: audience{listeners: map[*listener]bool{}}}
+}
+
+// Announce passes on that a commit has landed.
+func (r *Relay) Announce(at workspace.Timestamp, edits []Edit) {
+	const mostPatchBytes = 2 << 10
+	landing := &peerpb.Landing{At: uint64(at), Patches: map[topic]*api.Patches{}}
+	touched := map[topic]bool{}
+	for _, e := range edits {
+		e.touches(func(t topic) { touched[t] = true })
+		if e.Patches != nil && e.Patches.SizeVT() <= mostPatchBytes && len(landing.Patches) < 16 {
+			landing.Patches[entry.of(e.Path)] = e.Patches
+		}
+	}
+	landing.Topics = slices.Collect(maps.Keys(touched))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(touched) > 0 && r.topics < mostUnsent {
+		r.unsent, r.topics = append(r.unsent, landing), r.topics+len(touched)
+		r.keepCalling()
+	}
+}
+
+// Yield returns an error of the kind Reserved if a commit should wait for an older task.
+func (r *Relay) Yield(ctx context.Context, txn workspace.TxnID, age workspace.Timestamp, edits []Edit) error {
+	if len(edits) == 0 {
+		return nil
+	}
+	y := &peerpb.Yield{Txn: txn[:], Age: uint64(age)}
+	for _, e := range edits[:min(len(edits), mostYielded)] {
+		if e.Renames {
+			y.Renamed = append(y.Renamed, []byte(e.Path))
+		} else {
+			y.Edited = append(y.Edited, []byte(e.Path))
+		}
+	}
+	response := r.ask(ctx, hubPatience, &peerpb.Request{Op: &peerpb.Request_Yield{Yield: y}})
+	if response.GetHolder() == nil {
+		return nil
+	}
+	return workspace.Errorf(workspace.Reserved, "it is reserved by %s, an older task that has lost to others before; commit again once that has ended",
+		statepb.TxnID(response.Holder)).At(workspace.Path(response.Held))
+}
+
+// Report says what doomed a transaction, and adds the hub's advice to the conflicts.
+func (r *Relay) Report(ctx context.Context, txn workspace.TxnID, open time.Duration, conflicts []workspace.Conflict) {
+	reported := conflicts[:min(len(conflicts), mostReported)]
+	response := r.ask(ctx, hubPatience, &peerpb.Request{Op: &peerpb.Request_Loss{
+		Loss: &peerpb.Loss{Txn: txn[:], OpenMs: uint64(max(open.Milliseconds(), 0)), Conflicts: api.FromConflicts(reported)},
+	}})
+	for i, advised := range response.GetConflicts() {
+		reported[i].Advice = advised.Advice
+	}
+}
+
+// ask returns nil if the hub does not answer.
+func (r *Relay) ask(ctx context.Context, patience time.Duration, request *peerpb.Request) *peerpb.Response {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	response, _ := r.router.Send(ctx, keys.System, request)
+	return response
+}
+
+// keepCalling needs the lock.
+func (r *Relay) keepCalling() {
+	if !r.calling {
+		r.calling = true
+		go r.call()
+	}
+}
+
+func (r *Relay) call() {
+	// However many nodes there are, the hub takes at most 2,000 of these calls a second.
+	pause := max(100*time.Millisecond, time.Duration(len(r.router.Directory.Members()))*time.Second/2000)
+	for e := r.nextExchange(); e != nil; e = r.nextExchange() {
+		b := r.ask(r.ctx, time.Second, &peerpb.Request{Op: &peerpb.Request_Exchange{Exchange: e}}).GetBulletin()
+		r.mu.Lock()
+		if b == nil && r.topics < mostUnsent {
+			r.unsent = append(e.Landings, r.unsent...)
+			for _, l := range e.Landings {
+				r.topics += len(l.Topics)
+			}
+		} else if b != nil && e.Cursor != nil {
+			r.audience.hear(b, time.Now())
+		}
+		r.mu.Unlock()
+		select {
+		case <-time.After(pause):
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+// nextExchange is nil if there is no reason to call.
+func (r *Relay) nextExchange() *peerpb.Exchange {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	e := &peerpb.Exchange{Landings: r.unsent, Holds: r.releases}
+	r.unsent, r.topics, r.releases = nil, 0, nil
+	r.audience.speak(e, time.Now())
+	if r.calling = len(e.Landings)+len(e.Holds) > 0 || e.Cursor != nil; !r.calling {
+		return nil
+	}
+	return e
+}

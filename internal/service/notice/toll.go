@@ -1,0 +1,130 @@
+package notice
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A toll is what one path has cost.
+type toll struct {
+	aborts       int
+	lost, waited time.Duration
+	why          workspace.Dependency
+}
+
+// tolls covers the last 30 to 60 minutes.
+type tolls struct {
+	now, before   map[workspace.Path]*toll
+	began, turned time.Time
+	counted       *lru.Cache[workspace.TxnID, struct{}] // a doomed transaction may be checked many times
+}
+
+func (t *tolls) age(now time.Time) {
+	const turn, remembered = 30 * time.Minute, 1 << 16
+	switch since := now.Sub(t.turned); {
+	case since > 2*turn:
+		t.now, t.before, t.began, t.turned = map[workspace.Path]*toll{}, nil, now, now
+		t.counted, _ = lru.New[workspace.TxnID, struct{}](remembered) // it fails only for a size below one
+	case since > turn:
+		t.now, t.before, t.began, t.turned = map[workspace.Path]*toll{}, t.now, t.turned, now
+	}
+}
+
+func (t *tolls) of(p workspace.Path) *toll {
+	const mostPaths = 20_000
+	if t.now[p] == nil {
+		if len(t.now) >= mostPaths {
+			for _, cheap := range costliest(t.now)[mostPaths/2:] {
+				delete(t.now, cheap)
+			}
+		}
+		t.now[p] = new(toll)
+	}
+	return t.now[p]
+}
+
+func costliest(tolls map[workspace.Path]*toll) []workspace.Path {
+	return slices.SortedFunc(maps.Keys(tolls), func(p, q workspace.Path) int {
+		return cmp.Or(cmp.Compare(tolls[q].lost+tolls[q].waited, tolls[p].lost+tolls[p].waited), cmp.Compare(p, q))
+	})
+}
+
+// loss shares a transaction's time among the paths that doomed it, and advises on those that will again.
+func (h *Hub) loss(l *peerpb.Loss) []*api.Conflict {
+	conflicts := api.ToConflicts(l.GetConflicts())
+	blamed := map[workspace.Path]workspace.Dependency{}
+	for i, c := range conflicts {
+		blamed[c.Via] = c.Why
+		if t := topicOf(c.Via, c.Why); h.heat.hot(t) && c.Why != workspace.Swapped && c.Why != workspace.Appended {
+			conflicts[i].Advice = advice(c.Why, true)
+		}
+	}
+	if counted, _ := h.tolls.counted.ContainsOrAdd(statepb.TxnID(l.GetTxn()), struct{}{}); !counted {
+		for p, why := range blamed {
+			t := h.tolls.of(p)
+			t.aborts, t.why = t.aborts+1, why
+			t.lost += time.Duration(l.OpenMs) * time.Millisecond / time.Duration(len(blamed))
+		}
+	}
+	return api.FromConflicts(conflicts)
+}
+
+func (h *Hub) hot(now time.Time) *api.HotResponse {
+	const shown = 100
+	all := map[workspace.Path]*toll{}
+	for _, period := range []map[workspace.Path]*toll{h.tolls.before, h.tolls.now} {
+		for p, t := range period {
+			sum := cmp.Or(all[p], new(toll))
+			all[p] = &toll{sum.aborts + t.aborts, sum.lost + t.lost, sum.waited + t.waited, cmp.Or(t.why, sum.why)}
+		}
+	}
+	response := &api.HotResponse{WindowMs: uint64(now.Sub(h.tolls.began).Milliseconds())}
+	for _, p := range costliest(all)[:min(len(all), shown)] {
+		t := all[p]
+		touched := topicOf(p, t.why)
+		response.Paths = append(response.Paths, &api.HotPath{
+			Path: api.Escape(p), Aborts: uint64(t.aborts), LostMs: uint64(t.lost.Milliseconds()), WaitedMs: uint64(t.waited.Milliseconds()),
+			Changes: uint32(h.heat.count(touched)), Why: string(t.why), Advice: advice(t.why, h.heat.hot(touched)),
+		})
+	}
+	return response
+}
+
+func topicOf(p workspace.Path, why workspace.Dependency) topic {
+	switch why {
+	case workspace.Listed:
+		return children.of(p)
+	case workspace.Walked:
+		return namesBelow.of(p)
+	case workspace.TookTree:
+		return allBelow.of(p)
+	}
+	return entry.of(p)
+}
+
+func advice(why workspace.Dependency, hot bool) string {
+	switch {
+	case why == "":
+		return "writers wait here for a long task that has read it; let that task read it later, or peek"
+	case why == workspace.Swapped:
+		return "agents race for the same text; peek just before the swap, and commit a claim by itself"
+	case why == workspace.Walked:
+		return "a walk cannot be reserved, and minds every name below; walk a smaller directory, or list only those needed"
+	case why == workspace.TookTree:
+		return "moving or removing a directory minds every change below; do it in a short transaction of its own"
+	case why == workspace.Listed && hot:
+		return "its names change too often to reserve; stat the names that matter instead of listing it"
+	case hot:
+		return "it changes too often to reserve; peek at it, change it with append or swap, or follow and read it last"
+	}
+	return "follow, so that it is read fresh; a task that keeps losing to it reserves it"
+}

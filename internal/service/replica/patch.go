@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/mvcc"
+	"github.com/kestrel-works/mews/internal/state/shard"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// trySwaps adds to the response if g's patches do not apply at until. The patches
+// that have yet to land there are independent of them, and need not be waited for.
+func (s *Server) trySwaps(ctx context.Context, reader *mvcc.Reader, g *statepb.Guard, until workspace.Timestamp, response *peerpb.Response) error {
+	k := keys.Entry(workspace.Path(g.Path))
+	misfit, err := s.misfit(ctx, reader, k, until, g.Patches)
+	if err != nil || misfit == nil {
+		return err
+	}
+	if misfit.Kind != workspace.TooLarge {
+		if conflict, found, err := reader.Blame(g, k, until); err != nil || found {
+			response.Conflicts = append(response.Conflicts, api.FromConflicts([]workspace.Conflict{conflict})...)
+			return err
+		}
+	}
+	response.Misfits = append(response.Misfits, api.FromError(misfit.At(k.Path())))
+	return nil
+}
+
+func (s *Server) misfit(ctx context.Context, reader *mvcc.Reader, k keys.Key, at workspace.Timestamp, patches *api.Patches) (*workspace.Error, error) {
+	var content *api.Content
+	v, err := reader.Get(k, at)
+	switch {
+	case err != nil:
+	case v.GetKind() == api.Kind_FILE:
+		content, err = s.assembler.content(ctx, reader, k, at)
+	case v.Exists():
+		return workspace.Errorf(workspace.NoMatch, "it is a %s, so it has no text to swap", workspace.Kind(v.Kind)), nil
+	}
+	if tooLarge := content.CheckSwappable(); err != nil || tooLarge != nil {
+		return tooLarge, err
+	}
+	if content, err = s.assembler.open(ctx, content, true); err != nil {
+		return nil, err
+	}
+	_, err = patches.Apply(content.Data)
+	misfit, _ := errors.AsType[*workspace.Error](err)
+	return misfit, nil
+}
+
+// A line is the prepares with patches that a leader has taken in and not yet answered.
+// Each lets the older ones go first that it could not share a file with. Without it,
+// a stream of small patches could keep out for ever one that needs the file to itself.
+type line struct {
+	mu      sync.Mutex
+	waiting []*place
+}
+
+type place struct {
+	attempt *statepb.Attempt
+	patched map[string]*statepb.Write
+	left    chan struct{}
+}
+
+// join returns once it is p's turn. Waiting only for its elders, it closes no circle.
+func (l *line) join(ctx context.Context, p *statepb.Prepare) (leave func(), err error) {
+	mine := &place{attempt: p.GetAttempt()}
+	for _, w := range p.GetWrites() {
+		if w.GetVersion().GetPartial() && mine.attempt != nil {
+			if mine.patched == nil {
+				mine.patched, mine.left = map[string]*statepb.Write{}, make(chan struct{})
+			}
+			mine.patched[string(w.Key)] = w
+		}
+	}
+	if mine.patched == nil {
+		return func() {}, nil
+	}
+	l.mu.Lock()
+	ahead := slices.Clone(l.waiting)
+	l.waiting = append(l.waiting, mine)
+	l.mu.Unlock()
+	leave = func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.waiting = slices.DeleteFunc(l.waiting, func(other *place) bool { return other == mine })
+		close(mine.left)
+	}
+	for _, other := range ahead {
+		if other.attempt.SeniorTo(mine.attempt) && other.clashes(mine) {
+			select {
+			case <-other.left:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return leave, ctx.Err()
+}
+
+func (p *place) clashes(q *place) bool {
+	for k, w := range p.patched {
+		if other := q.patched[k]; other != nil && !w.Shares(other) {
+			return true
+		}
+	}
+	return false
+}
+
+// A chain is folded once it has so many patches, or bytes of them, that they
+// weigh a fair part of what folding would write again.
+const (
+	leastFolded     = 64
+	bytesPerPatch   = 1 << 10
+	mostPatchBytes  = 1 << 20
+	checkOneInEvery = 16
+)
+
+// tendChains looks, now and then, at the files that p has patched.
+func (s *Server) tendChains(r replica, p *statepb.Prepare) {
+	for _, w := range p.GetWrites() {
+		if !w.GetVersion().GetPartial() || rand.IntN(checkOneInEvery) > w.Version.Patches.SizeVT()*checkOneInEvery/mostPatchBytes {
+			continue
+		}
+		k := keys.Key(w.Key)
+		if _, busy := s.folding.LoadOrStore(k, true); busy {
+			continue
+		}
+		go func() {
+			defer s.folding.Delete(k)
+			if !s.open.TryRLock() {
+				return
+			}
+			defer s.open.RUnlock()
+			if err := s.fold(r, k); err != nil {
+				s.log.Debug("not folded this time", "path", k.Path(), "err", err)
+			}
+		}()
+	}
+}
+
+func (s *Server) fold(r replica, k keys.Key) error {
+	ctx, cancel := context.WithTimeout(s.settler.ctx, settleTimeout)
+	defer cancel()
+	now := s.clock.Known()
+	// Just below all that is on its way, there is nobody to wait for or to push.
+	at := r.View().Settled(k.Only(), now)
+	reader, err := s.read(ctx, r, reading{k.Only(), at, claim{at: at}, func(v *shard.View, found *shard.Obstacles) {
+		v.Hiding(found, k.Only(), at, func(*statepb.Write) bool { return true })
+	}})
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	chain, err := reader.Chain(k, at)
+	if err != nil || !worthFolding(chain) {
+		return err
+	}
+	content, err := s.assembler.content(ctx, reader, k, at)
+	if err == nil {
+		content, err = s.router.Spill(ctx, content, now)
+	}
+	if err == nil {
+		_, err = s.router.Command(ctx, k.Only(), &statepb.Command{Op: &statepb.Command_Fold{Fold: &statepb.Fold{
+			Key: []byte(k), At: uint64(chain.Patches[len(chain.Patches)-1].At), Body: rand.Uint64() | 1, Content: content, Touched: uint64(now),
+		}}})
+	}
+	return err
+}
+
+func worthFolding(c mvcc.Chain) bool {
+	rewritten, patchBytes := c.Content.Len(), 0
+	if !c.Swaps() {
+		rewritten %= workspace.MaxChunkBytes
+	}
+	for _, v := range c.Patches {
+		patchBytes += v.Patches.SizeVT()
+	}
+	return len(c.Patches) >= max(leastFolded, int(rewritten/bytesPerPatch)) || patchBytes >= mostPatchBytes
+}
