@@ -180,11 +180,6 @@ func (g *Gateway) Hot(ctx context.Context, r *api.HotRequest) (*api.HotResponse,
 	return response.GetHot(), err
 }
 
-// Watch implements api.MewsServer.
-func (g *Gateway) Watch(context.Context, *api.WatchRequest) (*api.WatchResponse, error) {
-	return nil, workspace.Errorf(workspace.Internal, "not written yet")
-}
-
 // Commit implements api.MewsServer.
 func (g *Gateway) Commit(ctx context.Context, r *api.CommitRequest) (*api.CommitResponse, error) {
 	if _, err := g.transaction(ctx, r.Txn); err != nil {

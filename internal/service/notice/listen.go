@@ -26,9 +26,13 @@ type session struct {
 	silent    atomic.Int32
 }
 
+func (r *Relay) newSession() *session {
+	return &session{Relay: r, listeners: map[workspace.TxnID]*listener{}, untold: map[workspace.TxnID]bool{}, wake: make(chan struct{}, 1)}
+}
+
 // Listen serves a client's stream. When that breaks, its reservations are released.
 func (r *Relay) Listen(stream api.Mews_ListenServer) error {
-	s := &session{Relay: r, listeners: map[workspace.TxnID]*listener{}, untold: map[workspace.TxnID]bool{}, wake: make(chan struct{}, 1)}
+	s := r.newSession()
 	defer s.close()
 	failed := make(chan error, 1)
 	go func() { failed <- s.receive(stream) }()
@@ -81,23 +85,31 @@ func (s *session) note(in *api.Interest) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	l := s.listeners[txn]
-	switch {
-	case in.Forget || s.listeners == nil:
-		s.forget(l)
+	if in.Forget || s.listeners == nil {
+		s.forget(s.listeners[txn])
 		return nil
-	case l != nil:
-	case len(s.audience.listeners) >= mostListeners:
-		return workspace.Errorf(workspace.Overloaded, "the node has too many transactions listening; try another")
-	default:
-		l = &listener{txn: txn, tell: s.tell, age: in.ReserveAge}
-		s.listeners[txn], s.audience.listeners[l] = l, true
-		s.keepCalling()
+	}
+	l, err := s.listener(txn, in.ReserveAge)
+	if err != nil {
+		return err
 	}
 	s.audience.mind(l, minded)
 	l.reserve(minded)
 	l.reserve(ahead)
 	return nil
+}
+
+// listener finds or adds one.
+func (s *session) listener(txn workspace.TxnID, age uint64) (*listener, error) {
+	if s.listeners[txn] == nil {
+		if len(s.audience.listeners) >= mostListeners {
+			return nil, workspace.Errorf(workspace.Overloaded, "the node has too many listening; try another")
+		}
+		l := &listener{txn: txn, tell: s.tell, age: age}
+		s.listeners[txn], s.audience.listeners[l] = l, true
+		s.keepCalling()
+	}
+	return s.listeners[txn], nil
 }
 
 func (s *session) tell(txn workspace.TxnID) {
@@ -137,4 +149,16 @@ func (s *session) close() {
 		s.forget(l)
 	}
 	s.listeners = nil
+}
+
+// Await signals when a commit after a timestamp has changed something at or under p, until it is stopped.
+func (r *Relay) Await(p workspace.Path, after workspace.Timestamp) (changed <-chan struct{}, stop func(), err error) {
+	s := r.newSession()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	l, err := s.listener(workspace.TxnID{}, 0)
+	if err == nil {
+		r.audience.mind(l, []concern{{topic: entry.of(p), since: after}, {topic: allBelow.of(p), since: after}})
+	}
+	return s.wake, s.close, err
 }

@@ -45,6 +45,7 @@ type Edit struct {
 // touches calls fn with each topic that e touches.
 func (e Edit) touches(fn func(topic)) {
 	fn(entry.of(e.Path))
+	fn(allBelow.of(workspace.Root))
 	if e.Renames {
 		fn(name.of(e.Path))
 		fn(children.of(e.Path.Parent()))

@@ -39,6 +39,8 @@ type Request struct {
 	//	*Request_GetChunk
 	//	*Request_MapSince
 	//	*Request_Census
+	//	*Request_Chronicle
+	//	*Request_Recall
 	//	*Request_Command
 	//	*Request_Timestamps
 	//	*Request_Split
@@ -157,6 +159,24 @@ func (x *Request) GetCensus() *Census {
 	return nil
 }
 
+func (x *Request) GetChronicle() *Chronicle {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Chronicle); ok {
+			return x.Chronicle
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRecall() *Recall {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Recall); ok {
+			return x.Recall
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetCommand() *statepb.Command {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Command); ok {
@@ -258,6 +278,14 @@ type Request_Census struct {
 	Census *Census `protobuf:"bytes,12,opt,name=census,proto3,oneof"`
 }
 
+type Request_Chronicle struct {
+	Chronicle *Chronicle `protobuf:"bytes,17,opt,name=chronicle,proto3,oneof"`
+}
+
+type Request_Recall struct {
+	Recall *Recall `protobuf:"bytes,18,opt,name=recall,proto3,oneof"`
+}
+
 type Request_Command struct {
 	// Only the leader serves these.
 	Command *statepb.Command `protobuf:"bytes,8,opt,name=command,proto3,oneof"`
@@ -303,6 +331,10 @@ func (*Request_GetChunk) isRequest_Op() {}
 func (*Request_MapSince) isRequest_Op() {}
 
 func (*Request_Census) isRequest_Op() {}
+
+func (*Request_Chronicle) isRequest_Op() {}
+
+func (*Request_Recall) isRequest_Op() {}
 
 func (*Request_Command) isRequest_Op() {}
 
@@ -503,6 +535,122 @@ func (x *Validate) GetAttempt() *statepb.Attempt {
 	return nil
 }
 
+// Chronicle asks for the commits that changed the span, after one timestamp and up to another.
+type Chronicle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Until uint64                 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	// Stop short of any commit that is still on its way, and do not settle it.
+	StopShort bool `protobuf:"varint,3,opt,name=stop_short,json=stopShort,proto3" json:"stop_short,omitempty"`
+	// If after is below the shard's floor, start from there.
+	FromFloor     bool `protobuf:"varint,4,opt,name=from_floor,json=fromFloor,proto3" json:"from_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Chronicle) Reset() {
+	*x = Chronicle{}
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Chronicle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Chronicle) ProtoMessage() {}
+
+func (x *Chronicle) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Chronicle.ProtoReflect.Descriptor instead.
+func (*Chronicle) Descriptor() ([]byte, []int) {
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Chronicle) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Chronicle) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Chronicle) GetStopShort() bool {
+	if x != nil {
+		return x.StopShort
+	}
+	return false
+}
+
+func (x *Chronicle) GetFromFloor() bool {
+	if x != nil {
+		return x.FromFloor
+	}
+	return false
+}
+
+// Recall asks for the outcome records of transactions that have been decided.
+type Recall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Txns          [][]byte               `protobuf:"bytes,1,rep,name=txns,proto3" json:"txns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recall) Reset() {
+	*x = Recall{}
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recall) ProtoMessage() {}
+
+func (x *Recall) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recall.ProtoReflect.Descriptor instead.
+func (*Recall) Descriptor() ([]byte, []int) {
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Recall) GetTxns() [][]byte {
+	if x != nil {
+		return x.Txns
+	}
+	return nil
+}
+
 // A Census pages through what collection must know of a shard. Of the tree: the
 // chunks that it names. Of chunks: those last touched below a timestamp.
 type Census struct {
@@ -514,7 +662,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +674,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +687,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Census) GetBelow() uint64 {
@@ -558,7 +706,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +718,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +731,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 // Move puts the shard's voters on these nodes, and its leader on the first.
@@ -596,7 +744,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +756,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +769,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Move) GetNodes() []uint32 {
@@ -644,7 +792,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +804,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +817,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Exchange) GetLandings() []*Landing {
@@ -706,7 +854,7 @@ type Landing struct {
 
 func (x *Landing) Reset() {
 	*x = Landing{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +866,7 @@ func (x *Landing) String() string {
 func (*Landing) ProtoMessage() {}
 
 func (x *Landing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +879,7 @@ func (x *Landing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Landing.ProtoReflect.Descriptor instead.
 func (*Landing) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Landing) GetAt() uint64 {
@@ -765,7 +913,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +925,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +938,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cursor) GetHub() uint64 {
@@ -822,7 +970,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +982,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +995,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hold) GetTxn() []byte {
@@ -899,7 +1047,7 @@ type Bulletin struct {
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1059,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1072,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Bulletin) GetLandings() []*Landing {
@@ -969,7 +1117,7 @@ type Yield struct {
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1129,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1142,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Yield) GetTxn() []byte {
@@ -1037,7 +1185,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1197,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1210,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Loss) GetTxn() []byte {
@@ -1111,16 +1259,20 @@ type Response struct {
 	Misfits  []*api.Error `protobuf:"bytes,13,rep,name=misfits,proto3" json:"misfits,omitempty"`
 	Bulletin *Bulletin    `protobuf:"bytes,14,opt,name=bulletin,proto3" json:"bulletin,omitempty"`
 	// For Yield: the transaction to wait for, if any, and the path that it holds.
-	Holder        []byte           `protobuf:"bytes,15,opt,name=holder,proto3" json:"holder,omitempty"`
-	Held          []byte           `protobuf:"bytes,16,opt,name=held,proto3" json:"held,omitempty"`
-	Hot           *api.HotResponse `protobuf:"bytes,17,opt,name=hot,proto3" json:"hot,omitempty"`
+	Holder []byte           `protobuf:"bytes,15,opt,name=holder,proto3" json:"holder,omitempty"`
+	Held   []byte           `protobuf:"bytes,16,opt,name=held,proto3" json:"held,omitempty"`
+	Hot    *api.HotResponse `protobuf:"bytes,17,opt,name=hot,proto3" json:"hot,omitempty"`
+	// For Chronicle: the commits, without their messages, which are complete up to timestamp.
+	Commits []*api.Commit `protobuf:"bytes,18,rep,name=commits,proto3" json:"commits,omitempty"`
+	// For Recall, one for each.
+	Outcomes      []*statepb.Outcome `protobuf:"bytes,19,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1284,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1297,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Response) GetRedirect() *Redirect {
@@ -1267,6 +1419,20 @@ func (x *Response) GetHot() *api.HotResponse {
 	return nil
 }
 
+func (x *Response) GetCommits() []*api.Commit {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+func (x *Response) GetOutcomes() []*statepb.Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
 type Redirect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node's replicas that own any of the span.
@@ -1278,7 +1444,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1456,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1469,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Redirect) GetShards() []*statepb.Descriptor {
@@ -1328,7 +1494,7 @@ type Done struct {
 
 func (x *Done) Reset() {
 	*x = Done{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1506,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1519,7 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 type Founding struct {
@@ -1367,7 +1533,7 @@ type Founding struct {
 
 func (x *Founding) Reset() {
 	*x = Founding{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1545,7 @@ func (x *Founding) String() string {
 func (*Founding) ProtoMessage() {}
 
 func (x *Founding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1558,7 @@ func (x *Founding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founding.ProtoReflect.Descriptor instead.
 func (*Founding) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Founding) GetCluster() uint64 {
@@ -1425,7 +1591,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1603,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1616,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JoinRequest) GetMember() *statepb.Member {
@@ -1473,7 +1639,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1651,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1664,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Identity) GetCluster() uint64 {
@@ -1540,7 +1706,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1718,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1731,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DescribeRequest) GetCluster() uint64 {
@@ -1628,7 +1794,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1806,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1819,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Description) GetMap() *statepb.Map {
@@ -1699,7 +1865,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1877,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1890,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaStatus) GetShard() *statepb.Descriptor {
@@ -1794,7 +1960,7 @@ var File_internal_service_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\"internal/state/statepb/state.proto\"\x89\x05\n" +
+	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\"internal/state/statepb/state.proto\"\xec\x05\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\"\n" +
@@ -1803,7 +1969,9 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bvalidate\x18\x05 \x01(\v2\x13.mews.peer.ValidateH\x00R\bvalidate\x12\x1d\n" +
 	"\tget_chunk\x18\x06 \x01(\fH\x00R\bgetChunk\x12\x1d\n" +
 	"\tmap_since\x18\a \x01(\x04H\x00R\bmapSince\x12+\n" +
-	"\x06census\x18\f \x01(\v2\x11.mews.peer.CensusH\x00R\x06census\x12/\n" +
+	"\x06census\x18\f \x01(\v2\x11.mews.peer.CensusH\x00R\x06census\x124\n" +
+	"\tchronicle\x18\x11 \x01(\v2\x14.mews.peer.ChronicleH\x00R\tchronicle\x12+\n" +
+	"\x06recall\x18\x12 \x01(\v2\x11.mews.peer.RecallH\x00R\x06recall\x12/\n" +
 	"\acommand\x18\b \x01(\v2\x13.mews.state.CommandH\x00R\acommand\x12 \n" +
 	"\n" +
 	"timestamps\x18\t \x01(\rH\x00R\n" +
@@ -1827,7 +1995,16 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bValidate\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x04R\x05until\x12)\n" +
 	"\x06guards\x18\x02 \x03(\v2\x11.mews.state.GuardR\x06guards\x12-\n" +
-	"\aattempt\x18\x03 \x01(\v2\x13.mews.state.AttemptR\aattempt\"\x1e\n" +
+	"\aattempt\x18\x03 \x01(\v2\x13.mews.state.AttemptR\aattempt\"u\n" +
+	"\tChronicle\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x04R\x05until\x12\x1d\n" +
+	"\n" +
+	"stop_short\x18\x03 \x01(\bR\tstopShort\x12\x1d\n" +
+	"\n" +
+	"from_floor\x18\x04 \x01(\bR\tfromFloor\"\x1c\n" +
+	"\x06Recall\x12\x12\n" +
+	"\x04txns\x18\x01 \x03(\fR\x04txns\"\x1e\n" +
 	"\x06Census\x12\x14\n" +
 	"\x05below\x18\x01 \x01(\x04R\x05below\"\a\n" +
 	"\x05Split\"\x1c\n" +
@@ -1866,7 +2043,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x04Loss\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x17\n" +
 	"\aopen_ms\x18\x02 \x01(\x04R\x06openMs\x12/\n" +
-	"\tconflicts\x18\x03 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\xd1\x04\n" +
+	"\tconflicts\x18\x03 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\xad\x05\n" +
 	"\bResponse\x12/\n" +
 	"\bredirect\x18\x01 \x01(\v2\x13.mews.peer.RedirectR\bredirect\x120\n" +
 	"\x05items\x18\x02 \x03(\v2\x1a.mews.v1.ListResponse.ItemR\x05items\x12\x12\n" +
@@ -1885,7 +2062,9 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bbulletin\x18\x0e \x01(\v2\x13.mews.peer.BulletinR\bbulletin\x12\x16\n" +
 	"\x06holder\x18\x0f \x01(\fR\x06holder\x12\x12\n" +
 	"\x04held\x18\x10 \x01(\fR\x04held\x12&\n" +
-	"\x03hot\x18\x11 \x01(\v2\x14.mews.v1.HotResponseR\x03hot\"R\n" +
+	"\x03hot\x18\x11 \x01(\v2\x14.mews.v1.HotResponseR\x03hot\x12)\n" +
+	"\acommits\x18\x12 \x03(\v2\x0f.mews.v1.CommitR\acommits\x12/\n" +
+	"\boutcomes\x18\x13 \x03(\v2\x13.mews.state.OutcomeR\boutcomes\"R\n" +
 	"\bRedirect\x12.\n" +
 	"\x06shards\x18\x01 \x03(\v2\x16.mews.state.DescriptorR\x06shards\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\"\x06\n" +
@@ -1943,105 +2122,113 @@ func file_internal_service_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_service_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_service_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_service_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*Request)(nil),               // 0: mews.peer.Request
 	(*Get)(nil),                   // 1: mews.peer.Get
 	(*Scan)(nil),                  // 2: mews.peer.Scan
 	(*Validate)(nil),              // 3: mews.peer.Validate
-	(*Census)(nil),                // 4: mews.peer.Census
-	(*Split)(nil),                 // 5: mews.peer.Split
-	(*Move)(nil),                  // 6: mews.peer.Move
-	(*Exchange)(nil),              // 7: mews.peer.Exchange
-	(*Landing)(nil),               // 8: mews.peer.Landing
-	(*Cursor)(nil),                // 9: mews.peer.Cursor
-	(*Hold)(nil),                  // 10: mews.peer.Hold
-	(*Bulletin)(nil),              // 11: mews.peer.Bulletin
-	(*Yield)(nil),                 // 12: mews.peer.Yield
-	(*Loss)(nil),                  // 13: mews.peer.Loss
-	(*Response)(nil),              // 14: mews.peer.Response
-	(*Redirect)(nil),              // 15: mews.peer.Redirect
-	(*Done)(nil),                  // 16: mews.peer.Done
-	(*Founding)(nil),              // 17: mews.peer.Founding
-	(*JoinRequest)(nil),           // 18: mews.peer.JoinRequest
-	(*Identity)(nil),              // 19: mews.peer.Identity
-	(*DescribeRequest)(nil),       // 20: mews.peer.DescribeRequest
-	(*Description)(nil),           // 21: mews.peer.Description
-	(*ReplicaStatus)(nil),         // 22: mews.peer.ReplicaStatus
-	nil,                           // 23: mews.peer.Landing.PatchesEntry
-	(*statepb.Span)(nil),          // 24: mews.state.Span
-	(*statepb.Command)(nil),       // 25: mews.state.Command
-	(*api.HotRequest)(nil),        // 26: mews.v1.HotRequest
-	(api.ListRequest_Detail)(0),   // 27: mews.v1.ListRequest.Detail
-	(*statepb.Guard)(nil),         // 28: mews.state.Guard
-	(*statepb.Attempt)(nil),       // 29: mews.state.Attempt
-	(*api.Conflict)(nil),          // 30: mews.v1.Conflict
-	(*api.ListResponse_Item)(nil), // 31: mews.v1.ListResponse.Item
-	(*statepb.Map)(nil),           // 32: mews.state.Map
-	(*statepb.Result)(nil),        // 33: mews.state.Result
-	(*api.Error)(nil),             // 34: mews.v1.Error
-	(*api.HotResponse)(nil),       // 35: mews.v1.HotResponse
-	(*statepb.Descriptor)(nil),    // 36: mews.state.Descriptor
-	(*statepb.Member)(nil),        // 37: mews.state.Member
-	(*api.NodeStatus)(nil),        // 38: mews.v1.NodeStatus
-	(*api.Patches)(nil),           // 39: mews.v1.Patches
+	(*Chronicle)(nil),             // 4: mews.peer.Chronicle
+	(*Recall)(nil),                // 5: mews.peer.Recall
+	(*Census)(nil),                // 6: mews.peer.Census
+	(*Split)(nil),                 // 7: mews.peer.Split
+	(*Move)(nil),                  // 8: mews.peer.Move
+	(*Exchange)(nil),              // 9: mews.peer.Exchange
+	(*Landing)(nil),               // 10: mews.peer.Landing
+	(*Cursor)(nil),                // 11: mews.peer.Cursor
+	(*Hold)(nil),                  // 12: mews.peer.Hold
+	(*Bulletin)(nil),              // 13: mews.peer.Bulletin
+	(*Yield)(nil),                 // 14: mews.peer.Yield
+	(*Loss)(nil),                  // 15: mews.peer.Loss
+	(*Response)(nil),              // 16: mews.peer.Response
+	(*Redirect)(nil),              // 17: mews.peer.Redirect
+	(*Done)(nil),                  // 18: mews.peer.Done
+	(*Founding)(nil),              // 19: mews.peer.Founding
+	(*JoinRequest)(nil),           // 20: mews.peer.JoinRequest
+	(*Identity)(nil),              // 21: mews.peer.Identity
+	(*DescribeRequest)(nil),       // 22: mews.peer.DescribeRequest
+	(*Description)(nil),           // 23: mews.peer.Description
+	(*ReplicaStatus)(nil),         // 24: mews.peer.ReplicaStatus
+	nil,                           // 25: mews.peer.Landing.PatchesEntry
+	(*statepb.Span)(nil),          // 26: mews.state.Span
+	(*statepb.Command)(nil),       // 27: mews.state.Command
+	(*api.HotRequest)(nil),        // 28: mews.v1.HotRequest
+	(api.ListRequest_Detail)(0),   // 29: mews.v1.ListRequest.Detail
+	(*statepb.Guard)(nil),         // 30: mews.state.Guard
+	(*statepb.Attempt)(nil),       // 31: mews.state.Attempt
+	(*api.Conflict)(nil),          // 32: mews.v1.Conflict
+	(*api.ListResponse_Item)(nil), // 33: mews.v1.ListResponse.Item
+	(*statepb.Map)(nil),           // 34: mews.state.Map
+	(*statepb.Result)(nil),        // 35: mews.state.Result
+	(*api.Error)(nil),             // 36: mews.v1.Error
+	(*api.HotResponse)(nil),       // 37: mews.v1.HotResponse
+	(*api.Commit)(nil),            // 38: mews.v1.Commit
+	(*statepb.Outcome)(nil),       // 39: mews.state.Outcome
+	(*statepb.Descriptor)(nil),    // 40: mews.state.Descriptor
+	(*statepb.Member)(nil),        // 41: mews.state.Member
+	(*api.NodeStatus)(nil),        // 42: mews.v1.NodeStatus
+	(*api.Patches)(nil),           // 43: mews.v1.Patches
 }
 var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
-	24, // 0: mews.peer.Request.span:type_name -> mews.state.Span
+	26, // 0: mews.peer.Request.span:type_name -> mews.state.Span
 	1,  // 1: mews.peer.Request.get:type_name -> mews.peer.Get
 	2,  // 2: mews.peer.Request.scan:type_name -> mews.peer.Scan
 	3,  // 3: mews.peer.Request.validate:type_name -> mews.peer.Validate
-	4,  // 4: mews.peer.Request.census:type_name -> mews.peer.Census
-	25, // 5: mews.peer.Request.command:type_name -> mews.state.Command
-	5,  // 6: mews.peer.Request.split:type_name -> mews.peer.Split
-	6,  // 7: mews.peer.Request.move:type_name -> mews.peer.Move
-	7,  // 8: mews.peer.Request.exchange:type_name -> mews.peer.Exchange
-	12, // 9: mews.peer.Request.yield:type_name -> mews.peer.Yield
-	13, // 10: mews.peer.Request.loss:type_name -> mews.peer.Loss
-	26, // 11: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
-	27, // 12: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
-	27, // 13: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
-	28, // 14: mews.peer.Validate.guards:type_name -> mews.state.Guard
-	29, // 15: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
-	8,  // 16: mews.peer.Exchange.landings:type_name -> mews.peer.Landing
-	10, // 17: mews.peer.Exchange.holds:type_name -> mews.peer.Hold
-	9,  // 18: mews.peer.Exchange.cursor:type_name -> mews.peer.Cursor
-	23, // 19: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
-	8,  // 20: mews.peer.Bulletin.landings:type_name -> mews.peer.Landing
-	9,  // 21: mews.peer.Bulletin.cursor:type_name -> mews.peer.Cursor
-	30, // 22: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
-	15, // 23: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
-	31, // 24: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
-	30, // 25: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
-	32, // 26: mews.peer.Response.map:type_name -> mews.state.Map
-	33, // 27: mews.peer.Response.result:type_name -> mews.state.Result
-	34, // 28: mews.peer.Response.misfits:type_name -> mews.v1.Error
-	11, // 29: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
-	35, // 30: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
-	36, // 31: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
-	32, // 32: mews.peer.Founding.map:type_name -> mews.state.Map
-	37, // 33: mews.peer.JoinRequest.member:type_name -> mews.state.Member
-	32, // 34: mews.peer.Identity.map:type_name -> mews.state.Map
-	32, // 35: mews.peer.Description.map:type_name -> mews.state.Map
-	38, // 36: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
-	22, // 37: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
-	36, // 38: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
-	39, // 39: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
-	0,  // 40: mews.peer.Shards.Call:input_type -> mews.peer.Request
-	17, // 41: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
-	17, // 42: mews.peer.Members.Found:input_type -> mews.peer.Founding
-	18, // 43: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
-	20, // 44: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
-	14, // 45: mews.peer.Shards.Call:output_type -> mews.peer.Response
-	37, // 46: mews.peer.Members.Reserve:output_type -> mews.state.Member
-	16, // 47: mews.peer.Members.Found:output_type -> mews.peer.Done
-	19, // 48: mews.peer.Members.Join:output_type -> mews.peer.Identity
-	21, // 49: mews.peer.Members.Describe:output_type -> mews.peer.Description
-	45, // [45:50] is the sub-list for method output_type
-	40, // [40:45] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	6,  // 4: mews.peer.Request.census:type_name -> mews.peer.Census
+	4,  // 5: mews.peer.Request.chronicle:type_name -> mews.peer.Chronicle
+	5,  // 6: mews.peer.Request.recall:type_name -> mews.peer.Recall
+	27, // 7: mews.peer.Request.command:type_name -> mews.state.Command
+	7,  // 8: mews.peer.Request.split:type_name -> mews.peer.Split
+	8,  // 9: mews.peer.Request.move:type_name -> mews.peer.Move
+	9,  // 10: mews.peer.Request.exchange:type_name -> mews.peer.Exchange
+	14, // 11: mews.peer.Request.yield:type_name -> mews.peer.Yield
+	15, // 12: mews.peer.Request.loss:type_name -> mews.peer.Loss
+	28, // 13: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
+	29, // 14: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
+	29, // 15: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
+	30, // 16: mews.peer.Validate.guards:type_name -> mews.state.Guard
+	31, // 17: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
+	10, // 18: mews.peer.Exchange.landings:type_name -> mews.peer.Landing
+	12, // 19: mews.peer.Exchange.holds:type_name -> mews.peer.Hold
+	11, // 20: mews.peer.Exchange.cursor:type_name -> mews.peer.Cursor
+	25, // 21: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
+	10, // 22: mews.peer.Bulletin.landings:type_name -> mews.peer.Landing
+	11, // 23: mews.peer.Bulletin.cursor:type_name -> mews.peer.Cursor
+	32, // 24: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
+	17, // 25: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
+	33, // 26: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
+	32, // 27: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
+	34, // 28: mews.peer.Response.map:type_name -> mews.state.Map
+	35, // 29: mews.peer.Response.result:type_name -> mews.state.Result
+	36, // 30: mews.peer.Response.misfits:type_name -> mews.v1.Error
+	13, // 31: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
+	37, // 32: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
+	38, // 33: mews.peer.Response.commits:type_name -> mews.v1.Commit
+	39, // 34: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
+	40, // 35: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
+	34, // 36: mews.peer.Founding.map:type_name -> mews.state.Map
+	41, // 37: mews.peer.JoinRequest.member:type_name -> mews.state.Member
+	34, // 38: mews.peer.Identity.map:type_name -> mews.state.Map
+	34, // 39: mews.peer.Description.map:type_name -> mews.state.Map
+	42, // 40: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
+	24, // 41: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
+	40, // 42: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
+	43, // 43: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
+	0,  // 44: mews.peer.Shards.Call:input_type -> mews.peer.Request
+	19, // 45: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
+	19, // 46: mews.peer.Members.Found:input_type -> mews.peer.Founding
+	20, // 47: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
+	22, // 48: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
+	16, // 49: mews.peer.Shards.Call:output_type -> mews.peer.Response
+	41, // 50: mews.peer.Members.Reserve:output_type -> mews.state.Member
+	18, // 51: mews.peer.Members.Found:output_type -> mews.peer.Done
+	21, // 52: mews.peer.Members.Join:output_type -> mews.peer.Identity
+	23, // 53: mews.peer.Members.Describe:output_type -> mews.peer.Description
+	49, // [49:54] is the sub-list for method output_type
+	44, // [44:49] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_peerpb_peer_proto_init() }
@@ -2056,6 +2243,8 @@ func file_internal_service_peerpb_peer_proto_init() {
 		(*Request_GetChunk)(nil),
 		(*Request_MapSince)(nil),
 		(*Request_Census)(nil),
+		(*Request_Chronicle)(nil),
+		(*Request_Recall)(nil),
 		(*Request_Command)(nil),
 		(*Request_Timestamps)(nil),
 		(*Request_Split)(nil),
@@ -2071,7 +2260,7 @@ func file_internal_service_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_peerpb_peer_proto_rawDesc), len(file_internal_service_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

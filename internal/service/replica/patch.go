@@ -152,7 +152,7 @@ func (s *Server) fold(r replica, k keys.Key) error {
 	// Just below all that is on its way, there is nobody to wait for or to push.
 	at := r.View().Settled(k.Only(), now)
 	reader, err := s.read(ctx, r, reading{k.Only(), at, claim{at: at}, func(v *shard.View, found *shard.Obstacles) {
-		v.Hiding(found, k.Only(), at, func(*statepb.Write) bool { return true })
+		v.Hiding(found, k.Only(), at, anyWrite)
 	}})
 	if err != nil {
 		return err

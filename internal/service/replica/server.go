@@ -141,6 +141,10 @@ func (s *Server) serve(ctx context.Context, r replica, span keys.Span, request *
 		return s.getChunk(ctx, r, span, op.GetChunk)
 	case *peerpb.Request_Census:
 		return s.census(ctx, r, span, op.Census)
+	case *peerpb.Request_Chronicle:
+		return s.chronicle(ctx, r, span, op.Chronicle)
+	case *peerpb.Request_Recall:
+		return s.recall(ctx, r, span, op.Recall)
 	case *peerpb.Request_MapSince:
 		if len(r.group.Awaits()) > 0 { // it may be waiting for a node that a newer map says is lost
 			return nil, replication.ErrElsewhere

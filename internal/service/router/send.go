@@ -35,7 +35,7 @@ func (r *Router) Send(ctx context.Context, span keys.Span, request *peerpb.Reque
 		defer r.reads.observe(time.Now())
 	case *peerpb.Request_Scan, *peerpb.Request_GetChunk:
 		delay = longestHedge
-	case *peerpb.Request_Validate:
+	case *peerpb.Request_Validate, *peerpb.Request_Chronicle, *peerpb.Request_Recall:
 	case *peerpb.Request_MapSince:
 		c.anyOne = true // the nearest may have been removed, which only a newer map would tell it
 	case *peerpb.Request_Census:

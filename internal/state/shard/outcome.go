@@ -70,3 +70,10 @@ func amended(record *statepb.Outcome, a *statepb.Amend) *statepb.Outcome {
 	}
 	return record
 }
+
+// Recall is a transaction's record as this replica has it, and empty if it has none.
+func (s *Shard) Recall(txn workspace.TxnID) (*statepb.Outcome, error) {
+	record := new(statepb.Outcome)
+	_, err := statepb.Load(s.db, keys.Record(keys.Outcome(txn)), record)
+	return record, err
+}

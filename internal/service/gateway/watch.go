@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Watch implements api.MewsServer. Notices only say when to look. What it returns
+// comes from the shards' own records, so a lost notice delays a commit and never hides it.
+func (g *Gateway) Watch(ctx context.Context, r *api.WatchRequest) (*api.WatchResponse, error) {
+	p, _, err := g.locate(ctx, r.Path, max(r.After, r.Until, 1))
+	if err != nil {
+		return nil, err
+	}
+	c := &peerpb.Chronicle{After: r.After, Until: r.Until, FromFloor: r.After == 0, StopShort: r.Until == 0}
+	if c.FromFloor {
+		now, err := g.Clock.Now(ctx)
+		if err != nil {
+			return nil, err
+		}
+		c.After = uint64(now.Add(-g.Router.Directory.Retention()))
+	}
+	var response *api.WatchResponse
+	if r.Until != 0 {
+		response, _, err = g.chronicle(ctx, p, c)
+	} else {
+		response, err = g.awaitCommits(ctx, p, c)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return response, g.addMessages(ctx, response.Commits)
+}
+
+func (g *Gateway) awaitCommits(ctx context.Context, p workspace.Path, c *peerpb.Chronicle) (*api.WatchResponse, error) {
+	patience := 3 * time.Second
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	changed, stop, err := g.Relay.Await(p, workspace.Timestamp(c.After))
+	if err != nil {
+		return nil, err
+	}
+	defer stop()
+	for end := time.Now().Add(patience); ; {
+		now, err := g.Clock.Now(ctx)
+		if err != nil {
+			return nil, err
+		}
+		response, shards, err := g.chronicle(ctx, p, &peerpb.Chronicle{After: c.After, Until: uint64(now), FromFloor: c.FromFloor, StopShort: true})
+		if err != nil {
+			return nil, err
+		}
+		if time.Sleep(time.Duration(shards-1) * time.Millisecond); len(response.Commits) > 0 || time.Now().After(end) {
+			return response, nil // having slept, so that a watcher of many shards asks them less often
+		}
+		wait := time.Until(end)
+		c = &peerpb.Chronicle{After: response.Through, FromFloor: c.FromFloor}
+		if response.Through < uint64(now) {
+			wait = 20 * time.Millisecond // a commit is on its way
+		}
+		select {
+		case <-changed:
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// chronicle joins what each shard knows, as far as all of them are complete.
+func (g *Gateway) chronicle(ctx context.Context, p workspace.Path, c *peerpb.Chronicle) (_ *api.WatchResponse, shards int, err error) {
+	spans := []keys.Span{keys.Subtree(p)}
+	if p != workspace.Root {
+		spans = append(spans, keys.Entry(p).Only())
+	}
+	var mu sync.Mutex
+	var parts []*api.Commit
+	through := c.Until
+	err = router.Scatter(ctx, g.Router, spans, func(s keys.Span) keys.Span { return s }, func(ctx context.Context, shard keys.Span, spans []keys.Span) error {
+		var answers []*peerpb.Response // kept back until all have come, since a split has them asked for again
+		for _, span := range spans {
+			answer, err := g.Router.Send(ctx, span.Clip(shard), &peerpb.Request{Op: &peerpb.Request_Chronicle{Chronicle: c}})
+			if err != nil {
+				return err
+			}
+			answers = append(answers, answer)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for _, answer := range answers {
+			parts, through = append(parts, answer.Commits...), min(through, answer.Timestamp)
+		}
+		shards++
+		return nil
+	})
+	return joined(parts, max(through, c.After)), shards, err
+}
+
+// joined makes whole commits of their parts, up to through or as many as make a page.
+func joined(parts []*api.Commit, through uint64) *api.WatchResponse {
+	const pageChanges, pageCommits = 20_000, 500
+	slices.SortFunc(parts, func(a, b *api.Commit) int { return cmp.Compare(a.At, b.At) })
+	response, changes := &api.WatchResponse{Through: through}, 0
+	var last *api.Commit
+	for _, part := range parts {
+		if part.At > through {
+			break
+		} else if part.At == last.GetAt() {
+			last.Changes = append(last.Changes, part.Changes...)
+		} else if changes >= pageChanges || len(response.Commits) >= pageCommits {
+			response.Through = last.At
+			break
+		} else {
+			last, response.Commits = part, append(response.Commits, part)
+		}
+		changes += len(part.Changes)
+	}
+	for _, commit := range response.Commits {
+		slices.SortFunc(commit.Changes, func(a, b *api.Commit_Changed) int { return cmp.Compare(a.Path, b.Path) })
+	}
+	return response
+}
+
+func (g *Gateway) addMessages(ctx context.Context, commits []*api.Commit) error {
+	txnOf := func(c *api.Commit) workspace.TxnID {
+		id, _ := workspace.ParseTxnID(c.Txn) // a replica wrote it
+		return id
+	}
+	spanOf := func(c *api.Commit) keys.Span { return keys.Outcome(txnOf(c)).Only() }
+	return router.Scatter(ctx, g.Router, commits, spanOf, func(ctx context.Context, span keys.Span, commits []*api.Commit) error {
+		recall := new(peerpb.Recall)
+		for _, c := range commits {
+			id := txnOf(c)
+			recall.Txns = append(recall.Txns, id[:])
+		}
+		response, err := g.Router.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Recall{Recall: recall}})
+		for i, record := range response.GetOutcomes() {
+			commits[i].Message = record.GetDecision().GetMessage()
+		}
+		return err
+	})
+}
