@@ -24,6 +24,8 @@ type benchFlags struct {
 	scale                         workload.Options
 	traceDir, workload, writeInto string
 	timeline                      string
+	plain                         bool
+	only                          []string
 }
 
 func benchCommand(a *app) *cobra.Command {
@@ -47,13 +49,15 @@ agents times speedup is 4,000. The peer workload never thinks, and goes flat out
 	flags.StringVar(&f.traceDir, "trace", "", "play the tree.jsonl and tasks.jsonl in this `directory`")
 	flags.Float64Var(&f.Speedup, "speedup", 0, "divide think times by this (default 10 for a workload, 1 for a trace)")
 	flags.DurationVar(&f.Duration, "duration", 0, "stop after this long (default 1m for a workload, all of a trace)")
-	flags.Bool("plain", false, "do without notice, follow and reservations, as every run does for now")
+	flags.BoolVar(&f.plain, "plain", false, "do without notice, follow, reservations and retry")
+	flags.StringSliceVar(&f.only, "only", nil, "use only these `aids`, of notice, follow, reserve and retry")
 	flags.IntVar(&f.scale.Agents, "agents", 0, "agents in the workload (default 400 for fleet, 64 for peer)")
 	flags.IntVar(&f.scale.Files, "files", 0, "files in the workload (default 250 an agent for fleet, 100,000 for peer)")
 	flags.StringVar((*string)(&f.scale.Sharing), "sharing", "", "how much fleet's agents read each other's work: low (default), medium or high")
 	flags.Uint64Var(&f.scale.Seed, "seed", 0, "choose another workload of the same shape")
 	flags.StringVar(&f.writeInto, "write-trace", "", "play nothing, and save the workload as a trace in this `directory`")
 	flags.StringVar(&f.timeline, "timeline", "", "write each second's figures to this `file`, as lines of JSON")
+	cmd.MarkFlagsMutuallyExclusive("plain", "only")
 	cmd.MarkFlagsOneRequired("workload", "trace")
 	for _, name := range []string{"workload", "agents", "files", "sharing", "seed", "write-trace"} {
 		cmd.MarkFlagsMutuallyExclusive("trace", name)
@@ -64,6 +68,11 @@ agents times speedup is 4,000. The peer workload never thinks, and goes flat out
 func (f *benchFlags) run(cmd *cobra.Command, a *app) (err error) {
 	if cmd.Flags().Changed("speedup") && !(f.Speedup >= 0.001 && f.Speedup <= 1e6) || f.Duration < 0 {
 		return usagef("--speedup must be from 0.001 to 1,000,000, and --duration cannot be negative")
+	}
+	if f.plain || f.only != nil {
+		if f.Without, err = bench.AllBut(f.only...); err != nil {
+			return usagef("--only: %v", err)
+		}
 	}
 	if f.traceDir == "" {
 		if f.Trace, err = f.builtIn(); err != nil {

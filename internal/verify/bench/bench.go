@@ -41,6 +41,8 @@ type Options struct {
 	Speedup float64
 	// Duration ends the run, by the wall clock. Without it the run lasts as long as the trace.
 	Duration time.Duration
+	// Without is the aids that the agents do without.
+	Without []Aid
 
 	// Log is told what is being done before and after the run.
 	Log io.Writer

@@ -120,7 +120,9 @@ func (a *attempt) placed(c ledger.Call, err error) error {
 // called records c unless it failed.
 func (a *attempt) called(c ledger.Call, err error) error {
 	if err == nil {
+		a.record.Advanced(a.tx.Snapshot())
 		a.record.Called(c)
+		a.calls = append(a.calls, madeCall{c, a.step})
 	}
 	return err
 }

@@ -101,6 +101,12 @@ func (m *meter) abort(class string) {
 	m.counts.Aborts++
 }
 
+func (m *meter) retry(class string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.scorer.class(class).Retries++
+}
+
 func (m *meter) commit() {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -18,6 +18,7 @@ type Report struct {
 	Agents  int            `json:"agents"`
 	Speedup float64        `json:"speedup"`
 	Seconds float64        `json:"seconds"`
+	Without []Aid          `json:"without,omitempty"`
 
 	Score
 	ledger.Findings
@@ -63,7 +64,7 @@ func (r *run) report(elapsed time.Duration, findings ledger.Findings, cpu cpuUse
 	perSecond := func(n int) float64 { return share(float64(n), elapsed.Seconds()) }
 	msPerTask := func(seconds float64) float64 { return share(1000*seconds, float64(counts.Landed)) }
 	report := Report{
-		Root: r.root, Agents: r.Trace.Agents(), Speedup: r.Speedup, Seconds: elapsed.Seconds(),
+		Root: r.root, Agents: r.Trace.Agents(), Speedup: r.Speedup, Seconds: elapsed.Seconds(), Without: r.Without,
 		Score: r.meter.scorer.score(), Findings: findings, Errors: counts.Errors, Refusals: r.refusals(),
 		TasksPerSecond: perSecond(counts.Landed), CommitsPerSecond: perSecond(counts.Commits), ReadsPerSecond: perSecond(counts.Reads),
 		ReadP99: read.P99, ReadP999: read.P999, ReadMax: read.Max,
@@ -94,8 +95,8 @@ func (r Report) String() string {
 	w := tabwriter.NewWriter(&b, 0, 0, 3, ' ', 0)
 	row := func(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
 
-	row("landed\t%d tasks by %d agents in %.1fs, with %d aborts, %d errors and %d refusals",
-		r.Landed, r.Agents, r.Seconds, r.Aborts, r.Errors, r.Refusals)
+	row("landed\t%d tasks by %d agents in %.1fs, with %d aborts (%d of which cost no thinking), %d errors and %d refusals",
+		r.Landed, r.Agents, r.Seconds, r.Aborts, r.Retries, r.Errors, r.Refusals)
 	if r.Ideal.Classes != nil {
 		row("lost time\t%.1f%%; the ideal store loses %.1f%%", 100*r.LostTime, 100*r.IdealLostTime)
 	}

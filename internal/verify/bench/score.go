@@ -10,6 +10,7 @@ import (
 type Score struct {
 	Landed     int `json:"landed"`
 	Aborts     int `json:"aborts"`
+	Retries    int `json:"retries"`    // aborts that cost no thinking: see [Retry]
 	Unfinished int `json:"unfinished"` // tasks under way at the end
 
 	// LostTime is 1 - (think time of the attempts that landed / all agents' wall time).
@@ -28,6 +29,7 @@ type Score struct {
 type ClassScore struct {
 	Landed     int     `json:"landed"`
 	Aborts     int     `json:"aborts"`
+	Retries    int     `json:"retries"`
 	Unfinished int     `json:"unfinished"`
 	StretchP50 float64 `json:"stretch_p50"`
 	StretchP99 float64 `json:"stretch_p99"`
@@ -88,6 +90,7 @@ func (s *scorer) score() Score {
 		total.Classes[name] = c.ClassScore
 		total.Landed += c.Landed
 		total.Aborts += c.Aborts
+		total.Retries += c.Retries
 		total.Unfinished += c.Unfinished
 	}
 	return total

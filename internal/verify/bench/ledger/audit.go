@@ -78,7 +78,13 @@ func (l *Ledger) audit(a *Attempt) (f Findings) {
 		note(&f.WrongAnswers, "its snapshot lacks the commit at %d, acknowledged before it began", a.mustSee)
 	}
 	tx := l.tree.Begin(a.snapshot)
-	for _, c := range a.calls {
+	advances := a.advances
+	for i, c := range a.calls {
+		for ; len(advances) > 0 && advances[0].calls == i; advances = advances[1:] {
+			if err := tx.Advance(advances[0].to); err != nil {
+				note(&f.WrongAnswers, "%v", err)
+			}
+		}
 		if want := l.repeat(tx, c); c.Answer != want {
 			note(&f.WrongAnswers, "%s %q gave %+v, not %+v", c.Op, c.Path, c.Answer, want)
 		}

@@ -88,6 +88,7 @@ type Attempt struct {
 	id        workspace.TxnID
 	snapshot  workspace.Timestamp
 	calls     []Call
+	advances  []advance
 	outcome   workspace.Outcome
 	conflicts []workspace.Conflict
 
@@ -117,14 +118,36 @@ func (a *Attempt) Began(id workspace.TxnID, snapshot workspace.Timestamp) {
 	l.known = max(l.known, snapshot)
 }
 
+// An advance is a move of the snapshot, which took effect after so many calls.
+type advance struct {
+	calls int
+	to    workspace.Timestamp
+}
+
+// Advanced records where the snapshot was when the next call was answered, which may be where it was before.
+func (a *Attempt) Advanced(snapshot workspace.Timestamp) {
+	if snapshot == a.due {
+		return
+	}
+	a.advances, a.due = append(a.advances, advance{len(a.calls), snapshot}), max(a.due, snapshot)
+	l := a.ledger
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.known = max(l.known, snapshot)
+}
+
 // Called records a call and its answer.
 func (a *Attempt) Called(c Call) { a.calls = append(a.calls, c) }
 
-// Committing must be called before the commit is sent.
+// Committing must be called before the commit is sent. Calling it again
+// says that it was refused, so that a long wait does not hold up the audit.
 func (a *Attempt) Committing() {
 	l := a.ledger
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if a.inDoubt != nil {
+		l.inDoubt.Remove(a.inDoubt)
+	}
 	a.mustFollow, a.inDoubt = l.known, l.inDoubt.PushBack(a)
 }
 

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"fmt"
 	"iter"
 	"maps"
 
@@ -25,6 +26,20 @@ type change struct {
 // Begin opens a transaction at a snapshot that has not been forgotten.
 func (t *Tree) Begin(snapshot workspace.Timestamp) *Txn {
 	return &Txn{tree: t, snapshot: snapshot, staged: map[workspace.Path]change{}}
+}
+
+// Advance moves the snapshot. If the contract forbids that, it also says why.
+func (t *Txn) Advance(to workspace.Timestamp) error {
+	from := t.snapshot
+	if t.snapshot = to; to < from {
+		return fmt.Errorf("it went back from %d to %d", from, to)
+	}
+	for _, c := range t.Conflicts() {
+		if c.At <= to {
+			return fmt.Errorf("it advanced to %d over a change to %q at %d (%s %q)", to, c.Path, c.At, c.Why, c.Via)
+		}
+	}
+	return nil
 }
 
 // Read returns what is at p, and whether this transaction put it there.

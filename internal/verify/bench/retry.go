@@ -1,0 +1,87 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kestrel-works/mews/internal/verify/bench/trace"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A redo thinks again from the start, because the thinking may have rested on what has changed.
+// It cannot have if the task first touched each conflicting path after its last thought. Then
+// the agent retries: it keeps its work, and takes again only the steps on those paths.
+
+// spoiled is the steps that these conflicts call for taking again, or nil if the task must start over.
+func spoiled(steps []trace.Step, conflicts []workspace.Conflict) (again []int) {
+	via := map[workspace.Path]bool{}
+	for _, c := range conflicts {
+		via[c.Via] = false
+	}
+	for i, s := range steps {
+		switch s.Op {
+		case trace.Think:
+			if again != nil {
+				return nil
+			}
+		case trace.Read, trace.Stat, trace.List, trace.Walk, trace.Edit, trace.Claim:
+			if _, conflicting := via[s.Path]; conflicting {
+				again, via[s.Path] = append(again, i), true
+			}
+		default: // it shapes the tree, so other steps may hang on it
+			if slices.ContainsFunc(conflicts, func(c workspace.Conflict) bool { return overlaps(s, c.Via) }) {
+				return nil
+			}
+		}
+	}
+	for _, touched := range via {
+		if !touched {
+			return nil
+		}
+	}
+	return again
+}
+
+func overlaps(s trace.Step, p workspace.Path) bool {
+	return s.Path.Contains(p) || p.Contains(s.Path) || s.Op == trace.Rename && (s.To.Contains(p) || p.Contains(s.To))
+}
+
+// retry follows an abort that spoiled only the last steps. To the ledger, it is a transaction
+// that makes all the calls that were kept at its own snapshot, and must get the old answers.
+func (a *attempt) retry(ctx context.Context) (err error) {
+	if a.record, err = a.ledger.Open(ctx); err != nil {
+		return err
+	}
+	defer a.record.End()
+
+	start := time.Now()
+	next, conflicts, err := a.tx.Retry()
+	if a.meter.time(begins, start, err); err != nil {
+		return err
+	}
+	a.began(next)
+	again := spoiled(a.task.Steps, a.inTrace(conflicts))
+	if again == nil {
+		return errSpoiled
+	}
+	a.meter.retry(a.task.Class)
+	a.calls = slices.DeleteFunc(a.calls, func(c madeCall) bool { return slices.Contains(again, c.step) })
+	for _, c := range a.calls {
+		a.record.Called(c.Call)
+	}
+	for _, a.step = range again {
+		if err := a.task.Steps[a.step].Do(a); err != nil {
+			return err
+		}
+	}
+	for _, i := range again { // a step that now finds its path gone has not written it again
+		if err := a.tx.Drop(a.name(a.task.Steps[i].Path)); err != nil && !errors.Is(err, workspace.Invalid) {
+			return err
+		}
+	}
+	return a.commit(ctx)
+}
+
+var errSpoiled = errors.New("more has changed since the abort")
