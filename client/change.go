@@ -48,6 +48,9 @@ func (c *Change) restingOn(snapshot workspace.Timestamp) *Change {
 	return &moved
 }
 
+// Since is the snapshot that the change rests on. After a retry, that of one in conflict is an earlier one.
+func (c *Change) Since() workspace.Timestamp { return c.at }
+
 // showsThrough reports whether the change is made on top of what the snapshot has, and not in its place.
 func (c *Change) showsThrough() bool { return c.shared || c.Op == Patch }
 

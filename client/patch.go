@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
@@ -82,26 +83,29 @@ func (c *Client) Peek(ctx context.Context, name string) ([]byte, error) {
 	return data, failed("peek", workspace.Root, err)
 }
 
-// Peek is [Client.Peek]: it shows neither the snapshot nor the staged changes, and can cause
-// no conflict. After a [Txn.Retry], it counts as reading again a file whose swap was in conflict.
+// Peek is [Client.Peek], which shows neither the snapshot nor the staged changes and can cause
+// no conflict, followed by [Txn.Peeked].
 func (t *Txn) Peek(name string) ([]byte, error) {
+	data, err := t.client.Peek(t.ctx, name)
+	if err == nil || errors.Is(err, workspace.NotExist) {
+		err = cmp.Or(t.Peeked(name), err)
+	}
+	return data, err
+}
+
+// Peeked says that the caller has seen what a file now holds. After a [Txn.Retry],
+// that is reading it again, if it was in conflict only over swaps.
+func (t *Txn) Peeked(name string) error {
 	p, err := parseName("peek", name)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	data, peekErr := t.client.Peek(t.ctx, name)
-	if peekErr != nil && !errors.Is(peekErr, workspace.NotExist) {
-		return nil, peekErr
-	}
-	if err := t.locked(func() error {
+	return failed("peek", p, t.locked(func() error {
 		if !t.draft.onlyOverSwaps(p) || t.draft.sends > 0 {
 			return nil
 		}
 		e := t.draft.undoAt(p)
 		e.lift = []workspace.Path{p}
 		return t.record(e)
-	}); err != nil {
-		return nil, failed("peek", p, err)
-	}
-	return data, peekErr
+	}))
 }

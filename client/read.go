@@ -77,6 +77,17 @@ func (t *Txn) ReadFile(name string) ([]byte, error) {
 	return buf.Bytes(), nil
 }
 
+// Content returns what is at name, without following a link. Large content comes as a
+// list of chunks, for [Client.Download].
+func (t *Txn) Content(name string) (*api.Entry, *api.Content, error) {
+	p, err := parseName("read", name)
+	if err != nil {
+		return nil, nil, err
+	}
+	it, err := t.read(p, true)
+	return it.entry, it.content, failed("read", p, err)
+}
+
 // Stat describes a file, and counts as reading it. The result's Sys is an [*api.Entry].
 func (t *Txn) Stat(name string) (fs.FileInfo, error) { return t.stat("stat", name, t.follow) }
 

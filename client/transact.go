@@ -16,7 +16,7 @@ const maxAttempts = 1000
 // outside tx. If fn fails, nothing is committed and its error is returned. If it
 // changes nothing there is no commit, and so no abort.
 //
-// Unless told to be [Plain], it follows, cancels fn's context as soon as the transaction
+// Unless told to be [Plain], it outwaits the reservations of older tasks, follows, cancels fn's context as soon as the transaction
 // is doomed, and reserves what a task relies on once it keeps losing. Calls on tx work
 // even then. Work that is known only to read should use [Client.Begin] instead.
 //
@@ -52,7 +52,7 @@ func (t *Txn) attempt(fn func(context.Context, *Txn) error) error {
 	changed := t.draft.len() > 0
 	t.mu.Unlock()
 	for changed {
-		if _, err := t.Commit(""); !errors.Is(err, workspace.Reserved) || t.ctx.Err() != nil {
+		if _, err := t.Commit(""); !errors.Is(err, workspace.Reserved) || t.ctx.Err() != nil || t.draft.task.Plain {
 			return err
 		}
 	}

@@ -90,9 +90,17 @@ func (t *Txn) Snapshot() workspace.Timestamp {
 	return t.draft.snapshot
 }
 
+// Ended reports whether the transaction has been committed, discarded or retried, by any process.
+func (t *Txn) Ended() bool {
+	_ = t.locked(func() error { return nil }) // if the journal is gone, what we last knew of it stands
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.draft.ended
+}
+
 // Changes returns what is staged, sorted by path. An abort leaves it as it was.
 func (t *Txn) Changes() []Change {
-	_ = t.locked(func() error { return nil }) // if the journal is gone, what we last knew of it stands
+	t.Ended() // for what other processes have staged
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	changes := make([]Change, 0, t.draft.len())

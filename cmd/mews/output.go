@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 )
@@ -75,3 +76,5 @@ func count[N int | int64](n N, noun string) string {
 	}
 	return humanize.Comma(int64(n)) + " " + noun
 }
+
+func trimNewline(s string) string { return strings.TrimSuffix(s, "\n") }

@@ -74,7 +74,27 @@ func (a *app) view(ctx context.Context, fn func(*client.Client, *client.Txn) err
 // update stages what fn does. In a transaction of its own it commits too, and calls
 // fn again after a conflict: the user has seen nothing of the first try, so that is
 // the same as running the command a moment later.
-func (a *app) update(ctx context.Context, fn func(*client.Txn) error) (err error) {
+func (a *app) update(ctx context.Context, fn func(*client.Txn) error) error {
+	return a.updateWith(ctx, fn, func(c *client.Client, fn func(context.Context, *client.Txn) error) error {
+		return c.Transact(ctx, fn, client.Plain())
+	})
+}
+
+// updateOnce is update without the second try.
+func (a *app) updateOnce(ctx context.Context, fn func(*client.Txn) error) error {
+	return a.updateWith(ctx, fn, func(c *client.Client, fn func(context.Context, *client.Txn) error) error {
+		tx, err := c.Begin(ctx)
+		if err == nil {
+			err = fn(ctx, tx)
+		}
+		if err == nil {
+			_, err = tx.Commit("")
+		}
+		return err
+	})
+}
+
+func (a *app) updateWith(ctx context.Context, fn func(*client.Txn) error, alone func(*client.Client, func(context.Context, *client.Txn) error) error) (err error) {
 	var id workspace.TxnID
 	var changed bool
 	if a.txn != "" {
@@ -84,7 +104,7 @@ func (a *app) update(ctx context.Context, fn func(*client.Txn) error) (err error
 		if c, err = a.client(); err != nil {
 			return err
 		}
-		err = c.Transact(ctx, func(_ context.Context, tx *client.Txn) error {
+		err = alone(c, func(_ context.Context, tx *client.Txn) error {
 			err := fn(tx)
 			id, changed = tx.ID(), len(tx.Changes()) > 0
 			return err

@@ -10,8 +10,9 @@ import (
 )
 
 func beginCommand(a *app) *cobra.Command {
-	return &cobra.Command{
-		Use:     "begin",
+	var follow bool
+	cmd := &cobra.Command{
+		Use:     "begin [--follow]",
 		Short:   "Start a transaction, and print its ID",
 		Example: "  export MEWS_TXN=$(mews begin)\n  mews cat a.txt | tr a-z A-Z | mews put b.txt\n  mews commit -m 'Shout'\n  unset MEWS_TXN",
 		Args:    cobra.NoArgs,
@@ -24,7 +25,7 @@ func beginCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			tx, err := c.BeginIn(cmd.Context(), dir)
+			tx, err := c.BeginIn(cmd.Context(), dir, following(follow)...)
 			if err != nil {
 				return err
 			}
@@ -32,28 +33,17 @@ func beginCommand(a *app) *cobra.Command {
 			return a.report(object{"txn": tx.ID(), "snapshot": tx.Snapshot()}, "%s", tx.ID())
 		},
 	}
+	cmd.Flags().BoolVar(&follow, "follow", false, followUsage)
+	return cmd
 }
 
-func checkCommand(a *app) *cobra.Command {
-	return &cobra.Command{
-		Use:   "check",
-		Short: "Show the conflicts that a commit would meet now",
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return a.inTxn(cmd.Context(), func(_ *client.Client, tx *client.Txn) error {
-				conflicts, err := tx.Check()
-				if err != nil {
-					return err
-				}
-				result := object{"txn": tx.ID(), "conflicts": escapeConflicts(conflicts)}
-				if len(conflicts) == 0 {
-					return a.report(result, "no conflicts so far")
-				}
-				return errors.Join(a.report(result, "%s", conflictLines(conflicts)),
-					workspace.Errorf(workspace.Conflicted, "%s: a commit would abort", count(len(conflicts), "conflict")))
-			})
-		},
+const followUsage = "advance the snapshot, where that is safe, before reading something that has changed"
+
+func following(follow bool) []client.TxnOption {
+	if follow {
+		return []client.TxnOption{client.Follow()}
 	}
+	return nil
 }
 
 func commitCommand(a *app) *cobra.Command {
@@ -63,8 +53,8 @@ func commitCommand(a *app) *cobra.Command {
 		Short: "Land all the staged changes, or none",
 		Long: `Commit lands the transaction, unless something that it read or wrote has changed.
 
-After a conflict (exit 75) the staged work stays, for "mews diff" and "mews cat" to
-show, until "mews abort". If the outcome is unknown (exit 76), commit again or ask
+After a conflict (exit 75) the staged work stays, for "mews retry" to carry on
+with, until "mews abort". If the outcome is unknown (exit 76), commit again or ask
 "mews outcome".`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -52,7 +52,7 @@ func (a *app) reportFailure(id workspace.TxnID, err error) error {
 	}
 	advice := "try again"
 	if a.txn != "" {
-		advice = `your work is kept: "mews diff" shows it, to redo in a new transaction, and "mews abort" drops it`
+		advice = `your work is kept: "mews retry" carries it to a new transaction, and "mews abort" drops it`
 	}
 	return errors.Join(
 		a.reportVerdict(verdict{Txn: id, Outcome: "aborted", Reason: abort.Reason, Conflicts: abort.Conflicts}),

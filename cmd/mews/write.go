@@ -19,12 +19,9 @@ func putCommand(a *app) *cobra.Command {
 		Short: "Write standard input to a file, making its parents",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			path, err := pathArg(args, 0)
+			path, err := fileArg(args)
 			if err != nil {
 				return err
-			}
-			if strings.HasSuffix(args[0], "/") {
-				return errNamesDir(path.String())
 			}
 			ctx := cmd.Context()
 			input := interruptible(ctx, a.stdin)
@@ -122,6 +119,15 @@ func mvCommand(a *app) *cobra.Command {
 		}
 		return tx.Rename(names[0], names[1])
 	})
+}
+
+// fileArg is the first argument, which must name a file.
+func fileArg(args []string) (workspace.Path, error) {
+	path, err := pathArg(args, 0)
+	if err == nil && strings.HasSuffix(args[0], "/") {
+		err = errNamesDir(path.String())
+	}
+	return path, err
 }
 
 // errNamesDir refuses "dir/" as the name of a file. Otherwise the first file sent

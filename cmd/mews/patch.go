@@ -1,0 +1,91 @@
+package main
+
+import (
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+func peekCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "peek PATH",
+		Short: "Print a file as the newest commit left it, without relying on it",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			path, err := pathArg(args, 0)
+			if err != nil {
+				return err
+			}
+			c, err := a.client()
+			if err != nil {
+				return err
+			}
+			if a.txn != "" {
+				// The transaction wants to know only if the file is one whose swap it is retrying.
+				_ = a.inTxn(cmd.Context(), func(_ *client.Client, tx *client.Txn) error { return tx.Peeked(path.String()) })
+			}
+			now, err := c.Begin(cmd.Context())
+			if err != nil {
+				return err
+			}
+			f, err := now.Open(path.String())
+			if err != nil {
+				return err
+			}
+			defer f.Close()
+			_, err = io.Copy(a.stdout, f)
+			return err
+		},
+	}
+}
+
+func appendCommand(a *app) *cobra.Command {
+	const most = 256 << 20
+	return &cobra.Command{
+		Use:   "append PATH",
+		Short: "Add standard input to the end of a file, whatever it holds by then",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			path, err := fileArg(args)
+			if err != nil {
+				return err
+			}
+			data, err := io.ReadAll(io.LimitReader(interruptible(cmd.Context(), a.stdin), most+1))
+			if err != nil {
+				return err
+			} else if len(data) > most {
+				return workspace.Errorf(workspace.TooLarge, "the input is over the limit of %d MiB for one append; append it in parts", most>>20)
+			}
+			return a.update(cmd.Context(), func(tx *client.Txn) error { return tx.Append(path.String(), data) })
+		},
+	}
+}
+
+func swapCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "swap PATH OLD NEW",
+		Short:   "Replace text that is in a file exactly once, whatever else has changed there",
+		Example: "  mews swap board 'task 17: open' 'task 17: ann'\n  mews swap TODO.md '- [ ] tidy' '- [x] tidy'",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if len(args) > 3 { // flags may come last too
+				if err := cmd.Flags().Parse(args[3:]); err != nil || cmd.Flags().NArg() == 0 {
+					return err
+				}
+			}
+			return cobra.ExactArgs(3)(cmd, args)
+		},
+		RunE: func(cmd *cobra.Command, args []string) error {
+			path, err := fileArg(args)
+			if err != nil {
+				return err
+			}
+			// On its own it is not tried again, because a conflict means that another has won.
+			return a.updateOnce(cmd.Context(), func(tx *client.Txn) error { return tx.Swap(path.String(), []byte(args[1]), []byte(args[2])) })
+		},
+	}
+	cmd.Flags().SetInterspersed(false) // so that the texts may start with a dash
+	return cmd
+}

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+func watchCommand(a *app) *cobra.Command {
+	var after uint64
+	cmd := &cobra.Command{
+		Use:   "watch [PATH]",
+		Short: "Print each commit that changes anything under a path, in order, as it lands",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			path, err := pathArg(args, 0)
+			if err != nil {
+				return err
+			}
+			c, err := a.client()
+			if err != nil {
+				return err
+			}
+			if !cmd.Flags().Changed("after") {
+				now, err := c.Begin(cmd.Context())
+				if err != nil {
+					return err
+				}
+				after = uint64(now.Snapshot())
+			}
+			a.notef("watching %s after %d", path, after)
+			for commit, err := range c.Watch(cmd.Context(), path.String(), workspace.Timestamp(after)) {
+				if err == nil {
+					err = a.report(escapeCommit(commit), "%s", commitLines(commit))
+				}
+				if cmd.Context().Err() != nil {
+					break
+				} else if err != nil {
+					return fmt.Errorf("%w; to carry on, add --after %d", err, after)
+				}
+				after = uint64(commit.At)
+			}
+			return nil
+		},
+	}
+	cmd.Flags().Uint64Var(&after, "after", 0, "start after this `timestamp`, such as the last commit's (default: now)")
+	return cmd
+}
+
+func commitLines(c client.Commit) string {
+	subject, _, _ := strings.Cut(c.Message, "\n")
+	lines := []string{strings.TrimSpace(fmt.Sprintf("commit %s at %d %s", c.Txn, c.At, subject))}
+	for _, change := range c.Changes {
+		lines = append(lines, fmt.Sprintf("  %-8s %s", change.Effect, change.Path))
+	}
+	return strings.Join(lines, "\n")
+}
+
+func escapeCommit(c client.Commit) client.Commit {
+	c.Changes = append([]client.Changed(nil), c.Changes...)
+	for i, change := range c.Changes {
+		c.Changes[i].Path = workspace.Path(api.Escape(change.Path))
+	}
+	return c
+}
+
+func hotCommand(a *app) *cobra.Command {
+	var most uint
+	cmd := &cobra.Command{
+		Use:   "hot",
+		Short: "Show the paths that have lately cost agents most time, and what to do about each",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := a.client()
+			if err != nil {
+				return err
+			}
+			hot, err := c.Hot(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return a.printHot(hot.Paths[:min(uint(len(hot.Paths)), most)], hot.WindowMs)
+		},
+	}
+	cmd.Flags().UintVarP(&most, "number", "n", 20, "how many to show, up to 100")
+	return cmd
+}
+
+func (a *app) printHot(paths []*api.HotPath, windowMs uint64) error {
+	took := func(ms uint64) time.Duration {
+		return (time.Duration(ms) * time.Millisecond).Round(100 * time.Millisecond)
+	}
+	if a.json || len(paths) == 0 {
+		rows := make([]object, len(paths))
+		for i, p := range paths {
+			rows[i] = object{"path": p.Path, "aborts": p.Aborts, "lost_ms": p.LostMs, "waited_ms": p.WaitedMs, "changes": p.Changes, "why": p.Why, "advice": p.Advice}
+		}
+		return a.report(object{"paths": rows, "window_ms": windowMs}, "no conflicts in the last %v", took(windowMs))
+	}
+	w := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "PATH\tLOST\tABORTS\tWAITED\tCHANGES/MIN\tWHAT TO DO")
+	for _, p := range paths {
+		fmt.Fprintf(w, "%s\t%v\t%d\t%v\t%d\t%s\n", workspace.Path(api.Unescape(p.Path)), took(p.LostMs), p.Aborts, took(p.WaitedMs), p.Changes, p.Advice)
+	}
+	return w.Flush()
+}
