@@ -174,7 +174,7 @@ func (a *attempt) think(thinking context.Context, d time.Duration) error {
 	}
 	err := context.Cause(thinking)
 	if conflicts := conflictsOf(err); conflicts != nil {
-		a.record.Decided(workspace.Outcome{Reason: workspace.Conflicted}, a.inTrace(conflicts))
+		a.decided(workspace.Outcome{Reason: workspace.Conflicted}, conflicts)
 		return workspace.Errorf(workspace.Conflicted, "it was doomed before it had finished thinking")
 	}
 	return err
@@ -204,7 +204,7 @@ func (a *attempt) commit(ctx context.Context) error {
 
 	start := time.Now()
 	outcome, conflicts, err := a.decide(ctx)
-	a.record.Decided(outcome, a.inTrace(conflicts))
+	a.decided(outcome, conflicts)
 	if outcome.Reason == workspace.Conflicted || outcome.Reason == workspace.Reserved {
 		a.meter.time(kind, start, nil) // an answer like any other
 	} else {

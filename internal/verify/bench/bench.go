@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -70,6 +71,11 @@ func Run(ctx context.Context, c *client.Client, opts Options) (Report, error) {
 	}
 	before := measureCPU(ctx, c)
 	elapsed, err := r.play(ctx)
+	if err == nil {
+		if err := r.readPatched(ctx); err != nil { // the rest is still worth reporting
+			r.meter.fail(err)
+		}
+	}
 	findings := r.ledger.Close()
 	if err != nil {
 		return Report{}, err
@@ -94,6 +100,10 @@ type run struct {
 	root   workspace.Path // the trace's paths are under this
 	ledger *ledger.Ledger
 	meter  *meter
+	causes causes
+	// patched holds each path that has been appended to or claimed in, and lines counts what was put there.
+	patched sync.Map
+	lines   atomic.Int64
 	// refusedBefore is the client's count of refusals when the agents started.
 	refusedBefore int
 

@@ -67,6 +67,27 @@ func TestOnACluster(t *testing.T) {
 		}
 	})
 
+	t.Run("claims of different rows and appends never abort", func(t *testing.T) {
+		tasks := func(row int) string {
+			return strings.Repeat(fmt.Sprintf(";claim board %d, think 0.002, claim board %[1]d, append log", row), 100)[1:]
+		}
+		report := run(t.Context(), t, Options{Trace: script(t, "board", tasks(0), tasks(1))})
+		if report.Err() != nil || report.Landed != 200 || report.Aborts != 0 {
+			t.Errorf("%v\n%s", report.Err(), report)
+		}
+	})
+
+	t.Run("the ledger agrees with the cluster on a crowded board", func(t *testing.T) {
+		tasks := strings.Repeat(";claim board 0, append log; claim board 1, read board, append board; edit board, claim board 0;"+
+			"append log, read log, claim board 2; claim board 0, claim board 0, edit board; claim board 1, rename board b, rename b board", 8)[1:]
+		for _, without := range [][]Aid{nil, {Notice, Follow, Reserve, Retry}} {
+			report := run(t.Context(), t, Options{Trace: script(t, "board", tasks, tasks, tasks), Without: without})
+			if report.Err() != nil || report.Landed != 3*6*8 || report.OnHotFiles == 0 || report.ByPath["board"] == 0 {
+				t.Errorf("%v\n%s", report.Err(), report)
+			}
+		}
+	})
+
 	t.Run("a write behind the ledger's back is a wrong answer", func(t *testing.T) {
 		tr := &meddled{Trace: script(t, "a", "read a"), meddle: func() error {
 			return c.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error {

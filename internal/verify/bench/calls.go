@@ -20,23 +20,12 @@ func (a *attempt) Read(p workspace.Path) (workspace.Kind, error) {
 func (a *attempt) read(p workspace.Path) ([]byte, workspace.Kind, error) {
 	start := time.Now()
 	data, err := a.tx.ReadFile(a.name(p))
-	var answer ledger.Answer
-	switch {
-	case err == nil:
-		answer.Kind, answer.Size = workspace.File, int64(len(data))
-	case errors.Is(err, workspace.IsDir):
-		answer.Kind, err = workspace.Dir, nil
-	case errors.Is(err, workspace.NotExist):
-		err = nil
-	}
-	if len(data) > smallReadBytes {
-		a.meter.time(largeReads, start, err)
+	if missed := failure(err); len(data) > smallReadBytes {
+		a.meter.time(largeReads, start, missed)
 	} else {
-		a.meter.time(reads, start, err)
+		a.meter.time(reads, start, missed)
 	}
-	if answer.Kind == workspace.File {
-		answer.Sum = content.Sum(data)
-	}
+	answer, err := answerOf(data, err)
 	return data, answer.Kind, a.called(ledger.Call{Op: ledger.Read, Path: p, Answer: answer}, err)
 }
 
@@ -50,7 +39,7 @@ func (a *attempt) Stat(p workspace.Path) (workspace.Kind, error) {
 	} else if errors.Is(err, workspace.NotExist) {
 		err = nil
 	}
-	a.meter.time(reads, start, err)
+	a.meter.time(reads, start, failure(err))
 	return answer.Kind, a.called(ledger.Call{Op: ledger.Stat, Path: p, Answer: answer}, err)
 }
 
@@ -93,12 +82,10 @@ func (a *attempt) walk(dir workspace.Path, answer *ledger.Answer) error {
 }
 
 func (a *attempt) Write(p workspace.Path, size int64) error {
-	return a.write(p, a.content(a.tx.ID().String(), p, size).Bytes())
-}
-
-func (a *attempt) write(p workspace.Path, data []byte) error {
+	file := a.content(a.tx.ID().String(), p, size)
+	data := file.Bytes()
 	answer := ledger.Answer{Size: int64(len(data)), Sum: content.Sum(data)}
-	return a.placed(ledger.Call{Op: ledger.Write, Path: p, Answer: answer}, a.tx.WriteFile(a.name(p), data, 0o644))
+	return a.placed(ledger.Call{Op: ledger.Write, Path: p, Answer: answer, Content: file}, a.tx.WriteFile(a.name(p), data, 0o644))
 }
 
 func (a *attempt) Rename(from, to workspace.Path) error {
@@ -119,10 +106,21 @@ func (a *attempt) placed(c ledger.Call, err error) error {
 
 // called records c unless it failed.
 func (a *attempt) called(c ledger.Call, err error) error {
+	if errors.Is(err, workspace.NoMatch) {
+		return workspace.Errorf(workspace.Conflicted, "it read a file that has changed, after claiming a row of it")
+	}
 	if err == nil {
 		a.record.Advanced(a.tx.Snapshot())
 		a.record.Called(c)
 		a.calls = append(a.calls, madeCall{c, a.step})
+	}
+	return err
+}
+
+// failure is err, unless that is an answer to a read.
+func failure(err error) error {
+	if errors.Is(err, workspace.IsDir) || errors.Is(err, workspace.NotExist) || errors.Is(err, workspace.NoMatch) {
+		return nil
 	}
 	return err
 }

@@ -23,7 +23,7 @@ func Ideal(ctx context.Context, t trace.Trace, horizon time.Duration) (Score, er
 	s := &simulation{tree: model.NewTree()}
 	for file, err := range t.Files() {
 		if err == nil {
-			err = s.tree.Plant(file.Path, file.Size, 0)
+			err = s.tree.Plant(file.Path, file.Size, 0, nil)
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return Score{}, err
@@ -154,10 +154,10 @@ func (t idealTxn) Read(p workspace.Path) (workspace.Kind, error) {
 }
 func (t idealTxn) Stat(p workspace.Path) (workspace.Kind, error) { return t.Read(p) }
 func (t idealTxn) List(p workspace.Path, deep bool) error        { t.tx.List(p, deep); return nil }
-func (t idealTxn) Write(p workspace.Path, size int64) error      { t.tx.Write(p, size, 0); return nil }
+func (t idealTxn) Write(p workspace.Path, size int64) error      { t.tx.Write(p, size, 0, nil); return nil }
 func (t idealTxn) Rename(from, to workspace.Path) error          { t.tx.Rename(from, to); return nil }
 func (t idealTxn) Remove(p workspace.Path) error                 { t.tx.Remove(p); return nil }
-func (t idealTxn) Append(p workspace.Path, size int64) error     { t.tx.Append(p, size); return nil }
+func (t idealTxn) Append(p workspace.Path, size int64) error     { t.tx.Append(p, size, nil); return nil }
 func (t idealTxn) Claim(p workspace.Path, row int64) error {
 	t.tx.Claim(p, row, trace.RowBytes)
 	return nil

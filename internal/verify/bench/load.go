@@ -24,7 +24,8 @@ func (r *run) load(ctx context.Context) error {
 	tree := model.NewTree() // first, so that a bad tree leaves the cluster untouched
 	for file, err := range r.Trace.Files() {
 		if err == nil {
-			err = tree.Plant(file.Path, file.Size, r.content(string(r.root), file.Path, file.Size).Sum())
+			content := r.content(string(r.root), file.Path, file.Size)
+			err = tree.Plant(file.Path, file.Size, content.Sum(), content)
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err

@@ -25,6 +25,7 @@ const (
 	reads           // and stats
 	largeReads
 	lists // and walks
+	peeks
 	commits
 	largeCommits
 	callKinds

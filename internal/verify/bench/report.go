@@ -21,6 +21,7 @@ type Report struct {
 	Without []Aid          `json:"without,omitempty"`
 
 	Score
+	Causes
 	ledger.Findings
 	// Ideal is the ideal store's score. It is empty if no task thought, for then that store takes no time at all.
 	Ideal         Score   `json:"ideal"`
@@ -57,7 +58,7 @@ type Latency struct {
 	Max   float64 `json:"max_ms"`
 }
 
-var callNames = [callKinds]string{"begin", "read", "large_read", "list", "commit", "large_commit"}
+var callNames = [callKinds]string{"begin", "read", "large_read", "list", "peek", "commit", "large_commit"}
 
 func (r *run) report(elapsed time.Duration, findings ledger.Findings, cpu cpuUse) Report {
 	counts, read, commit := r.meter.progress(), r.meter.latency(reads), r.meter.latency(commits)
@@ -65,7 +66,7 @@ func (r *run) report(elapsed time.Duration, findings ledger.Findings, cpu cpuUse
 	msPerTask := func(seconds float64) float64 { return share(1000*seconds, float64(counts.Landed)) }
 	report := Report{
 		Root: r.root, Agents: r.Trace.Agents(), Speedup: r.Speedup, Seconds: elapsed.Seconds(), Without: r.Without,
-		Score: r.meter.scorer.score(), Findings: findings, Errors: counts.Errors, Refusals: r.refusals(),
+		Score: r.meter.scorer.score(), Causes: r.causes.summary(), Findings: findings, Errors: counts.Errors, Refusals: r.refusals(),
 		TasksPerSecond: perSecond(counts.Landed), CommitsPerSecond: perSecond(counts.Commits), ReadsPerSecond: perSecond(counts.Reads),
 		ReadP99: read.P99, ReadP999: read.P999, ReadMax: read.Max,
 		CommitP99: commit.P99, CommitP999: commit.P999, CommitMax: commit.Max, Latency: map[string]Latency{},
@@ -103,6 +104,9 @@ func (r Report) String() string {
 	row("each second\t%.1f commits, %.0f reads", r.CommitsPerSecond, r.ReadsPerSecond)
 	row("CPU a task\t%.1f ms on %d nodes, %.1f ms in the client", r.ServerCPU, r.NodesMeasured, r.ClientCPU)
 	row("checked\t%d wrong answers, %d false conflicts, %d attempts unchecked", r.WrongAnswers, r.FalseConflicts, r.Unchecked)
+	for _, p := range r.worstPaths(3) {
+		row("aborts over\t%s: %d", p, r.ByPath[p])
+	}
 	if r.FirstError != "" {
 		row("first error\t%s", r.FirstError)
 	}

@@ -26,7 +26,13 @@ func spoiled(steps []trace.Step, conflicts []workspace.Conflict) (again []int) {
 			if again != nil {
 				return nil
 			}
-		case trace.Read, trace.Stat, trace.List, trace.Walk, trace.Edit, trace.Claim:
+		case trace.Claim:
+			// A swap that has not itself lost is kept, so taking its step again would make two.
+			if slices.ContainsFunc(conflicts, func(c workspace.Conflict) bool { return c.Via == s.Path && c.Why != workspace.Swapped }) {
+				return nil
+			}
+			fallthrough
+		case trace.Read, trace.Stat, trace.List, trace.Walk, trace.Edit:
 			if _, conflicting := via[s.Path]; conflicting {
 				again, via[s.Path] = append(again, i), true
 			}

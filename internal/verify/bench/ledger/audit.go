@@ -14,7 +14,12 @@ type Call struct {
 	Op       Op
 	Path, To workspace.Path
 	Answer   Answer
+	Content  model.Content // of a Write
+	Patch    *Patch        // of an Append or a Swap
 }
+
+// A Patch is the text that a call put in a file, and the text that a swap took out.
+type Patch struct{ Old, Text []byte }
 
 // An Op is a kind of call.
 type Op string
@@ -28,6 +33,8 @@ const (
 	Write  Op = "write"  // the Size and Sum of what was written; Blocked
 	Rename Op = "rename" // Blocked
 	Remove Op = "remove" // nothing
+	Append Op = "append" // Blocked, which here covers a directory at the path
+	Swap   Op = "swap"   // nothing
 )
 
 // An Answer is a digest of what the cluster said.
@@ -61,7 +68,7 @@ const maxExamples = 10
 func (f *Findings) add(more Findings) {
 	f.WrongAnswers += more.WrongAnswers
 	f.FalseConflicts += more.FalseConflicts
-	f.Examples = append(f.Examples, more.Examples[:min(len(more.Examples), maxExamples-len(f.Examples))]...)
+	f.Examples = append(f.Examples, more.Examples[:min(len(more.Examples), max(maxExamples-len(f.Examples), 0))]...)
 }
 
 // audit checks one attempt, and enters its commit. The tree must hold every commit
@@ -99,7 +106,9 @@ func (l *Ledger) audit(a *Attempt) (f Findings) {
 			c := missed[0]
 			note(&f.WrongAnswers, "it committed at %d over a change to %q at %d (%s %q)", a.outcome.At, c.Path, c.At, c.Why, c.Via)
 		}
-		tx.Commit(a.id, max(a.outcome.At, l.tree.Now())) // versions stay in order, even after a wrong stamp
+		for _, p := range tx.Commit(a.id, max(a.outcome.At, l.tree.Now())) { // versions stay in order, even after a wrong stamp
+			note(&f.WrongAnswers, "it committed at %d, though the text that it swapped was not in %q exactly once", a.outcome.At, p)
+		}
 	case a.outcome.Reason == workspace.Conflicted && len(a.conflicts) == 0:
 		note(&f.FalseConflicts, "it aborted for a conflict, and named none")
 	default:
@@ -115,7 +124,7 @@ func (l *Ledger) repeat(tx *model.Txn, c Call) (want Answer) {
 	switch c.Op {
 	case Read:
 		e, _ := tx.Read(c.Path)
-		want = Answer{Kind: e.Kind, Size: e.Size, Sum: e.Sum}
+		want = Answer{Kind: e.Kind, Size: e.Size, Sum: sumOf(e)}
 	case Stat:
 		e, own := tx.Read(c.Path)
 		want = Answer{Kind: e.Kind, Size: e.Size}
@@ -133,11 +142,15 @@ func (l *Ledger) repeat(tx *model.Txn, c Call) (want Answer) {
 		want.Kind = tx.See(c.Path).Kind
 	case Write:
 		want = c.Answer
-		want.Blocked = !tx.Write(c.Path, c.Answer.Size, c.Answer.Sum)
+		want.Blocked = !tx.Write(c.Path, c.Answer.Size, c.Answer.Sum, c.Content)
 	case Rename:
 		want.Blocked = !tx.Rename(c.Path, c.To)
 	case Remove:
 		tx.Remove(c.Path)
+	case Append:
+		want.Blocked = !tx.Append(c.Path, int64(len(c.Patch.Text)), c.Patch.Text)
+	case Swap:
+		tx.Swap(c.Path, c.Patch.Old, c.Patch.Text)
 	}
 	return want
 }
@@ -155,7 +168,7 @@ func unreal(named []workspace.Conflict, tx *model.Txn) (found []workspace.Confli
 		happened[change(c)] = true
 	}
 	for _, c := range named {
-		if !happened[change(c)] {
+		if !happened[change(c)] && !tx.Spoiled(c) {
 			found = append(found, c)
 		}
 	}

@@ -29,11 +29,12 @@ const maxBacklog = 20_000
 
 // A Ledger is safe for concurrent use.
 type Ledger struct {
-	tree    *model.Tree // the auditor's alone
-	loaded  workspace.Timestamp
-	room    chan struct{} // holds a token for each attempt not yet audited
-	wake    chan struct{}
-	stopped chan struct{}
+	tree      *model.Tree // the auditor's alone
+	unmatched []peek      // likewise
+	loaded    workspace.Timestamp
+	room      chan struct{} // holds a token for each attempt not yet audited
+	wake      chan struct{}
+	stopped   chan struct{}
 
 	mu           sync.Mutex
 	acknowledged workspace.Timestamp // the newest commit
@@ -73,7 +74,9 @@ func (l *Ledger) Close() Findings {
 	l.auditSettled(true)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.findings.Unchecked = l.unaudited.Len()
+	if l.findings.Unchecked = l.unaudited.Len(); l.inDoubt.Len() == 0 {
+		l.findings.add(l.matchPeeks(nil, 0))
+	}
 	return l.findings
 }
 
@@ -89,6 +92,7 @@ type Attempt struct {
 	snapshot  workspace.Timestamp
 	calls     []Call
 	advances  []advance
+	peeks     []peek
 	outcome   workspace.Outcome
 	conflicts []workspace.Conflict
 
@@ -172,6 +176,9 @@ func (a *Attempt) End() {
 	if a.inDoubt != nil && a.outcome != (workspace.Outcome{}) {
 		l.inDoubt.Remove(a.inDoubt)
 	}
+	for _, p := range a.peeks {
+		a.due = max(a.due, p.from)
+	}
 	heap.Push(&l.waiting, a)
 	select {
 	case l.wake <- struct{}{}:
@@ -182,6 +189,7 @@ func (a *Attempt) End() {
 func (l *Ledger) auditSettled(closing bool) {
 	for a := l.nextSettled(closing); a != nil; a = l.nextSettled(closing) {
 		found := l.audit(a)
+		found.add(l.matchPeeks(a.peeks, mostUnmatched))
 
 		l.mu.Lock()
 		l.findings.add(found)

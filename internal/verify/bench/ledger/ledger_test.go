@@ -17,7 +17,7 @@ type history struct {
 func newHistory(t *testing.T) history {
 	tree := model.NewTree()
 	for _, p := range []workspace.Path{"d/a", "d/b"} {
-		if err := tree.Plant(p, 0, 1); err != nil {
+		if err := tree.Plant(p, 0, 1, nil); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -58,9 +58,9 @@ func (r reliance) brokenBy(p workspace.Path, was workspace.Kind, v version) bool
 	case workspace.MadeIn:
 		madeToo := was == workspace.None && v.Kind == workspace.Dir
 		return !madeToo
-	case appended:
+	case workspace.Appended:
 		return v.Kind != workspace.File
-	case swapped:
+	case workspace.Swapped:
 		return v.patch == nil || slices.Contains(v.patch.rows, r.row)
 	}
 	return true

@@ -1,5 +1,5 @@
 // Package model is the contract of mews in miniature: a tree with versions and
-// transactions on it, in memory, with sizes and checksums in place of content.
+// transactions on it, in memory, with sizes and checksums in place of most content.
 // It shares no code with the servers or the SDK.
 //
 // It is used twice. Driven by a virtual clock it is the ideal store; fed the
@@ -20,6 +20,8 @@ type Entry struct {
 	Kind workspace.Kind
 	Size int64
 	Sum  uint64
+	// Content is nil in the ideal store.
+	Content Content
 	// At is the commit that put it there: zero for the starting tree, and for what is only staged.
 	At workspace.Timestamp
 }
@@ -59,12 +61,12 @@ func NewTree() *Tree {
 }
 
 // Plant adds a file, and its parents, to the tree as it was before the first commit.
-func (t *Tree) Plant(p workspace.Path, size int64, sum uint64) error {
+func (t *Tree) Plant(p workspace.Path, size int64, sum uint64, content Content) error {
 	n := t.node(p)
 	if len(n.versions) > 0 {
 		return fmt.Errorf("the tree has %q twice, or as both a file and a directory", p)
 	}
-	n.versions = []version{{Entry: Entry{Kind: workspace.File, Size: size, Sum: sum}}}
+	n.versions = []version{{Entry: Entry{Kind: workspace.File, Size: size, Sum: sum, Content: content}}}
 	for n = n.parent; len(n.versions) == 0; n = n.parent {
 		n.versions = []version{{Entry: Entry{Kind: workspace.Dir}}}
 	}

@@ -13,8 +13,8 @@ func TestChurnLeavesNothingBehind(t *testing.T) {
 	tree := NewTree()
 	for i := range 100 {
 		tx := tree.Begin(tree.Now())
-		tx.Write("kept", int64(i), 0)
-		tx.Write(workspace.Path(fmt.Sprintf("%d/sub/file", i)), 0, 0)
+		tx.Write("kept", int64(i), 0, nil)
+		tx.Write(workspace.Path(fmt.Sprintf("%d/sub/file", i)), 0, 0, nil)
 		tx.Remove(workspace.Path(fmt.Sprint(i - 1)))
 		tx.Commit(workspace.TxnID{}, tree.Now()+1)
 
@@ -32,10 +32,10 @@ func TestChurnLeavesNothingBehind(t *testing.T) {
 func TestPlantRefusesWhatIsNotATree(t *testing.T) {
 	for _, second := range []workspace.Path{"a/b", "a", "a/b/c/d"} {
 		tree := NewTree()
-		if err := tree.Plant("a/b", 0, 0); err != nil {
+		if err := tree.Plant("a/b", 0, 0, nil); err != nil {
 			t.Fatal(err)
 		}
-		if tree.Plant(second, 0, 0) == nil {
+		if tree.Plant(second, 0, 0, nil) == nil {
 			t.Errorf("planted the files a/b and %s", second)
 		}
 	}

@@ -23,6 +23,9 @@ type change struct {
 	patch  *patch // to be applied to the newest version, whatever that is by then
 }
 
+// onlySwaps reports that c leaves the path as the snapshot has it, but for its content.
+func (c change) onlySwaps() bool { return c.patch != nil && c.Kind == workspace.None }
+
 // Begin opens a transaction at a snapshot that has not been forgotten.
 func (t *Tree) Begin(snapshot workspace.Timestamp) *Txn {
 	return &Txn{tree: t, snapshot: snapshot, staged: map[workspace.Path]change{}}
@@ -46,7 +49,7 @@ func (t *Txn) Advance(to workspace.Timestamp) error {
 func (t *Txn) Read(p workspace.Path) (e Entry, own bool) {
 	t.Glance(p)
 	_, own = t.staged[p]
-	return t.See(p), own
+	return t.whole(p), own
 }
 
 // Glance relies on p as Read does, and saves finding out what is there.
@@ -67,11 +70,11 @@ func (t *Txn) List(p workspace.Path, deep bool) iter.Seq2[workspace.Path, Entry]
 }
 
 // Write makes p a file. It reports false, and changes nothing, if a file is where a parent should be.
-func (t *Txn) Write(p workspace.Path, size int64, sum uint64) bool {
+func (t *Txn) Write(p workspace.Path, size int64, sum uint64, content Content) bool {
 	if !t.makeRoom(p) {
 		return false
 	}
-	t.put(p, Entry{Kind: workspace.File, Size: size, Sum: sum})
+	t.put(p, Entry{Kind: workspace.File, Size: size, Sum: sum, Content: content})
 	return true
 }
 
@@ -81,7 +84,7 @@ func (t *Txn) Remove(p workspace.Path) map[workspace.Path]Entry {
 	taken[p] = t.See(p)
 	t.rely(workspace.TookTree, p)
 	for q := range taken {
-		t.staged[q] = change{}
+		taken[q], t.staged[q] = t.whole(q), change{}
 	}
 	return taken
 }
@@ -99,19 +102,24 @@ func (t *Txn) Rename(from, to workspace.Path) bool {
 }
 
 // Commit applies the changes, whatever their conflicts, above every earlier commit.
-func (t *Txn) Commit(id workspace.TxnID, at workspace.Timestamp) {
+// It returns the files in which a swap did not apply.
+func (t *Txn) Commit(id workspace.TxnID, at workspace.Timestamp) (misfits []workspace.Path) {
 	for p, c := range t.changes() {
 		newest := t.tree.nodes[p].at(at)
 		if c.shared && newest.Kind == workspace.Dir {
 			continue
 		}
 		if c.patch != nil {
-			c.Size = newest.Size + c.patch.appended
+			var fits bool
+			if c.Entry, fits = c.patch.apply(newest); !fits {
+				misfits = append(misfits, p)
+			}
 		}
 		c.At = at
 		t.tree.add(p, version{c.Entry, id, c.patch})
 	}
 	t.tree.now = at
+	return misfits
 }
 
 // Changed reports whether there is anything to commit.
@@ -126,7 +134,7 @@ func (t *Txn) Changed() bool {
 func (t *Txn) changes() iter.Seq2[workspace.Path, change] {
 	return func(yield func(workspace.Path, change) bool) {
 		for p, c := range t.staged {
-			if (c.Kind != workspace.None || t.tree.nodes[p].at(t.snapshot).Kind != workspace.None) && !yield(p, c) {
+			if (c.Kind != workspace.None || c.patch != nil || t.tree.nodes[p].at(t.snapshot).Kind != workspace.None) && !yield(p, c) {
 				return
 			}
 		}
@@ -164,7 +172,7 @@ func (t *Txn) makeRoom(p workspace.Path) bool {
 
 // See looks at p without relying on it.
 func (t *Txn) See(p workspace.Path) Entry {
-	if c, ok := t.staged[p]; ok {
+	if c, ok := t.staged[p]; ok && !c.onlySwaps() {
 		return c.Entry
 	}
 	return t.tree.nodes[p].at(t.snapshot)
@@ -187,8 +195,8 @@ func (t *Txn) under(dir workspace.Path, deep bool) iter.Seq2[workspace.Path, Ent
 
 func (t *Txn) unstaged(dir *node, deep bool, yield func(workspace.Path, Entry) bool) bool {
 	for _, n := range dir.children {
-		_, staged := t.staged[n.path]
-		if e := n.at(t.snapshot); !staged && e.Kind != workspace.None && !yield(n.path, e) {
+		c, staged := t.staged[n.path]
+		if e := n.at(t.snapshot); (!staged || c.onlySwaps()) && e.Kind != workspace.None && !yield(n.path, e) {
 			return false
 		}
 		if deep && !t.unstaged(n, true, yield) {
