@@ -47,8 +47,9 @@ type lap struct {
 	first  error
 }
 
-func (s *stopwatch) note(start time.Time, err error) {
-	took := time.Since(start)
+func (s *stopwatch) note(start time.Time, err error) { s.add(time.Since(start), err) }
+
+func (s *stopwatch) add(took time.Duration, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.lap.took = append(s.lap.took, took); err != nil {
