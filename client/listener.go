@@ -26,6 +26,10 @@ type listener struct {
 	ended   []workspace.TxnID
 	running bool
 	streams int // so far
+	// hasty is those that have more to reserve. They are not left for the next batch: until
+	// the cluster has heard, any writer can still doom them.
+	hasty map[*Txn]bool
+	haste chan struct{}
 }
 
 // listenFor returns the function that stops it.
@@ -34,13 +38,14 @@ func (c *Client) listenFor(t *Txn) (stop func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.running {
-		l.running, l.txns = true, map[workspace.TxnID][]*Txn{}
+		l.running, l.txns, l.hasty, l.haste = true, map[workspace.TxnID][]*Txn{}, map[*Txn]bool{}, make(chan struct{}, 1)
 		go c.keepListening()
 	}
 	l.txns[t.id] = append(l.txns[t.id], t)
 	return func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
+		delete(l.hasty, t)
 		if l.txns[t.id] = slices.DeleteFunc(l.txns[t.id], func(other *Txn) bool { return other == t }); len(l.txns[t.id]) == 0 {
 			delete(l.txns, t.id)
 			l.ended = append(l.ended, t.id)
@@ -92,10 +97,51 @@ func (c *Client) listenAt(n *node, number int, broken bool) error {
 			err, said = stream.Send(req), time.Now()
 		}
 		if err == nil {
-			err = sleep(ctx, sayEvery)
+			err = c.listener.pause(ctx, stream, number)
 		}
 	}
 	return err
+}
+
+func (l *listener) hurry(t *Txn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if slices.Contains(l.txns[t.id], t) {
+		l.hasty[t] = true
+		select {
+		case l.haste <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// pause lasts until the next batch, and meanwhile speaks for the hasty.
+func (l *listener) pause(ctx context.Context, stream api.Mews_ListenClient, number int) error {
+	for over := time.After(sayEvery); ; {
+		select {
+		case <-over:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-l.haste:
+		}
+		l.mu.Lock()
+		hasty := slices.Collect(maps.Keys(l.hasty))
+		clear(l.hasty)
+		l.mu.Unlock()
+		if err := stream.Send(&api.ListenRequest{Interests: interests(hasty, number)}); err != nil {
+			return err
+		}
+	}
+}
+
+func interests(txns []*Txn, stream int) (all []*api.Interest) {
+	for _, t := range txns {
+		if in := t.interest(stream); in != nil {
+			all = append(all, in)
+		}
+	}
+	return all
 }
 
 func (l *listener) news(stream int) (_ *api.ListenRequest, listening bool) {
@@ -105,11 +151,7 @@ func (l *listener) news(stream int) (_ *api.ListenRequest, listening bool) {
 	l.ended = nil
 	l.mu.Unlock()
 	req := &api.ListenRequest{Interests: mapped(ended, func(id workspace.TxnID) *api.Interest { return &api.Interest{Txn: id.String(), Forget: true} })}
-	for _, t := range txns {
-		if in := t.interest(stream); in != nil {
-			req.Interests = append(req.Interests, in)
-		}
-	}
+	req.Interests = append(req.Interests, interests(txns, stream)...)
 	return req, len(txns) > 0
 }
 

@@ -175,6 +175,9 @@ func (t *Txn) record(e edit) error {
 func (t *Txn) apply(e edit) {
 	t.ear.note(e, &t.draft)
 	t.draft.apply(e)
+	if t.ear != nil && len(e.reads) > 0 && t.draft.task.reserves() {
+		t.client.listener.hurry(t)
+	}
 	if e.advance != 0 {
 		// Only what was read is known to hold there too.
 		t.facts = t.facts.only(func(p workspace.Path) bool { return t.draft.reads[observation{p, api.Observation_READ}] })

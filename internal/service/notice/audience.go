@@ -62,6 +62,13 @@ func (l *listener) reserve(concerns []concern) {
 	}
 }
 
+// renew is what the hub has yet to be told of l's reservations.
+func (l *listener) renew(now time.Time) *peerpb.Hold {
+	hold := &peerpb.Hold{Txn: l.txn[:], Age: l.age, From: uint32(l.sent), Topics: l.holds[l.sent:]}
+	l.sent, l.renewed = len(l.holds), now
+	return hold
+}
+
 // speak adds the audience's part to an exchange.
 func (a *audience) speak(e *peerpb.Exchange, now time.Time) {
 	if len(a.listeners) == 0 {
@@ -71,8 +78,7 @@ func (a *audience) speak(e *peerpb.Exchange, now time.Time) {
 	e.Cursor = cmp.Or(a.cursor, new(peerpb.Cursor))
 	for l := range a.listeners {
 		if l.sent < len(l.holds) || l.sent > 0 && now.Sub(l.renewed) > lease/4 {
-			e.Holds = append(e.Holds, &peerpb.Hold{Txn: l.txn[:], Age: l.age, From: uint32(l.sent), Topics: l.holds[l.sent:]})
-			l.sent, l.renewed = len(l.holds), now
+			e.Holds = append(e.Holds, l.renew(now))
 		}
 	}
 }

@@ -96,6 +96,9 @@ func (s *session) note(in *api.Interest) error {
 	s.audience.mind(l, minded)
 	l.reserve(minded)
 	l.reserve(ahead)
+	if l.sent < len(l.holds) {
+		s.hurry(l)
+	}
 	return nil
 }
 
@@ -137,6 +140,7 @@ func (s *session) forget(l *listener) {
 	}
 	delete(s.listeners, l.txn)
 	delete(s.audience.listeners, l)
+	delete(s.hasty, l)
 	if s.audience.concerns -= len(l.concerns); len(l.holds) > 0 {
 		s.releases = append(s.releases, &peerpb.Hold{Txn: l.txn[:], Release: true})
 	}

@@ -35,11 +35,17 @@ type Relay struct {
 	topics   int // in unsent
 	releases []*peerpb.Hold
 	audience audience
+	// hasty is the listeners with new reservations, which protect nothing until the hub has them.
+	hasty map[*listener]bool
+	haste chan struct{}
 }
 
 // NewRelay returns a relay that works until ctx ends.
 func NewRelay(ctx context.Context, r *router.Router) *Relay {
-	return &Relay{ctx: ctx, router: r, audience: audience{listeners: map[*listener]bool{}}}
+	return &Relay{
+		ctx: ctx, router: r, audience: audience{listeners: map[*listener]bool{}},
+		hasty: map[*listener]bool{}, haste: make(chan struct{}, 1),
+	}
 }
 
 // Announce passes on that a commit has landed.
@@ -125,11 +131,41 @@ func (r *Relay) call() {
 			r.audience.hear(b, time.Now())
 		}
 		r.mu.Unlock()
-		select {
-		case <-time.After(pause):
-		case <-r.ctx.Done():
+		if !r.rest(pause) {
 			return
 		}
+	}
+}
+
+// hurry needs the lock.
+func (r *Relay) hurry(l *listener) {
+	r.hasty[l] = true
+	select {
+	case r.haste <- struct{}{}:
+	default:
+	}
+}
+
+// rest lasts until the next exchange, and meanwhile passes on new reservations, at most
+// mostHurried times. If a call fails, the next renewal shows that. It returns false if the relay has ended.
+func (r *Relay) rest(pause time.Duration) bool {
+	const mostHurried = 20
+	for over := time.After(pause); ; time.Sleep(pause / mostHurried) {
+		select {
+		case <-over:
+			return true
+		case <-r.ctx.Done():
+			return false
+		case <-r.haste:
+		}
+		e := new(peerpb.Exchange)
+		r.mu.Lock()
+		for l := range r.hasty {
+			e.Holds = append(e.Holds, l.renew(time.Now()))
+		}
+		clear(r.hasty)
+		r.mu.Unlock()
+		r.ask(r.ctx, hubPatience, &peerpb.Request{Op: &peerpb.Request_Exchange{Exchange: e}})
 	}
 }
 
