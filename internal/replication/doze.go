@@ -31,7 +31,7 @@ func (t *transport) stayAlert() {
 	}
 	if watcher != nil {
 		t.watcher.Store(watcher.node)
-		watcher.idle.Store(0)
+		watcher.rouse()
 	}
 	if t.alarmed.Swap(false) && t.ticks >= t.calmAt {
 		t.calmAt = t.ticks + dozeTicks/2
@@ -49,7 +49,9 @@ func (t *transport) stayAlert() {
 func (t *transport) tickLink(l *link) {
 	now := t.ticks
 	if l.idle.Load() < dozeTicks {
-		l.idle.Add(1)
+		if l.idle.Add(1) == dozeTicks {
+			signal(l.wake) // a last pulse, or the silence so far would be added to the long one to come
+		}
 	} else if now%dozeFactor == 0 {
 		now /= dozeFactor
 	} else {
@@ -65,9 +67,17 @@ func (t *transport) tickLink(l *link) {
 
 func (t *transport) heard(l *link, frame *replpb.Frame) {
 	if frame.Watch || frame.Alarm || len(frame.Messages) > 0 {
-		l.idle.Store(0)
+		l.rouse()
 	}
 	if frame.Alarm {
 		t.alarmed.Store(true)
+	}
+}
+
+// rouse keeps a link awake. One that was dozing pulses at once, because the
+// other end now counts quickly, and starts from the silence that it has seen so far.
+func (l *link) rouse() {
+	if l.idle.Swap(0) >= dozeTicks {
+		signal(l.wake)
 	}
 }

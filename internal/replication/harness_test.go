@@ -49,6 +49,7 @@ type rig struct {
 	*testing.T
 	nodes    []*machine   // from 1
 	messages atomic.Int64 // of groups; empty frames are not counted
+	alarms   atomic.Int64 // frames that carried one
 
 	mu   sync.Mutex
 	lost map[statepb.NodeID]bool
@@ -184,6 +185,9 @@ func (s *tapped) RecvMsg(v any) error {
 				return from.muted.Load() && m.Raft != nil || from.silenced.Load() == m.Shard
 			})
 			s.to.messages.Add(int64(len(frame.Messages)))
+			if frame.Alarm {
+				s.to.alarms.Add(1)
+			}
 			return nil
 		}
 		frame.Reset()

@@ -78,8 +78,9 @@ func TestALinkThatNoGroupNeedsClosesAtBothEnds(t *testing.T) {
 		a.transport.use(b.id)
 		time.Sleep(10 * time.Second)
 		b.transport.use(a.id) // so that the two ends run out at different times
-		for range 3 {
-			time.Sleep(time.Minute)
+		time.Sleep(unusedTicks * tickInterval)
+		for range 180 {
+			time.Sleep(time.Second)
 			if a.transport.find(b.id) != nil || b.transport.find(a.id) != nil {
 				r.Fatal("the two ends keep opening each other")
 			}
