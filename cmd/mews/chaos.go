@@ -16,6 +16,7 @@ import (
 
 func chaosCommand(a *app) *cobra.Command {
 	opts := chaos.Options{Progress: a.stderr}
+	var addr string
 	cmd := &cobra.Command{
 		Use:   "chaos",
 		Short: "Break a cluster under load, and check that it kept its promises",
@@ -35,7 +36,8 @@ The faults: ` + strings.Join(chaos.FaultNames(), ", ") + ".",
 				return usagef("--nodes and --duration must be more than zero")
 			case given("addr") && (given("nodes") || given("faults")):
 				return usagef("--nodes and --faults are for a cluster of its own; leave them out, or leave out --addr")
-			case given("addr"): // and never because of $MEWS_ADDR
+			case given("addr"):
+				a.addr = addr
 				if opts.Addrs, err = a.addrs(); err != nil {
 					return err
 				}
@@ -47,6 +49,8 @@ The faults: ` + strings.Join(chaos.FaultNames(), ", ") + ".",
 		},
 	}
 	flags := cmd.Flags()
+	// This hides the global flag: a variable left over in the shell must not aim a load at a real cluster.
+	flags.StringVar(&addr, "addr", "", "comma-separated `addresses` of a cluster to load (never taken from the environment)")
 	flags.IntVar(&opts.Nodes, "nodes", 6, "how many nodes, over three zones")
 	flags.DurationVar(&opts.Duration, "duration", time.Minute, "how long to keep up the load")
 	flags.Uint64Var(&opts.Seed, "seed", 0, "fixes the faults and their order (default: any)")
