@@ -35,6 +35,8 @@ const (
 	// rest is how long a shard's load takes to settle after it has been split or moved.
 	rest         = 6 * time.Second
 	orderTimeout = 10 * time.Minute
+	// stalledAfter is ample time for a repair to have begun its copy.
+	stalledAfter = 3 * time.Second
 )
 
 // Run works whenever this node is in office, until ctx ends.
@@ -65,6 +67,7 @@ type change struct {
 
 type errand struct {
 	placement.Order
+	began  time.Time
 	cancel context.CancelFunc
 }
 
@@ -108,16 +111,37 @@ func (t *term) round(ctx context.Context) (busy bool) {
 		return true
 	}
 	t.recall(cluster)
-	for _, e := range underWay {
-		if !cluster.Assume(e.Order) {
-			e.cancel()
-		}
-	}
-	orders := cluster.Plan()
+	orders := planAround(cluster, underWay)
 	for _, order := range orders {
 		t.start(ctx, order)
 	}
 	return len(orders)+len(underWay) > 0 || slices.ContainsFunc(cluster.Nodes, func(n *placement.Node) bool { return !n.Up && !n.Lost })
+}
+
+// planAround is what to start besides the errands. It cancels those that can no longer succeed.
+//
+// A repair that is copying nothing may be waiting for another: a node cannot take a shard while it
+// has a stuck replica of the shard's parent. So it runs on, but takes up none of a node's few places for copies.
+func planAround(c *placement.Cluster, underWay []*errand) []placement.Order {
+	assume := func(e *errand) {
+		if !c.Assume(e.Order) {
+			e.cancel()
+		}
+	}
+	for _, e := range underWay {
+		i := slices.IndexFunc(c.Shards, func(s *placement.Shard) bool { return s.Id == e.Shard })
+		if i < 0 || c.Shards[i].Busy || e.Why != "repair" || time.Since(e.began) < stalledAfter {
+			assume(e)
+			continue
+		}
+		stalled := c.Shards[i]
+		stalled.Busy = true
+		defer func() { // once the plan is made
+			stalled.Busy = false
+			assume(e)
+		}()
+	}
+	return c.Plan()
 }
 
 // recall adds to the picture what only time can tell.
@@ -144,7 +168,7 @@ func (t *term) start(ctx context.Context, order placement.Order) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.underWay[order.Shard] = &errand{order, cancel}
+	t.underWay[order.Shard] = &errand{order, time.Now(), cancel}
 	t.work.Go(func() {
 		defer cancel()
 		began, err := time.Now(), error(nil)
