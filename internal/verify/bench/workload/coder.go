@@ -70,12 +70,16 @@ func (c *coder) drawThink() (class string, think time.Duration) {
 func (c *coder) firstTask() trace.Task {
 	for {
 		if _, think := c.drawThink(); c.chance(float64(think) / float64(longestThink)) {
-			task := c.task("first", think)
-			changesFrom := slices.IndexFunc(task.Steps, isChange)
-			task.Steps = task.Steps[c.r.IntN(changesFrom):]
-			return task
+			return c.remainder(think)
 		}
 	}
+}
+
+func (c *coder) remainder(think time.Duration) trace.Task {
+	task := c.task("first", think)
+	changesFrom := slices.IndexFunc(task.Steps, isChange)
+	task.Steps = task.Steps[c.r.IntN(changesFrom):]
+	return task
 }
 
 func isChange(s trace.Step) bool {

@@ -40,6 +40,14 @@ const (
 // 4,000 agents commit about 100 times a second, and read 20,000 files. By default
 // there are 400, with 250 files for each, and sharing is low.
 func Fleet(o Options) (trace.Trace, error) {
+	f, err := newFleet(o)
+	if err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+func newFleet(o Options) (*fleet, error) {
 	o.Agents, o.Sharing = cmp.Or(o.Agents, 400), cmp.Or(o.Sharing, Low)
 	o.Files = cmp.Or(o.Files, 250*o.Agents)
 	if _, ok := teammateShare[o.Sharing]; !ok {
