@@ -2011,7 +2011,9 @@ type Interest struct {
 	// These are only reserved: the task expects to read them.
 	Ahead []*Observation `protobuf:"bytes,6,rep,name=ahead,proto3" json:"ahead,omitempty"`
 	// The transaction has ended.
-	Forget        bool `protobuf:"varint,7,opt,name=forget,proto3" json:"forget,omitempty"`
+	Forget bool `protobuf:"varint,7,opt,name=forget,proto3" json:"forget,omitempty"`
+	// The reservations hold a younger task up only for half as long as that task had been going.
+	Tentative     bool `protobuf:"varint,8,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2091,6 +2093,13 @@ func (x *Interest) GetAhead() []*Observation {
 func (x *Interest) GetForget() bool {
 	if x != nil {
 		return x.Forget
+	}
+	return false
+}
+
+func (x *Interest) GetTentative() bool {
+	if x != nil {
+		return x.Tentative
 	}
 	return false
 }
@@ -3098,7 +3107,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x0fOutcomeResponse\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x10.mews.v1.OutcomeR\aoutcome\"@\n" +
 	"\rListenRequest\x12/\n" +
-	"\tinterests\x18\x01 \x03(\v2\x11.mews.v1.InterestR\tinterests\"\xf4\x01\n" +
+	"\tinterests\x18\x01 \x03(\v2\x11.mews.v1.InterestR\tinterests\"\x92\x02\n" +
 	"\bInterest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12*\n" +
@@ -3107,7 +3116,8 @@ const file_api_mews_proto_rawDesc = "" +
 	"\vreserve_age\x18\x05 \x01(\x04R\n" +
 	"reserveAge\x12*\n" +
 	"\x05ahead\x18\x06 \x03(\v2\x14.mews.v1.ObservationR\x05ahead\x12\x16\n" +
-	"\x06forget\x18\a \x01(\bR\x06forget\"$\n" +
+	"\x06forget\x18\a \x01(\bR\x06forget\x12\x1c\n" +
+	"\ttentative\x18\b \x01(\bR\ttentative\"$\n" +
 	"\x0eListenResponse\x12\x12\n" +
 	"\x04txns\x18\x01 \x03(\tR\x04txns\"N\n" +
 	"\fWatchRequest\x12\x12\n" +

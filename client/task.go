@@ -12,9 +12,10 @@ type task struct {
 	Plain        bool `json:"plain,omitempty"`
 	ReserveFrom  int  `json:"reserve_from,omitempty"`
 	ReserveAhead bool `json:"reserve_ahead,omitempty"`
+	FirmFrom     int  `json:"firm_from,omitempty"`
 }
 
-func newTask() task { return task{ReserveFrom: 3} }
+func newTask() task { return task{ReserveFrom: 2, FirmFrom: 3} }
 
 func (t task) reserves() bool { return t.ReserveFrom > 0 && t.Attempt >= t.ReserveFrom }
 
@@ -32,5 +33,5 @@ func Plain() TxnOption { return func(t *task) { t.Follow, t.Plain, t.ReserveFrom
 // tasks, while it listens for [Txn.Doomed]. Zero is never. With ahead, it also holds
 // from the start all that its last attempt read.
 func Reserving(from int, ahead bool) TxnOption {
-	return func(t *task) { t.ReserveFrom, t.ReserveAhead = from, ahead }
+	return func(t *task) { t.ReserveFrom, t.FirmFrom, t.ReserveAhead = from, from, ahead }
 }

@@ -35,10 +35,11 @@ type listener struct {
 	due        time.Time
 	overflowed bool
 
-	age     uint64 // zero unless it reserves
-	holds   []topic
-	sent    int // of holds
-	renewed time.Time
+	age       uint64 // zero unless it reserves
+	tentative bool
+	holds     []topic
+	sent      int // of holds
+	renewed   time.Time
 }
 
 func (a *audience) mind(l *listener, concerns []concern) {
@@ -64,7 +65,7 @@ func (l *listener) reserve(concerns []concern) {
 
 // renew is what the hub has yet to be told of l's reservations.
 func (l *listener) renew(now time.Time) *peerpb.Hold {
-	hold := &peerpb.Hold{Txn: l.txn[:], Age: l.age, From: uint32(l.sent), Topics: l.holds[l.sent:]}
+	hold := &peerpb.Hold{Txn: l.txn[:], Age: l.age, Tentative: l.tentative, From: uint32(l.sent), Topics: l.holds[l.sent:]}
 	l.sent, l.renewed = len(l.holds), now
 	return hold
 }

@@ -94,6 +94,7 @@ func (s *session) note(in *api.Interest) error {
 		return err
 	}
 	s.audience.mind(l, minded)
+	l.tentative = l.tentative || in.Tentative
 	l.reserve(minded)
 	l.reserve(ahead)
 	if l.sent < len(l.holds) {

@@ -1,6 +1,7 @@
 package notice
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -26,20 +27,27 @@ type reservations struct {
 	byTxn   map[workspace.TxnID]*holder
 	byTopic map[topic][]*holder
 	held    int
-	// queues has, for each topic, when each commit that waits for it last asked.
-	queues map[topic]map[workspace.TxnID]time.Time
-	swept  time.Time
+	waiters map[workspace.TxnID]*waiter
+	queues  map[topic]map[workspace.TxnID]bool
+	swept   time.Time
 }
+
+// A waiter is a commit that has been told to wait.
+type waiter struct{ since, asked time.Time }
 
 type holder struct {
 	txn            workspace.TxnID
 	age            uint64
+	tentative      bool
 	topics         []topic
 	began, renewed time.Time
 }
 
 func newReservations() reservations {
-	return reservations{byTxn: map[workspace.TxnID]*holder{}, byTopic: map[topic][]*holder{}, queues: map[topic]map[workspace.TxnID]time.Time{}}
+	return reservations{
+		byTxn: map[workspace.TxnID]*holder{}, byTopic: map[topic][]*holder{},
+		waiters: map[workspace.TxnID]*waiter{}, queues: map[topic]map[workspace.TxnID]bool{},
+	}
 }
 
 // hold returns false if it lacks the topics that h follows on from.
@@ -53,7 +61,7 @@ func (r *reservations) hold(h *peerpb.Hold, now time.Time) bool {
 	case r.held > mostHeld && known == nil:
 		return true
 	case known == nil:
-		known = &holder{txn: txn, age: h.Age, began: now}
+		known = &holder{txn: txn, age: h.Age, tentative: h.Tentative, began: now}
 		r.byTxn[txn] = known
 	}
 	known.renewed = now
@@ -91,32 +99,38 @@ func (r *reservations) expire(now time.Time) {
 			r.release(h)
 		}
 	}
+	maps.DeleteFunc(r.waiters, func(_ workspace.TxnID, w *waiter) bool { return now.Sub(w.asked) > waiterSilence })
 	for t, queue := range r.queues {
-		if maps.DeleteFunc(queue, func(_ workspace.TxnID, asked time.Time) bool { return now.Sub(asked) > waiterSilence }); len(queue) == 0 {
+		if maps.DeleteFunc(queue, func(txn workspace.TxnID, _ bool) bool { return r.waiters[txn] == nil }); len(queue) == 0 {
 			delete(r.queues, t)
 		}
 	}
 }
 
-// elder finds a holder of t that is older than age. The oldest task waits for nobody, so no two wait for each other.
-func (r *reservations) elder(t topic, age uint64, now time.Time) *holder {
+// elder finds a holder of t that a commit must wait for. The oldest task waits for nobody, so no two wait for each other.
+func (r *reservations) elder(t topic, y *peerpb.Yield, now time.Time) *holder {
 	for _, h := range r.byTopic[t] {
-		if h.age < age && now.Sub(h.began) < longestHold {
+		if h.age < y.GetAge() && now.Sub(h.began) < longestHold && (!h.tentative || r.patient(y, now)) {
 			return h
 		}
 	}
 	return nil
 }
 
+// patient reports whether a commit has so far waited for less than half as long as its task had been going.
+func (r *reservations) patient(y *peerpb.Yield, now time.Time) bool {
+	w := r.waiters[statepb.TxnID(y.GetTxn())]
+	return w == nil || now.Sub(w.since) < w.since.Sub(workspace.Timestamp(y.GetAge()).Time())/2
+}
+
 // wait notes that txn is waiting for t. It returns how many are, and for how long txn has since it last asked.
 func (r *reservations) wait(t topic, txn workspace.TxnID, now time.Time) (waiting int, waited time.Duration) {
 	if r.queues[t] == nil {
-		r.queues[t] = map[workspace.TxnID]time.Time{}
+		r.queues[t] = map[workspace.TxnID]bool{}
 	}
-	if asked, ok := r.queues[t][txn]; ok {
-		waited = now.Sub(asked)
-	}
-	r.queues[t][txn] = now
+	w := cmp.Or(r.waiters[txn], &waiter{since: now, asked: now})
+	waited, w.asked = now.Sub(w.asked), now
+	r.waiters[txn], r.queues[t][txn] = w, true
 	return len(r.queues[t]), waited
 }
 
@@ -125,7 +139,7 @@ func (h *Hub) yield(y *peerpb.Yield, now time.Time) *peerpb.Response {
 	response := new(peerpb.Response)
 	inTheWay := func(a aspect, p workspace.Path) bool {
 		t := a.of(p)
-		elder := h.reservations.elder(t, y.GetAge(), now)
+		elder := h.reservations.elder(t, y, now)
 		if elder == nil || h.heat.hot(t) {
 			return false
 		}

@@ -964,6 +964,7 @@ type Hold struct {
 	From          uint32   `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
 	Topics        []uint64 `protobuf:"fixed64,4,rep,packed,name=topics,proto3" json:"topics,omitempty"`
 	Release       bool     `protobuf:"varint,5,opt,name=release,proto3" json:"release,omitempty"`
+	Tentative     bool     `protobuf:"varint,6,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1029,6 +1030,13 @@ func (x *Hold) GetTopics() []uint64 {
 func (x *Hold) GetRelease() bool {
 	if x != nil {
 		return x.Release
+	}
+	return false
+}
+
+func (x *Hold) GetTentative() bool {
+	if x != nil {
+		return x.Tentative
 	}
 	return false
 }
@@ -2023,13 +2031,14 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x10.mews.v1.PatchesR\x05value:\x028\x01\".\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03hub\x18\x01 \x01(\x06R\x03hub\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"p\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\x8e\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x04R\x03age\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x16\n" +
 	"\x06topics\x18\x04 \x03(\x06R\x06topics\x12\x18\n" +
-	"\arelease\x18\x05 \x01(\bR\arelease\"\x91\x01\n" +
+	"\arelease\x18\x05 \x01(\bR\arelease\x12\x1c\n" +
+	"\ttentative\x18\x06 \x01(\bR\ttentative\"\x91\x01\n" +
 	"\bBulletin\x12.\n" +
 	"\blandings\x18\x01 \x03(\v2\x12.mews.peer.LandingR\blandings\x12)\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x11.mews.peer.CursorR\x06cursor\x12\x10\n" +
