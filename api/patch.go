@@ -46,17 +46,36 @@ func (ps *Patches) Check() *workspace.Error {
 // Apply returns data with the patches applied. It takes data over, even if it fails.
 func (ps *Patches) Apply(data []byte) ([]byte, error) {
 	for _, p := range ps.GetList() {
-		at := len(data)
-		if p.IsSwap() {
-			if at = bytes.Index(data, p.Old); at < 0 {
-				return nil, workspace.Errorf(workspace.NoMatch, "the text %.80q is not in the file; peek at it, and swap what is there", p.Old)
-			} else if bytes.Contains(data[at+1:], p.Old) {
-				return nil, workspace.Errorf(workspace.NoMatch, "the text %.80q is in the file more than once; give more of what is around it", p.Old)
-			}
+		at, err := p.Find(data)
+		if err != nil {
+			return nil, err
 		}
-		data = slices.Replace(data, at, at+len(p.GetOld()), p.GetNew()...)
+		data = p.ApplyAt(data, at)
 	}
 	return data, nil
+}
+
+// Find returns the offset in data at which p applies.
+func (p *Patch) Find(data []byte) (int, error) {
+	if !p.IsSwap() {
+		return len(data), nil
+	}
+	at := bytes.Index(data, p.Old)
+	if at < 0 {
+		return 0, workspace.Errorf(workspace.NoMatch, "the text %.80q is not in the file; peek at it, and swap what is there", p.Old)
+	} else if bytes.Contains(data[at+1:], p.Old) {
+		return 0, workspace.Errorf(workspace.NoMatch, "the text %.80q is in the file more than once; give more of what is around it", p.Old)
+	}
+	return at, nil
+}
+
+// ApplyAt returns data with p applied at the offset that [Patch.Find] gives. It takes data over.
+func (p *Patch) ApplyAt(data []byte, at int) []byte {
+	if len(p.GetOld()) == len(p.GetNew()) { // spare moving all that follows
+		copy(data[at:], p.GetNew())
+		return data
+	}
+	return slices.Replace(data, at, at+len(p.GetOld()), p.GetNew()...)
 }
 
 // Open readies c for patches: it returns content with the same bytes, whose data
@@ -65,7 +84,7 @@ func (c *Content) Open(forSwap bool, get func(*Chunk) ([]byte, error)) (*Content
 	kept := c.GetChunks()
 	if n := len(kept); forSwap {
 		kept = nil
-	} else if n > 0 && kept[n-1].Size < workspace.MaxChunkBytes {
+	} else if n > 0 && len(c.Data) == 0 && kept[n-1].Size < workspace.MaxChunkBytes {
 		kept = kept[:n-1] // so that a growing file is cut into whole chunks
 	}
 	opened := &Content{Chunks: slices.Clip(kept)}
