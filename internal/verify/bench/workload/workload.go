@@ -9,6 +9,7 @@ type Options struct {
 	Agents  int
 	Files   int
 	Sharing Sharing // fleet only
+	Rows    int     // of the board, if there is one
 	Seed    uint64
 }
 
