@@ -83,7 +83,7 @@ func (d *disputes) rename(found []workspace.Conflict) []workspace.Conflict {
 		objected[c.Path] = true
 	}
 	return merged(slices.DeleteFunc(found, func(c workspace.Conflict) bool {
-		return objected[c.Path] && (c.Why == workspace.Read || c.Why == workspace.Absent)
+		return objected[c.Path] && overRead(c)
 	}), disputed)
 }
 
@@ -91,6 +91,8 @@ func (d *disputes) rename(found []workspace.Conflict) []workspace.Conflict {
 func overChange(c workspace.Conflict) bool {
 	return c.Why != workspace.Read && c.Why != workspace.Absent && c.Why != workspace.Listed && c.Why != workspace.Walked
 }
+
+func overRead(c workspace.Conflict) bool { return c.Why == workspace.Read || c.Why == workspace.Absent }
 
 func (d *disputes) onlyOverSwaps(p workspace.Path) bool {
 	return len(d.open[p]) > 0 && !slices.ContainsFunc(d.open[p], func(c workspace.Conflict) bool { return c.Why != workspace.Swapped })

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io/fs"
 	"path"
 	"strings"
@@ -193,6 +194,12 @@ func (t *Txn) readAt(at place, withContent bool) (item, error) {
 	switch {
 	case at.staged != nil && at.staged.Op == Patch:
 		return t.readPatched(at.staged, withContent)
+	case at.staged != nil && at.staged.shared && t.inDispute(at.source):
+		// It is a directory either way, but only the snapshot's answer counts as reading it again.
+		if _, err := t.readSnapshot(at.source, false); err != nil && !errors.Is(err, workspace.NotExist) {
+			return item{}, err
+		}
+		fallthrough
 	case at.staged != nil:
 		return at.staged.item(withContent), nil
 	case at.shows:

@@ -112,6 +112,23 @@ func (t *Txn) Drop(name string) error {
 	}))
 }
 
+// findUnseen is find, for a read that shows the caller nothing, and so must not pass for reading p again.
+func (t *Txn) findUnseen(p workspace.Path) (at place, err error) {
+	err = t.locked(func() error {
+		if at = t.draft.find(p); at.shows && slices.ContainsFunc(t.draft.open[at.source], overRead) {
+			return workspace.Errorf(workspace.Invalid, "it has changed since it was read; read it again, or drop it, first")
+		}
+		return nil
+	})
+	return at, err
+}
+
+func (t *Txn) inDispute(p workspace.Path) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.draft.open[p]) > 0
+}
+
 // revisit readies p for being read again. It needs the lock.
 func (t *Txn) revisit(p workspace.Path) error {
 	if e := t.draft.undoAt(p); len(e.drop) > 0 && t.draft.sends == 0 {

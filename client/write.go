@@ -102,7 +102,7 @@ func (t *Txn) rewrite(p workspace.Path, fn func(*item) (changed bool, err error)
 }
 
 func (t *Txn) rewriteOnce(p workspace.Path, fn func(*item) (bool, error)) error {
-	at, err := t.find(p)
+	at, err := t.findUnseen(p)
 	if err != nil {
 		return err
 	}
