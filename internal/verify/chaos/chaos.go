@@ -68,6 +68,8 @@ type Report struct {
 	// Expired and Forgotten count the refusals for age, which show that collection was under way.
 	Expired   int `json:"expired"`
 	Forgotten int `json:"forgotten"`
+	// Remedies counts the appends, swaps, retries and so on that were checked.
+	Remedies history.Remedies `json:"remedies"`
 	// Violations counts broken promises, deaths that no fault explains, and stalls.
 	Violations   int      `json:"violations"`
 	Explanations []string `json:"explanations,omitempty"`
@@ -103,7 +105,7 @@ func Run(ctx context.Context, opts Options) (*Report, error) {
 	r := &run{
 		Options: opts, dice: rand.New(rand.NewPCG(opts.Seed, 0)), probes: map[string]*client.Client{},
 		top: fmt.Sprintf("chaos-%08x", rand.Uint32()), past: map[workspace.Path]string{},
-		report: Report{Seed: opts.Seed, FaultsByKind: map[string]int{}},
+		report: Report{Seed: opts.Seed, FaultsByKind: map[string]int{}, Remedies: history.Remedies{}},
 	}
 	if err := r.chooseFaults(); err != nil {
 		return nil, err

@@ -118,6 +118,7 @@ func (r *run) check(record io.ReadSeeker, finished bool) error {
 	r.report.Aborts += verdict.Aborts
 	r.report.Expired += verdict.Expired
 	r.report.Forgotten += verdict.Forgotten
+	r.report.Remedies.Add(verdict.Remedies)
 	if err := verdict.Err(); err != nil {
 		r.report.Violations += len(verdict.Violations)
 		r.report.Explanations = append(r.report.Explanations, err.Error())

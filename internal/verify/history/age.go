@@ -18,7 +18,32 @@ var DefaultTerms = Terms{Retention: 30 * time.Minute, OutcomeRetention: 30 * 24 
 // outlived reports whether t may have been so old when e returned. The promises are
 // in real time, so nothing is allowed for cluster time running fast: that is for mews to do.
 func (t *txn) outlived(life time.Duration, e *Event) bool {
-	return t.begin != nil && t.begin.Clock == e.Clock && e.Done-t.begin.Sent >= life
+	return lasted(life, t.begin, e)
+}
+
+func lasted(life time.Duration, from, to *Event) bool {
+	return from != nil && from.Clock == to.Clock && to.Done-from.Sent >= life
+}
+
+// stale reports whether the oldest snapshot that e rests on need no longer have been kept.
+func (c *checker) stale(t *txn, e *Event) bool {
+	from := t.begin
+	for _, f := range t.calls {
+		if f.moves() && f.before(e) {
+			from = f
+		}
+	}
+	switch {
+	case e.Op == Peek:
+		from = e
+	case e.Op == Watch:
+		if last := c.byID[e.lastSeen(t).By]; last != nil && len(last.commits) > 0 {
+			from = last.commits[0]
+		}
+	case t.prior != nil && len(t.begin.Conflicts) > 0 && from == t.begin && !e.Op.onTree():
+		from = t.origin() // a dispute is as old as the work that it is over
+	}
+	return lasted(c.Retention, from, e)
 }
 
 // forgotten reports whether t's outcome was asked for too late.
@@ -29,8 +54,10 @@ func (c *checker) forgotten(t *txn, e *Event) bool {
 // expired reports whether e was refused for a snapshot that need no longer be kept.
 // Nor need the chunks that only such a snapshot names, or that were uploaded for it.
 func (c *checker) expired(t *txn, e *Event) bool {
-	refused := e.Err == workspace.Expired && e.Op != Ask || e.Err == workspace.MissingChunk && (e.Op == Commit || e.Op == Read)
-	return refused && t.outlived(c.Retention, e)
+	if e.Err == workspace.MissingChunk && (e.Op == Commit || e.Op == Read) {
+		return lasted(c.Retention, t.origin(), e)
+	}
+	return (e.Err == workspace.Expired && e.Op != Ask || e.Err == workspace.MissingChunk && e.Op == Peek) && c.stale(t, e)
 }
 
 // checkExpiry holds an abort for age to the same terms as a refusal.
@@ -38,7 +65,7 @@ func (c *checker) checkExpiry(t *txn) {
 	if t.outcome().Reason != workspace.Expired {
 		return
 	}
-	if c.report.Expired++; !t.outlived(c.Retention, t.told[0]) {
+	if c.report.Expired++; !c.stale(t, t.told[0]) {
 		c.violate(WrongError, t, "it was aborted as expired, though younger than %v", c.Retention)
 	}
 }
@@ -66,6 +93,6 @@ func (t *txn) staged(e *Event) bool {
 
 // superseded reports whether another commit may by then have changed the file that e reads.
 func (c *checker) superseded(t *txn, e *Event) bool {
-	later := between(c.changes.at[e.Path], t.snapshot(), endOfTime)
-	return e.Op == Read && slices.ContainsFunc(later, func(ch *change) bool { return !e.before(ch.by.commits[0]) })
+	later := between(c.changes.at[e.Path], t.begin.Snapshot, endOfTime)
+	return (e.Op == Read || e.Op == Peek) && slices.ContainsFunc(later, func(ch *change) bool { return !e.before(ch.by.commits[0]) })
 }

@@ -14,6 +14,7 @@ type change struct {
 	at            workspace.Timestamp
 	path          workspace.Path
 	before, after Kind
+	left          node
 	moved         bool // a rename took what was there
 	shared        bool // it made a directory as a missing parent
 	// idle is set if the commit left the path as it found it, say by renaming it
@@ -59,7 +60,7 @@ func (l changeLog) add(t *txn, v *view) {
 			continue
 		}
 		ch := &change{
-			by: t, at: t.outcome().At, path: p, before: before.Kind, after: after.Kind,
+			by: t, at: t.outcome().At, path: p, before: before.Kind, after: after.Kind, left: after,
 			moved:  v.movedAway(p),
 			shared: after.Kind == Dir && v.source(p) == p && (after.madeBy.Op != Mkdir || after.madeBy.Path != p),
 			idle:   before.Entry == after.Entry && before.madeBy == after.madeBy,
@@ -89,6 +90,14 @@ func (l changeLog) last(p workspace.Path, ts workspace.Timestamp) *change {
 		}
 	}
 	return nil
+}
+
+// holds is what is at p in the snapshot at ts.
+func (l changeLog) holds(p workspace.Path, ts workspace.Timestamp) node {
+	if ch := l.last(p, ts); ch != nil {
+		return ch.left
+	}
+	return node{}
 }
 
 // find is what the commit at ts did to p, or nil.

@@ -11,6 +11,7 @@ import (
 type checker struct {
 	Terms
 	txns    []*txn // in the order of their first events
+	legs    []*txn // the transactions, and each as it was at its earlier snapshots
 	byID    map[workspace.TxnID]*txn
 	commits []*txn              // in the order that the cluster claims
 	writers map[string]*txn     // by the digest of what they wrote
@@ -30,13 +31,16 @@ func (terms Terms) Check(events []*Event) *Report {
 		writers: map[string]*txn{},
 		known:   map[string][]moment{},
 		changes: newChangeLog(),
-		report:  Report{Events: len(events), Conflicts: map[workspace.Dependency]int{}},
+		report:  Report{Events: len(events), Conflicts: map[workspace.Dependency]int{}, Remedies: Remedies{}},
 	}
 	c.gather(events)
+	c.carryOver()
 	c.checkOutcomes()
 	c.checkOrder()
 	c.replay()
 	c.checkConflicts()
+	c.checkPeeks()
+	c.checkWatches()
 	c.checkChunks()
 
 	// One wrong commit makes many later reads look wrong, so the cause comes first.

@@ -9,14 +9,17 @@ import (
 
 // checkConflicts holds every verdict on conflicts against the changes that really committed.
 func (c *checker) checkConflicts() {
-	for _, t := range c.txns {
+	for _, t := range c.legs {
 		if t.deps == nil || t.misled {
 			continue
 		}
-		for _, e := range t.calls {
-			if e.Op == Precheck && e.Err == "" {
+		for _, e := range t.calls[t.carried:] {
+			if e.Op.judges() && e.Err == "" && !e.moves() {
 				c.checkNamed(t, e)
 			}
+		}
+		if t.left != nil {
+			c.checkMove(t)
 		}
 		if len(t.commits) > 0 {
 			c.checkVerdict(t)
@@ -26,6 +29,11 @@ func (c *checker) checkConflicts() {
 
 func (c *checker) checkVerdict(t *txn) {
 	first, outcome := t.commits[0], t.outcome()
+	for _, e := range t.commits {
+		if e.Err == workspace.NoMatch {
+			c.checkNoMatch(t, e)
+		}
+	}
 	if outcome.Committed {
 		if b := c.firstBreak(t, first, must, outcome.At-1, func(*change) bool { return true }); b != nil {
 			c.violateOver(MissedConflict, t, b, "it committed, though %s")
@@ -37,7 +45,7 @@ func (c *checker) checkVerdict(t *txn) {
 	}
 	for _, e := range t.commits {
 		if e.Outcome != nil {
-			if len(e.Conflicts) == 0 && t.outlived(c.Retention, e) {
+			if len(e.Conflicts) == 0 && (c.stale(t, e) || c.swapWasBroken(t, e)) {
 				break
 			}
 			c.checkNamed(t, e)
@@ -47,14 +55,15 @@ func (c *checker) checkVerdict(t *txn) {
 			return
 		}
 	}
-	// The reply was lost, or the snapshot expired before the paths could be named, so only the reason can be checked.
-	if c.firstBreak(t, first, may, endOfTime, func(ch *change) bool { return !t.told[0].before(ch.by.commits[0]) }) == nil {
+	// The reply was lost, or the snapshot expired before the paths could be named, or a swap's text
+	// has come back since. So only the reason can be checked.
+	if len(t.disputes[first]) == 0 && !c.swapWasBroken(t, first) && c.firstBreak(t, first, may, endOfTime, func(ch *change) bool { return !t.told[0].before(ch.by.commits[0]) }) == nil {
 		c.violate(FalseConflict, t, "it aborted for a conflict, but nothing that it relied on had changed")
 	}
 }
 
-// checkNamed checks that each conflict in e's reply is real, and that they cover
-// every commit acknowledged before e was sent. Commits beside e may go either way.
+// checkNamed checks that each conflict in e's reply is real, and that they cover every commit
+// acknowledged before e was sent, or for a retry, in its snapshot. Commits beside e may go either way.
 func (c *checker) checkNamed(t *txn, e *Event) {
 	named, wrong := map[workspace.Path]bool{}, false
 	for _, conflict := range e.Conflicts {
@@ -68,11 +77,20 @@ func (c *checker) checkNamed(t *txn, e *Event) {
 				show(t, e).showPath(t, conflict.Via).showPath(c.byID[conflict.By], conflict.Path)
 		}
 	}
-	omitted := func(ch *change) bool {
-		return !named[ch.path] && slices.ContainsFunc(ch.by.told, func(ack *Event) bool { return ack.before(e) })
+	if e.Op == Notice {
+		if len(named) == 0 {
+			c.violate(FalseConflict, t, "it was told that it is doomed, and of no conflict").show(t, e)
+		}
+		return // it need not be whole
 	}
-	if b := c.firstBreak(t, e, must, c.knownBefore(e).at, omitted); b != nil {
+	omitted := func(ch *change) bool {
+		return !named[ch.path] && (e.Op == Retry || slices.ContainsFunc(ch.by.told, func(ack *Event) bool { return ack.before(e) }))
+	}
+	if b := c.firstBreak(t, e, must, cmp.Or(e.Snapshot, c.knownBefore(e).at), omitted); b != nil {
 		c.violateOver(OmittedConflict, t, b, "its "+string(e.Op)+" did not say that %s").show(t, e)
+	}
+	if p, found := c.brokenSwap(t, e, named); found {
+		c.violate(OmittedConflict, t, "its %s did not say that the text to swap in %s had gone", e.Op, p).show(t, e).showPath(t, p)
 	}
 }
 
@@ -87,12 +105,15 @@ func (c *checker) flawIn(t *txn, e *Event, conflict workspace.Conflict) string {
 		return "that transaction has another timestamp"
 	case ch == nil:
 		return "that commit did not change the path"
-	case ch.at <= t.snapshot():
-		return "that commit is in its snapshot"
 	case e.before(ch.by.commits[0]):
 		return "that commit had not yet been sent"
 	case conflict.Effect != ch.effect() && (conflict.Effect != workspace.Moved || !ch.moved):
 		return "the path was " + string(ch.effect())
+	case t.disputes[e].cover(conflict):
+	case conflict.Why == workspace.Swapped:
+		return t.flawInSwap(e, ch)
+	case ch.at <= t.snapshot():
+		return "that commit is in its snapshot"
 	case t.deps[d].strength(e) == mustNot:
 		return "it had done no such thing"
 	case d.judge(ch) == mustNot:

@@ -59,6 +59,10 @@ func (ds dependencies) owns(p workspace.Path) bool {
 
 // note adds what the call e relies on. It comes before the call is run on v.
 func (ds dependencies) note(e *Event, snapshot tree, v *view) {
+	if e.void {
+		ds.noteVoid(e)
+		return
+	}
 	ds.noteGlances(e, snapshot, v)
 	switch {
 	case !e.Answered():
@@ -69,15 +73,32 @@ func (ds dependencies) note(e *Event, snapshot tree, v *view) {
 	}
 }
 
+// noteVoid allows for a call in dispute, of which a client may still be keeping track.
+func (ds dependencies) noteVoid(e *Event) {
+	whys := []workspace.Dependency{workspace.Read, workspace.Absent}
+	if e.Op == List {
+		whys = append(whys, workspace.Listed)
+	}
+	for _, why := range whys {
+		ds.add(e, may, why, e.Path)
+	}
+}
+
 // noteGlances allows for what a client may have had to look at in order to
 // answer e, whether the call then succeeded, was refused or timed out.
 func (ds dependencies) noteGlances(e *Event, snapshot tree, v *view) {
-	if e.Err == "" && (e.Op == Write || e.Op == MkdirAll && !v.inherited(e.Txn, e.Path)) {
+	if e.Err == "" && (e.Op == Write || (e.Op == Append || e.Op == Swap) && !v.owns(e.Path) || e.Op == MkdirAll && !v.inherited(e.Txn, e.Path)) {
 		return // these are blind
 	}
 	paths := []workspace.Path{e.Path}
 	if e.Op == Rename {
 		paths = append(paths, e.To)
+		for p := range v.patches {
+			if e.Path.Contains(p) { // it must be worked out before it can be moved
+				paths = append(paths, p)
+				ds.add(e, may, workspace.Wrote, p)
+			}
+		}
 	}
 	for _, p := range paths {
 		if e.Err == workspace.NotDir || e.Op.mutates() {
@@ -114,7 +135,7 @@ func (ds dependencies) noteObservation(e *Event, snapshot tree, v *view) {
 		ds.add(e, must, workspace.Listed, e.Path)
 	case (e.Op == Walk || e.Op == Audit) && e.Err == "":
 		ds.add(e, must, workspace.Walked, e.Path)
-	case !ownParent:
+	case !ownParent, v.patches[e.Path] != nil:
 		ds.look(e, must, snapshot, e.Path)
 	}
 }
@@ -124,6 +145,15 @@ func (ds dependencies) noteChange(e *Event, snapshot tree, v *view) {
 	case Write, Link, Mkdir:
 		ds.noteName(e, v, e.Path)
 		ds.noteWrite(e, e.Path)
+	case Append, Swap:
+		if e.Op == Append {
+			ds.noteName(e, v, e.Path)
+		}
+		if v.owns(e.Path) {
+			ds.noteWrite(e, e.Path)
+		} else if e.Op == Append {
+			ds.add(e, must, workspace.Appended, e.Path)
+		}
 	case MkdirAll:
 		ds.noteName(e, v, e.Path)
 		ds.add(e, may, workspace.MadeIn, e.Path)
@@ -197,7 +227,7 @@ func (ds dependencies) noteTaking(e *Event, snapshot tree, v *view) {
 // new names. Whatever would have met them meets the taking of the directory.
 func (ds dependencies) relaxUnder(e *Event) {
 	for d, r := range ds {
-		changed := d.why == workspace.Wrote || d.why == workspace.MadeIn || d.why == workspace.TookTree
+		changed := d.why == workspace.Wrote || d.why == workspace.MadeIn || d.why == workspace.TookTree || d.why == workspace.Appended
 		if !changed || !e.Path.Contains(d.via) {
 			continue
 		}

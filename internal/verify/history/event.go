@@ -31,7 +31,7 @@ type Op string
 
 // The calls, with the fields of [Event] that each uses besides Txn and Path.
 const (
-	Begin Op = "begin" // Snapshot
+	Begin Op = "begin" // Snapshot, Follows, Reserves
 
 	Read  Op = "read"  // Entry: the Kind and Digest of a file or link
 	Stat  Op = "stat"  // Entry, but for its Digest; Version
@@ -39,7 +39,7 @@ const (
 	Walk  Op = "walk"  // Items
 	Audit Op = "audit" // a Walk of the whole recorded tree, followed by a Read of each file
 
-	Write     Op = "write"     // Entry; makes missing parents; a file that exists keeps its mode
+	Write     Op = "write"     // Entry, and Text if it may be patched; makes missing parents; a file that exists keeps its mode
 	Link      Op = "link"      // as Write, but makes a symbolic link, and refuses a name that is taken
 	Chmod     Op = "chmod"     // Entry.Executable
 	Mkdir     Op = "mkdir"     // makes missing parents, and refuses a name that is taken
@@ -47,6 +47,15 @@ const (
 	Remove    Op = "remove"
 	RemoveAll Op = "remove-all"
 	Rename    Op = "rename" // To; makes missing parents
+	Append    Op = "append" // Text; makes the file and its parents
+	Swap      Op = "swap"   // Old, Text
+
+	Peek    Op = "peek"    // as Read
+	Advance Op = "advance" // Conflicts, if it is stuck
+	Notice  Op = "notice"  // Conflicts: the transaction has heard that it is doomed
+	Retry   Op = "retry"   // Next, its Snapshot, Conflicts
+	Drop    Op = "drop"
+	Watch   Op = "watch" // After, Until, Seen, even if it then failed; Txn is the one whose snapshot it started from
 
 	Precheck Op = "check"   // Conflicts
 	Commit   Op = "commit"  // Outcome, Conflicts
@@ -62,11 +71,14 @@ func (op Op) observes() bool {
 
 func (op Op) mutates() bool {
 	switch op {
-	case Write, Link, Chmod, Mkdir, MkdirAll, Remove, RemoveAll, Rename:
+	case Write, Link, Chmod, Mkdir, MkdirAll, Remove, RemoveAll, Rename, Append, Swap:
 		return true
 	}
 	return false
 }
+
+// judges reports whether op is answered with conflicts, and leaves no outcome.
+func (op Op) judges() bool { return op == Precheck || op == Advance || op == Notice || op == Retry }
 
 // An Event is one call and its answer: one line of a record.
 //
@@ -85,6 +97,19 @@ type Event struct {
 	Path workspace.Path  `json:"path,omitempty"`
 	To   workspace.Path  `json:"to,omitempty"`
 
+	// Old and Text are abridged: see [Filler].
+	Old  string `json:"old,omitempty"`
+	Text string `json:"text,omitempty"`
+
+	Follows  bool            `json:"follows,omitempty"`
+	Reserves bool            `json:"reserves,omitempty"`
+	Next     workspace.TxnID `json:"next,omitzero"`
+
+	After workspace.Timestamp `json:"after,omitempty"`
+	Until workspace.Timestamp `json:"until,omitempty"` // if it ran to its end
+	Seen  []Sighting          `json:"seen,omitempty"`
+
+	// Snapshot is also set on any call during which the transaction's snapshot moved.
 	Snapshot  workspace.Timestamp  `json:"snapshot,omitempty"`
 	Entry     Entry                `json:"entry,omitzero"`
 	Version   Version              `json:"version,omitzero"`
@@ -95,6 +120,9 @@ type Event struct {
 	// Err is set if the call failed. An abort is an Outcome, not a failure.
 	Err     workspace.ErrorKind `json:"err,omitempty"`
 	Message string              `json:"message,omitempty"`
+
+	// void is the checker's mark on a call that a retry has put in dispute. It has no effect, and its answer need not hold.
+	void bool
 }
 
 // A Kind is the name of a [workspace.Kind], or empty where there is nothing.
@@ -115,9 +143,6 @@ type Entry struct {
 	Digest     string `json:"digest,omitempty"`
 }
 
-// Digest stands for content in a record.
-func Digest(content []byte) string { return workspace.HashOf(content).String()[:16] }
-
 // A Version is the commit that a stat says wrote a file.
 type Version struct {
 	By workspace.TxnID     `json:"by"`
@@ -136,7 +161,7 @@ type Item struct {
 // A refusal such as "no such file" does, and is checked like any other answer.
 func (e *Event) Answered() bool {
 	switch e.Err {
-	case "", workspace.NotExist, workspace.Exist, workspace.NotDir, workspace.IsDir, workspace.NotEmpty, workspace.Invalid:
+	case "", workspace.NotExist, workspace.Exist, workspace.NotDir, workspace.IsDir, workspace.NotEmpty, workspace.Invalid, workspace.NoMatch:
 		return true
 	}
 	return false
@@ -161,6 +186,15 @@ func (e Entry) String() string {
 
 func (e *Event) String() string {
 	call := strings.Join(strings.Fields(fmt.Sprintf("%s %s %s", e.Op, string(e.Path), string(e.To))), " ")
+	if e.Op == Swap {
+		call += fmt.Sprintf(" %.60q for", e.Old)
+	}
+	if e.Op == Swap || e.Op == Append {
+		call += fmt.Sprintf(" %.60q", e.Text)
+	}
+	if e.Snapshot != 0 && e.Op != Begin {
+		call += fmt.Sprintf(", on to snapshot %d", e.Snapshot)
+	}
 	if e.Via != "" {
 		call += " via " + e.Via
 	}
@@ -177,7 +211,9 @@ func (e *Event) result() string {
 		return fmt.Sprintf("committed at %d", e.Outcome.At)
 	case e.Outcome != nil:
 		return fmt.Sprintf("aborted (%s), naming %d conflicts", e.Outcome.Reason, len(e.Conflicts))
-	case e.Op == Precheck:
+	case e.Op == Watch:
+		return fmt.Sprintf("%d changes after %d", len(e.Seen), e.After)
+	case e.Op.judges():
 		return fmt.Sprintf("%d conflicts", len(e.Conflicts))
 	case e.Op == List || e.Op == Walk || e.Op == Audit:
 		return fmt.Sprintf("%d names", len(e.Items))

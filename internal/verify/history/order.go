@@ -29,20 +29,31 @@ func (c *checker) checkOrder() {
 		}
 	}
 	for _, t := range c.txns {
-		// Snapshots may go back, so long as no commit lies between them.
-		known := c.knownBefore(t.begin)
-		if missed := c.lastCommit(known.at); missed != nil && missed.outcome().At > t.snapshot() {
-			c.violate(StaleSnapshot, t, "its snapshot lacks the commit at %d, which was visible before it began", missed.outcome().At).
-				show(missed).show(known.txn, known.reply)
+		c.checkFresh(t, t.begin, t.begin.Snapshot)
+		at := t.begin.Snapshot
+		for _, e := range t.calls {
+			if at = max(at, e.Snapshot); e.moves() || e.Op == Advance && e.Err == "" && len(e.Conflicts) == 0 {
+				c.checkFresh(t, e, at)
+			}
 		}
+	}
+}
+
+// checkFresh holds a snapshot against the call that asked for the present.
+// Snapshots may go back, so long as no commit lies between them.
+func (c *checker) checkFresh(t *txn, e *Event, snapshot workspace.Timestamp) {
+	known := c.knownBefore(e)
+	if missed := c.lastCommit(known.at); missed != nil && missed.outcome().At > snapshot {
+		c.violate(StaleSnapshot, t, "its snapshot lacks the commit at %d, which was visible before it was asked for", missed.outcome().At).
+			show(t, e).show(missed).show(known.txn, known.reply)
 	}
 }
 
 // traceKnowledge fills in c.known.
 func (c *checker) traceKnowledge() {
 	var moments []moment
-	for _, t := range c.txns {
-		moments = append(moments, moment{t, t.begin, t.snapshot()})
+	for _, t := range c.legs {
+		moments = append(moments, moment{t, cmp.Or(t.advanced, t.begin), t.snapshot()})
 	}
 	for _, t := range c.commits {
 		for _, e := range t.told {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -23,7 +24,7 @@ func (c *checker) replay() {
 	}
 	bySnapshot := func(a, b *txn) int { return cmp.Compare(a.snapshot(), b.snapshot()) }
 	c.report.Unaudited = len(pending)
-	for _, t := range slices.SortedStableFunc(slices.Values(c.txns), bySnapshot) {
+	for _, t := range slices.SortedStableFunc(slices.Values(c.legs), bySnapshot) {
 		advance(t.snapshot())
 		c.replaySnapshot(t, present)
 		if t.completesAudit(audited) {
@@ -36,10 +37,19 @@ func (c *checker) replay() {
 // replaySnapshot checks t's answers, and works out what it depends on.
 func (c *checker) replaySnapshot(t *txn, snapshot tree) {
 	v := newView(snapshot.clone())
-	if len(t.commits) > 0 || slices.ContainsFunc(t.calls, func(e *Event) bool { return e.Op == Precheck }) {
-		t.deps = dependencies{}
+	if t.untouched() {
+		return
 	}
-	for _, e := range t.calls {
+	if len(t.commits) > 0 || t.left != nil || slices.ContainsFunc(t.calls, func(e *Event) bool { return e.Op.judges() }) {
+		t.deps, t.patches = dependencies{}, map[*Event]patches{}
+		for _, e := range append(slices.Clip(t.commits), t.left) {
+			t.patches[e] = v.patches // as they will end up
+		}
+	}
+	for i, e := range t.calls {
+		if e.Op.judges() {
+			t.patches[e] = maps.Clone(v.patches)
+		}
 		if !e.Op.onTree() {
 			continue
 		}
@@ -50,10 +60,15 @@ func (c *checker) replaySnapshot(t *txn, snapshot tree) {
 		if m == nil {
 			m = c.compareVersion(t, e, v)
 		}
-		if m != nil && !t.misled {
-			t.misled = true
+		switch {
+		case m == nil || t.misled:
+		case i < t.carried:
+			c.violate(TornSnapshot, t, "%s: it had seen %s, and went on to a snapshot with %s", m.path, m.got, m.want).
+				show(t, e, t.advanced).showPath(c.changes.last(m.path, t.snapshot()).author(), m.path)
+		default:
 			c.explainRead(t, e, m)
 		}
+		t.misled = t.misled || m != nil
 	}
 }
 
@@ -72,12 +87,16 @@ func (c *checker) replayCommit(t *txn, present tree) {
 				show(t, e).showPath(t, m.path).showPath(by, m.path)
 		}
 	}
+	for _, p := range slices.Sorted(maps.Keys(v.misfits)) {
+		c.violate(WrongSwap, t, "%s: it committed, though its old text was not there exactly once", p).
+			showPath(t, p).showPath(c.changes.last(p, endOfTime).author(), p)
+	}
 	c.changes.add(t, v)
 }
 
 // compareVersion checks that a stat names the commit that wrote the file.
 func (c *checker) compareVersion(t *txn, e *Event, v *view) *mismatch {
-	if _, touched := v.was[e.Path]; touched || e.Op != Stat || e.Err != "" || e.Entry.Kind == Dir {
+	if _, touched := v.was[e.Path]; touched || e.void || e.Op != Stat || e.Err != "" || e.Entry.Kind == Dir {
 		return nil
 	}
 	last, named := c.changes.last(e.Path, t.snapshot()), c.changes.find(e.Path, e.Version.At)

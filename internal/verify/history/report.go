@@ -19,7 +19,12 @@ const (
 	PartialCommit   Breach = "partial-commit"   // a wrong read, by one who saw other files of the same commit
 	AbortedWrite    Breach = "aborted-write"    // a wrong read, of content that never committed
 	LostCommit      Breach = "lost-commit"      // a wrong read, in an audit
-	StaleSnapshot   Breach = "stale-snapshot"   // a begin that missed a commit already visible
+	StaleSnapshot   Breach = "stale-snapshot"   // a begin, advance or retry that missed a commit already visible
+	TornSnapshot    Breach = "torn-snapshot"    // a snapshot that moved unasked, or to where an earlier answer is untrue
+	WrongPeek       Breach = "wrong-peek"       // a peek that shows what the file did not hold during the call
+	WrongSwap       Breach = "wrong-swap"       // a swap that landed without its text, or was refused with it
+	WrongWatch      Breach = "wrong-watch"      // a watch that skips, repeats, reorders or invents a change
+	Laundered       Breach = "laundered"        // a conflict that was let go after a retry, without being dealt with
 	WrongOrder      Breach = "wrong-order"      // timestamps that tie, or go against real time
 	NotSerializable Breach = "not-serializable" // a commit that would have had other answers, run alone in its place
 	MissedConflict  Breach = "missed-conflict"  // a commit that should have aborted
@@ -42,9 +47,21 @@ type Report struct {
 	Forgotten int `json:"forgotten"`
 	// Conflicts counts those that were named and found real, by their reason.
 	Conflicts map[workspace.Dependency]int `json:"conflicts"`
+	Remedies  Remedies                     `json:"remedies"`
 	// Unaudited counts the commits after the last complete Audit. Their loss might go unseen.
 	Unaudited  int         `json:"unaudited"`
 	Violations []Violation `json:"violations"`
+}
+
+// Remedies counts the uses of each remedy for contention that were checked: the calls that
+// succeeded, by their Op; the snapshots that "moved"; and the commits "repaired" after a retry.
+type Remedies map[string]int
+
+// Add counts those of another record too.
+func (r Remedies) Add(more Remedies) {
+	for name, n := range more {
+		r[name] += n
+	}
 }
 
 // Err explains the first few violations, and is nil if there are none.

@@ -19,6 +19,10 @@ import (
 //	a list d f g sub/             names end in a slash if they are directories
 //	a commit 30                   or: commit fenced, commit !unknown, outcome 30
 //	a commit conflict d/f,modified,b@25,read,d/f
+//	a swap d/f old new            and: append d/f text
+//	a advance >30                 any call may move the snapshot
+//	a retry r@30 CONFLICTS        its successor is r
+//	a watch d 20 d/f,modified,b@25 >30
 //
 // Each call is sent after the one before it returned. One that starts with
 // "&" is sent before that, and one that starts with "^" is on another clock.
@@ -39,11 +43,14 @@ func script(t testing.TB, text string) []*Event {
 			e.Clock, words = "there", words[1:]
 		}
 		e.Txn, e.Op, words = id(words[0]), Op(words[1]), words[2:]
-		if e.Op.onTree() {
+		if e.Op.onTree() || e.Op == Peek || e.Op == Drop || e.Op == Watch {
 			e.Path, words = workspace.Path(words[0]), words[1:]
 		}
 		if n := len(words) - 1; n >= 0 && words[n][0] == '!' {
 			e.Err, words = workspace.ErrorKind(words[n][1:]), words[:n]
+		}
+		if n := len(words) - 1; n >= 0 && words[n][0] == '>' {
+			e.Snapshot, words = stamp(t, words[n][1:]), words[:n]
 		}
 		if len(words) > 0 {
 			fill(t, e, words)
@@ -56,11 +63,20 @@ func script(t testing.TB, text string) []*Event {
 func fill(t testing.TB, e *Event, words []string) {
 	switch e.Op {
 	case Begin:
-		e.Snapshot = stamp(t, words[0])
-	case Read:
+		e.Snapshot, e.Follows, e.Reserves = stamp(t, words[0]), slices.Contains(words, "follows"), slices.Contains(words, "reserves")
+	case Append:
+		e.Text = words[0]
+	case Swap:
+		e.Old, e.Text = words[0], words[1]
+	case Retry:
+		next := version(t, words[0])
+		e.Next, e.Snapshot, e.Conflicts = next.By, next.At, conflicts(t, words[1:])
+	case Watch:
+		e.After, e.Until, e.Snapshot, e.Seen = stamp(t, words[0]), e.Snapshot, 0, sightings(t, words[1:])
+	case Read, Peek:
 		e.Entry = Entry{Kind: File, Digest: words[0]}
 	case Write:
-		e.Entry = Entry{Kind: File, Digest: words[0], Size: int64(len(words[0]))}
+		e.Entry, e.Text = FileOf(words[0]), words[0]
 	case Link:
 		e.Entry = Entry{Kind: Symlink, Digest: words[0], Size: int64(len(words[0]))}
 	case Chmod:
@@ -74,7 +90,7 @@ func fill(t testing.TB, e *Event, words []string) {
 			name, isDir := strings.CutSuffix(word, "/")
 			e.Items = append(e.Items, Item{e.Path.Join(name), map[bool]Kind{false: File, true: Dir}[isDir]})
 		}
-	case Precheck:
+	case Precheck, Advance, Notice:
 		e.Conflicts = conflicts(t, words)
 	case Commit, Ask:
 		if words[0][0] > '9' {
@@ -93,6 +109,15 @@ func conflicts(t testing.TB, words []string) (out []workspace.Conflict) {
 			Path: workspace.Path(f[0]), Effect: workspace.Effect(f[1]), By: by.By, At: by.At,
 			Why: workspace.Dependency(f[3]), Via: workspace.Path(f[4]),
 		})
+	}
+	return out
+}
+
+// sightings are of files that were modified or moved.
+func sightings(t testing.TB, words []string) (out []Sighting) {
+	for _, word := range words {
+		f := strings.Split(word, ",")
+		out = append(out, Sighting{version(t, f[2]), workspace.Path(f[0]), workspace.Effect(f[1]), File, map[string]Kind{"modified": File}[f[1]]})
 	}
 	return out
 }

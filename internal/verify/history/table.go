@@ -22,7 +22,7 @@ const (
 	must
 )
 
-// judge is the conflict table.
+// judge is the conflict table, but for swaps, which go by content: see patch.go.
 func (d dependency) judge(ch *change) verdict {
 	self, below := ch.path == d.via, ch.path != d.via && d.via.Contains(ch.path)
 	result := mustNot
@@ -30,6 +30,12 @@ func (d dependency) judge(ch *change) verdict {
 	case workspace.Read, workspace.Absent, workspace.Wrote:
 		if self {
 			result = must
+		}
+	case workspace.Appended:
+		if self && ch.after != File {
+			result = must
+		} else if self && ch.moved {
+			result = may // the file was moved, and the same commit put another in its place
 		}
 	case workspace.TookTree:
 		if self || below {

@@ -10,6 +10,7 @@ import (
 type node struct {
 	path workspace.Path
 	Entry
+	text string // abridged, and known only if it was recorded
 	// madeBy is a directory's identity: it tells one that came back from one that was made again.
 	madeBy *Event
 }

@@ -10,18 +10,32 @@ import (
 // A txn is everything that the record says about one transaction.
 type txn struct {
 	id      workspace.TxnID
-	begin   *Event
-	calls   []*Event // those on the tree, and Precheck, in order
+	begin   *Event   // or the Retry that made it
+	calls   []*Event // all others but Commit and Ask, in order
 	commits []*Event
 	told    []*Event // every reply that gave an outcome, in the order received
 
-	deps   dependencies // once replayed, if it asked for a verdict on them
-	misled bool         // it got a wrong answer, so nothing else that it did is held against the cluster
+	leg
+	// prior is the transaction that it retries, and disputes what stood in its way at each call for a verdict.
+	prior    *txn
+	disputes map[*Event]disputes
+
+	patches map[*Event]patches // once replayed: what it had staged at each call for a verdict
+	deps    dependencies       // once replayed, if it asked for a verdict on them
+	misled  bool               // it got a wrong answer, so nothing else that it did is held against the cluster
 	// forgotten: it was asked about too late. If nobody had been told, it is held to have left no trace.
 	forgotten bool
 }
 
-func (t *txn) snapshot() workspace.Timestamp { return t.begin.Snapshot }
+func (t *txn) snapshot() workspace.Timestamp { return cmp.Or(t.advanced, t.begin).Snapshot }
+
+// origin is the begin of the first transaction whose work t has.
+func (t *txn) origin() *Event {
+	for t.prior != nil {
+		t = t.prior
+	}
+	return t.begin
+}
 
 // outcome is the first that any client was told, and zero if none was.
 func (t *txn) outcome() workspace.Outcome {
@@ -34,8 +48,25 @@ func (t *txn) outcome() workspace.Outcome {
 // turnedAway reports whether every commit of t got an error which says that it did not land.
 func (t *txn) turnedAway() bool {
 	return !slices.ContainsFunc(t.commits, func(e *Event) bool {
-		return e.Err != workspace.Expired && e.Err != workspace.MissingChunk && e.Err != workspace.Overloaded
+		return e.Err != workspace.Expired && e.Err != workspace.MissingChunk && e.Err != workspace.Overloaded &&
+			e.Err != workspace.NoMatch && e.Err != workspace.Reserved
 	})
+}
+
+func (c *checker) txnOf(id workspace.TxnID) *txn {
+	if c.byID[id] == nil {
+		c.byID[id] = &txn{id: id}
+		c.txns = append(c.txns, c.byID[id])
+	}
+	return c.byID[id]
+}
+
+func (c *checker) noteBegin(t *txn, e *Event) {
+	if t.begin != nil {
+		c.violate(BadRecord, t, "two transactions have one ID").show(t, e)
+		return
+	}
+	t.begin = e
 }
 
 // gather sorts events into transactions.
@@ -45,19 +76,19 @@ func (c *checker) gather(events []*Event) {
 			c.checkFailure(&txn{}, e)
 			continue
 		}
-		t := c.byID[e.Txn]
-		if t == nil {
-			t = &txn{id: e.Txn}
-			c.byID[e.Txn], c.txns = t, append(c.txns, t)
+		t := c.txnOf(e.Txn)
+		if e.Err == "" && slices.Contains([]Op{Append, Swap, Peek, Advance, Notice, Retry, Drop, Watch}, e.Op) {
+			c.report.Remedies[string(e.Op)]++
+		}
+		if e.Op == Retry && e.Err == "" {
+			c.noteBegin(c.txnOf(e.Next), e)
 		}
 		switch {
-		case e.Op == Begin && t.begin != nil:
-			c.violate(BadRecord, t, "two transactions have one ID").show(t, e)
 		case e.Op == Begin:
-			t.begin = e
+			c.noteBegin(t, e)
 		case e.Op == Commit:
 			t.commits = append(t.commits, e)
-		case e.Op.onTree() || e.Op == Precheck:
+		case e.Op.onTree(), e.Op.judges(), e.Op == Peek, e.Op == Drop, e.Op == Watch:
 			t.calls = append(t.calls, e)
 		case e.Op != Ask:
 			c.violate(BadRecord, t, "the checker does not know the call %q", e.Op).show(t, e)
@@ -70,6 +101,7 @@ func (c *checker) gather(events []*Event) {
 		}
 	}
 	c.txns = slices.DeleteFunc(c.txns, func(t *txn) bool { return !c.complete(t) })
+	c.linkRetries()
 	for _, e := range events {
 		if t := c.byID[e.Txn]; t != nil && e.Err != "" {
 			c.checkFailure(t, e)
@@ -92,7 +124,9 @@ func (c *checker) complete(t *txn) bool {
 // checkFailure allows the failures that a fault explains, and the refusals that replay will check.
 func (c *checker) checkFailure(t *txn, e *Event) {
 	switch {
-	case e.Op.onTree() && e.Answered():
+	case (e.Op.onTree() || e.Op == Peek) && e.Answered(), e.Op == Commit && e.Err == workspace.NoMatch:
+	case e.Op == Commit && e.Err == workspace.Reserved && slices.ContainsFunc(c.txns, func(u *txn) bool { return u.mayHoldUp(t, e) }):
+		c.report.Unanswered++
 	case e.Err == workspace.Unavailable, e.Err == workspace.Overloaded, e.Err == workspace.Unknown && e.Op == Commit:
 		c.report.Unanswered++
 	case c.expired(t, e):
@@ -103,6 +137,11 @@ func (c *checker) checkFailure(t *txn, e *Event) {
 	default:
 		c.violate(WrongError, t, "no fault excuses the error %q", e.Err).show(t, e)
 	}
+}
+
+// mayHoldUp reports whether t could have had a reservation against the commit e of another.
+func (t *txn) mayHoldUp(other *txn, e *Event) bool {
+	return t != other && t.origin().Reserves && !e.before(t.begin)
 }
 
 // checkOutcomes checks that each commit has one outcome, and puts those that landed in order.

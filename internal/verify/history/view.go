@@ -12,12 +12,21 @@ type view struct {
 	tree
 	was   map[workspace.Path]node // what each path that it touched held at first
 	moves []*Event
+
+	patches  patches
+	misfits  map[workspace.Path]bool // where those do not apply to this tree
+	replaced map[workspace.Path]bool // at or under these, nothing is left for a patch to wait for
 }
 
-func newView(t tree) *view { return &view{tree: t, was: map[workspace.Path]node{}} }
+func newView(t tree) *view {
+	return &view{tree: t, was: map[workspace.Path]node{}, patches: patches{}, misfits: map[workspace.Path]bool{}, replaced: map[workspace.Path]bool{}}
+}
 
 // refusals lists the errors that e may get. If there are any, it must get one.
 func (v *view) refusals(e *Event) []workspace.ErrorKind {
+	if e.Op == Swap || v.misfits[e.Path] && (e.Op == Read || e.Op == Stat || e.Op == Chmod) {
+		return v.swapRefusals(e)
+	}
 	var kinds []workspace.ErrorKind
 	refuse := func(when bool, with ...workspace.ErrorKind) {
 		if when {
@@ -31,7 +40,7 @@ func (v *view) refusals(e *Event) []workspace.ErrorKind {
 	}
 
 	switch e.Op {
-	case Write:
+	case Write, Append:
 		refuse(kind == Dir, workspace.IsDir)
 	case Link, Mkdir:
 		refuse(kind != "", workspace.Exist)
@@ -59,6 +68,7 @@ func (v *view) refusals(e *Event) []workspace.ErrorKind {
 		refuse(blocked || kind == Dir && target != "" && target != Dir, workspace.NotDir)
 		refuse(target == Dir, workspace.Exist, workspace.IsDir, workspace.NotEmpty)
 		refuse(e.Path.Contains(e.To), workspace.Invalid)
+		refuse(v.misfitUnder(e.Path), workspace.NoMatch, workspace.IsDir)
 	}
 	return kinds
 }
@@ -71,7 +81,7 @@ type mismatch struct {
 
 // run makes the call e, and returns how its recorded answer differs, if it does.
 func (v *view) run(e *Event) *mismatch {
-	if !e.Answered() {
+	if !e.Answered() || e.void {
 		return nil
 	}
 	refusals := v.refusals(e)
@@ -131,9 +141,15 @@ func (v *view) apply(e *Event) {
 		if old.Kind == File {
 			entry.Executable = old.Executable
 		}
-		v.place(e, e.Path, node{Entry: entry})
+		v.place(e, e.Path, node{Entry: entry, text: e.Text})
+		v.replace(e.Path)
+	case Append, Swap:
+		v.patch(e)
 	case Chmod:
 		if old.Kind == File {
+			if old.Executable != e.Entry.Executable {
+				v.replace(e.Path)
+			}
 			old.Executable = e.Entry.Executable
 			v.touch(e.Path, old)
 		}
@@ -141,7 +157,13 @@ func (v *view) apply(e *Event) {
 		if old.Kind == "" {
 			v.place(e, e.Path, dir)
 		}
+		if e.Op == Mkdir {
+			v.replace(e.Path)
+		}
 	case Remove, RemoveAll:
+		if old.Kind != "" {
+			v.replace(e.Path)
+		}
 		for _, n := range v.subtree(e.Path) {
 			v.touch(n.path, node{})
 		}
@@ -150,6 +172,8 @@ func (v *view) apply(e *Event) {
 			break // as in POSIX
 		}
 		v.moves = append(v.moves, e)
+		v.replace(e.Path)
+		v.replace(e.To)
 		for _, n := range v.subtree(e.Path) {
 			v.touch(n.path, node{})
 			v.place(e, n.path.Rebase(e.Path, e.To), n)

@@ -105,8 +105,8 @@ func simulate(t *testing.T, seed uint64, dir string) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		t.Logf("passed: "+reshaped+", %d calls, %d unanswered, %d commits, %d aborts, %d expired, %d forgotten",
-			report.Splits, report.Moves, report.Events, report.Unanswered, report.Commits, report.Aborts, report.Expired, report.Forgotten)
+		t.Logf("passed: "+reshaped+", %d calls, %d unanswered, %d commits, %d aborts, %d expired, %d forgotten, %v",
+			report.Splits, report.Moves, report.Events, report.Unanswered, report.Commits, report.Aborts, report.Expired, report.Forgotten, report.Remedies)
 	})
 }
 

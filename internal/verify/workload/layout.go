@@ -12,6 +12,7 @@ import (
 //	ROOT/area0/wide/   this area's share of the files that are always written together
 //	ROOT/area0/held/   files that only one transaction ever touches
 //	ROOT/area0/big     a chunked file, whose content has been used before
+//	ROOT/area1/desk/   a board, a log and some notes, which the contenders share; so is area2/work
 const areas = 8
 
 // WideFiles is how many files a wide commit changes, evenly over all the shards.
@@ -61,3 +62,13 @@ func (a *agent) hotFile() workspace.Path { return a.hotDir().Join(pick(a, "f0", 
 func (a *agent) hotLink() workspace.Path { return a.hotDir().Join(linkName) }
 
 const linkName = "link"
+
+// A desk is never removed. The two lie on either side of most cuts of their areas, and so meet both halves of a split.
+func (a *agent) desk() workspace.Path { return a.config.Root.Join(pick(a, "area1/desk", "area2/work")) }
+
+func (a *agent) note() workspace.Path { return a.desk().Join(pick(a, "n0", "n1", "n2")) }
+
+// A drawer has a board and a log too, but comes and goes.
+func (a *agent) drawer() workspace.Path { return a.desk().Join(pick(a, "drawer", "drawer", "box")) }
+
+func (a *agent) deskOrDrawer() workspace.Path { return pick(a, a.desk, a.desk, a.desk, a.drawer)() }

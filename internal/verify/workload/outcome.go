@@ -52,13 +52,17 @@ func (s *session) send(asked bool) bool {
 		return err
 	})
 	s.ledger.add(e.Txn, e.Outcome != nil)
-	switch {
+	landed, lost := &s.progress.Commits, &s.progress.Conflicts
+	if s.contends {
+		landed, lost = &s.progress.Contended, &s.progress.Lost
+	}
+	switch s.abort = abort; {
 	case s.err != nil:
 	case abort == nil:
-		s.count(&s.progress.Commits)
+		s.count(landed)
 		return true
 	case abort.Reason == workspace.Conflicted:
-		s.count(&s.progress.Conflicts)
+		s.count(lost)
 	case !asked:
 		s.err = abort
 	}

@@ -18,9 +18,13 @@ import (
 type session struct {
 	*agent
 	ctx    context.Context
+	how    history.Event // it was begun
 	tx     *client.Txn
 	err    error // the first failure, other than a refusal by the tree
 	writes int
+	// doomed ends once a session that listens has had notice.
+	doomed context.Context
+	abort  *workspace.AbortError // if its commit was answered with one
 }
 
 // record makes the call, and notes its error in e.
@@ -38,10 +42,22 @@ func (a *agent) record(ctx context.Context, e *history.Event, call func() error)
 	return err
 }
 
-func (a *agent) begin(ctx context.Context) *session {
-	s, e := &session{agent: a, ctx: ctx}, &history.Event{Op: history.Begin}
+func (a *agent) begin(ctx context.Context) *session { return a.beginAs(ctx, false, 0) }
+
+// beginAs begins a task that may follow, and may reserve from some attempt on.
+func (a *agent) beginAs(ctx context.Context, follows bool, reserveFrom int) *session {
+	opts := []client.TxnOption{client.Reserving(reserveFrom, reserveFrom > 1)}
+	if follows {
+		opts = append(opts, client.Follow())
+	}
+	how := history.Event{Op: history.Begin, Follows: follows, Reserves: reserveFrom > 0}
+	return a.open(ctx, how, func() (*client.Txn, error) { return a.client.Begin(ctx, opts...) })
+}
+
+func (a *agent) open(ctx context.Context, how history.Event, begin func() (*client.Txn, error)) *session {
+	s, e := &session{agent: a, ctx: ctx, how: how}, &how
 	s.err = a.record(ctx, e, func() error {
-		tx, err := a.client.Begin(ctx)
+		tx, err := begin()
 		if err == nil {
 			s.tx, e.Txn, e.Snapshot = tx, tx.ID(), tx.Snapshot()
 		}
@@ -55,7 +71,7 @@ func (s *session) end() {
 	if s.tx != nil {
 		_ = s.tx.Discard() // it has nothing on disk
 	}
-	if s.err != nil && s.node == "" && s.ctx.Err() == nil {
+	if s.err != nil && s.node == "" && s.ctx.Err() == nil && !errors.Is(s.err, workspace.NoMatch) && !errors.Is(s.err, workspace.Reserved) {
 		s.count(&s.progress.Disrupted)
 	}
 }
@@ -67,7 +83,14 @@ func (s *session) call(e history.Event, do func(e *history.Event, name string) e
 		return &e
 	}
 	e.Txn = s.tx.ID()
-	err := s.record(s.ctx, &e, func() error { return do(&e, string(e.Path)) })
+	err := s.record(s.ctx, &e, func() error {
+		before := s.tx.Snapshot()
+		err := do(&e, string(e.Path))
+		if after := s.tx.Snapshot(); after != before {
+			e.Snapshot = after
+		}
+		return err
+	})
 	if !e.Answered() {
 		s.err = err
 	}
@@ -147,8 +170,8 @@ func (s *session) chmod(p workspace.Path, perm fs.FileMode) {
 	})
 }
 
-func (s *session) rename(from, to workspace.Path) {
-	s.call(history.Event{Op: history.Rename, Path: from, To: to}, func(_ *history.Event, name string) error {
+func (s *session) rename(from, to workspace.Path) *history.Event {
+	return s.call(history.Event{Op: history.Rename, Path: from, To: to}, func(_ *history.Event, name string) error {
 		return s.tx.Rename(name, string(to))
 	})
 }

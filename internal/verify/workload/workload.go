@@ -68,6 +68,8 @@ type Progress struct {
 	Wide      int // of the commits, those that wrote or removed WideFiles files
 	Beside    int // readers of those files that began while such a commit was in flight
 	Probes    int // transactions served by one chosen node
+	// Contended and Lost are Commits and Conflicts, for the agents that use the remedies for contention.
+	Contended, Lost int
 	// Disrupted counts the transactions of Config.Client that failed or were
 	// aborted other than by a conflict or on purpose.
 	Disrupted int
@@ -93,11 +95,7 @@ func (w *Workload) Run(ctx context.Context) {
 			}
 		})
 	}
-	for _, role := range []struct {
-		count int
-		rest  time.Duration
-		task  func(*agent, context.Context)
-	}{
+	for _, role := range []role{
 		{w.config.Editors, 20 * time.Millisecond, (*agent).edit},
 		{2, 20 * time.Millisecond, (*agent).linger},
 		{2, 400 * time.Millisecond, (*agent).writeWide},
@@ -120,7 +118,21 @@ func (w *Workload) Run(ctx context.Context) {
 			repeat(w.newAgent(""), w.horizon()/10, (*agent).outstay)
 		}
 	}
+	for _, role := range contenders {
+		for range role.count {
+			a := w.newAgent("")
+			a.contends = true
+			repeat(a, role.rest*leisure, role.task)
+		}
+	}
 	wg.Wait()
+}
+
+// A role is some agents that repeat one task.
+type role struct {
+	count int
+	rest  time.Duration
+	task  func(*agent, context.Context)
 }
 
 // Progress is the count so far.
@@ -159,9 +171,10 @@ func (w *Workload) count(field *int) {
 // An agent does one thing at a time, by dice of its own.
 type agent struct {
 	*Workload
-	rng    *rand.Rand
-	client *client.Client
-	node   string // if the client reaches only one
+	rng      *rand.Rand
+	client   *client.Client
+	node     string // if the client reaches only one
+	contends bool   // it is one of the contenders
 }
 
 func (w *Workload) newAgent(node string) *agent {
