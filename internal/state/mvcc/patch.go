@@ -41,6 +41,17 @@ func (c Chain) Swaps() bool {
 	return slices.ContainsFunc(c.Patches, func(v Version) bool { return v.Patches.Swaps() })
 }
 
+// Landed reports whether an attempt's transaction has left a version of k since the attempt began.
+func (r *Reader) Landed(k keys.Key, a *statepb.Attempt) (bool, error) {
+	v, err := r.Get(k, Latest)
+	for ; err == nil && uint64(v.At) > a.Bound; v, err = r.previous() {
+		if statepb.TxnID(v.Txn) == statepb.TxnID(a.Txn) {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
 // Blame finds the change that has kept g's swaps from applying at until: the last
 // that could affect them. If there is none since g.BlameSince, they never did apply.
 func (r *Reader) Blame(g *statepb.Guard, k keys.Key, until workspace.Timestamp) (c workspace.Conflict, found bool, err error) {

@@ -30,6 +30,9 @@ func (s *step) prepare(p *statepb.Prepare) (*statepb.Result, error) {
 	if len(p.Writes) == 0 {
 		return &statepb.Result{}, nil
 	}
+	if landed, err := s.landed(p); err != nil || landed {
+		return &statepb.Result{}, err
+	}
 	if conflicts, err := s.follow(p.Writes); err != nil || len(conflicts) > 0 {
 		return &statepb.Result{Conflicts: api.FromConflicts(conflicts)}, err
 	}
@@ -68,6 +71,21 @@ func (s *step) admitPrepare(p *statepb.Prepare) error {
 		oldest = min(oldest, workspace.Timestamp(w.Since))
 	}
 	return s.next.admits(s.span, oldest)
+}
+
+// landed reports a repeat of p that has come after its commit. Most writes then conflict
+// with their own versions, but those that share a key would land again, and undo a fold.
+func (s *step) landed(p *statepb.Prepare) (bool, error) {
+	i := slices.IndexFunc(p.Writes, func(w *statepb.Write) bool { return w.Version.Partial || w.Version.Shared })
+	if i < 0 {
+		return false, nil
+	}
+	r, err := mvcc.Open(s.db, s.id)
+	if err != nil {
+		return false, err
+	}
+	defer r.Close()
+	return r.Landed(keys.Key(p.Writes[i].Key), p.Attempt)
 }
 
 // follow fits each write on to its key's latest version, and finds those whose keys have changed under them.

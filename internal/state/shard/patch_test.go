@@ -1,0 +1,143 @@
+package shard
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+const patched = workspace.Path("z/log")
+
+// patch prepares, from a snapshot at 5, a swap or with no old text an append. The attempt is a transaction's only one.
+func (f *fixture) patch(attempt uint64, old, text string) *statepb.Result {
+	applied := f.apply(f.View().Span, &statepb.Command{Op: &statepb.Command_Prepare{Prepare: &statepb.Prepare{
+		Attempt: &statepb.Attempt{Id: attempt, Txn: []byte{byte(attempt)}, Bound: 5},
+		Writes: []*statepb.Write{{Key: []byte(keys.Entry(patched)), Since: 5, Version: &statepb.Version{
+			Kind: api.Kind_FILE, Partial: true, Patches: &api.Patches{List: []*api.Patch{{Old: []byte(old), New: []byte(text)}}},
+		}}},
+	}}})
+	f.must(applied.Refusal)
+	return applied.Result
+}
+
+// appends lands one letter at each of 10, 20 and so on.
+func (f *fixture) appends(letters string) {
+	for i, letter := range letters {
+		at := uint64(10 * (i + 1))
+		f.patch(at, "", string(letter))
+		f.resolve(at, at)
+	}
+}
+
+func (f *fixture) fold(at uint64, text string) (refusal error) {
+	return f.apply(f.View().Span, &statepb.Command{Op: &statepb.Command_Fold{Fold: &statepb.Fold{
+		Key: []byte(keys.Entry(patched)), At: at, Body: f.index + 1000, Content: &api.Content{Data: []byte(text)}, Touched: 100,
+	}}}).Refusal
+}
+
+// holds checks what a snapshot reads, and how many patches it must apply for that.
+func (f *fixture) holds(snapshot workspace.Timestamp, want string, patches int) {
+	f.Helper()
+	r, err := f.Read(keys.Entry(patched).Only(), snapshot)
+	f.must(err)
+	defer r.Close()
+	chain, err := r.Chain(keys.Entry(patched), snapshot)
+	f.must(err)
+	data := chain.Content.GetData()
+	for _, v := range chain.Patches {
+		data, err = v.Patches.Apply(data)
+		f.must(err)
+	}
+	if string(data) != want || len(chain.Patches) != patches {
+		f.Errorf("snapshot %d reads %q with %d patches, want %q with %d", snapshot, data, len(chain.Patches), want, patches)
+	}
+}
+
+func (f *fixture) stores(versions, bodies int) {
+	f.Helper()
+	count := func(e keys.Extent) (n int) {
+		f.must(statepb.Each(f.db, e, func(_, _ []byte) error { n++; return nil }))
+		return n
+	}
+	if v, b := count(keys.Records(keys.Tree)), count(keys.Bodies(keys.Tree)); v != versions || b != bodies {
+		f.Errorf("%d versions and %d bodies are stored, want %d and %d", v, b, versions, bodies)
+	}
+}
+
+func TestOnlyIndependentPatchesShareAKey(t *testing.T) {
+	f := newFixture(t, keys.Tree)
+	f.appends("12")
+	if f.patch(1, "1", "a").Blocked || f.patch(2, "2", "b").Blocked || f.patch(3, "", "c").Blocked {
+		t.Error("an independent patch must wait")
+	}
+	if !f.patch(4, "1", "d").Blocked || !f.patch(5, "", "2").Blocked || !f.prepare(6, 25, patched).Result.Blocked {
+		t.Error("a write that could undo a swap need not wait")
+	}
+	f.resolve(3, 50)
+	f.resolve(1, 30)
+	f.resolve(2, 40)
+	f.holds(35, "a2", 3)
+	f.holds(50, "abc", 5)
+}
+
+func TestCollectionKeepsWhatPatchesRestOn(t *testing.T) {
+	f := newFixture(t, keys.Tree)
+	f.appends("abcde")
+	f.must(errors.Join(f.fold(40, "abcd"), f.fold(20, "ab"), f.fold(20, "ab"))) // late, and repeated
+	f.holds(10, "a", 1)
+	f.collect(35)
+	f.holds(35, "abc", 1)
+	f.stores(4, 2)
+	f.collect(60)
+	f.holds(60, "abcde", 1)
+	f.stores(2, 1)
+
+	f.commit(70, api.Kind_NONE, patched)
+	f.collect(80)
+	f.stores(0, 0)
+}
+
+func TestAFoldThatCollectionHasPassedIsRefused(t *testing.T) {
+	f := newFixture(t, keys.Tree)
+	f.appends("abc")
+	f.collect(20)
+	if err := f.fold(20, "ab"); !errors.Is(err, workspace.Expired) {
+		t.Errorf("the fold was answered with %v", err)
+	}
+	f.holds(30, "abc", 3)
+	f.must(f.fold(30, "abc"))
+	f.collect(30)
+	f.stores(1, 1)
+}
+
+func TestAFoldFollowsItsKeyThroughASplit(t *testing.T) {
+	left := newFixture(t, keys.Tree)
+	left.appends("abc")
+	left.must(left.Split(left.db.NewBatch(), rightHalf.Start, 2))
+	right := left.open(2, rightHalf)
+	if left.fold(20, "ab") == nil {
+		t.Error("the old owner has folded")
+	}
+	right.must(right.fold(20, "ab"))
+	right.collect(30)
+	right.holds(30, "abc", 1)
+	right.stores(2, 1)
+}
+
+// A request may be delivered again at any time, and a patch's own version is no conflict for it.
+func TestALateRepeatOfAPatchLaysNoIntent(t *testing.T) {
+	f := newFixture(t, keys.Tree)
+	f.appends("abc")
+	f.must(f.fold(20, "ab"))
+	for _, attempt := range []uint64{10, 20} {
+		if f.patch(attempt, "", "x"); !f.View().Quiet() {
+			t.Fatalf("attempt %d is about to land a second time", attempt)
+		}
+	}
+	f.collect(30)
+	f.holds(30, "abc", 1)
+}
