@@ -67,3 +67,18 @@ func TestSpillingKeepsTheHash(t *testing.T) {
 		t.Errorf("%d chunks hash to %s, and their bytes to %s", len(spilled.Chunks), spilled.Hash(), c.Hash())
 	}
 }
+
+// A replica may start from its last result or from the base, and must name the file the same.
+func TestAppendsGiveOneHashHoweverTheyAreGrouped(t *testing.T) {
+	get := func(c *Chunk) ([]byte, error) { return make([]byte, c.Size), nil }
+	grow := func(c *Content, text string) *Content {
+		opened, _ := c.Open(false, get)
+		opened.Data = append(opened.Data, text...)
+		return opened
+	}
+	half := &Chunk{Hash: make([]byte, 32), Size: 1 << 19}
+	base := &Content{Chunks: []*Chunk{half, half, half}}
+	if grow(grow(base, "a"), "b").Hash() != grow(base, "ab").Hash() {
+		t.Error("the hashes differ")
+	}
+}
