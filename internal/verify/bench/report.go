@@ -118,10 +118,10 @@ func (r Report) String() string {
 		}
 	}
 	if r.Ideal.Classes != nil {
-		row("\nclass\tlanded\taborts\tunfinished\tstretch p99\tideal p99")
+		row("\nclass\tlanded\taborts\tunfinished\tlost\tstretch p99\tideal p99")
 		for _, name := range slices.Sorted(maps.Keys(r.Classes)) {
 			c := r.Classes[name]
-			row("%s\t%d\t%d\t%d\t%.2f\t%.2f", name, c.Landed, c.Aborts, c.Unfinished, c.StretchP99, r.Ideal.Classes[name].StretchP99)
+			row("%s\t%d\t%d\t%d\t%.1f%%\t%.2f\t%.2f", name, c.Landed, c.Aborts, c.Unfinished, 100*c.LostTime, c.StretchP99, r.Ideal.Classes[name].StretchP99)
 		}
 	}
 	w.Flush()

@@ -31,6 +31,7 @@ type ClassScore struct {
 	Aborts     int     `json:"aborts"`
 	Retries    int     `json:"retries"`
 	Unfinished int     `json:"unfinished"`
+	LostTime   float64 `json:"lost_time"` // of the time spent on this class
 	StretchP50 float64 `json:"stretch_p50"`
 	StretchP99 float64 `json:"stretch_p99"`
 	StretchMax float64 `json:"stretch_max"`
@@ -38,12 +39,17 @@ type ClassScore struct {
 
 // A scorer adds up a Score. It is not safe for concurrent use.
 type scorer struct {
-	wall, landed, open time.Duration
-	classes            map[string]*classScorer
+	classes map[string]*classScorer
 }
+
+// A budget is where agents' time went: into thinking that landed, thinking still open, and the rest of wall.
+type budget struct{ wall, landed, open time.Duration }
+
+func (b budget) lost() float64 { return share(b.wall-b.open-b.landed, b.wall-b.open) }
 
 type classScorer struct {
 	ClassScore
+	budget
 	stretch *hdrhistogram.Histogram // in thousandths
 }
 
@@ -61,19 +67,19 @@ func (s *scorer) abort(class string) { s.class(class).Aborts++ }
 
 // land counts a task that needed think and took age.
 func (s *scorer) land(class string, think, age time.Duration) {
-	s.landed += think
+	s.class(class).landed += think
 	s.end(class, think, age).Landed++
 }
 
 // cutOff counts a task that the run's end caught with some thinking open.
 func (s *scorer) cutOff(class string, think, age, open time.Duration) {
-	s.open += min(open, age)
+	s.class(class).open += min(open, age)
 	s.end(class, think, age).Unfinished++
 }
 
 func (s *scorer) end(class string, think, age time.Duration) *classScorer {
-	s.wall += age
 	c := s.class(class)
+	c.wall += age
 	if think > 0 {
 		record(c.stretch, int64(1000*float64(age)/float64(think)))
 	}
@@ -81,11 +87,9 @@ func (s *scorer) end(class string, think, age time.Duration) *classScorer {
 }
 
 func (s *scorer) score() Score {
-	total := Score{
-		LostTime: share(s.wall-s.open-s.landed, s.wall-s.open), LostTimeAtMost: share(s.wall-s.landed, s.wall),
-		Classes: map[string]ClassScore{},
-	}
+	total, all := Score{Classes: map[string]ClassScore{}}, budget{}
 	for name, c := range s.classes {
+		c.LostTime, all = c.lost(), budget{all.wall + c.wall, all.landed + c.landed, all.open + c.open}
 		c.StretchP50, c.StretchP99, c.StretchMax = thousandths(c.stretch, 50), thousandths(c.stretch, 99), thousandths(c.stretch, 100)
 		total.Classes[name] = c.ClassScore
 		total.Landed += c.Landed
@@ -93,6 +97,7 @@ func (s *scorer) score() Score {
 		total.Retries += c.Retries
 		total.Unfinished += c.Unfinished
 	}
+	total.LostTime, total.LostTimeAtMost = all.lost(), share(all.wall-all.landed, all.wall)
 	return total
 }
 
