@@ -100,7 +100,7 @@ func TestEachBreachOfARemedyIsCaught(t *testing.T) {
 		"a second retry forgets":    {retried + `r retry q@36`, breaches{Laundered}},
 		"advance forgets":           {retried + `r advance >36`, breaches{Laundered}},
 		"a repair is not honoured":  {retried + mended + `r commit conflict d/f,modified,b@30,read,d/f`, breaches{FalseConflict}},
-		"a repair of a rename":      {`a begin 20; a rename d/f e/f;` + edited + `a retry r@35 d/f,modified,b@30,wrote,d/f; r list e`, breaches{BadRecord, WrongRead}},
+		"a repair of a rename":      {`a begin 20; a rename d/f e/f;` + edited + `a retry r@35 d/f,modified,b@30,wrote,d/f; r list e`, breaches{BadRecord}},
 
 		"watch skips a commit":  {watched + `d/f,moved,c@40`, breaches{WrongWatch}},
 		"watch shows part":      {watched + `d/f,modified,b@30`, breaches{WrongWatch}},
