@@ -58,3 +58,8 @@
 - **Not the system: a storm that was not over.** Seed 3061 demanded a commit at the first try while a slow link's long
   tail still blocked one connection, and it expired. My first fix cut the tail short; an independent check showed that
   this lost all the very late deliveries. The simulation now keeps them, and waits them out before that demand.
+- **Two repairs waited for each other.** A node had missed a split, so its stuck replica of the parent refused the children.
+  Their repairs held both of the new node's places for copies, and the parent's never started. Found by simulation seed
+  475, in 19 of 343 runs. Fixed: a repair that has copied nothing for 3 s runs on, but holds no place.
+- **Dozing links raised false alarms.** Silence from before a link dozed off, or woke, was counted after it. The test
+  rig's nodes tick in step, which hid it; with 30 staggered nodes one alarm became 4 to 8. Found by review. Fixed: a link pulses at both moments.
