@@ -20,7 +20,7 @@ const (
 
 // Sweep is a fleet whose tasks are all short, but for those of one more agent. That one
 // reads 2,000 files over 15 minutes, and then writes a report. They include all the exported
-// files of 16 agents, so one of them changes about every 4 seconds, and the ideal store
+// files of 16 agents, so one of them changes about every 3 seconds, and the ideal store
 // never lands it. By default there are 200 short agents.
 func Sweep(o Options) (trace.Trace, error) {
 	o.Agents = cmp.Or(o.Agents, 200)
