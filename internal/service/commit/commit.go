@@ -235,6 +235,8 @@ func (j *job) explain(ctx context.Context) ([]workspace.Conflict, error) {
 	_, all, err := j.validateNow(ctx, slices.Concat(j.guards, j.locked), j.latest)
 	if errors.Is(err, workspace.Expired) {
 		return nil, nil
+	} else if err == nil && len(all) == 0 {
+		return j.conflicts, nil // the text of a swap has come back since
 	}
 	return all, err
 }
