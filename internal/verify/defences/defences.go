@@ -7,6 +7,8 @@ func simulation(breaches string) guard {
 
 const wrongAnswer = "wrong-read|partial-commit|lost-commit"
 
+var twoWinners = guard{"internal/verify/sim", "TestSeeds", []string{"-seeds=1-1000"}, `wrong-swap in .*it committed, though.*`}
+
 // sweep is a test that steps into a sweep, where the simulation's window is too narrow.
 func sweep(test, says string) guard {
 	return guard{pkg: "internal/service/steward", test: test, says: says}
@@ -153,6 +155,76 @@ var defences = []defence{
 		with:    "if page.OldestIntent != 0 {",
 		without: "if false {",
 		guard:   sweep("TestADecisionOutlivesItsIntents", "a decision was dropped before its intent"),
+	},
+
+	// Patches.
+	{
+		name: "swap-validation", file: "internal/service/replica/read.go",
+		with:    "err = s.trySwaps(ctx, reader, g, until, response)",
+		without: "_ = g",
+		guard:   twoWinners,
+	},
+	{
+		name: "dependent-swaps", file: "api/patch.go",
+		with:    "if !ps.Swaps() && !qs.Swaps() {", // they neither queue for the intent nor wait when validated; either alone is enough
+		without: "if true {",
+		guard:   twoWinners,
+	},
+	{
+		name: "append-validation", file: "internal/state/shard/tree.go",
+		with:    "why = workspace.Appended",
+		without: "return nil",
+		guard:   simulation("missed-conflict"),
+	},
+	{
+		name: "base-of-a-patch", file: "internal/state/mvcc/mvcc.go",
+		with:    " || changed.Partial",
+		without: "",
+		guard:   simulation(wrongAnswer),
+	},
+	{
+		name: "chunks-of-a-fold", file: "internal/state/shard/tree.go",
+		with:    "f.Body, len(f.Content.GetChunks()) > 0",
+		without: "f.Body, false", // so that the sweep does not see them
+		guard:   simulation("wrong-error"),
+	},
+
+	// Moving on.
+	{
+		name: "advance-blind-write", file: "internal/service/commit/commit.go",
+		with:    "found, err := c.validate(ctx, slices.Concat(p.guards, p.locked), until, nil)",
+		without: "if advancing {\np.locked = nil\n}\nfound, err := c.validate(ctx, slices.Concat(p.guards, p.locked), until, nil)",
+		guard:   simulation("missed-conflict"),
+	},
+	{
+		name: "advance-old-facts", file: "client/txn.go",
+		with:    "if e.advance != 0 {",
+		without: "if false {",
+		guard:   simulation("wrong-read"),
+	},
+	{
+		name: "retry-blind-write", file: "client/retry.go",
+		with:    "carried(now, found)",
+		without: "carried(now, slices.DeleteFunc(found, overChange))",
+		guard:   simulation("omitted-conflict"),
+	},
+	{
+		name: "retry-objections", file: "client/commit.go",
+		with:    "req.Reads = append(req.Reads, t.draft.objections()...)",
+		without: "",
+		guard:   simulation("laundered"),
+	},
+	{
+		name: "retry-unseen-read", file: "client/write.go",
+		with:    "t.findUnseen(p)",
+		without: "t.find(p)",
+		guard:   simulation("laundered"),
+	},
+	{
+		name: "watch-all-shards", file: "internal/service/gateway/watch.go",
+		with:    "min(through, answer.Timestamp)",
+		without: "through",
+		guard:   simulation("wrong-watch"),
 	},
 
 	// Disks.

@@ -96,6 +96,7 @@ func TestEachBreachOfARemedyIsCaught(t *testing.T) {
 		"commit without repair":     {retried + `r commit 40`, breaches{Laundered}},
 		"written, but not read":     {retried + `r read d/f f1; r write d/g g3; r commit 40`, breaches{Laundered}},
 		"read, but not written":     {retried + `r read d/f f1; r read d/g g1; r commit 40`, breaches{Laundered}},
+		"written over what it saw":  {retried + `r drop d/g; r write d/f f2; r read d/f f1; r commit 40`, breaches{Laundered}},
 		"a peek mends no read":      {retried + `r drop d/g; r peek d/f f1; r commit 40`, breaches{Laundered}},
 		"a second retry forgets":    {retried + `r retry q@36`, breaches{Laundered}},
 		"advance forgets":           {retried + `r advance >36`, breaches{Laundered}},

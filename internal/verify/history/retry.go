@@ -37,12 +37,17 @@ func (ds disputes) void(e *Event) bool {
 	})
 }
 
-// after is what is left once t has made the call e, having made those before it.
-func (ds disputes) after(e *Event, before []*Event) (left disputes) {
-	// What shows the transaction its own content does not read the path again.
-	reads := e.Op.observes() && !slices.ContainsFunc(before, func(f *Event) bool {
-		return f.Path == e.Path && !f.void && f.Err == "" && (f.Op == Write || f.Op == Remove)
-	})
+// overwritten reports whether e reads a path again that, while in dispute, the calls before it have written blindly.
+func (ds disputes) overwritten(e *Event, before []*Event) bool {
+	return e.Op.observes() && slices.ContainsFunc(ds, func(d dispute) bool { return d.Via == e.Path && !d.owed }) &&
+		slices.ContainsFunc(before, func(f *Event) bool {
+			return f.Path == e.Path && !f.void && f.Err == "" && (f.Op == Write || f.Op == Remove)
+		})
+}
+
+// after is what is left once the call e has been made. With undone, e has taken back a blind write.
+func (ds disputes) after(e *Event, undone bool) (left disputes) {
+	reads := e.Op.observes()
 	if e.Op == Peek { // a swap is made on the strength of a peek, and is made good by one
 		reads = !slices.ContainsFunc(ds, func(d dispute) bool { return d.Via == e.Path && !d.owed && d.Why != workspace.Swapped })
 	}
@@ -55,7 +60,7 @@ func (ds disputes) after(e *Event, before []*Event) (left disputes) {
 		case d.owed && e.Op.mutates() && e.Err == "":
 			continue
 		case d.owed || !reads || d.Why == workspace.Listed && d.Path != d.Via && e.Op != List:
-		case d.overChange():
+		case d.overChange() || undone:
 			d.owed = true
 		default:
 			continue
@@ -105,8 +110,7 @@ func (c *checker) inherit(t *txn) disputes {
 		}
 		kept := *e
 		kept.Txn, kept.Snapshot = t.id, 0
-		looked := e.Op.observes() || e.Err != ""
-		kept.void = e.void || ds.void(e) || looked && slices.ContainsFunc(ds, func(d dispute) bool { return !d.owed && d.Via == e.Path })
+		kept.void = e.void || ds.void(e) || e.looks() && slices.ContainsFunc(ds, func(d dispute) bool { return !d.owed && d.Via == e.Path })
 		if carried = append(carried, &kept); e.Op == Write && !kept.void {
 			c.writers[e.Entry.Digest] = t
 		}
@@ -127,10 +131,14 @@ func (c *checker) followDisputes(t *txn, ds disputes) {
 		if len(ds) > 0 && (e.moves() || e.Op.judges() && e.Op != Notice && e.Err == "") {
 			c.checkKeptUp(t, e, ds)
 		}
-		if ds = ds.after(e, t.calls[:i]); e.Op.onTree() && ds.void(e) {
-			void := *e
-			void.void, t.calls[i] = true, &void
+		undone := ds.overwritten(e, t.calls[:i])
+		if undone {
+			strike(t.calls[:i], func(f *Event) bool { return f.Path == e.Path || f.Op == List && f.Path == e.Path.Parent() })
+		} else if e.Op == Drop && e.Err == "" {
+			strike(t.calls[:i], func(f *Event) bool { return f.Path == e.Path && f.looks() })
 		}
+		ds = ds.after(e, undone)
+		strike(t.calls[i:i+1], ds.void)
 	}
 	for _, e := range t.commits {
 		if t.disputes[e] = ds; len(e.Conflicts) > 0 {
@@ -141,6 +149,19 @@ func (c *checker) followDisputes(t *txn, ds disputes) {
 		c.violate(Laundered, t, "it committed, and had not dealt with %q", ds[0].Conflict).showPath(t, ds[0].Via)
 	} else if committed && len(t.begin.Conflicts) > 0 {
 		c.report.Remedies["repaired"]++
+	}
+}
+
+// looks reports whether e only learned something.
+func (e *Event) looks() bool { return e.Op.observes() || e.Err != "" }
+
+// strike makes some calls void, and leaves the record as it is.
+func strike(calls []*Event, which func(*Event) bool) {
+	for i, e := range calls {
+		if e.Op.onTree() && which(e) {
+			void := *e
+			void.void, calls[i] = true, &void
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/kestrel-works/mews/internal/verify/history"
@@ -57,8 +58,11 @@ func (a *agent) persevere(ctx context.Context) {
 			s.deskWork()
 			continue
 		}
-		for _, c := range s.retry() {
-			s.repair(c)
+		handled := map[workspace.Path]bool{}
+		for _, c := range slices.Backward(s.retry()) { // for each path, a change comes last
+			if !handled[c.Via] {
+				handled[c.Via], handled[s.repair(c)] = true, true
+			}
 		}
 		switch a.rng.IntN(8) {
 		case 0:
@@ -97,7 +101,8 @@ func (s *session) deskWork() {
 }
 
 // repair mostly deals with a conflict as it should. But now and then it cuts a corner, and must not get away with that.
-func (s *session) repair(c workspace.Conflict) {
+// It returns the path that it may have taken out of dispute.
+func (s *session) repair(c workspace.Conflict) (touched workspace.Path) {
 	look, rewrite := s.read, func(p workspace.Path) { s.putText(p, s.line()) }
 	switch c.Why {
 	case workspace.Listed:
@@ -121,9 +126,12 @@ func (s *session) repair(c workspace.Conflict) {
 	case 4:
 		s.append(c.Path, s.line())
 	case 5, 6, 7:
-		s.drop(pick(s.agent, c.Path, c.Via))
+		p := pick(s.agent, c.Path, c.Via)
+		s.drop(p)
+		return p
 	default:
 		look(c.Via)
 		rewrite(c.Via)
 	}
+	return c.Via
 }

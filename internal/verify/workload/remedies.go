@@ -47,12 +47,7 @@ func (s *session) advance() {
 }
 
 func (s *session) drop(p workspace.Path) {
-	s.call(history.Event{Op: history.Drop, Path: p}, func(_ *history.Event, name string) error {
-		if err := s.tx.Drop(name); !errors.Is(err, workspace.Invalid) {
-			return err
-		}
-		return nil // it was no longer in conflict, so it is dropped already
-	})
+	s.call(history.Event{Op: history.Drop, Path: p}, func(_ *history.Event, name string) error { return s.tx.Drop(name) })
 }
 
 // listen asks for notice, and so also holds the task's reservations, if it has any.
