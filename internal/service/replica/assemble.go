@@ -33,6 +33,8 @@ type assembly struct {
 	base, last workspace.Timestamp
 	// A patch that lands late, among earlier ones, shows in the count.
 	patches int
+	// swapped says that all its chunks have been opened, which could give a chain of appends another hash.
+	swapped bool
 	content *api.Content
 }
 
@@ -51,7 +53,8 @@ func newAssembler(r *router.Router) *assembler {
 }
 
 func (a assembly) starts(c mvcc.Chain) bool {
-	return a.content != nil && a.base == c.Base.At && a.patches <= len(c.Patches) && (a.patches == 0 || c.Patches[a.patches-1].At == a.last)
+	return a.content != nil && a.base == c.Base.At && (!a.swapped || c.Swaps()) &&
+		a.patches <= len(c.Patches) && (a.patches == 0 || c.Patches[a.patches-1].At == a.last)
 }
 
 // content is what the file at k holds in the snapshot at ts.
@@ -77,7 +80,7 @@ func (a *assembler) assemble(ctx context.Context, k keys.Key, chain mvcc.Chain) 
 	}
 	for i, last := from.patches, from.last; i < len(chain.Patches); i, last = i+1, chain.Patches[i].At {
 		if keep && i == due {
-			a.checkpoints.Add(k, assembly{chain.Base.At, last, i, &api.Content{Chunks: content.Chunks, Data: bytes.Clone(content.Data)}})
+			a.checkpoints.Add(k, assembly{chain.Base.At, last, i, chain.Swaps(), &api.Content{Chunks: content.Chunks, Data: bytes.Clone(content.Data)}})
 		}
 		if content.Data, err = a.replay(content.Data, k, chain.Patches[i]); err != nil {
 			return nil, workspace.Errorf(workspace.Internal, "a bug in mews: the patch that landed at %d does not apply: %v", chain.Patches[i].At, err).At(k.Path())

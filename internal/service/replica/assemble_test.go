@@ -50,3 +50,14 @@ func TestTheAssemblerAgreesWithApplyingEveryPatch(t *testing.T) {
 		t.Errorf("the checkpoint is at %d of %d patches", kept.patches, rows)
 	}
 }
+
+func TestAReaderOfAppendsKeepsTheChunksThatALaterSwapOpened(t *testing.T) {
+	a := newAssembler(nil)
+	a.checkpoints.Add("log", assembly{base: 1, last: 1, swapped: true, content: &api.Content{Data: []byte("opened")}})
+	base := &api.Content{Chunks: []*api.Chunk{{Size: 5}}, Data: []byte("d")}
+	appended := mvcc.Version{At: 2, Version: &statepb.Version{Patches: &api.Patches{List: []*api.Patch{{New: []byte("!")}}}}}
+	got, err := a.assemble(t.Context(), "log", mvcc.Chain{Base: mvcc.Version{At: 1}, Content: base, Patches: []mvcc.Version{appended}})
+	if err != nil || len(got.Chunks) != 1 {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
