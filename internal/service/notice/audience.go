@@ -20,7 +20,7 @@ const (
 // The audience is the transactions that listen on this node. The relay's lock guards it.
 type audience struct {
 	listeners map[*listener]bool
-	concerns  int
+	concerns  int // with all else that listeners keep here, counted in concerns of the same size
 	cursor    *peerpb.Cursor
 	// When each topic was last touched, for a concern that arrives just after the landing that it minds.
 	recent, earlier map[topic]workspace.Timestamp
@@ -31,6 +31,7 @@ type listener struct {
 	txn      workspace.TxnID
 	tell     func(workspace.TxnID)
 	concerns []concern
+	charged  int // its part of the audience's concerns
 	// due, if set, is when to tell it to check, because it may have missed something.
 	due        time.Time
 	overflowed bool
@@ -44,21 +45,25 @@ type listener struct {
 
 func (a *audience) mind(l *listener, concerns []concern) {
 	for _, c := range concerns {
-		if len(l.concerns) >= mostPerListener || a.concerns >= mostConcerns {
+		if len(l.concerns) >= mostPerListener || a.concerns+c.weight() > mostConcerns {
 			l.overflowed = true
 			return
 		}
-		l.concerns, a.concerns = append(l.concerns, c), a.concerns+1
+		l.concerns = append(l.concerns, c)
+		a.charge(l, c.weight())
 		if c.swaps == nil && max(a.recent[c.topic], a.earlier[c.topic]) > c.since {
 			l.tell(l.txn)
 		}
 	}
 }
 
-func (l *listener) reserve(concerns []concern) {
+func (a *audience) charge(l *listener, n int) { l.charged, a.concerns = l.charged+n, a.concerns+n }
+
+func (a *audience) reserve(l *listener, concerns []concern) {
 	for _, c := range concerns {
-		if c.reservable && l.age != 0 && len(l.holds) < mostPerHolder {
+		if c.reservable && l.age != 0 && len(l.holds) < mostPerHolder && a.concerns < mostConcerns {
 			l.holds = append(l.holds, c.topic)
+			a.charge(l, 1)
 		}
 	}
 }

@@ -74,13 +74,13 @@ func (s *session) note(in *api.Interest) error {
 		return err
 	}
 	var minded, ahead []concern
-	for _, o := range in.Reads {
+	for _, o := range enough(in.Reads) {
 		minded = append(minded, concernsOfRead(o, workspace.Timestamp(cmp.Or(o.GetAt(), in.Snapshot)))...)
 	}
-	for _, c := range in.Changes {
+	for _, c := range enough(in.Changes) {
 		minded = append(minded, concernsOfChange(c, workspace.Timestamp(cmp.Or(c.GetAt(), in.Snapshot)))...)
 	}
-	for _, o := range in.Ahead {
+	for _, o := range enough(in.Ahead) {
 		ahead = append(ahead, concernsOfRead(o, 0)...)
 	}
 	s.mu.Lock()
@@ -95,13 +95,16 @@ func (s *session) note(in *api.Interest) error {
 	}
 	s.audience.mind(l, minded)
 	l.tentative = l.tentative || in.Tentative
-	l.reserve(minded)
-	l.reserve(ahead)
+	s.audience.reserve(l, minded)
+	s.audience.reserve(l, ahead)
 	if l.sent < len(l.holds) {
 		s.hurry(l)
 	}
 	return nil
 }
+
+// enough is as many as it takes to fill a listener, and show that it is full.
+func enough[T any](all []T) []T { return all[:min(len(all), mostPerListener+1)] }
 
 // listener finds or adds one.
 func (s *session) listener(txn workspace.TxnID, age uint64) (*listener, error) {
@@ -142,7 +145,8 @@ func (s *session) forget(l *listener) {
 	delete(s.listeners, l.txn)
 	delete(s.audience.listeners, l)
 	delete(s.hasty, l)
-	if s.audience.concerns -= len(l.concerns); len(l.holds) > 0 {
+	delete(s.untold, l.txn)
+	if s.audience.concerns -= l.charged; len(l.holds) > 0 {
 		s.releases = append(s.releases, &peerpb.Hold{Txn: l.txn[:], Release: true})
 	}
 }

@@ -68,6 +68,11 @@ type concern struct {
 	swaps *api.Patches
 }
 
+// Patches longer than this are not kept or passed on. They count as disturbing all others.
+const mostPatchBytes = 2 << 10
+
+func (c concern) weight() int { return 1 + c.swaps.SizeVT()/32 + 4*len(c.swaps.GetList()) }
+
 // Paths are not checked here, since a bad one only names a topic that nobody touches.
 func pathOf(s string) workspace.Path { return workspace.Path(api.Unescape(s)) }
 
@@ -87,6 +92,8 @@ func concernsOfChange(c *api.Change, since workspace.Timestamp) []concern {
 	p := pathOf(c.GetPath())
 	concerns := []concern{{topic: name.of(p.Parent()), since: since}}
 	switch patches := c.GetPatches(); {
+	case patches.Swaps() && patches.SizeVT() > mostPatchBytes:
+		return append(concerns, concern{topic: entry.of(p), since: since})
 	case patches.Swaps():
 		return append(concerns, concern{topic: entry.of(p), since: since, swaps: patches})
 	case patches != nil || c.GetMkdir().GetShared():

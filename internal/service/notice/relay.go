@@ -50,7 +50,6 @@ func NewRelay(ctx context.Context, r *router.Router) *Relay {
 
 // Announce passes on that a commit has landed.
 func (r *Relay) Announce(at workspace.Timestamp, edits []Edit) {
-	const mostPatchBytes = 2 << 10
 	landing := &peerpb.Landing{At: uint64(at), Patches: map[topic]*api.Patches{}}
 	touched := map[topic]bool{}
 	for _, e := range edits {

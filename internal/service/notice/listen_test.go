@@ -1,0 +1,212 @@
+package notice
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A bench is a relay and a hub, which talk only when told to.
+type bench struct {
+	*testing.T
+	*session
+	hub *Hub
+}
+
+const snapshot = 100
+
+var listening = workspace.NewTxnID(snapshot)
+
+func newBench(t *testing.T) *bench {
+	r := NewRelay(t.Context(), nil)
+	r.calling = true // so that it starts no calls of its own
+	return &bench{t, r.newSession(), NewHub()}
+}
+
+func (b *bench) say(in *api.Interest) {
+	in.Txn, in.Snapshot = listening.String(), snapshot
+	if err := b.note(in); err != nil {
+		b.Fatal(err)
+	}
+}
+
+// exchange reports whether the listener has been told to check.
+func (b *bench) exchange() (told bool) {
+	if e := b.nextExchange(); e != nil {
+		bulletin := b.hub.Serve(&peerpb.Request{Op: &peerpb.Request_Exchange{Exchange: e}}).Bulletin
+		if e.Cursor != nil {
+			b.audience.hear(bulletin, time.Now())
+		}
+	}
+	b.calling = true
+	return len(b.takeUntold().Txns) > 0
+}
+
+// held reports whether a task of this age must wait to edit f.
+func (b *bench) held(age uint64) bool {
+	return b.hub.Serve(&peerpb.Request{Op: &peerpb.Request_Yield{Yield: &peerpb.Yield{Age: age, Edited: [][]byte{[]byte("f")}}}}).Holder != nil
+}
+
+func reads(how api.Observation_How, path string) *api.Interest {
+	return &api.Interest{Reads: []*api.Observation{{Path: path, How: how}}}
+}
+
+func reservesF() *api.Interest {
+	in := reads(api.Observation_READ, "f")
+	in.ReserveAge = snapshot
+	return in
+}
+
+func swap(old string) *api.Patches {
+	return &api.Patches{List: []*api.Patch{{Old: []byte(old), New: []byte("!")}}}
+}
+
+func patches(path string, ps *api.Patches) *api.Interest {
+	return &api.Interest{Changes: []*api.Change{{Path: path, Op: &api.Change_Patches{Patches: ps}}}}
+}
+
+func TestAListenerIsToldOfWhatItMindsAndNoMore(t *testing.T) {
+	edit, made := Edit{Path: "a/b/f"}, Edit{Path: "a/b/f", Renames: true}
+	for name, c := range map[string]struct {
+		interest        *api.Interest
+		harmless, fatal Edit
+	}{
+		"read":   {reads(api.Observation_READ, "a/b/f"), Edit{Path: "a/b/g", Renames: true}, edit},
+		"list":   {reads(api.Observation_LIST, "a/b"), Edit{Path: "a/b/c/f", Renames: true}, made},
+		"walk":   {reads(api.Observation_WALK, "a"), edit, made},
+		"remove": {&api.Interest{Changes: []*api.Change{{Path: "a", Op: &api.Change_Remove_{Remove: new(api.Change_Remove)}}}}, Edit{Path: "b/f"}, edit},
+		"append": {patches("a/b/f", swap("")), edit, made},
+		"swap":   {patches("a/b/f", swap("1")), Edit{Path: "a/b/f", Patches: swap("2")}, Edit{Path: "a/b/f", Patches: swap("1")}},
+	} {
+		b := newBench(t)
+		b.say(c.interest)
+		b.Announce(snapshot, []Edit{c.fatal})
+		if b.Announce(snapshot+1, []Edit{c.harmless}); b.exchange() {
+			t.Errorf("%s: a false alarm", name)
+		}
+		if b.Announce(snapshot+2, []Edit{c.fatal}); !b.exchange() {
+			t.Errorf("%s: no notice", name)
+		}
+	}
+}
+
+func TestALandingJustBeforeTheInterestIsNotMissed(t *testing.T) {
+	for _, others := range []bool{false, true} {
+		b := newBench(t)
+		if others {
+			b.say(reads(api.Observation_READ, "other"))
+		}
+		b.Announce(snapshot+1, []Edit{{Path: "f"}})
+		b.exchange()
+		if b.say(reads(api.Observation_READ, "f")); !b.exchange() {
+			t.Errorf("no notice; the relay had been listening: %v", others)
+		}
+	}
+}
+
+func TestANewHubHasListenersCheckAndGetsTheirReservations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		b.say(reservesF())
+		b.exchange()
+		b.hub = NewHub()
+		told := false
+		for range pollInterval/time.Second + 2 {
+			told = b.exchange() || told
+			time.Sleep(time.Second)
+		}
+		if !told || !b.held(snapshot+1) {
+			t.Errorf("told to check: %v; reserved: %v", told, b.held(snapshot+1))
+		}
+	})
+}
+
+func TestAReservationHoldsOnlyTheYoungerAndEnds(t *testing.T) {
+	for name, end := range map[string]func(*bench){
+		"its transaction ends": func(b *bench) { b.say(&api.Interest{Forget: true}); b.exchange() },
+		"its stream breaks":    func(b *bench) { b.close(); b.exchange() },
+		"its node dies":        func(*bench) { time.Sleep(lease + time.Second) },
+		"it has had its time": func(b *bench) {
+			for range longestHold / time.Second {
+				time.Sleep(time.Second)
+				b.exchange()
+			}
+		},
+		"the file is hot": func(b *bench) {
+			for range hotRate {
+				b.Announce(snapshot, []Edit{{Path: "f"}})
+			}
+			b.exchange()
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t)
+			b.say(reservesF())
+			if b.exchange(); !b.held(snapshot+1) || b.held(snapshot-1) {
+				t.Fatal("it must hold a younger task, and no older")
+			}
+			if end(b); b.held(snapshot + 1) {
+				t.Errorf("it still holds when %s", name)
+			}
+		})
+	}
+}
+
+// A quietStream says one thing, and then nothing until it is closed.
+type quietStream struct {
+	api.Mews_ListenServer
+	requests chan *api.ListenRequest
+}
+
+func (quietStream) Send(*api.ListenResponse) error { return nil }
+
+func (s quietStream) Recv() (*api.ListenRequest, error) {
+	if request, ok := <-s.requests; ok {
+		return request, nil
+	}
+	return nil, io.EOF
+}
+
+func TestASilentClientIsTakenForDead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, in := newBench(t), reservesF()
+		stream := quietStream{requests: make(chan *api.ListenRequest, 1)}
+		defer close(stream.requests)
+		in.Txn = listening.String()
+		stream.requests <- &api.ListenRequest{Interests: []*api.Interest{in}}
+		if err := b.Listen(stream); !errors.Is(err, workspace.Unavailable) || len(b.audience.listeners) > 0 || len(b.releases) != 1 {
+			t.Errorf("it ended with %v, %d listeners and %d releases", err, len(b.audience.listeners), len(b.releases))
+		}
+	})
+}
+
+func TestAllThatAListenerLeavesOnANodeIsBounded(t *testing.T) {
+	b := newBench(t)
+	b.say(patches("f", swap(string(bytes.Repeat([]byte("x"), 1<<20)))))
+	l := b.listeners[listening]
+	for _, c := range l.concerns {
+		if c.swaps != nil {
+			t.Error("a long swap is kept")
+		}
+	}
+
+	b.forget(l)
+	b.audience.concerns = mostConcerns - 3
+	in := patches("f", swap(string(bytes.Repeat([]byte("x"), 1<<10))))
+	in.ReserveAge, in.Ahead = snapshot, make([]*api.Observation, 100)
+	b.say(in)
+	if l = b.listeners[listening]; !l.overflowed || len(l.holds) > 3 {
+		t.Errorf("a full node keeps %d concerns and %d reservations", len(l.concerns), len(l.holds))
+	}
+	b.tell(listening)
+	if b.forget(l); b.audience.concerns != mostConcerns-3 || len(b.untold) > 0 {
+		t.Errorf("%d concerns and %d notices are left behind", b.audience.concerns-(mostConcerns-3), len(b.untold))
+	}
+}
