@@ -208,7 +208,7 @@ func (t *Txn) conclude(req *api.CommitRequest, resp *api.CommitResponse) (worksp
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.ear.close()
-		if t.aborted = true; abort.Reason == workspace.Conflicted {
+		if t.aborted = true; len(abort.Conflicts) > 0 { // or the disputes alone would pass for the whole list
 			abort.Conflicts = t.draft.rename(abort.Conflicts)
 		}
 		return 0, abort
