@@ -252,3 +252,33 @@ func TestOneTaskCannotFreezeEveryWriterOfAFile(t *testing.T) {
 		t.Errorf("the holder is told %v, %v", conflicts, err)
 	}
 }
+
+// The text may be back by the time that the conflicts are gathered.
+func TestALostSwapIsNamedEvenIfItsTextComesBack(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	land(t, c, "a/lock", "free")
+	swap := func(old, text string) error {
+		tx, err := c.Begin(t.Context())
+		if err == nil {
+			_ = tx.Swap("a/lock", []byte(old), []byte(text))
+			_, err = tx.Commit("")
+		}
+		return err
+	}
+	var running sync.WaitGroup
+	for range 8 {
+		running.Go(func() {
+			for range 30 {
+				err := swap("free", "held")
+				if err == nil {
+					err = swap("held", "free")
+				}
+				if abort, ok := errors.AsType[*workspace.AbortError](err); ok && conflictPaths(abort.Conflicts) != "a/lock" {
+					t.Errorf("the abort names %v", abort.Conflicts)
+				}
+			}
+		})
+	}
+	running.Wait()
+}

@@ -30,6 +30,7 @@ type ruling struct {
 	open        []workspace.Conflict
 	owed        []debt
 	lift, waive []workspace.Path // closes the conflicts via these, and forgives their debts
+	unread      []workspace.Path // no longer relied on
 }
 
 func (d *disputes) rule(r ruling) {
@@ -132,6 +133,28 @@ func (d *disputes) rewritten(c *Change) {
 	}
 }
 
+// untangled refuses to carry a change in dispute elsewhere, or to build on one. It rests
+// on an earlier snapshot, where the result might make no sense, and could not be undone.
+func (d *draft) untangled(e edit) error {
+	if len(d.open) > 0 && slices.ContainsFunc(e.set, d.tangles) {
+		return workspace.Errorf(workspace.Invalid, "it involves a change that has been in conflict since the retry; read that path again, or drop it, first")
+	}
+	return nil
+}
+
+func (d *draft) tangles(c *Change) bool {
+	stale := func(c *Change) bool { return c != nil && c.at != d.snapshot }
+	if old := d.get(c.Path); stale(c) { // it may only be written over, in place
+		return old == nil || old.at != c.at || c.Op == Move || old.onlySwaps() && c.Op != Patch
+	}
+	for dir := range c.Path.Ancestors() {
+		if stale(d.get(dir)) {
+			return true
+		}
+	}
+	return !c.shared && slices.ContainsFunc(slices.Collect(d.under(c.Path)), stale)
+}
+
 // entangled is the changes that a conflict is over, and all that cannot stand without them, or they without it.
 func (d *draft) entangled(conflict workspace.Conflict) map[workspace.Path]*Change {
 	var moves []*Change
@@ -188,18 +211,25 @@ func (d *draft) undoAt(p workspace.Path) (e edit) {
 			return overChange(c) && (via == p || c.Path == p || c.Why == workspace.MadeIn && d.get(p) != nil)
 		})
 		if i >= 0 {
-			if e = d.undo(d.open[via][i]); len(e.drop) > 0 {
-				break
+			if e = d.undo(d.entangled(d.open[via][i]), d.open[via][i]); len(e.drop) > 0 {
+				return e
 			}
 		}
+	}
+	// What was only seen may since have been written over.
+	if at := d.find(p); len(d.open[p]) > 0 && (!at.shows || at.source != p) {
+		cover := p
+		for d.get(cover) == nil || d.get(cover).shared {
+			cover = cover.Parent()
+		}
+		return d.undo(d.entangled(workspace.Conflict{Via: cover}), d.open[p][0])
 	}
 	return e
 }
 
 // undo takes back the changes that a conflict is over. Edits under a renamed directory go back
 // with it to its old name, so that renaming it again brings them along, unless they too conflict.
-func (d *draft) undo(conflict workspace.Conflict) (e edit) {
-	group := d.entangled(conflict)
+func (d *draft) undo(group map[workspace.Path]*Change, conflict workspace.Conflict) (e edit) {
 	move := onlyMove(group)
 	for _, p := range slices.Sorted(maps.Keys(group)) {
 		c := group[p]
@@ -283,6 +313,11 @@ func (d *draft) dropping(p workspace.Path) (e edit) {
 		if path == p || concerns(debt.conflict) {
 			e.waive = append(e.waive, path)
 		}
+	}
+	if len(e.lift)+len(e.waive) > 0 {
+		e.unread = []workspace.Path{p}
+	} else if c := d.get(p); c != nil && c.Op == Patch {
+		e.drop = []workspace.Path{p} // the only way to take back a swap that does not apply
 	}
 	return e
 }

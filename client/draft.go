@@ -75,6 +75,11 @@ func (d *draft) apply(e edit) {
 			d.overflowed = true
 		}
 	}
+	for _, p := range e.unread {
+		for how := range api.Observation_How_name {
+			delete(d.reads, observation{p, api.Observation_How(how)})
+		}
+	}
 	for _, p := range e.drop {
 		d.drop(p)
 	}

@@ -18,6 +18,7 @@ type storedEdit struct {
 	Owed    []storedDebt        `json:"owed,omitempty"`
 	Lift    []string            `json:"lift,omitempty"`
 	Waive   []string            `json:"waive,omitempty"`
+	Unread  []string            `json:"unread,omitempty"`
 	Drop    []string            `json:"drop,omitempty"`
 	Set     []storedChange      `json:"set,omitempty"`
 	Sends   int                 `json:"sends,omitempty"`
@@ -44,7 +45,7 @@ type storedDebt struct {
 func encodeEdit(e edit) ([]byte, error) {
 	out := storedEdit{
 		Task: e.task, Advance: e.advance, Sends: e.sends, End: e.end, Landed: e.landed,
-		Drop: mapped(e.drop, api.Escape), Set: mapped(e.set, storeChange),
+		Drop: mapped(e.drop, api.Escape), Set: mapped(e.set, storeChange), Unread: mapped(e.unread, api.Escape),
 		Open: api.FromConflicts(e.open), Lift: mapped(e.lift, api.Escape), Waive: mapped(e.waive, api.Escape),
 	}
 	for _, o := range e.reads {
@@ -79,7 +80,7 @@ func decodeEdit(payload []byte) (e edit, err error) {
 	e = edit{
 		task: in.Task, advance: in.Advance, sends: in.Sends, end: in.End, landed: in.Landed,
 		drop: mapped(in.Drop, decodePath), set: mapped(in.Set, loadChange),
-		ruling: ruling{open: api.ToConflicts(in.Open), lift: mapped(in.Lift, decodePath), waive: mapped(in.Waive, decodePath)},
+		ruling: ruling{open: api.ToConflicts(in.Open), lift: mapped(in.Lift, decodePath), waive: mapped(in.Waive, decodePath), unread: mapped(in.Unread, decodePath)},
 	}
 	for _, o := range in.Reads {
 		e.reads = append(e.reads, observation{decodePath(o.Path), o.How})

@@ -227,6 +227,9 @@ func (l *lister) observeDir(at place, kind workspace.Kind) error {
 		refusal = errNotExist
 	case kind != workspace.Dir && at.staged == nil:
 		refusal = errNotDir
+	}
+	switch {
+	case refusal != nil && len(l.txn.draft.open[at.source]) == 0: // after a retry, finding it gone is listing it again
 	case l.recursive:
 		seen.how = api.Observation_WALK
 	default:

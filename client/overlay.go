@@ -139,7 +139,7 @@ func (o *overlay) find(p workspace.Path) place {
 		if at == p && c.Op != Remove {
 			staged = c
 		}
-		if !c.shared && (at != p || c.Op != Patch) {
+		if !c.shared && !c.onlySwaps() && (at != p || c.Op != Patch) {
 			return place{staged: staged}
 		}
 	}
@@ -149,7 +149,7 @@ func (o *overlay) find(p workspace.Path) place {
 // hides reports whether a change below dir covers what the snapshot has at p.
 func (o *overlay) hides(dir, p workspace.Path) bool {
 	for at := p; at != dir && o.len() > 0; at = at.Parent() {
-		if c := o.get(at); c != nil && (at == p && !c.onlySwaps() || at != p && !c.shared) {
+		if c := o.get(at); c != nil && !c.onlySwaps() && (at == p || !c.shared) {
 			return true
 		}
 	}

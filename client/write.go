@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-works/mews/api"
@@ -198,11 +199,14 @@ func (t *Txn) carryOut(work func(*plan) error) error {
 		return err
 	}
 	if err == nil {
-		err = t.draft.admits(pl.edit)
+		err = cmp.Or(t.draft.admits(pl.edit), t.draft.untangled(pl.edit))
 	}
+	// To look at a path on the way is not to read it again, and must clear no conflict.
+	known := func(o observation) bool { return t.draft.reads[o] }
 	if err != nil || len(pl.edit.set) == 0 {
-		return cmp.Or(t.observe(pl.saw...), err)
+		return cmp.Or(t.observe(slices.DeleteFunc(pl.saw, known)...), err)
 	}
+	pl.edit.reads = slices.DeleteFunc(pl.edit.reads, known)
 	return t.record(pl.edit)
 }
 
