@@ -314,9 +314,9 @@ func (d *draft) dropping(p workspace.Path) (e edit) {
 			e.waive = append(e.waive, path)
 		}
 	}
-	if len(e.lift)+len(e.waive) > 0 {
+	if len(d.open[p]) > 0 { // or else what was read there is of the new snapshot, and is relied on like any read
 		e.unread = []workspace.Path{p}
-	} else if c := d.get(p); c != nil && c.Op == Patch {
+	} else if c := d.get(p); len(e.lift)+len(e.waive) == 0 && c != nil && c.Op == Patch {
 		e.drop = []workspace.Path{p} // the only way to take back a swap that does not apply
 	}
 	return e

@@ -94,7 +94,7 @@ func (t *Txn) handOver(next *Txn, first edit) error {
 }
 
 // Drop gives up a path that has been in conflict since a [Txn.Retry]: the change to it, if any,
-// and the reliance on what was read there. Whatever was worked out from that is the caller's risk.
+// and the reliance on what was read there before. Whatever was worked out from that is the caller's risk.
 // At any time, it takes back the appends and swaps to a file.
 func (t *Txn) Drop(name string) error {
 	p, err := parseName("drop", name)
@@ -106,7 +106,7 @@ func (t *Txn) Drop(name string) error {
 			return err
 		}
 		e := t.draft.dropping(p)
-		if len(e.unread)+len(e.drop) == 0 {
+		if len(e.lift)+len(e.waive)+len(e.drop) == 0 {
 			return workspace.Errorf(workspace.Invalid, "it is not in conflict; only a path that retry has named, or one with appends or swaps, can be dropped")
 		}
 		return t.record(e)
