@@ -98,6 +98,7 @@ func TestEachBreachOfARemedyIsCaught(t *testing.T) {
 		"read, but not written":     {retried + `r read d/f f1; r read d/g g1; r commit 40`, breaches{Laundered}},
 		"written over what it saw":  {retried + `r drop d/g; r write d/f f2; r read d/f f1; r commit 40`, breaches{Laundered}},
 		"a peek mends no read":      {retried + `r drop d/g; r peek d/f f1; r commit 40`, breaches{Laundered}},
+		"drop forgets a fresh read": {retried + `r drop d/f; r read d/g g1; r drop d/g; c begin 36; c write d/g g4; c commit 37; r commit 40`, breaches{MissedConflict, NotSerializable}},
 		"a second retry forgets":    {retried + `r retry q@36`, breaches{Laundered}},
 		"advance forgets":           {retried + `r advance >36`, breaches{Laundered}},
 		"a repair is not honoured":  {retried + mended + `r commit conflict d/f,modified,b@30,read,d/f`, breaches{FalseConflict}},

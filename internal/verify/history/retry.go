@@ -30,6 +30,11 @@ func (ds disputes) cover(c workspace.Conflict) bool {
 	return slices.ContainsFunc(ds, func(d dispute) bool { return d.Via == c.Via })
 }
 
+// unseen reports whether p is in dispute, and has yet to be read again.
+func (ds disputes) unseen(p workspace.Path) bool {
+	return slices.ContainsFunc(ds, func(d dispute) bool { return d.Via == p && !d.owed })
+}
+
 // void reports whether the call e is on a path whose change is in dispute, or lists such a one.
 func (ds disputes) void(e *Event) bool {
 	return slices.ContainsFunc(ds, func(d dispute) bool {
@@ -39,7 +44,7 @@ func (ds disputes) void(e *Event) bool {
 
 // overwritten reports whether e reads a path again that, while in dispute, the calls before it have written blindly.
 func (ds disputes) overwritten(e *Event, before []*Event) bool {
-	return e.Op.observes() && slices.ContainsFunc(ds, func(d dispute) bool { return d.Via == e.Path && !d.owed }) &&
+	return e.Op.observes() && ds.unseen(e.Path) &&
 		slices.ContainsFunc(before, func(f *Event) bool {
 			return f.Path == e.Path && !f.void && f.Err == "" && (f.Op == Write || f.Op == Remove)
 		})
@@ -110,7 +115,7 @@ func (c *checker) inherit(t *txn) disputes {
 		}
 		kept := *e
 		kept.Txn, kept.Snapshot = t.id, 0
-		kept.void = e.void || ds.void(e) || e.looks() && slices.ContainsFunc(ds, func(d dispute) bool { return !d.owed && d.Via == e.Path })
+		kept.void = e.void || ds.void(e) || e.looks() && ds.unseen(e.Path)
 		if carried = append(carried, &kept); e.Op == Write && !kept.void {
 			c.writers[e.Entry.Digest] = t
 		}
@@ -134,7 +139,7 @@ func (c *checker) followDisputes(t *txn, ds disputes) {
 		undone := ds.overwritten(e, t.calls[:i])
 		if undone {
 			strike(t.calls[:i], func(f *Event) bool { return f.Path == e.Path || f.Op == List && f.Path == e.Path.Parent() })
-		} else if e.Op == Drop && e.Err == "" {
+		} else if e.Op == Drop && e.Err == "" && ds.unseen(e.Path) {
 			strike(t.calls[:i], func(f *Event) bool { return f.Path == e.Path && f.looks() })
 		}
 		ds = ds.after(e, undone)
