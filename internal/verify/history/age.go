@@ -54,10 +54,18 @@ func (c *checker) forgotten(t *txn, e *Event) bool {
 // expired reports whether e was refused for a snapshot that need no longer be kept.
 // Nor need the chunks that only such a snapshot names, or that were uploaded for it.
 func (c *checker) expired(t *txn, e *Event) bool {
-	if e.Err == workspace.MissingChunk && (e.Op == Commit || e.Op == Read) {
+	if e.Err == workspace.MissingChunk && (e.Op == Commit || t.opens(e)) {
 		return lasted(c.Retention, t.origin(), e)
 	}
 	return (e.Err == workspace.Expired && e.Op != Ask || e.Err == workspace.MissingChunk && e.Op == Peek) && c.stale(t, e)
+}
+
+// opens reports whether e needs the content of a file: to read it, or to work out the transaction's own patches.
+func (t *txn) opens(e *Event) bool {
+	patches := func(f *Event) bool {
+		return (f.Op == Append || f.Op == Swap) && e.Path.Contains(f.Path) && !e.before(f)
+	}
+	return e.Op == Read || e.Op.onTree() && (slices.ContainsFunc(t.calls, patches) || t.prior != nil && t.prior.opens(e))
 }
 
 // checkExpiry holds an abort for age to the same terms as a refusal.
@@ -94,5 +102,8 @@ func (t *txn) staged(e *Event) bool {
 // superseded reports whether another commit may by then have changed the file that e reads.
 func (c *checker) superseded(t *txn, e *Event) bool {
 	later := between(c.changes.at[e.Path], t.begin.Snapshot, endOfTime)
-	return (e.Op == Read || e.Op == Peek) && slices.ContainsFunc(later, func(ch *change) bool { return !e.before(ch.by.commits[0]) })
+	if e.Op == Rename {
+		later = slices.Concat(later, between(c.changes.under[e.Path], t.begin.Snapshot, endOfTime))
+	}
+	return e.Op != Commit && slices.ContainsFunc(later, func(ch *change) bool { return !e.before(ch.by.commits[0]) })
 }

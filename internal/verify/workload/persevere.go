@@ -58,12 +58,7 @@ func (a *agent) persevere(ctx context.Context) {
 			s.deskWork()
 			continue
 		}
-		handled := map[workspace.Path]bool{}
-		for _, c := range slices.Backward(s.retry()) { // for each path, a change comes last
-			if !handled[c.Via] {
-				handled[c.Via], handled[s.repair(c)] = true, true
-			}
-		}
+		s.repairAll(s.retry())
 		switch a.rng.IntN(8) {
 		case 0:
 			s.advance()
@@ -100,9 +95,25 @@ func (s *session) deskWork() {
 	}
 }
 
+// repairAll deals once with each thing that the transaction did, so it drops only what is still in conflict.
+func (s *session) repairAll(conflicts []workspace.Conflict) {
+	handled, dropped := map[workspace.Path]bool{}, map[workspace.Path]bool{}
+	for _, c := range slices.Backward(conflicts) { // for each path, a change comes last
+		switch {
+		case handled[c.Via] || dropped[c.Via] || dropped[c.Path]:
+		case s.oneIn(7):
+			p := pick(s.agent, c.Path, c.Via)
+			s.drop(p)
+			dropped[p] = true
+		default:
+			s.repair(c)
+			handled[c.Via] = true
+		}
+	}
+}
+
 // repair mostly deals with a conflict as it should. But now and then it cuts a corner, and must not get away with that.
-// It returns the path that it may have taken out of dispute.
-func (s *session) repair(c workspace.Conflict) (touched workspace.Path) {
+func (s *session) repair(c workspace.Conflict) {
 	look, rewrite := s.read, func(p workspace.Path) { s.putText(p, s.line()) }
 	switch c.Why {
 	case workspace.Listed:
@@ -114,7 +125,7 @@ func (s *session) repair(c workspace.Conflict) (touched workspace.Path) {
 	case workspace.Swapped:
 		look, rewrite = func(p workspace.Path) { s.peek(p) }, s.swapRow
 	}
-	switch s.rng.IntN(20) {
+	switch s.rng.IntN(17) {
 	case 0: // nothing
 	case 1:
 		rewrite(c.Via)
@@ -125,13 +136,8 @@ func (s *session) repair(c workspace.Conflict) (touched workspace.Path) {
 		rewrite(c.Via)
 	case 4:
 		s.append(c.Path, s.line())
-	case 5, 6, 7:
-		p := pick(s.agent, c.Path, c.Via)
-		s.drop(p)
-		return p
 	default:
 		look(c.Via)
 		rewrite(c.Via)
 	}
-	return c.Via
 }
