@@ -145,7 +145,7 @@ func (d *draft) untangled(e edit) error {
 func (d *draft) tangles(c *Change) bool {
 	stale := func(c *Change) bool { return c != nil && c.at != d.snapshot }
 	if old := d.get(c.Path); stale(c) { // it may only be written over, in place
-		return old == nil || old.at != c.at || c.Op == Move || old.onlySwaps() && c.Op != Patch
+		return old == nil || old.at != c.at || c.Op == Move || old.onlySwaps() && !c.onlySwaps()
 	}
 	for dir := range c.Path.Ancestors() {
 		if stale(d.get(dir)) {

@@ -1,0 +1,136 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// TestAnyRetryCanBeFinished has one transaction patch, advance and retry at random while others
+// commit. However tangled that gets, no conflict goes away unseen, each can be cleared as the
+// guide says, and what then lands is the tree that the transaction showed.
+func TestAnyRetryCanBeFinished(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	rapid.Check(t, func(t *rapid.T) {
+		plant(t, c, "a/a=[1]", "a/sub/b=[1]", "b/b=[1]", "sub=[1]")
+		r := retrier{T: t, tx: begin(t, c)}
+		for range rapid.IntRange(1, 3).Draw(t, "rounds") {
+			for range rapid.IntRange(1, 5).Draw(t, "steps") {
+				r.step("me", r.tx, changing+" read stat ls walk advance drop")
+			}
+			other := begin(t, c)
+			for range rapid.IntRange(1, 3).Draw(t, "others") {
+				r.step("other", other, changing)
+			}
+			if _, err := other.Commit(""); !misswapped(other, err) {
+				check(t, err)
+			}
+			r.retry()
+		}
+		r.clear()
+		shown, err := scan(r.tx, ".")
+		if err != nil { // a swap that does not apply
+			if _, err := r.tx.Commit(""); err == nil {
+				t.Fatalf("it has landed, though it could not be read")
+			}
+			return
+		}
+		if _, err := r.tx.Commit(""); !misswapped(r.tx, err) {
+			check(t, err)
+			wantTree(t, begin(t, c), shown)
+		}
+	})
+}
+
+// misswapped reports the refusal of a swap of text that is not there, perhaps because the path is a directory.
+func misswapped(tx *client.Txn, err error) bool {
+	return (errors.Is(err, workspace.NoMatch) || errors.Is(err, workspace.NotDir) || errors.Is(err, workspace.Invalid)) &&
+		slices.ContainsFunc(tx.Changes(), func(c client.Change) bool { return c.Patches.Swaps() })
+}
+
+const changing = "mv mv put put rm-r mkdir mkdir-p append swap chmod+x"
+
+type retrier struct {
+	*rapid.T
+	tx       *client.Txn
+	disputed bool // since the last retry
+}
+
+func (r *retrier) step(who string, tx *client.Txn, verbs string) {
+	path := rapid.SampledFrom(strings.Fields("a a/a a/sub a/sub/b b b/b sub c c/a c/sub c/sub/b c/b a/b b/a b/a/sub b/sub b/sub/b"))
+	verb := rapid.SampledFrom(strings.Fields(verbs)).Draw(r.T, "verb")
+	step := verb + " " + path.Draw(r.T, "path")
+	switch verb {
+	case "mv":
+		step += " " + path.Draw(r.T, "to")
+	case "put", "append":
+		step += " " + who
+	case "swap":
+		step += " [1] " + who
+	}
+	var unseen []workspace.Conflict
+	if tx == r.tx && r.disputed && slices.Contains(strings.Fields(changing), verb) {
+		unseen = slices.DeleteFunc(r.conflicts(), func(c workspace.Conflict) bool { return c.Why != workspace.Read })
+	}
+	result, err := perform(tx, step)
+	r.Logf("%s %s: %s %v", who, step, result, err)
+	for _, c := range unseen {
+		if !slices.Contains(r.conflicts(), c) {
+			r.Fatalf("without a read, this has gone: %v", c)
+		}
+	}
+}
+
+func (r *retrier) conflicts() []workspace.Conflict {
+	conflicts, err := r.tx.Check()
+	if misswapped(r.tx, err) {
+		r.Skip("a swap in a directory")
+	}
+	check(r, err)
+	for i := range conflicts {
+		conflicts[i].Advice = ""
+	}
+	return conflicts
+}
+
+func (r *retrier) retry() {
+	before := conflictPaths(r.conflicts())
+	next, conflicts, err := r.tx.Retry()
+	check(r, err)
+	r.Logf("me retry:%s", listed(conflicts))
+	if r.tx, r.disputed = next, len(conflicts) > 0; conflictPaths(conflicts) != before || conflictPaths(r.conflicts()) != before {
+		r.Fatalf("before the retry %q was in conflict, and after it:%s", before, listed(r.conflicts()))
+	}
+}
+
+// clear drops each conflict, or reads it again and drops only what that has undone.
+func (r *retrier) clear() {
+	rereads := rapid.Bool().Draw(r.T, "rereads")
+	for range 40 {
+		conflicts := r.conflicts()
+		if len(conflicts) == 0 {
+			return
+		}
+		c := conflicts[0]
+		step := fmt.Sprint("drop ", c.Path)
+		if i := slices.IndexFunc(r.tx.Changes(), func(c client.Change) bool { return c.Undone }); i >= 0 {
+			step = fmt.Sprint("drop ", r.tx.Changes()[i].Path)
+		} else if rereads {
+			step = map[workspace.Dependency]string{workspace.Listed: "ls ", workspace.Walked: "walk "}[c.Why] + c.Via.String()
+			if c.Why != workspace.Listed && c.Why != workspace.Walked {
+				step = fmt.Sprint("stat ", c.Path)
+			}
+		}
+		result, err := perform(r.tx, step)
+		r.Logf("me %s: %s %v", step, result, err)
+	}
+	r.Fatalf("these cannot be cleared:%s", listed(r.conflicts()))
+}
