@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -42,6 +43,8 @@ func watchCommand(a *app) *cobra.Command {
 				}
 				if cmd.Context().Err() != nil {
 					break
+				} else if errors.Is(err, workspace.Expired) {
+					return workspace.Errorf(workspace.Expired, "the commits just after %d are no longer kept; --after 0 starts from the oldest that are", after)
 				} else if err != nil {
 					return fmt.Errorf("%w; to carry on, add --after %d", err, after)
 				}
