@@ -90,6 +90,7 @@ func TestTheIdealStoreFollowsTheConflictTable(t *testing.T) {
 	check("append d/new", "append d/new", false)
 	check("append d/a", "rename d/a d/x", true)
 	check("read d/a", "append d/a", true)
+	check("append d/sub", "delete d/sub", true) // it saw why it could not
 	check("claim d/a 0", "claim d/a 1, append d/a", false)
 	check("claim d/a 0", "claim d/a 0", true)
 	check("claim d/a 0", "edit d/a", true)

@@ -42,12 +42,9 @@ func (p *patch) apply(e Entry) (_ Entry, fits bool) {
 // Append adds size bytes to the end of p without reading it, and makes it if it is missing.
 // It reports false, and changes nothing, if p is a directory or a file is where a parent should be.
 func (t *Txn) Append(p workspace.Path, size int64, text []byte) bool {
-	if t.See(p).Kind == workspace.Dir {
-		t.Glance(p)
-		return false
-	}
 	own := t.owns(p)
-	if !t.makeRoom(p) {
+	if t.See(p).Kind == workspace.Dir || !t.makeRoom(p) {
+		t.Glance(p)
 		return false
 	}
 	if t.splice(p, own, splice{text: text, size: size}); !own {
