@@ -47,10 +47,12 @@ func (s *Server) misfit(ctx context.Context, reader *mvcc.Reader, k keys.Key, at
 	if tooLarge := content.CheckSwappable(); err != nil || tooLarge != nil {
 		return tooLarge, err
 	}
-	if content, err = s.assembler.open(ctx, content, true); err != nil {
-		return nil, err
+	if len(content.GetChunks()) > 0 { // otherwise its data is all there, and ours to change
+		if content, err = s.assembler.open(ctx, content, true); err != nil {
+			return nil, err
+		}
 	}
-	_, err = patches.Apply(content.Data)
+	_, err = patches.Apply(content.GetData())
 	misfit, _ := errors.AsType[*workspace.Error](err)
 	return misfit, nil
 }
