@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/bench/ledger"
 	"github.com/kestrel-works/mews/internal/verify/bench/trace"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -84,11 +84,11 @@ func (a *attempt) retry(ctx context.Context) (err error) {
 		}
 	}
 	for _, i := range again { // a step that now finds its path gone has not written it again
-		name := a.name(a.task.Steps[i].Path)
-		if slices.ContainsFunc(a.tx.Changes(), func(c client.Change) bool { return string(c.Path) == name && c.Op == client.Patch && !c.Undone }) {
+		p := a.task.Steps[i].Path
+		if slices.ContainsFunc(a.calls, func(c madeCall) bool { return c.Path == p && c.Op == ledger.Swap }) {
 			continue // Drop would take back the new claim
 		}
-		if err := a.tx.Drop(name); err != nil && !errors.Is(err, workspace.Invalid) {
+		if err := a.tx.Drop(a.name(p)); err != nil && !errors.Is(err, workspace.Invalid) {
 			return err
 		}
 	}

@@ -69,6 +69,12 @@ func (t *Txn) Claim(p workspace.Path, row, rowBytes int64) {
 	t.relies = append(t.relies, reliance{path: p, why: workspace.Swapped, since: t.tree.now, row: row})
 }
 
+// appends reports whether t has appended to p, and so knows that it is a file without relying on its content.
+func (t *Txn) appends(p workspace.Path) bool {
+	c := t.staged[p]
+	return c.patch != nil && !c.onlySwaps()
+}
+
 // owns reports whether t has replaced p, or a directory above it. Nothing is then left to the commit.
 func (t *Txn) owns(p workspace.Path) bool {
 	for ; p != workspace.Root; p = p.Parent() {

@@ -61,10 +61,10 @@ func (t *Txn) Glance(p workspace.Path) {
 
 // List relies on the names in p, or on all under it, and yields them in no order.
 func (t *Txn) List(p workspace.Path, deep bool) iter.Seq2[workspace.Path, Entry] {
-	if deep {
+	if !deep {
+		t.rely(workspace.Listed, p) // it looks for a link first, so it reads even a file
+	} else if !t.appends(p) {
 		t.rely(workspace.Walked, p)
-	} else {
-		t.rely(workspace.Listed, p)
 	}
 	return t.under(p, deep)
 }
@@ -91,6 +91,11 @@ func (t *Txn) Remove(p workspace.Path) map[workspace.Path]Entry {
 
 // Rename moves from to a path that is free. It fails as Write does.
 func (t *Txn) Rename(from, to workspace.Path) bool {
+	for p, c := range t.staged {
+		if c.patch != nil && from.Contains(p) { // only content can move, so the patch is worked out first
+			t.put(p, t.whole(p))
+		}
+	}
 	if !t.makeRoom(to) {
 		return false
 	}
@@ -157,7 +162,9 @@ func (t *Txn) makeRoom(p workspace.Path) bool {
 	}
 	if t.See(nearest).Kind != workspace.Dir {
 		for dir := p.Parent(); nearest.Contains(dir); dir = dir.Parent() {
-			t.Glance(dir)
+			if !t.appends(dir) {
+				t.Glance(dir)
+			}
 		}
 		return false
 	}
