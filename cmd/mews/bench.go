@@ -45,21 +45,24 @@ agents times speedup is 4,000. The peer workload never thinks, and goes flat out
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd, a) },
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&f.workload, "workload", "", "play a built-in workload: fleet or peer")
+	flags.StringVar(&f.workload, "workload", "", "play a built-in workload: fleet, sweep, peer, board or rewrite")
 	flags.StringVar(&f.traceDir, "trace", "", "play the tree.jsonl and tasks.jsonl in this `directory`")
 	flags.Float64Var(&f.Speedup, "speedup", 0, "divide think times by this (default 10 for a workload, 1 for a trace)")
 	flags.DurationVar(&f.Duration, "duration", 0, "stop after this long (default 1m for a workload, all of a trace)")
 	flags.BoolVar(&f.plain, "plain", false, "do without notice, follow, reservations and retry")
 	flags.StringSliceVar(&f.only, "only", nil, "use only these `aids`, of notice, follow, reserve and retry")
+	flags.IntVar(&f.ReserveFrom, "reserve-from", 0, "reserve firmly from this `attempt`, and not at all before")
+	flags.BoolVar(&f.ReserveAhead, "reserve-ahead", false, "with --reserve-from, also reserve what earlier attempts read")
 	flags.IntVar(&f.scale.Agents, "agents", 0, "agents in the workload (default 400 for fleet, 64 for peer)")
 	flags.IntVar(&f.scale.Files, "files", 0, "files in the workload (default 250 an agent for fleet, 100,000 for peer)")
 	flags.StringVar((*string)(&f.scale.Sharing), "sharing", "", "how much fleet's agents read each other's work: low (default), medium or high")
+	flags.IntVar(&f.scale.Rows, "rows", 0, "rows on the board of board and rewrite (default one for each agent)")
 	flags.Uint64Var(&f.scale.Seed, "seed", 0, "choose another workload of the same shape")
 	flags.StringVar(&f.writeInto, "write-trace", "", "play nothing, and save the workload as a trace in this `directory`")
 	flags.StringVar(&f.timeline, "timeline", "", "write each second's figures to this `file`, as lines of JSON")
 	cmd.MarkFlagsMutuallyExclusive("plain", "only")
 	cmd.MarkFlagsOneRequired("workload", "trace")
-	for _, name := range []string{"workload", "agents", "files", "sharing", "seed", "write-trace"} {
+	for _, name := range []string{"workload", "agents", "files", "sharing", "rows", "seed", "write-trace"} {
 		cmd.MarkFlagsMutuallyExclusive("trace", name)
 	}
 	return cmd
@@ -116,10 +119,16 @@ func (f *benchFlags) builtIn() (trace.Trace, error) {
 	switch f.workload {
 	case "fleet":
 		return workload.Fleet(f.scale)
+	case "board":
+		return workload.Board(f.scale)
+	case "rewrite":
+		return workload.Rewrite(f.scale)
+	case "sweep":
+		return workload.Sweep(f.scale)
 	case "peer":
 		return workload.Peer(f.scale)
 	}
-	return nil, fmt.Errorf("--workload is fleet or peer, not %q", f.workload)
+	return nil, fmt.Errorf("--workload is fleet, sweep, peer, board or rewrite, not %q", f.workload)
 }
 
 // benchProgress prints a line every few seconds, with the rates since the last.
