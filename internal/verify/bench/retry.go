@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -73,7 +74,6 @@ func (a *attempt) retry(ctx context.Context) (err error) {
 	if again == nil {
 		return errSpoiled
 	}
-	a.meter.retry(a.task.Class)
 	a.calls = slices.DeleteFunc(a.calls, func(c madeCall) bool { return slices.Contains(again, c.step) })
 	for _, c := range a.calls {
 		a.record.Called(c.Call)
@@ -88,10 +88,12 @@ func (a *attempt) retry(ctx context.Context) (err error) {
 		if slices.ContainsFunc(a.calls, func(c madeCall) bool { return c.Path == p && c.Op == ledger.Swap }) {
 			continue // Drop would take back the new claim
 		}
-		if err := a.tx.Drop(a.name(p)); err != nil && !errors.Is(err, workspace.Invalid) {
-			return err
+		// Dropping it also ends the reliance on its being gone, so nothing sound is left to commit.
+		if err := a.tx.Drop(a.name(p)); !errors.Is(err, workspace.Invalid) {
+			return cmp.Or(err, errSpoiled)
 		}
 	}
+	a.meter.retry(a.task.Class)
 	return a.commit(ctx)
 }
 
