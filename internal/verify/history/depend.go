@@ -135,7 +135,7 @@ func (ds dependencies) noteObservation(e *Event, snapshot tree, v *view) {
 		ds.add(e, must, workspace.Listed, e.Path)
 	case (e.Op == Walk || e.Op == Audit) && e.Err == "":
 		ds.add(e, must, workspace.Walked, e.Path)
-	case !ownParent, v.patches[e.Path] != nil:
+	case !ownParent, v.patches[e.Path] != nil && e.Op.observes():
 		ds.look(e, must, snapshot, e.Path)
 	}
 }
