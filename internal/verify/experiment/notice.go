@@ -35,11 +35,11 @@ const (
 	poll   = "poll" // Check once a second
 )
 
-func libraryFile(i int) string   { return "notice/" + treeFile(i%libraryFiles) }
-func sharedFile(task int) string { return fmt.Sprintf("notice/shared/%04d", task%slots) }
+func libraryFile(i int) string { return "notice/" + treeFile(i%libraryFiles) }
 
-// ownFile is not that of the task before it in its slot, which is still committing when this one begins.
+// A task writes other files than the one before it in its slot, which is still committing when it begins.
 func ownFile(task, n int) string { return fmt.Sprintf("notice/own/%04d/%d", task%(2*slots), n) }
+func sharedFile(task int) string { return fmt.Sprintf("notice/shared/%04d", task%(2*slots)) }
 
 // A noticer keeps the load the same, whatever the mode: a doomed task reads on to its end, and its work lands anyway.
 type noticer struct {
