@@ -74,7 +74,7 @@ func (w *world) live(p *Plan, recorder *history.Recorder) error {
 	}
 	load := workload.New(workload.Config{
 		Client: w.agents, Nodes: w.probes, Root: root, Recorder: recorder, Seed: p.Seed, Editors: p.Editors, Leisure: p.Leisure,
-		Retention: workload.TermsOf(p.Settings).Retention, Settler: w.operator,
+		Retention: workload.TermsOf(p.Settings).Retention, Settler: w.operator, Contenders: true,
 	})
 	var watching sync.WaitGroup
 	defer watching.Wait()

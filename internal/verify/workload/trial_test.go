@@ -153,9 +153,9 @@ func (tr *trial) judge() {
 	events, err := history.Load(tr.record)
 	tr.must(err)
 	report := history.Check(events)
-	tr.Logf("%+v; %d events, %d unanswered, conflicts named %v, remedies %v", tr.Progress(), report.Events, report.Unanswered, report.Conflicts, report.Remedies)
+	tr.Logf("%+v; %d events, %d unanswered, conflicts named %v", tr.Progress(), report.Events, report.Unanswered, report.Conflicts)
 	tr.must(report.Err())
-	if acknowledged := tr.Progress().Commits + tr.Progress().Contended; report.Commits < acknowledged || report.Unaudited > 0 {
+	if acknowledged := tr.Progress().Commits; report.Commits < acknowledged || report.Unaudited > 0 {
 		tr.Errorf("of %d acknowledged commits, the record has %d, and %d came after the last full read", acknowledged, report.Commits, report.Unaudited)
 	}
 }

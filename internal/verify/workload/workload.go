@@ -40,6 +40,8 @@ type Config struct {
 	Seed uint64
 	// Editors is how many agents fight over the contended directories. The other roles have fixed numbers.
 	Editors int
+	// Contenders adds the agents that use the remedies for contention. They about double the load.
+	Contenders bool
 	// Leisure, if above one, stretches the rests between tasks by that factor, for a lighter load.
 	Leisure int
 	// Retention, if set, is the cluster's, and is short. It adds the agents that race with collection.
@@ -119,7 +121,7 @@ func (w *Workload) Run(ctx context.Context) {
 		}
 	}
 	for _, role := range contenders {
-		for range role.count {
+		for i := 0; i < role.count && w.config.Contenders; i++ {
 			a := w.newAgent("")
 			a.contends = true
 			repeat(a, role.rest*leisure, role.task)

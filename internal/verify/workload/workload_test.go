@@ -25,7 +25,7 @@ func TestUnreachableClusterBreaksNoPromiseAndProvesNothing(t *testing.T) {
 		defer c.Close()
 		var record bytes.Buffer
 		recorder := history.NewRecorder("virtual", &record)
-		w := workload.New(workload.Config{Client: c, Nodes: map[string]*client.Client{"n1": c}, Root: root, Recorder: recorder, Editors: 2})
+		w := workload.New(workload.Config{Client: c, Nodes: map[string]*client.Client{"n1": c}, Root: root, Recorder: recorder, Editors: 2, Contenders: true})
 
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
