@@ -12,6 +12,9 @@ import (
 const (
 	// Most commits resolve by themselves within readerPatience.
 	readerPatience = 30 * time.Millisecond
+	// A hot file is never without a reader, so one that was quick to push
+	// would send every commit to it round again for a new stamp.
+	hotFilePatience = 150 * time.Millisecond
 	// After writerPatience an older commit aborts the attempt of a younger one
 	// in its way. The younger only waits, so no two can wait on each other.
 	writerPatience = 100 * time.Millisecond
@@ -69,6 +72,9 @@ func (f *findings) next(c claim, now time.Time) move {
 	patience, lease, poll := writerPatience, writerLease, 5*pollInterval
 	if reader {
 		patience, lease, poll = readerPatience, readerLease, pollInterval
+	}
+	if reader && c.onPatch && c.by == nil {
+		patience = hotFilePatience
 	}
 	lease <<= min(max(len(f.record.GetStandings()), 1)-1, 4)
 

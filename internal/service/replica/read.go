@@ -164,7 +164,7 @@ func (s *Server) validate(ctx context.Context, r replica, span keys.Span, v *pee
 			others = append(others, g)
 		}
 	}
-	reader, err := s.read(ctx, r, reading{span, oldest, claim{until, v.Attempt}, func(view *shard.View, found *shard.Obstacles) {
+	reader, err := s.read(ctx, r, reading{span, oldest, claim{at: until, by: v.Attempt}, func(view *shard.View, found *shard.Obstacles) {
 		for _, g := range v.Guards {
 			view.Hiding(found, g.Span().Clip(span), until, g.Minds)
 		}

@@ -22,6 +22,8 @@ type claim struct {
 	at workspace.Timestamp
 	// by is the commit on whose behalf, if any.
 	by *statepb.Attempt
+	// onPatch says that the intent is a patch, and so most likely one of a stream.
+	onPatch bool
 }
 
 // The settler gets requests past intents. It never needs their coordinator,
@@ -73,6 +75,7 @@ func (s *settler) settle(ctx context.Context, r replica, obstacles shard.Obstacl
 // await returns once the intent has been resolved on this replica, or is known not to matter.
 func (s *settler) await(ctx context.Context, r replica, intent shard.Intent, c claim) error {
 	w := s.watch(intent.Attempt)
+	c.onPatch = intent.IsPatch()
 	for {
 		view := r.View()
 		if !view.Holds(intent) {

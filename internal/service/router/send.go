@@ -206,6 +206,9 @@ func (c *call) finish(node statepb.NodeID, response *peerpb.Response, err error)
 	}
 	c.answered, c.response, c.err = true, response, err
 	c.cancel()
+	if response.GetOutdated() {
+		return // every replica may have been waiting for the same commit
+	}
 	for _, outrun := range c.inFlight[:max(0, slices.Index(c.inFlight, node))] {
 		c.shunned.add(outrun)
 	}

@@ -18,6 +18,9 @@ type Intent struct {
 	write   *statepb.Write
 }
 
+// IsPatch reports whether it only appends or swaps.
+func (i Intent) IsPatch() bool { return i.write.GetVersion().GetPartial() }
+
 // A part is one applied Prepare, named by its log index.
 type part struct {
 	index uint64
