@@ -86,7 +86,7 @@ Raft. Snapshots a second on 32 cores, in two runs:
 
 `bench/experiment scale` loads 100,000 files of 1 KiB, measures, grows the tree to 2 million, and measures again. Each
 phase is 20 s: idle, then 4,000 reads a second from all over the tree, then 50 commits a second of 20 files. CPU is
-all nodes', above idle. Both machines are virtual, and waking a thread is dear there, so compare only the ratios.
+all nodes', above idle. The machines are virtual, and waking a thread is dear there, so compare only the ratios.
 
 | | Idle node: median, most, steward | Read: CPU, p50 | Commit: CPU, p50, p99 |
 |---|---|---|---|
@@ -103,12 +103,25 @@ is a lump of load on one shard, so a light load is uneven by chance, and the bal
 much as the shard holds. Load now counts only once some node carries 400 reads' worth a second. That is a threshold
 and not a cure: nobody has measured how much the balancer chases above it.
 
-Since then, CPU and median latency are within 1.5 times, in one run. The tails are not: commit p99 is 3.4 times, and read
-p99 1.8 (3.4 to 6.3 ms). With idle CPU counted in, a commit costs 1.51 times as much. The 32-core run, whose idle nodes
-were over 3%, has not been repeated, and on another 8-core machine the busiest idle node took 4.7% at a million files.
+Six later runs on a quiet 32-core machine all have that fix. They took turns, before and after unused links
+learned to doze ([quiet-groups.md](quiet-groups.md)). A pair is milliseconds at 100,000 files and at 2 million, with its ratio.
 
-Most of an idle node's CPU is the pulses on its links, and it has more links once it has more shards. Slower pulses
-would leave less margin before a live node is taken for dead, and have not been tried.
+| Run | Idle at 2 million: median, most, steward | Read CPU | Read p99 | Commit CPU | Commit p99 | Rename 50,000, list 100,000 |
+|---|---|---|---|---|---|---|
+| Before 1 | 3.4, 7.2, 4.6% | 1.97, 1.98 (1.01) | 2.92, 3.42 (1.17) | 38, 27 (0.70) | 9.4, 11.3 (1.20) | 6.45, 0.49 s |
+| Before 2 | 3.8, 7.8, 5.4% | 2.04, 2.15 (1.05) | 3.00, 3.71 (1.24) | 36, 34 (0.95) | 9.4, 10.4 (1.11) | 6.95, 0.77 s |
+| Before 3 | 4.5, 9.9, 6.4% | 2.10, 2.21 (1.05) | 3.61, 4.17 (1.16) | 56, 34 (0.61) | 12.3, 10.1 (0.82) | 7.45, 0.98 s |
+| After 1 | 2.6, 6.6, 6.0% | 1.99, 1.96 (0.99) | 3.03, 3.07 (1.01) | 37, 26 (0.71) | 10.4, 8.6 (0.82) | 3.94, 0.32 s |
+| After 2 | 2.5, 4.7, 2.9% | 2.00, 2.07 (1.04) | 2.96, 3.17 (1.07) | 40, 33 (0.82) | 9.8, 9.9 (1.01) | 3.06, 0.64 s |
+| After 3 | 3.0, 7.8, 6.2% | 2.22, 2.23 (1.00) | 3.37, 3.59 (1.07) | 45, 31 (0.69) | 12.5, 12.0 (0.96) | 3.89, 0.69 s |
 
-With 4,000 reads a second going on, before that fix, renaming 50,000 entries took 10.1 s on 32 cores and 6.9 s on 8.
-Listing 100,000 names took 0.8 and 0.5 s. No read failed, but their p99 rose from about 5 ms to 78 and 162 ms during the rename.
+In every run, CPU above idle and p99 at 2 million files are within 1.25 times those at 100,000. With idle CPU counted in, a commit
+costs 1.15 to 1.51 times as much before, and 1.13 to 1.28 after. The one fixed run on 8 cores had worse tails, 3.4 times
+for commits and 1.8 for reads, and has not been repeated.
+
+Idle nodes are still too busy. The median node went from 3.8% of a core to 2.6%, but the busiest was over 3% in
+every run, and the steward in two of the three. For those two, the ranges before and after overlap. At 100,000 files and some
+200 shards, no node now takes over 2.5%; 2 million files make some 720 shards.
+
+The rename and the listing ran amid 4,000 reads a second. No read failed, but during the rename their p99 rose to
+between 51 and 63 ms before, and between 17 and 24 ms after. Nobody has looked into why the rename got faster.

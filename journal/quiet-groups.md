@@ -24,3 +24,24 @@ does not wake up and find everyone dead.
 unapplied, which is exactly when a move hands over. Each such hand-over lost a second, until the follower learned
 to keep the request for later. And a pulse says only that the process lives: a leader with a stalled disk would
 have led for ever. A node now falls silent when one sync has taken 2 s.
+
+## Unused links doze
+
+**The problem.** With the groups silent, an idle node's CPU was mostly wake-ups and system calls for the pulses on its
+links. `strace` showed 90 writes a second: half were pulses, and a quarter gRPC's pings.
+
+**The first try.** A link with no message for 10 s counted time ten times slower. That gained little, because the two
+ends of a link that nobody needed kept reopening each other for ever. That bug is fixed
+(`TestALinkThatNoGroupNeedsClosesAtBothEnds`). Worse, the death of an idle leader went unnoticed for 9 s, which the
+existing failover test caught in 8 of 20 runs.
+
+**Chosen** (`replication/doze.go`). Links still doze, but each node keeps one awake, to its watcher: the next live node
+round the ring of IDs. Whoever misses a pulse on a link that is awake raises an alarm, which spreads and wakes all links.
+In `TestAnAlarmWakesDozingLinks` a leader is cut off while its links to both followers doze, and writes resume within
+2 s of virtual time. Also, a server pings a silent connection after 30 s and not 10, and the steward surveys a calm
+cluster every 3 s and not every second.
+
+**Measured**, all these changes together, with 60 nodes on a quiet 32-core machine, three runs each. The median idle node
+went from 1.7–1.9% of a core to 1.3–1.4% at 100,000 files, and from 3.4–4.5% to 2.5–3.0% at 2 million. There the
+busiest node still takes 4.7–7.8%, and the steward 2.9–6.2%; both ranges overlap the old ones.
+[collection.md](collection.md) has each run.
