@@ -40,13 +40,16 @@ type write struct {
 	laidBy  uint64 // the last attempt known to have its intent
 }
 
+// edits reports whether w leaves the same thing at its path, with other content.
+func (w *write) edits() bool { return w.was == w.version.Kind && !w.version.Moved }
+
 func (w *write) span() keys.Span { return w.key.Only() }
 
 // edits is the writes, as those who listen for them need to know them.
 func (p *plan) edits() []notice.Edit {
 	edits := make([]notice.Edit, 0, len(p.writes))
 	for _, w := range p.writes {
-		edits = append(edits, notice.Edit{Path: w.key.Path(), Renames: w.was != w.version.Kind || w.was == api.Kind_DIR, Patches: w.version.Patches})
+		edits = append(edits, notice.Edit{Path: w.key.Path(), Renames: !w.edits() || w.was == api.Kind_DIR, Patches: w.version.Patches})
 	}
 	return edits
 }
@@ -314,13 +317,12 @@ func (p *planner) hidden(path workspace.Path) bool {
 func (p *planner) finish() error {
 	changed := 0
 	p.staged.Ascend(func(w *write) bool {
-		if w.version.Kind == api.Kind_NONE {
-			if w.was == api.Kind_NONE {
-				return true
-			}
-			w.version.Moved = p.movedAway(w.key.Path())
+		gone := w.version.Kind == api.Kind_NONE
+		if gone && w.was == api.Kind_NONE {
+			return true
 		}
-		if p.plan.writes = append(p.plan.writes, w); !w.version.Moved {
+		w.version.Moved = (gone || w.was == api.Kind_FILE && !w.version.Partial) && p.movedAway(w.key.Path())
+		if p.plan.writes = append(p.plan.writes, w); !gone || !w.version.Moved {
 			changed++
 		}
 		return true

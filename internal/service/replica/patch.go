@@ -118,10 +118,10 @@ func (p *place) clashes(q *place) bool {
 // A chain is folded once it has so many patches, or bytes of them, that they
 // weigh a fair part of what folding would write again.
 const (
-	leastFolded     = 64
-	bytesPerPatch   = 1 << 10
-	mostPatchBytes  = 1 << 20
-	checkOneInEvery = 16
+	leastFolded, mostFolded = 64, 2048
+	bytesPerPatch           = 1 << 10
+	mostPatchBytes          = 1 << 20
+	checkOneInEvery         = 16
 )
 
 // tendChains looks, now and then, at the files that p has patched.
@@ -184,5 +184,5 @@ func worthFolding(c mvcc.Chain) bool {
 	for _, v := range c.Patches {
 		patchBytes += v.Patches.SizeVT()
 	}
-	return len(c.Patches) >= max(leastFolded, int(rewritten/bytesPerPatch)) || patchBytes >= mostPatchBytes
+	return len(c.Patches) >= min(max(leastFolded, int(rewritten/bytesPerPatch)), mostFolded) || patchBytes >= mostPatchBytes
 }

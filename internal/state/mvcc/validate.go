@@ -156,6 +156,8 @@ func (r *Reader) Breaks(g *statepb.Guard, k keys.Key, until workspace.Timestamp)
 		case effect == "":
 		case g.NamesOnly() && before.GetKind() == after.Kind:
 		case why == workspace.MadeIn && effect == workspace.Created && after.Kind == api.Kind_DIR:
+		case why == workspace.Appended && after.Moved:
+			c, broken = conflict(g, k, workspace.Moved, after), true
 		case why == workspace.Appended && after.Kind == api.Kind_FILE:
 		default:
 			c, broken = conflict(g, k, effect, after), true

@@ -131,7 +131,7 @@ func guardOf(w *statepb.Write) *statepb.Guard {
 
 func inherit(w *statepb.Write, latest mvcc.Version) error {
 	v, size := w.Version, 0
-	if v.Kind == api.Kind_FILE && latest.GetKind() == api.Kind_FILE {
+	if v.Kind == api.Kind_FILE && !v.Moved && latest.GetKind() == api.Kind_FILE {
 		v.FileSince, size = cmp.Or(latest.FileSince, uint64(latest.At)), int(latest.Size)
 		v.Executable = v.Executable || v.Partial && latest.Executable
 	}

@@ -481,7 +481,7 @@ type Version struct {
 	Chunked bool   `protobuf:"varint,7,opt,name=chunked,proto3" json:"chunked,omitempty"`
 	// A directory made as a missing parent. It changes nothing if one is already there.
 	Shared bool `protobuf:"varint,8,opt,name=shared,proto3" json:"shared,omitempty"`
-	// A tombstone left by a rename.
+	// A rename took away what was here: this is its tombstone, or what the same commit put in its place.
 	Moved bool `protobuf:"varint,9,opt,name=moved,proto3" json:"moved,omitempty"`
 	// What the commit did to the version before, if it appended or swapped.
 	Patches *api.Patches `protobuf:"bytes,10,opt,name=patches,proto3" json:"patches,omitempty"`

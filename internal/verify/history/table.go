@@ -32,10 +32,10 @@ func (d dependency) judge(ch *change) verdict {
 			result = must
 		}
 	case workspace.Appended:
-		if self && ch.after != File {
+		if self && (ch.after != File || ch.moved && ch.before == File) { // even if the same commit put another in its place
 			result = must
 		} else if self && ch.moved {
-			result = may // the file was moved, and the same commit put another in its place
+			result = may
 		}
 	case workspace.TookTree:
 		if self || below {

@@ -59,7 +59,7 @@ func (r reliance) brokenBy(p workspace.Path, was workspace.Kind, v version) bool
 		madeToo := was == workspace.None && v.Kind == workspace.Dir
 		return !madeToo
 	case workspace.Appended:
-		return v.Kind != workspace.File
+		return v.Kind != workspace.File || v.moved
 	case workspace.Swapped:
 		return v.patch == nil || slices.Contains(v.patch.rows, r.row)
 	}

@@ -46,6 +46,7 @@ type version struct {
 	Entry
 	by    workspace.TxnID
 	patch *patch // set if it only appended or swapped rows
+	moved bool   // the same commit renamed what was here
 }
 
 // superseded notes that a node's older versions are of no use to snapshots from at onwards.

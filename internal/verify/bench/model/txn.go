@@ -14,6 +14,7 @@ type Txn struct {
 	snapshot workspace.Timestamp
 	relies   []reliance
 	staged   map[workspace.Path]change // a directory that is removed or moved is staged entry by entry
+	moved    map[workspace.Path]bool   // what the snapshot has there has been renamed
 }
 
 // A change is what a path is to become.
@@ -28,7 +29,7 @@ func (c change) onlySwaps() bool { return c.patch != nil && c.Kind == workspace.
 
 // Begin opens a transaction at a snapshot that has not been forgotten.
 func (t *Tree) Begin(snapshot workspace.Timestamp) *Txn {
-	return &Txn{tree: t, snapshot: snapshot, staged: map[workspace.Path]change{}}
+	return &Txn{tree: t, snapshot: snapshot, staged: map[workspace.Path]change{}, moved: map[workspace.Path]bool{}}
 }
 
 // Advance moves the snapshot. If the contract forbids that, it also says why.
@@ -99,7 +100,11 @@ func (t *Txn) Rename(from, to workspace.Path) bool {
 	if !t.makeRoom(to) {
 		return false
 	}
+	own := maps.Clone(t.staged)
 	for p, e := range t.Remove(from) {
+		if _, staged := own[p]; !staged {
+			t.moved[p] = true
+		}
 		e.At = 0
 		t.put(p.Rebase(from, to), e)
 	}
@@ -121,7 +126,7 @@ func (t *Txn) Commit(id workspace.TxnID, at workspace.Timestamp) (misfits []work
 			}
 		}
 		c.At = at
-		t.tree.add(p, version{c.Entry, id, c.patch})
+		t.tree.add(p, version{c.Entry, id, c.patch, t.moved[p]})
 	}
 	t.tree.now = at
 	return misfits
