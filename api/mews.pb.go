@@ -2008,12 +2008,10 @@ type Interest struct {
 	Changes []*Change `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	// If set, as in CommitRequest, all this is reserved against younger tasks.
 	ReserveAge uint64 `protobuf:"varint,5,opt,name=reserve_age,json=reserveAge,proto3" json:"reserve_age,omitempty"`
-	// These are only reserved: the task expects to read them.
-	Ahead []*Observation `protobuf:"bytes,6,rep,name=ahead,proto3" json:"ahead,omitempty"`
-	// The transaction has ended.
-	Forget bool `protobuf:"varint,7,opt,name=forget,proto3" json:"forget,omitempty"`
 	// The reservations hold a younger task up only for half as long as that task had been going.
-	Tentative     bool `protobuf:"varint,8,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	Tentative bool `protobuf:"varint,6,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	// The transaction has ended.
+	Forget        bool `protobuf:"varint,7,opt,name=forget,proto3" json:"forget,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2083,23 +2081,16 @@ func (x *Interest) GetReserveAge() uint64 {
 	return 0
 }
 
-func (x *Interest) GetAhead() []*Observation {
+func (x *Interest) GetTentative() bool {
 	if x != nil {
-		return x.Ahead
+		return x.Tentative
 	}
-	return nil
+	return false
 }
 
 func (x *Interest) GetForget() bool {
 	if x != nil {
 		return x.Forget
-	}
-	return false
-}
-
-func (x *Interest) GetTentative() bool {
-	if x != nil {
-		return x.Tentative
 	}
 	return false
 }
@@ -3107,17 +3098,16 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x0fOutcomeResponse\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x10.mews.v1.OutcomeR\aoutcome\"@\n" +
 	"\rListenRequest\x12/\n" +
-	"\tinterests\x18\x01 \x03(\v2\x11.mews.v1.InterestR\tinterests\"\x92\x02\n" +
+	"\tinterests\x18\x01 \x03(\v2\x11.mews.v1.InterestR\tinterests\"\xe6\x01\n" +
 	"\bInterest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12*\n" +
 	"\x05reads\x18\x03 \x03(\v2\x14.mews.v1.ObservationR\x05reads\x12)\n" +
 	"\achanges\x18\x04 \x03(\v2\x0f.mews.v1.ChangeR\achanges\x12\x1f\n" +
 	"\vreserve_age\x18\x05 \x01(\x04R\n" +
-	"reserveAge\x12*\n" +
-	"\x05ahead\x18\x06 \x03(\v2\x14.mews.v1.ObservationR\x05ahead\x12\x16\n" +
-	"\x06forget\x18\a \x01(\bR\x06forget\x12\x1c\n" +
-	"\ttentative\x18\b \x01(\bR\ttentative\"$\n" +
+	"reserveAge\x12\x1c\n" +
+	"\ttentative\x18\x06 \x01(\bR\ttentative\x12\x16\n" +
+	"\x06forget\x18\a \x01(\bR\x06forget\"$\n" +
 	"\x0eListenResponse\x12\x12\n" +
 	"\x04txns\x18\x01 \x03(\tR\x04txns\"N\n" +
 	"\fWatchRequest\x12\x12\n" +
@@ -3269,44 +3259,43 @@ var file_api_mews_proto_depIdxs = []int32{
 	32, // 25: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
 	19, // 26: mews.v1.Interest.reads:type_name -> mews.v1.Observation
 	20, // 27: mews.v1.Interest.changes:type_name -> mews.v1.Change
-	19, // 28: mews.v1.Interest.ahead:type_name -> mews.v1.Observation
-	36, // 29: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
-	47, // 30: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
-	39, // 31: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
-	4,  // 32: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
-	5,  // 33: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
-	5,  // 34: mews.v1.Change.Put.content:type_name -> mews.v1.Content
-	0,  // 35: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
-	0,  // 36: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
-	7,  // 37: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
-	9,  // 38: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
-	11, // 39: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
-	13, // 40: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
-	15, // 41: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
-	17, // 42: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
-	24, // 43: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
-	26, // 44: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
-	29, // 45: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
-	31, // 46: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
-	34, // 47: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
-	37, // 48: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
-	8,  // 49: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
-	10, // 50: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
-	12, // 51: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
-	14, // 52: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
-	16, // 53: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
-	18, // 54: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
-	25, // 55: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
-	27, // 56: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
-	30, // 57: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
-	33, // 58: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
-	35, // 59: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
-	38, // 60: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
-	49, // [49:61] is the sub-list for method output_type
-	37, // [37:49] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	36, // 28: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
+	47, // 29: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
+	39, // 30: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
+	4,  // 31: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
+	5,  // 32: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
+	5,  // 33: mews.v1.Change.Put.content:type_name -> mews.v1.Content
+	0,  // 34: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
+	0,  // 35: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
+	7,  // 36: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
+	9,  // 37: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
+	11, // 38: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
+	13, // 39: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
+	15, // 40: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
+	17, // 41: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
+	24, // 42: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
+	26, // 43: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
+	29, // 44: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
+	31, // 45: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
+	34, // 46: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
+	37, // 47: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
+	8,  // 48: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
+	10, // 49: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
+	12, // 50: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
+	14, // 51: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
+	16, // 52: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
+	18, // 53: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
+	25, // 54: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
+	27, // 55: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
+	30, // 56: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
+	33, // 57: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
+	35, // 58: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
+	38, // 59: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
+	48, // [48:60] is the sub-list for method output_type
+	36, // [36:48] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_api_mews_proto_init() }

@@ -176,7 +176,7 @@ func TestTransactIsCutShortWhenDoomed(t *testing.T) {
 
 // hold reads a/x in a transaction that reserves, and returns once the cluster has heard.
 func hold(t *testing.T, cluster *nodetest.Cluster, c *client.Client) *client.Txn {
-	holder, err := c.Begin(t.Context(), client.Reserving(1, false))
+	holder, err := c.Begin(t.Context(), client.Reserving(1))
 	check(t, err)
 	holder.Doomed()
 	_, err = holder.ReadFile("a/x")

@@ -168,8 +168,7 @@ func (t *Txn) interest(stream int) *api.Interest {
 		return nil
 	}
 	if first && t.draft.task.reserves() {
-		in.Tentative = t.draft.task.Attempt < t.draft.task.FirmFrom
-		in.ReserveAge, in.Ahead = uint64(t.draft.task.Age), mapped(t.ahead[:min(len(t.ahead), mostSaid)], observation.encode)
+		in.ReserveAge, in.Tentative = uint64(t.draft.task.Age), t.draft.task.tentative()
 	}
 	t.ear.unsaid, t.ear.said = edit{}, stream
 	in.Reads = mapped(unsaid.reads[:min(len(unsaid.reads), mostSaid)], observation.encode)

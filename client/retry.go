@@ -1,7 +1,6 @@
 package client
 
 import (
-	"maps"
 	"path/filepath"
 	"slices"
 
@@ -43,9 +42,6 @@ func (t *Txn) Restart() (*Txn, error) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if next.draft.task.ReserveAhead {
-		next.ahead = slices.AppendSeq(slices.DeleteFunc(t.ahead, func(o observation) bool { return t.draft.reads[o] }), maps.Keys(t.draft.reads))
-	}
 	if !t.draft.ended || t.journal != nil {
 		if err := t.synced(func() error { return t.handOver(next, edit{}) }); err != nil {
 			return nil, failed("restart", workspace.Root, err)

@@ -8,16 +8,17 @@ type task struct {
 	Age     workspace.Timestamp `json:"age"`
 	Attempt int                 `json:"attempt"`
 
-	Follow       bool `json:"follow,omitempty"`
-	Plain        bool `json:"plain,omitempty"`
-	ReserveFrom  int  `json:"reserve_from,omitempty"`
-	ReserveAhead bool `json:"reserve_ahead,omitempty"`
-	FirmFrom     int  `json:"firm_from,omitempty"`
+	Follow      bool `json:"follow,omitempty"`
+	Plain       bool `json:"plain,omitempty"`
+	ReserveFrom int  `json:"reserve_from,omitempty"`
 }
 
-func newTask() task { return task{ReserveFrom: 2, FirmFrom: 3} }
+func newTask() task { return task{ReserveFrom: 2} }
 
 func (t task) reserves() bool { return t.ReserveFrom > 0 && t.Attempt >= t.ReserveFrom }
+
+// tentative is true after one loss, which may be bad luck. Writers then wait only so long: see journal/reservations.md.
+func (t task) tentative() bool { return t.Attempt == 2 }
 
 // A TxnOption adjusts a transaction, and those that retry it.
 type TxnOption func(*task)
@@ -30,8 +31,5 @@ func Follow() TxnOption { return func(t *task) { t.Follow = true } }
 func Plain() TxnOption { return func(t *task) { t.Follow, t.Plain, t.ReserveFrom = false, true, 0 } }
 
 // Reserving says from which attempt a task holds what it relies on against younger
-// tasks, while it listens for [Txn.Doomed]. Zero is never. With ahead, it also holds
-// from the start all that its last attempt read.
-func Reserving(from int, ahead bool) TxnOption {
-	return func(t *task) { t.ReserveFrom, t.FirmFrom, t.ReserveAhead = from, from, ahead }
-}
+// tasks, while it listens for [Txn.Doomed]. The default is the second, and zero is never.
+func Reserving(from int) TxnOption { return func(t *task) { t.ReserveFrom = from } }

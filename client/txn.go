@@ -36,8 +36,6 @@ type Txn struct {
 	// stuck says that the snapshot cannot advance, and aborted that the cluster has said so.
 	stuck, aborted bool
 	ear            *ear // nil until someone asks for Doomed
-	// ahead is what the task's last attempt read.
-	ahead []observation
 }
 
 // Begin starts a transaction that sees every commit acknowledged so far.

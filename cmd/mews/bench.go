@@ -51,8 +51,6 @@ agents times speedup is 4,000. The peer workload never thinks, and goes flat out
 	flags.DurationVar(&f.Duration, "duration", 0, "stop after this long (default 1m for a workload, all of a trace)")
 	flags.BoolVar(&f.plain, "plain", false, "do without notice, follow, reservations and retry")
 	flags.StringSliceVar(&f.only, "only", nil, "use only these `aids`, of notice, follow, reserve and retry")
-	flags.IntVar(&f.ReserveFrom, "reserve-from", 0, "reserve firmly from this `attempt`, and not at all before")
-	flags.BoolVar(&f.ReserveAhead, "reserve-ahead", false, "with --reserve-from, also reserve what earlier attempts read")
 	flags.IntVar(&f.scale.Agents, "agents", 0, "agents in the workload (default 400 for fleet, 64 for peer)")
 	flags.IntVar(&f.scale.Files, "files", 0, "files in the workload (default 250 an agent for fleet, 100,000 for peer)")
 	flags.StringVar((*string)(&f.scale.Sharing), "sharing", "", "how much fleet's agents read each other's work: low (default), medium or high")

@@ -73,15 +73,12 @@ func (s *session) note(in *api.Interest) error {
 	if err != nil {
 		return err
 	}
-	var minded, ahead []concern
+	var minded []concern
 	for _, o := range enough(in.Reads) {
 		minded = append(minded, concernsOfRead(o, workspace.Timestamp(cmp.Or(o.GetAt(), in.Snapshot)))...)
 	}
 	for _, c := range enough(in.Changes) {
 		minded = append(minded, concernsOfChange(c, workspace.Timestamp(cmp.Or(c.GetAt(), in.Snapshot)))...)
-	}
-	for _, o := range enough(in.Ahead) {
-		ahead = append(ahead, concernsOfRead(o, 0)...)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -96,7 +93,6 @@ func (s *session) note(in *api.Interest) error {
 	s.audience.mind(l, minded)
 	l.tentative = l.tentative || in.Tentative
 	s.audience.reserve(l, minded)
-	s.audience.reserve(l, ahead)
 	if l.sent < len(l.holds) {
 		s.hurry(l)
 	}

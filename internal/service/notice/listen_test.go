@@ -200,7 +200,7 @@ func TestAllThatAListenerLeavesOnANodeIsBounded(t *testing.T) {
 	b.forget(l)
 	b.audience.concerns = mostConcerns - 3
 	in := patches("f", swap(string(bytes.Repeat([]byte("x"), 1<<10))))
-	in.ReserveAge, in.Ahead = snapshot, make([]*api.Observation, 100)
+	in.ReserveAge, in.Reads = snapshot, make([]*api.Observation, 100)
 	b.say(in)
 	if l = b.listeners[listening]; !l.overflowed || len(l.holds) > 3 {
 		t.Errorf("a full node keeps %d concerns and %d reservations", len(l.concerns), len(l.holds))

@@ -33,9 +33,6 @@ func AllBut(names ...string) ([]Aid, error) {
 func (o *Options) uses(a Aid) bool { return !slices.Contains(o.Without, a) }
 
 func (o *Options) txnOptions() (opts []client.TxnOption) {
-	if o.ReserveFrom > 0 {
-		opts = append(opts, client.Reserving(o.ReserveFrom, o.ReserveAhead))
-	}
 	if !o.uses(Reserve) {
 		opts = append(opts, client.Plain())
 	}

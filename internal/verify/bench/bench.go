@@ -44,9 +44,6 @@ type Options struct {
 	Duration time.Duration
 	// Without is the aids that the agents do without.
 	Without []Aid
-	// If ReserveFrom is set, these replace the default policy: see [client.Reserving].
-	ReserveFrom  int
-	ReserveAhead bool
 
 	// Log is told what is being done before and after the run.
 	Log io.Writer

@@ -46,7 +46,7 @@ func (a *agent) begin(ctx context.Context) *session { return a.beginAs(ctx, fals
 
 // beginAs begins a task that may follow, and may reserve from some attempt on.
 func (a *agent) beginAs(ctx context.Context, follows bool, reserveFrom int) *session {
-	opts := []client.TxnOption{client.Reserving(reserveFrom, reserveFrom > 1)}
+	opts := []client.TxnOption{client.Reserving(reserveFrom)}
 	if follows {
 		opts = append(opts, client.Follow())
 	}
