@@ -57,6 +57,7 @@ In the same change, the router stopped shunning a replica for being slow when it
 In `rewrite`, 500 agents a minute read the board and write it back as their last step. In 70 s, 542 tasks landed,
 every agent's among them, and none repeated any thinking. They lost 6.3% of their time where the ideal store loses
 99.7%, and stretch p99 was 1.5. But each landing took six aborts and retries, and a second of server CPU.
+A second run, of 65 s, landed 515 with no thinking repeated, and a stretch p99 of 1.9.
 
 There is little room above that rate, since only one rewrite can land in each round of retry, read and commit. At ten
 times the rate it collapsed as the exclusive build did: 0.3 commits a second, and a `board` run beside it saw commits of
