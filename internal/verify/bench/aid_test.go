@@ -51,9 +51,9 @@ func TestAids(t *testing.T) {
 
 func TestATaskThatCannotLoseThinkingDoesNotListen(t *testing.T) {
 	for text, want := range map[string]bool{"read a, think 1, append b": true, "read a, walk d, think 1": false, "edit a": false} {
-		for task := range script(t, "a", text).Tasks(0) {
-			if got := new(Options).listens(task); got != want {
-				t.Errorf("%q: got %v", text, got)
+		for task, err := range script(t, "a", text).Tasks(0) {
+			if got := new(Options).listens(task); err != nil || got != want {
+				t.Errorf("%q: got %v, %v", text, got, err)
 			}
 		}
 	}

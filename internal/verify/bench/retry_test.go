@@ -27,9 +27,9 @@ func TestOnlyStepsAfterTheLastThoughtAreTakenAgain(t *testing.T) {
 		for p := range strings.FieldsSeq(c.conflicts) {
 			conflicts = append(conflicts, workspace.Conflict{Path: workspace.Path(p), Via: workspace.Path(p)})
 		}
-		for task := range script(t, "a", c.task).Tasks(0) {
-			if got := spoiled(task.Steps, conflicts); !slices.Equal(got, c.want) {
-				t.Errorf("%q, over %s: got %v, want %v", c.task, c.conflicts, got, c.want)
+		for task, err := range script(t, "a", c.task).Tasks(0) {
+			if got := spoiled(task.Steps, conflicts); err != nil || !slices.Equal(got, c.want) {
+				t.Errorf("%q, over %s: got %v, %v, want %v", c.task, c.conflicts, got, err, c.want)
 			}
 		}
 	}
