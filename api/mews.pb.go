@@ -1152,7 +1152,10 @@ type Change struct {
 	// replaces nothing, and remove takes a directory only if it is empty.
 	Replace bool `protobuf:"varint,7,opt,name=replace,proto3" json:"replace,omitempty"`
 	// The snapshot that the change rests on, if lower than the transaction's.
-	At            uint64 `protobuf:"varint,8,opt,name=at,proto3" json:"at,omitempty"`
+	At uint64 `protobuf:"varint,8,opt,name=at,proto3" json:"at,omitempty"`
+	// The transaction renamed what was here, before it made this change. No move shows that,
+	// if it also changed or removed what it renamed. Those who append to such a file abort.
+	Vacated       bool `protobuf:"varint,10,opt,name=vacated,proto3" json:"vacated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1270,13 @@ func (x *Change) GetAt() uint64 {
 		return x.At
 	}
 	return 0
+}
+
+func (x *Change) GetVacated() bool {
+	if x != nil {
+		return x.Vacated
+	}
+	return false
 }
 
 type isChange_Op interface {
@@ -3025,7 +3035,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x03How\x12\b\n" +
 	"\x04READ\x10\x00\x12\b\n" +
 	"\x04LIST\x10\x01\x12\b\n" +
-	"\x04WALK\x10\x02\"\xb6\x04\n" +
+	"\x04WALK\x10\x02\"\xd0\x04\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12'\n" +
 	"\x03put\x18\x02 \x01(\v2\x13.mews.v1.Change.PutH\x00R\x03put\x123\n" +
@@ -3035,7 +3045,9 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04move\x18\x06 \x01(\v2\x14.mews.v1.Change.MoveH\x00R\x04move\x12,\n" +
 	"\apatches\x18\t \x01(\v2\x10.mews.v1.PatchesH\x00R\apatches\x12\x18\n" +
 	"\areplace\x18\a \x01(\bR\areplace\x12\x0e\n" +
-	"\x02at\x18\b \x01(\x04R\x02at\x1ae\n" +
+	"\x02at\x18\b \x01(\x04R\x02at\x12\x18\n" +
+	"\avacated\x18\n" +
+	" \x01(\bR\avacated\x1ae\n" +
 	"\x03Put\x12*\n" +
 	"\acontent\x18\x01 \x01(\v2\x10.mews.v1.ContentR\acontent\x12\x1e\n" +
 	"\n" +

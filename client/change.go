@@ -38,8 +38,9 @@ type Change struct {
 	// again. It is only shown, until the path is written again or dropped.
 	Undone bool
 
-	shared bool                // a Mkdir that others may make too
-	at     workspace.Timestamp // the snapshot that it rests on
+	shared  bool                // a Mkdir that others may make too
+	vacated bool                // what was at the path has been renamed, whatever became of it then
+	at      workspace.Timestamp // the snapshot that it rests on
 }
 
 func (c *Change) restingOn(snapshot workspace.Timestamp) *Change {
@@ -74,6 +75,7 @@ func (c *Change) encode() *api.Change {
 		Path:    api.Escape(c.Path),
 		Replace: !c.showsThrough() && (c.Was == workspace.Dir || c.Was != workspace.None && c.Op == Mkdir),
 		At:      uint64(c.at),
+		Vacated: c.vacated,
 	}
 	switch c.Op {
 	case Put:
@@ -102,7 +104,7 @@ func outline(c *api.Change) *api.Change {
 
 // decodeChange is the inverse of encode, given the two kinds that it leaves out.
 func decodeChange(in *api.Change, was, kind workspace.Kind) *Change {
-	c := &Change{Path: decodePath(in.Path), Op: Remove, Was: was, Kind: kind, at: workspace.Timestamp(in.At)}
+	c := &Change{Path: decodePath(in.Path), Op: Remove, Was: was, Kind: kind, vacated: in.Vacated, at: workspace.Timestamp(in.At)}
 	switch op := in.Op.(type) {
 	case *api.Change_Put_:
 		c.Op, c.Content, c.Executable = Put, op.Put.GetContent(), op.Put.GetExecutable()

@@ -209,7 +209,7 @@ func (pl *plan) rename(from, to workspace.Path) error {
 	if err := pl.carry(from, to, source.kind, target.kind); err != nil {
 		return err
 	}
-	pl.vacate(from, source.kind)
+	pl.vacate(from, source.kind).vacated = true
 	return pl.makeDirs(to.Parent())
 }
 
@@ -231,7 +231,7 @@ func (pl *plan) carry(from, to workspace.Path, kind, covers workspace.Kind) erro
 			return &need{path: c.Path, patched: true}
 		}
 		moved := *c
-		moved.Path = c.Path.Rebase(from, to)
+		moved.Path, moved.vacated = c.Path.Rebase(from, to), false
 		if err := moved.Path.CheckLength(); err != nil {
 			return err
 		}
@@ -241,7 +241,7 @@ func (pl *plan) carry(from, to workspace.Path, kind, covers workspace.Kind) erro
 }
 
 // vacate removes p. The one change answers for all that was staged under it.
-func (pl *plan) vacate(p workspace.Path, kind workspace.Kind) {
+func (pl *plan) vacate(p workspace.Path, kind workspace.Kind) *Change {
 	gone := pl.set(Change{Path: p, Op: Remove}, kind)
 	for c := range pl.staged.under(p) {
 		pl.edit.drop = append(pl.edit.drop, c.Path)
@@ -251,14 +251,15 @@ func (pl *plan) vacate(p workspace.Path, kind workspace.Kind) {
 	if parent := pl.staged.find(p.Parent()); gone.Was == workspace.None && parent.staged == nil && parent.source != workspace.Root {
 		pl.edit.reads = append(pl.edit.reads, observation{parent.source, api.Observation_READ})
 	}
+	return gone
 }
 
 // set stages c where the transaction now sees something of the given kind. If that
 // is an earlier change, c takes over what it covered and the snapshot it rested on.
 func (pl *plan) set(c Change, sees workspace.Kind) *Change {
-	c.Was, c.at = sees, pl.edit.at
+	c.Was, c.at, c.vacated = sees, pl.edit.at, false
 	if old := pl.staged.get(c.Path); old != nil {
-		if c.Was, c.at = old.Was, min(c.at, old.at); old.showsThrough() && !c.showsThrough() {
+		if c.Was, c.at, c.vacated = old.Was, min(c.at, old.at), old.vacated; old.showsThrough() && !c.showsThrough() {
 			c.Was = pl.beneath(pl.staged.find(c.Path)).kind
 		}
 	}

@@ -333,9 +333,10 @@ func (p *planner) finish() error {
 	return nil
 }
 
+// movedAway reports whether a rename took path, or a directory above it.
 func (p *planner) movedAway(path workspace.Path) bool {
 	for ; path != workspace.Root; path = path.Parent() {
-		if p.sources[path] {
+		if c := p.changes[path]; p.sources[path] || c != nil && c.vacated && !c.removes() {
 			return true
 		}
 	}

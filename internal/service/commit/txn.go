@@ -36,6 +36,7 @@ type change struct {
 	executable bool
 	shared     bool
 	replace    bool
+	vacated    bool
 	from       workspace.Path // not the root, if it is a move
 }
 
@@ -144,7 +145,7 @@ func (t *Txn) addChange(asked *api.Change, snapshot workspace.Timestamp) error {
 	case t.changes[p] != nil:
 		return workspace.Errorf(workspace.Invalid, "it is changed twice; send only the net change").At(p)
 	}
-	c := &change{path: p, at: at, replace: asked.Replace}
+	c := &change{path: p, at: at, replace: asked.Replace, vacated: asked.Vacated}
 	if err := c.parseOp(asked); err != nil {
 		return err.At(p)
 	}

@@ -15,6 +15,8 @@ const (
 	both    = ` d/f,modified,b@30,read,d/f d/g,modified,b@30,wrote,d/g;`
 	retried = `a begin 20; a read d/f f0; a write d/g g2; a write e/x x1;` + edited + `a commit conflict` + both + `a retry r@35` + both
 	mended  = `r read d/f f1; r read d/g g1; r write d/g g3;`
+	// b moves d/f away and puts another there, after a has appended to it.
+	rotated = `a begin 20; a append d/f +; b begin 21; b rename d/f e/f; b write d/f f1; b commit 30;`
 	watched = `a begin 20;` + edited + `c begin 31; c rename d/f e/f; c commit 40; a watch d 20 `
 	edits   = `d/f,modified,b@30 d/g,modified,b@30 `
 )
@@ -24,6 +26,7 @@ func TestSoundRemediesPass(t *testing.T) {
 		"appends land in commit order":      `a begin 20; a append n/l 1; b begin 21; b append n/l 2; b commit 30; a commit 40; c begin 41; c read n/l 21`,
 		"an append outlasts a rewrite":      `a begin 20; a append d/f +;` + edited + `a commit 40; c begin 41; c read d/f f1+; c stat d/g b@30`,
 		"but not a removal":                 `a begin 20; a append d/f +; b begin 21; b remove d/f; b commit 30; a commit conflict d/f,deleted,b@30,appended,d/f`,
+		"nor a rotation":                    rotated + `a commit conflict d/f,moved,b@30,appended,d/f`,
 		"own patches show":                  `a begin 20; a append d/f +; a swap d/f f0 x; a read d/f x+; a swap d/g zz x; a read d/g !no-match`,
 		"a rename to itself reads no patch": `a begin 20; a append d/f +; a rename d/f d/f;` + edited + `a commit 40`,
 		"two rows":                          claimed + `c begin 31; c swap d/b [2] [c]; & c commit 40; z begin 41; z read d/b [b][c]`,
@@ -53,13 +56,15 @@ func TestEachBreachOfARemedyIsCaught(t *testing.T) {
 		text string
 		want breaches
 	}{
-		"lost line":               {logged + `c read l 2`, breaches{WrongRead}},
-		"doubled line":            {logged + `c read l 122`, breaches{WrongRead}},
-		"lines out of order":      {logged + `c read l 21`, breaches{WrongRead}},
-		"append to a lost file":   {`a begin 20; a append d/f +; b begin 21; b rename d/f e/f; b commit 30; a commit 40`, breaches{MissedConflict}},
-		"append aborted by edits": {`a begin 20; a append d/f +;` + edited + `a commit conflict d/f,modified,b@30,appended,d/f`, breaches{FalseConflict}},
-		"append taken for a read": {`a begin 20; a append d/f +;` + edited + `a commit conflict d/f,modified,b@30,read,d/f`, breaches{FalseConflict}},
-		"read of a patch is lost": {`a begin 20; a append d/f +; a read d/f f0+;` + edited + `a commit 40`, breaches{MissedConflict, NotSerializable}},
+		"lost line":                {logged + `c read l 2`, breaches{WrongRead}},
+		"doubled line":             {logged + `c read l 122`, breaches{WrongRead}},
+		"lines out of order":       {logged + `c read l 21`, breaches{WrongRead}},
+		"append to a lost file":    {`a begin 20; a append d/f +; b begin 21; b rename d/f e/f; b commit 30; a commit 40`, breaches{MissedConflict}},
+		"append to a rotated file": {rotated + `a commit 40`, breaches{MissedConflict}},
+		"rotated after a patch":    {`a begin 20; a append d/f +; b begin 21; b append d/f 1; b rename d/f e/f; b append d/f 2; b commit 30; a commit 40`, breaches{MissedConflict}},
+		"append aborted by edits":  {`a begin 20; a append d/f +;` + edited + `a commit conflict d/f,modified,b@30,appended,d/f`, breaches{FalseConflict}},
+		"append taken for a read":  {`a begin 20; a append d/f +;` + edited + `a commit conflict d/f,modified,b@30,read,d/f`, breaches{FalseConflict}},
+		"read of a patch is lost":  {`a begin 20; a append d/f +; a read d/f f0+;` + edited + `a commit 40`, breaches{MissedConflict, NotSerializable}},
 
 		"two winners of a row":     {claimed + `a commit 40`, breaches{WrongSwap}},
 		"text that is there twice": {`a begin 20; a swap d/f f0 x; b begin 21; b append d/f f0; b commit 30; a commit 40`, breaches{WrongSwap}},

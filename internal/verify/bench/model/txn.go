@@ -100,12 +100,8 @@ func (t *Txn) Rename(from, to workspace.Path) bool {
 	if !t.makeRoom(to) {
 		return false
 	}
-	own := maps.Clone(t.staged)
 	for p, e := range t.Remove(from) {
-		if _, staged := own[p]; !staged {
-			t.moved[p] = true
-		}
-		e.At = 0
+		t.moved[p], e.At = true, 0
 		t.put(p.Rebase(from, to), e)
 	}
 	return true
