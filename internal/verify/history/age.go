@@ -65,7 +65,8 @@ func (t *txn) opens(e *Event) bool {
 	patches := func(f *Event) bool {
 		return (f.Op == Append || f.Op == Swap) && e.Path.Contains(f.Path) && !e.before(f)
 	}
-	return e.Op == Read || e.Op.onTree() && (slices.ContainsFunc(t.calls, patches) || t.prior != nil && t.prior.opens(e))
+	needs := slices.Contains([]Op{Stat, Chmod, Rename, Append, Swap}, e.Op)
+	return e.Op == Read || needs && (slices.ContainsFunc(t.calls, patches) || t.prior != nil && t.prior.opens(e))
 }
 
 // checkExpiry holds an abort for age to the same terms as a refusal.

@@ -28,6 +28,7 @@ func TestAgeExcusesOnlyRefusals(t *testing.T) {
 		"old upload, committed":      {"a begin 20; a write d/x x1; a commit !missing-chunk; a outcome fenced", nil},
 		"old upload, patched":        {"a begin 20; a write d/x x1; a swap d/x x1 x2 !missing-chunk", nil},
 		"old patch of a live file":   {"a begin 20; a append d/f +; a stat d/f !missing-chunk", []Breach{WrongError}},
+		"nor a write over a patch":   {"a begin 20; a write d/x x1; a append d/x +; a write d/x x2 !missing-chunk", []Breach{WrongError}},
 		"a stat needs no chunk":      {overtaken + "a stat d/f !missing-chunk", []Breach{WrongError}},
 		"young since it advanced":    {"a begin 20;" + wait + "a advance >25; a read d/f !expired", []Breach{WrongError}},
 		"a peek is always young":     {"a begin 20;" + wait + "a peek d/f !expired", []Breach{WrongError}},
