@@ -9,6 +9,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
@@ -25,17 +26,17 @@ var (
 	open      = flag.Int("open", 4000, "churn: transactions kept open")
 	retention = flag.Duration("retention", 45*time.Second, "churn: how long versions and outcomes are kept")
 	periods   = flag.Int("periods", 8, "churn: for how many retention periods")
-	addr      = flag.String("addr", "", "notice: the comma-separated addresses of a cluster to use (default: start one)")
+	addr      = flag.String("addr", "", "the comma-separated addresses of a cluster to use (default: start one)")
 	clients   = flag.Int("clients", 0, "notice: how many clients, each with one connection (default: one for all, connected to every node)")
 	modes     = flag.String("modes", "off,listen,off,listen,off,listen,poll", "notice: what to measure, in turn")
-	window    = flag.Duration("window", 20*time.Second, "notice: for how long to measure each")
+	window    = flag.Duration("window", 20*time.Second, "notice, crowd: for how long to measure each")
 )
 
 func main() {
 	flag.Parse()
-	experiment, ok := map[string]func(context.Context) error{"scale": scale, "churn": churn, "notice": notice}[flag.Arg(0)]
+	experiment, ok := map[string]func(context.Context) error{"scale": scale, "churn": churn, "notice": notice, "crowd": crowd}[flag.Arg(0)]
 	if !ok || flag.CommandLine.Parse(flag.Args()[1:]) != nil {
-		log.Fatal("usage: bench/experiment (scale | churn | notice) [flags]")
+		log.Fatal("usage: bench/experiment (scale | churn | notice | crowd) [flags]")
 	}
 	log.SetFlags(log.Ltime)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -51,6 +52,9 @@ func withCluster(ctx context.Context, nodes int, settings *api.Settings, fn func
 }
 
 func withNodes(ctx context.Context, nodes int, settings *api.Settings, fn func(addrs []string) error) error {
+	if *addr != "" {
+		return fn(strings.Split(*addr, ","))
+	}
 	dir, err := os.MkdirTemp("", "mews-experiment-")
 	if err != nil {
 		return err

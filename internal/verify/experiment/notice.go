@@ -55,9 +55,6 @@ func notice(ctx context.Context) error {
 	run := func(addrs []string) error {
 		return withClient(addrs, func(c *client.Client) error { return noticeAt(ctx, c, addrs) })
 	}
-	if *addr != "" {
-		return run(strings.Split(*addr, ","))
-	}
 	return withNodes(ctx, cmp.Or(*nodes, 6), nil, run)
 }
 
