@@ -23,12 +23,14 @@ type attempt struct {
 	risked bool
 	// hurry tells the lease that readers are waiting on it.
 	hurry chan struct{}
+	// prepared is closed once all its intents are laid.
+	prepared chan struct{}
 }
 
 // attempt returns an undecided record if it found conflicts, or was fenced.
 func (j *job) attempt(ctx context.Context) (*statepb.Outcome, error) {
 	j.latest = &statepb.Attempt{Txn: j.id[:], Id: rand.Uint64() | 1, Bound: uint64(j.Clock.Known())}
-	a := &attempt{job: j, name: j.latest, hurry: make(chan struct{}, 1)}
+	a := &attempt{job: j, name: j.latest, hurry: make(chan struct{}, 1), prepared: make(chan struct{})}
 
 	live, stop := context.WithCancel(ctx)
 	overtaken := make(chan *statepb.Outcome, 1)
@@ -53,6 +55,7 @@ func (a *attempt) run(ctx context.Context) (*statepb.Outcome, error) {
 		a.conflicts = conflicts
 		return nil, err
 	}
+	close(a.prepared)
 	a.reached(Prepared)
 	for {
 		stamp, err := a.Clock.Now(ctx)
@@ -92,19 +95,28 @@ func (a *attempt) amend(ctx context.Context, amend *statepb.Amend) (*statepb.Out
 	return a.Router.Amend(ctx, amend)
 }
 
-// renewLease shows those who wait on the attempt that it is alive. Most attempts
-// are over before the first renewal. It returns the record if that says so too.
+// renewLease shows those who wait on the attempt that it is alive, and whether it may be waiting
+// for them. Most attempts are over before the first renewal. It returns the record if that says so too.
 func (a *attempt) renewLease(ctx context.Context) *statepb.Outcome {
-	const usual, hurried = 250 * time.Millisecond, 30 * time.Millisecond
-	for interval := usual; ; {
+	const usual, hurried, slowPrepare = 250 * time.Millisecond, 30 * time.Millisecond, 80 * time.Millisecond
+	preparing, said := a.prepared, false
+	for interval := slowPrepare; ; {
 		select {
 		case <-time.After(interval):
+			if interval == slowPrepare {
+				interval = usual
+			}
+		case <-preparing:
+			if preparing, interval = nil, usual; !said {
+				continue
+			}
 		case <-a.hurry:
 			interval = hurried
 		case <-ctx.Done():
 			return nil
 		}
-		record, _ := a.amend(ctx, &statepb.Amend{Op: &statepb.Amend_Renew{Renew: true}}) // at worst, the lease lapses
+		said = true
+		record, _ := a.amend(ctx, &statepb.Amend{Op: &statepb.Amend_Renew{Renew: true}, Preparing: preparing != nil}) // at worst, the lease lapses
 		if _, over := record.Fate(a.name.Id); over {
 			return record
 		}

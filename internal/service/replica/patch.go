@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
-	"sync"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
@@ -55,64 +53,6 @@ func (s *Server) misfit(ctx context.Context, reader *mvcc.Reader, k keys.Key, at
 	_, err = patches.Apply(content.GetData())
 	misfit, _ := errors.AsType[*workspace.Error](err)
 	return misfit, nil
-}
-
-// A line is the prepares with patches that a leader has taken in and not yet answered.
-// Each lets the older ones go first that it could not share a file with. Without it,
-// a stream of small patches could keep out for ever one that needs the file to itself.
-type line struct {
-	mu      sync.Mutex
-	waiting []*place
-}
-
-type place struct {
-	attempt *statepb.Attempt
-	patched map[string]*statepb.Write
-	left    chan struct{}
-}
-
-// join returns once it is p's turn. Waiting only for its elders, it closes no circle.
-func (l *line) join(ctx context.Context, p *statepb.Prepare) (leave func(), err error) {
-	mine := &place{attempt: p.GetAttempt()}
-	for _, w := range p.GetWrites() {
-		if w.GetVersion().GetPartial() && mine.attempt != nil {
-			if mine.patched == nil {
-				mine.patched, mine.left = map[string]*statepb.Write{}, make(chan struct{})
-			}
-			mine.patched[string(w.Key)] = w
-		}
-	}
-	if mine.patched == nil {
-		return func() {}, nil
-	}
-	l.mu.Lock()
-	ahead := slices.Clone(l.waiting)
-	l.waiting = append(l.waiting, mine)
-	l.mu.Unlock()
-	leave = func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.waiting = slices.DeleteFunc(l.waiting, func(other *place) bool { return other == mine })
-		close(mine.left)
-	}
-	for _, other := range ahead {
-		if other.attempt.SeniorTo(mine.attempt) && other.clashes(mine) {
-			select {
-			case <-other.left:
-			case <-ctx.Done():
-			}
-		}
-	}
-	return leave, ctx.Err()
-}
-
-func (p *place) clashes(q *place) bool {
-	for k, w := range p.patched {
-		if other := q.patched[k]; other != nil && !w.Shares(other) {
-			return true
-		}
-	}
-	return false
 }
 
 // A chain is folded once it has so many patches, or bytes of them, that they

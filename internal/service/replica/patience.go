@@ -15,8 +15,8 @@ const (
 	// A hot file is never without a reader, so one that was quick to push
 	// would send every commit to it round again for a new stamp.
 	hotFilePatience = 150 * time.Millisecond
-	// After writerPatience an older commit aborts the attempt of a younger one
-	// in its way. The younger only waits, so no two can wait on each other.
+	// After writerPatience an older commit aborts the attempt of a younger one in its way,
+	// if that is itself still waiting. The younger only waits, so no two can wait on each other.
 	writerPatience = 100 * time.Millisecond
 
 	// An attempt that has not renewed its lease for this long may be aborted.
@@ -78,6 +78,7 @@ func (f *findings) next(c claim, now time.Time) move {
 	}
 	lease <<= min(max(len(f.record.GetStandings()), 1)-1, 4)
 
+	wound := senior && standing.GetPreparing()
 	ask := &statepb.Amend{Txn: f.attempt.Txn, Attempt: f.attempt.Id}
 	switch {
 	case now.Sub(f.met) < patience:
@@ -87,8 +88,8 @@ func (f *findings) next(c claim, now time.Time) move {
 		ask.Op = &statepb.Amend_Push{Push: &statepb.Push{Above: uint64(c.at), Senior: senior}}
 	case reader && !standing.Protected():
 		ask.Op = &statepb.Amend_Push{Push: &statepb.Push{Above: uint64(f.wanted)}}
-	case senior || now.Sub(f.renewed) >= lease:
-		ask.Op = &statepb.Amend_Fence{Fence: &statepb.Fence{Beats: standing.GetBeats(), Senior: senior}}
+	case wound || now.Sub(f.renewed) >= lease:
+		ask.Op = &statepb.Amend_Fence{Fence: &statepb.Fence{Beats: standing.GetBeats(), Senior: wound}}
 	case now.Sub(f.asked) < poll:
 		return move{wait: poll - now.Sub(f.asked)}
 	}

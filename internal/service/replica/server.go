@@ -172,29 +172,20 @@ func (s *Server) serve(ctx context.Context, r replica, span keys.Span, request *
 
 var errMalformed = workspace.Errorf(workspace.Invalid, "malformed request")
 
-// command proposes c. A Prepare first waits its turn here, beside the intents that are in its way.
 func (s *Server) command(ctx context.Context, r replica, c *statepb.Command) (*statepb.Result, error) {
 	r.gauge.command(c)
 	if err := s.yieldIfBulk(ctx, c); err != nil {
 		return nil, err
 	}
-	leave, err := r.line.join(ctx, c.GetPrepare())
-	defer leave()
-	if err != nil {
-		return nil, err
+	if p := c.GetPrepare(); p.GetAttempt() != nil && r.group.Leads() {
+		defer s.tendChains(r, p)
+		return s.prepare(ctx, r, c)
 	}
-	defer s.tendChains(r, c.GetPrepare())
-	for {
-		if p := c.GetPrepare(); p != nil && r.group.Leads() {
-			if err := s.settler.settle(ctx, r, r.View().Blocking(p), claim{by: p.Attempt}); err != nil {
-				return nil, err
-			}
-		}
-		result, err := r.propose(ctx, c)
-		if !result.GetBlocked() {
-			return result, err
-		}
+	result, err := r.propose(ctx, c)
+	if result.GetBlocked() { // it has only just become the leader
+		return nil, replication.ErrElsewhere
 	}
+	return result, err
 }
 
 // bulkBytes is the size from which a command is taken for part of an import.

@@ -66,7 +66,7 @@ func amended(record *statepb.Outcome, a *statepb.Amend) *statepb.Outcome {
 	case *statepb.Amend_Fence:
 		standing.Fenced = op.Fence.Senior || op.Fence.Beats == standing.Beats
 	case *statepb.Amend_Renew:
-		standing.Beats++
+		standing.Beats, standing.Preparing = standing.Beats+1, a.Preparing
 	}
 	return record
 }

@@ -115,6 +115,29 @@ func (s *step) follow(writes []*statepb.Write) (conflicts []workspace.Conflict, 
 	return conflicts, nil
 }
 
+// Overwritten finds, without the log, a conflict that p would meet among its writes that need their keys to themselves.
+func (s *Shard) Overwritten(span keys.Span, p *statepb.Prepare) ([]workspace.Conflict, error) {
+	oldest := mvcc.Latest
+	for _, w := range p.GetWrites() {
+		oldest = min(oldest, workspace.Timestamp(w.GetSince()))
+	}
+	r, err := s.Read(span, oldest)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	for _, w := range p.GetWrites() {
+		k := keys.Key(w.GetKey())
+		if v := w.GetVersion(); v == nil || v.Shared || v.Partial || !span.Contains(k) {
+			continue
+		}
+		if conflict, broken, err := r.Breaks(guardOf(w), k, mvcc.Latest); err != nil || broken {
+			return []workspace.Conflict{conflict}, err
+		}
+	}
+	return nil, nil
+}
+
 // guardOf is nil for swaps, which are judged by the file's content when the commit is validated.
 func guardOf(w *statepb.Write) *statepb.Guard {
 	why := workspace.Wrote

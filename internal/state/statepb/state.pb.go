@@ -1159,7 +1159,9 @@ type Standing struct {
 	Setbacks uint32 `protobuf:"varint,4,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
 	Refused  uint64 `protobuf:"varint,5,opt,name=refused,proto3" json:"refused,omitempty"`
 	// How often its coordinator has renewed its lease.
-	Beats         uint64 `protobuf:"varint,6,opt,name=beats,proto3" json:"beats,omitempty"`
+	Beats uint64 `protobuf:"varint,6,opt,name=beats,proto3" json:"beats,omitempty"`
+	// At the last renewal it had yet to lay all its intents, so it may be waiting for another's.
+	Preparing     bool `protobuf:"varint,7,opt,name=preparing,proto3" json:"preparing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1236,6 +1238,13 @@ func (x *Standing) GetBeats() uint64 {
 	return 0
 }
 
+func (x *Standing) GetPreparing() bool {
+	if x != nil {
+		return x.Preparing
+	}
+	return false
+}
+
 // Amend is a conditional write to an outcome record. With no op, it only reads.
 type Amend struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1248,7 +1257,9 @@ type Amend struct {
 	//	*Amend_Push
 	//	*Amend_Fence
 	//	*Amend_Renew
-	Op            isAmend_Op `protobuf_oneof:"op"`
+	Op isAmend_Op `protobuf_oneof:"op"`
+	// With renew: as in Standing.
+	Preparing     bool `protobuf:"varint,8,opt,name=preparing,proto3" json:"preparing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1345,6 +1356,13 @@ func (x *Amend) GetRenew() bool {
 		if x, ok := x.Op.(*Amend_Renew); ok {
 			return x.Renew
 		}
+	}
+	return false
+}
+
+func (x *Amend) GetPreparing() bool {
+	if x != nil {
+		return x.Preparing
 	}
 	return false
 }
@@ -2235,14 +2253,15 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.mews.v1.Outcome.StateR\x05state\x12.\n" +
 	"\bdecision\x18\x02 \x01(\v2\x12.mews.state.DecideR\bdecision\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x122\n" +
-	"\tstandings\x18\x04 \x03(\v2\x14.mews.state.StandingR\tstandings\"\x9e\x01\n" +
+	"\tstandings\x18\x04 \x03(\v2\x14.mews.state.StandingR\tstandings\"\xbc\x01\n" +
 	"\bStanding\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x14\n" +
 	"\x05above\x18\x02 \x01(\x04R\x05above\x12\x16\n" +
 	"\x06fenced\x18\x03 \x01(\bR\x06fenced\x12\x1a\n" +
 	"\bsetbacks\x18\x04 \x01(\rR\bsetbacks\x12\x18\n" +
 	"\arefused\x18\x05 \x01(\x04R\arefused\x12\x14\n" +
-	"\x05beats\x18\x06 \x01(\x04R\x05beats\"\xea\x01\n" +
+	"\x05beats\x18\x06 \x01(\x04R\x05beats\x12\x1c\n" +
+	"\tpreparing\x18\a \x01(\bR\tpreparing\"\x88\x02\n" +
 	"\x05Amend\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12,\n" +
@@ -2250,7 +2269,8 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x05abort\x18\x04 \x01(\tH\x00R\x05abort\x12&\n" +
 	"\x04push\x18\x05 \x01(\v2\x10.mews.state.PushH\x00R\x04push\x12)\n" +
 	"\x05fence\x18\x06 \x01(\v2\x11.mews.state.FenceH\x00R\x05fence\x12\x16\n" +
-	"\x05renew\x18\a \x01(\bH\x00R\x05renewB\x04\n" +
+	"\x05renew\x18\a \x01(\bH\x00R\x05renew\x12\x1c\n" +
+	"\tpreparing\x18\b \x01(\bR\tpreparingB\x04\n" +
 	"\x02op\"d\n" +
 	"\x06Decide\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x0e\n" +
