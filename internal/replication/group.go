@@ -175,8 +175,9 @@ func (g *Group) receive(m *raftpb.Message) {
 		return
 	}
 	delete(g.absent, m.GetFrom())
-	g.unheard = 0
 	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		g.unheard = 0
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.candidateSeen(m.GetFrom())
 	case raftpb.MsgReadIndex:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kestrel-works/mews/internal/replication/replpb"
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -217,5 +218,24 @@ func TestAShardSplitsAndMovesWithItsData(t *testing.T) {
 			}
 			m.expect("a1", "left")
 		}
+	})
+}
+
+// A leader answers anyone's read, and a newcomer, which knows no peers yet, drops the answer and asks again.
+func TestANewcomerThatIsNotWantedIsAbandonedThoughItsReadsAreAnswered(t *testing.T) {
+	withRig(t, 4, oneShard, func(r *rig) {
+		leader, id := r.write("a", "1").group("a"), statepb.NewReplicaID(4)
+		_, hello, _ := leader.host.client(4)
+		if _, err := r.nodes[4].Adopt(r.Context(), &replpb.AdoptRequest{Hello: hello, Replica: id, Shard: leader.Descriptor()}); err != nil {
+			r.Fatal(err)
+		}
+		var term uint64
+		leader.do(func() { term = leader.term })
+		g := r.nodes[4].group("a")
+		g.do(func() {
+			g.receive(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &leader.self, To: &id, Term: &term})
+		})
+		g.do(g.probe)
+		r.eventually("the newcomer is abandoned", g.Abandoned)
 	})
 }

@@ -28,7 +28,7 @@ type ticking struct {
 	orphanedIn uint64
 	// favourite: its node led the shard from which this one has just been split.
 	favourite bool
-	// unheard counts the ticks since any message arrived.
+	// unheard counts the ticks since a leader last treated it as a member. To answer its reads is not that.
 	unheard int
 }
 
