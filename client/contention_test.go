@@ -34,17 +34,17 @@ func peek(t *testing.T, c *client.Client, name string) string {
 	return string(data)
 }
 
-// The board is large enough to be in chunks, and changes often enough to be folded about twice.
+// The board is large enough to be in chunks, and changes often enough to be folded several times.
 //
 // It runs alone. The race detector maps memory afresh for each copy of a board, which stalls the whole process.
 func TestAgentsShareABoardAndAJournal(t *testing.T) {
-	const agents, rounds = 16, 12
+	const agents, rounds = 16, 25
 	_, c := start(t)
 	row := func(agent, round int) string { return fmt.Sprintf("agent %02d round %02d\n", agent, round) }
 	board := func(round int) string {
 		var b strings.Builder
 		for agent := range agents {
-			b.WriteString(row(agent, round) + strings.Repeat(".", workspace.MaxInlineBytes/agents) + "\n")
+			b.WriteString(row(agent, round) + strings.Repeat(".", 5000) + "\n")
 		}
 		return b.String()
 	}
