@@ -10,7 +10,7 @@ import (
 )
 
 func TestWideCommitIsNeverSeenInPart(t *testing.T) {
-	tr := startTrial(t, 1)
+	tr := startTrial(t, workload.Config{Seed: 1, Editors: 8})
 	if n := tr.treeShards(); n != len(workload.Cuts(root)) {
 		t.Fatalf("the wide files are on %d shards, want %d", n, len(workload.Cuts(root)))
 	}
@@ -20,7 +20,7 @@ func TestWideCommitIsNeverSeenInPart(t *testing.T) {
 }
 
 func TestKillingOneNodeLosesNoCommitAndNoOpenTransaction(t *testing.T) {
-	tr := startTrial(t, 2)
+	tr := startTrial(t, workload.Config{Seed: 2, Editors: 8})
 	for victim := range nodes {
 		// Several, so that each node will have served some, whichever the client picks.
 		held := make([]*workload.Held, 2*nodes)
@@ -51,7 +51,7 @@ func TestKillingOneNodeLosesNoCommitAndNoOpenTransaction(t *testing.T) {
 }
 
 func TestKillingAllNodesLosesNoCommit(t *testing.T) {
-	tr := startTrial(t, 3)
+	tr := startTrial(t, workload.Config{Seed: 3, Editors: 8, Contenders: true})
 	for range 2 {
 		tr.work(100, 2)
 		for i := range nodes {

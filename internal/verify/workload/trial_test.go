@@ -40,7 +40,8 @@ type trial struct {
 	stop    func() // ends the load, and waits for it
 }
 
-func startTrial(t *testing.T, seed uint64) *trial {
+// startTrial takes only the seed and the choice of agents from config.
+func startTrial(t *testing.T, config workload.Config) *trial {
 	tr, dir := &trial{T: t}, evidenceDir(t)
 
 	var err error
@@ -54,7 +55,7 @@ func startTrial(t *testing.T, seed uint64) *trial {
 	tr.must(err)
 	t.Cleanup(func() { tr.record.Close() })
 	recorder := history.NewRecorder("test", tr.record)
-	config := workload.Config{Client: tr.client, Nodes: map[string]*client.Client{}, Root: root, Recorder: recorder, Seed: seed, Editors: 8}
+	config.Client, config.Nodes, config.Root, config.Recorder = tr.client, map[string]*client.Client{}, root, recorder
 	for _, node := range tr.cluster.Nodes() {
 		config.Nodes[node.Name] = tr.dial(node.Addr)
 	}
@@ -153,9 +154,9 @@ func (tr *trial) judge() {
 	events, err := history.Load(tr.record)
 	tr.must(err)
 	report := history.Check(events)
-	tr.Logf("%+v; %d events, %d unanswered, conflicts named %v", tr.Progress(), report.Events, report.Unanswered, report.Conflicts)
+	tr.Logf("%+v; %d events, %d unanswered, conflicts named %v, remedies %v", tr.Progress(), report.Events, report.Unanswered, report.Conflicts, report.Remedies)
 	tr.must(report.Err())
-	if acknowledged := tr.Progress().Commits; report.Commits < acknowledged || report.Unaudited > 0 {
+	if acknowledged := tr.Progress().Commits + tr.Progress().Contended; report.Commits < acknowledged || report.Unaudited > 0 {
 		tr.Errorf("of %d acknowledged commits, the record has %d, and %d came after the last full read", acknowledged, report.Commits, report.Unaudited)
 	}
 }
