@@ -113,7 +113,7 @@ func FromConflicts(conflicts []workspace.Conflict) []*Conflict {
 	for i, c := range conflicts {
 		out[i] = &Conflict{
 			Path: Escape(c.Path), Effect: string(c.Effect), By: c.By.String(), At: uint64(c.At),
-			Why: string(c.Why), Via: Escape(c.Via), Advice: c.Advice,
+			Why: string(c.Why), Via: Escape(c.Via), Advice: c.Advice, Search: c.Search,
 		}
 	}
 	return out
@@ -126,7 +126,7 @@ func ToConflicts(conflicts []*Conflict) []workspace.Conflict {
 		by, _ := workspace.ParseTxnID(c.By) // a server wrote it
 		out = append(out, workspace.Conflict{
 			Path: workspace.Path(Unescape(c.Path)), Effect: workspace.Effect(c.Effect), By: by, At: workspace.Timestamp(c.At),
-			Why: workspace.Dependency(c.Why), Via: workspace.Path(Unescape(c.Via)), Advice: c.Advice,
+			Why: workspace.Dependency(c.Why), Via: workspace.Path(Unescape(c.Via)), Advice: c.Advice, Search: c.Search,
 		})
 	}
 	return out

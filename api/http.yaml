@@ -6,6 +6,7 @@ http:
     - {selector: mews.v1.Mews.Begin, post: /v1/begin, body: "*"}
     - {selector: mews.v1.Mews.Read, post: /v1/read, body: "*"}
     - {selector: mews.v1.Mews.List, post: /v1/list, body: "*"}
+    - {selector: mews.v1.Mews.Search, post: /v1/search, body: "*"}
     - {selector: mews.v1.Mews.PutChunk, post: /v1/put-chunk, body: "*"}
     - {selector: mews.v1.Mews.KeepChunks, post: /v1/keep-chunks, body: "*"}
     - {selector: mews.v1.Mews.GetChunk, post: /v1/get-chunk, body: "*"}

@@ -137,9 +137,10 @@ type Observation_How int32
 
 const (
 	// Read, stat-ed or found absent.
-	Observation_READ Observation_How = 0
-	Observation_LIST Observation_How = 1
-	Observation_WALK Observation_How = 2
+	Observation_READ   Observation_How = 0
+	Observation_LIST   Observation_How = 1
+	Observation_WALK   Observation_How = 2
+	Observation_SEARCH Observation_How = 3
 )
 
 // Enum value maps for Observation_How.
@@ -148,11 +149,13 @@ var (
 		0: "READ",
 		1: "LIST",
 		2: "WALK",
+		3: "SEARCH",
 	}
 	Observation_How_value = map[string]int32{
-		"READ": 0,
-		"LIST": 1,
-		"WALK": 2,
+		"READ":   0,
+		"LIST":   1,
+		"WALK":   2,
+		"SEARCH": 3,
 	}
 )
 
@@ -180,7 +183,7 @@ func (x Observation_How) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Observation_How.Descriptor instead.
 func (Observation_How) EnumDescriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{15, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Outcome_State int32
@@ -229,7 +232,7 @@ func (x Outcome_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_State.Descriptor instead.
 func (Outcome_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{24, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // An Entry is what stat shows. A directory has only a kind, because its entry
@@ -805,6 +808,298 @@ func (x *ListResponse) GetOutdated() bool {
 	return false
 }
 
+// A Query with a pattern finds the lines of files that match it. Files with a NUL in their first
+// 8 KiB are passed over, and links are not followed. A Query with only a glob finds paths.
+type Query struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A regular expression, as in Go or RE2.
+	Pattern string `protobuf:"bytes,1,opt,name=pattern,proto3" json:"pattern,omitempty"`
+	// The pattern is plain text.
+	Fixed      bool `protobuf:"varint,2,opt,name=fixed,proto3" json:"fixed,omitempty"`
+	IgnoreCase bool `protobuf:"varint,3,opt,name=ignore_case,json=ignoreCase,proto3" json:"ignore_case,omitempty"`
+	// What is asked for is part of the result, and so of what the transaction relies on.
+	LineNumbers bool `protobuf:"varint,4,opt,name=line_numbers,json=lineNumbers,proto3" json:"line_numbers,omitempty"`
+	FilesOnly   bool `protobuf:"varint,5,opt,name=files_only,json=filesOnly,proto3" json:"files_only,omitempty"`
+	// Of the whole path from the root, with * ? [a-z] {a,b} and **.
+	Glob          string `protobuf:"bytes,6,opt,name=glob,proto3" json:"glob,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Query) Reset() {
+	*x = Query{}
+	mi := &file_api_mews_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Query) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Query) ProtoMessage() {}
+
+func (x *Query) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Query.ProtoReflect.Descriptor instead.
+func (*Query) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Query) GetPattern() string {
+	if x != nil {
+		return x.Pattern
+	}
+	return ""
+}
+
+func (x *Query) GetFixed() bool {
+	if x != nil {
+		return x.Fixed
+	}
+	return false
+}
+
+func (x *Query) GetIgnoreCase() bool {
+	if x != nil {
+		return x.IgnoreCase
+	}
+	return false
+}
+
+func (x *Query) GetLineNumbers() bool {
+	if x != nil {
+		return x.LineNumbers
+	}
+	return false
+}
+
+func (x *Query) GetFilesOnly() bool {
+	if x != nil {
+		return x.FilesOnly
+	}
+	return false
+}
+
+func (x *Query) GetGlob() string {
+	if x != nil {
+		return x.Glob
+	}
+	return ""
+}
+
+type SearchRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The file, or the directory under which, to search.
+	Path  string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Query *Query `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	// The previous page's next.
+	After         []byte `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchRequest) Reset() {
+	*x = SearchRequest{}
+	mi := &file_api_mews_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchRequest) ProtoMessage() {}
+
+func (x *SearchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
+func (*SearchRequest) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SearchRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *SearchRequest) GetQuery() *Query {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *SearchRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+type SearchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What is at the path itself; set on the first page.
+	Kind Kind `protobuf:"varint,1,opt,name=kind,proto3,enum=mews.v1.Kind" json:"kind,omitempty"`
+	// In the order of a recursive List.
+	Matches []*Match `protobuf:"bytes,2,rep,name=matches,proto3" json:"matches,omitempty"`
+	// Empty on the last page.
+	Next          []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchResponse) Reset() {
+	*x = SearchResponse{}
+	mi := &file_api_mews_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchResponse) ProtoMessage() {}
+
+func (x *SearchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
+func (*SearchResponse) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SearchResponse) GetKind() Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Kind_NONE
+}
+
+func (x *SearchResponse) GetMatches() []*Match {
+	if x != nil {
+		return x.Matches
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+type Match struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Kind  Kind                   `protobuf:"varint,2,opt,name=kind,proto3,enum=mews.v1.Kind" json:"kind,omitempty"`
+	Line  uint64                 `protobuf:"varint,3,opt,name=line,proto3" json:"line,omitempty"`
+	// Without its newline, and cut short after 4 KiB.
+	Text          []byte `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Match) Reset() {
+	*x = Match{}
+	mi := &file_api_mews_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Match) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Match) ProtoMessage() {}
+
+func (x *Match) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Match.ProtoReflect.Descriptor instead.
+func (*Match) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Match) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Match) GetKind() Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Kind_NONE
+}
+
+func (x *Match) GetLine() uint64 {
+	if x != nil {
+		return x.Line
+	}
+	return 0
+}
+
+func (x *Match) GetText() []byte {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
 type PutChunkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -814,7 +1109,7 @@ type PutChunkRequest struct {
 
 func (x *PutChunkRequest) Reset() {
 	*x = PutChunkRequest{}
-	mi := &file_api_mews_proto_msgTypes[9]
+	mi := &file_api_mews_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +1121,7 @@ func (x *PutChunkRequest) String() string {
 func (*PutChunkRequest) ProtoMessage() {}
 
 func (x *PutChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[9]
+	mi := &file_api_mews_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +1134,7 @@ func (x *PutChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutChunkRequest.ProtoReflect.Descriptor instead.
 func (*PutChunkRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{9}
+	return file_api_mews_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PutChunkRequest) GetData() []byte {
@@ -858,7 +1153,7 @@ type PutChunkResponse struct {
 
 func (x *PutChunkResponse) Reset() {
 	*x = PutChunkResponse{}
-	mi := &file_api_mews_proto_msgTypes[10]
+	mi := &file_api_mews_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1165,7 @@ func (x *PutChunkResponse) String() string {
 func (*PutChunkResponse) ProtoMessage() {}
 
 func (x *PutChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[10]
+	mi := &file_api_mews_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1178,7 @@ func (x *PutChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutChunkResponse.ProtoReflect.Descriptor instead.
 func (*PutChunkResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{10}
+	return file_api_mews_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PutChunkResponse) GetChunk() *Chunk {
@@ -902,7 +1197,7 @@ type KeepChunksRequest struct {
 
 func (x *KeepChunksRequest) Reset() {
 	*x = KeepChunksRequest{}
-	mi := &file_api_mews_proto_msgTypes[11]
+	mi := &file_api_mews_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1209,7 @@ func (x *KeepChunksRequest) String() string {
 func (*KeepChunksRequest) ProtoMessage() {}
 
 func (x *KeepChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[11]
+	mi := &file_api_mews_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1222,7 @@ func (x *KeepChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepChunksRequest.ProtoReflect.Descriptor instead.
 func (*KeepChunksRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{11}
+	return file_api_mews_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeepChunksRequest) GetHashes() [][]byte {
@@ -946,7 +1241,7 @@ type KeepChunksResponse struct {
 
 func (x *KeepChunksResponse) Reset() {
 	*x = KeepChunksResponse{}
-	mi := &file_api_mews_proto_msgTypes[12]
+	mi := &file_api_mews_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1253,7 @@ func (x *KeepChunksResponse) String() string {
 func (*KeepChunksResponse) ProtoMessage() {}
 
 func (x *KeepChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[12]
+	mi := &file_api_mews_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1266,7 @@ func (x *KeepChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepChunksResponse.ProtoReflect.Descriptor instead.
 func (*KeepChunksResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{12}
+	return file_api_mews_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeepChunksResponse) GetMissing() [][]byte {
@@ -990,7 +1285,7 @@ type GetChunkRequest struct {
 
 func (x *GetChunkRequest) Reset() {
 	*x = GetChunkRequest{}
-	mi := &file_api_mews_proto_msgTypes[13]
+	mi := &file_api_mews_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1297,7 @@ func (x *GetChunkRequest) String() string {
 func (*GetChunkRequest) ProtoMessage() {}
 
 func (x *GetChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[13]
+	mi := &file_api_mews_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1310,7 @@ func (x *GetChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{13}
+	return file_api_mews_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetChunkRequest) GetHash() []byte {
@@ -1034,7 +1329,7 @@ type GetChunkResponse struct {
 
 func (x *GetChunkResponse) Reset() {
 	*x = GetChunkResponse{}
-	mi := &file_api_mews_proto_msgTypes[14]
+	mi := &file_api_mews_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1341,7 @@ func (x *GetChunkResponse) String() string {
 func (*GetChunkResponse) ProtoMessage() {}
 
 func (x *GetChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[14]
+	mi := &file_api_mews_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1354,7 @@ func (x *GetChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{14}
+	return file_api_mews_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetChunkResponse) GetData() []byte {
@@ -1075,14 +1370,16 @@ type Observation struct {
 	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	How   Observation_How        `protobuf:"varint,2,opt,name=how,proto3,enum=mews.v1.Observation_How" json:"how,omitempty"`
 	// The snapshot that it was seen at, if lower than the transaction's.
-	At            uint64 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	At uint64 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	// With SEARCH.
+	Query         *Query `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_api_mews_proto_msgTypes[15]
+	mi := &file_api_mews_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1391,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[15]
+	mi := &file_api_mews_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1404,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{15}
+	return file_api_mews_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Observation) GetPath() string {
@@ -1129,6 +1426,13 @@ func (x *Observation) GetAt() uint64 {
 		return x.At
 	}
 	return 0
+}
+
+func (x *Observation) GetQuery() *Query {
+	if x != nil {
+		return x.Query
+	}
+	return nil
 }
 
 // A Change says what a path is after the commit. Changes are a net result, not a
@@ -1162,7 +1466,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_mews_proto_msgTypes[16]
+	mi := &file_api_mews_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1478,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[16]
+	mi := &file_api_mews_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1491,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{16}
+	return file_api_mews_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Change) GetPath() string {
@@ -1329,7 +1633,7 @@ type Patches struct {
 
 func (x *Patches) Reset() {
 	*x = Patches{}
-	mi := &file_api_mews_proto_msgTypes[17]
+	mi := &file_api_mews_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1645,7 @@ func (x *Patches) String() string {
 func (*Patches) ProtoMessage() {}
 
 func (x *Patches) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[17]
+	mi := &file_api_mews_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1658,7 @@ func (x *Patches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patches.ProtoReflect.Descriptor instead.
 func (*Patches) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{17}
+	return file_api_mews_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Patches) GetList() []*Patch {
@@ -1376,7 +1680,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_api_mews_proto_msgTypes[18]
+	mi := &file_api_mews_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1692,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[18]
+	mi := &file_api_mews_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1705,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{18}
+	return file_api_mews_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Patch) GetOld() []byte {
@@ -1427,18 +1731,20 @@ type Conflict struct {
 	By string `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
 	At uint64 `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
 	// What this transaction had done (read, absent, listed, walked, wrote, made-in, took-tree,
-	// appended or swapped), and to which path: the one that changed, or a directory above it.
+	// appended, swapped or searched), and to which path: the one that changed, or a directory above it.
 	Why string `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`
 	Via string `protobuf:"bytes,6,opt,name=via,proto3" json:"via,omitempty"`
 	// Set if doing the same work again is likely to meet the same conflict: what to do instead.
-	Advice        string `protobuf:"bytes,7,opt,name=advice,proto3" json:"advice,omitempty"`
+	Advice string `protobuf:"bytes,7,opt,name=advice,proto3" json:"advice,omitempty"`
+	// If searched: the query, in words.
+	Search        string `protobuf:"bytes,8,opt,name=search,proto3" json:"search,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_api_mews_proto_msgTypes[19]
+	mi := &file_api_mews_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1756,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[19]
+	mi := &file_api_mews_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1769,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{19}
+	return file_api_mews_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Conflict) GetPath() string {
@@ -1515,6 +1821,13 @@ func (x *Conflict) GetAdvice() string {
 	return ""
 }
 
+func (x *Conflict) GetSearch() string {
+	if x != nil {
+		return x.Search
+	}
+	return ""
+}
+
 type CheckRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -1535,7 +1848,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_api_mews_proto_msgTypes[20]
+	mi := &file_api_mews_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1860,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[20]
+	mi := &file_api_mews_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1873,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{20}
+	return file_api_mews_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckRequest) GetSnapshot() uint64 {
@@ -1624,7 +1937,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_api_mews_proto_msgTypes[21]
+	mi := &file_api_mews_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1949,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[21]
+	mi := &file_api_mews_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1962,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{21}
+	return file_api_mews_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CheckResponse) GetAt() uint64 {
@@ -1689,7 +2002,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_api_mews_proto_msgTypes[22]
+	mi := &file_api_mews_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +2014,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[22]
+	mi := &file_api_mews_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +2027,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{22}
+	return file_api_mews_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CommitRequest) GetTxn() string {
@@ -1770,7 +2083,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_api_mews_proto_msgTypes[23]
+	mi := &file_api_mews_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +2095,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[23]
+	mi := &file_api_mews_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +2108,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{23}
+	return file_api_mews_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CommitResponse) GetOutcome() *Outcome {
@@ -1825,7 +2138,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_mews_proto_msgTypes[24]
+	mi := &file_api_mews_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +2150,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[24]
+	mi := &file_api_mews_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +2163,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{24}
+	return file_api_mews_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Outcome) GetState() Outcome_State {
@@ -1883,7 +2196,7 @@ type OutcomeRequest struct {
 
 func (x *OutcomeRequest) Reset() {
 	*x = OutcomeRequest{}
-	mi := &file_api_mews_proto_msgTypes[25]
+	mi := &file_api_mews_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +2208,7 @@ func (x *OutcomeRequest) String() string {
 func (*OutcomeRequest) ProtoMessage() {}
 
 func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[25]
+	mi := &file_api_mews_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2221,7 @@ func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRequest.ProtoReflect.Descriptor instead.
 func (*OutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{25}
+	return file_api_mews_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OutcomeRequest) GetTxn() string {
@@ -1927,7 +2240,7 @@ type OutcomeResponse struct {
 
 func (x *OutcomeResponse) Reset() {
 	*x = OutcomeResponse{}
-	mi := &file_api_mews_proto_msgTypes[26]
+	mi := &file_api_mews_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2252,7 @@ func (x *OutcomeResponse) String() string {
 func (*OutcomeResponse) ProtoMessage() {}
 
 func (x *OutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[26]
+	mi := &file_api_mews_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2265,7 @@ func (x *OutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeResponse.ProtoReflect.Descriptor instead.
 func (*OutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{26}
+	return file_api_mews_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OutcomeResponse) GetOutcome() *Outcome {
@@ -1972,7 +2285,7 @@ type ListenRequest struct {
 
 func (x *ListenRequest) Reset() {
 	*x = ListenRequest{}
-	mi := &file_api_mews_proto_msgTypes[27]
+	mi := &file_api_mews_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2297,7 @@ func (x *ListenRequest) String() string {
 func (*ListenRequest) ProtoMessage() {}
 
 func (x *ListenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[27]
+	mi := &file_api_mews_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2310,7 @@ func (x *ListenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListenRequest.ProtoReflect.Descriptor instead.
 func (*ListenRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{27}
+	return file_api_mews_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListenRequest) GetInterests() []*Interest {
@@ -2028,7 +2341,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_api_mews_proto_msgTypes[28]
+	mi := &file_api_mews_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2353,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[28]
+	mi := &file_api_mews_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2366,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{28}
+	return file_api_mews_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Interest) GetTxn() string {
@@ -2115,7 +2428,7 @@ type ListenResponse struct {
 
 func (x *ListenResponse) Reset() {
 	*x = ListenResponse{}
-	mi := &file_api_mews_proto_msgTypes[29]
+	mi := &file_api_mews_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2440,7 @@ func (x *ListenResponse) String() string {
 func (*ListenResponse) ProtoMessage() {}
 
 func (x *ListenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[29]
+	mi := &file_api_mews_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2453,7 @@ func (x *ListenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListenResponse.ProtoReflect.Descriptor instead.
 func (*ListenResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{29}
+	return file_api_mews_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListenResponse) GetTxns() []string {
@@ -2164,7 +2477,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_mews_proto_msgTypes[30]
+	mi := &file_api_mews_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2489,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[30]
+	mi := &file_api_mews_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2502,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{30}
+	return file_api_mews_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchRequest) GetPath() string {
@@ -2224,7 +2537,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_mews_proto_msgTypes[31]
+	mi := &file_api_mews_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2549,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[31]
+	mi := &file_api_mews_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2562,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{31}
+	return file_api_mews_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchResponse) GetCommits() []*Commit {
@@ -2279,7 +2592,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_api_mews_proto_msgTypes[32]
+	mi := &file_api_mews_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2604,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[32]
+	mi := &file_api_mews_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2617,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{32}
+	return file_api_mews_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Commit) GetTxn() string {
@@ -2343,7 +2656,7 @@ type HotRequest struct {
 
 func (x *HotRequest) Reset() {
 	*x = HotRequest{}
-	mi := &file_api_mews_proto_msgTypes[33]
+	mi := &file_api_mews_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2668,7 @@ func (x *HotRequest) String() string {
 func (*HotRequest) ProtoMessage() {}
 
 func (x *HotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[33]
+	mi := &file_api_mews_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2681,7 @@ func (x *HotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotRequest.ProtoReflect.Descriptor instead.
 func (*HotRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{33}
+	return file_api_mews_proto_rawDescGZIP(), []int{37}
 }
 
 type HotResponse struct {
@@ -2383,7 +2696,7 @@ type HotResponse struct {
 
 func (x *HotResponse) Reset() {
 	*x = HotResponse{}
-	mi := &file_api_mews_proto_msgTypes[34]
+	mi := &file_api_mews_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2708,7 @@ func (x *HotResponse) String() string {
 func (*HotResponse) ProtoMessage() {}
 
 func (x *HotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[34]
+	mi := &file_api_mews_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2721,7 @@ func (x *HotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotResponse.ProtoReflect.Descriptor instead.
 func (*HotResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{34}
+	return file_api_mews_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HotResponse) GetPaths() []*HotPath {
@@ -2444,7 +2757,7 @@ type HotPath struct {
 
 func (x *HotPath) Reset() {
 	*x = HotPath{}
-	mi := &file_api_mews_proto_msgTypes[35]
+	mi := &file_api_mews_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2769,7 @@ func (x *HotPath) String() string {
 func (*HotPath) ProtoMessage() {}
 
 func (x *HotPath) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[35]
+	mi := &file_api_mews_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2782,7 @@ func (x *HotPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotPath.ProtoReflect.Descriptor instead.
 func (*HotPath) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{35}
+	return file_api_mews_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HotPath) GetPath() string {
@@ -2535,7 +2848,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_mews_proto_msgTypes[36]
+	mi := &file_api_mews_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2860,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[36]
+	mi := &file_api_mews_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2873,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{36}
+	return file_api_mews_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Error) GetOp() string {
@@ -2610,7 +2923,7 @@ type ListResponse_Item struct {
 
 func (x *ListResponse_Item) Reset() {
 	*x = ListResponse_Item{}
-	mi := &file_api_mews_proto_msgTypes[37]
+	mi := &file_api_mews_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2935,7 @@ func (x *ListResponse_Item) String() string {
 func (*ListResponse_Item) ProtoMessage() {}
 
 func (x *ListResponse_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[37]
+	mi := &file_api_mews_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2984,7 @@ type Change_Put struct {
 
 func (x *Change_Put) Reset() {
 	*x = Change_Put{}
-	mi := &file_api_mews_proto_msgTypes[38]
+	mi := &file_api_mews_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2996,7 @@ func (x *Change_Put) String() string {
 func (*Change_Put) ProtoMessage() {}
 
 func (x *Change_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[38]
+	mi := &file_api_mews_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +3009,7 @@ func (x *Change_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Put.ProtoReflect.Descriptor instead.
 func (*Change_Put) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{16, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Change_Put) GetContent() *Content {
@@ -2730,7 +3043,7 @@ type Change_Symlink struct {
 
 func (x *Change_Symlink) Reset() {
 	*x = Change_Symlink{}
-	mi := &file_api_mews_proto_msgTypes[39]
+	mi := &file_api_mews_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +3055,7 @@ func (x *Change_Symlink) String() string {
 func (*Change_Symlink) ProtoMessage() {}
 
 func (x *Change_Symlink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[39]
+	mi := &file_api_mews_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +3068,7 @@ func (x *Change_Symlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Symlink.ProtoReflect.Descriptor instead.
 func (*Change_Symlink) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{16, 1}
+	return file_api_mews_proto_rawDescGZIP(), []int{20, 1}
 }
 
 func (x *Change_Symlink) GetTarget() string {
@@ -2775,7 +3088,7 @@ type Change_Mkdir struct {
 
 func (x *Change_Mkdir) Reset() {
 	*x = Change_Mkdir{}
-	mi := &file_api_mews_proto_msgTypes[40]
+	mi := &file_api_mews_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +3100,7 @@ func (x *Change_Mkdir) String() string {
 func (*Change_Mkdir) ProtoMessage() {}
 
 func (x *Change_Mkdir) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[40]
+	mi := &file_api_mews_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +3113,7 @@ func (x *Change_Mkdir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Mkdir.ProtoReflect.Descriptor instead.
 func (*Change_Mkdir) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{16, 2}
+	return file_api_mews_proto_rawDescGZIP(), []int{20, 2}
 }
 
 func (x *Change_Mkdir) GetShared() bool {
@@ -2819,7 +3132,7 @@ type Change_Remove struct {
 
 func (x *Change_Remove) Reset() {
 	*x = Change_Remove{}
-	mi := &file_api_mews_proto_msgTypes[41]
+	mi := &file_api_mews_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +3144,7 @@ func (x *Change_Remove) String() string {
 func (*Change_Remove) ProtoMessage() {}
 
 func (x *Change_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[41]
+	mi := &file_api_mews_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +3157,7 @@ func (x *Change_Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Remove.ProtoReflect.Descriptor instead.
 func (*Change_Remove) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{16, 3}
+	return file_api_mews_proto_rawDescGZIP(), []int{20, 3}
 }
 
 // The path becomes what from is in the snapshot, with all that is under it.
@@ -2858,7 +3171,7 @@ type Change_Move struct {
 
 func (x *Change_Move) Reset() {
 	*x = Change_Move{}
-	mi := &file_api_mews_proto_msgTypes[42]
+	mi := &file_api_mews_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +3183,7 @@ func (x *Change_Move) String() string {
 func (*Change_Move) ProtoMessage() {}
 
 func (x *Change_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[42]
+	mi := &file_api_mews_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +3196,7 @@ func (x *Change_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Move.ProtoReflect.Descriptor instead.
 func (*Change_Move) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{16, 4}
+	return file_api_mews_proto_rawDescGZIP(), []int{20, 4}
 }
 
 func (x *Change_Move) GetFrom() string {
@@ -2907,7 +3220,7 @@ type Commit_Changed struct {
 
 func (x *Commit_Changed) Reset() {
 	*x = Commit_Changed{}
-	mi := &file_api_mews_proto_msgTypes[43]
+	mi := &file_api_mews_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3232,7 @@ func (x *Commit_Changed) String() string {
 func (*Commit_Changed) ProtoMessage() {}
 
 func (x *Commit_Changed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[43]
+	mi := &file_api_mews_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3245,7 @@ func (x *Commit_Changed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit_Changed.ProtoReflect.Descriptor instead.
 func (*Commit_Changed) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{32, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *Commit_Changed) GetPath() string {
@@ -3015,7 +3328,30 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04Item\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12$\n" +
 	"\x05entry\x18\x02 \x01(\v2\x0e.mews.v1.EntryR\x05entry\x12*\n" +
-	"\acontent\x18\x03 \x01(\v2\x10.mews.v1.ContentR\acontent\"%\n" +
+	"\acontent\x18\x03 \x01(\v2\x10.mews.v1.ContentR\acontent\"\xae\x01\n" +
+	"\x05Query\x12\x18\n" +
+	"\apattern\x18\x01 \x01(\tR\apattern\x12\x14\n" +
+	"\x05fixed\x18\x02 \x01(\bR\x05fixed\x12\x1f\n" +
+	"\vignore_case\x18\x03 \x01(\bR\n" +
+	"ignoreCase\x12!\n" +
+	"\fline_numbers\x18\x04 \x01(\bR\vlineNumbers\x12\x1d\n" +
+	"\n" +
+	"files_only\x18\x05 \x01(\bR\tfilesOnly\x12\x12\n" +
+	"\x04glob\x18\x06 \x01(\tR\x04glob\"{\n" +
+	"\rSearchRequest\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12$\n" +
+	"\x05query\x18\x03 \x01(\v2\x0e.mews.v1.QueryR\x05query\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\fR\x05after\"q\n" +
+	"\x0eSearchResponse\x12!\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\r.mews.v1.KindR\x04kind\x12(\n" +
+	"\amatches\x18\x02 \x03(\v2\x0e.mews.v1.MatchR\amatches\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\"f\n" +
+	"\x05Match\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12!\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\r.mews.v1.KindR\x04kind\x12\x12\n" +
+	"\x04line\x18\x03 \x01(\x04R\x04line\x12\x12\n" +
+	"\x04text\x18\x04 \x01(\fR\x04text\"%\n" +
 	"\x0fPutChunkRequest\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"8\n" +
 	"\x10PutChunkResponse\x12$\n" +
@@ -3027,15 +3363,18 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x0fGetChunkRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\"&\n" +
 	"\x10GetChunkResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x82\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xb4\x01\n" +
 	"\vObservation\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12*\n" +
 	"\x03how\x18\x02 \x01(\x0e2\x18.mews.v1.Observation.HowR\x03how\x12\x0e\n" +
-	"\x02at\x18\x03 \x01(\x04R\x02at\"#\n" +
+	"\x02at\x18\x03 \x01(\x04R\x02at\x12$\n" +
+	"\x05query\x18\x04 \x01(\v2\x0e.mews.v1.QueryR\x05query\"/\n" +
 	"\x03How\x12\b\n" +
 	"\x04READ\x10\x00\x12\b\n" +
 	"\x04LIST\x10\x01\x12\b\n" +
-	"\x04WALK\x10\x02\"\xd0\x04\n" +
+	"\x04WALK\x10\x02\x12\n" +
+	"\n" +
+	"\x06SEARCH\x10\x03\"\xd0\x04\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12'\n" +
 	"\x03put\x18\x02 \x01(\v2\x13.mews.v1.Change.PutH\x00R\x03put\x123\n" +
@@ -3066,7 +3405,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04list\x18\x01 \x03(\v2\x0e.mews.v1.PatchR\x04list\"+\n" +
 	"\x05Patch\x12\x10\n" +
 	"\x03old\x18\x01 \x01(\fR\x03old\x12\x10\n" +
-	"\x03new\x18\x02 \x01(\fR\x03new\"\x92\x01\n" +
+	"\x03new\x18\x02 \x01(\fR\x03new\"\xaa\x01\n" +
 	"\bConflict\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06effect\x18\x02 \x01(\tR\x06effect\x12\x0e\n" +
@@ -3074,7 +3413,8 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x02at\x18\x04 \x01(\x04R\x02at\x12\x10\n" +
 	"\x03why\x18\x05 \x01(\tR\x03why\x12\x10\n" +
 	"\x03via\x18\x06 \x01(\tR\x03via\x12\x16\n" +
-	"\x06advice\x18\a \x01(\tR\x06advice\"\xd9\x01\n" +
+	"\x06advice\x18\a \x01(\tR\x06advice\x12\x16\n" +
+	"\x06search\x18\b \x01(\tR\x06search\"\xd9\x01\n" +
 	"\fCheckRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12*\n" +
 	"\x05reads\x18\x02 \x03(\v2\x14.mews.v1.ObservationR\x05reads\x12)\n" +
@@ -3162,11 +3502,12 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04FILE\x10\x01\x12\a\n" +
 	"\x03DIR\x10\x02\x12\v\n" +
-	"\aSYMLINK\x10\x032\xcb\x05\n" +
+	"\aSYMLINK\x10\x032\x86\x06\n" +
 	"\x04Mews\x126\n" +
 	"\x05Begin\x12\x15.mews.v1.BeginRequest\x1a\x16.mews.v1.BeginResponse\x123\n" +
 	"\x04Read\x12\x14.mews.v1.ReadRequest\x1a\x15.mews.v1.ReadResponse\x123\n" +
-	"\x04List\x12\x14.mews.v1.ListRequest\x1a\x15.mews.v1.ListResponse\x12?\n" +
+	"\x04List\x12\x14.mews.v1.ListRequest\x1a\x15.mews.v1.ListResponse\x129\n" +
+	"\x06Search\x12\x16.mews.v1.SearchRequest\x1a\x17.mews.v1.SearchResponse\x12?\n" +
 	"\bPutChunk\x12\x18.mews.v1.PutChunkRequest\x1a\x19.mews.v1.PutChunkResponse\x12E\n" +
 	"\n" +
 	"KeepChunks\x12\x1a.mews.v1.KeepChunksRequest\x1a\x1b.mews.v1.KeepChunksResponse\x12?\n" +
@@ -3191,7 +3532,7 @@ func file_api_mews_proto_rawDescGZIP() []byte {
 }
 
 var file_api_mews_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_mews_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_api_mews_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_api_mews_proto_goTypes = []any{
 	(Kind)(0),                  // 0: mews.v1.Kind
 	(ListRequest_Detail)(0),    // 1: mews.v1.ListRequest.Detail
@@ -3206,41 +3547,45 @@ var file_api_mews_proto_goTypes = []any{
 	(*ReadResponse)(nil),       // 10: mews.v1.ReadResponse
 	(*ListRequest)(nil),        // 11: mews.v1.ListRequest
 	(*ListResponse)(nil),       // 12: mews.v1.ListResponse
-	(*PutChunkRequest)(nil),    // 13: mews.v1.PutChunkRequest
-	(*PutChunkResponse)(nil),   // 14: mews.v1.PutChunkResponse
-	(*KeepChunksRequest)(nil),  // 15: mews.v1.KeepChunksRequest
-	(*KeepChunksResponse)(nil), // 16: mews.v1.KeepChunksResponse
-	(*GetChunkRequest)(nil),    // 17: mews.v1.GetChunkRequest
-	(*GetChunkResponse)(nil),   // 18: mews.v1.GetChunkResponse
-	(*Observation)(nil),        // 19: mews.v1.Observation
-	(*Change)(nil),             // 20: mews.v1.Change
-	(*Patches)(nil),            // 21: mews.v1.Patches
-	(*Patch)(nil),              // 22: mews.v1.Patch
-	(*Conflict)(nil),           // 23: mews.v1.Conflict
-	(*CheckRequest)(nil),       // 24: mews.v1.CheckRequest
-	(*CheckResponse)(nil),      // 25: mews.v1.CheckResponse
-	(*CommitRequest)(nil),      // 26: mews.v1.CommitRequest
-	(*CommitResponse)(nil),     // 27: mews.v1.CommitResponse
-	(*Outcome)(nil),            // 28: mews.v1.Outcome
-	(*OutcomeRequest)(nil),     // 29: mews.v1.OutcomeRequest
-	(*OutcomeResponse)(nil),    // 30: mews.v1.OutcomeResponse
-	(*ListenRequest)(nil),      // 31: mews.v1.ListenRequest
-	(*Interest)(nil),           // 32: mews.v1.Interest
-	(*ListenResponse)(nil),     // 33: mews.v1.ListenResponse
-	(*WatchRequest)(nil),       // 34: mews.v1.WatchRequest
-	(*WatchResponse)(nil),      // 35: mews.v1.WatchResponse
-	(*Commit)(nil),             // 36: mews.v1.Commit
-	(*HotRequest)(nil),         // 37: mews.v1.HotRequest
-	(*HotResponse)(nil),        // 38: mews.v1.HotResponse
-	(*HotPath)(nil),            // 39: mews.v1.HotPath
-	(*Error)(nil),              // 40: mews.v1.Error
-	(*ListResponse_Item)(nil),  // 41: mews.v1.ListResponse.Item
-	(*Change_Put)(nil),         // 42: mews.v1.Change.Put
-	(*Change_Symlink)(nil),     // 43: mews.v1.Change.Symlink
-	(*Change_Mkdir)(nil),       // 44: mews.v1.Change.Mkdir
-	(*Change_Remove)(nil),      // 45: mews.v1.Change.Remove
-	(*Change_Move)(nil),        // 46: mews.v1.Change.Move
-	(*Commit_Changed)(nil),     // 47: mews.v1.Commit.Changed
+	(*Query)(nil),              // 13: mews.v1.Query
+	(*SearchRequest)(nil),      // 14: mews.v1.SearchRequest
+	(*SearchResponse)(nil),     // 15: mews.v1.SearchResponse
+	(*Match)(nil),              // 16: mews.v1.Match
+	(*PutChunkRequest)(nil),    // 17: mews.v1.PutChunkRequest
+	(*PutChunkResponse)(nil),   // 18: mews.v1.PutChunkResponse
+	(*KeepChunksRequest)(nil),  // 19: mews.v1.KeepChunksRequest
+	(*KeepChunksResponse)(nil), // 20: mews.v1.KeepChunksResponse
+	(*GetChunkRequest)(nil),    // 21: mews.v1.GetChunkRequest
+	(*GetChunkResponse)(nil),   // 22: mews.v1.GetChunkResponse
+	(*Observation)(nil),        // 23: mews.v1.Observation
+	(*Change)(nil),             // 24: mews.v1.Change
+	(*Patches)(nil),            // 25: mews.v1.Patches
+	(*Patch)(nil),              // 26: mews.v1.Patch
+	(*Conflict)(nil),           // 27: mews.v1.Conflict
+	(*CheckRequest)(nil),       // 28: mews.v1.CheckRequest
+	(*CheckResponse)(nil),      // 29: mews.v1.CheckResponse
+	(*CommitRequest)(nil),      // 30: mews.v1.CommitRequest
+	(*CommitResponse)(nil),     // 31: mews.v1.CommitResponse
+	(*Outcome)(nil),            // 32: mews.v1.Outcome
+	(*OutcomeRequest)(nil),     // 33: mews.v1.OutcomeRequest
+	(*OutcomeResponse)(nil),    // 34: mews.v1.OutcomeResponse
+	(*ListenRequest)(nil),      // 35: mews.v1.ListenRequest
+	(*Interest)(nil),           // 36: mews.v1.Interest
+	(*ListenResponse)(nil),     // 37: mews.v1.ListenResponse
+	(*WatchRequest)(nil),       // 38: mews.v1.WatchRequest
+	(*WatchResponse)(nil),      // 39: mews.v1.WatchResponse
+	(*Commit)(nil),             // 40: mews.v1.Commit
+	(*HotRequest)(nil),         // 41: mews.v1.HotRequest
+	(*HotResponse)(nil),        // 42: mews.v1.HotResponse
+	(*HotPath)(nil),            // 43: mews.v1.HotPath
+	(*Error)(nil),              // 44: mews.v1.Error
+	(*ListResponse_Item)(nil),  // 45: mews.v1.ListResponse.Item
+	(*Change_Put)(nil),         // 46: mews.v1.Change.Put
+	(*Change_Symlink)(nil),     // 47: mews.v1.Change.Symlink
+	(*Change_Mkdir)(nil),       // 48: mews.v1.Change.Mkdir
+	(*Change_Remove)(nil),      // 49: mews.v1.Change.Remove
+	(*Change_Move)(nil),        // 50: mews.v1.Change.Move
+	(*Commit_Changed)(nil),     // 51: mews.v1.Commit.Changed
 }
 var file_api_mews_proto_depIdxs = []int32{
 	0,  // 0: mews.v1.Entry.kind:type_name -> mews.v1.Kind
@@ -3249,65 +3594,72 @@ var file_api_mews_proto_depIdxs = []int32{
 	5,  // 3: mews.v1.ReadResponse.content:type_name -> mews.v1.Content
 	1,  // 4: mews.v1.ListRequest.detail:type_name -> mews.v1.ListRequest.Detail
 	0,  // 5: mews.v1.ListResponse.kind:type_name -> mews.v1.Kind
-	41, // 6: mews.v1.ListResponse.items:type_name -> mews.v1.ListResponse.Item
-	6,  // 7: mews.v1.PutChunkResponse.chunk:type_name -> mews.v1.Chunk
-	2,  // 8: mews.v1.Observation.how:type_name -> mews.v1.Observation.How
-	42, // 9: mews.v1.Change.put:type_name -> mews.v1.Change.Put
-	43, // 10: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
-	44, // 11: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
-	45, // 12: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
-	46, // 13: mews.v1.Change.move:type_name -> mews.v1.Change.Move
-	21, // 14: mews.v1.Change.patches:type_name -> mews.v1.Patches
-	22, // 15: mews.v1.Patches.list:type_name -> mews.v1.Patch
-	19, // 16: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
-	20, // 17: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
-	23, // 18: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
-	19, // 19: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
-	20, // 20: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
-	28, // 21: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
-	23, // 22: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
-	3,  // 23: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
-	28, // 24: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
-	32, // 25: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
-	19, // 26: mews.v1.Interest.reads:type_name -> mews.v1.Observation
-	20, // 27: mews.v1.Interest.changes:type_name -> mews.v1.Change
-	36, // 28: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
-	47, // 29: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
-	39, // 30: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
-	4,  // 31: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
-	5,  // 32: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
-	5,  // 33: mews.v1.Change.Put.content:type_name -> mews.v1.Content
-	0,  // 34: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
-	0,  // 35: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
-	7,  // 36: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
-	9,  // 37: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
-	11, // 38: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
-	13, // 39: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
-	15, // 40: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
-	17, // 41: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
-	24, // 42: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
-	26, // 43: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
-	29, // 44: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
-	31, // 45: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
-	34, // 46: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
-	37, // 47: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
-	8,  // 48: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
-	10, // 49: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
-	12, // 50: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
-	14, // 51: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
-	16, // 52: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
-	18, // 53: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
-	25, // 54: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
-	27, // 55: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
-	30, // 56: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
-	33, // 57: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
-	35, // 58: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
-	38, // 59: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
-	48, // [48:60] is the sub-list for method output_type
-	36, // [36:48] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	45, // 6: mews.v1.ListResponse.items:type_name -> mews.v1.ListResponse.Item
+	13, // 7: mews.v1.SearchRequest.query:type_name -> mews.v1.Query
+	0,  // 8: mews.v1.SearchResponse.kind:type_name -> mews.v1.Kind
+	16, // 9: mews.v1.SearchResponse.matches:type_name -> mews.v1.Match
+	0,  // 10: mews.v1.Match.kind:type_name -> mews.v1.Kind
+	6,  // 11: mews.v1.PutChunkResponse.chunk:type_name -> mews.v1.Chunk
+	2,  // 12: mews.v1.Observation.how:type_name -> mews.v1.Observation.How
+	13, // 13: mews.v1.Observation.query:type_name -> mews.v1.Query
+	46, // 14: mews.v1.Change.put:type_name -> mews.v1.Change.Put
+	47, // 15: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
+	48, // 16: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
+	49, // 17: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
+	50, // 18: mews.v1.Change.move:type_name -> mews.v1.Change.Move
+	25, // 19: mews.v1.Change.patches:type_name -> mews.v1.Patches
+	26, // 20: mews.v1.Patches.list:type_name -> mews.v1.Patch
+	23, // 21: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
+	24, // 22: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
+	27, // 23: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
+	23, // 24: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
+	24, // 25: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
+	32, // 26: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
+	27, // 27: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
+	3,  // 28: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
+	32, // 29: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
+	36, // 30: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
+	23, // 31: mews.v1.Interest.reads:type_name -> mews.v1.Observation
+	24, // 32: mews.v1.Interest.changes:type_name -> mews.v1.Change
+	40, // 33: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
+	51, // 34: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
+	43, // 35: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
+	4,  // 36: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
+	5,  // 37: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
+	5,  // 38: mews.v1.Change.Put.content:type_name -> mews.v1.Content
+	0,  // 39: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
+	0,  // 40: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
+	7,  // 41: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
+	9,  // 42: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
+	11, // 43: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
+	14, // 44: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
+	17, // 45: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
+	19, // 46: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
+	21, // 47: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
+	28, // 48: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
+	30, // 49: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
+	33, // 50: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
+	35, // 51: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
+	38, // 52: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
+	41, // 53: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
+	8,  // 54: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
+	10, // 55: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
+	12, // 56: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
+	15, // 57: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
+	18, // 58: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
+	20, // 59: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
+	22, // 60: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
+	29, // 61: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
+	31, // 62: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
+	34, // 63: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
+	37, // 64: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
+	39, // 65: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
+	42, // 66: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
+	54, // [54:67] is the sub-list for method output_type
+	41, // [41:54] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_api_mews_proto_init() }
@@ -3315,7 +3667,7 @@ func file_api_mews_proto_init() {
 	if File_api_mews_proto != nil {
 		return
 	}
-	file_api_mews_proto_msgTypes[16].OneofWrappers = []any{
+	file_api_mews_proto_msgTypes[20].OneofWrappers = []any{
 		(*Change_Put_)(nil),
 		(*Change_Symlink_)(nil),
 		(*Change_Mkdir_)(nil),
@@ -3329,7 +3681,7 @@ func file_api_mews_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_mews_proto_rawDesc), len(file_api_mews_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   44,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,7 @@ const (
 	Mews_Begin_FullMethodName      = "/mews.v1.Mews/Begin"
 	Mews_Read_FullMethodName       = "/mews.v1.Mews/Read"
 	Mews_List_FullMethodName       = "/mews.v1.Mews/List"
+	Mews_Search_FullMethodName     = "/mews.v1.Mews/Search"
 	Mews_PutChunk_FullMethodName   = "/mews.v1.Mews/PutChunk"
 	Mews_KeepChunks_FullMethodName = "/mews.v1.Mews/KeepChunks"
 	Mews_GetChunk_FullMethodName   = "/mews.v1.Mews/GetChunk"
@@ -53,6 +54,8 @@ type MewsClient interface {
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
 	// List returns one page of a directory or a subtree.
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
+	// Search returns one page of a grep or a glob.
+	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
 	// PutChunk makes a piece of a large file durable, ahead of the commit that names it.
 	PutChunk(ctx context.Context, in *PutChunkRequest, opts ...grpc.CallOption) (*PutChunkResponse, error)
 	// KeepChunks says which chunks need uploading, and keeps the others as if just uploaded.
@@ -106,6 +109,16 @@ func (c *mewsClient) List(ctx context.Context, in *ListRequest, opts ...grpc.Cal
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListResponse)
 	err := c.cc.Invoke(ctx, Mews_List_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *mewsClient) Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SearchResponse)
+	err := c.cc.Invoke(ctx, Mews_Search_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -215,6 +228,8 @@ type MewsServer interface {
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	// List returns one page of a directory or a subtree.
 	List(context.Context, *ListRequest) (*ListResponse, error)
+	// Search returns one page of a grep or a glob.
+	Search(context.Context, *SearchRequest) (*SearchResponse, error)
 	// PutChunk makes a piece of a large file durable, ahead of the commit that names it.
 	PutChunk(context.Context, *PutChunkRequest) (*PutChunkResponse, error)
 	// KeepChunks says which chunks need uploading, and keeps the others as if just uploaded.
@@ -251,6 +266,9 @@ func (UnimplementedMewsServer) Read(context.Context, *ReadRequest) (*ReadRespons
 }
 func (UnimplementedMewsServer) List(context.Context, *ListRequest) (*ListResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
+}
+func (UnimplementedMewsServer) Search(context.Context, *SearchRequest) (*SearchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Search not implemented")
 }
 func (UnimplementedMewsServer) PutChunk(context.Context, *PutChunkRequest) (*PutChunkResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PutChunk not implemented")
@@ -349,6 +367,24 @@ func _Mews_List_Handler(srv interface{}, ctx context.Context, dec func(interface
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(MewsServer).List(ctx, req.(*ListRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Mews_Search_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SearchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MewsServer).Search(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Mews_Search_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MewsServer).Search(ctx, req.(*SearchRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -522,6 +558,10 @@ var Mews_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "List",
 			Handler:    _Mews_List_Handler,
+		},
+		{
+			MethodName: "Search",
+			Handler:    _Mews_Search_Handler,
 		},
 		{
 			MethodName: "PutChunk",

@@ -90,7 +90,7 @@ func (d *disputes) rename(found []workspace.Conflict) []workspace.Conflict {
 
 // overChange reports whether c is with changes at or under its Via, and not with something that was seen.
 func overChange(c workspace.Conflict) bool {
-	return c.Why != workspace.Read && c.Why != workspace.Absent && c.Why != workspace.Listed && c.Why != workspace.Walked
+	return !overRead(c) && c.Why != workspace.Listed && c.Why != workspace.Walked && c.Why != workspace.Searched
 }
 
 func overRead(c workspace.Conflict) bool { return c.Why == workspace.Read || c.Why == workspace.Absent }
@@ -115,6 +115,8 @@ func (d *draft) reread(o observation) {
 
 func (d *draft) answers(o observation, c workspace.Conflict) bool {
 	switch {
+	case c.Why == workspace.Searched || o.how == api.Observation_SEARCH:
+		return o.path == c.Via && o.query.encode().Words() == c.Search
 	case overChange(c) && len(d.entangled(c)) > 0:
 		return false
 	case o.path == c.Path:
@@ -217,7 +219,7 @@ func (d *draft) undoAt(p workspace.Path) (e edit) {
 		}
 	}
 	// What was only seen may since have been written over.
-	if at := d.find(p); len(d.open[p]) > 0 && (!at.shows || at.source != p) {
+	if at := d.find(p); slices.ContainsFunc(d.open[p], func(c workspace.Conflict) bool { return c.Why != workspace.Searched }) && (!at.shows || at.source != p) {
 		cover := p
 		for d.get(cover) == nil || d.get(cover).shared {
 			cover = cover.Parent()

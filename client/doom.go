@@ -99,8 +99,8 @@ func (e *ear) close() {
 
 // listen turns suspicions into checks.
 func (t *Txn) listen(e *ear) {
-	// A false alarm is rare, but a hot file could raise many.
-	const between, journalPoll = 250 * time.Millisecond, 200 * time.Millisecond
+	// A false alarm is rare, but a wide search raises many, and is dear to check.
+	const between, longest, journalPoll = 250 * time.Millisecond, 10 * time.Second, 200 * time.Millisecond
 	defer t.client.listenFor(t)()
 	defer e.close()
 	var poll <-chan time.Time
@@ -116,6 +116,7 @@ func (t *Txn) listen(e *ear) {
 			continue
 		case <-e.suspicion:
 		}
+		began := time.Now()
 		conflicts, err := t.newConflicts(e.open)
 		if len(conflicts) > 0 {
 			e.conflicts = conflicts
@@ -125,7 +126,7 @@ func (t *Txn) listen(e *ear) {
 		if workspace.KindOf(err) == workspace.Unavailable || workspace.KindOf(err) == workspace.Overloaded {
 			e.suspect()
 		}
-		_ = sleep(e.open, between+rand.N(between))
+		_ = sleep(e.open, max(between, min(20*time.Since(began), longest))+rand.N(between))
 	}
 }
 

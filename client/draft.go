@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/kestrel-works/mews/api"
@@ -30,12 +31,13 @@ type draft struct {
 
 // An observation is something in the snapshot that the caller may have acted on.
 type observation struct {
-	path workspace.Path
-	how  api.Observation_How
+	path  workspace.Path
+	how   api.Observation_How
+	query Query // if how is SEARCH
 }
 
 func (o observation) encode() *api.Observation {
-	return &api.Observation{Path: api.Escape(o.path), How: o.how}
+	return &api.Observation{Path: api.Escape(o.path), How: o.how, Query: o.query.encode()}
 }
 
 // An edit is one step of a draft, taken whole or not at all.
@@ -76,8 +78,8 @@ func (d *draft) apply(e edit) {
 		}
 	}
 	for _, p := range e.unread {
-		for how := range api.Observation_How_name {
-			delete(d.reads, observation{p, api.Observation_How(how)})
+		if delete(d.reads, observation{path: p}); len(e.lift) > 0 { // only a dispute is over more than a plain read
+			maps.DeleteFunc(d.reads, func(o observation, _ bool) bool { return o.path == p && o.how != api.Observation_SEARCH })
 		}
 	}
 	for _, p := range e.drop {
@@ -124,7 +126,7 @@ func (d *draft) encode() ([]*api.Observation, []*api.Change, error) {
 		reads = append(reads, o.encode())
 	}
 	slices.SortFunc(reads, func(a, b *api.Observation) int {
-		return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.How, b.How))
+		return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.How, b.How), cmp.Compare(a.Query.Words(), b.Query.Words()))
 	})
 	changes := make([]*api.Change, 0, d.len())
 	for c := range d.under(workspace.Root) {

@@ -13,7 +13,7 @@ import (
 // The fuzzer cannot guess checksums, so it gives one payload to be framed, and raw bytes to follow.
 func FuzzJournal(f *testing.F) {
 	payload, err := encodeEdit(edit{
-		reads: []observation{{"a", api.Observation_LIST}}, at: 1, drop: []workspace.Path{"caf\xe9"},
+		reads: []observation{{path: "a", how: api.Observation_LIST}}, at: 1, drop: []workspace.Path{"caf\xe9"},
 		set: []*Change{
 			{Path: "a/f", Op: Put, Kind: workspace.File, Content: &api.Content{Data: []byte("x")}},
 			{Path: "b", Op: Move, Kind: workspace.Dir, From: "c"},

@@ -213,7 +213,7 @@ func (l *lister) observeItems(dir workspace.Path, at place, page *api.ListRespon
 		}
 		items = append(items, item{p, it.Entry, it.Content})
 		if l.detail != api.ListRequest_NAMES && kindOf(it.Entry) != workspace.Dir {
-			reads = append(reads, observation{source, api.Observation_READ})
+			reads = append(reads, observation{path: source, how: api.Observation_READ})
 		}
 	}
 	return items, l.txn.observe(reads...)
@@ -221,7 +221,7 @@ func (l *lister) observeItems(dir workspace.Path, at place, page *api.ListRespon
 
 // observeDir records the listing; or, if there is no directory to list, just what is there. It needs the lock.
 func (l *lister) observeDir(at place, kind workspace.Kind) error {
-	seen, refusal := observation{at.source, api.Observation_READ}, error(nil)
+	seen, refusal := observation{path: at.source, how: api.Observation_READ}, error(nil)
 	switch {
 	case kind == workspace.None && at.staged == nil:
 		refusal = errNotExist

@@ -172,7 +172,7 @@ func (pl *plan) checkEmpty(dir workspace.Path) error {
 		return &need{path: at.source, names: true}
 	}
 	if slices.ContainsFunc(names, func(name string) bool { return !pl.staged.hides(dir, dir.Join(name)) }) {
-		pl.saw = append(pl.saw, observation{at.source, api.Observation_LIST})
+		pl.saw = append(pl.saw, observation{path: at.source, how: api.Observation_LIST})
 		return errNotEmpty
 	}
 	return nil
@@ -249,7 +249,7 @@ func (pl *plan) vacate(p workspace.Path, kind workspace.Kind) *Change {
 	}
 	// Making the name relied on its parent, and a Remove no longer tells the server so.
 	if parent := pl.staged.find(p.Parent()); gone.Was == workspace.None && parent.staged == nil && parent.source != workspace.Root {
-		pl.edit.reads = append(pl.edit.reads, observation{parent.source, api.Observation_READ})
+		pl.edit.reads = append(pl.edit.reads, observation{path: parent.source, how: api.Observation_READ})
 	}
 	return gone
 }
@@ -278,7 +278,7 @@ func (pl *plan) look(p workspace.Path) (shape, error) {
 	case at.staged != nil && !at.staged.onlySwaps():
 		return shape{at.staged.Kind, at.staged.Executable || s.executable}, nil
 	case at.shows && at.source != workspace.Root:
-		pl.saw = append(pl.saw, observation{at.source, api.Observation_READ})
+		pl.saw = append(pl.saw, observation{path: at.source, how: api.Observation_READ})
 	}
 	return s, nil
 }

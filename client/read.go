@@ -218,7 +218,7 @@ func (t *Txn) readSnapshot(p workspace.Path, withContent bool) (item, error) {
 			return nil // it never changes
 		}
 		t.facts.learn(p, resp.Entry)
-		return t.observe(observation{p, api.Observation_READ})
+		return t.observe(observation{path: p, how: api.Observation_READ})
 	})
 	if err == nil && kindOf(resp.Entry) == workspace.None {
 		err = errNotExist

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/workspace"
@@ -68,7 +70,20 @@ func (t *Txn) successor() (*Txn, error) {
 	if landed {
 		return nil, workspace.Errorf(workspace.Invalid, "transaction %s has committed, so there is nothing to do again", t.id)
 	}
+	if err := sleep(t.ctx, backOff(task.Attempt, time.Since(t.began))); err != nil {
+		return nil, err
+	}
 	return t.client.begin(t.ctx, task)
+}
+
+// backOff parts a crowd of quick tries at one file. Only one lands in each round,
+// so if all came straight back, the rounds would grow longer and the crowd larger.
+func backOff(attempt int, lasted time.Duration) time.Duration {
+	const quick, longest = time.Second, 2 * time.Second
+	if lasted > quick {
+		return 0
+	}
+	return rand.N(min(max(lasted, time.Millisecond)<<min(max(attempt-1, 0), 12), longest))
 }
 
 // handOver starts next with an edit, and only then ends t. It needs t's lock.

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -121,6 +122,16 @@ func perform(tx *client.Txn, step string) (string, error) {
 		return "committed", err
 	case "put":
 		return "", tx.WriteFile(name, []byte(arg), 0o644)
+	case "grep", "grep-n":
+		var found []string
+		err := tx.Grep(arg, client.Query{Pattern: name, LineNumbers: verb == "grep-n"}, func(m client.Match) error {
+			found = append(found, fmt.Sprintf("%s:%.0d:%s", m.Path, m.Line, m.Text))
+			return nil
+		})
+		slices.Sort(found)
+		return cmp.Or(strings.Join(found, " "), "nothing"), err
+	case "lines":
+		return "", tx.WriteFile(name, []byte(strings.ReplaceAll(arg, ",", "\n")), 0o644)
 	case "append":
 		return "", tx.Append(name, []byte(arg))
 	case "swap":
@@ -177,6 +188,10 @@ func look(tx *client.Txn, verb, name string) (string, error) {
 		err := tx.Walk(name, show)
 		slices.Sort(names)
 		return strings.Join(names, " "), err
+	case "glob":
+		err := tx.Glob(name, show)
+		slices.Sort(names)
+		return cmp.Or(strings.Join(names, " "), "nothing"), err
 	case "scan":
 		return scan(tx, name)
 	}

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -26,10 +25,6 @@ func (c *Client) Transact(ctx context.Context, fn func(ctx context.Context, tx *
 	for attempt := 1; err == nil; attempt++ {
 		if err = tx.attempt(fn); !worthRedoing(err) || attempt == maxAttempts {
 			break
-		}
-		// The pause parts rivals that would otherwise keep meeting.
-		if stop := sleep(ctx, jitter(time.Millisecond<<min(attempt, 7))); stop != nil {
-			return causedError{err, stop}
 		}
 		tx, err = tx.Restart()
 	}

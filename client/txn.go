@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/workspace"
@@ -25,6 +26,7 @@ type Txn struct {
 	client *Client
 	ctx    context.Context
 	id     workspace.TxnID
+	began  time.Time    // if it did in this process
 	home   atomic.Int32 // the node that last answered, and so has caught up with the snapshot
 
 	mu      sync.Mutex // never held across a request
@@ -68,7 +70,7 @@ func (c *Client) begin(ctx context.Context, task task) (*Txn, error) {
 	}
 	t := c.newTxn(ctx, id, workspace.Timestamp(resp.Snapshot), home)
 	task.Age, task.Attempt = cmp.Or(task.Age, id.Birth()), task.Attempt+1
-	t.draft.task = task
+	t.draft.task, t.began = task, time.Now()
 	return t, nil
 }
 
@@ -178,7 +180,7 @@ func (t *Txn) apply(e edit) {
 	}
 	if e.advance != 0 {
 		// Only what was read is known to hold there too.
-		t.facts = t.facts.only(func(p workspace.Path) bool { return t.draft.reads[observation{p, api.Observation_READ}] })
+		t.facts = t.facts.only(func(p workspace.Path) bool { return t.draft.reads[observation{path: p, how: api.Observation_READ}] })
 	}
 }
 

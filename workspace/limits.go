@@ -20,8 +20,10 @@ const (
 	MaxSwapFileBytes = 16 << 20
 
 	// MaxChanges counts every entry that a commit makes, writes, removes or moves.
-	MaxChanges = 100_000
-	MaxReads   = 1_000_000
+	MaxChanges      = 100_000
+	MaxReads        = 1_000_000
+	MaxSearches     = 1000
+	MaxPatternBytes = 8 << 10
 
 	MaxMessageBytes = 64 << 10
 	// MaxRequestBytes bounds one encoded request. The SDK stays under it by moving content to chunks.

@@ -84,6 +84,7 @@ const (
 	TookTree Dependency = "took-tree" // removed or renamed this directory: any change under it
 	Appended Dependency = "appended"  // its removal or replacement
 	Swapped  Dependency = "swapped"   // a change that leaves the old text there other than exactly once
+	Searched Dependency = "searched"  // a change to the result
 )
 
 // An Effect is what a commit did to a path.
@@ -106,13 +107,15 @@ type Conflict struct {
 	At     Timestamp  `json:"at"`
 	Why    Dependency `json:"why"` // what the transaction had done...
 	Via    Path       `json:"via"` // ...and to which path: Path itself, or a directory above it
+	// Search is the query, in words, if Why is Searched.
+	Search string `json:"search,omitempty"`
 	// Advice is set if doing the same work again is likely to meet the same conflict.
 	Advice string `json:"advice,omitempty"`
 }
 
 // Compare orders conflicts by path, and then by the dependency that they broke.
 func (c Conflict) Compare(d Conflict) int {
-	return cmp.Or(cmp.Compare(c.Path, d.Path), cmp.Compare(c.Why, d.Why), cmp.Compare(c.Via, d.Via))
+	return cmp.Or(cmp.Compare(c.Path, d.Path), cmp.Compare(c.Why, d.Why), cmp.Compare(c.Via, d.Via), cmp.Compare(c.Search, d.Search))
 }
 
 func (c Conflict) String() string {
@@ -128,6 +131,8 @@ func (c Conflict) String() string {
 		did = "made a new name in it"
 	case TookTree:
 		did = "removed or renamed " + via
+	case Searched:
+		did = "searched " + c.Via.String() + " for " + c.Search
 	case Appended:
 		did = "appended to it"
 	case Swapped:

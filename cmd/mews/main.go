@@ -40,7 +40,7 @@ Exit codes: 0 done, 1 error, 2 usage, 75 conflict, 76 outcome unknown.`,
 	}
 	a.addFlags(root.PersistentFlags())
 
-	addGroup(root, "Files", catCommand(a), statCommand(a), lsCommand(a), putCommand(a), rmCommand(a), mvCommand(a), mkdirCommand(a),
+	addGroup(root, "Files", catCommand(a), statCommand(a), lsCommand(a), grepCommand(a), globCommand(a), putCommand(a), rmCommand(a), mvCommand(a), mkdirCommand(a),
 		importCommand(a), exportCommand(a))
 	addGroup(root, "Files that many change", peekCommand(a), appendCommand(a), swapCommand(a), watchCommand(a), hotCommand(a))
 	addGroup(root, "Transactions", beginCommand(a), diffCommand(a), checkCommand(a), advanceCommand(a), commitCommand(a),

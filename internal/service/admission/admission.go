@@ -57,6 +57,8 @@ func (c *Control) Admit(ctx context.Context, request any) (done func(), err erro
 		}
 	case *api.GetChunkRequest:
 		t.weight = 8
+	case *api.SearchRequest:
+		g, t = c.bulk, bulkTicket(32)
 	case *api.CheckRequest:
 		g, t = c.forWork(r.SizeVT(), len(r.Reads), r.Changes)
 	case *api.CommitRequest:

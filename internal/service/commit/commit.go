@@ -207,7 +207,7 @@ func (j *job) touchChunks(ctx context.Context) error {
 // validateEarly does a long validation while no intents are holding anyone up.
 func (j *job) validateEarly(ctx context.Context) error {
 	const long = 2000
-	if len(j.unchecked) < long {
+	if len(j.unchecked) < long && j.searches == 0 {
 		return nil
 	}
 	now, conflicts, err := j.validateNow(ctx, j.unchecked, nil)
@@ -220,7 +220,7 @@ func (j *job) validateEarly(ctx context.Context) error {
 func (j *job) heldUntil(ts workspace.Timestamp) {
 	moved := make([]*statepb.Guard, len(j.unchecked))
 	for i, g := range j.unchecked {
-		moved[i] = &statepb.Guard{Path: g.Path, Why: g.Why, Below: g.Below, Since: uint64(ts), Patches: g.Patches, BlameSince: g.BlameSince}
+		moved[i] = &statepb.Guard{Path: g.Path, Why: g.Why, Below: g.Below, Since: uint64(ts), Patches: g.Patches, BlameSince: g.BlameSince, Query: g.Query}
 	}
 	j.unchecked = moved
 }

@@ -20,9 +20,10 @@ type Txn struct {
 	// age is when its task began, and birth when it did, if that is known.
 	age, birth workspace.Timestamp
 
-	reads   []*statepb.Guard
-	changes map[workspace.Path]*change
-	sources map[workspace.Path]bool // of moves
+	reads    []*statepb.Guard
+	searches int
+	changes  map[workspace.Path]*change
+	sources  map[workspace.Path]bool // of moves
 }
 
 // A change is what one path is to become.
@@ -114,9 +115,12 @@ func (t *Txn) addRead(o *api.Observation, snapshot workspace.Timestamp) error {
 	if err != nil {
 		return err
 	}
+	if o.GetHow() == api.Observation_SEARCH {
+		return t.addSearch(p, at, o.Query)
+	}
 	why, ok := dependencyOf[o.GetHow()]
 	if !ok {
-		return workspace.Errorf(workspace.Invalid, "how must be READ, LIST or WALK").At(p)
+		return workspace.Errorf(workspace.Invalid, "how must be READ, LIST, WALK or SEARCH").At(p)
 	}
 	if p != workspace.Root {
 		t.reads = append(t.reads, guard(p, why, at, false))
@@ -124,6 +128,21 @@ func (t *Txn) addRead(o *api.Observation, snapshot workspace.Timestamp) error {
 	if why != workspace.Read {
 		t.reads = append(t.reads, guard(p, why, at, true))
 	}
+	return nil
+}
+
+func (t *Txn) addSearch(p workspace.Path, at workspace.Timestamp, q *api.Query) error {
+	if t.searches++; t.searches > workspace.MaxSearches {
+		return workspace.Errorf(workspace.TooLarge, "the commit is over the limit of %d different searches; split the work", workspace.MaxSearches)
+	}
+	if _, err := q.Compile(); err != nil {
+		return err
+	}
+	own, below := guard(p, workspace.Searched, at, false), guard(p, workspace.Searched, at, true)
+	if own.Query, below.Query = q, q; p != workspace.Root && q.Pattern != "" { // a glob finds only what is under its path
+		t.reads = append(t.reads, own)
+	}
+	t.reads = append(t.reads, below)
 	return nil
 }
 

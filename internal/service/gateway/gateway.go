@@ -77,11 +77,10 @@ func (g *Gateway) List(ctx context.Context, r *api.ListRequest) (*api.ListRespon
 	if r.Recursive {
 		span = keys.Subtree(p)
 	}
-	if after := keys.Key(r.After); after != "" {
-		if !span.Contains(after) || !after.IsBoundary() {
-			return nil, workspace.Errorf(workspace.Invalid, "after must be the next of this listing's previous page").At(p)
+	if len(r.After) > 0 {
+		if span, err = resume(span, r.After, p); err != nil {
+			return nil, err
 		}
-		span.Start = after
 	}
 	scan := &peerpb.Scan{At: r.Snapshot, Detail: r.Detail, Limit: min(cmp.Or(r.Limit, longestPage), longestPage)}
 	response := new(api.ListResponse)

@@ -82,6 +82,8 @@ func concernsOfRead(o *api.Observation, since workspace.Timestamp) []concern {
 	switch o.GetHow() {
 	case api.Observation_LIST:
 		return []concern{own, {topic: children.of(p), since: since, reservable: true}}
+	case api.Observation_SEARCH:
+		return []concern{{topic: entry.of(p), since: since}, {topic: allBelow.of(p), since: since}}
 	case api.Observation_WALK:
 		return []concern{own, {topic: namesBelow.of(p), since: since}}
 	}

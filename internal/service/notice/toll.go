@@ -64,7 +64,7 @@ func (h *Hub) loss(l *peerpb.Loss) []*api.Conflict {
 	blamed := map[workspace.Path]workspace.Dependency{}
 	for i, c := range conflicts {
 		blamed[c.Via] = c.Why
-		if t := topicOf(c.Via, c.Why); h.heat.hot(t) && c.Why != workspace.Swapped && c.Why != workspace.Appended {
+		if t := topicOf(c.Via, c.Why); h.heat.hot(t) && c.Why != workspace.Searched && c.Why != workspace.Swapped && c.Why != workspace.Appended {
 			conflicts[i].Advice = advice(c.Why, true)
 		}
 	}
@@ -117,6 +117,8 @@ func advice(why workspace.Dependency, hot bool) string {
 		return "writers wait here for a long task that has read it; let that task read it later, or peek"
 	case why == workspace.Swapped:
 		return "agents race for the same text; peek just before the swap, and commit a claim by itself"
+	case why == workspace.Searched:
+		return "what agents search for here keeps changing; use a narrower pattern or directory, and leave out line numbers"
 	case why == workspace.Walked:
 		return "a walk cannot be reserved, and minds every name below; walk a smaller directory, or list only those needed"
 	case why == workspace.TookTree:

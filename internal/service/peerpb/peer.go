@@ -4,7 +4,7 @@ package peerpb
 // Sheddable reports whether r is a read, which an overloaded node refuses before anything else.
 func (r *Request) Sheddable() bool {
 	switch r.Op.(type) {
-	case *Request_Get, *Request_Scan, *Request_GetChunk, *Request_Chronicle, *Request_Recall:
+	case *Request_Get, *Request_Scan, *Request_GetChunk, *Request_Chronicle, *Request_Recall, *Request_Search:
 		return true
 	}
 	return false

@@ -41,6 +41,7 @@ type Request struct {
 	//	*Request_Census
 	//	*Request_Chronicle
 	//	*Request_Recall
+	//	*Request_Search
 	//	*Request_Command
 	//	*Request_Timestamps
 	//	*Request_Split
@@ -177,6 +178,15 @@ func (x *Request) GetRecall() *Recall {
 	return nil
 }
 
+func (x *Request) GetSearch() *Search {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Search); ok {
+			return x.Search
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetCommand() *statepb.Command {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Command); ok {
@@ -286,6 +296,10 @@ type Request_Recall struct {
 	Recall *Recall `protobuf:"bytes,18,opt,name=recall,proto3,oneof"`
 }
 
+type Request_Search struct {
+	Search *Search `protobuf:"bytes,19,opt,name=search,proto3,oneof"`
+}
+
 type Request_Command struct {
 	// Only the leader serves these.
 	Command *statepb.Command `protobuf:"bytes,8,opt,name=command,proto3,oneof"`
@@ -335,6 +349,8 @@ func (*Request_Census) isRequest_Op() {}
 func (*Request_Chronicle) isRequest_Op() {}
 
 func (*Request_Recall) isRequest_Op() {}
+
+func (*Request_Search) isRequest_Op() {}
 
 func (*Request_Command) isRequest_Op() {}
 
@@ -474,6 +490,59 @@ func (x *Scan) GetLimit() uint32 {
 	return 0
 }
 
+// Search starts from the start of the span.
+type Search struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            uint64                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Query         *api.Query             `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Search) Reset() {
+	*x = Search{}
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Search) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Search) ProtoMessage() {}
+
+func (x *Search) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Search.ProtoReflect.Descriptor instead.
+func (*Search) Descriptor() ([]byte, []int) {
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Search) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Search) GetQuery() *api.Query {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
 type Validate struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Until  uint64                 `protobuf:"varint,1,opt,name=until,proto3" json:"until,omitempty"`
@@ -486,7 +555,7 @@ type Validate struct {
 
 func (x *Validate) Reset() {
 	*x = Validate{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +567,7 @@ func (x *Validate) String() string {
 func (*Validate) ProtoMessage() {}
 
 func (x *Validate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +580,7 @@ func (x *Validate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validate.ProtoReflect.Descriptor instead.
 func (*Validate) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Validate) GetUntil() uint64 {
@@ -550,7 +619,7 @@ type Chronicle struct {
 
 func (x *Chronicle) Reset() {
 	*x = Chronicle{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +631,7 @@ func (x *Chronicle) String() string {
 func (*Chronicle) ProtoMessage() {}
 
 func (x *Chronicle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +644,7 @@ func (x *Chronicle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chronicle.ProtoReflect.Descriptor instead.
 func (*Chronicle) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Chronicle) GetAfter() uint64 {
@@ -616,7 +685,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +697,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +710,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Recall) GetTxns() [][]byte {
@@ -662,7 +731,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +743,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +756,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Census) GetBelow() uint64 {
@@ -706,7 +775,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +787,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +800,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 // Move puts the shard's voters on these nodes, and its leader on the first.
@@ -744,7 +813,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +825,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +838,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Move) GetNodes() []uint32 {
@@ -792,7 +861,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +873,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +886,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Exchange) GetLandings() []*Landing {
@@ -854,7 +923,7 @@ type Landing struct {
 
 func (x *Landing) Reset() {
 	*x = Landing{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +935,7 @@ func (x *Landing) String() string {
 func (*Landing) ProtoMessage() {}
 
 func (x *Landing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +948,7 @@ func (x *Landing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Landing.ProtoReflect.Descriptor instead.
 func (*Landing) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Landing) GetAt() uint64 {
@@ -913,7 +982,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +994,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1007,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cursor) GetHub() uint64 {
@@ -971,7 +1040,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1052,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1065,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hold) GetTxn() []byte {
@@ -1055,7 +1124,7 @@ type Bulletin struct {
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1136,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1149,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Bulletin) GetLandings() []*Landing {
@@ -1125,7 +1194,7 @@ type Yield struct {
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1206,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1219,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Yield) GetTxn() []byte {
@@ -1193,7 +1262,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1274,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1287,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Loss) GetTxn() []byte {
@@ -1273,14 +1342,16 @@ type Response struct {
 	// For Chronicle: the commits, without their messages, which are complete up to timestamp.
 	Commits []*api.Commit `protobuf:"bytes,18,rep,name=commits,proto3" json:"commits,omitempty"`
 	// For Recall, one for each.
-	Outcomes      []*statepb.Outcome `protobuf:"bytes,19,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Outcomes []*statepb.Outcome `protobuf:"bytes,19,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// For Search, with next.
+	Matches       []*api.Match `protobuf:"bytes,20,rep,name=matches,proto3" json:"matches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1363,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1376,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Response) GetRedirect() *Redirect {
@@ -1441,6 +1512,13 @@ func (x *Response) GetOutcomes() []*statepb.Outcome {
 	return nil
 }
 
+func (x *Response) GetMatches() []*api.Match {
+	if x != nil {
+		return x.Matches
+	}
+	return nil
+}
+
 type Redirect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node's replicas that own any of the span.
@@ -1452,7 +1530,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1542,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1555,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Redirect) GetShards() []*statepb.Descriptor {
@@ -1502,7 +1580,7 @@ type Done struct {
 
 func (x *Done) Reset() {
 	*x = Done{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1592,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1605,7 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 type Founding struct {
@@ -1541,7 +1619,7 @@ type Founding struct {
 
 func (x *Founding) Reset() {
 	*x = Founding{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1631,7 @@ func (x *Founding) String() string {
 func (*Founding) ProtoMessage() {}
 
 func (x *Founding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1644,7 @@ func (x *Founding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founding.ProtoReflect.Descriptor instead.
 func (*Founding) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Founding) GetCluster() uint64 {
@@ -1599,7 +1677,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1689,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1702,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *JoinRequest) GetMember() *statepb.Member {
@@ -1647,7 +1725,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1737,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1750,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Identity) GetCluster() uint64 {
@@ -1714,7 +1792,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1804,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1817,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DescribeRequest) GetCluster() uint64 {
@@ -1802,7 +1880,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1892,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1905,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Description) GetMap() *statepb.Map {
@@ -1873,7 +1951,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1963,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1976,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaStatus) GetShard() *statepb.Descriptor {
@@ -1968,7 +2046,7 @@ var File_internal_service_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\"internal/state/statepb/state.proto\"\xec\x05\n" +
+	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\"internal/state/statepb/state.proto\"\x99\x06\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\"\n" +
@@ -1979,7 +2057,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\tmap_since\x18\a \x01(\x04H\x00R\bmapSince\x12+\n" +
 	"\x06census\x18\f \x01(\v2\x11.mews.peer.CensusH\x00R\x06census\x124\n" +
 	"\tchronicle\x18\x11 \x01(\v2\x14.mews.peer.ChronicleH\x00R\tchronicle\x12+\n" +
-	"\x06recall\x18\x12 \x01(\v2\x11.mews.peer.RecallH\x00R\x06recall\x12/\n" +
+	"\x06recall\x18\x12 \x01(\v2\x11.mews.peer.RecallH\x00R\x06recall\x12+\n" +
+	"\x06search\x18\x13 \x01(\v2\x11.mews.peer.SearchH\x00R\x06search\x12/\n" +
 	"\acommand\x18\b \x01(\v2\x13.mews.state.CommandH\x00R\acommand\x12 \n" +
 	"\n" +
 	"timestamps\x18\t \x01(\rH\x00R\n" +
@@ -1999,7 +2078,10 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x04Scan\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x123\n" +
 	"\x06detail\x18\x02 \x01(\x0e2\x1b.mews.v1.ListRequest.DetailR\x06detail\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"z\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\">\n" +
+	"\x06Search\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x04R\x02at\x12$\n" +
+	"\x05query\x18\x02 \x01(\v2\x0e.mews.v1.QueryR\x05query\"z\n" +
 	"\bValidate\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x04R\x05until\x12)\n" +
 	"\x06guards\x18\x02 \x03(\v2\x11.mews.state.GuardR\x06guards\x12-\n" +
@@ -2052,7 +2134,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x04Loss\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x17\n" +
 	"\aopen_ms\x18\x02 \x01(\x04R\x06openMs\x12/\n" +
-	"\tconflicts\x18\x03 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\xad\x05\n" +
+	"\tconflicts\x18\x03 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\xd7\x05\n" +
 	"\bResponse\x12/\n" +
 	"\bredirect\x18\x01 \x01(\v2\x13.mews.peer.RedirectR\bredirect\x120\n" +
 	"\x05items\x18\x02 \x03(\v2\x1a.mews.v1.ListResponse.ItemR\x05items\x12\x12\n" +
@@ -2073,7 +2155,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x04held\x18\x10 \x01(\fR\x04held\x12&\n" +
 	"\x03hot\x18\x11 \x01(\v2\x14.mews.v1.HotResponseR\x03hot\x12)\n" +
 	"\acommits\x18\x12 \x03(\v2\x0f.mews.v1.CommitR\acommits\x12/\n" +
-	"\boutcomes\x18\x13 \x03(\v2\x13.mews.state.OutcomeR\boutcomes\"R\n" +
+	"\boutcomes\x18\x13 \x03(\v2\x13.mews.state.OutcomeR\boutcomes\x12(\n" +
+	"\amatches\x18\x14 \x03(\v2\x0e.mews.v1.MatchR\amatches\"R\n" +
 	"\bRedirect\x12.\n" +
 	"\x06shards\x18\x01 \x03(\v2\x16.mews.state.DescriptorR\x06shards\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\"\x06\n" +
@@ -2131,113 +2214,119 @@ func file_internal_service_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_service_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_service_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_service_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*Request)(nil),               // 0: mews.peer.Request
 	(*Get)(nil),                   // 1: mews.peer.Get
 	(*Scan)(nil),                  // 2: mews.peer.Scan
-	(*Validate)(nil),              // 3: mews.peer.Validate
-	(*Chronicle)(nil),             // 4: mews.peer.Chronicle
-	(*Recall)(nil),                // 5: mews.peer.Recall
-	(*Census)(nil),                // 6: mews.peer.Census
-	(*Split)(nil),                 // 7: mews.peer.Split
-	(*Move)(nil),                  // 8: mews.peer.Move
-	(*Exchange)(nil),              // 9: mews.peer.Exchange
-	(*Landing)(nil),               // 10: mews.peer.Landing
-	(*Cursor)(nil),                // 11: mews.peer.Cursor
-	(*Hold)(nil),                  // 12: mews.peer.Hold
-	(*Bulletin)(nil),              // 13: mews.peer.Bulletin
-	(*Yield)(nil),                 // 14: mews.peer.Yield
-	(*Loss)(nil),                  // 15: mews.peer.Loss
-	(*Response)(nil),              // 16: mews.peer.Response
-	(*Redirect)(nil),              // 17: mews.peer.Redirect
-	(*Done)(nil),                  // 18: mews.peer.Done
-	(*Founding)(nil),              // 19: mews.peer.Founding
-	(*JoinRequest)(nil),           // 20: mews.peer.JoinRequest
-	(*Identity)(nil),              // 21: mews.peer.Identity
-	(*DescribeRequest)(nil),       // 22: mews.peer.DescribeRequest
-	(*Description)(nil),           // 23: mews.peer.Description
-	(*ReplicaStatus)(nil),         // 24: mews.peer.ReplicaStatus
-	nil,                           // 25: mews.peer.Landing.PatchesEntry
-	(*statepb.Span)(nil),          // 26: mews.state.Span
-	(*statepb.Command)(nil),       // 27: mews.state.Command
-	(*api.HotRequest)(nil),        // 28: mews.v1.HotRequest
-	(api.ListRequest_Detail)(0),   // 29: mews.v1.ListRequest.Detail
-	(*statepb.Guard)(nil),         // 30: mews.state.Guard
-	(*statepb.Attempt)(nil),       // 31: mews.state.Attempt
-	(*api.Conflict)(nil),          // 32: mews.v1.Conflict
-	(*api.ListResponse_Item)(nil), // 33: mews.v1.ListResponse.Item
-	(*statepb.Map)(nil),           // 34: mews.state.Map
-	(*statepb.Result)(nil),        // 35: mews.state.Result
-	(*api.Error)(nil),             // 36: mews.v1.Error
-	(*api.HotResponse)(nil),       // 37: mews.v1.HotResponse
-	(*api.Commit)(nil),            // 38: mews.v1.Commit
-	(*statepb.Outcome)(nil),       // 39: mews.state.Outcome
-	(*statepb.Descriptor)(nil),    // 40: mews.state.Descriptor
-	(*statepb.Member)(nil),        // 41: mews.state.Member
-	(*api.NodeStatus)(nil),        // 42: mews.v1.NodeStatus
-	(*api.Patches)(nil),           // 43: mews.v1.Patches
+	(*Search)(nil),                // 3: mews.peer.Search
+	(*Validate)(nil),              // 4: mews.peer.Validate
+	(*Chronicle)(nil),             // 5: mews.peer.Chronicle
+	(*Recall)(nil),                // 6: mews.peer.Recall
+	(*Census)(nil),                // 7: mews.peer.Census
+	(*Split)(nil),                 // 8: mews.peer.Split
+	(*Move)(nil),                  // 9: mews.peer.Move
+	(*Exchange)(nil),              // 10: mews.peer.Exchange
+	(*Landing)(nil),               // 11: mews.peer.Landing
+	(*Cursor)(nil),                // 12: mews.peer.Cursor
+	(*Hold)(nil),                  // 13: mews.peer.Hold
+	(*Bulletin)(nil),              // 14: mews.peer.Bulletin
+	(*Yield)(nil),                 // 15: mews.peer.Yield
+	(*Loss)(nil),                  // 16: mews.peer.Loss
+	(*Response)(nil),              // 17: mews.peer.Response
+	(*Redirect)(nil),              // 18: mews.peer.Redirect
+	(*Done)(nil),                  // 19: mews.peer.Done
+	(*Founding)(nil),              // 20: mews.peer.Founding
+	(*JoinRequest)(nil),           // 21: mews.peer.JoinRequest
+	(*Identity)(nil),              // 22: mews.peer.Identity
+	(*DescribeRequest)(nil),       // 23: mews.peer.DescribeRequest
+	(*Description)(nil),           // 24: mews.peer.Description
+	(*ReplicaStatus)(nil),         // 25: mews.peer.ReplicaStatus
+	nil,                           // 26: mews.peer.Landing.PatchesEntry
+	(*statepb.Span)(nil),          // 27: mews.state.Span
+	(*statepb.Command)(nil),       // 28: mews.state.Command
+	(*api.HotRequest)(nil),        // 29: mews.v1.HotRequest
+	(api.ListRequest_Detail)(0),   // 30: mews.v1.ListRequest.Detail
+	(*api.Query)(nil),             // 31: mews.v1.Query
+	(*statepb.Guard)(nil),         // 32: mews.state.Guard
+	(*statepb.Attempt)(nil),       // 33: mews.state.Attempt
+	(*api.Conflict)(nil),          // 34: mews.v1.Conflict
+	(*api.ListResponse_Item)(nil), // 35: mews.v1.ListResponse.Item
+	(*statepb.Map)(nil),           // 36: mews.state.Map
+	(*statepb.Result)(nil),        // 37: mews.state.Result
+	(*api.Error)(nil),             // 38: mews.v1.Error
+	(*api.HotResponse)(nil),       // 39: mews.v1.HotResponse
+	(*api.Commit)(nil),            // 40: mews.v1.Commit
+	(*statepb.Outcome)(nil),       // 41: mews.state.Outcome
+	(*api.Match)(nil),             // 42: mews.v1.Match
+	(*statepb.Descriptor)(nil),    // 43: mews.state.Descriptor
+	(*statepb.Member)(nil),        // 44: mews.state.Member
+	(*api.NodeStatus)(nil),        // 45: mews.v1.NodeStatus
+	(*api.Patches)(nil),           // 46: mews.v1.Patches
 }
 var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
-	26, // 0: mews.peer.Request.span:type_name -> mews.state.Span
+	27, // 0: mews.peer.Request.span:type_name -> mews.state.Span
 	1,  // 1: mews.peer.Request.get:type_name -> mews.peer.Get
 	2,  // 2: mews.peer.Request.scan:type_name -> mews.peer.Scan
-	3,  // 3: mews.peer.Request.validate:type_name -> mews.peer.Validate
-	6,  // 4: mews.peer.Request.census:type_name -> mews.peer.Census
-	4,  // 5: mews.peer.Request.chronicle:type_name -> mews.peer.Chronicle
-	5,  // 6: mews.peer.Request.recall:type_name -> mews.peer.Recall
-	27, // 7: mews.peer.Request.command:type_name -> mews.state.Command
-	7,  // 8: mews.peer.Request.split:type_name -> mews.peer.Split
-	8,  // 9: mews.peer.Request.move:type_name -> mews.peer.Move
-	9,  // 10: mews.peer.Request.exchange:type_name -> mews.peer.Exchange
-	14, // 11: mews.peer.Request.yield:type_name -> mews.peer.Yield
-	15, // 12: mews.peer.Request.loss:type_name -> mews.peer.Loss
-	28, // 13: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
-	29, // 14: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
-	29, // 15: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
-	30, // 16: mews.peer.Validate.guards:type_name -> mews.state.Guard
-	31, // 17: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
-	10, // 18: mews.peer.Exchange.landings:type_name -> mews.peer.Landing
-	12, // 19: mews.peer.Exchange.holds:type_name -> mews.peer.Hold
-	11, // 20: mews.peer.Exchange.cursor:type_name -> mews.peer.Cursor
-	25, // 21: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
-	10, // 22: mews.peer.Bulletin.landings:type_name -> mews.peer.Landing
-	11, // 23: mews.peer.Bulletin.cursor:type_name -> mews.peer.Cursor
-	32, // 24: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
-	17, // 25: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
-	33, // 26: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
-	32, // 27: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
-	34, // 28: mews.peer.Response.map:type_name -> mews.state.Map
-	35, // 29: mews.peer.Response.result:type_name -> mews.state.Result
-	36, // 30: mews.peer.Response.misfits:type_name -> mews.v1.Error
-	13, // 31: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
-	37, // 32: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
-	38, // 33: mews.peer.Response.commits:type_name -> mews.v1.Commit
-	39, // 34: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
-	40, // 35: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
-	34, // 36: mews.peer.Founding.map:type_name -> mews.state.Map
-	41, // 37: mews.peer.JoinRequest.member:type_name -> mews.state.Member
-	34, // 38: mews.peer.Identity.map:type_name -> mews.state.Map
-	34, // 39: mews.peer.Description.map:type_name -> mews.state.Map
-	42, // 40: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
-	24, // 41: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
-	40, // 42: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
-	43, // 43: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
-	0,  // 44: mews.peer.Shards.Call:input_type -> mews.peer.Request
-	19, // 45: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
-	19, // 46: mews.peer.Members.Found:input_type -> mews.peer.Founding
-	20, // 47: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
-	22, // 48: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
-	16, // 49: mews.peer.Shards.Call:output_type -> mews.peer.Response
-	41, // 50: mews.peer.Members.Reserve:output_type -> mews.state.Member
-	18, // 51: mews.peer.Members.Found:output_type -> mews.peer.Done
-	21, // 52: mews.peer.Members.Join:output_type -> mews.peer.Identity
-	23, // 53: mews.peer.Members.Describe:output_type -> mews.peer.Description
-	49, // [49:54] is the sub-list for method output_type
-	44, // [44:49] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	4,  // 3: mews.peer.Request.validate:type_name -> mews.peer.Validate
+	7,  // 4: mews.peer.Request.census:type_name -> mews.peer.Census
+	5,  // 5: mews.peer.Request.chronicle:type_name -> mews.peer.Chronicle
+	6,  // 6: mews.peer.Request.recall:type_name -> mews.peer.Recall
+	3,  // 7: mews.peer.Request.search:type_name -> mews.peer.Search
+	28, // 8: mews.peer.Request.command:type_name -> mews.state.Command
+	8,  // 9: mews.peer.Request.split:type_name -> mews.peer.Split
+	9,  // 10: mews.peer.Request.move:type_name -> mews.peer.Move
+	10, // 11: mews.peer.Request.exchange:type_name -> mews.peer.Exchange
+	15, // 12: mews.peer.Request.yield:type_name -> mews.peer.Yield
+	16, // 13: mews.peer.Request.loss:type_name -> mews.peer.Loss
+	29, // 14: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
+	30, // 15: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
+	30, // 16: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
+	31, // 17: mews.peer.Search.query:type_name -> mews.v1.Query
+	32, // 18: mews.peer.Validate.guards:type_name -> mews.state.Guard
+	33, // 19: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
+	11, // 20: mews.peer.Exchange.landings:type_name -> mews.peer.Landing
+	13, // 21: mews.peer.Exchange.holds:type_name -> mews.peer.Hold
+	12, // 22: mews.peer.Exchange.cursor:type_name -> mews.peer.Cursor
+	26, // 23: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
+	11, // 24: mews.peer.Bulletin.landings:type_name -> mews.peer.Landing
+	12, // 25: mews.peer.Bulletin.cursor:type_name -> mews.peer.Cursor
+	34, // 26: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
+	18, // 27: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
+	35, // 28: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
+	34, // 29: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
+	36, // 30: mews.peer.Response.map:type_name -> mews.state.Map
+	37, // 31: mews.peer.Response.result:type_name -> mews.state.Result
+	38, // 32: mews.peer.Response.misfits:type_name -> mews.v1.Error
+	14, // 33: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
+	39, // 34: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
+	40, // 35: mews.peer.Response.commits:type_name -> mews.v1.Commit
+	41, // 36: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
+	42, // 37: mews.peer.Response.matches:type_name -> mews.v1.Match
+	43, // 38: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
+	36, // 39: mews.peer.Founding.map:type_name -> mews.state.Map
+	44, // 40: mews.peer.JoinRequest.member:type_name -> mews.state.Member
+	36, // 41: mews.peer.Identity.map:type_name -> mews.state.Map
+	36, // 42: mews.peer.Description.map:type_name -> mews.state.Map
+	45, // 43: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
+	25, // 44: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
+	43, // 45: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
+	46, // 46: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
+	0,  // 47: mews.peer.Shards.Call:input_type -> mews.peer.Request
+	20, // 48: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
+	20, // 49: mews.peer.Members.Found:input_type -> mews.peer.Founding
+	21, // 50: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
+	23, // 51: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
+	17, // 52: mews.peer.Shards.Call:output_type -> mews.peer.Response
+	44, // 53: mews.peer.Members.Reserve:output_type -> mews.state.Member
+	19, // 54: mews.peer.Members.Found:output_type -> mews.peer.Done
+	22, // 55: mews.peer.Members.Join:output_type -> mews.peer.Identity
+	24, // 56: mews.peer.Members.Describe:output_type -> mews.peer.Description
+	52, // [52:57] is the sub-list for method output_type
+	47, // [47:52] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_peerpb_peer_proto_init() }
@@ -2254,6 +2343,7 @@ func file_internal_service_peerpb_peer_proto_init() {
 		(*Request_Census)(nil),
 		(*Request_Chronicle)(nil),
 		(*Request_Recall)(nil),
+		(*Request_Search)(nil),
 		(*Request_Command)(nil),
 		(*Request_Timestamps)(nil),
 		(*Request_Split)(nil),
@@ -2269,7 +2359,7 @@ func file_internal_service_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_peerpb_peer_proto_rawDesc), len(file_internal_service_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -156,10 +156,10 @@ func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peer
 func (s *Server) validate(ctx context.Context, r replica, span keys.Span, v *peerpb.Validate) (*peerpb.Response, error) {
 	until := workspace.Timestamp(v.Until)
 	oldest := until
-	var swaps, others []*statepb.Guard
+	var byContent, others []*statepb.Guard
 	for _, g := range v.Guards {
-		if oldest = min(oldest, workspace.Timestamp(g.Since)); g.Patches != nil {
-			swaps = append(swaps, g)
+		if oldest = min(oldest, workspace.Timestamp(g.Since)); g.Patches != nil || g.Query != nil {
+			byContent = append(byContent, g)
 		} else {
 			others = append(others, g)
 		}
@@ -175,8 +175,10 @@ func (s *Server) validate(ctx context.Context, r replica, span keys.Span, v *pee
 	defer reader.Close()
 	conflicts, err := reader.Conflicts(others, span, until)
 	response := &peerpb.Response{Conflicts: api.FromConflicts(conflicts)}
-	for _, g := range swaps {
-		if err == nil {
+	for _, g := range byContent {
+		if err == nil && g.Query != nil {
+			err = s.trySearch(ctx, reader, g, span, until, response)
+		} else if err == nil {
 			err = s.trySwaps(ctx, reader, g, until, response)
 		}
 	}

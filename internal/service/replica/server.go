@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,7 +64,8 @@ type Server struct {
 	hub       *notice.Hub
 	log       *slog.Logger
 
-	folding sync.Map // the keys being folded
+	searching chan struct{}
+	folding   sync.Map // the keys being folded
 
 	// open is held for reading by each call, so that Close can wait for them all.
 	open  sync.RWMutex
@@ -78,6 +80,7 @@ const maxReads = 4096
 // NewServer returns a server whose background work ends with ctx.
 func NewServer(ctx context.Context, host *replication.Host, r *router.Router, clock *oracle.Clock, wall func() time.Time) *Server {
 	s := &Server{host: host, router: r, clock: clock, settler: newSettler(ctx, r), assembler: newAssembler(r), hub: notice.NewHub(), log: host.Log}
+	s.searching = make(chan struct{}, (3*runtime.GOMAXPROCS(0)+1)/4)
 	s.oracle = oracle.New(ctx, ceiling{s}, wall)
 	return s
 }
@@ -141,6 +144,8 @@ func (s *Server) serve(ctx context.Context, r replica, span keys.Span, request *
 		return s.getChunk(ctx, r, span, op.GetChunk)
 	case *peerpb.Request_Census:
 		return s.census(ctx, r, span, op.Census)
+	case *peerpb.Request_Search:
+		return s.search(ctx, r, span, op.Search)
 	case *peerpb.Request_Chronicle:
 		return s.chronicle(ctx, r, span, op.Chronicle)
 	case *peerpb.Request_Recall:

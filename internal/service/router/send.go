@@ -38,6 +38,8 @@ func (r *Router) Send(ctx context.Context, span keys.Span, request *peerpb.Reque
 	case *peerpb.Request_Validate, *peerpb.Request_Chronicle, *peerpb.Request_Recall:
 	case *peerpb.Request_MapSince:
 		c.anyOne = true // the nearest may have been removed, which only a newer map would tell it
+	case *peerpb.Request_Search:
+		delay, c.anyOne = hedgeChore, true // it is work for many cores
 	case *peerpb.Request_Census:
 		delay = hedgeChore
 	case *peerpb.Request_Move:

@@ -173,7 +173,7 @@ func (r *Reader) Breaks(g *statepb.Guard, k keys.Key, until workspace.Timestamp)
 func conflict(g *statepb.Guard, k keys.Key, effect workspace.Effect, v Version) workspace.Conflict {
 	return workspace.Conflict{
 		Path: k.Path(), Effect: effect, By: statepb.TxnID(v.Txn), At: v.At,
-		Why: workspace.Dependency(g.Why), Via: workspace.Path(g.Path),
+		Why: workspace.Dependency(g.Why), Via: workspace.Path(g.Path), Search: g.Query.Words(),
 	}
 }
 

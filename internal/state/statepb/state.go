@@ -113,14 +113,19 @@ func (g *Guard) Span() keys.Span {
 	switch {
 	case !g.Below:
 		return keys.Entry(p).Only()
-	case g.Why == string(workspace.Listed):
+	case g.Why == string(workspace.Listed) || g.Query.Shallow(p):
 		return keys.Children(p)
 	}
 	return keys.Subtree(p)
 }
 
 // NamesOnly reports whether edits leave g unbroken.
-func (g *Guard) NamesOnly() bool { return g.Below && g.Why != string(workspace.TookTree) }
+func (g *Guard) NamesOnly() bool {
+	if g.Query != nil {
+		return g.Query.Pattern == ""
+	}
+	return g.Below && g.Why != string(workspace.TookTree)
+}
 
 // Minds reports whether w could break g.
 func (g *Guard) Minds(w *Write) bool {

@@ -998,8 +998,10 @@ type Guard struct {
 	Below bool   `protobuf:"varint,3,opt,name=below,proto3" json:"below,omitempty"`
 	Since uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
 	// For swaps: the patches that must apply, and how far back to look for whom to blame if they do not.
-	Patches       *api.Patches `protobuf:"bytes,5,opt,name=patches,proto3" json:"patches,omitempty"`
-	BlameSince    uint64       `protobuf:"varint,6,opt,name=blame_since,json=blameSince,proto3" json:"blame_since,omitempty"`
+	Patches    *api.Patches `protobuf:"bytes,5,opt,name=patches,proto3" json:"patches,omitempty"`
+	BlameSince uint64       `protobuf:"varint,6,opt,name=blame_since,json=blameSince,proto3" json:"blame_since,omitempty"`
+	// For a search: only a change to its result counts.
+	Query         *api.Query `protobuf:"bytes,7,opt,name=query,proto3" json:"query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1074,6 +1076,13 @@ func (x *Guard) GetBlameSince() uint64 {
 		return x.BlameSince
 	}
 	return 0
+}
+
+func (x *Guard) GetQuery() *api.Query {
+	if x != nil {
+		return x.Query
+	}
+	return nil
 }
 
 // An Outcome record is the one place where a transaction is decided.
@@ -2240,7 +2249,7 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\"\x1d\n" +
 	"\aChanges\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xa6\x01\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xcc\x01\n" +
 	"\x05Guard\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x14\n" +
@@ -2248,7 +2257,8 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12*\n" +
 	"\apatches\x18\x05 \x01(\v2\x10.mews.v1.PatchesR\apatches\x12\x1f\n" +
 	"\vblame_since\x18\x06 \x01(\x04R\n" +
-	"blameSince\"\xb3\x01\n" +
+	"blameSince\x12$\n" +
+	"\x05query\x18\a \x01(\v2\x0e.mews.v1.QueryR\x05query\"\xb3\x01\n" +
 	"\aOutcome\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.mews.v1.Outcome.StateR\x05state\x12.\n" +
 	"\bdecision\x18\x02 \x01(\v2\x12.mews.state.DecideR\bdecision\x12\x16\n" +
@@ -2373,8 +2383,9 @@ var file_internal_state_statepb_state_proto_goTypes = []any{
 	(api.Kind)(0),          // 28: mews.v1.Kind
 	(*api.Patches)(nil),    // 29: mews.v1.Patches
 	(*api.Content)(nil),    // 30: mews.v1.Content
-	(api.Outcome_State)(0), // 31: mews.v1.Outcome.State
-	(*api.Settings)(nil),   // 32: mews.v1.Settings
+	(*api.Query)(nil),      // 31: mews.v1.Query
+	(api.Outcome_State)(0), // 32: mews.v1.Outcome.State
+	(*api.Settings)(nil),   // 33: mews.v1.Settings
 }
 var file_internal_state_statepb_state_proto_depIdxs = []int32{
 	0,  // 0: mews.state.Command.span:type_name -> mews.state.Span
@@ -2399,21 +2410,22 @@ var file_internal_state_statepb_state_proto_depIdxs = []int32{
 	6,  // 19: mews.state.Prepare.attempt:type_name -> mews.state.Attempt
 	7,  // 20: mews.state.Prepare.writes:type_name -> mews.state.Write
 	29, // 21: mews.state.Guard.patches:type_name -> mews.v1.Patches
-	31, // 22: mews.state.Outcome.state:type_name -> mews.v1.Outcome.State
-	15, // 23: mews.state.Outcome.decision:type_name -> mews.state.Decide
-	13, // 24: mews.state.Outcome.standings:type_name -> mews.state.Standing
-	15, // 25: mews.state.Amend.decide:type_name -> mews.state.Decide
-	16, // 26: mews.state.Amend.push:type_name -> mews.state.Push
-	17, // 27: mews.state.Amend.fence:type_name -> mews.state.Fence
-	0,  // 28: mews.state.Descriptor.span:type_name -> mews.state.Span
-	23, // 29: mews.state.Map.members:type_name -> mews.state.Member
-	24, // 30: mews.state.Map.shards:type_name -> mews.state.Descriptor
-	32, // 31: mews.state.Map.settings:type_name -> mews.v1.Settings
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	31, // 22: mews.state.Guard.query:type_name -> mews.v1.Query
+	32, // 23: mews.state.Outcome.state:type_name -> mews.v1.Outcome.State
+	15, // 24: mews.state.Outcome.decision:type_name -> mews.state.Decide
+	13, // 25: mews.state.Outcome.standings:type_name -> mews.state.Standing
+	15, // 26: mews.state.Amend.decide:type_name -> mews.state.Decide
+	16, // 27: mews.state.Amend.push:type_name -> mews.state.Push
+	17, // 28: mews.state.Amend.fence:type_name -> mews.state.Fence
+	0,  // 29: mews.state.Descriptor.span:type_name -> mews.state.Span
+	23, // 30: mews.state.Map.members:type_name -> mews.state.Member
+	24, // 31: mews.state.Map.shards:type_name -> mews.state.Descriptor
+	33, // 32: mews.state.Map.settings:type_name -> mews.v1.Settings
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_state_statepb_state_proto_init() }

@@ -1,0 +1,228 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Query says what [Txn.Grep] looks for. Whatever it asks to be shown, the transaction relies on.
+type Query struct {
+	Pattern     string `json:"pattern,omitempty"` // a regular expression, as in package regexp, that is tried on each line
+	Fixed       bool   `json:"fixed,omitempty"`   // the pattern is plain text
+	IgnoreCase  bool   `json:"ignore_case,omitempty"`
+	LineNumbers bool   `json:"line_numbers,omitempty"`
+	FilesOnly   bool   `json:"files_only,omitempty"` // one Match for each file, with no text
+	Glob        string `json:"glob,omitempty"`       // only files whose whole paths match, as in [Txn.Glob]
+}
+
+func (q Query) encode() *api.Query {
+	if q == (Query{}) {
+		return nil
+	}
+	return &api.Query{Pattern: q.Pattern, Fixed: q.Fixed, IgnoreCase: q.IgnoreCase, LineNumbers: q.LineNumbers, FilesOnly: q.FilesOnly, Glob: q.Glob}
+}
+
+// A Match is a line that was found. Text has no newline, and is cut short after 4 KiB.
+type Match struct {
+	Path string
+	Line int // from 1, if asked for
+	Text string
+}
+
+// Grep calls fn for each line that matches, in a file or under a directory, and stops at its first
+// error. Binary files are passed over. The servers do the work, and the transaction relies only on
+// the result: it conflicts with a change that adds, removes or alters a match, and with no other.
+func (t *Txn) Grep(name string, q Query, fn func(Match) error) error {
+	p, err := parseName("grep", name)
+	if err != nil {
+		return err
+	} else if q.Pattern == "" {
+		return workspace.Errorf(workspace.Invalid, "the pattern is empty; to match every line, use ^").During("grep")
+	}
+	return t.search("grep", p, q, func(m *api.Match) error { return fn(Match{api.Unescape(m.Path), int(m.Line), string(m.Text)}) })
+}
+
+// Glob calls fn for each path that matches a pattern, which starts at the root and may have * ? [a-z]
+// {a,b}, and ** for any number of directories. The transaction relies only on the result.
+func (t *Txn) Glob(pattern string, fn func(path string, kind workspace.Kind) error) error {
+	clean, err := workspace.ParsePath(pattern)
+	if err != nil {
+		return failed("glob", workspace.Root, err)
+	}
+	dir := clean.Parent()
+	if special := strings.IndexAny(string(clean), `*?[{\`); special >= 0 {
+		dir = clean[:special+1].Parent()
+	}
+	return t.search("glob", dir, Query{Glob: string(clean)}, func(m *api.Match) error { return fn(api.Unescape(m.Path), workspace.Kind(m.Kind)) })
+}
+
+// A searcher finds first what shows through of the snapshot, and then what is staged.
+type searcher struct {
+	txn     *Txn
+	staged  *overlay
+	query   Query
+	matcher *api.Matcher
+	found   func(*api.Match) error
+	stopped error // by found
+}
+
+func (t *Txn) search(op string, p workspace.Path, q Query, found func(*api.Match) error) (err error) {
+	s := &searcher{txn: t, query: q, found: found}
+	if s.matcher, err = q.encode().Compile(); err != nil {
+		return failed(op, workspace.Root, err)
+	}
+	if t.follows() { // something under a large directory has always changed, so it does not wait to be told
+		t.tryAdvance(t.Snapshot())
+	}
+	if err = t.locked(func() error { s.staged = t.draft.clone(); return nil }); err == nil {
+		err = s.run(p)
+	}
+	if s.stopped != nil {
+		return s.stopped
+	} else if errors.Is(err, workspace.NotExist) && !s.matcher.Greps() {
+		return nil
+	}
+	return failed(op, p, err)
+}
+
+func (s *searcher) run(p workspace.Path) error {
+	at := s.staged.find(p)
+	if at.shows {
+		if err := s.snapshot(p, at.source); err != nil && (at.staged == nil || !errors.Is(err, workspace.NotExist)) {
+			return err
+		}
+	} else if at.staged == nil {
+		return errNotExist
+	}
+	if at.staged != nil && at.staged.Kind == workspace.File && s.matcher.Greps() {
+		return s.change(at.staged)
+	}
+	for c := range s.staged.under(p) {
+		if err := s.change(c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *searcher) emit(matches ...*api.Match) error {
+	for _, m := range matches {
+		if s.stopped = s.found(m); s.stopped != nil {
+			break
+		}
+	}
+	return s.stopped
+}
+
+func (s *searcher) change(c *Change) error {
+	switch {
+	case c.Op == Patch && s.matcher.Greps():
+		return s.patched(c)
+	case c.Op == Remove || c.onlySwaps():
+		return nil
+	case c.Op != Move || !s.matcher.Greps():
+		matches, err := s.matches(c.Path, api.Kind(c.Kind), c.Content)
+		if err == nil {
+			err = s.emit(matches...)
+		}
+		if err != nil || c.Op != Move || c.Kind != workspace.Dir {
+			return err
+		}
+	}
+	return s.snapshot(c.Path, c.From)
+}
+
+func (s *searcher) matches(p workspace.Path, kind api.Kind, content *api.Content) ([]*api.Match, error) {
+	if !s.matcher.Wants(p, kind) {
+		return nil, nil
+	}
+	return s.matcher.Matches(p, kind, content, func(c *api.Chunk) ([]byte, error) { return s.txn.client.getChunk(s.txn.ctx, c) })
+}
+
+// patched is a read of the file only if the patches alter its matches. If not, the search itself covers them.
+func (s *searcher) patched(c *Change) error {
+	if !s.matcher.Wants(c.Path, api.Kind_FILE) {
+		return nil
+	}
+	var after []*api.Match
+	var altered bool
+	if err := s.txn.consult(func(at workspace.Timestamp) (bool, error) {
+		resp, err := s.txn.fetch(&api.ReadRequest{Snapshot: uint64(at), Path: api.Escape(c.Path)})
+		if err != nil {
+			return false, err
+		}
+		it := item{c.Path, resp.Entry, resp.Content}
+		before, err := s.matches(c.Path, it.entry.GetKind(), it.content)
+		if err == nil {
+			err = s.txn.applyTo(&it, c.Patches)
+		}
+		if err == nil {
+			after, err = s.matches(c.Path, api.Kind_FILE, it.content)
+		}
+		altered = errors.Is(err, workspace.NoMatch) || api.Digest(before) != api.Digest(after)
+		return false, err
+	}, func() error {
+		if !altered {
+			return nil
+		}
+		return s.txn.observe(observation{path: c.Path})
+	}); err != nil {
+		return err
+	}
+	return s.emit(after...)
+}
+
+// snapshot emits the matches that p gets from its source, but for what is staged over them.
+func (s *searcher) snapshot(p, source workspace.Path) error {
+	q := s.query
+	if p != source && q.Pattern == "" { // a glob is of the new names
+		q.Glob = "**"
+	} else if p != source {
+		q.Glob = ""
+	}
+	for after, more := []byte(nil), true; more; more = len(after) > 0 {
+		page, err := s.page(source, q, after)
+		if err != nil {
+			return err
+		}
+		for _, m := range page.Matches {
+			at := decodePath(m.Path).Rebase(source, p)
+			c := s.staged.get(at)
+			if at == p && !s.matcher.Greps() || s.staged.hides(p, at) || c != nil && c.Op == Patch && s.matcher.Greps() || !s.matcher.Wants(at, m.Kind) {
+				continue
+			}
+			if m.Path = api.Escape(at); s.emit(m) != nil {
+				return s.stopped
+			}
+		}
+		after = page.Next
+	}
+	return nil
+}
+
+func (s *searcher) page(p workspace.Path, q Query, after []byte) (page *api.SearchResponse, err error) {
+	err = s.txn.consult(func(at workspace.Timestamp) (bool, error) {
+		return false, s.txn.call(long, func(ctx context.Context, n *node) (err error) {
+			page, err = n.mews.Search(ctx, &api.SearchRequest{Snapshot: uint64(at), Path: api.Escape(p), Query: q.encode(), After: after})
+			return err
+		})
+	}, func() error {
+		if after != nil {
+			return nil
+		}
+		seen := []observation{{p, api.Observation_SEARCH, q}}
+		if page.Kind == api.Kind_NONE && q.Pattern != "" && s.staged.find(p).staged == nil {
+			seen = append(seen, observation{path: p})
+		}
+		defer s.txn.ear.suspect()
+		return s.txn.observe(seen...)
+	})
+	if err == nil && after == nil && page.Kind == api.Kind_NONE {
+		err = errNotExist
+	}
+	return page, err
+}
