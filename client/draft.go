@@ -34,6 +34,8 @@ type observation struct {
 	path  workspace.Path
 	how   api.Observation_How
 	query Query // if how is SEARCH
+	// glimpse marks a read that may yet be taken back.
+	glimpse bool
 }
 
 func (o observation) encode() *api.Observation {
@@ -44,11 +46,12 @@ func (o observation) encode() *api.Observation {
 type edit struct {
 	task *task
 	// advance is a new snapshot, up to which everything has been validated.
-	advance workspace.Timestamp
-	at      workspace.Timestamp // the snapshot that it was planned at
-	reads   []observation
-	drop    []workspace.Path // goes before set
-	set     []*Change
+	advance   workspace.Timestamp
+	at        workspace.Timestamp // the snapshot that it was planned at
+	reads     []observation
+	unglimpse []workspace.Path
+	drop      []workspace.Path // goes before set
+	set       []*Change
 	ruling
 	sends  int
 	end    bool
@@ -78,9 +81,10 @@ func (d *draft) apply(e edit) {
 		}
 	}
 	for _, p := range e.unread {
-		if delete(d.reads, observation{path: p}); len(e.lift) > 0 { // only a dispute is over more than a plain read
-			maps.DeleteFunc(d.reads, func(o observation, _ bool) bool { return o.path == p && o.how != api.Observation_SEARCH })
-		}
+		maps.DeleteFunc(d.reads, func(o observation, _ bool) bool { return o.path == p && o.how != api.Observation_SEARCH })
+	}
+	for _, p := range e.unglimpse {
+		delete(d.reads, observation{path: p, glimpse: true})
 	}
 	for _, p := range e.drop {
 		d.drop(p)
@@ -128,6 +132,7 @@ func (d *draft) encode() ([]*api.Observation, []*api.Change, error) {
 	slices.SortFunc(reads, func(a, b *api.Observation) int {
 		return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.How, b.How), cmp.Compare(a.Query.Words(), b.Query.Words()))
 	})
+	reads = slices.CompactFunc(reads, func(a, b *api.Observation) bool { return a.Path == b.Path && a.How == b.How && a.Query == b.Query })
 	changes := make([]*api.Change, 0, d.len())
 	for c := range d.under(workspace.Root) {
 		change := c.encode()

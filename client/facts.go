@@ -14,6 +14,7 @@ const maxFacts = 1 << 18
 type facts struct {
 	shapes map[workspace.Path]shape
 	names  map[workspace.Path][]string // only of directories that were to be removed
+	ahead  map[workspace.Path]*preview // by directory
 }
 
 // A shape is as much of an entry as staging needs.
@@ -23,7 +24,7 @@ type shape struct {
 }
 
 func newFacts() facts {
-	return facts{shapes: map[workspace.Path]shape{}, names: map[workspace.Path][]string{}}
+	return facts{shapes: map[workspace.Path]shape{}, names: map[workspace.Path][]string{}, ahead: map[workspace.Path]*preview{}}
 }
 
 // learn notes what is at p. If anything is, all above it are directories.

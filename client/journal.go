@@ -26,6 +26,8 @@ type journal struct {
 	file  *os.File // nil once closed
 	flock *flock.Flock
 	end   int64 // of the frames applied so far
+	// lazy leaves the sync to a later append that starts a commit, or to Sync.
+	lazy bool
 }
 
 const (
@@ -43,7 +45,7 @@ func createJournal(path string, snapshot workspace.Timestamp) (*journal, error) 
 		return nil, err
 	}
 	j := newJournal(file)
-	err = j.write(binary.BigEndian.AppendUint64([]byte(journalMagic), uint64(snapshot)))
+	err = j.write(binary.BigEndian.AppendUint64([]byte(journalMagic), uint64(snapshot)), true)
 	if err = cmp.Or(err, syncDir(filepath.Dir(path))); err != nil {
 		return nil, errors.Join(err, j.remove())
 	}
@@ -143,16 +145,19 @@ func (j *journal) append(e edit) error {
 	if err != nil {
 		return err
 	}
-	return j.write(payload)
+	return j.write(payload, !j.lazy || e.sends > 0)
 }
 
-func (j *journal) write(payload []byte) error {
+func (j *journal) write(payload []byte, sync bool) error {
 	frame := binary.BigEndian.AppendUint32(nil, uint32(len(payload)))
 	frame = binary.BigEndian.AppendUint32(frame, crc32.ChecksumIEEE(payload))
 	frame = binary.BigEndian.AppendUint32(frame, crc32.ChecksumIEEE(frame))
 	frame = append(frame, payload...)
 	_, err := j.file.WriteAt(frame, j.end)
-	if err = cmp.Or(err, j.file.Sync()); err != nil {
+	if err == nil && sync {
+		err = j.file.Sync()
+	}
+	if err != nil {
 		return errors.Join(err, j.file.Truncate(j.end)) // what is reported as failed must not take effect later
 	}
 	j.end += int64(len(frame))

@@ -11,25 +11,27 @@ import (
 
 // A storedEdit is an edit as a journal holds it. Paths are escaped as in the API.
 type storedEdit struct {
-	Reads   []storedRead        `json:"reads,omitempty"`
-	Task    *task               `json:"task,omitempty"`
-	Advance workspace.Timestamp `json:"advance,omitempty"`
-	Open    []*api.Conflict     `json:"open,omitempty"`
-	Owed    []storedDebt        `json:"owed,omitempty"`
-	Lift    []string            `json:"lift,omitempty"`
-	Waive   []string            `json:"waive,omitempty"`
-	Unread  []string            `json:"unread,omitempty"`
-	Drop    []string            `json:"drop,omitempty"`
-	Set     []storedChange      `json:"set,omitempty"`
-	Sends   int                 `json:"sends,omitempty"`
-	End     bool                `json:"end,omitempty"`
-	Landed  workspace.Timestamp `json:"landed,omitempty"`
+	Reads     []storedRead        `json:"reads,omitempty"`
+	Task      *task               `json:"task,omitempty"`
+	Advance   workspace.Timestamp `json:"advance,omitempty"`
+	Open      []*api.Conflict     `json:"open,omitempty"`
+	Owed      []storedDebt        `json:"owed,omitempty"`
+	Lift      []string            `json:"lift,omitempty"`
+	Waive     []string            `json:"waive,omitempty"`
+	Unread    []string            `json:"unread,omitempty"`
+	Unglimpse []string            `json:"unglimpse,omitempty"`
+	Drop      []string            `json:"drop,omitempty"`
+	Set       []storedChange      `json:"set,omitempty"`
+	Sends     int                 `json:"sends,omitempty"`
+	End       bool                `json:"end,omitempty"`
+	Landed    workspace.Timestamp `json:"landed,omitempty"`
 }
 
 type storedRead struct {
-	Path  string              `json:"path"`
-	How   api.Observation_How `json:"how,omitempty"`
-	Query Query               `json:"query,omitzero"`
+	Path    string              `json:"path"`
+	How     api.Observation_How `json:"how,omitempty"`
+	Query   Query               `json:"query,omitzero"`
+	Glimpse bool                `json:"glimpse,omitempty"`
 }
 
 type storedChange struct {
@@ -46,11 +48,11 @@ type storedDebt struct {
 func encodeEdit(e edit) ([]byte, error) {
 	out := storedEdit{
 		Task: e.task, Advance: e.advance, Sends: e.sends, End: e.end, Landed: e.landed,
-		Drop: mapped(e.drop, api.Escape), Set: mapped(e.set, storeChange), Unread: mapped(e.unread, api.Escape),
+		Unglimpse: mapped(e.unglimpse, api.Escape), Drop: mapped(e.drop, api.Escape), Set: mapped(e.set, storeChange), Unread: mapped(e.unread, api.Escape),
 		Open: api.FromConflicts(e.open), Lift: mapped(e.lift, api.Escape), Waive: mapped(e.waive, api.Escape),
 	}
 	for _, o := range e.reads {
-		out.Reads = append(out.Reads, storedRead{api.Escape(o.path), o.how, o.query})
+		out.Reads = append(out.Reads, storedRead{api.Escape(o.path), o.how, o.query, o.glimpse})
 	}
 	for _, d := range e.owed {
 		out.Owed = append(out.Owed, storedDebt{storeChange(d.change), api.FromConflicts([]workspace.Conflict{d.conflict})[0]})
@@ -80,11 +82,11 @@ func decodeEdit(payload []byte) (e edit, err error) {
 	}
 	e = edit{
 		task: in.Task, advance: in.Advance, sends: in.Sends, end: in.End, landed: in.Landed,
-		drop: mapped(in.Drop, decodePath), set: mapped(in.Set, loadChange),
+		unglimpse: mapped(in.Unglimpse, decodePath), drop: mapped(in.Drop, decodePath), set: mapped(in.Set, loadChange),
 		ruling: ruling{open: api.ToConflicts(in.Open), lift: mapped(in.Lift, decodePath), waive: mapped(in.Waive, decodePath), unread: mapped(in.Unread, decodePath)},
 	}
 	for _, o := range in.Reads {
-		e.reads = append(e.reads, observation{decodePath(o.Path), o.How, o.Query})
+		e.reads = append(e.reads, observation{decodePath(o.Path), o.How, o.Query, o.Glimpse})
 	}
 	for _, d := range in.Owed {
 		e.owed = append(e.owed, debt{loadChange(d.Change), api.ToConflicts([]*api.Conflict{d.Conflict})[0]})

@@ -33,7 +33,7 @@ func FuzzJournal(f *testing.F) {
 			t.Fatal(err)
 		}
 		j := newJournal(file)
-		err = errors.Join(j.write([]byte(journalMagic+"snapshot")), j.write(payload))
+		err = errors.Join(j.write([]byte(journalMagic+"snapshot"), false), j.write(payload, false))
 		if _, tailErr := file.WriteAt(tail, j.end); errors.Join(err, tailErr, j.close()) != nil {
 			t.Fatal(err, tailErr)
 		}

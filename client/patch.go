@@ -42,7 +42,11 @@ func (t *Txn) patch(op, name string, patch *api.Patch) error {
 
 // readPatched is an ordinary read of the snapshot, with the patches applied.
 func (t *Txn) readPatched(c *Change, withContent bool) (item, error) {
-	it, err := t.readSnapshot(c.Path, true)
+	return t.readPatchedAs(observation{path: c.Path}, c, withContent)
+}
+
+func (t *Txn) readPatchedAs(o observation, c *Change, withContent bool) (item, error) {
+	it, err := t.readAs(o, true)
 	if err == nil || errors.Is(err, workspace.NotExist) {
 		err = t.applyTo(&it, c.Patches)
 	}

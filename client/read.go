@@ -209,21 +209,27 @@ func (t *Txn) readAt(at place, withContent bool) (item, error) {
 }
 
 func (t *Txn) readSnapshot(p workspace.Path, withContent bool) (item, error) {
+	return t.readAs(observation{path: p}, withContent)
+}
+
+func (t *Txn) readAs(o observation, withContent bool) (item, error) {
 	var resp *api.ReadResponse
 	err := t.consult(func(at workspace.Timestamp) (_ bool, err error) {
-		resp, err = t.fetch(&api.ReadRequest{Snapshot: uint64(at), Path: api.Escape(p), StatOnly: !withContent})
+		if resp = t.previewed(o.path, at); resp == nil || withContent && resp.Entry != nil {
+			resp, err = t.fetch(&api.ReadRequest{Snapshot: uint64(at), Path: api.Escape(o.path), StatOnly: !withContent})
+		}
 		return resp.GetOutdated(), err
 	}, func() error {
-		if p == workspace.Root {
+		if o.path == workspace.Root {
 			return nil // it never changes
 		}
-		t.facts.learn(p, resp.Entry)
-		return t.observe(observation{path: p, how: api.Observation_READ})
+		t.facts.learn(o.path, resp.Entry)
+		return t.observe(o)
 	})
 	if err == nil && kindOf(resp.Entry) == workspace.None {
 		err = errNotExist
 	}
-	return item{p, resp.GetEntry(), resp.GetContent()}, err
+	return item{o.path, resp.GetEntry(), resp.GetContent()}, err
 }
 
 // fetch asks for an entry of a snapshot, and records nothing.

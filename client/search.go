@@ -214,7 +214,7 @@ func (s *searcher) page(p workspace.Path, q Query, after []byte) (page *api.Sear
 		if after != nil {
 			return nil
 		}
-		seen := []observation{{p, api.Observation_SEARCH, q}}
+		seen := []observation{{path: p, how: api.Observation_SEARCH, query: q}}
 		if page.Kind == api.Kind_NONE && q.Pattern != "" && s.staged.find(p).staged == nil {
 			seen = append(seen, observation{path: p})
 		}

@@ -37,7 +37,8 @@ type Txn struct {
 	validating chan struct{}
 	// stuck says that the snapshot cannot advance, and aborted that the cluster has said so.
 	stuck, aborted bool
-	ear            *ear // nil until someone asks for Doomed
+	ear            *ear     // nil until someone asks for Doomed
+	foreign        []Change // nil until someone asks for Foreign
 }
 
 // Begin starts a transaction that sees every commit acknowledged so far.
@@ -150,7 +151,7 @@ func (t *Txn) locked(fn func() error) error {
 // synced is locked, for a caller that has t.mu and need not wait for a validation.
 func (t *Txn) synced(fn func() error) error {
 	if t.journal != nil && !t.draft.ended {
-		if err := t.journal.lock(t.apply); err != nil {
+		if err := t.journal.lock(t.applyForeign); err != nil {
 			return err
 		}
 		defer t.journal.unlock()

@@ -33,6 +33,9 @@ func (a *app) execute(ctx context.Context, root *cobra.Command) int {
 	if err == nil {
 		return exitDone
 	}
+	if code, ok := errors.AsType[passedExit](err); ok {
+		return int(code)
+	}
 	if _, misused := errors.AsType[usageError](err); misused || !started {
 		a.notef("mews: %v\nSee \"%s --help\".", err, cmd.CommandPath())
 		return exitUsage

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -47,6 +48,10 @@ func (a *app) inTxn(ctx context.Context, fn func(*client.Client, *client.Txn) er
 	if err != nil {
 		return err
 	}
+	if err := mount.Poke(id); err != nil {
+		return err
+	}
+	defer mount.Poke(id) //nolint:errcheck // this one is for the mount's sake, and the next command will hear of any failure
 	tx, err := c.Resume(ctx, dir, id)
 	if err != nil {
 		return err

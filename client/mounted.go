@@ -1,0 +1,125 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// These are for a program that stands between a transaction and tools which know nothing of it, as a mount does.
+
+// Glimpse is [Txn.Lstat] for a caller that cannot yet tell whether anyone will act on the answer.
+// It counts as a read, unless [Txn.Unglimpse] takes it back.
+func (t *Txn) Glimpse(name string) (*api.Entry, error) {
+	p, err := parseName("lstat", name)
+	if err != nil {
+		return nil, err
+	}
+	at, err := t.find(p)
+	var it item
+	switch glimpse := (observation{path: p, glimpse: true}); {
+	case err != nil:
+	case at.staged != nil && at.staged.Op == Patch:
+		it, err = t.readPatchedAs(glimpse, at.staged, false)
+	case at.staged == nil && at.shows && at.source == p:
+		it, err = t.readAs(glimpse, false)
+	default:
+		it, err = t.readAt(at, false)
+	}
+	return it.entry, failed("lstat", p, err)
+}
+
+// Unglimpse says that nobody has acted on any Glimpse of name. Its other reads stand.
+func (t *Txn) Unglimpse(name string) error {
+	p, err := parseName("lstat", name)
+	if err != nil {
+		return err
+	}
+	return failed("lstat", p, t.locked(func() error {
+		if at := t.draft.find(p); !at.shows || at.source != p || t.draft.sends > 0 {
+			return nil
+		}
+		t.stuck = false // it may have been what was in the way
+		return t.record(edit{unglimpse: []workspace.Path{p}})
+	}))
+}
+
+// Foreign returns what other processes have staged in a kept transaction since it was last called.
+// A change that they took back has no Op.
+func (t *Txn) Foreign() []Change {
+	t.Ended()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	changes := t.foreign
+	t.foreign = []Change{}
+	return changes
+}
+
+func (t *Txn) applyForeign(e edit) {
+	if t.apply(e); t.foreign != nil {
+		t.foreign = append(t.foreign, mapped(e.drop, func(p workspace.Path) Change { return Change{Path: p} })...)
+		t.foreign = append(t.foreign, mapped(e.set, func(c *Change) Change { return *c })...)
+	}
+}
+
+// SyncLazily makes this handle on a kept transaction many times quicker. What it does still
+// outlives the process, but outlives the machine only up to the last [Txn.Sync] or Commit.
+func (t *Txn) SyncLazily() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.journal != nil {
+		t.journal.lazy = true
+	}
+}
+
+// Sync puts a kept transaction safely on disk.
+func (t *Txn) Sync() error {
+	return failed("sync", workspace.Root, t.locked(func() error {
+		if t.journal == nil {
+			return nil
+		}
+		return t.journal.file.Sync()
+	}))
+}
+
+// Prune turns into mere reads the changes that leave things as the snapshot has them: a file
+// written back as it was, or made and removed again. It reports whether any change is left.
+func (t *Txn) Prune() (changed bool, err error) {
+	var staged *overlay
+	if err := t.locked(func() error { staged = t.draft.clone(); return t.checkUnsent() }); err != nil {
+		return true, failed("prune", workspace.Root, err)
+	}
+	for c := range staged.under(workspace.Root) {
+		covered := slices.ContainsFunc(slices.Collect(c.Path.Ancestors()), func(dir workspace.Path) bool {
+			above := staged.get(dir)
+			return above != nil && !above.shared
+		})
+		if !covered && (c.Op == Put && c.Was == workspace.File || c.Op == Remove && c.Was == workspace.None) {
+			if err := t.prune(c); err != nil {
+				return true, failed("prune", c.Path, err)
+			}
+		}
+	}
+	return len(t.Changes()) > 0, nil
+}
+
+func (t *Txn) prune(c *Change) error {
+	it, err := t.readSnapshot(c.Path, false)
+	if err != nil && !errors.Is(err, workspace.NotExist) {
+		return err
+	}
+	if now := c.entry(); now.GetKind() != it.entry.GetKind() || now.GetExecutable() != it.entry.GetExecutable() || !bytes.Equal(now.GetHash(), it.entry.GetHash()) {
+		return nil
+	}
+	return t.locked(func() error {
+		// A rename may have taken from here what the change has since put back.
+		source := t.draft.moves > 0 && slices.ContainsFunc(slices.Collect(t.draft.under(workspace.Root)), func(m *Change) bool { return m.Op == Move && m.From.Contains(c.Path) })
+		if t.draft.get(c.Path) != c || source || t.draft.disputed() {
+			return nil
+		}
+		return t.record(edit{drop: []workspace.Path{c.Path}})
+	})
+}

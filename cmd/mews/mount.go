@@ -1,0 +1,166 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/gofrs/flock"
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// mountFlags are those that run and mount share.
+type mountFlags struct {
+	follow bool
+	ignore []string
+	cache  int64
+}
+
+func (f *mountFlags) add(cmd *cobra.Command) {
+	f.cache = 4 << 30
+	cmd.Flags().BoolVar(&f.follow, "follow", false, followUsage)
+	cmd.Flags().StringArrayVar(&f.ignore, "ignore", nil, "keep new files that match this `pattern` local, as a line of .gitignore does")
+	cmd.Flags().Var((*byteSize)(&f.cache), "cache", "disk for the content that all mounts under $MEWS_HOME share")
+}
+
+// A berth is a numbered directory under the home, held by one process at a time. A run takes the
+// lowest that is free, so its path is seldom new, and build caches that go by path stay warm.
+type berth struct {
+	dir  string
+	lock *flock.Flock
+}
+
+func (a *app) takeBerth() (*berth, error) {
+	state, err := a.stateDir()
+	if err == nil {
+		state, err = filepath.Abs(state)
+	}
+	for i := 0; err == nil; i++ {
+		b := &berth{dir: filepath.Join(filepath.Dir(state), "run", strconv.Itoa(i))}
+		b.lock = flock.New(filepath.Join(b.dir, "lock"))
+		var free bool
+		if err = os.MkdirAll(b.dir, 0o700); err == nil {
+			free, err = b.lock.TryLock()
+		}
+		if free {
+			mount.Detach(b.tree()) // in case its last holder crashed
+			return b, os.MkdirAll(b.tree(), 0o700)
+		}
+	}
+	return nil, err
+}
+
+func (b *berth) tree() string { return filepath.Join(b.dir, "tree") }
+
+func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f mountFlags) (*mount.Mount, error) {
+	var warned sync.Map
+	return mount.New(ctx, a.conn, tx, dir, mount.Options{
+		Scratch: filepath.Join(b.dir, "scratch"), Ignore: f.ignore,
+		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache},
+		Warn: func(err error) {
+			if _, again := warned.LoadOrStore(workspace.KindOf(err), true); !again {
+				a.notef("mews: %v", err)
+			}
+		},
+	})
+}
+
+// beginKept starts a transaction that outlasts ctx, so that its work can still be staged after an interrupt.
+func (a *app) beginKept(ctx context.Context, follow bool) (*client.Txn, error) {
+	dir, err := a.stateDir()
+	if err != nil {
+		return nil, err
+	}
+	c, err := a.client()
+	if err != nil {
+		return nil, err
+	}
+	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, cancel)()
+	return c.BeginIn(lasting, dir, following(follow)...)
+}
+
+func mountCommand(a *app) *cobra.Command {
+	var f mountFlags
+	cmd := &cobra.Command{
+		Use:   "mount DIR",
+		Short: "Show a transaction as a directory, until it ends",
+		Long: `Mount shows the transaction that MEWS_TXN names at DIR. Without one it begins one.
+It prints the ID, and stays in the foreground until the transaction has been committed
+or aborted. Interrupting it, or unmounting DIR, leaves the transaction open.`,
+		Example: "  export MEWS_TXN=$(mews begin --follow)\n  mews mount work &\n  (cd work && make fmt)\n  mews commit -m Format",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if a.txn != "" && f.follow {
+				return usagef(`a transaction follows from its start, so give --follow to "mews begin"`)
+			} else if a.txn == "" {
+				tx, err := a.beginKept(cmd.Context(), f.follow)
+				if err != nil {
+					return err
+				}
+				defer tx.Close()
+				return a.keepMounted(cmd.Context(), tx, args[0], f)
+			}
+			return a.inTxn(context.WithoutCancel(cmd.Context()), func(_ *client.Client, tx *client.Txn) error {
+				return a.keepMounted(cmd.Context(), tx, args[0], f)
+			})
+		},
+	}
+	f.add(cmd)
+	return cmd
+}
+
+func (a *app) keepMounted(ctx context.Context, tx *client.Txn, dir string, f mountFlags) error {
+	dir, err := mountPoint(dir)
+	if err != nil {
+		return err
+	}
+	b, err := a.takeBerth()
+	if err != nil {
+		return err
+	}
+	defer b.lock.Close()
+	m, err := a.mount(context.WithoutCancel(ctx), tx, b, dir, f)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { m.Wait(); cancel() }()
+	err = a.report(object{"txn": tx.ID(), "dir": dir}, "%s", tx.ID())
+	for doomed, tick := tx.Doomed(), time.Tick(50*time.Millisecond); err == nil && ctx.Err() == nil && !tx.Ended(); {
+		select {
+		case <-doomed:
+			doomed = nil
+			a.notef(`mews: another commit has changed what this transaction relies on; see "mews check"`)
+		case <-tick:
+		}
+	}
+	return errors.Join(err, m.Close())
+}
+
+// mountPoint makes dir if it is missing, and clears away a mount whose process has died.
+func mountPoint(dir string) (string, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, syscall.ENOTCONN) {
+		mount.Detach(dir)
+		entries, _ = os.ReadDir(dir)
+	}
+	if len(entries) > 0 {
+		return "", workspace.Errorf(workspace.NotEmpty, "%s is not empty, and a mount would hide what is there; name another directory", dir)
+	}
+	return dir, os.MkdirAll(dir, 0o755)
+}

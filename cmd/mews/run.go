@@ -1,0 +1,165 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+type runner struct {
+	*app
+	mountFlags
+	retries      uint
+	message, dir string
+	command      []string
+	berth        *berth
+}
+
+func runCommand(a *app) *cobra.Command {
+	r := runner{app: a}
+	cmd := &cobra.Command{
+		Use:   "run [--follow] [--retries N] -- CMD [ARG...]",
+		Short: "Run a command in a mounted transaction, and commit if it exits with 0",
+		Long: `Run starts CMD in a directory that is one transaction, and notes what it reads there.
+If CMD exits with 0, what it changed is committed. If not, that is discarded, and run
+exits as CMD did. After a conflict (exit 75) the work is kept, for "mews retry".
+
+CMD has MEWS_TXN set, so "mews grep", "swap" and "check" join its transaction.
+New files that a .gitignore or .mewsignore matches stay local, and go when it ends.`,
+		Example: "  mews run -C repo -- sh -c 'gofmt -w . && go test ./...'",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if a.txn != "" {
+				return usagef(`run begins a transaction of its own; unset MEWS_TXN and --txn, or use "mews mount"`)
+			}
+			dir, err := workspace.ParsePath(r.dir)
+			if err != nil {
+				return err
+			}
+			r.dir, r.command = string(dir), args
+			if r.berth, err = a.takeBerth(); err != nil {
+				return err
+			}
+			defer r.berth.lock.Close()
+			return r.run(cmd.Context())
+		},
+	}
+	r.add(cmd)
+	cmd.Flags().UintVar(&r.retries, "retries", 0, "after a conflict, run CMD again from the start, up to `N` times")
+	cmd.Flags().StringVarP(&r.message, "message", "m", "", "what the commit is for (default: the command)")
+	cmd.Flags().StringVarP(&r.dir, "directory", "C", "", "start CMD at this `path` of the tree")
+	cmd.Flags().SetInterspersed(false)
+	return cmd
+}
+
+func (r *runner) run(ctx context.Context) error {
+	tx, err := r.beginKept(ctx, r.follow)
+	for left := r.retries; err == nil; left-- {
+		err = r.attempt(ctx, tx)
+		abort, aborted := errors.AsType[*workspace.AbortError](err)
+		if !aborted || left == 0 || ctx.Err() != nil {
+			return errors.Join(r.conclude(tx, err), tx.Close())
+		}
+		r.notef("mews: %v\nmews: running it again", abort)
+		tx, err = tx.Restart()
+	}
+	return err
+}
+
+// attempt leaves the transaction open if, and only if, it holds work that has not landed and might.
+func (r *runner) attempt(ctx context.Context, tx *client.Txn) error {
+	m, err := r.mount(context.WithoutCancel(ctx), tx, r.berth, r.berth.tree(), r.mountFlags)
+	if err != nil {
+		return errors.Join(err, tx.Discard())
+	}
+	tx.Doomed() // for its reservations
+	err = cmp.Or(r.execute(ctx, tx), ctx.Err())
+	switch closeErr := m.Close(); {
+	case err != nil:
+		return cmp.Or(tx.Discard(), err)
+	case tx.Ended(): // by CMD itself
+		return nil
+	case closeErr != nil:
+		return closeErr
+	}
+	return r.commit(ctx, tx, m)
+}
+
+func (r *runner) commit(ctx context.Context, tx *client.Txn, m *mount.Mount) error {
+	// If it cannot be pruned, because it has been sent or has expired, Commit will say so.
+	if changed, _ := tx.Prune(); !changed {
+		return cmp.Or(tx.Discard(), r.announce(verdict{Txn: tx.ID(), Outcome: "unchanged"}))
+	}
+	command := strings.Join(r.command, " ")
+	for {
+		at, err := tx.Commit(cmp.Or(r.message, command[:min(len(command), 1000)]))
+		if abort, ok := errors.AsType[*workspace.AbortError](err); ok {
+			m.Advise(abort.Conflicts)
+		}
+		if err == nil {
+			return r.announce(verdictOf(tx.ID(), workspace.Outcome{Committed: true, At: at}))
+		} else if !errors.Is(err, workspace.Reserved) || ctx.Err() != nil {
+			return err
+		}
+		r.notef("mews: waiting: %v", err)
+	}
+}
+
+// announce leaves stdout to CMD, unless JSON was asked for.
+func (r *runner) announce(v verdict) error {
+	if r.json {
+		return r.reportVerdict(v)
+	} else if v.At != 0 {
+		r.notef("mews: committed %s at %d", v.Txn, v.At)
+	}
+	return nil
+}
+
+func (r *runner) conclude(tx *client.Txn, err error) error {
+	if err == nil || tx.Ended() {
+		return err
+	}
+	r.notef("mews: the work is kept; to carry on with it: export MEWS_TXN=%s", tx.ID())
+	r.txn = tx.ID().String()
+	return r.reportFailure(tx.ID(), err)
+}
+
+// A passedExit is how CMD ended, and so how mews does.
+type passedExit int
+
+func (passedExit) Error() string { return "the command failed" }
+
+func (r *runner) execute(ctx context.Context, tx *client.Txn) error {
+	// The shell changes directory for us. If Go did, it would be suspended
+	// meanwhile, and could not answer the kernel's questions about the mount.
+	dir := filepath.Join(r.berth.tree(), r.dir)
+	cmd := exec.CommandContext(ctx, "/bin/sh", append([]string{"-c", `cd "$1" && shift && exec "$@"`, "mews run", dir}, r.command...)...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = r.stdin, r.stdout, r.stderr
+	cmd.Env = append(os.Environ(), "MEWS_TXN="+tx.ID().String(), "MEWS_ROOT="+r.berth.tree(), "MEWS_ADDR="+r.addr,
+		"MEWS_HOME="+filepath.Dir(filepath.Dir(r.berth.dir)))
+	if r.token != "" {
+		cmd.Env = append(cmd.Env, "MEWS_TOKEN="+r.token)
+	}
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, 10*time.Second
+	err := cmd.Run()
+	exit, ok := errors.AsType[*exec.ExitError](err)
+	if !ok {
+		return err
+	}
+	if status, ok := exit.Sys().(syscall.WaitStatus); ok && status.Signaled() {
+		return passedExit(128 + int(status.Signal()))
+	}
+	return passedExit(exit.ExitCode())
+}

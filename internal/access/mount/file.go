@@ -1,0 +1,265 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+var _ interface {
+	fs.NodeOpener
+	fs.NodeReader
+	fs.NodeWriter
+	fs.NodeAllocater
+	fs.NodeFlusher
+	fs.NodeFsyncer
+	fs.NodeReleaser
+} = (*node)(nil)
+
+// A handle is one open of a file. The content is the node's, so that all see each other's writes.
+type handle struct {
+	// blind: it appends, and the program has not seen what is there.
+	blind bool
+}
+
+func onlyAppends(flags uint32) bool {
+	return flags&(syscall.O_ACCMODE|syscall.O_APPEND|syscall.O_TRUNC|syscall.O_EXCL) == syscall.O_WRONLY|syscall.O_APPEND
+}
+
+func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	defer n.lock()()
+	if onlyAppends(flags) && n.tracked() && !n.copied && n.m.takeBack(n.path()) {
+		n.opens++
+		return &handle{blind: true}, fuse.FOPEN_DIRECT_IO, 0
+	}
+	err := n.rely()
+	if err == nil && flags&syscall.O_TRUNC != 0 {
+		err = n.truncate(0)
+	} else if err == nil {
+		_, err = n.content() // now, because the file may be removed while it is open
+	}
+	if err != nil {
+		return nil, 0, n.m.errno(err)
+	}
+	if n.opens++; flags&syscall.O_ACCMODE != syscall.O_RDONLY {
+		return &handle{}, fuse.FOPEN_KEEP_CACHE, 0
+	}
+	if n.tracked() {
+		n.m.looks.opened(ctx, n.path())
+	}
+	return &handle{}, fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH, 0
+}
+
+func (n *node) scratchPath() string {
+	return filepath.Join(n.m.Scratch, fmt.Sprintf("%x.%d", n.ino, n.StableAttr().Gen))
+}
+
+// content is what the file holds.
+func (n *node) content() (_ io.ReaderAt, err error) {
+	switch err = n.refresh(); {
+	case err != nil:
+	case n.copied && n.copy == nil:
+		n.copy, err = os.OpenFile(n.scratchPath(), os.O_RDWR, 0)
+	case n.copied || n.source != nil:
+	case !n.tracked():
+		err = syscall.ESTALE
+	default:
+		n.source, err = n.m.Cache.open(n.m.tx, n.path(), n.hash, n.size)
+	}
+	if n.copied {
+		return n.copy, err
+	}
+	return n.source, err
+}
+
+// writable gives the file a copy in scratch, with up to keep bytes of its content.
+func (n *node) writable(keep int64) (err error) {
+	var from io.ReaderAt
+	if keep = min(keep, n.size); keep > 0 || n.copied {
+		from, err = n.content()
+	}
+	if err == nil && !n.copied {
+		err = n.copyUp(from, keep)
+	}
+	if err == nil {
+		n.dirty, n.mtime = true, time.Now()
+		n.m.markUnstaged(n, true)
+	}
+	return err
+}
+
+func (n *node) copyUp(from io.ReaderAt, size int64) error {
+	file, err := os.OpenFile(n.scratchPath(), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err := io.Copy(file, io.NewSectionReader(from, 0, size)); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	n.closeFiles()
+	n.copied, n.copy, n.size = true, file, size
+	return nil
+}
+
+func (m *Mount) markUnstaged(n *node, unstaged bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if delete(m.unstaged, n); unstaged {
+		m.unstaged[n] = true
+	}
+}
+
+func (n *node) truncate(size int64) error {
+	if size > workspace.MaxFileBytes {
+		return syscall.EFBIG
+	}
+	if err := n.writable(size); err != nil {
+		return err
+	}
+	if err := n.copy.Truncate(size); err != nil {
+		return err
+	}
+	n.size = size
+	return nil
+}
+
+func (n *node) Read(_ context.Context, _ fs.FileHandle, dest []byte, off int64) (fuse.ReadResult, syscall.Errno) {
+	defer n.lock()()
+	content, err := n.content()
+	got := 0
+	if err == nil {
+		got, err = content.ReadAt(dest, off)
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return fuse.ReadResultData(dest[:got]), n.m.errno(err)
+}
+
+func (n *node) Write(_ context.Context, h fs.FileHandle, data []byte, off int64) (uint32, syscall.Errno) {
+	defer n.lock()()
+	blind := h.(*handle).blind
+	if blind && !n.copied {
+		return uint32(len(data)), n.m.errno(n.appendBlind(data))
+	}
+	err := n.refresh()
+	if blind {
+		off = n.size
+	}
+	if off+int64(len(data)) > workspace.MaxFileBytes {
+		return 0, syscall.EFBIG
+	} else if err == nil {
+		err = n.writable(n.size)
+	}
+	written := 0
+	if err == nil {
+		written, err = n.copy.WriteAt(data, off)
+		n.size = max(n.size, off+int64(written))
+	}
+	return uint32(written), n.m.errno(err)
+}
+
+func (n *node) appendBlind(data []byte) error {
+	if len(n.pending) >= 1<<20 {
+		if err := n.stage(); err != nil {
+			return err
+		}
+	}
+	n.closeFiles()
+	n.pending, n.known, n.size, n.mtime = append(n.pending, data...), false, n.size+int64(len(data)), time.Now()
+	n.m.markUnstaged(n, true)
+	return nil
+}
+
+func (n *node) Allocate(_ context.Context, _ fs.FileHandle, off, size uint64, mode uint32) syscall.Errno {
+	if mode != 0 {
+		return syscall.EOPNOTSUPP
+	}
+	defer n.lock()()
+	err := n.rely()
+	if end := int64(off + size); err == nil && end > n.size {
+		err = n.truncate(end)
+	}
+	return n.m.errno(err)
+}
+
+// stage hands the transaction what has been written to n.
+func (n *node) stage() (err error) {
+	switch name := n.path().String(); {
+	case !n.tracked():
+	case n.dirty:
+		var file io.ReaderAt
+		if file, err = n.content(); err == nil {
+			err = n.m.put(name, io.NewSectionReader(file, 0, n.size), n.mode)
+		}
+	case len(n.pending) > 0:
+		err = n.m.tx.Append(name, n.pending)
+	default:
+		return nil
+	}
+	if err == nil {
+		n.dirty, n.pending = false, nil
+		n.m.markUnstaged(n, false)
+		n.m.ignores.changed(n.name)
+	}
+	return err
+}
+
+func (m *Mount) put(name string, data io.Reader, mode uint32) error {
+	content, err := m.client.Upload(m.ctx, data)
+	if err != nil {
+		return err
+	}
+	return m.tx.WriteContent(name, content, os.FileMode(mode&0o777))
+}
+
+func (n *node) Flush(context.Context, fs.FileHandle) syscall.Errno {
+	defer n.lock()()
+	return n.m.errno(n.stage())
+}
+
+func (n *node) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
+	defer n.lock()()
+	if err := n.stage(); err != nil || !n.tracked() {
+		return n.m.errno(err)
+	}
+	return n.m.errno(n.m.tx.Sync())
+}
+
+func (n *node) Release(context.Context, fs.FileHandle) syscall.Errno {
+	defer n.lock()()
+	if n.opens--; n.opens > 0 {
+		return 0
+	}
+	return n.m.errno(n.release())
+}
+
+// release is for a file that nobody has open. A mapping may have written to it since its last close.
+func (n *node) release() error {
+	err := n.stage()
+	if n.closeFiles(); n.gone && n.copied {
+		n.copied, err = false, cmp.Or(err, os.Remove(n.scratchPath()))
+	}
+	return err
+}
+
+func (n *node) closeFiles() {
+	if n.copy != nil {
+		_ = n.copy.Close() // each write has reported its own error
+	}
+	if source, ok := n.source.(io.Closer); ok {
+		_ = source.Close()
+	}
+	n.copy, n.source = nil, nil
+}

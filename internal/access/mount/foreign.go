@@ -1,0 +1,118 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A program in the mount may run "mews swap", and then read the file. So the command line
+// pokes the mount before and after each command, through a socket named for the transaction.
+
+func pokeAddr(txn workspace.TxnID) string { return "@mews-mount-" + txn.String() }
+
+func listenForPokes(txn workspace.TxnID) (net.Listener, error) {
+	l, err := net.Listen("unix", pokeAddr(txn))
+	if errors.Is(err, syscall.EADDRINUSE) {
+		err = workspace.Errorf(workspace.Exist, "transaction %s is already mounted; work there, or unset MEWS_TXN to begin another", txn)
+	}
+	return l, err
+}
+
+// Poke returns once a transaction's mount, if it has one, has staged all that
+// has been written there, and shows all that has been staged elsewhere.
+func Poke(txn workspace.TxnID) error {
+	conn, err := net.Dial("unix", pokeAddr(txn))
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
+	if failure, _ := io.ReadAll(conn); len(failure) > 0 {
+		return fmt.Errorf("a file that was written in the mount is not staged: %s", failure)
+	}
+	return nil
+}
+
+func (m *Mount) servePokes() {
+	for conn, err := m.pokes.Accept(); !errors.Is(err, net.ErrClosed); conn, err = m.pokes.Accept() {
+		if err != nil {
+			time.Sleep(pollInterval) // out of descriptors, most likely
+			continue
+		}
+		if m.takeInForeign(); !m.tx.Ended() {
+			if err := m.Flush(); err != nil {
+				_, _ = io.WriteString(conn, err.Error())
+			}
+		}
+		_ = conn.Close()
+	}
+}
+
+const pollInterval = 100 * time.Millisecond
+
+// pollForeign is for programs that resume the transaction through the SDK, and do not poke.
+func (m *Mount) pollForeign() {
+	unmounted := make(chan struct{})
+	go func() { m.Wait(); close(unmounted) }()
+	for tick := time.Tick(pollInterval); ; {
+		select {
+		case <-tick:
+			m.takeInForeign()
+		case <-unmounted:
+			return
+		}
+	}
+}
+
+func (m *Mount) takeInForeign() {
+	m.takingIn.Lock()
+	defer m.takingIn.Unlock()
+	for _, c := range m.tx.Foreign() {
+		dir, n := m.outdate(c)
+		// Outside our locks, because the kernel may first have to finish a request. It fails for what it has not cached.
+		if n != nil {
+			_ = n.NotifyContent(0, 0)
+			_ = dir.NotifyEntry(c.Path.Name())
+		}
+		if dir != nil {
+			_ = dir.NotifyContent(-1, 0)
+		}
+	}
+}
+
+// outdate forgets what a change has made untrue. It returns the nodes for its directory and its path, if there were any.
+func (m *Mount) outdate(c client.Change) (dir, n *node) {
+	m.names.Lock()
+	defer m.names.Unlock()
+	m.ignores.changed(c.Path.Name())
+	n = m.root
+	for name := range strings.SplitSeq(string(c.Path), "/") {
+		if dir = n; dir == nil {
+			return nil, nil
+		}
+		n = dir.children[name]
+	}
+	switch dir.listing = nil; {
+	case n == nil:
+		dir.changed()
+	case c.Op == client.Mkdir && c.Was == workspace.None && n.kind() == syscall.S_IFDIR:
+		return dir, nil
+	case (c.Op == client.Put || c.Op == client.Patch) && n.kind() == syscall.S_IFREG && n.tracked():
+		if !n.dirty { // or else it is being written here, and that comes later
+			n.closeFiles()
+			_ = os.Remove(n.scratchPath())
+			n.known, n.copied, n.mtime = false, false, time.Now()
+		}
+	default:
+		n.orphan()
+	}
+	return dir, n
+}

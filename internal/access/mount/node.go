@@ -1,0 +1,229 @@
+package mount
+
+import (
+	"context"
+	"io"
+	"math"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A node is a file, a link or a directory that the kernel has been told of.
+type node struct {
+	fs.Inode
+	m   *Mount
+	ino uint64
+
+	// Mount.names guards these.
+	parent *node
+	name   string
+	local  bool
+	gone   bool // it has no name any more, but may still be open
+
+	mu sync.Mutex
+	// known says that these are as the transaction has them, or newer. Of the mode only
+	// the executable bit is ever staged, and the times are not: they last as long as the mount.
+	known bool
+	mode  uint32
+	size  int64
+	mtime time.Time
+	atime time.Time
+	hash  []byte
+
+	target string // of a link, once read
+
+	// Of a file.
+	opens   int
+	source  io.ReaderAt // while it is open and has no copy
+	copied  bool        // its content is in scratch...
+	copy    *os.File    // ...and this is that, while it is needed
+	dirty   bool        // ...and has yet to be staged
+	pending []byte      // appended, and yet to be staged
+
+	// Of a directory.
+	children map[string]*node
+	listing  []fuse.DirEntry // nil until listed
+	misses   int             // lookups since it last read ahead
+	readAt   time.Time
+}
+
+var _ interface {
+	fs.NodeGetattrer
+	fs.NodeSetattrer
+	fs.NodeReadlinker
+	fs.NodeStatfser
+} = (*node)(nil)
+
+// The tree has no time for a directory.
+var dirTime = time.Date(2001, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// forever is how long the kernel may cache what has been recorded.
+const forever = 24 * time.Hour
+
+func (n *node) path() workspace.Path {
+	if n.parent == nil {
+		return workspace.Root
+	}
+	return n.parent.path().Join(n.name)
+}
+
+// tracked reports whether n stands for something in the transaction.
+func (n *node) tracked() bool { return !n.local && !n.gone && (n.parent == nil || n.parent.tracked()) }
+
+func (n *node) kind() uint32 { return n.StableAttr().Mode & syscall.S_IFMT }
+
+// lock is for a request on one node.
+func (n *node) lock() (unlock func()) {
+	n.m.names.RLock()
+	n.mu.Lock()
+	return func() { n.mu.Unlock(); n.m.names.RUnlock() }
+}
+
+func typeOf(kind workspace.Kind) uint32 {
+	switch kind {
+	case workspace.Dir:
+		return syscall.S_IFDIR
+	case workspace.Symlink:
+		return syscall.S_IFLNK
+	}
+	return syscall.S_IFREG
+}
+
+func (n *node) learn(e *api.Entry) {
+	mode := typeOf(workspace.Kind(e.Kind)) | 0o755
+	if e.Kind == api.Kind_FILE && !e.Executable {
+		mode &^= 0o111
+	}
+	if n.mode == 0 || (n.mode&0o111 == 0) != (mode&0o111 == 0) {
+		n.mode = mode
+	}
+	switch {
+	case e.Kind == api.Kind_DIR:
+		n.mtime = dirTime
+	case e.Version != 0:
+		n.mtime = workspace.Timestamp(e.Version).Time()
+	case n.mtime.IsZero():
+		n.mtime = time.Now()
+	}
+	n.known, n.size, n.hash = true, int64(e.Size), e.Hash
+}
+
+// refresh reads n from the transaction, if what is known of it is out of date.
+func (n *node) refresh() error {
+	if n.known || !n.tracked() {
+		return nil
+	}
+	if err := n.stage(); err != nil {
+		return err
+	}
+	e, err := n.m.tx.Glimpse(n.path().String())
+	if err == nil {
+		n.learn(e)
+	}
+	return err
+}
+
+func (n *node) fill(a *fuse.Attr) {
+	*a = fuse.Attr{Ino: n.ino, Mode: n.mode, Size: uint64(n.size), Blocks: uint64(n.size+511) / 512, Blksize: 64 << 10, Nlink: 1}
+	if n.gone {
+		a.Nlink = 0
+	}
+	atime := n.atime
+	if atime.IsZero() {
+		atime = n.mtime
+	}
+	a.SetTimes(&atime, &n.mtime, &n.mtime)
+}
+
+// appending reports that n is open, and nobody has looked at it: so it is open only to be appended to.
+func (n *node) appending() bool {
+	return n.opens > 0 && !n.copied && n.tracked() && n.m.looks.at(n.path()) == unseen
+}
+
+// Getattr does not count as a read on a file that is only being appended to. Most programs
+// ask about their standard output, and a stat by name would have been a lookup first.
+func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	defer n.lock()()
+	if !n.appending() {
+		if err := n.rely(); err != nil {
+			return n.m.errno(err)
+		}
+		out.SetTimeout(forever)
+	}
+	n.fill(&out.Attr)
+	return 0
+}
+
+// rely makes sure that n is known, and that the transaction goes on relying on it.
+func (n *node) rely() error {
+	if n.tracked() {
+		if n.m.looks.at(n.path()) == unseen && !n.copied && n.kind() == syscall.S_IFREG {
+			n.known = false
+		}
+		n.m.looks.note(n.path(), firm)
+	}
+	return n.refresh()
+}
+
+func (n *node) Setattr(_ context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
+	defer n.lock()()
+	err := n.rely()
+	if size, ok := in.GetSize(); ok && err == nil {
+		err = n.truncate(int64(min(size, math.MaxInt64)))
+	}
+	if mode, ok := in.GetMode(); ok && err == nil {
+		err = n.chmod(mode)
+	}
+	if n.opens == 0 && err == nil {
+		err = n.release()
+	}
+	if mtime, ok := in.GetMTime(); ok {
+		n.mtime = mtime
+	}
+	if atime, ok := in.GetATime(); ok {
+		n.atime = atime
+	}
+	n.fill(&out.Attr)
+	return n.m.errno(err)
+}
+
+func (n *node) chmod(perm uint32) error {
+	if flips := (n.mode&0o111 == 0) != (perm&0o111 == 0); flips && n.kind() == syscall.S_IFREG && n.tracked() && !n.dirty {
+		if err := n.m.tx.Chmod(n.path().String(), os.FileMode(perm&0o777)); err != nil {
+			return err
+		}
+	}
+	n.mode = n.mode&syscall.S_IFMT | perm&0o7777
+	return nil
+}
+
+func (n *node) Readlink(context.Context) ([]byte, syscall.Errno) {
+	defer n.lock()()
+	err := n.loadTarget()
+	return []byte(n.target), n.m.errno(err)
+}
+
+func (n *node) loadTarget() (err error) {
+	if n.target == "" && !n.tracked() {
+		return syscall.ENOENT
+	} else if n.target == "" {
+		n.target, err = n.m.tx.ReadLink(n.path().String())
+	}
+	return err
+}
+
+// Statfs tells of the room for what is written.
+func (n *node) Statfs(_ context.Context, out *fuse.StatfsOut) syscall.Errno {
+	var s syscall.Statfs_t
+	err := syscall.Statfs(n.m.Scratch, &s)
+	out.FromStatfsT(&s)
+	return fs.ToErrno(err)
+}
