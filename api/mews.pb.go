@@ -1995,7 +1995,9 @@ type CommitRequest struct {
 	Message  string                 `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
 	// The snapshot that the task's first transaction began with, if this is not the first.
 	// A commit is refused as "reserved" while an older task holds what it would change.
-	Age           uint64 `protobuf:"varint,6,opt,name=age,proto3" json:"age,omitempty"`
+	Age uint64 `protobuf:"varint,6,opt,name=age,proto3" json:"age,omitempty"`
+	// Who made it, in the client's own words: nothing checks them. At most 256 bytes.
+	Author        string `protobuf:"bytes,7,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2070,6 +2072,13 @@ func (x *CommitRequest) GetAge() uint64 {
 		return x.Age
 	}
 	return 0
+}
+
+func (x *CommitRequest) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
 }
 
 // Over HTTP, an abort has status 409.
@@ -2586,6 +2595,7 @@ type Commit struct {
 	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	// Those at or under the path that was asked about, sorted.
 	Changes       []*Commit_Changed `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	Author        string            `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2646,6 +2656,13 @@ func (x *Commit) GetChanges() []*Commit_Changed {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *Commit) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
 }
 
 type HotRequest struct {
@@ -3426,14 +3443,15 @@ const file_api_mews_proto_rawDesc = "" +
 	"\rCheckResponse\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12/\n" +
 	"\tconflicts\x18\x02 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\x12\x1a\n" +
-	"\breserved\x18\x03 \x01(\bR\breserved\"\xc0\x01\n" +
+	"\breserved\x18\x03 \x01(\bR\breserved\"\xd8\x01\n" +
 	"\rCommitRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12*\n" +
 	"\x05reads\x18\x03 \x03(\v2\x14.mews.v1.ObservationR\x05reads\x12)\n" +
 	"\achanges\x18\x04 \x03(\v2\x0f.mews.v1.ChangeR\achanges\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\tR\amessage\x12\x10\n" +
-	"\x03age\x18\x06 \x01(\x04R\x03age\"m\n" +
+	"\x03age\x18\x06 \x01(\x04R\x03age\x12\x16\n" +
+	"\x06author\x18\a \x01(\tR\x06author\"m\n" +
 	"\x0eCommitResponse\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x10.mews.v1.OutcomeR\aoutcome\x12/\n" +
 	"\tconflicts\x18\x02 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\x8f\x01\n" +
@@ -3468,12 +3486,13 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x05until\x18\x03 \x01(\x04R\x05until\"T\n" +
 	"\rWatchResponse\x12)\n" +
 	"\acommits\x18\x01 \x03(\v2\x0f.mews.v1.CommitR\acommits\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\"\xf2\x01\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"\x8a\x02\n" +
 	"\x06Commit\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x121\n" +
-	"\achanges\x18\x04 \x03(\v2\x17.mews.v1.Commit.ChangedR\achanges\x1ay\n" +
+	"\achanges\x18\x04 \x03(\v2\x17.mews.v1.Commit.ChangedR\achanges\x12\x16\n" +
+	"\x06author\x18\x05 \x01(\tR\x06author\x1ay\n" +
 	"\aChanged\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06effect\x18\x02 \x01(\tR\x06effect\x12!\n" +

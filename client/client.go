@@ -37,6 +37,7 @@ import (
 // A Client talks to one cluster. It is safe for concurrent use, and meant to be shared.
 type Client struct {
 	timeout time.Duration
+	author  string
 	dial    func(ctx context.Context, addr string) (net.Conn, error)
 
 	nodes    []*node
@@ -56,6 +57,12 @@ type Option func(*Client)
 // WithTimeout gives up on a call that has made no progress for d. The default is 30 seconds.
 func WithTimeout(d time.Duration) Option { return func(c *Client) { c.timeout = d } }
 
+// WithAuthor names who makes the client's commits, as "Name <address>" or in any other words,
+// for [Client.Log] to show. Nothing checks it, so it proves nothing.
+func WithAuthor(author string) Option {
+	return func(c *Client) { c.author = strings.ToValidUTF8(author, "\uFFFD") }
+}
+
 // WithDialer opens connections through dial, in place of TCP.
 func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) Option {
 	return func(c *Client) { c.dial = dial }
@@ -73,6 +80,9 @@ func Dial(addrs []string, opts ...Option) (*Client, error) {
 	}
 	if c.timeout <= 0 {
 		return nil, workspace.Errorf(workspace.Invalid, "the timeout must be above zero, not %v", c.timeout)
+	}
+	if len(c.author) > workspace.MaxAuthorBytes {
+		return nil, workspace.Errorf(workspace.TooLarge, "an author of %d bytes is over the limit of %d", len(c.author), workspace.MaxAuthorBytes)
 	}
 	c.open, c.close = context.WithCancel(context.Background())
 	for _, addr := range addrs {

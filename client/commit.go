@@ -31,7 +31,7 @@ func (t *Txn) Check() (conflicts []workspace.Conflict, err error) {
 
 // request needs the lock.
 func (t *Txn) request(message string) (_ *api.CommitRequest, err error) {
-	req := &api.CommitRequest{Txn: t.id.String(), Snapshot: uint64(t.draft.snapshot), Message: message, Age: uint64(t.draft.task.Age)}
+	req := &api.CommitRequest{Txn: t.id.String(), Snapshot: uint64(t.draft.snapshot), Message: message, Author: t.client.author, Age: uint64(t.draft.task.Age)}
 	req.Reads, req.Changes, err = t.draft.encode()
 	return req, err
 }

@@ -12,6 +12,7 @@ import (
 type Commit struct {
 	Txn     workspace.TxnID     `json:"txn"`
 	At      workspace.Timestamp `json:"at"`
+	Author  string              `json:"author"` // see [WithAuthor]
 	Message string              `json:"message"`
 	Changes []Changed           `json:"changes"` // sorted by path
 }
@@ -56,7 +57,7 @@ func (c *Client) Log(ctx context.Context, name string, after, until workspace.Ti
 
 func decodeCommit(c *api.Commit) Commit {
 	txn, _ := workspace.ParseTxnID(c.Txn) // a server wrote it
-	return Commit{txn, workspace.Timestamp(c.At), c.Message, mapped(c.Changes, func(c *api.Commit_Changed) Changed {
+	return Commit{txn, workspace.Timestamp(c.At), c.Author, c.Message, mapped(c.Changes, func(c *api.Commit_Changed) Changed {
 		return Changed{decodePath(c.Path), workspace.Effect(c.Effect), workspace.Kind(c.Kind), workspace.Kind(c.Was)}
 	})}
 }

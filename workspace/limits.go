@@ -26,6 +26,7 @@ const (
 	MaxPatternBytes = 8 << 10
 
 	MaxMessageBytes = 64 << 10
+	MaxAuthorBytes  = 256
 	// MaxRequestBytes bounds one encoded request. The SDK stays under it by moving content to chunks.
 	MaxRequestBytes = 256 << 20
 )

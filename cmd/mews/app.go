@@ -1,8 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"io"
 	"os"
+	"os/user"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,6 +22,7 @@ type app struct {
 	txn     string
 	token   string
 	home    string
+	author  string
 	timeout time.Duration
 	json    bool
 
@@ -35,11 +39,13 @@ func (a *app) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&a.txn, "txn", "", "the transaction to work in: an `ID` from begin ($MEWS_TXN)")
 	flags.StringVar(&a.token, "token", "", "access token, for a cluster that asks for one ($MEWS_TOKEN)")
 	flags.StringVar(&a.home, "home", "", "`directory` for open transactions ($MEWS_HOME, or ~/.mews)")
+	flags.StringVar(&a.author, "author", "", "`who` makes the commits, as \"Name <address>\" ($MEWS_AUTHOR, or user@host)")
 	flags.DurationVar(&a.timeout, "timeout", 30*time.Second, "give up on a call that makes no progress for this long")
 	flags.BoolVar(&a.json, "json", false, "print results as JSON")
 
 	a.addr, a.txn = os.Getenv("MEWS_ADDR"), os.Getenv("MEWS_TXN")
 	a.token, a.home = os.Getenv("MEWS_TOKEN"), os.Getenv("MEWS_HOME")
+	a.author = os.Getenv("MEWS_AUTHOR")
 }
 
 // addrs lists the nodes that the user named.
@@ -63,8 +69,21 @@ func (a *app) client() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	a.conn, err = client.Dial(addrs, client.WithTimeout(a.timeout))
+	a.conn, err = client.Dial(addrs, client.WithTimeout(a.timeout), client.WithAuthor(a.who()))
 	return a.conn, err
+}
+
+// who is the author of this command's commits.
+func (a *app) who() string {
+	if a.author != "" {
+		return a.author
+	}
+	name := strconv.Itoa(os.Getuid()) // in a container, it may have no other
+	if u, err := user.Current(); err == nil {
+		name = u.Username
+	}
+	host, _ := os.Hostname()
+	return name + "@" + cmp.Or(host, "localhost")
 }
 
 func (a *app) close() {

@@ -16,6 +16,7 @@ import (
 type Txn struct {
 	id      workspace.TxnID
 	message string
+	author  string
 	digest  []byte
 	// age is when its task began, and birth when it did, if that is known.
 	age, birth workspace.Timestamp
@@ -52,12 +53,15 @@ func Parse(r *api.CommitRequest) (*Txn, error) {
 	if len(r.Message) > workspace.MaxMessageBytes {
 		return nil, workspace.Errorf(workspace.TooLarge, "a message of %d bytes is over the limit of %d", len(r.Message), workspace.MaxMessageBytes)
 	}
+	if len(r.Author) > workspace.MaxAuthorBytes {
+		return nil, workspace.Errorf(workspace.TooLarge, "an author of %d bytes is over the limit of %d", len(r.Author), workspace.MaxAuthorBytes)
+	}
 	t, err := parseWork(workspace.Timestamp(r.Snapshot), r.Reads, r.Changes)
 	if err != nil {
 		return nil, err
 	}
 	digest := blake3.Sum256(statepb.Encode(r))
-	t.message, t.digest = r.Message, digest[:16]
+	t.message, t.author, t.digest = r.Message, r.Author, digest[:16]
 	t.id, t.birth, t.age = id, id.Birth(), cmp.Or(workspace.Timestamp(r.Age), id.Birth())
 	return t, nil
 }

@@ -145,7 +145,7 @@ func (g *Gateway) addMessages(ctx context.Context, commits []*api.Commit) error 
 		}
 		response, err := g.Router.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Recall{Recall: recall}})
 		for i, record := range response.GetOutcomes() {
-			commits[i].Message = record.GetDecision().GetMessage()
+			commits[i].Message, commits[i].Author = record.GetDecision().GetMessage(), record.GetDecision().GetAuthor()
 		}
 		return err
 	})

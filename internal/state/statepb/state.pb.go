@@ -1418,6 +1418,7 @@ type Decide struct {
 	// Of the request, to tell a repeat from another commit under the same ID.
 	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	Message       string `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	Author        string `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1476,6 +1477,13 @@ func (x *Decide) GetDigest() []byte {
 func (x *Decide) GetMessage() string {
 	if x != nil {
 		return x.Message
+	}
+	return ""
+}
+
+func (x *Decide) GetAuthor() string {
+	if x != nil {
+		return x.Author
 	}
 	return ""
 }
@@ -2281,12 +2289,13 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x05fence\x18\x06 \x01(\v2\x11.mews.state.FenceH\x00R\x05fence\x12\x16\n" +
 	"\x05renew\x18\a \x01(\bH\x00R\x05renew\x12\x1c\n" +
 	"\tpreparing\x18\b \x01(\bR\tpreparingB\x04\n" +
-	"\x02op\"d\n" +
+	"\x02op\"|\n" +
 	"\x06Decide\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"4\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\x12\x16\n" +
+	"\x06author\x18\x05 \x01(\tR\x06author\"4\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\x04R\x05above\x12\x16\n" +
 	"\x06senior\x18\x02 \x01(\bR\x06senior\"5\n" +
