@@ -123,5 +123,8 @@ Idle nodes are still too busy. The median node went from 3.8% of a core to 2.6%,
 every run, and the steward in two of the three. For those two, the ranges before and after overlap. At 100,000 files and some
 200 shards, no node now takes over 2.5%; 2 million files make some 720 shards.
 
+Those runs had a bug that kept waking the links ([bugs found](bugs-found.md)). One run after its fix, on a busy machine of 32 cores,
+gave 2.4% at the median, 2.8% at most and 3.6% on the steward, which also holds the oracle and surveys all sixty.
+
 The rename and the listing ran amid 4,000 reads a second. No read failed, but during the rename their p99 rose to
 between 51 and 63 ms before, and between 17 and 24 ms after. Nobody has looked into why the rename got faster.
