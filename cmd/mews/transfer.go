@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -13,14 +14,19 @@ import (
 )
 
 func importCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	var rev string
+	var noIgnore bool
+	cmd := &cobra.Command{
 		Use:   "import DIR [PATH]",
-		Short: "Copy what is in a local directory into the tree, under PATH",
+		Short: "Copy what is in a local directory, or a git commit, into the tree under PATH",
 		Long: `Import copies files, executable bits, symbolic links and empty directories. It removes
 nothing, and skips what is already identical, so running it again resumes it.
 
+It passes over what .gitignore, .git/info/exclude and .mewsignore name, unless git tracks
+it, and never takes .git itself. With --rev, DIR is a git repository, which may be bare.
+
 It is many commits, not one, and cannot be part of a transaction. If it has to leave
-anything out, such as a socket, it names it, imports the rest and exits with 1.`,
+anything out, such as a socket or a submodule, it names it, imports the rest and exits with 1.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if a.txn != "" {
@@ -35,33 +41,65 @@ anything out, such as a socket, it names it, imports the rest and exits with 1.`
 				return err
 			}
 			start := time.Now()
-			sum, err := transfer.Import(cmd.Context(), c, args[0], to, transfer.Options{
-				Progress: a.stderr,
-				LeftOut:  func(p workspace.Path, why error) { a.notef("left out %.300q: %v", string(p), why) },
-			})
-			if err != nil {
-				if sum.Commits > 0 {
-					a.notef("%s landed; run the same command again to resume", count(sum.Files, "file"))
-				}
-				return err
+			opts := transfer.Options{NoIgnore: noIgnore, Progress: a.stderr, LeftOut: a.noteLeftOut}
+			var sum transfer.Summary
+			if cmd.Flags().Changed("rev") {
+				sum, err = transfer.ImportRevision(cmd.Context(), c, args[0], rev, to, opts)
+			} else {
+				sum, err = transfer.Import(cmd.Context(), c, args[0], to, opts)
 			}
-			if err := a.report(sum, "imported %s; %d unchanged", moved(sum, start), sum.Unchanged); err != nil || sum.LeftOut == 0 {
-				return err
-			}
-			return fmt.Errorf("left out %s, named above; all else is imported", count(sum.LeftOut, "path"))
+			return a.reportImport(sum, start, err)
 		},
 	}
+	cmd.Flags().StringVar(&rev, "rev", "", "import this git `revision`, such as HEAD or v1.2, and not the files on disk")
+	cmd.Flags().BoolVar(&noIgnore, "no-ignore", false, "import what ignore files name, too")
+	return cmd
+}
+
+func (a *app) reportImport(sum transfer.Summary, start time.Time, err error) error {
+	if err != nil {
+		if sum.Commits > 0 {
+			a.notef("%s landed; run the same command again to resume", count(sum.Files, "file"))
+		}
+		return err
+	}
+	ignored := ""
+	if sum.Ignored > 0 {
+		ignored = fmt.Sprintf("; %s ignored (--no-ignore takes them)", count(sum.Ignored, "path"))
+	}
+	if err := a.report(sum, "imported %s; %d unchanged%s", moved(sum, start), sum.Unchanged, ignored); err != nil || sum.LeftOut == 0 {
+		return err
+	}
+	return fmt.Errorf("left out %s, named above; all else is imported", count(sum.LeftOut, "path"))
+}
+
+func (a *app) noteLeftOut(p workspace.Path, why error) {
+	a.notef("left out %.300q: %v", string(p), why)
 }
 
 func exportCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	var git, follow bool
+	var branch string
+	cmd := &cobra.Command{
 		Use:   "export DIR [PATH]",
-		Short: "Copy one snapshot of what is under PATH into a new local directory",
-		Args:  cobra.RangeArgs(1, 2),
+		Short: "Copy what is under PATH into a new local directory, or its commits into git",
+		Long: `Export copies one snapshot into a directory that is new or empty.
+
+With --git, DIR is a git repository, made if need be, and each commit since the last export
+becomes a git commit. The first export, or one after the cluster has dropped those commits,
+makes one commit of a snapshot, unless the branch has that tree already. A checked-out branch
+takes its work tree along. It refuses to overwrite uncommitted work, or to add to a branch
+that someone else has moved. After a crash, run it again.`,
+		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			from, err := pathArg(args, 1)
-			if err != nil {
+			switch {
+			case err != nil:
 				return err
+			case git:
+				return a.exportGit(cmd.Context(), from, args[0], branch, follow)
+			case follow || branch != "":
+				return usagef("--branch and --follow go with --git")
 			}
 			return a.view(cmd.Context(), func(c *client.Client, tx *client.Txn) error {
 				start := time.Now()
@@ -72,6 +110,41 @@ func exportCommand(a *app) *cobra.Command {
 				return a.report(sum, "exported %s", moved(sum, start))
 			})
 		},
+	}
+	cmd.Flags().BoolVar(&git, "git", false, "add new commits to the git repository in DIR")
+	cmd.Flags().StringVar(&branch, "branch", "", "the `branch` to add to (default: that of HEAD)")
+	cmd.Flags().BoolVar(&follow, "follow", false, "keep exporting commits as they land, until interrupted")
+	return cmd
+}
+
+func (a *app) exportGit(ctx context.Context, from workspace.Path, dir, branch string, follow bool) error {
+	if a.txn != "" {
+		return usagef("git gets only what has been committed; unset MEWS_TXN and --txn")
+	}
+	c, err := a.client()
+	if err != nil {
+		return err
+	}
+	mirror, err := transfer.OpenMirror(c, from, dir, branch, transfer.Options{Progress: a.stderr, LeftOut: a.noteLeftOut})
+	if err != nil {
+		return err
+	}
+	defer mirror.Close()
+	for first := true; ; first = false {
+		sum, err := mirror.Export(ctx)
+		if follow && ctx.Err() != nil {
+			return nil
+		}
+		if err == nil && sum.Snapshot != "" {
+			a.notef("took a snapshot of the whole tree, because %s", sum.Snapshot)
+		}
+		if err == nil && (first || sum.Commits > 0) {
+			err = a.report(sum, "added %s to %s, which is at %.12s", count(sum.Commits, "commit"), sum.Branch, sum.Head)
+		}
+		if err != nil || !follow {
+			return err
+		}
+		mirror.Await(ctx, sum.Through)
 	}
 }
 

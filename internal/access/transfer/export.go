@@ -21,16 +21,7 @@ const exportWorkers = 16
 // That must be empty or missing, so that it ends up holding the snapshot and nothing
 // else. Whatever the tree holds, nothing is written outside dir.
 func Export(ctx context.Context, c *client.Client, tx *client.Txn, from workspace.Path, dir string, opts Options) (Summary, error) {
-	total := Summary{Snapshot: tx.Snapshot()}
-	err := tx.Scan(from.String(), false, func(_ string, e *api.Entry, _ *api.Content) error {
-		if e.Kind != api.Kind_DIR {
-			total.Files++
-		}
-		if e.Kind == api.Kind_FILE {
-			total.Bytes += int64(e.Size)
-		}
-		return nil
-	})
+	total, err := measure(tx, from)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -58,6 +49,21 @@ func Export(ctx context.Context, c *client.Client, tx *client.Txn, from workspac
 		return Summary{}, fmt.Errorf("%w (%s is incomplete; remove it before trying again)", err, dir)
 	}
 	return total, nil
+}
+
+// measure counts what there is to export.
+func measure(tx *client.Txn, from workspace.Path) (Summary, error) {
+	total := Summary{Snapshot: tx.Snapshot()}
+	err := tx.Scan(from.String(), false, func(_ string, e *api.Entry, _ *api.Content) error {
+		if e.Kind != api.Kind_DIR {
+			total.Files++
+		}
+		if e.Kind == api.Kind_FILE {
+			total.Bytes += int64(e.Size)
+		}
+		return nil
+	})
+	return total, err
 }
 
 func openEmpty(dir string) (*os.Root, error) {

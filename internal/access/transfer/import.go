@@ -12,45 +12,70 @@ import (
 	"strings"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/ignore"
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// Import loads what is in the local directory dir, so that it lies under to. It
-// keeps executable bits, symbolic links and empty directories, and follows no link.
+// Import loads what is in the local directory dir, so that it lies under to. It keeps
+// executable bits, symbolic links and empty directories, and follows no link. It passes
+// over what package ignore says to, and anything called .git.
 func Import(ctx context.Context, c *client.Client, dir string, to workspace.Path, opts Options) (Summary, error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer root.Close()
-	return Load(ctx, c, func(yield func(Entry, error) bool) {
-		w := walker{root, to, func(e Entry) bool { return yield(e, nil) }}
+	var rules *ignore.Rules
+	if !opts.NoIgnore {
+		if rules, err = ignore.At(dir); err != nil {
+			return Summary{}, err
+		}
+	}
+	var w walker
+	sum, err := Load(ctx, c, func(yield func(Entry, error) bool) {
+		w = walker{root: root, to: to, yield: yield}
 		if w.emit(Entry{Path: to, Kind: workspace.Dir}) {
-			w.walk(".")
+			w.walk(".", rules)
 		}
 	}, opts)
+	sum.Ignored = w.ignored
+	return sum, err
 }
 
 // A walker visits a local tree in the cluster's order: a directory's entries, and then
 // each subdirectory. It holds only the names of subdirectories on the way down.
 type walker struct {
-	root *os.Root
-	to   workspace.Path
-	emit func(Entry) bool
+	root    *os.Root
+	to      workspace.Path
+	yield   func(Entry, error) bool
+	ignored int64
 }
 
-// walk reports whether the consumer wants more.
-func (w walker) walk(dir string) bool {
-	subdirs, more := w.list(dir)
+func (w *walker) emit(e Entry) bool { return w.yield(e, nil) }
+
+// walk reports whether the consumer wants more. With no rules it ignores nothing.
+func (w *walker) walk(dir string, rules *ignore.Rules) bool {
+	subdirs, more := w.list(dir, rules)
 	slices.Sort(subdirs)
 	for _, sub := range subdirs {
-		more = more && w.walk(strings.TrimSuffix(sub, "/"))
+		more = more && w.enter(strings.TrimSuffix(sub, "/"), rules)
 	}
 	return more
 }
 
+// enter leaves out a directory whose rules cannot be read, and does not guess at them.
+func (w *walker) enter(dir string, rules *ignore.Rules) bool {
+	if rules != nil {
+		var err error
+		if rules, err = rules.Enter(path.Base(dir)); err != nil {
+			return w.emit(Entry{Path: w.destination(dir), Problem: err})
+		}
+	}
+	return w.walk(dir, rules)
+}
+
 // list emits the entries of dir, and returns its subdirectories, each with the slash that it sorts by.
-func (w walker) list(dir string) (subdirs []string, more bool) {
+func (w *walker) list(dir string, rules *ignore.Rules) (subdirs []string, more bool) {
 	const page = 1024
 	f, err := w.root.Open(dir)
 	if err != nil {
@@ -60,6 +85,12 @@ func (w walker) list(dir string) (subdirs []string, more bool) {
 	for {
 		found, err := f.ReadDir(page)
 		for _, d := range found {
+			if skip, err := w.skips(d, rules); err != nil {
+				w.yield(Entry{}, fmt.Errorf("cannot tell which files git tracks; import a revision, or turn ignore files off: %w", err))
+				return nil, false
+			} else if skip {
+				continue
+			}
 			name := path.Join(dir, d.Name())
 			e := w.entry(name, d)
 			if !w.emit(e) {
@@ -78,14 +109,25 @@ func (w walker) list(dir string) (subdirs []string, more bool) {
 	}
 }
 
-func (w walker) destination(name string) workspace.Path {
+func (w *walker) skips(d fs.DirEntry, rules *ignore.Rules) (bool, error) {
+	if d.Name() == ".git" || rules == nil {
+		return d.Name() == ".git", nil
+	}
+	ignored, err := rules.Ignores(d.Name(), d.IsDir())
+	if ignored {
+		w.ignored++
+	}
+	return ignored, err
+}
+
+func (w *walker) destination(name string) workspace.Path {
 	if name == "." {
 		return w.to
 	}
 	return w.to.Join(name)
 }
 
-func (w walker) entry(name string, d fs.DirEntry) Entry {
+func (w *walker) entry(name string, d fs.DirEntry) Entry {
 	e := Entry{Path: w.destination(name)}
 	if _, e.Problem = workspace.ParsePath(string(e.Path)); e.Problem != nil {
 		return e

@@ -1,9 +1,10 @@
 // Package transfer moves whole trees into and out of a cluster, in parallel and in
 // memory that does not grow with the tree. It uses only the public client.
 //
-// [Load] takes any [Source]; [Import] gives it a directory on disk. A load is many
-// commits, so others may see it half done, and running it again finishes it.
-// [Export] writes one snapshot to disk.
+// [Load] takes any [Source]; [Import] gives it a directory on disk, and [ImportRevision] a
+// git commit. A load is many commits, so others may see it half done, and running it again
+// finishes it. [Export] writes one snapshot to disk. A [Mirror] turns commits into git's,
+// and is the exception as to memory: when it takes a snapshot, it holds every name.
 package transfer
 
 import (
@@ -36,12 +37,14 @@ type Entry struct {
 // even only if directories first appear in the order of their paths.
 type Source = iter.Seq2[Entry, error]
 
-// Options say whom a transfer keeps informed. Both may be nil.
+// Options adjust a transfer. The zero value will do.
 type Options struct {
+	// NoIgnore makes [Import] take what ignore files name.
+	NoIgnore bool
 	// Progress gets a bar if it is a terminal, and otherwise a line now and then.
 	Progress io.Writer
-	// LeftOut hears, one call at a time, of each path that a load cannot take and
-	// carries on without. If it is nil, the first such path ends the load.
+	// LeftOut hears, one call at a time, of each path that a transfer cannot take and
+	// carries on without. If it is nil, the first such path ends a load.
 	LeftOut func(workspace.Path, error)
 }
 
@@ -52,6 +55,7 @@ type Summary struct {
 	Unchanged int64 `json:"unchanged"` // files that a load found already there
 	LeftOut   int64 `json:"left_out"`
 	Commits   int64 `json:"commits"`
+	Ignored   int64 `json:"ignored"` // a directory counts as one
 
 	Snapshot workspace.Timestamp `json:"snapshot,omitempty"` // that an export holds
 }

@@ -1,0 +1,107 @@
+package gitrepo
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/go-git/go-git/v5/plumbing"
+	"github.com/go-git/go-git/v5/plumbing/format/objfile"
+	"golang.org/x/sync/errgroup"
+)
+
+// syncers is how many objects are on their way to the disk at a time.
+const syncers = 32
+
+// A Writer adds loose objects. Each is synced before it gets its name, so a crash never
+// leaves half of one. Small ones are written in the background: until [Writer.Flush],
+// they cannot be read and nothing may point to them. All else is safe for concurrent use.
+type Writer struct {
+	repo    *Repo
+	pending errgroup.Group
+	named   sync.Map // the directories that have new names in them
+}
+
+// NewWriter returns a Writer, which must be flushed even after an error.
+func (r *Repo) NewWriter() *Writer {
+	w := &Writer{repo: r}
+	w.pending.SetLimit(syncers)
+	return w
+}
+
+// Blob adds a blob that is in memory.
+func (w *Writer) Blob(data []byte) Hash { return w.add(plumbing.BlobObject, data) }
+
+// StreamBlob adds the size bytes that fill writes.
+func (w *Writer) StreamBlob(size int64, fill func(io.Writer) error) (Hash, error) {
+	return w.store(plumbing.BlobObject, size, fill)
+}
+
+// encode adds a tree or a commit.
+func (w *Writer) encode(encode func(plumbing.EncodedObject) error) (Hash, error) {
+	var o plumbing.MemoryObject
+	if err := encode(&o); err != nil {
+		return Hash{}, err
+	}
+	from, _ := o.Reader() // memory does not fail
+	data, _ := io.ReadAll(from)
+	return w.add(o.Type(), data), nil
+}
+
+func (w *Writer) add(kind plumbing.ObjectType, data []byte) Hash {
+	h := plumbing.ComputeHash(kind, data)
+	if !w.repo.has(h) {
+		w.pending.Go(func() error {
+			_, err := w.store(kind, int64(len(data)), func(to io.Writer) error { _, err := to.Write(data); return err })
+			return err
+		})
+	}
+	return h
+}
+
+func (w *Writer) store(kind plumbing.ObjectType, size int64, fill func(io.Writer) error) (Hash, error) {
+	objects := filepath.Join(w.repo.Dir, "objects")
+	f, err := os.CreateTemp(objects, "tmp_obj_") // a name that git prune clears away after a crash
+	if err != nil {
+		return Hash{}, err
+	}
+	defer os.Remove(f.Name())
+	defer f.Close()
+	to := objfile.NewWriter(f)
+	if err := to.WriteHeader(kind, size); err != nil {
+		return Hash{}, err
+	}
+	if err := errors.Join(fill(to), to.Close()); err != nil || w.repo.has(to.Hash()) {
+		return to.Hash(), err
+	}
+	hex := to.Hash().String()
+	dir := filepath.Join(objects, hex[:2])
+	if err := errors.Join(f.Chmod(0o444), f.Sync(), os.MkdirAll(dir, 0o777)); err != nil {
+		return Hash{}, err
+	}
+	w.named.Store(objects, nil)
+	w.named.Store(dir, nil)
+	return to.Hash(), os.Rename(f.Name(), filepath.Join(dir, hex[2:]))
+}
+
+// Flush returns once every object so far is on disk. If one has failed, so does every later Flush.
+func (w *Writer) Flush() error {
+	if err := w.pending.Wait(); err != nil {
+		return err
+	}
+	for dir := range w.named.Range {
+		w.pending.Go(func() error { return syncDir(dir.(string)) })
+	}
+	w.named.Clear()
+	return w.pending.Wait()
+}
+
+func syncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

@@ -1,0 +1,104 @@
+package gitrepo
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/go-git/go-git/v5/plumbing"
+	"github.com/go-git/go-git/v5/plumbing/object"
+)
+
+// largeBytes is the size above which an object is streamed.
+const largeBytes = 8 << 20
+
+// read calls fn with an object, and the store to itself.
+func (r *Repo) read(kind plumbing.ObjectType, h Hash, fn func(plumbing.EncodedObject) error) (err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for range 2 {
+		var o plumbing.EncodedObject
+		if o, err = r.store.EncodedObject(kind, h); err == nil {
+			if err = fn(o); err == nil {
+				return nil
+			}
+		}
+		r.store = r.newStore() // git may have repacked since the old one looked
+	}
+	return fmt.Errorf("read git %s %s: %w", kind, h, err)
+}
+
+func (r *Repo) has(h Hash) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.store.HasEncodedObject(h) == nil
+}
+
+// TreeOf returns a commit's tree. That of no commit is no tree.
+func (r *Repo) TreeOf(commit Hash) (Hash, error) {
+	if commit.IsZero() {
+		return Hash{}, nil
+	}
+	var c object.Commit
+	err := r.read(plumbing.CommitObject, commit, c.Decode)
+	return c.TreeHash, err
+}
+
+// Entries lists a tree. Git orders its subtrees as if their names ended in a slash.
+func (r *Repo) Entries(tree Hash) ([]object.TreeEntry, error) {
+	if tree.IsZero() {
+		return nil, nil
+	}
+	var t object.Tree
+	err := r.read(plumbing.TreeObject, tree, t.Decode)
+	return t.Entries, err
+}
+
+// Size returns the length of a blob.
+func (r *Repo) Size(blob Hash) (int64, error) {
+	r.mu.Lock()
+	size, err := r.store.EncodedObjectSize(blob)
+	r.mu.Unlock()
+	if err != nil { // only a full read looks in the repositories that this one borrows from
+		err = r.read(plumbing.BlobObject, blob, func(o plumbing.EncodedObject) error { size = o.Size(); return nil })
+	}
+	return size, err
+}
+
+// OpenBlob streams a blob of the given size. One that does not match its hash ends in an error.
+func (r *Repo) OpenBlob(blob Hash, size int64) (io.ReadCloser, error) {
+	b := &blobReader{want: blob, got: plumbing.NewHasher(plumbing.BlobObject, size)}
+	if size > largeBytes {
+		o, err := r.newStore().EncodedObject(plumbing.BlobObject, blob) // a store of its own, since it is read without the lock
+		if err == nil {
+			b.ReadCloser, err = o.Reader()
+		}
+		return b, err
+	}
+	return b, r.read(plumbing.BlobObject, blob, func(o plumbing.EncodedObject) error {
+		from, err := o.Reader()
+		if err != nil {
+			return err
+		}
+		defer from.Close()
+		data, err := io.ReadAll(from)
+		b.ReadCloser = io.NopCloser(bytes.NewReader(data))
+		return err
+	})
+}
+
+type blobReader struct {
+	io.ReadCloser
+	want Hash
+	got  plumbing.Hasher
+}
+
+func (b *blobReader) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.got.Write(p[:n])
+	if errors.Is(err, io.EOF) && b.got.Sum() != b.want {
+		err = fmt.Errorf("git blob %s does not match its hash; run git fsck", b.want)
+	}
+	return n, err
+}

@@ -1,0 +1,159 @@
+// Package gitrepo reads a git repository and adds to it, in ways that are safe beside
+// git itself and across a crash. It knows nothing of clusters.
+//
+// go-git supplies the formats, and reads. It neither syncs what it writes nor takes git's
+// locks, so object.go and branch.go do the writing. A [Tree] is edited in place, at the
+// cost of the directories that change.
+package gitrepo
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/go-git/go-billy/v5/osfs"
+	"github.com/go-git/go-git/v5"
+	"github.com/go-git/go-git/v5/plumbing"
+	"github.com/go-git/go-git/v5/plumbing/cache"
+	"github.com/go-git/go-git/v5/plumbing/format/index"
+	"github.com/go-git/go-git/v5/storage/filesystem"
+	"github.com/go-git/go-git/v5/storage/filesystem/dotgit"
+)
+
+// A Hash names an object. The zero value names none.
+type Hash = plumbing.Hash
+
+// ErrNoRepo is what [Open] says of a directory that is not the top of a repository.
+var ErrNoRepo = errors.New("not the top of a git repository")
+
+// A Repo is a repository, bare or seen from one of its work trees. It is safe for concurrent use.
+type Repo struct {
+	// Dir holds the objects and branches, which all work trees share.
+	Dir string
+
+	own      string // holds this work tree's HEAD and index
+	workTree string // empty if there is none
+
+	mu    sync.Mutex // go-git's storage is for one goroutine at a time
+	store *filesystem.Storage
+}
+
+// Open opens the repository whose top is dir. It does not look in the directories above.
+func Open(dir string) (*Repo, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	r := &Repo{own: dir}
+	if dot := filepath.Join(dir, ".git"); exists(dot) {
+		r.workTree, r.own = dir, follow(dot, "gitdir: ", dot)
+	}
+	r.Dir = follow(filepath.Join(r.own, "commondir"), "", r.own)
+	if !exists(filepath.Join(r.own, "HEAD")) || !exists(filepath.Join(r.Dir, "objects")) {
+		return nil, fmt.Errorf("%s is %w", dir, ErrNoRepo)
+	}
+	r.store = r.newStore()
+	return r, nil
+}
+
+// OpenOrCreate makes a repository if dir is missing or empty: a bare one, if its name ends in ".git".
+func OpenOrCreate(dir string) (*Repo, error) {
+	if names, err := os.ReadDir(dir); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
+		_, err := git.PlainInitWithOptions(dir, &git.PlainInitOptions{
+			Bare: filepath.Ext(filepath.Clean(dir)) == ".git", InitOptions: git.InitOptions{DefaultBranch: plumbing.Main},
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	r, err := Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	return r, r.checkFormat()
+}
+
+// checkFormat refuses a repository whose objects or branches are kept in a way that go-git does not know.
+func (r *Repo) checkFormat() error {
+	config, err := r.newStore().Config()
+	if err != nil {
+		return err
+	}
+	for key, known := range map[string]string{"objectFormat": "sha1", "refStorage": "files"} {
+		if value := config.Raw.Section("extensions").Option(key); value != "" && value != known {
+			return fmt.Errorf("%s has extensions.%s = %s, and mews knows only %s", r.Dir, key, value, known)
+		}
+	}
+	return nil
+}
+
+func (r *Repo) newStore() *filesystem.Storage {
+	files := dotgit.NewRepositoryFilesystem(osfs.New(r.own), osfs.New(r.Dir))
+	return filesystem.NewStorageWithOptions(files, cache.NewObjectLRUDefault(),
+		filesystem.Options{LargeObjectThreshold: largeBytes, AlternatesFS: osfs.New("/")})
+}
+
+// Resolve returns the tree of the commit that rev names.
+func (r *Repo) Resolve(rev string) (Hash, error) {
+	if err := r.checkFormat(); err != nil {
+		return Hash{}, err
+	}
+	// go-git parses these, and then answers as if they were not there.
+	if strings.Contains(rev, "@{") || strings.Contains(rev, ":") {
+		return Hash{}, fmt.Errorf("revision %q: give a branch, a tag or a commit's hash, with ~ and ^ if need be", rev)
+	}
+	commit, err := (&git.Repository{Storer: r.newStore()}).ResolveRevision(plumbing.Revision(rev))
+	if err != nil {
+		return Hash{}, fmt.Errorf("%q names no commit in %s: %w", rev, r.Dir, err)
+	}
+	return r.TreeOf(*commit)
+}
+
+// Tracked returns the paths in the work tree's index, sorted.
+func (r *Repo) Tracked() ([]string, error) {
+	f, err := os.Open(filepath.Join(r.own, "index"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	var idx index.Index
+	if err := index.NewDecoder(f).Decode(&idx); err != nil {
+		return nil, fmt.Errorf("read %s: %w", f.Name(), err)
+	}
+	paths := make([]string, len(idx.Entries))
+	for i, e := range idx.Entries {
+		paths[i] = e.Name
+	}
+	slices.Sort(paths)
+	return paths, nil
+}
+
+// follow returns the path that a file names after prefix, or otherwise if there is no such file.
+func follow(file, prefix, otherwise string) string {
+	switch target, ok := strings.CutPrefix(line(file), prefix); {
+	case !ok || target == "":
+		return otherwise
+	case filepath.IsAbs(target):
+		return filepath.Clean(target)
+	default:
+		return filepath.Join(filepath.Dir(file), target)
+	}
+}
+
+// line is what one of git's one-line files holds, and empty if there is none.
+func line(file string) string {
+	text, _ := os.ReadFile(file)
+	return strings.TrimSpace(string(text))
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}

@@ -1,0 +1,90 @@
+package gitrepo
+
+import (
+	"sort"
+	"strings"
+
+	"github.com/go-git/go-git/v5/plumbing/filemode"
+	"github.com/go-git/go-git/v5/plumbing/object"
+)
+
+// A Tree is a git tree that is being edited. It reads only the directories on the way
+// to a change, and writes only those again.
+type Tree struct {
+	writer *Writer
+	root   *node
+}
+
+type node struct {
+	mode     filemode.FileMode
+	hash     Hash             // zero for a directory that is empty or dirty
+	children map[string]*node // nil until they are read
+}
+
+// Edit starts from a stored tree, or from nothing if base is zero.
+func (w *Writer) Edit(base Hash) *Tree { return &Tree{w, &node{mode: filemode.Dir, hash: base}} }
+
+// Set puts a blob at path, in place of whatever is there or in the way.
+func (t *Tree) Set(path string, mode filemode.FileMode, blob Hash) error {
+	return t.edit(t.root, path, &node{mode: mode, hash: blob})
+}
+
+// Remove takes away what is at path, if anything.
+func (t *Tree) Remove(path string) error { return t.edit(t.root, path, nil) }
+
+func (t *Tree) edit(dir *node, path string, leaf *node) error {
+	if dir.children == nil {
+		entries, err := t.writer.repo.Entries(dir.hash)
+		if err != nil {
+			return err
+		}
+		dir.children = make(map[string]*node, len(entries))
+		for _, e := range entries {
+			dir.children[e.Name] = &node{mode: e.Mode, hash: e.Hash}
+		}
+	}
+	dir.hash = Hash{}
+	name, rest, deeper := strings.Cut(path, "/")
+	switch child := dir.children[name]; {
+	case deeper && child != nil && child.mode == filemode.Dir:
+		return t.edit(child, rest, leaf)
+	case deeper && leaf != nil:
+		child = &node{mode: filemode.Dir}
+		dir.children[name] = child
+		return t.edit(child, rest, leaf)
+	case leaf != nil:
+		dir.children[name] = leaf
+	case !deeper:
+		delete(dir.children, name)
+	}
+	return nil
+}
+
+// Write stores the tree as it now is, without its empty directories, and returns its hash.
+func (t *Tree) Write() (Hash, error) {
+	if err := t.write(t.root); err != nil || !t.root.hash.IsZero() {
+		return t.root.hash, err
+	}
+	return t.writer.encode(new(object.Tree).Encode)
+}
+
+func (t *Tree) write(dir *node) (err error) {
+	if !dir.hash.IsZero() {
+		return nil
+	}
+	var tree object.Tree
+	for name, child := range dir.children {
+		if err := t.write(child); err != nil {
+			return err
+		} else if child.hash.IsZero() {
+			delete(dir.children, name)
+		} else {
+			tree.Entries = append(tree.Entries, object.TreeEntry{Name: name, Mode: child.mode, Hash: child.hash})
+		}
+	}
+	if len(tree.Entries) > 0 {
+		sort.Sort(object.TreeEntrySorter(tree.Entries))
+		dir.hash, err = t.writer.encode(tree.Encode)
+	}
+	return err
+}

@@ -1,0 +1,189 @@
+package transfer
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/gitrepo"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Mirror keeps a git branch in step with a directory of the tree, commit for commit.
+// It only ever adds to the branch, and only to a commit at which it left it.
+//
+// Its place is a note in the repository, and not a trailer, since it moves on without a git
+// commit too. The note and the branch cannot change together. So first the objects are made
+// durable, then the note names both the old place and the new, and then the branch moves:
+// after a crash, the branch says which of the two holds.
+type Mirror struct {
+	client *client.Client
+	from   workspace.Path
+	repo   *gitrepo.Repo
+	branch *gitrepo.Branch
+	opts   Options
+}
+
+// A place says that a git commit has the tree of a snapshot. With no snapshot, it says nothing of the tree.
+type place struct {
+	commit  gitrepo.Hash
+	through workspace.Timestamp
+}
+
+type note struct {
+	Cluster string `json:"cluster"`
+	Path    string `json:"path"`
+	// Places maps a commit's hash to its snapshot. It has several only while the branch is moving.
+	Places map[string]workspace.Timestamp `json:"places"`
+}
+
+// A GitSummary says what one [Mirror.Export] did.
+type GitSummary struct {
+	Branch  string              `json:"branch"`
+	Head    string              `json:"head"`
+	Through workspace.Timestamp `json:"through"` // the snapshot whose tree Head has
+	Commits int64               `json:"commits"` // added to the branch
+	LeftOut int64               `json:"left_out"`
+	// Snapshot, if set, is why it took the whole tree in place of the commits that made it.
+	Snapshot string `json:"snapshot,omitempty"`
+}
+
+// OpenMirror claims a branch of the repository at dir, which it makes if need be. With no
+// name the branch is that of HEAD. One that does not exist yet will start from HEAD.
+func OpenMirror(c *client.Client, from workspace.Path, dir, branch string, opts Options) (*Mirror, error) {
+	repo, err := gitrepo.OpenOrCreate(dir)
+	if err != nil {
+		return nil, err
+	}
+	b, err := repo.Claim(branch)
+	if err != nil {
+		return nil, err
+	}
+	return &Mirror{c, from, repo, b, opts}, nil
+}
+
+// Close lets another mirror have the branch.
+func (m *Mirror) Close() error { return m.branch.Close() }
+
+// Export brings the branch up to the present. After an error, it can be called again.
+func (m *Mirror) Export(ctx context.Context) (GitSummary, error) {
+	status, err := m.client.Status(ctx)
+	if err != nil {
+		return GitSummary{}, err
+	}
+	r := &replay{Mirror: m, cluster: status.Cluster, objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}}
+	defer r.objects.Flush() // only to wait for what a failure left under way
+	if err = r.resume(); err == nil {
+		err = r.run(ctx)
+	}
+	return r.summary, err
+}
+
+// Await returns once there may be something to export after a snapshot. It returns now and then
+// anyway, so that the place of a quiet tree does not expire, and never so soon that a busy one keeps git busy.
+func (m *Mirror) Await(ctx context.Context, after workspace.Timestamp) {
+	const soonest, latest = time.Second, 15 * time.Second
+	rested := time.After(soonest)
+	watching, cancel := context.WithTimeout(ctx, latest)
+	defer cancel()
+	// One commit is enough. If an error comes instead, the export will meet it too.
+	m.client.Watch(watching, m.from.String(), after)(func(client.Commit, error) bool { return false })
+	select {
+	case <-rested:
+	case <-ctx.Done():
+	}
+}
+
+// resume finds the branch's place. If it has none, the summary says why.
+func (r *replay) resume() error {
+	tip, err := r.branch.Tip()
+	if err != nil {
+		return err
+	}
+	r.saved, r.head = place{commit: tip}, place{commit: tip}
+	r.summary.Snapshot = "this is the first export to the branch"
+	if tip.IsZero() {
+		r.head.commit, err = r.repo.Head()
+		return err
+	}
+	text, err := os.ReadFile(r.branch.Note)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var n note
+	if err := json.Unmarshal(text, &n); err != nil {
+		return r.refuse(fmt.Errorf("the note of the last export is damaged: %w", err))
+	}
+	switch through, known := n.Places[tip.String()]; {
+	case !known && n.neverLanded():
+	case !known:
+		return r.refuse(gitrepo.ErrMoved)
+	case through == 0:
+	case n.Path != api.Escape(r.from):
+		return r.refuse(fmt.Errorf("it holds %q, and not %q", workspace.Path(api.Unescape(n.Path)), r.from))
+	case n.Cluster != r.cluster:
+		r.summary.Snapshot = "the last export was from another cluster"
+	default:
+		r.saved.through, r.head.through, r.summary.Snapshot = through, through, ""
+		r.noted = n.Places // a git that outlived the last export may yet move the branch to one of them
+	}
+	return nil
+}
+
+// neverLanded reports whether the note is from a first export that stopped before it was done.
+func (n note) neverLanded() bool {
+	for _, through := range n.Places {
+		if through == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Mirror) refuse(why error) error {
+	return fmt.Errorf("export to branch %s: %w; export to another branch, or, to put a snapshot on top of what this one holds, remove %s",
+		m.branch.Name, why, m.branch.Note)
+}
+
+// save moves the branch to the head.
+func (r *replay) save() error {
+	if err := r.objects.Flush(); err != nil {
+		return err
+	}
+	if r.head.commit != r.saved.commit {
+		if err := r.writeNote(r.saved, r.head); err != nil {
+			return err
+		}
+		if err := r.branch.Move(r.saved.commit, r.head.commit); errors.Is(err, gitrepo.ErrMoved) {
+			return r.refuse(err)
+		} else if err != nil {
+			return err
+		}
+	}
+	r.summary.Commits += r.unsaved
+	r.summary.Head, r.summary.Through = r.head.commit.String(), r.head.through
+	r.saved, r.unsaved, r.noted = r.head, 0, nil
+	return r.writeNote(r.head)
+}
+
+func (r *replay) writeNote(places ...place) error {
+	n := note{r.cluster, api.Escape(r.from), map[string]workspace.Timestamp{}}
+	maps.Copy(n.Places, r.noted)
+	for _, p := range places {
+		n.Places[p.commit.String()] = p.through
+	}
+	text, err := json.Marshal(n)
+	if err != nil {
+		return err
+	}
+	return r.branch.SetNote(text)
+}

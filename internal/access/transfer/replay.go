@@ -1,0 +1,224 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/go-git/go-git/v5/plumbing/filemode"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/gitrepo"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// saveEvery bounds the work that a crash wastes, but for one commit or a snapshot.
+const saveEvery = 5 * time.Second
+
+// A replay is one export of a [Mirror].
+type replay struct {
+	*Mirror
+	cluster string
+	objects *gitrepo.Writer
+	summary GitSummary
+
+	saved, head place // where the branch is, and how far the objects have come
+	unsaved     int64 // the commits between the two
+	headTree    gitrepo.Hash
+	noted       map[string]workspace.Timestamp // the places that the last export left
+
+	mu   sync.Mutex    // for files that arrive together
+	tree *gitrepo.Tree // that of the head, on its way to the next commit's
+}
+
+func (r *replay) run(ctx context.Context) (err error) {
+	if r.headTree, err = r.repo.TreeOf(r.head.commit); err != nil {
+		return err
+	}
+	if r.summary.Snapshot == "" {
+		if err = r.commits(ctx); errors.Is(err, workspace.Expired) {
+			r.summary.Snapshot = "the cluster no longer keeps the commits since the last export"
+		}
+	}
+	if r.summary.Snapshot != "" {
+		err = r.snapshot(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return r.save()
+}
+
+// snapshot makes one commit of the present.
+func (r *replay) snapshot(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(exportWorkers + 1)
+	tx, err := r.client.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	total, err := measure(tx, r.from)
+	if err != nil {
+		return err
+	}
+	meter := startMeter(r.opts.Progress, "exporting", total.Files, total.Bytes)
+	defer meter.stop()
+	r.tree = r.objects.Edit(gitrepo.Hash{})
+	group.Go(func() error {
+		return tx.Scan(r.from.String(), true, func(path string, e *api.Entry, content *api.Content) error {
+			if name, ok := r.admit(workspace.Path(path), workspace.Kind(e.Kind)); ok {
+				group.Go(func() error {
+					defer meter.files.Add(1)
+					defer meter.bytes.Add(int64(e.Size))
+					return r.put(ctx, name, e, content)
+				})
+			}
+			return ctx.Err()
+		})
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return r.advance(tx.Snapshot(), gitrepo.Commit{
+		Message: fmt.Sprintf("Snapshot of %q from mews\n\nIt stands for all earlier commits: %s.", r.from, r.summary.Snapshot),
+		Trailer: fmt.Sprintf("Mews-Snapshot: %d", tx.Snapshot()),
+	})
+}
+
+// commits replays those from the head to the present.
+func (r *replay) commits(ctx context.Context) error {
+	now, err := r.client.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	r.tree = r.objects.Edit(r.headTree)
+	lastSave := time.Now()
+	for commit, err := range r.client.Log(ctx, r.from.String(), r.head.through, now.Snapshot()) {
+		if err == nil {
+			err = r.commit(ctx, commit)
+		}
+		if err == nil && time.Since(lastSave) > saveEvery {
+			err = r.save()
+			r.tree, lastSave = r.objects.Edit(r.headTree), time.Now() // and forget the directories read so far
+		}
+		if err != nil {
+			return err
+		}
+	}
+	r.head.through = now.Snapshot()
+	return nil
+}
+
+// commit replays one. It lists every entry of a directory that it moved or removed, so only
+// files and links matter. Removals go first, for where a file and a directory trade places.
+func (r *replay) commit(ctx context.Context, commit client.Commit) error {
+	for _, c := range commit.Changes {
+		if isBlob(c.Was) && !isBlob(c.Kind) {
+			if err := r.tree.Remove(r.nameOf(c.Path)); err != nil {
+				return err
+			}
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(exportWorkers)
+	tx := r.client.At(ctx, commit.At)
+	for _, c := range commit.Changes {
+		name, ok := r.admit(c.Path, c.Kind)
+		switch {
+		case ok:
+			group.Go(func() error {
+				e, content, err := tx.Content(string(c.Path))
+				if err != nil {
+					return err
+				}
+				return r.put(ctx, name, e, content)
+			})
+		case isBlob(c.Was) && isBlob(c.Kind): // a file that git had has become a link that it will not take
+			group.Go(func() error { return r.edit(func() error { return r.tree.Remove(name) }) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return r.advance(commit.At, gitrepo.Commit{Author: commit.Author, Message: r.messageOf(commit), Trailer: "Mews-Transaction: " + commit.Txn.String()})
+}
+
+func isBlob(k workspace.Kind) bool { return k == workspace.File || k == workspace.Symlink }
+
+func (r *replay) nameOf(p workspace.Path) string { return string(p.Rebase(r.from, workspace.Root)) }
+
+// admit returns the name in git of what is at p, and whether git is to have it.
+func (r *replay) admit(p workspace.Path, kind workspace.Kind) (string, bool) {
+	name := r.nameOf(p)
+	if !isBlob(kind) || p == r.from {
+		return name, false
+	}
+	err := gitrepo.CheckPath(name, kind == workspace.Symlink)
+	if err != nil {
+		if r.summary.LeftOut++; r.opts.LeftOut != nil {
+			r.opts.LeftOut(p, err)
+		}
+	}
+	return name, err == nil
+}
+
+func (r *replay) put(ctx context.Context, name string, e *api.Entry, content *api.Content) (err error) {
+	var blob gitrepo.Hash
+	if len(content.GetChunks()) == 0 {
+		blob = r.objects.Blob(content.GetData())
+	} else if blob, err = r.objects.StreamBlob(int64(e.Size), func(w io.Writer) error { return r.client.Download(ctx, content, w) }); err != nil {
+		return fmt.Errorf("export %s: %w", name, err)
+	}
+	mode := filemode.Regular
+	if e.Kind == api.Kind_SYMLINK {
+		mode = filemode.Symlink
+	} else if e.Executable {
+		mode = filemode.Executable
+	}
+	return r.edit(func() error { return r.tree.Set(name, mode, blob) })
+}
+
+func (r *replay) edit(fn func() error) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return fn()
+}
+
+// advance makes the tree that of the head, by a commit if git can tell it from the last.
+func (r *replay) advance(at workspace.Timestamp, c gitrepo.Commit) (err error) {
+	if c.Tree, err = r.tree.Write(); err != nil {
+		return err
+	}
+	if c.Tree != r.headTree {
+		c.Parent, c.Time = r.head.commit, at.Time()
+		if r.head.commit, err = r.objects.Commit(c); err != nil {
+			return err
+		}
+		r.unsaved++
+	}
+	r.head.through, r.headTree = at, c.Tree
+	return nil
+}
+
+// messageOf makes up a subject for a commit that has no message, since git's tools show little else.
+func (r *replay) messageOf(commit client.Commit) string {
+	if strings.TrimSpace(commit.Message) != "" {
+		return commit.Message
+	}
+	var names []string
+	for _, c := range commit.Changes {
+		if isBlob(c.Kind) || isBlob(c.Was) {
+			names = append(names, r.nameOf(c.Path))
+		}
+	}
+	if len(names) == 1 {
+		return fmt.Sprintf("Change %q", names[0])
+	}
+	return fmt.Sprintf("Change %d files", len(names))
+}
