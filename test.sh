@@ -10,6 +10,12 @@ if ! command -v "$(go env CC)" >/dev/null; then
   $sudo apt-get update -qq && $sudo apt-get install -y -qq gcc
 fi
 
+if ! command -v npm >/dev/null; then
+  echo "installing node and npm, for the official MCP client" >&2
+  sudo=$([ "$(id -u)" = 0 ] || echo sudo)
+  $sudo apt-get update -qq && $sudo apt-get install -y -qq nodejs npm
+fi
+
 go tool -modfile=tools/go.mod golangci-lint run --allow-parallel-runners ./...
 
 # Many tests start a cluster of their own, so run few packages at a time.

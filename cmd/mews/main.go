@@ -45,7 +45,7 @@ Exit codes: 0 done, 1 error, 2 usage, 75 conflict, 76 outcome unknown.`,
 	addGroup(root, "Files that many change", peekCommand(a), appendCommand(a), swapCommand(a), watchCommand(a), hotCommand(a))
 	addGroup(root, "Transactions", beginCommand(a), diffCommand(a), checkCommand(a), advanceCommand(a), commitCommand(a),
 		retryCommand(a), dropCommand(a), abortCommand(a), outcomeCommand(a))
-	addGroup(root, "For unmodified tools", runCommand(a), mountCommand(a))
+	addGroup(root, "For unmodified tools", runCommand(a), mountCommand(a), mcpCommand(a))
 	addGroup(root, "Clusters", demoCommand(a), devCommand(a), nodeCommand(a), initCommand(a), statusCommand(a))
 	addGroup(root, "Measuring and testing", benchCommand(a), chaosCommand(a))
 	return root

@@ -1,0 +1,5 @@
+package mcp
+
+import "time"
+
+func init() { patience = time.Hour } // no test is about speed

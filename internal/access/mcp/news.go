@@ -1,0 +1,155 @@
+package mcp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A model hears nothing between its calls. So whatever stands in the way of its commit is added to each result.
+
+const (
+	callRetry = "Next: call retry. It keeps your work, and says what is left to do."
+	inDoubt   = "OUTCOME UNKNOWN: the commit may have landed, so do not do the work again. Call commit again, which is safe, until it says how it ended."
+	expired   = "The transaction's snapshot has expired, so it can be neither committed nor retried. Read any staged files that you want to keep, then call abort and begin."
+)
+
+// patience is how long a result waits for news.
+var patience = 2 * time.Second
+
+// A txn is the open transaction, and what is known of how it stands.
+type txn struct {
+	*client.Txn
+	doomed   <-chan struct{}
+	checking chan struct{} // full while a glance is under way
+
+	inDoubt  bool                 // a commit has been sent, and not answered
+	current  bool                 // the last check was answered; if not, the next three may be out of date
+	expired  bool                 // the snapshot is too old to check
+	fresh    []workspace.Conflict // these doom it
+	carried  []workspace.Conflict // these came with a retry, and can be cleared
+	reported bool                 // the model has been shown the diffs of its doom
+}
+
+// learn takes in the result of a Check.
+func (t *txn) learn(conflicts []workspace.Conflict, err error) {
+	if t.current, t.expired = err == nil, errors.Is(err, workspace.Expired); err != nil {
+		return
+	}
+	t.fresh, t.carried = nil, nil
+	for _, c := range conflicts {
+		switch {
+		case c.By == t.ID(): // it has landed, and whoever sent it has not heard
+			t.inDoubt = true
+		case c.At <= t.Snapshot():
+			t.carried = append(t.carried, c)
+		default:
+			t.fresh = append(t.fresh, c)
+		}
+	}
+}
+
+// glance checks, since a notice may be late or lost. A check that is slow is left to run, and
+// no other starts meanwhile: a large transaction or a sick cluster must not hold up every call.
+func (t *txn) glance(ctx context.Context) {
+	t.current = false
+	select {
+	case t.checking <- struct{}{}:
+	default:
+		return
+	}
+	var conflicts []workspace.Conflict
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		conflicts, err = t.Check()
+		<-t.checking
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		t.learn(conflicts, err)
+	case <-time.After(patience):
+	case <-ctx.Done():
+	}
+}
+
+// mustReadAgain reports whether a retry has named p itself, and the model has not looked at it since.
+func (t *txn) mustReadAgain(p workspace.Path) bool {
+	return slices.ContainsFunc(t.carried, func(c workspace.Conflict) bool { return c.Via == p && c.Why != workspace.Searched }) &&
+		!slices.ContainsFunc(t.Changes(), func(c client.Change) bool { return c.Path == p && c.Undone })
+}
+
+func (s *session) withNews(next sdk.MethodHandler) sdk.MethodHandler {
+	return func(ctx context.Context, method string, req sdk.Request) (sdk.Result, error) {
+		result, err := next(ctx, method, req)
+		call, _ := req.(*sdk.CallToolRequest)
+		r, _ := result.(*sdk.CallToolResult)
+		if call == nil || r == nil || s.txn == nil || s.txn.Ended() {
+			return result, err
+		}
+		if name := call.Params.Name; name == "check" || name == "commit" || name == "retry" && !r.IsError {
+			return result, err // it has said all this
+		}
+		if !s.txn.inDoubt {
+			s.txn.glance(ctx)
+		}
+		if news := s.news(ctx); news != "" {
+			r.Content = append(r.Content, &sdk.TextContent{Text: news})
+		}
+		return result, err
+	}
+}
+
+// news is empty if all is well. It has the diffs only the first time.
+func (s *session) news(ctx context.Context) string {
+	const doomed = "CONFLICT: this transaction cannot commit, because others have changed what it relies on"
+	switch t := s.txn; {
+	case t.inDoubt:
+		return inDoubt
+	case t.expired:
+		return expired
+	case len(t.fresh) > 0 && !t.reported:
+		t.reported = true
+		return fmt.Sprintf("%s.\n%s\n%s", doomed, s.explain(ctx, t.fresh), callRetry)
+	case len(t.fresh) > 0:
+		return fmt.Sprintf("%s, such as %s. %s", doomed, t.fresh[0].Path, callRetry)
+	case !t.current && isClosed(t.doomed):
+		return fmt.Sprintf("%s. %s", doomed, callRetry)
+	}
+	return s.txn.chores()
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *session) check(ctx context.Context, _ struct{}) (*reply, error) {
+	t, err := s.open()
+	if err != nil {
+		return nil, err
+	}
+	if !t.inDoubt {
+		conflicts, err := t.Check()
+		if t.learn(conflicts, err); err != nil && !t.expired {
+			return nil, err
+		}
+	}
+	t.reported = false
+	if news := s.news(ctx); news != "" {
+		return say("%s", news), nil
+	}
+	return say("No conflicts so far in transaction %s.", t.ID()), nil
+}

@@ -1,0 +1,94 @@
+package mcp
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
+)
+
+// mostBytes bounds the text of one reply, at some 16,000 tokens.
+const mostBytes = 64 << 10
+
+var errFull = errors.New("the reply is full")
+
+// A reply is a body, and notes about it. They are separate blocks of the result,
+// so that nothing of ours can be taken for part of a file.
+type reply struct {
+	body   strings.Builder
+	media  sdk.Content // in place of the body
+	notes  []string
+	failed bool
+}
+
+func say(format string, args ...any) *reply {
+	r := new(reply)
+	fmt.Fprintf(&r.body, format, args...)
+	return r
+}
+
+func failure(format string, args ...any) *reply {
+	r := say(format, args...)
+	r.failed = true
+	return r
+}
+
+// line adds a line to the body, or returns errFull.
+func (r *reply) line(format string, args ...any) error {
+	text := fmt.Sprintf(format, args...)
+	if r.body.Len() > 0 {
+		text = "\n" + text
+	}
+	if r.body.Len()+len(text) > mostBytes {
+		return errFull
+	}
+	r.body.WriteString(text)
+	return nil
+}
+
+func (r *reply) note(format string, args ...any) {
+	r.notes = append(r.notes, fmt.Sprintf(format, args...))
+}
+
+// finish ends a body that was made line by line, and says what to do if they did not all fit.
+func (r *reply) finish(err error, ifEmpty, ifCut string) (*reply, error) {
+	switch {
+	case errors.Is(err, errFull):
+		r.note("CUT SHORT: there is more than one reply holds. %s", ifCut)
+	case err != nil:
+		return nil, err
+	case r.body.Len() == 0:
+		r.body.WriteString(ifEmpty)
+	}
+	return r, nil
+}
+
+func (r *reply) result() *sdk.CallToolResult {
+	result := &sdk.CallToolResult{IsError: r.failed, Content: []sdk.Content{r.media}}
+	if r.media == nil {
+		result.Content[0] = &sdk.TextContent{Text: clip(r.body.String(), mostBytes)}
+	}
+	for _, note := range r.notes {
+		result.Content = append(result.Content, &sdk.TextContent{Text: note})
+	}
+	return result
+}
+
+// clip shortens text to about n bytes, and says so.
+func clip(text string, n int) string {
+	if len(text) <= n {
+		return text
+	}
+	kept := prefix(text, n)
+	return fmt.Sprintf("%s [cut: %d more bytes]", kept, len(text)-len(kept))
+}
+
+// prefix is the first n bytes of a longer text, less any part of a character.
+func prefix(text string, n int) string {
+	for least := max(n-utf8.UTFMax, 0); n > least && !utf8.RuneStart(text[n]); {
+		n--
+	}
+	return text[:n]
+}

@@ -1,0 +1,107 @@
+// Package mcp serves the tree to a model, over the Model Context Protocol.
+//
+// The file tools have the names and arguments of the protocol's reference filesystem server, so a
+// client that knows nothing of transactions works as it is: each of its calls is one. After begin,
+// or in a transaction that the server was started in, calls are staged until commit.
+//
+// Whoever reads the replies cannot look anything up, and pays for each word. So every reply is
+// bounded, says when it has been cut, and if something is wrong, says which tool to call next.
+package mcp
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path"
+
+	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Config says where a server works.
+type Config struct {
+	Root     string          // the absolute path at which the client sees the tree
+	StateDir string          // where transactions are kept
+	Join     workspace.TxnID // one to start in, or zero
+	Log      io.Writer       // for a person
+}
+
+// Serve talks to one client until it disconnects. A transaction that is still open stays on disk.
+func Serve(ctx context.Context, c *client.Client, config Config, transport sdk.Transport) error {
+	if !path.IsAbs(config.Root) {
+		return workspace.Errorf(workspace.Invalid, "the root must be an absolute path, and %q is not", config.Root)
+	}
+	s := &session{ctx: ctx, client: c, root: root(path.Clean(config.Root)), stateDir: config.StateDir}
+	if config.Join != (workspace.TxnID{}) {
+		if err := s.join(config.Join); err != nil {
+			return err
+		}
+	}
+	defer func() {
+		if s.txn != nil && !s.txn.Ended() {
+			fmt.Fprintf(config.Log, "transaction %[1]s is kept; to carry on with it, set MEWS_TXN=%[1]s\n", s.txn.ID())
+		}
+		s.leave()
+	}()
+
+	server := sdk.NewServer(&sdk.Implementation{Name: "mews", Version: "1"}, &sdk.ServerOptions{Instructions: instructions})
+	s.addReferenceTools(server)
+	s.addSharingTools(server)
+	s.addTransactionTools(server)
+	server.AddReceivingMiddleware(s.withNews)
+	if err := server.Run(ctx, inOrder{transport}); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+const instructions = `These files are shared with other agents, who change them while you work.
+
+Call begin before you read anything for a task, and commit when it is done. In between you see one
+consistent state of the tree, and nobody sees your changes. They land together, and only if nothing that you
+looked at has changed, so look at no more than you need. If something has changed, a tool result says so:
+call retry, which keeps your work, deal with each path that it names, and commit again.
+
+Outside a transaction each change lands at once, and nothing checks that what you read earlier still holds.`
+
+// A session is the state of one client. Its calls come one at a time: see inOrder.
+type session struct {
+	ctx      context.Context // a transaction outlasts the call that began it
+	client   *client.Client
+	root     root
+	stateDir string
+
+	txn    *txn            // nil while each call is a transaction of its own
+	landed workspace.TxnID // the last transaction, if it committed
+}
+
+// A fileTool may be run again after a conflict, so it has no effects outside tx.
+type fileTool[A any] func(tx *client.Txn, args A) (*reply, error)
+
+// inTxn runs a tool in the open transaction, or else in one of its own.
+func inTxn[A any](s *session, tool fileTool[A]) handler[A] {
+	return func(ctx context.Context, args A) (r *reply, err error) {
+		if s.txn != nil {
+			if _, err := s.open(); err != nil {
+				return nil, err
+			}
+			return tool(s.txn.Txn, args)
+		}
+		var id workspace.TxnID
+		var changed bool
+		err = s.client.Transact(ctx, func(_ context.Context, tx *client.Txn) (err error) {
+			r, err = tool(tx, args)
+			id, changed = tx.ID(), len(tx.Changes()) > 0
+			return err
+		}, client.Plain())
+		switch {
+		case workspace.KindOf(err) == workspace.Unknown:
+			return failure("OUTCOME UNKNOWN: this change may have landed, so do not make it again yet. Call outcome with txn %s.\n%v", id, err), nil
+		case err == nil && changed:
+			r.note("No transaction is open, so this was committed at once.")
+		}
+		return r, err
+	}
+}

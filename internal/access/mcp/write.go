@@ -1,0 +1,96 @@
+package mcp
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+type writeArgs struct {
+	Path    string `json:"path"`
+	Content string `json:"content"`
+}
+
+func (s *session) write(tx *client.Txn, args writeArgs) (*reply, error) {
+	p, _, err := s.target(tx, args.Path)
+	if err == nil {
+		err = tx.WriteFile(p.String(), []byte(args.Content), 0o644)
+	}
+	return say("Wrote %s.", args.Path), err
+}
+
+// target looks at a path that is about to be changed, which relies on no more than the
+// change will. Where there is nothing, the info is nil.
+func (s *session) target(tx *client.Txn, name string) (workspace.Path, fs.FileInfo, error) {
+	p, err := s.root.parse(name)
+	if err != nil {
+		return "", nil, err
+	}
+	// This look would pass for the model's own, and so undo its change unbeknown to it.
+	if s.txn != nil && s.txn.mustReadAgain(p) {
+		return "", nil, workspace.Errorf(workspace.Invalid, "%s has been in conflict since the retry; read it again first, or drop it", name)
+	}
+	info, err := tx.Lstat(p.String())
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return p, nil, nil
+	case err == nil && info.Mode()&fs.ModeSymlink != 0:
+		link, err := tx.ReadLink(p.String())
+		return "", nil, cmp.Or[error](err, workspace.Errorf(workspace.Invalid, "%s is a symbolic link to %q; name the file itself", name, link))
+	}
+	return p, info, err
+}
+
+func (s *session) mkdir(tx *client.Txn, args pathArgs) (*reply, error) {
+	p, err := s.root.parse(args.Path)
+	if err == nil {
+		err = tx.MkdirAll(p.String())
+	}
+	return say("The directory %s is there.", args.Path), err
+}
+
+type moveArgs struct {
+	Source      string `json:"source"`
+	Destination string `json:"destination"`
+}
+
+func (s *session) move(tx *client.Txn, args moveArgs) (*reply, error) {
+	from, err := s.root.parse(args.Source)
+	if err != nil {
+		return nil, err
+	}
+	to, taken, err := s.target(tx, args.Destination)
+	if err != nil {
+		return nil, err
+	} else if taken != nil {
+		return nil, workspace.Errorf(workspace.Exist, "%s already exists; give the whole new path, which must be free", args.Destination)
+	}
+	return say("Moved %s to %s.", args.Source, args.Destination), tx.Rename(from.String(), to.String())
+}
+
+func (s *session) append(tx *client.Txn, args writeArgs) (*reply, error) {
+	p, err := s.root.parse(args.Path)
+	if err == nil {
+		err = tx.Append(p.String(), []byte(args.Content))
+	}
+	return say("Appended to %s.", args.Path), err
+}
+
+type swapArgs struct {
+	Path string `json:"path"`
+	replacement
+}
+
+func (s *session) swap(tx *client.Txn, args swapArgs) (*reply, error) {
+	p, err := s.root.parse(args.Path)
+	if err == nil {
+		err = tx.Swap(p.String(), []byte(args.Old), []byte(args.New))
+	}
+	if s.txn != nil {
+		return say("Staged a swap in %s. Whether the text is there is settled at commit.", args.Path), err
+	}
+	return say("Swapped the text in %s.", args.Path), err
+}
