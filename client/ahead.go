@@ -16,20 +16,22 @@ type preview struct {
 	complete bool
 }
 
-// previewLife is short because a preview cannot tell that it has been outdated, which following and notice need.
+// previewLife is short because a preview cannot tell that it has been outdated, which notice needs.
 const previewLife = 2 * time.Second
 
 // ReadAhead fetches a directory's entries in one request, so that for a moment a stat
 // there needs none. The transaction relies on no more than before, and if it fails nothing is lost.
+// It does nothing in a transaction that follows, which has to ask each time whether there is something newer.
 func (t *Txn) ReadAhead(name string) {
 	p, err := parseName("list", name)
 	var dir place
-	if err != nil || t.locked(func() error { dir = t.draft.find(p); return nil }) != nil || !dir.shows {
+	var follows bool
+	if err != nil || t.locked(func() error { dir, follows = t.draft.find(p), t.draft.task.Follow; return nil }) != nil || !dir.shows || follows {
 		return
 	}
 	at := t.Snapshot()
 	page, err := t.page(dir.source, listing{detail: api.ListRequest_ENTRIES}, at, nil)
-	if err != nil || page.Outdated && t.follows() {
+	if err != nil {
 		return
 	}
 	v := &preview{at, time.Now(), make(map[workspace.Path]*api.Entry, len(page.Items)), len(page.Next) == 0}

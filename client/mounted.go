@@ -12,15 +12,19 @@ import (
 // These are for a program that stands between a transaction and tools which know nothing of it, as a mount does.
 
 // Glimpse is [Txn.Lstat] for a caller that cannot yet tell whether anyone will act on the answer.
-// It counts as a read, unless [Txn.Unglimpse] takes it back.
+// It counts as a read, unless [Txn.Unglimpse] takes it back. A second one is for good,
+// because whoever took the first, perhaps in a process that has since ended, has not taken that back.
 func (t *Txn) Glimpse(name string) (*api.Entry, error) {
 	p, err := parseName("lstat", name)
 	if err != nil {
 		return nil, err
 	}
 	at, err := t.find(p)
+	t.mu.Lock()
+	glimpse := observation{path: p, glimpse: !t.draft.reads[observation{path: p, glimpse: true}]}
+	t.mu.Unlock()
 	var it item
-	switch glimpse := (observation{path: p, glimpse: true}); {
+	switch {
 	case err != nil:
 	case at.staged != nil && at.staged.Op == Patch:
 		it, err = t.readPatchedAs(glimpse, at.staged, false)
@@ -103,7 +107,13 @@ func (t *Txn) Prune() (changed bool, err error) {
 			}
 		}
 	}
-	return len(t.Changes()) > 0, nil
+	return slices.ContainsFunc(t.Changes(), func(c Change) bool { return !c.addsNothing() }), nil
+}
+
+// addsNothing reports an empty append to a file that is there. It is not pruned, because a read would conflict with more.
+func (c *Change) addsNothing() bool {
+	return c.Op == Patch && c.Was == workspace.File && !c.Undone &&
+		!slices.ContainsFunc(c.Patches.List, func(p *api.Patch) bool { return p.IsSwap() || len(p.New) > 0 })
 }
 
 func (t *Txn) prune(c *Change) error {

@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-works/mews/client"
@@ -32,11 +31,14 @@ func (f *mountFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Var((*byteSize)(&f.cache), "cache", "disk for the content that all mounts under $MEWS_HOME share")
 }
 
-// A berth is a numbered directory under the home, held by one process at a time. A run takes the
+// A berth is a numbered directory under the home, held by one mount at a time. A run takes the
 // lowest that is free, so its path is seldom new, and build caches that go by path stay warm.
+//
+// Its programs inherit the lock. One that is left running still knows the path, and
+// must not find another transaction there.
 type berth struct {
 	dir  string
-	lock *flock.Flock
+	lock *os.File
 }
 
 func (a *app) takeBerth() (*berth, error) {
@@ -46,17 +48,28 @@ func (a *app) takeBerth() (*berth, error) {
 	}
 	for i := 0; err == nil; i++ {
 		b := &berth{dir: filepath.Join(filepath.Dir(state), "run", strconv.Itoa(i))}
-		b.lock = flock.New(filepath.Join(b.dir, "lock"))
 		var free bool
-		if err = os.MkdirAll(b.dir, 0o700); err == nil {
-			free, err = b.lock.TryLock()
-		}
-		if free {
+		if free, err = b.tryLock(); free {
 			mount.Detach(b.tree()) // in case its last holder crashed
 			return b, os.MkdirAll(b.tree(), 0o700)
 		}
 	}
 	return nil, err
+}
+
+func (b *berth) tryLock() (free bool, err error) {
+	if err := os.MkdirAll(b.dir, 0o700); err != nil {
+		return false, err
+	}
+	if b.lock, err = os.OpenFile(filepath.Join(b.dir, "lock"), os.O_RDONLY|os.O_CREATE, 0o600); err != nil {
+		return false, err
+	}
+	if err = syscall.Flock(int(b.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+		return true, nil
+	} else if errors.Is(err, syscall.EWOULDBLOCK) {
+		err = nil
+	}
+	return false, errors.Join(err, b.lock.Close())
 }
 
 func (b *berth) tree() string { return filepath.Join(b.dir, "tree") }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,7 +25,6 @@ type runner struct {
 	retries      uint
 	message, dir string
 	command      []string
-	berth        *berth
 }
 
 func runCommand(a *app) *cobra.Command {
@@ -40,7 +40,7 @@ CMD has MEWS_TXN set, so "mews grep", "swap" and "check" join its transaction.
 New files that a .gitignore or .mewsignore matches stay local, and go when it ends.`,
 		Example: "  mews run -C repo -- sh -c 'gofmt -w . && go test ./...'",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) (err error) {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			if a.txn != "" {
 				return usagef(`run begins a transaction of its own; unset MEWS_TXN and --txn, or use "mews mount"`)
 			}
@@ -49,10 +49,6 @@ New files that a .gitignore or .mewsignore matches stay local, and go when it en
 				return err
 			}
 			r.dir, r.command = string(dir), args
-			if r.berth, err = a.takeBerth(); err != nil {
-				return err
-			}
-			defer r.berth.lock.Close()
 			return r.run(cmd.Context())
 		},
 	}
@@ -80,19 +76,24 @@ func (r *runner) run(ctx context.Context) error {
 
 // attempt leaves the transaction open if, and only if, it holds work that has not landed and might.
 func (r *runner) attempt(ctx context.Context, tx *client.Txn) error {
-	m, err := r.mount(context.WithoutCancel(ctx), tx, r.berth, r.berth.tree(), r.mountFlags)
+	b, err := r.takeBerth()
+	if err != nil {
+		return errors.Join(err, tx.Discard())
+	}
+	defer b.lock.Close()
+	m, err := r.mount(context.WithoutCancel(ctx), tx, b, b.tree(), r.mountFlags)
 	if err != nil {
 		return errors.Join(err, tx.Discard())
 	}
 	tx.Doomed() // for its reservations
-	err = cmp.Or(r.execute(ctx, tx), ctx.Err())
-	switch closeErr := m.Close(); {
+	err = cmp.Or(r.execute(ctx, tx, b), ctx.Err())
+	switch failure, closeErr := m.Failure(), m.Close(); {
 	case err != nil:
 		return cmp.Or(tx.Discard(), err)
-	case tx.Ended(): // by CMD itself
-		return nil
-	case closeErr != nil:
+	case closeErr != nil || tx.Ended(): // by CMD itself
 		return closeErr
+	case failure != nil:
+		return fmt.Errorf("nothing was committed, because the command may have taken a failure for an answer: %w", failure)
 	}
 	return r.commit(ctx, tx, m)
 }
@@ -141,14 +142,15 @@ type passedExit int
 
 func (passedExit) Error() string { return "the command failed" }
 
-func (r *runner) execute(ctx context.Context, tx *client.Txn) error {
+func (r *runner) execute(ctx context.Context, tx *client.Txn, b *berth) error {
 	// The shell changes directory for us. If Go did, it would be suspended
 	// meanwhile, and could not answer the kernel's questions about the mount.
-	dir := filepath.Join(r.berth.tree(), r.dir)
+	dir := filepath.Join(b.tree(), r.dir)
 	cmd := exec.CommandContext(ctx, "/bin/sh", append([]string{"-c", `cd "$1" && shift && exec "$@"`, "mews run", dir}, r.command...)...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = r.stdin, r.stdout, r.stderr
-	cmd.Env = append(os.Environ(), "MEWS_TXN="+tx.ID().String(), "MEWS_ROOT="+r.berth.tree(), "MEWS_ADDR="+r.addr,
-		"MEWS_HOME="+filepath.Dir(filepath.Dir(r.berth.dir)))
+	cmd.ExtraFiles = append(make([]*os.File, 60), b.lock) // as descriptor 63, out of the way of those that scripts use
+	cmd.Env = append(os.Environ(), "MEWS_TXN="+tx.ID().String(), "MEWS_ROOT="+b.tree(), "MEWS_ADDR="+r.addr,
+		"MEWS_HOME="+filepath.Dir(filepath.Dir(b.dir)))
 	if r.token != "" {
 		cmd.Env = append(cmd.Env, "MEWS_TOKEN="+r.token)
 	}

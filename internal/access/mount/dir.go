@@ -69,25 +69,23 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	case child == nil && !n.tracked():
 		return nil, syscall.ENOENT
 	}
-	before := n.m.looks.at(p)
 	cacheable := child != nil && !child.tracked() || n.m.looks.note(p, glimpsed)
 	if child == nil {
+		if !cacheable {
+			out.SetEntryTimeout(time.Nanosecond) // with none, go-fuse would have its absence cached
+		}
 		n.readAhead()
 		e, err := n.m.tx.Glimpse(p.String())
 		if err != nil {
 			return nil, n.m.errno(err)
 		}
-		child, before = &node{name: name, ino: n.inoOf(name)}, glimpsed
+		child = &node{name: name, ino: n.inoOf(name)}
 		child.learn(e)
 		child = n.adopt(ctx, child)
 	}
 	child.mu.Lock()
 	defer child.mu.Unlock()
-	if file := child.kind() == syscall.S_IFREG; !file {
-		cacheable = true
-	} else if before == unseen && !child.copied && child.tracked() {
-		child.known = false // its last glimpse was taken back
-	}
+	cacheable = cacheable || child.kind() != syscall.S_IFREG
 	if err := child.refresh(); err != nil {
 		return nil, n.m.errno(err)
 	}
@@ -95,6 +93,7 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 }
 
 func (n *node) entry(out *fuse.EntryOut, cacheable bool) *fs.Inode {
+	out.SetEntryTimeout(0) // the kernel would round any other up to a tick, and answer a second look by itself
 	if n.fill(&out.Attr); cacheable {
 		out.SetEntryTimeout(forever)
 		out.SetAttrTimeout(forever)
@@ -177,7 +176,7 @@ func (n *node) add(ctx context.Context, name string, mode uint32, stage func(p w
 func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
-	h := new(handle)
+	h := &handle{appends: atEnd(flags)}
 	child, err := n.add(ctx, name, syscall.S_IFREG|mode&0o7777, func(p workspace.Path) error {
 		if h.blind = onlyAppends(flags) && mode&0o111 == 0 && n.m.takeBack(p); h.blind {
 			return n.m.tx.Append(p.String(), nil)
@@ -190,13 +189,14 @@ func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out 
 	child.mu.Lock()
 	defer child.mu.Unlock()
 	if h.blind {
-		child.opens++
+		child.known = false
+		child.opens, child.opened = child.opens+1, true
 		return child.entry(out, false), h, fuse.FOPEN_DIRECT_IO, 0
 	}
 	if err := child.copyUp(nil, 0); err != nil {
 		return nil, nil, 0, n.m.errno(err)
 	}
-	child.opens++
+	child.opens, child.opened = child.opens+1, true
 	return child.entry(out, true), h, fuse.FOPEN_KEEP_CACHE, 0
 }
 

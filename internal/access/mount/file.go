@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,17 +30,28 @@ var _ interface {
 type handle struct {
 	// blind: it appends, and the program has not seen what is there.
 	blind bool
+	// appends: it writes at the end, which is not where the kernel thinks if another process has just moved it.
+	appends bool
+}
+
+func atEnd(flags uint32) bool {
+	return flags&(syscall.O_ACCMODE|syscall.O_APPEND) == syscall.O_WRONLY|syscall.O_APPEND
 }
 
 func onlyAppends(flags uint32) bool {
-	return flags&(syscall.O_ACCMODE|syscall.O_APPEND|syscall.O_TRUNC|syscall.O_EXCL) == syscall.O_WRONLY|syscall.O_APPEND
+	return atEnd(flags) && flags&(syscall.O_TRUNC|syscall.O_EXCL) == 0
 }
 
 func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
 	defer n.lock()()
 	if onlyAppends(flags) && n.tracked() && !n.copied && n.m.takeBack(n.path()) {
-		n.opens++
-		return &handle{blind: true}, fuse.FOPEN_DIRECT_IO, 0
+		n.known = false // since nothing relies on it, a snapshot may advance past a change
+		// Even if it writes nothing, the program counts on there being a file.
+		if err := n.m.tx.Append(n.path().String(), nil); err != nil {
+			return nil, 0, n.m.errno(err)
+		}
+		n.opens, n.opened = n.opens+1, true
+		return &handle{blind: true, appends: true}, fuse.FOPEN_DIRECT_IO, 0
 	}
 	err := n.rely()
 	if err == nil && flags&syscall.O_TRUNC != 0 {
@@ -52,17 +62,34 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 	if err != nil {
 		return nil, 0, n.m.errno(err)
 	}
-	if n.opens++; flags&syscall.O_ACCMODE != syscall.O_RDONLY {
-		return &handle{}, fuse.FOPEN_KEEP_CACHE, 0
+	first, pages := !n.opened, uint32(fuse.FOPEN_KEEP_CACHE)
+	if n.passed {
+		n.passed, pages = false, 0
 	}
-	if n.tracked() {
+	if n.opens, n.opened = n.opens+1, true; flags&syscall.O_ACCMODE != syscall.O_RDONLY {
+		return &handle{appends: atEnd(flags)}, pages, 0
+	}
+	if first && n.tracked() {
+		n.preload()
 		n.m.looks.opened(ctx, n.path())
 	}
-	return &handle{}, fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH, 0
+	return &handle{}, pages | fuse.FOPEN_NOFLUSH, 0
+}
+
+// preload hands the kernel a small file, which saves it a read, and the getattr that follows every read.
+// It is only for the first open: later, a read that waits for n's lock could hold the pages.
+func (n *node) preload() {
+	if n.copied || n.size == 0 || n.size > 128<<10 {
+		return
+	}
+	data := make([]byte, n.size)
+	if got, _ := n.source.ReadAt(data, 0); got == len(data) {
+		_ = n.WriteCache(0, data)
+	}
 }
 
 func (n *node) scratchPath() string {
-	return filepath.Join(n.m.Scratch, fmt.Sprintf("%x.%d", n.ino, n.StableAttr().Gen))
+	return filepath.Join(n.m.Scratch, fmt.Sprintf("%s.%x.%d", n.m.tx.ID(), n.ino, n.StableAttr().Gen))
 }
 
 // content is what the file holds.
@@ -150,11 +177,11 @@ func (n *node) Read(_ context.Context, _ fs.FileHandle, dest []byte, off int64) 
 func (n *node) Write(_ context.Context, h fs.FileHandle, data []byte, off int64) (uint32, syscall.Errno) {
 	defer n.lock()()
 	blind := h.(*handle).blind
-	if blind && !n.copied {
+	if n.passed = n.passed || blind; blind && !n.copied && n.source == nil {
 		return uint32(len(data)), n.m.errno(n.appendBlind(data))
 	}
 	err := n.refresh()
-	if blind {
+	if h.(*handle).appends {
 		off = n.size
 	}
 	if off+int64(len(data)) > workspace.MaxFileBytes {
@@ -176,14 +203,16 @@ func (n *node) appendBlind(data []byte) error {
 			return err
 		}
 	}
-	n.closeFiles()
 	n.pending, n.known, n.size, n.mtime = append(n.pending, data...), false, n.size+int64(len(data)), time.Now()
 	n.m.markUnstaged(n, true)
 	return nil
 }
 
 func (n *node) Allocate(_ context.Context, _ fs.FileHandle, off, size uint64, mode uint32) syscall.Errno {
-	if mode != 0 {
+	const keepSize = 1 // which only asks for room, and scratch files are sparse
+	if mode == keepSize {
+		return 0
+	} else if mode != 0 {
 		return syscall.EOPNOTSUPP
 	}
 	defer n.lock()()
@@ -247,11 +276,8 @@ func (n *node) Release(context.Context, fs.FileHandle) syscall.Errno {
 
 // release is for a file that nobody has open. A mapping may have written to it since its last close.
 func (n *node) release() error {
-	err := n.stage()
-	if n.closeFiles(); n.gone && n.copied {
-		n.copied, err = false, cmp.Or(err, os.Remove(n.scratchPath()))
-	}
-	return err
+	defer n.closeFiles()
+	return n.stage()
 }
 
 func (n *node) closeFiles() {

@@ -80,9 +80,9 @@ func (m *Mount) takeInForeign() {
 		// Outside our locks, because the kernel may first have to finish a request. It fails for what it has not cached.
 		if n != nil {
 			_ = n.NotifyContent(0, 0)
-			_ = dir.NotifyEntry(c.Path.Name())
 		}
 		if dir != nil {
+			_ = dir.NotifyEntry(c.Path.Name()) // or its absence
 			_ = dir.NotifyContent(-1, 0)
 		}
 	}

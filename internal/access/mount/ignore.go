@@ -6,17 +6,16 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/go-git/go-git/v5/plumbing/format/gitignore"
-
+	"github.com/kestrel-works/mews/internal/access/ignore"
 	"github.com/kestrel-works/mews/workspace"
 )
 
 var ignoreFiles = []string{".gitignore", ".mewsignore"}
 
-// ignores is the patterns that hold in each directory, as far as they have been needed.
+// ignores is the rules that hold in each directory, as far as they have been needed.
 type ignores struct {
 	mu    sync.Mutex
-	byDir map[workspace.Path][]gitignore.Pattern
+	byDir map[workspace.Path]*ignore.Rules
 }
 
 // changed is told the name of each file that is written or removed.
@@ -36,41 +35,33 @@ func (i *ignores) forget() {
 func (m *Mount) ignored(p workspace.Path, isDir bool) (bool, error) {
 	m.ignores.mu.Lock()
 	defer m.ignores.mu.Unlock()
-	patterns, err := m.patterns(p.Parent())
-	return gitignore.NewMatcher(patterns).Match(strings.Split(string(p), "/"), isDir), err
+	rules, err := m.rules(p.Parent())
+	if err != nil {
+		return false, err
+	}
+	return rules.Ignores(p.Name(), isDir)
 }
 
-func (m *Mount) patterns(dir workspace.Path) (patterns []gitignore.Pattern, err error) {
-	if patterns, ok := m.ignores.byDir[dir]; ok {
-		return patterns, nil
+func (m *Mount) rules(dir workspace.Path) (*ignore.Rules, error) {
+	if rules := m.ignores.byDir[dir]; rules != nil {
+		return rules, nil
 	}
-	var domain []string
-	if dir == workspace.Root {
-		patterns = parsePatterns(strings.Join(append([]string{".git"}, m.Ignore...), "\n"), nil)
-	} else if patterns, err = m.patterns(dir.Parent()); err != nil {
-		return nil, err
-	} else {
-		domain = strings.Split(string(dir), "/")
-	}
-	for _, name := range ignoreFiles {
+	var texts [2]string
+	for i, name := range ignoreFiles {
 		text, err := m.tx.ReadFile(dir.Join(name).String())
 		if err != nil && !errors.Is(err, workspace.NotExist) && !errors.Is(err, workspace.IsDir) {
 			return nil, err
 		}
-		patterns = append(slices.Clip(patterns), parsePatterns(string(text), domain)...)
+		texts[i] = string(text)
 	}
-	if m.ignores.byDir == nil {
-		m.ignores.byDir = map[workspace.Path][]gitignore.Pattern{}
+	files := ignore.Files{Git: texts[0], Mews: texts[1]}
+	if dir == workspace.Root {
+		files.Mews = strings.Join(slices.Concat([]string{".git"}, m.Ignore, []string{files.Mews}), "\n")
+		m.ignores.byDir = map[workspace.Path]*ignore.Rules{dir: ignore.Root(files)}
+	} else if above, err := m.rules(dir.Parent()); err != nil {
+		return nil, err
+	} else {
+		m.ignores.byDir[dir] = above.Below(dir.Name(), files)
 	}
-	m.ignores.byDir[dir] = patterns
-	return patterns, nil
-}
-
-func parsePatterns(text string, domain []string) (patterns []gitignore.Pattern) {
-	for line := range strings.Lines(text) {
-		if line = strings.TrimRight(line, "\r\n"); strings.TrimSpace(line) != "" && line[0] != '#' {
-			patterns = append(patterns, gitignore.ParsePattern(line, domain))
-		}
-	}
-	return patterns
+	return m.ignores.byDir[dir], nil
 }

@@ -74,6 +74,18 @@ func commandOf(ctx context.Context) (program string, args []string) {
 	return path.Base(args[0]), args[1:]
 }
 
+// isOutput reports that a request comes from a program whose output goes to p.
+func isOutput(ctx context.Context, p workspace.Path) bool {
+	caller, ok := fuse.FromContext(ctx)
+	for fd := 1; ok && fd <= 2; fd++ {
+		if target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", caller.Pid, fd)); strings.HasSuffix(target, "/"+string(p)) {
+			return true
+		}
+	}
+	program, _ := commandOf(ctx)
+	return program == "tee"
+}
+
 // onlyEnsures reports that a mkdir comes from "mkdir -p", which would not care if another had been first.
 // Of any other program that cannot be known, and it might be using the directory as a lock.
 func onlyEnsures(ctx context.Context) bool {

@@ -67,6 +67,7 @@ type Mount struct {
 
 	mu       sync.Mutex
 	unstaged map[*node]bool
+	failure  error
 }
 
 // New mounts tx at dir, which must be empty.
@@ -86,7 +87,7 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 			FsName: "mews", Name: "mews", DirectMount: true, MaxWrite: 1 << 20, MaxBackground: 64, Logger: log.New(os.Stderr, "mews: ", 0),
 			DisableReadDirPlus: true, DisableXAttrs: true, DisableSplice: true, ExplicitDataCacheControl: true, ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC,
 		},
-		UID: uint32(os.Getuid()), GID: uint32(os.Getgid()), NullPermissions: true, RootStableAttr: &fs.StableAttr{Ino: 1},
+		UID: uint32(os.Getuid()), GID: uint32(os.Getgid()), NullPermissions: true, NegativeTimeout: new(forever), RootStableAttr: &fs.StableAttr{Ino: 1},
 	})
 	if err != nil {
 		return nil, errors.Join(withoutFUSE(err), m.pokes.Close())
@@ -123,6 +124,14 @@ func (m *Mount) Flush() (err error) {
 	return err
 }
 
+// Failure is the first reason for which a request got no answer. Many programs take any error to mean
+// that a file is missing or empty, and go on. So after one, their success says nothing of their work.
+func (m *Mount) Failure() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.failure
+}
+
 // Wait returns once the directory has been unmounted, by anyone.
 func (m *Mount) Wait() { m.server.Wait() }
 
@@ -131,7 +140,11 @@ func (m *Mount) Close() error {
 	_ = m.pokes.Close()
 	Detach(m.dir)
 	if err := m.Flush(); err != nil {
-		return fmt.Errorf("%w; what was not staged is in %s", err, m.Scratch)
+		saved := m.Scratch + "." + m.tx.ID().String() // or the next mount would empty it
+		if os.Rename(m.Scratch, saved) != nil {
+			saved = m.Scratch
+		}
+		return fmt.Errorf("%w; what was not staged is in %s", err, saved)
 	}
 	_ = os.RemoveAll(m.Scratch) // or the next mount will
 	return nil
@@ -157,6 +170,11 @@ func (m *Mount) errno(err error) syscall.Errno {
 		return errno
 	} else if errno, ok := errnoOf[workspace.KindOf(err)]; ok {
 		return errno
+	}
+	if !errors.Is(err, workspace.NoMatch) { // which is an answer, and is relied on
+		m.mu.Lock()
+		m.failure = cmp.Or(m.failure, err)
+		m.mu.Unlock()
 	}
 	if m.Warn != nil {
 		m.Warn(err)

@@ -42,11 +42,13 @@ type node struct {
 
 	// Of a file.
 	opens   int
+	opened  bool        // ever, so that the kernel may have some of its content
 	source  io.ReaderAt // while it is open and has no copy
 	copied  bool        // its content is in scratch...
 	copy    *os.File    // ...and this is that, while it is needed
 	dirty   bool        // ...and has yet to be staged
 	pending []byte      // appended, and yet to be staged
+	passed  bool        // an append has passed by the kernel's pages, which Linux before 6.6 keeps all the same
 
 	// Of a directory.
 	children map[string]*node
@@ -148,11 +150,11 @@ func (n *node) appending() bool {
 	return n.opens > 0 && !n.copied && n.tracked() && n.m.looks.at(n.path()) == unseen
 }
 
-// Getattr does not count as a read on a file that is only being appended to. Most programs
-// ask about their standard output, and a stat by name would have been a lookup first.
-func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+// Getattr is a read, except of an output that is only being appended to: most programs ask about theirs,
+// to choose a buffer. One that opens a file itself may be asking whether it is empty, and needs a heading.
+func (n *node) Getattr(ctx context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
 	defer n.lock()()
-	if !n.appending() {
+	if !n.appending() || !isOutput(ctx, n.path()) {
 		if err := n.rely(); err != nil {
 			return n.m.errno(err)
 		}
@@ -165,9 +167,6 @@ func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) sy
 // rely makes sure that n is known, and that the transaction goes on relying on it.
 func (n *node) rely() error {
 	if n.tracked() {
-		if n.m.looks.at(n.path()) == unseen && !n.copied && n.kind() == syscall.S_IFREG {
-			n.known = false
-		}
 		n.m.looks.note(n.path(), firm)
 	}
 	return n.refresh()

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"maps"
+	"os"
 	"slices"
 	"syscall"
 
@@ -13,9 +14,10 @@ var _ interface {
 	fs.NodeUnlinker
 	fs.NodeRmdirer
 	fs.NodeRenamer
+	fs.NodeOnForgetter
 } = (*node)(nil)
 
-// Everything here holds Mount.names for writing, and so has all the nodes to itself.
+// Whatever changes a name holds Mount.names for writing, and so has all the nodes to itself.
 
 func (n *node) Unlink(_ context.Context, name string) syscall.Errno {
 	n.m.names.Lock()
@@ -46,7 +48,17 @@ func (n *node) orphan() {
 	n.parent.changed()
 	n.m.ignores.changed(n.name)
 	if n.gone = true; n.opens == 0 {
-		_ = n.release() // at worst, a scratch file stays until the mount ends
+		_ = n.release() // it has nothing to stage
+	}
+}
+
+// OnForget is when a removed file's content can go. Until then, an open that had found its name may still come.
+func (n *node) OnForget() {
+	defer n.lock()()
+	if n.gone && n.copied {
+		n.closeFiles()
+		n.copied = false
+		_ = os.Remove(n.scratchPath()) // at worst, it stays until the mount ends
 	}
 }
 
@@ -94,7 +106,7 @@ func (n *node) move(dir *node, name string) error {
 	if n.local && !local {
 		return n.track()
 	}
-	return nil
+	return n.trackUnder()
 }
 
 // keepsLocal reports whether child would be local under this name. What is in the tree stays there, ignored or not.
@@ -111,7 +123,10 @@ func (n *node) keepsLocal(name string, child *node) (bool, error) {
 func (n *node) reparent(dir *node, name string) {
 	delete(n.parent.children, n.name)
 	n.parent.changed()
-	n.m.ignores.forget()
+	n.m.ignores.changed(n.name)
+	if n.m.ignores.changed(name); n.kind() == syscall.S_IFDIR {
+		n.m.ignores.forget()
+	}
 	if dir.children == nil {
 		dir.children = map[string]*node{}
 	}
@@ -150,14 +165,23 @@ func (n *node) track() error {
 		}
 		return n.stage()
 	}
-	err := n.m.tx.Mkdir(name)
+	if err := n.m.tx.Mkdir(name); err != nil {
+		return err
+	}
+	return n.trackUnder()
+}
+
+// trackUnder stages what is local under a directory that has moved, and is not ignored where it is now.
+func (n *node) trackUnder() (err error) {
 	for _, name := range slices.Sorted(maps.Keys(n.children)) {
-		local := true
-		if err == nil {
-			local, err = n.keepsLocal(name, n.children[name])
+		child, local := n.children[name], true
+		if !child.local {
+			err = child.trackUnder()
+		} else if local, err = n.keepsLocal(name, child); err == nil && !local {
+			err = child.track()
 		}
-		if err == nil && !local {
-			err = n.children[name].track()
+		if err != nil {
+			break
 		}
 	}
 	return err

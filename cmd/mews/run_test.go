@@ -1,0 +1,129 @@
+package main
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// A runCase is a script for "mews run", and what must come of it.
+type runCase struct {
+	flags, script string
+	code          int
+	says          string // on stdout or stderr
+	then          string // a check of the tree afterwards
+}
+
+var runCases = map[string]runCase{
+	"a failure discards the work":      {script: "echo 2 > f; exit 3", code: 3, then: "holds f 1"},
+	"so does a signal to the command":  {script: "echo 2 > f; kill -9 $$", code: 137, then: "holds f 1"},
+	"and one to mews, however it ends": {script: "trap 'exit 0' TERM; echo 2 > f; kill $PPID; while :; do cat g > /dev/null; done", code: exitError, then: "holds f 1"},
+	"a reader cannot abort":            {script: "cat f; meanwhile 'echo 2 > f; echo 2 > g'; holds g 1", says: "unchanged"},
+	"no net change is no commit":       {script: "echo 2 > f; echo 1 > f; : > h; rm h; mkdir n; rmdir n; : >> log", says: "unchanged"},
+	"a file put back is not its move":  {script: "mv f h; echo 1 > f", then: "holds f 1; holds h 1"},
+	"a retry starts afresh": {
+		flags: "--retries 1", script: `n=$(cat f); echo $n >> log; [ $n = 2 ] || meanwhile 'echo 2 > f'`, then: "holds log 1 2",
+	},
+	"a recursive grep is told of a better one": {
+		script: "grep -r nothing d || true; meanwhile 'echo 2 > d/a'; echo 2 > f", code: exitConflict, says: "mews grep",
+	},
+
+	"following sees past what was read ahead": {
+		flags: "--follow", script: "cat f g news d/a; meanwhile 'echo 2 > log; echo 2 > h'; holds h 2; holds log 2; echo 2 > f",
+	},
+	"following shows no size from before an append": {
+		flags:  "--follow",
+		script: "exec 3>> log; echo a >&3; meanwhile 'echo 2 >> log; echo new > news'; holds news new; holds log 1 2 a; echo b >&3; holds log 1 2 a b",
+		then:   "holds log 1 2 a b",
+	},
+	"following shows another's files in a shared directory": {
+		flags: "--follow", script: "mkdir -p n; : > n/h; meanwhile 'mkdir -p n; : > n/i'; ls n > list; holds list h i",
+	},
+
+	"a file that is open for appending can be read": {
+		script: "exec 3>> log; holds log 1; echo a >&3; holds log 1 a; exec 4< log; echo b >&3; rm log; cat <&4 > h", then: "holds h 1 a b",
+	},
+	"appends from inside and outside the mount keep their order": {
+		script: "holds log 1; exec 3>> log; echo a >&3; echo b | mews append $D/log; echo c >&3; holds log 1 a b c", then: "holds log 1 a b c",
+	},
+	"the mount and the commands see each other's work": {
+		script: "holds f 1; ls > /dev/null; mews swap $D/f 1 22; holds f 22; mews mv $D/d $D/e; test ! -e d; echo three > e/a; mews grep three $D; mews rm $D/g; test ! -e g",
+		says:   "e/a", then: "holds f 22; holds e/a three",
+	},
+	"a file follows its renames while it is open": {
+		script: "exec 3> d/h 4>> d/a; echo a >&3; echo a >&4; mv d e; mv e/h i; echo b >&3; echo b >&4", then: "holds i a b; holds e/a 1 a b",
+	},
+	"what leaves an ignored name is committed": {
+		flags:  "--ignore *.tmp --ignore **/d/*.o",
+		script: "mkdir -p n.tmp/o; echo a > n.tmp/o/h; : > n.tmp/i.tmp; mv n.tmp n; mv f f.tmp; echo b >> f.tmp; mv f.tmp g; echo c > d/sub/h.tmp; echo d > d/h.o; mv d e",
+		then:   "holds n/o/h a; test ! -e n/i.tmp; test ! -e f; holds g 1 b; test ! -e e/sub/h.tmp; holds e/h.o d",
+	},
+	"a write after the command's own commit is not lost in silence": {
+		script: "holds g 1; exec 3<> g; echo 2 > f; mews commit; echo 2 >&3 || true", code: exitError, says: "not staged", then: "holds f 2; holds g 1",
+	},
+	"what the last try left running cannot reach the next": {
+		flags: "--retries 1",
+		script: `if [ $(cat f) = 1 ]; then
+			mkfifo $T/go $T/done; (read _ < $T/go; echo stale > $PWD/h || true; echo > $T/done) > /dev/null 2>&1 &
+			meanwhile 'echo 2 > f'
+		else echo > $T/go; read _ < $T/done; fi; echo 2 > g`,
+		then: "holds g 2; test ! -e h",
+	},
+	"many programs at once": {
+		flags: "--follow",
+		script: `for i in 1 2 3 4 5 6; do (for j in 1 2 3 4 5; do
+			echo $i >> log; mkdir -p n/$i; cp f n/$i/new; mv n/$i/new n/$i/$j; ls -lR . > /dev/null 2>&1 || true
+			mv n/$i o$i; cat log o$i/* > /dev/null; mv o$i n/$i
+		done; echo $i | mews put $D/n/$i/6; holds n/$i/6 $i) & pids="$pids $!"; done; meanwhile 'echo 2 > ../$D.other'; for pid in $pids; do wait $pid; done`,
+		then: "test $(wc -l < log) = 31; test $(cat n/*/* | wc -l) = 36",
+	},
+}
+
+func TestRun(t *testing.T) {
+	cluster := startForRuns(t)
+	for name, c := range runCases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shell := cluster.newShell(t)
+			if got := shell.run(t, c.script, strings.Fields(c.flags)...); got.code != c.code || !strings.Contains(got.stdout+got.stderr, c.says) {
+				t.Fatalf("want exit code %d and %q, got %s", c.code, c.says, got)
+			}
+			if c.then != "" {
+				shell.must(t, c.then)
+			}
+		})
+	}
+	t.Run("a second mount takes back no read of the first", func(t *testing.T) {
+		t.Parallel()
+		got := cluster.newShell(t).start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews begin); mkfifo ready
+			for step in "test -s m/$D/log" "echo mine >> m/$D/log"; do
+				mews mount m > ready & read _ < ready; eval "$step" || true; kill $!; wait $!
+			done
+			meanwhile 'echo 2 >> log'; mews commit`)
+		if got.code != exitConflict {
+			t.Fatalf("want a conflict, got %s", got)
+		}
+	})
+	t.Run("what one run left running cannot reach the next", func(t *testing.T) {
+		t.Parallel()
+		shell := cluster.newShell(t)
+		shell.must(t, "mkfifo $T/go $T/done; (read _ < $T/go; echo stale > $PWD/h || true; echo > $T/done) > /dev/null 2>&1 &")
+		shell.must(t, "echo > $T/go; read _ < $T/done; test ! -e h")
+	})
+}
+
+// To "test -e", a request that failed is a file that is missing. The script goes on, and exits with 0.
+func TestARunThatWasRefusedAnAnswerDoesNotCommit(t *testing.T) {
+	cluster := startForRuns(t)
+	var pids []string
+	for _, n := range cluster.Nodes() {
+		pids = append(pids, strconv.Itoa(n.PID))
+	}
+	shell, nodes := cluster.newShell(t), strings.Join(pids, " ")
+	got := shell.run(t, "cd d/sub; kill -STOP "+nodes+"; test -e c || gone=yes; kill -CONT "+nodes+
+		"; until mews peek $D/f; do :; done; echo $gone > $MEWS_ROOT/$D/g", "--timeout", "3s")
+	if got.code != exitError || !strings.Contains(got.stderr, "the work is kept") {
+		t.Errorf("want an error, got %s", got)
+	}
+	shell.must(t, "holds g 1")
+}
