@@ -1372,7 +1372,9 @@ type Observation struct {
 	// The snapshot that it was seen at, if lower than the transaction's.
 	At uint64 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
 	// With SEARCH.
-	Query         *Query `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
+	Query *Query `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
+	// With a SEARCH of one file: the transaction's own patches, which were applied to it first.
+	Patches       *Patches `protobuf:"bytes,5,opt,name=patches,proto3" json:"patches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1431,6 +1433,13 @@ func (x *Observation) GetAt() uint64 {
 func (x *Observation) GetQuery() *Query {
 	if x != nil {
 		return x.Query
+	}
+	return nil
+}
+
+func (x *Observation) GetPatches() *Patches {
+	if x != nil {
+		return x.Patches
 	}
 	return nil
 }
@@ -3380,12 +3389,13 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x0fGetChunkRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\"&\n" +
 	"\x10GetChunkResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xb4\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xe0\x01\n" +
 	"\vObservation\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12*\n" +
 	"\x03how\x18\x02 \x01(\x0e2\x18.mews.v1.Observation.HowR\x03how\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x04R\x02at\x12$\n" +
-	"\x05query\x18\x04 \x01(\v2\x0e.mews.v1.QueryR\x05query\"/\n" +
+	"\x05query\x18\x04 \x01(\v2\x0e.mews.v1.QueryR\x05query\x12*\n" +
+	"\apatches\x18\x05 \x01(\v2\x10.mews.v1.PatchesR\apatches\"/\n" +
 	"\x03How\x12\b\n" +
 	"\x04READ\x10\x00\x12\b\n" +
 	"\x04LIST\x10\x01\x12\b\n" +
@@ -3621,64 +3631,65 @@ var file_api_mews_proto_depIdxs = []int32{
 	6,  // 11: mews.v1.PutChunkResponse.chunk:type_name -> mews.v1.Chunk
 	2,  // 12: mews.v1.Observation.how:type_name -> mews.v1.Observation.How
 	13, // 13: mews.v1.Observation.query:type_name -> mews.v1.Query
-	46, // 14: mews.v1.Change.put:type_name -> mews.v1.Change.Put
-	47, // 15: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
-	48, // 16: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
-	49, // 17: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
-	50, // 18: mews.v1.Change.move:type_name -> mews.v1.Change.Move
-	25, // 19: mews.v1.Change.patches:type_name -> mews.v1.Patches
-	26, // 20: mews.v1.Patches.list:type_name -> mews.v1.Patch
-	23, // 21: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
-	24, // 22: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
-	27, // 23: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
-	23, // 24: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
-	24, // 25: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
-	32, // 26: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
-	27, // 27: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
-	3,  // 28: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
-	32, // 29: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
-	36, // 30: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
-	23, // 31: mews.v1.Interest.reads:type_name -> mews.v1.Observation
-	24, // 32: mews.v1.Interest.changes:type_name -> mews.v1.Change
-	40, // 33: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
-	51, // 34: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
-	43, // 35: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
-	4,  // 36: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
-	5,  // 37: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
-	5,  // 38: mews.v1.Change.Put.content:type_name -> mews.v1.Content
-	0,  // 39: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
-	0,  // 40: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
-	7,  // 41: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
-	9,  // 42: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
-	11, // 43: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
-	14, // 44: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
-	17, // 45: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
-	19, // 46: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
-	21, // 47: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
-	28, // 48: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
-	30, // 49: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
-	33, // 50: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
-	35, // 51: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
-	38, // 52: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
-	41, // 53: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
-	8,  // 54: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
-	10, // 55: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
-	12, // 56: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
-	15, // 57: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
-	18, // 58: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
-	20, // 59: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
-	22, // 60: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
-	29, // 61: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
-	31, // 62: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
-	34, // 63: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
-	37, // 64: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
-	39, // 65: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
-	42, // 66: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
-	54, // [54:67] is the sub-list for method output_type
-	41, // [41:54] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	25, // 14: mews.v1.Observation.patches:type_name -> mews.v1.Patches
+	46, // 15: mews.v1.Change.put:type_name -> mews.v1.Change.Put
+	47, // 16: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
+	48, // 17: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
+	49, // 18: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
+	50, // 19: mews.v1.Change.move:type_name -> mews.v1.Change.Move
+	25, // 20: mews.v1.Change.patches:type_name -> mews.v1.Patches
+	26, // 21: mews.v1.Patches.list:type_name -> mews.v1.Patch
+	23, // 22: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
+	24, // 23: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
+	27, // 24: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
+	23, // 25: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
+	24, // 26: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
+	32, // 27: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
+	27, // 28: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
+	3,  // 29: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
+	32, // 30: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
+	36, // 31: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
+	23, // 32: mews.v1.Interest.reads:type_name -> mews.v1.Observation
+	24, // 33: mews.v1.Interest.changes:type_name -> mews.v1.Change
+	40, // 34: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
+	51, // 35: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
+	43, // 36: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
+	4,  // 37: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
+	5,  // 38: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
+	5,  // 39: mews.v1.Change.Put.content:type_name -> mews.v1.Content
+	0,  // 40: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
+	0,  // 41: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
+	7,  // 42: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
+	9,  // 43: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
+	11, // 44: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
+	14, // 45: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
+	17, // 46: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
+	19, // 47: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
+	21, // 48: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
+	28, // 49: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
+	30, // 50: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
+	33, // 51: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
+	35, // 52: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
+	38, // 53: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
+	41, // 54: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
+	8,  // 55: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
+	10, // 56: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
+	12, // 57: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
+	15, // 58: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
+	18, // 59: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
+	20, // 60: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
+	22, // 61: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
+	29, // 62: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
+	31, // 63: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
+	34, // 64: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
+	37, // 65: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
+	39, // 66: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
+	42, // 67: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
+	55, // [55:68] is the sub-list for method output_type
+	42, // [42:55] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_api_mews_proto_init() }

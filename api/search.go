@@ -2,14 +2,14 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"regexp"
 	"regexp/syntax"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode/utf8"
-
-	"github.com/bmatcuk/doublestar/v4"
 
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -43,14 +43,13 @@ func (q *Query) Shallow(dir workspace.Path) bool {
 // A Matcher is a query made ready. Servers and the SDK use the same, so they agree on every result.
 type Matcher struct {
 	*Query
-	line *regexp.Regexp // nil for a glob
-	// needle is in every line that matches. Looking for it is many times quicker than the expression.
-	needle []byte
-	folded bool // it is in lower case, and so must the text be
+	line    *regexp.Regexp // nil for a glob
+	glob    *regexp.Regexp // nil for any path
+	needles needles
 }
 
 // Compile checks q.
-func (q *Query) Compile() (*Matcher, error) {
+func (q *Query) Compile() (_ *Matcher, err error) {
 	m, pattern := &Matcher{Query: q}, q.GetPattern()
 	switch {
 	case pattern == "" && q.GetGlob() == "":
@@ -59,63 +58,53 @@ func (q *Query) Compile() (*Matcher, error) {
 		return nil, workspace.Errorf(workspace.TooLarge, "the pattern is over the limit of %d bytes", workspace.MaxPatternBytes)
 	case !utf8.ValidString(pattern + "\n" + q.Glob):
 		return nil, workspace.Errorf(workspace.Invalid, "a pattern must be UTF-8; match other bytes with . or ?")
-	case !doublestar.ValidatePattern(q.Glob):
-		return nil, workspace.Errorf(workspace.Invalid, "the glob %q has a bracket that is not closed; put \\ before one that is part of a name", q.Glob)
-	case strings.Count(q.Glob, "**") > 4 || strings.Count(q.Glob, "{") > 4 || strings.Count(q.Glob, ",") > 32:
-		return nil, workspace.Errorf(workspace.TooLarge, "a glob may have at most 4 of ** and of {, and 32 commas")
-	case pattern == "":
+	}
+	if q.Glob != "" {
+		if m.glob, err = compileGlob(q.Glob); err != nil {
+			return nil, err
+		}
+	}
+	if pattern == "" {
 		return m, nil
-	case q.Fixed:
+	}
+	return m, m.compileLine(pattern)
+}
+
+func (m *Matcher) compileLine(pattern string) error {
+	const mostSteps = 2 * workspace.MaxPatternBytes // for each byte that is searched
+	if m.Fixed {
 		pattern = regexp.QuoteMeta(pattern)
 	}
-	if q.IgnoreCase {
+	if m.IgnoreCase {
 		pattern = "(?i)" + pattern
 	}
 	parsed, err := syntax.Parse(pattern, syntax.Perl)
-	if err == nil {
+	if err == nil && steps(parsed) > mostSteps {
+		return workspace.Errorf(workspace.TooLarge, "with its repeats written out, the pattern is over the limit of %d parts; use smaller counts", mostSteps)
+	} else if err == nil {
 		m.line, err = regexp.Compile(pattern)
 	}
 	if err != nil {
-		return nil, workspace.Errorf(workspace.Invalid, "%v; to look for plain text, say that it is fixed (-F)", err)
+		return workspace.Errorf(workspace.Invalid, "%v; to look for plain text, say that it is fixed (-F)", err)
 	}
-	m.needle, m.folded = needleOf(parsed)
-	return m, nil
+	if m.needles = needlesOf(parsed); m.needles.folded {
+		for i, text := range m.needles.texts {
+			m.needles.texts[i] = fold(nil, text)
+		}
+	}
+	return nil
 }
 
-// needleOf finds the longest text that every match of re has in it.
-func needleOf(re *syntax.Regexp) (needle []byte, folded bool) {
-	switch re.Op {
-	case syntax.OpLiteral:
-		folded = re.Flags&syntax.FoldCase != 0
-		// U+FFFD also matches broken bytes, and K and S also match letters outside ASCII.
-		for run := range strings.FieldsFuncSeq(string(re.Rune), func(r rune) bool {
-			return r == utf8.RuneError || folded && (r >= utf8.RuneSelf || strings.ContainsRune("kKsS", r))
-		}) {
-			if len(run) > len(needle) {
-				needle = []byte(run)
-			}
-		}
-		if folded {
-			needle = lower(needle)
-		}
-	case syntax.OpConcat, syntax.OpCapture, syntax.OpPlus:
-		for _, sub := range re.Sub {
-			if n, f := needleOf(sub); len(n) > len(needle) {
-				needle, folded = n, f
-			}
-		}
+// steps is about how long a program re makes.
+func steps(re *syntax.Regexp) int {
+	n := 1
+	if re.Op == syntax.OpLiteral {
+		n = len(re.Rune)
 	}
-	return needle, folded
-}
-
-func lower(text []byte) []byte {
-	lowered := make([]byte, len(text))
-	for i, c := range text {
-		if lowered[i] = c; 'A' <= c && c <= 'Z' {
-			lowered[i] += 'a' - 'A'
-		}
+	for _, sub := range re.Sub {
+		n += steps(sub) * max(re.Min, re.Max, 1)
 	}
-	return lowered
+	return n
 }
 
 // Greps reports whether m looks at content.
@@ -123,7 +112,7 @@ func (m *Matcher) Greps() bool { return m.line != nil }
 
 // Wants reports whether an entry of this path and kind could match.
 func (m *Matcher) Wants(p workspace.Path, kind Kind) bool {
-	return kind != Kind_NONE && (kind == Kind_FILE || !m.Greps()) && (m.Glob == "" || doublestar.MatchUnvalidated(m.Glob, string(p)))
+	return kind != Kind_NONE && (kind == Kind_FILE || !m.Greps()) && (m.glob == nil || m.glob.MatchString(string(p)))
 }
 
 const (
@@ -132,13 +121,13 @@ const (
 )
 
 // Matches is the result for one entry that m wants. get fetches a chunk.
-func (m *Matcher) Matches(p workspace.Path, kind Kind, c *Content, get func(*Chunk) ([]byte, error)) ([]*Match, error) {
+func (m *Matcher) Matches(ctx context.Context, p workspace.Path, kind Kind, c *Content, get func(*Chunk) ([]byte, error)) ([]*Match, error) {
 	if !m.Greps() {
 		return []*Match{{Path: Escape(p), Kind: kind}}, nil
 	}
 	g := grep{Matcher: m, path: p}
 	var rest []byte // the start of a line
-	for i, seen := 0, 0; i <= len(c.GetChunks()); i++ {
+	for i, seen := 0, 0; i <= len(c.GetChunks()) && (!g.done() || seen < sniffBytes); i++ {
 		piece, last := c.GetData(), i == len(c.GetChunks())
 		if !last {
 			var err error
@@ -157,7 +146,9 @@ func (m *Matcher) Matches(p workspace.Path, kind Kind, c *Content, get func(*Chu
 			whole = bytes.LastIndexByte(piece, '\n') + 1
 			rest = bytes.Clone(piece[whole:])
 		}
-		if g.lines(piece[:whole]); g.size+len(rest) > mostResultBytes {
+		if g.lines(ctx, piece[:whole]); ctx.Err() != nil {
+			return nil, ctx.Err()
+		} else if !g.done() && g.size+len(rest) > mostResultBytes {
 			return nil, workspace.Errorf(workspace.TooLarge, "its matches, or one of its lines, are over the limit of %d MiB; leave it out with a glob", mostResultBytes>>20).At(p)
 		}
 	}
@@ -173,25 +164,53 @@ type grep struct {
 	size   int
 }
 
-func (g *grep) lines(text []byte) {
+var haystacks = sync.Pool{New: func() any { return new([]byte) }}
+
+func (g *grep) done() bool { return g.FilesOnly && len(g.found) > 0 }
+
+func (g *grep) lines(ctx context.Context, text []byte) {
 	hay := text
-	if g.folded {
-		hay = lower(text)
+	if g.needles.folded {
+		buf := haystacks.Get().(*[]byte)
+		defer haystacks.Put(buf)
+		*buf = fold((*buf)[:0], text)
+		hay = *buf
 	}
-	at := 0
-	for at < len(text) && (!g.FilesOnly || len(g.found) == 0) {
-		hit := bytes.Index(hay[at:], g.needle)
-		if hit < 0 {
+	at, find := 0, g.needles.finder(hay)
+	for at < len(text) && !g.done() && g.size <= mostResultBytes && ctx.Err() == nil {
+		hit := find(at)
+		if hit == len(text) {
 			break
 		}
-		start := at + bytes.LastIndexByte(text[at:at+hit], '\n') + 1
+		start := at + bytes.LastIndexByte(text[at:hit], '\n') + 1
 		line, _, _ := bytes.Cut(text[start:], newline)
-		if g.count(text[at:start]); g.line.Match(line) {
+		if g.count(text[at:start]); g.matches(ctx, line) {
 			g.add(line)
 		}
 		g.passed, at = g.passed+1, start+len(line)+1
 	}
 	g.count(text[min(at, len(text)):])
+}
+
+// matches can be cut short on a long line, where a large expression could take minutes.
+func (g *grep) matches(ctx context.Context, line []byte) bool {
+	const long = 16 << 10
+	if len(line) < long {
+		return g.line.Match(line)
+	}
+	return g.line.MatchReader(&runesUntil{ctx, bytes.NewReader(line)})
+}
+
+type runesUntil struct {
+	ctx  context.Context
+	text *bytes.Reader
+}
+
+func (r *runesUntil) ReadRune() (rune, int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, 0, err
+	}
+	return r.text.ReadRune()
 }
 
 var newline = []byte("\n")
@@ -209,7 +228,13 @@ func (g *grep) add(line []byte) {
 			match.Line = g.passed + 1
 		}
 	}
-	g.found, g.size = append(g.found, match), g.size+match.SizeVT()
+	g.found, g.size = append(g.found, match), g.size+match.Weight()
+}
+
+// Weight is about how much memory m takes.
+func (m *Match) Weight() int {
+	const overhead = 128
+	return overhead + len(m.Path) + len(m.Text)
 }
 
 // Digest is the same for two results only if they are equal.

@@ -2,15 +2,22 @@ package api
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/bmatcuk/doublestar/v4"
+
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // The plain way to search, a line at a time, is the model.
 func FuzzGrep(f *testing.F) {
-	for _, pattern := range []string{"b", "^b+$", "a.c", "(?i)ÉbK", "x|b", `(ab)+\w`, "^$", "\n", "\uFFFDb"} {
+	for _, pattern := range []string{"b", "^b+$", "a.c", "(?i)ÉbK", "x|b", "(?i:ab)c|bb|@", `(ab)+\w`, "^$", "\n", "\uFFFDb"} {
 		f.Add(pattern, false, []byte("abc\n\nbb\néB\u212A\n\xffb\nxABc"), uint8(3))
 		f.Add(pattern, true, []byte("abc\n\nBB\nABAB_\n"), uint8(100))
 	}
@@ -30,7 +37,7 @@ func FuzzGrep(f *testing.F) {
 		for piece := range slices.Chunk(text, 1+int(chunkBytes)) {
 			content.Chunks = append(content.Chunks, &Chunk{Hash: piece})
 		}
-		matches, err := m.Matches("f", Kind_FILE, content, func(c *Chunk) ([]byte, error) { return c.Hash, nil })
+		matches, err := m.Matches(t.Context(), "f", Kind_FILE, content, func(c *Chunk) ([]byte, error) { return c.Hash, nil })
 		for _, match := range matches {
 			got = append(got, fmt.Sprintf("%d:%s", match.Line, match.Text))
 		}
@@ -38,4 +45,67 @@ func FuzzGrep(f *testing.F) {
 			t.Errorf("got %q (%v), want %q", got, err, want)
 		}
 	})
+}
+
+// A shallow glob is sent only one directory, so it must match nothing deeper.
+func FuzzGlob(f *testing.F) {
+	for _, glob := range []string{"*", "**", "a/**", "**/*.go", "a/**/b", "{a,b/{c,d}}/?", "a[!x]b", "a[+-9]b", "[a-c]*", `\[*`, "a**", "a,b"} {
+		for _, path := range []string{"a", "a/b", "a/x/b", "b/d/é", "x.go", "a/x.go", "[", "a,b"} {
+			f.Add(glob, path)
+		}
+	}
+	f.Fuzz(func(t *testing.T, glob, path string) {
+		m, err := (&Query{Glob: glob}).Compile()
+		p, bad := workspace.ParsePath(path)
+		if err != nil || bad != nil || p == workspace.Root {
+			return
+		}
+		got := m.Wants(p, Kind_FILE)
+		if got && m.Shallow(workspace.Root) && p.Parent() != workspace.Root {
+			t.Errorf("%q is shallow, and matches %q", glob, p)
+		}
+		if plainGlob.MatchString(glob) && plainGlob.MatchString(string(p)) && got != doublestar.MatchUnvalidated(glob, string(p)) {
+			t.Errorf("%q on %q: got %v", glob, p, got)
+		}
+	})
+}
+
+// plainGlob stays clear of the corners in which matchers differ.
+var plainGlob = regexp.MustCompile(`^((\*\*/)?(\*?[\w.?é,]+|\{\w+(,\w+)*\}|\[[a-c](-[d-z])?\])+/)*(\*\*/)?(\*|\*?[\w.?é,]+)$`)
+
+func TestHostileQueriesAreBounded(t *testing.T) {
+	run := func(ctx context.Context, q *Query, p workspace.Path, text string) ([]*Match, error) {
+		m, err := q.Compile()
+		if err != nil || !m.Wants(p, Kind_FILE) {
+			return nil, err
+		}
+		return m.Matches(ctx, p, Kind_FILE, &Content{Data: []byte(text)}, nil)
+	}
+	stars := &Query{Glob: strings.Repeat("*{a,a,a,a,a,a,a,a,a}", 4) + "b"}
+	if found, err := run(t.Context(), stars, workspace.Path(strings.Repeat("a", 255)), ""); len(found) > 0 || err != nil {
+		t.Errorf("stars and braces: %v, %v", found, err)
+	}
+	if _, err := run(t.Context(), &Query{Pattern: strings.Repeat(".{1000}", 1000)}, "f", ""); !errors.Is(err, workspace.TooLarge) {
+		t.Errorf("a million repeats: %v", err)
+	}
+	if _, err := run(t.Context(), &Query{Pattern: "^"}, "f", strings.Repeat("\n", 1<<20)); !errors.Is(err, workspace.TooLarge) {
+		t.Errorf("a million empty matches: %v", err)
+	}
+	slow := &Query{Pattern: strings.Repeat("[ab]{0,1000}", 8) + "[cd]"}
+	if _, err := run(&endsAfter{t.Context(), 100}, slow, "f", strings.Repeat("a", 16<<20)); !errors.Is(err, context.Canceled) {
+		t.Errorf("a search of one long line, given up: %v", err)
+	}
+}
+
+// endsAfter is a context that ends once it has been asked so often.
+type endsAfter struct {
+	context.Context
+	asks int
+}
+
+func (c *endsAfter) Err() error {
+	if c.asks--; c.asks < 0 {
+		return context.Canceled
+	}
+	return nil
 }

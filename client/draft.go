@@ -34,12 +34,19 @@ type observation struct {
 	path  workspace.Path
 	how   api.Observation_How
 	query Query // if how is SEARCH
+	// patches are those under which one file was searched, encoded.
+	patches string
 	// glimpse marks a read that may yet be taken back.
 	glimpse bool
 }
 
 func (o observation) encode() *api.Observation {
-	return &api.Observation{Path: api.Escape(o.path), How: o.how, Query: o.query.encode()}
+	out := &api.Observation{Path: api.Escape(o.path), How: o.how, Query: o.query.encode()}
+	if o.patches != "" {
+		out.Patches = new(api.Patches)
+		_ = out.Patches.UnmarshalVT([]byte(o.patches)) // we encoded them, and the server checks them
+	}
+	return out
 }
 
 // An edit is one step of a draft, taken whole or not at all.
@@ -130,7 +137,8 @@ func (d *draft) encode() ([]*api.Observation, []*api.Change, error) {
 		reads = append(reads, o.encode())
 	}
 	slices.SortFunc(reads, func(a, b *api.Observation) int {
-		return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.How, b.How), cmp.Compare(a.Query.Words(), b.Query.Words()))
+		return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.How, b.How), cmp.Compare(a.Query.Words(), b.Query.Words()),
+			cmp.Compare(encodePatches(a.Patches), encodePatches(b.Patches)))
 	})
 	reads = slices.CompactFunc(reads, func(a, b *api.Observation) bool { return a.Path == b.Path && a.How == b.How && a.Query == b.Query })
 	changes := make([]*api.Change, 0, d.len())

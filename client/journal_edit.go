@@ -32,6 +32,7 @@ type storedRead struct {
 	How     api.Observation_How `json:"how,omitempty"`
 	Query   Query               `json:"query,omitzero"`
 	Glimpse bool                `json:"glimpse,omitempty"`
+	Patches []byte              `json:"patches,omitempty"`
 }
 
 type storedChange struct {
@@ -52,7 +53,7 @@ func encodeEdit(e edit) ([]byte, error) {
 		Open: api.FromConflicts(e.open), Lift: mapped(e.lift, api.Escape), Waive: mapped(e.waive, api.Escape),
 	}
 	for _, o := range e.reads {
-		out.Reads = append(out.Reads, storedRead{api.Escape(o.path), o.how, o.query, o.glimpse})
+		out.Reads = append(out.Reads, storedRead{api.Escape(o.path), o.how, o.query, o.glimpse, []byte(o.patches)})
 	}
 	for _, d := range e.owed {
 		out.Owed = append(out.Owed, storedDebt{storeChange(d.change), api.FromConflicts([]workspace.Conflict{d.conflict})[0]})
@@ -86,7 +87,7 @@ func decodeEdit(payload []byte) (e edit, err error) {
 		ruling: ruling{open: api.ToConflicts(in.Open), lift: mapped(in.Lift, decodePath), waive: mapped(in.Waive, decodePath), unread: mapped(in.Unread, decodePath)},
 	}
 	for _, o := range in.Reads {
-		e.reads = append(e.reads, observation{decodePath(o.Path), o.How, o.Query, o.Glimpse})
+		e.reads = append(e.reads, observation{decodePath(o.Path), o.How, o.Query, string(o.Patches), o.Glimpse})
 	}
 	for _, d := range in.Owed {
 		e.owed = append(e.owed, debt{loadChange(d.Change), api.ToConflicts([]*api.Conflict{d.Conflict})[0]})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -140,40 +141,40 @@ func (s *searcher) matches(p workspace.Path, kind api.Kind, content *api.Content
 	if !s.matcher.Wants(p, kind) {
 		return nil, nil
 	}
-	return s.matcher.Matches(p, kind, content, func(c *api.Chunk) ([]byte, error) { return s.txn.client.getChunk(s.txn.ctx, c) })
+	return s.matcher.Matches(s.txn.ctx, p, kind, content, func(c *api.Chunk) ([]byte, error) { return s.txn.client.getChunk(s.txn.ctx, c) })
 }
 
-// patched is a read of the file only if the patches alter its matches. If not, the search itself covers them.
+// patched relies on the matches in a file with the patches on top. Neither part will do alone:
+// an append can finish a line that another's append has begun.
 func (s *searcher) patched(c *Change) error {
 	if !s.matcher.Wants(c.Path, api.Kind_FILE) {
 		return nil
 	}
-	var after []*api.Match
-	var altered bool
+	var matches []*api.Match
+	var refusal error
 	if err := s.txn.consult(func(at workspace.Timestamp) (bool, error) {
 		resp, err := s.txn.fetch(&api.ReadRequest{Snapshot: uint64(at), Path: api.Escape(c.Path)})
 		if err != nil {
 			return false, err
 		}
 		it := item{c.Path, resp.Entry, resp.Content}
-		before, err := s.matches(c.Path, it.entry.GetKind(), it.content)
-		if err == nil {
-			err = s.txn.applyTo(&it, c.Patches)
+		if refusal = s.txn.applyTo(&it, c.Patches); refusal == nil {
+			matches, err = s.matches(c.Path, api.Kind_FILE, it.content)
+		} else if kind := workspace.KindOf(refusal); kind != workspace.NoMatch && kind != workspace.IsDir {
+			err = refusal
 		}
-		if err == nil {
-			after, err = s.matches(c.Path, api.Kind_FILE, it.content)
-		}
-		altered = errors.Is(err, workspace.NoMatch) || api.Digest(before) != api.Digest(after)
 		return false, err
 	}, func() error {
-		if !altered {
-			return nil
-		}
-		return s.txn.observe(observation{path: c.Path})
-	}); err != nil {
-		return err
+		return s.txn.observe(observation{path: c.Path, how: api.Observation_SEARCH, query: s.query, patches: encodePatches(c.Patches)})
+	}); err != nil || refusal != nil {
+		return cmp.Or(err, refusal)
 	}
-	return s.emit(after...)
+	return s.emit(matches...)
+}
+
+func encodePatches(patches *api.Patches) string {
+	encoded, _ := patches.MarshalVT() // which cannot fail
+	return string(encoded)
 }
 
 // snapshot emits the matches that p gets from its source, but for what is staged over them.
@@ -185,7 +186,7 @@ func (s *searcher) snapshot(p, source workspace.Path) error {
 		q.Glob = ""
 	}
 	for after, more := []byte(nil), true; more; more = len(after) > 0 {
-		page, err := s.page(source, q, after)
+		page, err := s.page(source, p != source, q, after)
 		if err != nil {
 			return err
 		}
@@ -204,7 +205,7 @@ func (s *searcher) snapshot(p, source workspace.Path) error {
 	return nil
 }
 
-func (s *searcher) page(p workspace.Path, q Query, after []byte) (page *api.SearchResponse, err error) {
+func (s *searcher) page(p workspace.Path, moved bool, q Query, after []byte) (page *api.SearchResponse, err error) {
 	err = s.txn.consult(func(at workspace.Timestamp) (bool, error) {
 		return false, s.txn.call(long, func(ctx context.Context, n *node) (err error) {
 			page, err = n.mews.Search(ctx, &api.SearchRequest{Snapshot: uint64(at), Path: api.Escape(p), Query: q.encode(), After: after})
@@ -213,8 +214,14 @@ func (s *searcher) page(p workspace.Path, q Query, after []byte) (page *api.Sear
 	}, func() error {
 		if after != nil {
 			return nil
+		} else if moved && page.Kind != api.Kind_DIR && !s.txn.draft.disputed() {
+			// Its rename minds every change anyway, and a search for each would soon pass the limit.
+			return s.txn.observe(observation{path: p})
 		}
 		seen := []observation{{path: p, how: api.Observation_SEARCH, query: q}}
+		if err := s.txn.draft.admitsSearch(seen[0]); err != nil {
+			return err
+		}
 		if page.Kind == api.Kind_NONE && q.Pattern != "" && s.staged.find(p).staged == nil {
 			seen = append(seen, observation{path: p})
 		}
@@ -225,4 +232,21 @@ func (s *searcher) page(p workspace.Path, q Query, after []byte) (page *api.Sear
 		err = errNotExist
 	}
 	return page, err
+}
+
+// admitsSearch refuses the search that would leave the transaction unable to commit.
+func (d *draft) admitsSearch(o observation) error {
+	if d.reads[o] {
+		return nil
+	}
+	searches := 0
+	for o := range d.reads {
+		if o.how == api.Observation_SEARCH && o.patches == "" {
+			searches++
+		}
+	}
+	if searches >= workspace.MaxSearches {
+		return workspace.Errorf(workspace.TooLarge, "a transaction can rely on %d different searches; commit the work in parts", workspace.MaxSearches)
+	}
+	return nil
 }

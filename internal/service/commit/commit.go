@@ -207,7 +207,7 @@ func (j *job) touchChunks(ctx context.Context) error {
 // validateEarly does a long validation while no intents are holding anyone up.
 func (j *job) validateEarly(ctx context.Context) error {
 	const long = 2000
-	if len(j.unchecked) < long && j.searches == 0 {
+	if len(j.unchecked) < long && len(j.queries) == 0 {
 		return nil
 	}
 	now, conflicts, err := j.validateNow(ctx, j.unchecked, nil)

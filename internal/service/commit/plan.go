@@ -93,6 +93,8 @@ func distinct(guards []*statepb.Guard) []*statepb.Guard {
 
 func compareGuards(a, b *statepb.Guard) int {
 	switch order := cmp.Or(bytes.Compare(a.Path, b.Path), cmp.Compare(a.Why, b.Why), cmp.Compare(a.Query.Words(), b.Query.Words())); {
+	case order == 0 && a.Query != nil && a.Below == b.Below:
+		return bytes.Compare(statepb.Encode(a.Patches), statepb.Encode(b.Patches))
 	case order != 0 || a.Below == b.Below:
 		return order
 	case a.Below:

@@ -22,7 +22,8 @@ type Txn struct {
 	age, birth workspace.Timestamp
 
 	reads    []*statepb.Guard
-	searches int
+	searches int // not counting those of patched files
+	queries  map[string]bool
 	changes  map[workspace.Path]*change
 	sources  map[workspace.Path]bool // of moves
 }
@@ -84,7 +85,7 @@ func parseWork(snapshot workspace.Timestamp, reads []*api.Observation, changes [
 	if len(changes) > 2*workspace.MaxChanges { // a move may come with the removal of its source
 		return nil, errTooManyChanges
 	}
-	t := &Txn{changes: make(map[workspace.Path]*change, len(changes)), sources: map[workspace.Path]bool{}}
+	t := &Txn{changes: make(map[workspace.Path]*change, len(changes)), sources: map[workspace.Path]bool{}, queries: map[string]bool{}}
 	for _, o := range reads {
 		if err := t.addRead(o, snapshot); err != nil {
 			return nil, err
@@ -120,7 +121,7 @@ func (t *Txn) addRead(o *api.Observation, snapshot workspace.Timestamp) error {
 		return err
 	}
 	if o.GetHow() == api.Observation_SEARCH {
-		return t.addSearch(p, at, o.Query)
+		return t.addSearch(p, at, o.Query, o.Patches)
 	}
 	why, ok := dependencyOf[o.GetHow()]
 	if !ok {
@@ -135,18 +136,28 @@ func (t *Txn) addRead(o *api.Observation, snapshot workspace.Timestamp) error {
 	return nil
 }
 
-func (t *Txn) addSearch(p workspace.Path, at workspace.Timestamp, q *api.Query) error {
-	if t.searches++; t.searches > workspace.MaxSearches {
+func (t *Txn) addSearch(p workspace.Path, at workspace.Timestamp, q *api.Query, patches *api.Patches) error {
+	if patches == nil {
+		t.searches++
+	} else if err := patches.Check(); err != nil {
+		return err.At(p)
+	}
+	if words := q.Words(); !t.queries[words] {
+		if _, err := q.Compile(); err != nil {
+			return err
+		}
+		t.queries[words] = true
+	}
+	if max(t.searches, len(t.queries)) > workspace.MaxSearches {
 		return workspace.Errorf(workspace.TooLarge, "the commit is over the limit of %d different searches; split the work", workspace.MaxSearches)
 	}
-	if _, err := q.Compile(); err != nil {
-		return err
-	}
 	own, below := guard(p, workspace.Searched, at, false), guard(p, workspace.Searched, at, true)
-	if own.Query, below.Query = q, q; p != workspace.Root && q.Pattern != "" { // a glob finds only what is under its path
+	if own.Query, own.Patches, below.Query = q, patches, q; p != workspace.Root && q.Pattern != "" { // a glob finds only what is under its path
 		t.reads = append(t.reads, own)
 	}
-	t.reads = append(t.reads, below)
+	if patches == nil {
+		t.reads = append(t.reads, below)
+	}
 	return nil
 }
 

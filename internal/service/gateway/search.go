@@ -32,6 +32,9 @@ func (g *Gateway) Search(ctx context.Context, r *api.SearchRequest) (*api.Search
 	} else if own, err := g.lookUp(ctx, p, at, api.ListRequest_NAMES); err != nil {
 		return nil, err
 	} else if response.Kind = own.Entry.GetKind(); response.Kind != api.Kind_DIR {
+		if response.Kind != api.Kind_FILE || r.Query.Pattern == "" { // a glob finds only what is under its path
+			return response, nil
+		}
 		span = keys.Entry(p).Only()
 	}
 	return response, g.searchPage(ctx, span, &peerpb.Search{At: r.Snapshot, Query: r.Query}, response)

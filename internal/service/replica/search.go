@@ -3,8 +3,10 @@ package replica
 import (
 	"cmp"
 	"context"
-	"errors"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
@@ -15,18 +17,10 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// search stops after a page of matches or a second of work, so that its caller sees progress.
 func (s *Server) search(ctx context.Context, r replica, span keys.Span, search *peerpb.Search) (*peerpb.Response, error) {
-	const pageBytes, longest = 1 << 20, time.Second
 	m, err := search.GetQuery().Compile()
 	if err != nil {
 		return nil, err
-	}
-	select { // searches leave some cores to everything else
-	case s.searching <- struct{}{}:
-		defer func() { <-s.searching }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
 	}
 	at := workspace.Timestamp(search.At)
 	reader, err := s.read(ctx, r, reading{span, at, claim{at: at}, func(v *shard.View, found *shard.Obstacles) {
@@ -36,56 +30,88 @@ func (s *Server) search(ctx context.Context, r replica, span keys.Span, search *
 		return nil, err
 	}
 	defer reader.Close()
-	response, size, began := new(peerpb.Response), 0, time.Now()
-	_, err = reader.Scan(span, at, true, func(k keys.Key, v mvcc.Version) (bool, error) {
-		if size >= pageBytes || time.Since(began) > longest && k > span.Start {
-			response.Next = []byte(k)
-			return false, nil
-		}
-		matches, err := s.matches(ctx, reader, m, k, v)
-		for _, match := range matches {
-			response.Matches, size = append(response.Matches, match), size+match.SizeVT()
-		}
-		return ctx.Err() == nil, err
-	})
-	if err == nil {
-		err = ctx.Err() // or what it had found so far would pass for all
+	select { // searches leave some cores to everything else
+	case s.searching <- struct{}{}:
+		defer func() { <-s.searching }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	return response, err
+	return s.searchPage(ctx, reader, m, span, at)
 }
 
-func (s *Server) matches(ctx context.Context, reader *mvcc.Reader, m *api.Matcher, k keys.Key, v mvcc.Version) (_ []*api.Match, err error) {
-	p := k.Path()
-	var content *api.Content
-	switch {
-	case !m.Wants(p, v.GetKind()):
-		return nil, nil
-	case !m.Greps():
-	case v.Partial:
-		content, err = s.assembler.content(ctx, reader, k, v.At)
-	default:
-		content, err = reader.Content(k, v)
-	}
-	if err != nil {
+// searchPage stops after a page of matches or a second of work, so that its caller sees
+// progress. The chunks of large files are on other nodes, so it goes on while they come.
+func (s *Server) searchPage(ctx context.Context, reader *mvcc.Reader, m *api.Matcher, span keys.Span, at workspace.Timestamp) (*peerpb.Response, error) {
+	const pageBytes, longest, fetchesAtOnce = 1 << 20, time.Second, 8
+	response, began := new(peerpb.Response), time.Now()
+	var results []*[]*api.Match // of each file, in order
+	var size atomic.Int64
+	fetches, fetching := errgroup.WithContext(ctx)
+	fetches.SetLimit(fetchesAtOnce)
+	_, err := reader.Scan(span, at, true, func(k keys.Key, v mvcc.Version) (bool, error) {
+		if size.Load() >= pageBytes || time.Since(began) > longest && k > span.Start {
+			response.Next = []byte(k)
+			return false, nil
+		} else if !m.Wants(k.Path(), v.Kind) {
+			return fetching.Err() == nil, nil
+		}
+		content, err := s.searched(fetching, reader, m, k, v)
+		if err != nil {
+			return false, err
+		}
+		result := new([]*api.Match)
+		results = append(results, result)
+		match := func() (err error) {
+			*result, err = s.matches(fetching, m, k, v.Kind, content)
+			for _, match := range *result {
+				size.Add(int64(match.SizeVT()))
+			}
+			return err
+		}
+		if len(content.GetChunks()) > 0 {
+			fetches.Go(match)
+			return fetching.Err() == nil, nil
+		}
+		return true, match()
+	})
+	if err = cmp.Or(fetches.Wait(), err, ctx.Err()); err != nil { // or what it had found so far would pass for all
 		return nil, err
 	}
-	return m.Matches(p, v.Kind, content, func(c *api.Chunk) ([]byte, error) { return s.router.GetChunk(ctx, c.Hash) })
+	for _, result := range results {
+		response.Matches = append(response.Matches, *result...)
+	}
+	return response, nil
+}
+
+// searched is as much of a version as m looks at.
+func (s *Server) searched(ctx context.Context, reader *mvcc.Reader, m *api.Matcher, k keys.Key, v mvcc.Version) (*api.Content, error) {
+	switch {
+	case !m.Greps() || !v.Exists():
+		return nil, nil
+	case v.Partial:
+		return s.assembler.content(ctx, reader, k, v.At)
+	}
+	return reader.Content(k, v)
+}
+
+func (s *Server) matches(ctx context.Context, m *api.Matcher, k keys.Key, kind api.Kind, content *api.Content) ([]*api.Match, error) {
+	return m.Matches(ctx, k.Path(), kind, content, func(c *api.Chunk) ([]byte, error) { return s.router.GetChunk(ctx, c.Hash) })
 }
 
 // trySearch validates a search by doing it again on just the files that have changed.
 func (s *Server) trySearch(ctx context.Context, reader *mvcc.Reader, g *statepb.Guard, span keys.Span, until workspace.Timestamp, response *peerpb.Response) error {
-	m, err := g.Query.Compile()
-	if err != nil {
+	changed, err := reader.ChangedUnder(g, span, until)
+	if err != nil || len(changed) == 0 {
 		return err
 	}
-	changed, err := reader.ChangedIn(g.Span().Clip(span), workspace.Timestamp(g.Since), until)
+	m, err := g.Query.Compile()
 	if err != nil {
 		return err
 	}
 	for _, k := range changed {
 		conflict, found, err := reader.Alters(g, k, until, func(v mvcc.Version) (string, error) {
-			matches, err := s.matches(ctx, reader, m, k, v)
-			if errors.Is(err, workspace.TooLarge) {
+			matches, err := s.result(ctx, reader, m, k, v, g.Patches)
+			if kind := workspace.KindOf(err); kind == workspace.TooLarge || kind == workspace.NoMatch {
 				return "an error", nil
 			}
 			return api.Digest(matches), cmp.Or(err, ctx.Err())
@@ -97,4 +123,36 @@ func (s *Server) trySearch(ctx context.Context, reader *mvcc.Reader, g *statepb.
 		}
 	}
 	return nil
+}
+
+// result is what m finds in one version, once the searcher's own patches, if any, are on top of it.
+func (s *Server) result(ctx context.Context, reader *mvcc.Reader, m *api.Matcher, k keys.Key, v mvcc.Version, patches *api.Patches) ([]*api.Match, error) {
+	kind := v.GetKind()
+	if patches != nil && v.Exists() && kind != api.Kind_FILE {
+		return nil, workspace.Errorf(workspace.NoMatch, "only a file can be patched")
+	} else if patches != nil {
+		kind = api.Kind_FILE
+	}
+	if !m.Wants(k.Path(), kind) {
+		return nil, nil
+	}
+	content, err := s.searched(ctx, reader, m, k, v)
+	if err == nil && patches != nil {
+		content, err = s.patched(ctx, content, patches)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.matches(ctx, m, k, kind, content)
+}
+
+func (s *Server) patched(ctx context.Context, content *api.Content, patches *api.Patches) (*api.Content, error) {
+	if tooLarge := content.CheckSwappable(); tooLarge != nil && patches.Swaps() {
+		return nil, tooLarge
+	}
+	content, err := s.assembler.open(ctx, content, patches.Swaps())
+	if err == nil {
+		content.Data, err = patches.Apply(content.Data)
+	}
+	return content, err
 }

@@ -10,8 +10,17 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// ChangedIn is the keys of span that have changed in (since, until], in order.
-func (r *Reader) ChangedIn(span keys.Span, since, until workspace.Timestamp) ([]keys.Key, error) {
+// ChangedUnder is the keys of span that g watches, and that have changed since its snapshot and up to until, in order.
+func (r *Reader) ChangedUnder(g *statepb.Guard, span keys.Span, until workspace.Timestamp) ([]keys.Key, error) {
+	since := workspace.Timestamp(g.Since)
+	if span = g.Span().Clip(span); span.Empty() {
+		return nil, nil
+	} else if !g.Below {
+		if v, err := r.Get(span.Start, until); err != nil || v.At <= since {
+			return nil, err
+		}
+		return []keys.Key{span.Start}, nil
+	}
 	changed, _, err := r.changedKeys(since, until, math.MaxInt)
 	maps.DeleteFunc(changed, func(k keys.Key, _ bool) bool { return !span.Contains(k) })
 	return slices.Sorted(maps.Keys(changed)), err
@@ -39,7 +48,7 @@ func (r *Reader) Alters(g *statepb.Guard, k keys.Key, until workspace.Timestamp,
 		if err == nil {
 			earlier, err = result(before)
 		}
-		if err == nil && earlier != last {
+		if gone := !g.Below && !after.Exists(); err == nil && (earlier != last || gone) { // to grep what is gone is an error
 			return conflict(g, k, effect, after), true, nil
 		}
 		after = before

@@ -129,7 +129,7 @@ func (g *Guard) NamesOnly() bool {
 
 // Minds reports whether w could break g.
 func (g *Guard) Minds(w *Write) bool {
-	if g.Patches != nil {
+	if g.Patches != nil && g.Query == nil {
 		return !w.Version.Partial || !w.Version.Patches.Independent(g.Patches)
 	}
 	return !w.Edit || !g.NamesOnly() && g.Why != string(workspace.Appended)

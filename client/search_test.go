@@ -1,0 +1,58 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+func TestEveryMatchComesOnceAcrossPagesAndChunks(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	tx, want := begin(t, c), map[string]int{}
+	for i := range 60 {
+		name, lines := fmt.Sprintf("d%d/f%d", i%7, i), []int{1, 50, 300, 3000}[i%4]
+		check(t, tx.WriteFile(name, []byte(strings.Repeat("miss\nhit"+strings.Repeat(".", 400)+"\n", lines)), 0o644))
+		want[name] = lines
+	}
+	commit(t, tx)
+	got := map[string]int{}
+	check(t, begin(t, c).Grep(".", client.Query{Pattern: "hit", LineNumbers: true}, func(m client.Match) error {
+		if got[m.Path]++; m.Line != 2*got[m.Path] {
+			return fmt.Errorf("match %d of %s is line %d", got[m.Path], m.Path, m.Line)
+		}
+		return nil
+	}))
+	if fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("got %v\nwant %v", got, want)
+	}
+}
+
+func TestSearchesCannotKeepWorkFromLanding(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	const files = 20
+	tx := begin(t, c)
+	for i := range files {
+		check(t, tx.WriteFile(fmt.Sprint("a/", i), nil, 0o644))
+	}
+	commit(t, tx)
+	tx = begin(t, c)
+	for i := range files {
+		check(t, tx.Rename(fmt.Sprint("a/", i), fmt.Sprint("b/", i)))
+	}
+	grep := func(name string, i int) error {
+		return tx.Grep(name, client.Query{Pattern: fmt.Sprint("word", i)}, func(client.Match) error { return nil })
+	}
+	for i := range workspace.MaxSearches {
+		check(t, grep(map[bool]string{true: "b", false: "a"}[i < 10], i)) // each moved file is not one more
+	}
+	if err := grep("a", -1); !errors.Is(err, workspace.TooLarge) {
+		t.Errorf("one search too many: %v", err)
+	}
+	commit(t, tx)
+}
