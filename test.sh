@@ -1,19 +1,20 @@
 #!/usr/bin/env bash
-# Runs every check: lint, then all tests under the race detector. It needs Go and
-# a C compiler, and fetches everything else. Arguments go to `go test`.
+# Runs every check: lint, then all tests under the race detector. It needs Go,
+# and fetches everything else. Arguments go to `go test`.
 set -euo pipefail
 cd "$(dirname "$0")"
 
-if ! command -v "$(go env CC)" >/dev/null; then
-  echo "installing a C compiler, which the race detector needs" >&2
+# Each program that the tests need, with the packages that have it: a compiler for the race
+# detector, npm for the official MCP client, and the tools that are run in a mount.
+missing=()
+for need in "$(go env CC):gcc" "npm:nodejs npm" git:git rg:ripgrep make:make patch:patch fusermount3:fuse3; do
+  command -v "${need%:*}" >/dev/null || missing+=("${need#*:}")
+done
+if ((${#missing[@]})); then
+  echo "installing ${missing[*]}, which the tests need" >&2
   sudo=$([ "$(id -u)" = 0 ] || echo sudo)
-  $sudo apt-get update -qq && $sudo apt-get install -y -qq gcc
-fi
-
-if ! command -v npm >/dev/null; then
-  echo "installing node and npm, for the official MCP client" >&2
-  sudo=$([ "$(id -u)" = 0 ] || echo sudo)
-  $sudo apt-get update -qq && $sudo apt-get install -y -qq nodejs npm
+  # shellcheck disable=SC2068 # one entry may name several packages
+  $sudo apt-get update -qq && $sudo apt-get install -y -qq ${missing[@]}
 fi
 
 go tool -modfile=tools/go.mod golangci-lint run --allow-parallel-runners ./...
