@@ -1,14 +1,16 @@
 package gitrepo
 
 import (
+	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"sync"
 
 	"github.com/go-git/go-git/v5/plumbing"
-	"github.com/go-git/go-git/v5/plumbing/format/objfile"
+	"github.com/klauspost/compress/zlib"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -69,21 +71,34 @@ func (w *Writer) store(kind plumbing.ObjectType, size int64, fill func(io.Writer
 	}
 	defer os.Remove(f.Name())
 	defer f.Close()
-	to := objfile.NewWriter(f)
-	if err := to.WriteHeader(kind, size); err != nil {
-		return Hash{}, err
+	h, err := deflate(f, kind, size, fill)
+	if err != nil || w.repo.has(h) {
+		return h, err
 	}
-	if err := errors.Join(fill(to), to.Close()); err != nil || w.repo.has(to.Hash()) {
-		return to.Hash(), err
-	}
-	hex := to.Hash().String()
+	hex := h.String()
 	dir := filepath.Join(objects, hex[:2])
 	if err := errors.Join(f.Chmod(0o444), f.Sync(), os.MkdirAll(dir, 0o777)); err != nil {
 		return Hash{}, err
 	}
 	w.named.Store(objects, nil)
 	w.named.Store(dir, nil)
-	return to.Hash(), os.Rename(f.Name(), filepath.Join(dir, hex[2:]))
+	return h, os.Rename(f.Name(), filepath.Join(dir, hex[2:]))
+}
+
+// Loose objects get the least compression, as they do from git: packing does it again.
+var deflaters = sync.Pool{New: func() any {
+	z, _ := zlib.NewWriterLevel(nil, zlib.BestSpeed) // fails only for an unknown level
+	return z
+}}
+
+func deflate(f *os.File, kind plumbing.ObjectType, size int64, fill func(io.Writer) error) (Hash, error) {
+	z := deflaters.Get().(*zlib.Writer)
+	defer deflaters.Put(z)
+	buffered, hasher := bufio.NewWriterSize(f, 16<<10), plumbing.NewHasher(kind, size)
+	z.Reset(buffered)
+	fmt.Fprintf(z, "%s %d\x00", kind, size) // Close reports a failure
+	err := errors.Join(fill(io.MultiWriter(hasher, z)), z.Close(), buffered.Flush())
+	return hasher.Sum(), err
 }
 
 // Flush returns once every object so far is on disk. If one has failed, so does every later Flush.

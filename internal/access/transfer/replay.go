@@ -75,8 +75,7 @@ func (r *replay) snapshot(ctx context.Context) error {
 			if name, ok := r.admit(workspace.Path(path), workspace.Kind(e.Kind)); ok {
 				group.Go(func() error {
 					defer meter.files.Add(1)
-					defer meter.bytes.Add(int64(e.Size))
-					return r.put(ctx, name, e, content)
+					return r.put(ctx, name, e, content, meter)
 				})
 			}
 			return ctx.Err()
@@ -137,7 +136,7 @@ func (r *replay) commit(ctx context.Context, commit client.Commit) error {
 				if err != nil {
 					return err
 				}
-				return r.put(ctx, name, e, content)
+				return r.put(ctx, name, e, content, io.Discard)
 			})
 		case isBlob(c.Was) && isBlob(c.Kind): // a file that git had has become a link that it will not take
 			group.Go(func() error { return r.edit(func() error { return r.tree.Remove(name) }) })
@@ -168,11 +167,18 @@ func (r *replay) admit(p workspace.Path, kind workspace.Kind) (string, bool) {
 	return name, err == nil
 }
 
-func (r *replay) put(ctx context.Context, name string, e *api.Entry, content *api.Content) (err error) {
+// put sets a file or a link in the tree, and shows its bytes to progress.
+func (r *replay) put(ctx context.Context, name string, e *api.Entry, content *api.Content, progress io.Writer) (err error) {
 	var blob gitrepo.Hash
 	if len(content.GetChunks()) == 0 {
 		blob = r.objects.Blob(content.GetData())
-	} else if blob, err = r.objects.StreamBlob(int64(e.Size), func(w io.Writer) error { return r.client.Download(ctx, content, w) }); err != nil {
+		_, err = progress.Write(content.GetData())
+	} else {
+		blob, err = r.objects.StreamBlob(int64(e.Size), func(w io.Writer) error {
+			return r.client.Download(ctx, content, io.MultiWriter(w, progress))
+		})
+	}
+	if err != nil {
 		return fmt.Errorf("export %s: %w", name, err)
 	}
 	mode := filemode.Regular

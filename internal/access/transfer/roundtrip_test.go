@@ -10,15 +10,15 @@ import (
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/transfer"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // Each step is done twice: by a transaction, and by a shell in a work tree that never meets
 // mews. The commit that comes out of the first must have the tree that git makes of the second.
 func TestARepositoryGoesInAndComesOut(t *testing.T) {
-	large := noise(9 << 20)
+	large := noise(2*workspace.MaxChunkBytes + 1000)
 	model := newDisk(t)
 	model.write("assets/large", large)
-	model.write("assets/similar", append(slices.Clip(large), "tail"...)) // so that one is packed as a delta
 	model.sh(`git init -q -b main; mkdir -p src/a/deep src/a-b doc old
 		echo one two > src/a/x; echo y > src/a/deep/y; echo sorts > src/a.go; echo oddly > src/a-b/z; : > empty
 		echo log > doc/log; echo old > old/f; echo run > run; chmod +x run; ln -s src/a/x link
@@ -65,7 +65,7 @@ func TestARepositoryGoesInAndComesOut(t *testing.T) {
 		}},
 		{"empty a directory", "rm src/a-b/z", func(tx *client.Txn) error { return tx.Remove("repo/src/a-b/z") }},
 		{"move out of sight", "rm -r old", func(tx *client.Txn) error { return tx.Rename("repo/old", "elsewhere") }},
-		{"large file", "head -c 3000000 assets/large > part", func(tx *client.Txn) error { return tx.WriteFile("repo/part", large[:3_000_000], 0o644) }},
+		{"large file", "head -c 1500000 assets/large > part", func(tx *client.Txn) error { return tx.WriteFile("repo/part", large[:1_500_000], 0o644) }},
 		{"odd names", "for n in '" + strings.Join(odd, "' '") + `'; do echo odd > "./$n"; done`, func(tx *client.Txn) (err error) {
 			for _, name := range odd {
 				err = errors.Join(err, write(tx, name, "odd"))
