@@ -40,7 +40,7 @@ func Serve(ctx context.Context, c *client.Client, config Config, transport sdk.T
 		}
 	}
 	defer func() {
-		if s.txn != nil && !s.txn.Ended() {
+		if s.txn != nil && !s.txn.Ended() && s.txn.ID() != config.Join {
 			fmt.Fprintf(config.Log, "transaction %[1]s is kept; to carry on with it, set MEWS_TXN=%[1]s\n", s.txn.ID())
 		}
 		s.leave()
