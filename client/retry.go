@@ -79,11 +79,11 @@ func (t *Txn) successor() (*Txn, error) {
 // backOff parts a crowd of quick tries at one file. Only one lands in each round,
 // so if all came straight back, the rounds would grow longer and the crowd larger.
 func backOff(attempt int, lasted time.Duration) time.Duration {
-	const quick, longest = time.Second, 2 * time.Second
+	const quick, longest = time.Second, 10 * time.Second
 	if lasted > quick {
 		return 0
 	}
-	return rand.N(min(max(lasted, time.Millisecond)<<min(max(attempt-1, 0), 12), longest))
+	return rand.N(min(max(lasted, time.Millisecond)*time.Duration(max(attempt*attempt, 1)), longest))
 }
 
 // handOver starts next with an edit, and only then ends t. It needs t's lock.

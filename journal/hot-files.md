@@ -35,7 +35,8 @@ The exclusive build did not level off at 25 a second. It collapsed: 18 a second 
 
 At ten times the rate the target of 100 ms is missed, but on these machines it is missed without the hot files too,
 once 13,000 reads a second go with the commits. The first row misses too. It ran straight after an import, and has no
-such control. A peek waits for the commits to its file that are under way.
+such control. Two later runs of 100 s at that rate, on three 4-core nodes and with [the line for prepares](crowds.md), gave 90 and 98 ms.
+A peek waits for the commits to its file that are under way.
 
 **Disk** (`bench/patches`). On a board of 512 KB, each replica holds 1,519 bytes for each claim and 1,367 for each
 append, outcome records and folded copies included. A rewrite costs it 495,591.
@@ -61,6 +62,4 @@ A second run, of 65 s, landed 515 with no thinking repeated, and a stretch p99 o
 
 There is little room above that rate, since only one rewrite can land in each round of retry, read and commit. At ten
 times the rate it collapsed as the exclusive build did: 0.3 commits a second, and a `board` run beside it saw commits of
-6 s at p99. (That build also had `Check` wait 150 ms before pushing, which was not kept.) The likely cause of both is
-that an older commit aborts a younger one's attempt after waiting 100 ms, and in a crowd every attempt takes longer
-than that. This is not fixed. Swaps that are not independent of each other wait in the same way.
+6 s at p99. (That build also had `Check` wait 150 ms before pushing, which was not kept.) [A crowd at one file](crowds.md) says what was done about it.
