@@ -31,6 +31,12 @@ var defences = []defence{
 		guard:   simulation("missed-conflict|not-serializable"),
 	},
 	{
+		name: "search-validation", file: "internal/service/replica/search.go",
+		with:    "} else if found {",
+		without: "} else if found && conflict.Effect != workspace.Modified {",
+		guard:   simulation("missed-conflict|not-serializable"),
+	},
+	{
 		name: "write-validation", file: "internal/state/shard/tree.go",
 		with:    "s.follow(p.Writes)",
 		without: "s.overwritten(nil)",

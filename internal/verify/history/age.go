@@ -66,7 +66,7 @@ func (t *txn) opens(e *Event) bool {
 		return (f.Op == Append || f.Op == Swap) && e.Path.Contains(f.Path) && !e.before(f)
 	}
 	needs := slices.Contains([]Op{Stat, Chmod, Rename, Append, Swap}, e.Op)
-	return e.Op == Read || needs && (slices.ContainsFunc(t.calls, patches) || t.prior != nil && t.prior.opens(e))
+	return e.Op == Read || e.Op == Grep || needs && (slices.ContainsFunc(t.calls, patches) || t.prior != nil && t.prior.opens(e))
 }
 
 // checkExpiry holds an abort for age to the same terms as a refusal.
@@ -96,14 +96,15 @@ func (t *txn) staged(e *Event) bool {
 		if e.Op == Commit {
 			return f.Op == Write || f.Op == Chmod
 		}
-		return f.before(e) && (f.Op == Write && f.Path == e.Path || f.Op == Rename && f.To.Contains(e.Path))
+		return f.before(e) && (f.Op == Write && f.Path == e.Path || f.Op == Rename && f.To.Contains(e.Path) ||
+			e.Op == Grep && (f.Op == Write && e.Path.Contains(f.Path) || f.Op == Rename && e.Path.Contains(f.To)))
 	})
 }
 
 // superseded reports whether another commit may by then have changed the file that e reads.
 func (c *checker) superseded(t *txn, e *Event) bool {
 	later := between(c.changes.at[e.Path], t.begin.Snapshot, endOfTime)
-	if e.Op == Rename {
+	if e.Op == Rename || e.Op == Grep {
 		later = slices.Concat(later, between(c.changes.under[e.Path], t.begin.Snapshot, endOfTime))
 	}
 	return e.Op != Commit && slices.ContainsFunc(later, func(ch *change) bool { return !e.before(ch.by.commits[0]) })

@@ -14,7 +14,7 @@ type change struct {
 	at            workspace.Timestamp
 	path          workspace.Path
 	before, after Kind
-	left          node
+	found, left   node
 	moved         bool // a rename took what was there
 	shared        bool // it made a directory as a missing parent
 	// idle is set if the commit left the path as it found it, say by renaming it
@@ -60,7 +60,7 @@ func (l changeLog) add(t *txn, v *view) {
 			continue
 		}
 		ch := &change{
-			by: t, at: t.outcome().At, path: p, before: before.Kind, after: after.Kind, left: after,
+			by: t, at: t.outcome().At, path: p, before: before.Kind, after: after.Kind, found: before, left: after,
 			moved:  v.movedAway(p),
 			shared: after.Kind == Dir && v.source(p) == p && (after.madeBy.Op != Mkdir || after.madeBy.Path != p),
 			idle:   before.Entry == after.Entry && before.madeBy == after.madeBy,

@@ -97,7 +97,7 @@ func (c *checker) checkNamed(t *txn, e *Event) {
 // flawIn says what is untrue about a conflict, if anything is.
 func (c *checker) flawIn(t *txn, e *Event, conflict workspace.Conflict) string {
 	by, ch := c.byID[conflict.By], c.changes.find(conflict.Path, conflict.At)
-	d := dependency{conflict.Why, conflict.Via}
+	d := dependency{why: conflict.Why, via: conflict.Via}
 	switch {
 	case by == nil || !by.outcome().Committed:
 		return "that transaction did not commit"
@@ -114,6 +114,8 @@ func (c *checker) flawIn(t *txn, e *Event, conflict workspace.Conflict) string {
 		return t.flawInSwap(e, ch)
 	case ch.at <= t.snapshot():
 		return "that commit is in its snapshot"
+	case conflict.Why == workspace.Searched:
+		return c.flawInSearch(t, e, conflict, ch)
 	case t.deps[d].strength(e) == mustNot:
 		return "it had done no such thing"
 	case d.judge(ch) == mustNot:
@@ -137,7 +139,7 @@ func (c *checker) firstBreak(t *txn, e *Event, strength verdict, upTo workspace.
 			continue
 		}
 		for _, ch := range d.candidates(c.changes, t.snapshot(), upTo) {
-			if d.judge(ch) >= strength && wanted(ch) {
+			if d.judge(ch) >= strength && wanted(ch) && (strength < must || d.search == nil || !d.search.faded(c.changes, t.snapshot(), ch)) {
 				found = append(found, breakage{d, ch})
 				break
 			}
@@ -153,7 +155,11 @@ func (c *checker) firstBreak(t *txn, e *Event, strength verdict, upTo workspace.
 }
 
 func (b breakage) conflict() workspace.Conflict {
-	return workspace.Conflict{Path: b.path, Effect: b.effect(), By: b.by.id, At: b.at, Why: b.why, Via: b.via}
+	c := workspace.Conflict{Path: b.path, Effect: b.effect(), By: b.by.id, At: b.at, Why: b.why, Via: b.via}
+	if b.search != nil {
+		c.Search = b.search.Words
+	}
+	return c
 }
 
 func (c *checker) violateOver(breach Breach, t *txn, b *breakage, format string) *Violation {

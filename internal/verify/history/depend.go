@@ -27,14 +27,14 @@ func (r reliance) strength(e *Event) verdict {
 }
 
 func (ds dependencies) add(e *Event, strength verdict, why workspace.Dependency, via workspace.Path) {
-	r := ds[dependency{why, via}]
+	r := ds[dependency{why: why, via: via}]
 	if r.may == nil {
 		r.may = e
 	}
 	if r.must == nil && strength == must {
 		r.must = e
 	}
-	ds[dependency{why, via}] = r
+	ds[dependency{why: why, via: via}] = r
 }
 
 // look notes that e learned what is at p, which the snapshot says is there or not.
@@ -50,7 +50,7 @@ func (ds dependencies) look(e *Event, strength verdict, snapshot tree, p workspa
 // above it. What it finds there is its own doing, and that change conflicts anyway.
 func (ds dependencies) owns(p workspace.Path) bool {
 	for ; p != workspace.Root; p = p.Parent() {
-		if ds[dependency{workspace.Wrote, p}].must != nil {
+		if ds[dependency{why: workspace.Wrote, via: p}].must != nil {
 			return true
 		}
 	}
@@ -59,6 +59,11 @@ func (ds dependencies) owns(p workspace.Path) bool {
 
 // note adds what the call e relies on. It comes before the call is run on v.
 func (ds dependencies) note(e *Event, snapshot tree, v *view) {
+	if e.Op.searches() {
+		if ds.noteSearch(e, v); e.Err == "" || e.Err == workspace.NoMatch || e.Err == workspace.IsDir {
+			return
+		}
+	}
 	if e.void {
 		ds.noteVoid(e)
 		return

@@ -38,6 +38,8 @@ const (
 	List  Op = "list"  // Items
 	Walk  Op = "walk"  // Items
 	Audit Op = "audit" // a Walk of the whole recorded tree, followed by a Read of each file
+	Grep  Op = "grep"  // Query, Matches
+	Glob  Op = "glob"  // as Grep; Path is the directory that its pattern starts from
 
 	Write     Op = "write"     // Entry, and Text if it may be patched; makes missing parents; a file that exists keeps its mode
 	Link      Op = "link"      // as Write, but makes a symbolic link, and refuses a name that is taken
@@ -66,7 +68,7 @@ const (
 func (op Op) onTree() bool { return op.observes() || op.mutates() }
 
 func (op Op) observes() bool {
-	return op == Read || op == Stat || op == List || op == Walk || op == Audit
+	return op == Read || op == Stat || op == List || op == Walk || op == Audit || op.searches()
 }
 
 func (op Op) mutates() bool {
@@ -100,6 +102,9 @@ type Event struct {
 	// Old and Text are abridged: see [Filler].
 	Old  string `json:"old,omitempty"`
 	Text string `json:"text,omitempty"`
+
+	Query   Query   `json:"query,omitzero"`
+	Matches []Match `json:"matches,omitempty"`
 
 	Follows  bool            `json:"follows,omitempty"`
 	Reserves bool            `json:"reserves,omitempty"`
@@ -186,6 +191,9 @@ func (e Entry) String() string {
 
 func (e *Event) String() string {
 	call := strings.Join(strings.Fields(fmt.Sprintf("%s %s %s", e.Op, string(e.Path), string(e.To))), " ")
+	if e.Op.searches() {
+		call += " for " + e.Query.Words
+	}
 	if e.Op == Swap {
 		call += fmt.Sprintf(" %.60q for", e.Old)
 	}
@@ -211,6 +219,8 @@ func (e *Event) result() string {
 		return fmt.Sprintf("committed at %d", e.Outcome.At)
 	case e.Outcome != nil:
 		return fmt.Sprintf("aborted (%s), naming %d conflicts", e.Outcome.Reason, len(e.Conflicts))
+	case e.Op.searches():
+		return fmt.Sprintf("%d matches", len(e.Matches))
 	case e.Op == Watch:
 		return fmt.Sprintf("%d changes after %d", len(e.Seen), e.After)
 	case e.Op.judges():

@@ -53,7 +53,7 @@ type Report struct {
 	Violations []Violation `json:"violations"`
 }
 
-// Remedies counts the uses of each remedy for contention that were checked: the calls that
+// Remedies counts the uses of each remedy for contention, and the searches, that were checked: the calls that
 // succeeded, by their Op; the snapshots that "moved"; and the commits "repaired" after a retry.
 type Remedies map[string]int
 

@@ -12,7 +12,7 @@ import (
 // The new transaction is checked as if it had itself made all the calls of the old one,
 // but for those in dispute, which are void. So what was carried must hold at the new snapshot,
 // must be validated again, and must land. The model follows a repair only for plain
-// files and listings: how a rename is taken apart is the client's own business.
+// files, listings and searches: how a rename is taken apart is the client's own business.
 type disputes []dispute
 
 // A dispute is owed once its path has been read again, and has yet to be written again.
@@ -22,7 +22,7 @@ type dispute struct {
 }
 
 func (d dispute) overChange() bool {
-	return !d.owed && d.Why != workspace.Read && d.Why != workspace.Absent && d.Why != workspace.Listed && d.Why != workspace.Walked
+	return !d.owed && d.Why != workspace.Read && d.Why != workspace.Absent && d.Why != workspace.Listed && d.Why != workspace.Walked && d.Why != workspace.Searched
 }
 
 // cover reports whether a conflict is over something that is in dispute anyway.
@@ -61,7 +61,7 @@ func (ds disputes) after(e *Event, undone bool) (left disputes) {
 		case !e.Answered():
 		case e.Op == Drop && e.Err == "" && (d.Via == e.Path || d.Path == e.Path):
 			continue
-		case d.Via != e.Path:
+		case d.Via != e.Path, d.Search != e.Query.Words: // only the same search answers a search, and it answers nothing else
 		case d.owed && e.Op.mutates() && e.Err == "":
 			continue
 		case d.owed || !reads || d.Why == workspace.Listed && d.Path != d.Via && e.Op != List:
@@ -187,6 +187,6 @@ func (t *txn) untouched() bool {
 func (t *txn) plain() bool {
 	return !slices.ContainsFunc(t.begin.Conflicts, func(c workspace.Conflict) bool { return c.Why == workspace.MadeIn || c.Why == workspace.TookTree }) &&
 		!slices.ContainsFunc(t.calls, func(e *Event) bool {
-			return e.Op.onTree() && !slices.Contains([]Op{Read, Stat, List, Write, Remove, Append, Swap}, e.Op)
+			return e.Op.onTree() && !slices.Contains([]Op{Read, Stat, List, Write, Remove, Append, Swap, Grep, Glob}, e.Op)
 		})
 }

@@ -20,6 +20,7 @@ import (
 //	a commit 30                   or: commit fenced, commit !unknown, outcome 30
 //	a commit conflict d/f,modified,b@25,read,d/f
 //	a swap d/f old new            and: append d/f text
+//	a grep d ^f f=f0              the pattern, then each match; and: glob d d/* f sub/
 //	a advance >30                 any call may move the snapshot
 //	a retry r@30 CONFLICTS        its successor is r
 //	a watch d 20 d/f,modified,b@25 >30
@@ -68,6 +69,18 @@ func fill(t testing.TB, e *Event, words []string) {
 		e.Text = words[0]
 	case Swap:
 		e.Old, e.Text = words[0], words[1]
+	case Grep:
+		e.Query = Query{Pattern: words[0], Words: words[0]}
+		for _, word := range words[1:] {
+			name, text, _ := strings.Cut(word, "=")
+			e.Matches = append(e.Matches, Match{Path: e.Path.Join(name), Text: text})
+		}
+	case Glob:
+		e.Query = Query{Glob: words[0], Words: words[0]}
+		for _, word := range words[1:] {
+			name, isDir := strings.CutSuffix(word, "/")
+			e.Matches = append(e.Matches, Match{Path: e.Path.Join(name), Kind: map[bool]Kind{false: File, true: Dir}[isDir]})
+		}
 	case Retry:
 		next := version(t, words[0])
 		e.Next, e.Snapshot, e.Conflicts = next.By, next.At, conflicts(t, words[1:])
@@ -107,7 +120,7 @@ func conflicts(t testing.TB, words []string) (out []workspace.Conflict) {
 		by := version(t, f[2])
 		out = append(out, workspace.Conflict{
 			Path: workspace.Path(f[0]), Effect: workspace.Effect(f[1]), By: by.By, At: by.At,
-			Why: workspace.Dependency(f[3]), Via: workspace.Path(f[4]),
+			Why: workspace.Dependency(f[3]), Via: workspace.Path(f[4]), Search: strings.Join(f[5:], ""),
 		})
 	}
 	return out

@@ -8,8 +8,9 @@ import (
 
 // A dependency is one row of the conflict table, applied to one path.
 type dependency struct {
-	why workspace.Dependency
-	via workspace.Path
+	why    workspace.Dependency
+	via    workspace.Path
+	search *search // if why is Searched
 }
 
 // A verdict is what the promises say about a change that meets a dependency.
@@ -48,6 +49,10 @@ func (d dependency) judge(ch *change) verdict {
 		} else if self || shown && ch.after == Dir {
 			result = may // both sides made the directory, or a name went and came back
 		}
+	case workspace.Searched:
+		if d.search.alters(d.via, ch) {
+			result = must
+		}
 	case workspace.MadeIn:
 		if self && (ch.before != "" || ch.after != Dir) {
 			result = must
@@ -67,7 +72,7 @@ func (d dependency) candidates(l changeLog, from, to workspace.Timestamp) []*cha
 	switch d.why {
 	case workspace.Listed:
 		return slices.Concat(own, between(l.in[d.via], from, to))
-	case workspace.Walked, workspace.TookTree:
+	case workspace.Walked, workspace.TookTree, workspace.Searched:
 		return slices.Concat(own, between(l.under[d.via], from, to))
 	}
 	return own

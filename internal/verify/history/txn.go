@@ -77,7 +77,7 @@ func (c *checker) gather(events []*Event) {
 			continue
 		}
 		t := c.txnOf(e.Txn)
-		if e.Err == "" && slices.Contains([]Op{Append, Swap, Peek, Advance, Notice, Retry, Drop, Watch}, e.Op) {
+		if e.Err == "" && slices.Contains([]Op{Append, Swap, Peek, Advance, Notice, Retry, Drop, Watch, Grep, Glob}, e.Op) {
 			c.report.Remedies[string(e.Op)]++
 		}
 		if e.Op == Retry && e.Err == "" {

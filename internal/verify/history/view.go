@@ -24,6 +24,9 @@ func newView(t tree) *view {
 
 // refusals lists the errors that e may get. If there are any, it must get one.
 func (v *view) refusals(e *Event) []workspace.ErrorKind {
+	if e.Op.searches() {
+		return v.searchRefusals(e)
+	}
 	if e.Op == Swap || v.misfits[e.Path] && (e.Op == Read || e.Op == Stat || e.Op == Chmod) {
 		return v.swapRefusals(e)
 	}
@@ -97,6 +100,8 @@ func (v *view) run(e *Event) *mismatch {
 		return nil
 	case e.Op == Read || e.Op == Stat:
 		return v.compareEntry(e)
+	case e.Op.searches():
+		return v.compareMatches(e)
 	case e.Op == List:
 		return compareItems(e.Items, v.children(e.Path))
 	}

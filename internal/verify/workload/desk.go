@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// contenders are the agents that patch, follow, listen, retry, reserve and watch.
+// contenders are the agents that patch, follow, listen, retry, reserve, watch and search.
 var contenders = []role{
 	{2, 40 * time.Millisecond, (*agent).scribble},
 	{3, 80 * time.Millisecond, (*agent).claim},
@@ -21,6 +21,9 @@ var contenders = []role{
 	{2, 60 * time.Millisecond, (*agent).wander},
 	{2, 40 * time.Millisecond, (*agent).persevere},
 	{1, 40 * time.Millisecond, (*agent).lookOn},
+	{3, 50 * time.Millisecond, (*agent).rummage},
+	{1, 80 * time.Millisecond, (*agent).jot},
+	{1, 150 * time.Millisecond, (*agent).hunt},
 }
 
 // A board has a few rows, each free or held. The same free row comes back again and again.
