@@ -39,12 +39,13 @@ func Load(ctx context.Context, c *client.Client, src Source, opts Options) (Summ
 			plan.Add(e)
 		}
 	}
-	if err := cut(ctx, c, &plan, opts); err != nil {
+	cuts, err := cut(ctx, c, &plan, opts)
+	if err != nil {
 		return Summary{}, fmt.Errorf("cut shards: %w", err)
 	}
 
 	l := &loader{
-		client: c, onLeftOut: opts.LeftOut, uploads: make(chan struct{}, uploaders),
+		client: c, onLeftOut: opts.LeftOut, uploads: make(chan struct{}, uploaders), summary: Summary{Cuts: int64(cuts)},
 		meter: startMeter(opts.Progress, "importing", plan.Files, plan.Bytes),
 	}
 	defer l.meter.stop()
@@ -53,21 +54,21 @@ func Load(ctx context.Context, c *client.Client, src Source, opts Options) (Summ
 	group.Go(func() error {
 		return l.divide(ctx, src, func(b batch) { group.Go(func() error { return l.land(ctx, b) }) })
 	})
-	err := group.Wait()
+	err = group.Wait()
 	return l.summary, err
 }
 
 // cut passes over directories that exist. An earlier load has cut for those, and
 // a tree that has changed a little since would otherwise add a second set of shards.
-func cut(ctx context.Context, c *client.Client, plan *Plan, opts Options) error {
+func cut(ctx context.Context, c *client.Client, plan *Plan, opts Options) (cuts int, _ error) {
 	const perCall = 16 // so that each call ends well within the client's timeout
 	status, err := c.Status(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	tx, err := c.Begin(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer tx.Close()
 	var dirs []string
@@ -76,7 +77,7 @@ func cut(ctx context.Context, c *client.Client, plan *Plan, opts Options) error 
 		case errors.Is(err, fs.ErrNotExist):
 			dirs = append(dirs, string(dir))
 		case err != nil && !isUnfit(err):
-			return err
+			return 0, err
 		}
 	}
 	if len(dirs) > perCall && opts.Progress != nil {
@@ -84,10 +85,10 @@ func cut(ctx context.Context, c *client.Client, plan *Plan, opts Options) error 
 	}
 	for some := range slices.Chunk(dirs, perCall) {
 		if err := c.Cut(ctx, some...); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return nil
+	return len(dirs), nil
 }
 
 type loader struct {

@@ -55,6 +55,7 @@ type Summary struct {
 	Unchanged int64 `json:"unchanged"` // files that a load found already there
 	LeftOut   int64 `json:"left_out"`
 	Commits   int64 `json:"commits"`
+	Cuts      int64 `json:"cuts"`    // the shards that a load asked for
 	Ignored   int64 `json:"ignored"` // a directory counts as one
 
 	Snapshot workspace.Timestamp `json:"snapshot,omitempty"` // that an export holds

@@ -64,19 +64,16 @@ func TestALoadResumesWithoutRewritingOrCuttingAgain(t *testing.T) {
 		entries = append(entries, file(fmt.Sprintf("src/%02d/%d", i/100, i)))
 	}
 	before := countShards(t, c)
-	_, err := transfer.Load(t.Context(), c, sourceOf(entries[:2500]...), transfer.Options{})
+	sum, err := transfer.Load(t.Context(), c, sourceOf(entries[:2500]...), transfer.Options{})
 	must(t, err)
-	if added := countShards(t, c) - before; added != 2 {
-		t.Errorf("the load added %d shards, want 2 for 3 nodes", added)
+	if added := countShards(t, c) - before; sum.Cuts != 2 || added < 2 { // the cluster may add more by itself
+		t.Errorf("the load made %d cuts and added %d shards, want 2 for 3 nodes", sum.Cuts, added)
 	}
 
-	sum, err := transfer.Load(t.Context(), c, sourceOf(entries...), transfer.Options{})
+	sum, err = transfer.Load(t.Context(), c, sourceOf(entries...), transfer.Options{})
 	must(t, err)
-	if sum.Files != 3000 || sum.Unchanged != 2500 || sum.Commits != 1 {
+	if sum.Files != 3000 || sum.Unchanged != 2500 || sum.Commits != 1 || sum.Cuts != 0 {
 		t.Errorf("second load: %+v", sum)
-	}
-	if added := countShards(t, c) - before; added != 2 {
-		t.Errorf("the two loads added %d shards, want 2", added)
 	}
 
 	// The export is of its snapshot, whatever happens meanwhile.
