@@ -90,12 +90,22 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) error {
 	switch failure, closeErr := m.Failure(), m.Close(); {
 	case err != nil:
 		return cmp.Or(tx.Discard(), err)
-	case closeErr != nil || tx.Ended(): // by CMD itself
+	case closeErr != nil:
 		return closeErr
+	case tx.Ended():
+		return endedByCommand(tx)
 	case failure != nil:
 		return fmt.Errorf("nothing was committed, because the command may have taken a failure for an answer: %w", failure)
 	}
 	return r.commit(ctx, tx, m)
+}
+
+// endedByCommand keeps it true that an exit with 0 means that the work has landed.
+func endedByCommand(tx *client.Txn) error {
+	if _, err := tx.Commit(""); err == nil || errors.Is(err, workspace.Unknown) { // it sends nothing now
+		return err
+	}
+	return errors.New("nothing was committed, because the command aborted or retried the transaction itself")
 }
 
 func (r *runner) commit(ctx context.Context, tx *client.Txn, m *mount.Mount) error {
@@ -149,7 +159,7 @@ func (r *runner) execute(ctx context.Context, tx *client.Txn, b *berth) error {
 	cmd := exec.CommandContext(ctx, "/bin/sh", append([]string{"-c", `cd "$1" && shift && exec "$@"`, "mews run", dir}, r.command...)...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = r.stdin, r.stdout, r.stderr
 	cmd.ExtraFiles = append(make([]*os.File, 60), b.lock) // as descriptor 63, out of the way of those that scripts use
-	cmd.Env = append(os.Environ(), "MEWS_TXN="+tx.ID().String(), "MEWS_ROOT="+b.tree(), "MEWS_ADDR="+r.addr,
+	cmd.Env = append(os.Environ(), "MEWS_TXN="+tx.ID().String(), "MEWS_ROOT="+b.tree(), "MEWS_ADDR="+r.addr, "MEWS_AUTHOR="+r.who(),
 		"MEWS_HOME="+filepath.Dir(filepath.Dir(b.dir)))
 	if r.token != "" {
 		cmd.Env = append(cmd.Env, "MEWS_TOKEN="+r.token)

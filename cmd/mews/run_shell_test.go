@@ -89,9 +89,9 @@ func (s *shell) run(t *testing.T, script string, flags ...string) ran {
 	return s.start(t, "mews", append(append([]string{"run", "--json", "-C", s.dir}, flags...), "--", "sh", "-c", prelude+script)...)
 }
 
-func (s *shell) must(t *testing.T, script string, flags ...string) {
+func (s *shell) must(t *testing.T, script string) {
 	t.Helper()
-	if got := s.run(t, script, flags...); got.code != exitDone {
+	if got := s.run(t, script); got.code != exitDone {
 		t.Fatalf("%s: %s", script, got)
 	}
 }

@@ -61,6 +61,11 @@ var runCases = map[string]runCase{
 	"a write after the command's own commit is not lost in silence": {
 		script: "holds g 1; exec 3<> g; echo 2 > f; mews commit; echo 2 >&3 || true", code: exitError, says: "not staged", then: "holds f 2; holds g 1",
 	},
+	"nor is one to a file that a command has moved": {
+		script: "exec 3>> d/a; mews mv $D/d $D/e; echo a >&3 || true", code: exitError, says: "while it was open", then: "holds d/a 1",
+	},
+	"the command may commit by itself": {script: "echo 2 > f; mews commit", then: "holds f 2"},
+	"but its own retry is no success":  {script: "echo 2 > f; mews retry", code: exitError, says: "nothing was committed", then: "holds f 1"},
 	"what the last try left running cannot reach the next": {
 		flags: "--retries 1",
 		script: `if [ $(cat f) = 1 ]; then

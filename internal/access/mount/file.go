@@ -176,6 +176,9 @@ func (n *node) Read(_ context.Context, _ fs.FileHandle, dest []byte, off int64) 
 
 func (n *node) Write(_ context.Context, h fs.FileHandle, data []byte, off int64) (uint32, syscall.Errno) {
 	defer n.lock()()
+	if err := n.checkNotTaken(); err != nil {
+		return 0, n.m.errno(err)
+	}
 	blind := h.(*handle).blind
 	if n.passed = n.passed || blind; blind && !n.copied && n.source == nil {
 		return uint32(len(data)), n.m.errno(n.appendBlind(data))

@@ -113,6 +113,17 @@ func (m *Mount) outdate(c client.Change) (dir, n *node) {
 		}
 	default:
 		n.orphan()
+		n.taken = true
 	}
 	return dir, n
+}
+
+// checkNotTaken is for a write to an open file. If another process has moved that, it would go nowhere.
+func (n *node) checkNotTaken() error {
+	for above := n; above != nil && !n.local; above = above.parent {
+		if above.taken {
+			return fmt.Errorf("%s was moved or removed from outside the mount while it was open; close it first, or use mv there", n.path())
+		}
+	}
+	return nil
 }

@@ -27,6 +27,7 @@ type node struct {
 	name   string
 	local  bool
 	gone   bool // it has no name any more, but may still be open
+	taken  bool // it is gone, by another process's doing
 
 	mu sync.Mutex
 	// known says that these are as the transaction has them, or newer. Of the mode only

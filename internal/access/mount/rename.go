@@ -174,8 +174,8 @@ func (n *node) track() error {
 // trackUnder stages what is local under a directory that has moved, and is not ignored where it is now.
 func (n *node) trackUnder() (err error) {
 	for _, name := range slices.Sorted(maps.Keys(n.children)) {
-		child, local := n.children[name], true
-		if !child.local {
+		var local bool
+		if child := n.children[name]; !child.local {
 			err = child.trackUnder()
 		} else if local, err = n.keepsLocal(name, child); err == nil && !local {
 			err = child.track()
