@@ -116,7 +116,9 @@ func (s *Server) trySearch(ctx context.Context, reader *mvcc.Reader, g *statepb.
 			}
 			return api.Digest(matches), cmp.Or(err, ctx.Err())
 		})
-		if err != nil {
+		if workspace.KindOf(err) == workspace.MissingChunk { // the reader holds on to old versions, but not to their chunks
+			return workspace.Errorf(workspace.Expired, "the snapshot expired while a search was being validated; begin again").At(k.Path())
+		} else if err != nil {
 			return err
 		} else if found {
 			response.Conflicts = append(response.Conflicts, api.FromConflicts([]workspace.Conflict{conflict})...)
