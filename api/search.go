@@ -22,16 +22,16 @@ func (q *Query) Words() string {
 	case q.Pattern == "":
 		return "names like " + strconv.Quote(q.Glob)
 	}
-	words := strconv.Quote(q.Pattern)
+	words := []string{strconv.Quote(q.Pattern)}
 	for i, set := range []bool{q.Fixed, q.IgnoreCase, q.LineNumbers, q.FilesOnly} {
 		if set {
-			words += " -" + "Finl"[i:i+1]
+			words = append(words, "-"+"Finl"[i:i+1])
 		}
 	}
 	if q.Glob != "" {
-		words += " in files like " + strconv.Quote(q.Glob)
+		words = append(words, "in files like", strconv.Quote(q.Glob))
 	}
-	return words
+	return strings.Join(words, " ")
 }
 
 // Shallow reports that q can match nothing deeper than the names in dir.
