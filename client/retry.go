@@ -124,6 +124,15 @@ func (t *Txn) Drop(name string) error {
 	}))
 }
 
+// MustReadAgain reports whether a [Txn.Retry] has named the path itself, which has not been read since.
+// Any look at it would pass for that, so a program that looks on another's behalf asks first.
+func (t *Txn) MustReadAgain(p workspace.Path) bool {
+	t.Ended() // for what other processes have read
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.draft.open[p], func(c workspace.Conflict) bool { return c.Why != workspace.Searched })
+}
+
 // findUnseen is find, for a read that shows the caller nothing, and so must not pass for reading p again.
 func (t *Txn) findUnseen(p workspace.Path) (at place, err error) {
 	err = t.locked(func() error {

@@ -67,6 +67,8 @@ func (t *txn) chores() string {
 			todo = append(todo, fmt.Sprintf("list %s again", c.Via))
 		case c.Why == workspace.Walked: // by another process: no tool walks
 			todo = append(todo, fmt.Sprintf("look at what is under %s now, and drop it", c.Via))
+		case slices.Contains(undone, c.Via) && t.MustReadAgain(c.Via):
+			todo = append(todo, fmt.Sprintf("first read %s again, since it has changed once more", c.Via))
 		case slices.Contains(undone, c.Via) || c.Why == workspace.MadeIn && slices.ContainsFunc(undone, c.Via.Contains):
 		case c.Why == workspace.Swapped:
 			todo = append(todo, fmt.Sprintf("peek at %s, which takes back your swaps and appends to it, and then do them again", c.Path))

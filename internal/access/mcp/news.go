@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
@@ -79,12 +78,6 @@ func (t *txn) glance(ctx context.Context) {
 	case <-time.After(patience):
 	case <-ctx.Done():
 	}
-}
-
-// mustReadAgain reports whether a retry has named p itself, and the model has not looked at it since.
-func (t *txn) mustReadAgain(p workspace.Path) bool {
-	return slices.ContainsFunc(t.carried, func(c workspace.Conflict) bool { return c.Via == p && c.Why != workspace.Searched }) &&
-		!slices.ContainsFunc(t.Changes(), func(c client.Change) bool { return c.Path == p && c.Undone })
 }
 
 func (s *session) withNews(next sdk.MethodHandler) sdk.MethodHandler {

@@ -106,7 +106,7 @@ func (s *session) commit(ctx context.Context, args commitArgs) (*reply, error) {
 	switch {
 	case err == nil:
 		return say("Committed transaction %s. %s", s.land(), alone), nil
-	case t.inDoubt:
+	case t.inDoubt && !t.Ended(): // once it has, only outcome can tell
 		return failure("%s\n%v", inDoubt, err), nil
 	case errors.Is(err, workspace.Expired):
 		return failure("NOT COMMITTED. %s", expired), nil

@@ -252,3 +252,36 @@ func TestAnAbortLandsNothing(t *testing.T) {
 	m.fails("commit")
 	m.holds("f", "absent")
 }
+
+// The look that write_file takes must not pass for the model's own, even at a path whose change is owed.
+func TestASecondConflictHasToBeReadToo(t *testing.T) {
+	m := newWorld(t, "f=1").connect()
+	m.does("begin")
+	m.does("write_file", "path", "f", "content", "1 mine")
+	m.put("f=2")
+	m.does("retry")
+	m.does("read_text_file", "path", "f").is("2")
+	m.put("f=3")
+	r := m.does("retry")
+	m.fails("write_file", "path", "f", "content", "2 mine").says("read it again first")
+	r.says("read f again")
+	m.does("read_text_file", "path", "f").is("3").omits("read f again")
+	m.does("write_file", "path", "f", "content", "3 mine")
+	m.does("commit")
+	m.holds("f", "3 mine")
+}
+
+func TestCommitDoesNotStayInDoubtOnceAnotherProcessHasRetried(t *testing.T) {
+	w := newWorld(t)
+	tx, err := w.other.BeginIn(t.Context(), w.config.StateDir)
+	w.check(err)
+	w.config.Join = tx.ID()
+	m := w.connect()
+	m.does("write_file", "path", "f", "content", "mine")
+	w.put("f=theirs")
+	m.fails("commit").says("NOT COMMITTED")
+	next, _, err := tx.Retry()
+	w.check(err)
+	defer next.Close()
+	m.fails("commit").says("another process").omits("Call commit again")
+}

@@ -30,7 +30,7 @@ func (s *session) target(tx *client.Txn, name string) (workspace.Path, fs.FileIn
 		return "", nil, err
 	}
 	// This look would pass for the model's own, and so undo its change unbeknown to it.
-	if s.txn != nil && s.txn.mustReadAgain(p) {
+	if s.txn != nil && s.txn.MustReadAgain(p) {
 		return "", nil, workspace.Errorf(workspace.Invalid, "%s has been in conflict since the retry; read it again first, or drop it", name)
 	}
 	info, err := tx.Lstat(p.String())
