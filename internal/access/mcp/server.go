@@ -75,6 +75,7 @@ type session struct {
 
 	txn    *txn            // nil while each call is a transaction of its own
 	landed workspace.TxnID // the last transaction, if it committed
+	wanted bool            // begin has failed, and what follows it must not land singly
 }
 
 // A fileTool may be run again after a conflict, so it has no effects outside tx.
@@ -88,6 +89,8 @@ func inTxn[A any](s *session, tool fileTool[A]) handler[A] {
 				return nil, err
 			}
 			return tool(s.txn.Txn, args)
+		} else if s.wanted {
+			return failure("Nothing was done, because begin failed and no transaction is open; call begin again."), nil
 		}
 		var id workspace.TxnID
 		var changed bool

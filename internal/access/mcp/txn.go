@@ -15,7 +15,7 @@ const alone = "Until you call begin, each change lands at once."
 func (s *session) enter(tx *client.Txn, carried []workspace.Conflict) {
 	s.leave()
 	s.txn = &txn{Txn: tx, doomed: tx.Doomed(), carried: carried, checking: make(chan struct{}, 1)}
-	s.landed = workspace.TxnID{}
+	s.landed, s.wanted = workspace.TxnID{}, false
 }
 
 func (s *session) leave() {
@@ -61,6 +61,7 @@ func (s *session) begin(_ context.Context, args beginArgs) (*reply, error) {
 		r.failed = args.Txn != "" && args.Txn != t.ID().String()
 		return r, nil
 	}
+	s.wanted = true
 	if args.Txn != "" {
 		id, err := workspace.ParseTxnID(args.Txn)
 		if err == nil {

@@ -285,3 +285,14 @@ func TestCommitDoesNotStayInDoubtOnceAnotherProcessHasRetried(t *testing.T) {
 	defer next.Close()
 	m.fails("commit").says("another process").omits("Call commit again")
 }
+
+// The calls that were sent together with a begin are meant to land together.
+func TestAfterAFailedBeginNothingLandsSingly(t *testing.T) {
+	m := newWorld(t).connect()
+	m.fails("begin", "txn", strings.Repeat("1", 32))
+	m.fails("write_file", "path", "f", "content", "half").says("call begin again")
+	m.holds("f", "absent")
+	m.does("begin")
+	m.does("abort")
+	m.does("write_file", "path", "f", "content", "f").says("committed at once")
+}
