@@ -85,11 +85,26 @@ func (g *Gateway) searchPage(ctx context.Context, rest keys.Span, search *peerpb
 	return nil
 }
 
+// probe asks again and again without waiting for its turn, or the shards would take their later pages one at a time.
 func (g *Gateway) probe(ctx context.Context, span keys.Span, search *peerpb.Search) *probe {
-	p := &probe{span: span, done: make(chan struct{})}
+	const enoughBytes, longest = 1 << 20, 2 * time.Second
+	p := &probe{span: span, done: make(chan struct{}), response: new(peerpb.Response)}
 	go func() {
 		defer close(p.done)
-		p.response, p.err = g.Router.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Search{Search: search}})
+		for size, began := 0, time.Now(); ; {
+			part, err := g.Router.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Search{Search: search}})
+			if err != nil {
+				if span == p.span { // or else the next probe will meet it
+					p.err = err
+				}
+				return
+			}
+			p.response.Matches, p.response.Next = append(p.response.Matches, part.Matches...), part.Next
+			span.Start, size = keys.Key(part.Next), size+part.SizeVT()
+			if span.Start == "" || size >= enoughBytes || time.Since(began) > longest {
+				return
+			}
+		}
 	}()
 	return p
 }

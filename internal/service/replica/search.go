@@ -39,10 +39,10 @@ func (s *Server) search(ctx context.Context, r replica, span keys.Span, search *
 	return s.searchPage(ctx, reader, m, span, at)
 }
 
-// searchPage stops after a page of matches or a second of work, so that its caller sees
-// progress. The chunks of large files are on other nodes, so it goes on while they come.
+// searchPage stops after a page of matches or a moment of work, so that silence soon means
+// trouble. The chunks of large files are on other nodes, so it goes on while they come.
 func (s *Server) searchPage(ctx context.Context, reader *mvcc.Reader, m *api.Matcher, span keys.Span, at workspace.Timestamp) (*peerpb.Response, error) {
-	const pageBytes, longest, fetchesAtOnce = 1 << 20, time.Second, 8
+	const pageBytes, longest, fetchesAtOnce = 1 << 20, 200 * time.Millisecond, 8
 	response, began := new(peerpb.Response), time.Now()
 	var results []*[]*api.Match // of each file, in order
 	var size atomic.Int64

@@ -20,6 +20,7 @@ const (
 	// A silent replica cannot be told from a slow one, so a request is never taken
 	// away from it. After a while another is asked as well, and the first answer wins.
 	hedgeCommand, hedgeChore = 300 * time.Millisecond, 5 * time.Second
+	hedgeSearch              = 500 * time.Millisecond
 	maxHedges                = 2
 )
 
@@ -39,7 +40,7 @@ func (r *Router) Send(ctx context.Context, span keys.Span, request *peerpb.Reque
 	case *peerpb.Request_MapSince:
 		c.anyOne = true // the nearest may have been removed, which only a newer map would tell it
 	case *peerpb.Request_Search:
-		delay, c.anyOne = hedgeChore, true // it is work for many cores
+		delay, c.anyOne = hedgeSearch, true // it is work for many cores
 	case *peerpb.Request_Census:
 		delay = hedgeChore
 	case *peerpb.Request_Move:
