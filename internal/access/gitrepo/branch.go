@@ -43,6 +43,9 @@ func (r *Repo) Claim(name string) (*Branch, error) {
 	if _, err := b.checkedOut(); err != nil { // now, and not after all the work
 		return nil, err
 	}
+	if err := b.checkRoom(); err != nil {
+		return nil, err
+	}
 	b.dir = filepath.Join(r.Dir, "mews", url.PathEscape(name))
 	if err := os.MkdirAll(b.dir, 0o777); err != nil {
 		return nil, err
@@ -54,6 +57,23 @@ func (r *Repo) Claim(name string) (*Branch, error) {
 		return nil, fmt.Errorf("another export is writing to branch %s of %s", name, r.Dir)
 	}
 	return b, b.clearOwnLock()
+}
+
+// checkRoom refuses a/b beside a. A branch is a file, so git could then move only one of them.
+func (b *Branch) checkRoom() error {
+	if tip, err := b.Tip(); err != nil || !tip.IsZero() {
+		return err
+	}
+	refs, err := b.repo.newStore().IterReferences()
+	if err != nil {
+		return err
+	}
+	return refs.ForEach(func(ref *plumbing.Reference) error {
+		if ours, theirs := b.ref.String(), ref.Name().String(); strings.HasPrefix(ours, theirs+"/") || strings.HasPrefix(theirs, ours+"/") {
+			return fmt.Errorf("git cannot have a branch %s beside %s; choose another name", b.Name, ref.Name().Short())
+		}
+		return nil
+	})
 }
 
 // Close gives up the claim.

@@ -98,22 +98,6 @@ func (r *Repo) newStore() *filesystem.Storage {
 		filesystem.Options{LargeObjectThreshold: largeBytes, AlternatesFS: osfs.New("/")})
 }
 
-// Resolve returns the tree of the commit that rev names.
-func (r *Repo) Resolve(rev string) (Hash, error) {
-	if err := r.checkFormat(); err != nil {
-		return Hash{}, err
-	}
-	// go-git parses these, and then answers as if they were not there.
-	if strings.Contains(rev, "@{") || strings.Contains(rev, ":") {
-		return Hash{}, fmt.Errorf("revision %q: give a branch, a tag or a commit's hash, with ~ and ^ if need be", rev)
-	}
-	commit, err := (&git.Repository{Storer: r.newStore()}).ResolveRevision(plumbing.Revision(rev))
-	if err != nil {
-		return Hash{}, fmt.Errorf("%q names no commit in %s: %w", rev, r.Dir, err)
-	}
-	return r.TreeOf(*commit)
-}
-
 // Tracked returns the paths in the work tree's index, sorted.
 func (r *Repo) Tracked() ([]string, error) {
 	f, err := os.Open(filepath.Join(r.own, "index"))

@@ -49,7 +49,7 @@ func At(dir string) (*Rules, error) {
 		}
 	}
 	if err == nil && r.excluded {
-		return Rules{}.load(dir)
+		return Rules{top: r.top, tracked: r.tracked}.load(dir)
 	}
 	return r, err
 }

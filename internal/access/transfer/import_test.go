@@ -84,3 +84,36 @@ func TestImportRevisionTakesTheCommitAndNamesSubmodules(t *testing.T) {
 		}
 	}
 }
+
+func TestARevisionIsWhatGitTakesItFor(t *testing.T) {
+	c := dial(t)
+	d := newRepo(t, ": > old")
+	old := d.sh("git rev-parse HEAD")
+	d.sh("git mv old new; git commit -qm second; git branch " + old[:3] + "; git tag -am tag " + old[:4])
+	for rev, want := range map[string]string{old[:3]: "new", old[:4]: "new", old[:4] + "~": "old", old[:9]: "old", old: "old"} {
+		to := workspace.Path("at/" + rev)
+		_, err := transfer.ImportRevision(t.Context(), c, d.dir, rev, to, transfer.Options{})
+		if must(t, err); filesUnder(t, c, to) != want {
+			t.Errorf("revision %s has %q, want %q", rev, filesUnder(t, c, to), want)
+		}
+	}
+
+	// Of a thousand commits, some start alike.
+	shared := d.sh(`for i in $(seq 1000); do printf 'commit refs/heads/many\ncommitter t <t@t> 1 +0000\ndata 0\n'; done | git fast-import --quiet
+		git rev-list many | cut -c-4 | sort | uniq -d | grep -vx ` + old[:4] + ` | head -1`)
+	for rev, why := range map[string]string{shared: "several commits", old[:2]: "names no commit"} {
+		if _, err := transfer.ImportRevision(t.Context(), c, d.dir, rev, "bad", transfer.Options{}); err == nil || !strings.Contains(err.Error(), why) {
+			t.Errorf("revision %q: %v, want an error with %q", rev, err, why)
+		}
+	}
+}
+
+func TestAnIgnoredDirectoryThatIsAskedForKeepsWhatGitTracks(t *testing.T) {
+	c := dial(t)
+	d := newRepo(t, "mkdir vendor; echo vendor > .gitignore; echo '*.o' > vendor/.gitignore; touch vendor/tracked.o vendor/other.o; git add -f vendor/tracked.o")
+	_, err := transfer.Import(t.Context(), c, d.dir+"/vendor", "v", transfer.Options{})
+	must(t, err)
+	if got := filesUnder(t, c, "v"); got != ".gitignore\ntracked.o" {
+		t.Errorf("imported %q", got)
+	}
+}

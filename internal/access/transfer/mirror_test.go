@@ -36,6 +36,8 @@ func TestMirror(t *testing.T) {
 		"passes fsck":               passesFsckWhateverItIsGiven,
 		"reads only what changes":   readsOnlyWhatChanges,
 		"notices a changed cluster": noticesAnotherCluster,
+		"leaves room for branches":  leavesRoomForOtherBranches,
+		"runs no hooks":             runsNoHooks,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
 	}
@@ -187,4 +189,23 @@ func TestAMirrorThatFallsBehindTakesASnapshot(t *testing.T) {
 	}
 	d.expect("git rev-list --count main; git show main:a main:b", "2\nsecondthird")
 	d.fsck()
+}
+
+// A branch is a file, so git cannot have both a and a/b. Once they are packed, no file is in the way.
+func leavesRoomForOtherBranches(t *testing.T, c *client.Client) {
+	d := mirrored(t, c, "room", "out.git")
+	d.sh("git branch from/them; git pack-refs --all")
+	mustRefuse(t, c, "room", d.dir, "main/mews", "beside main")
+	mustRefuse(t, c, "room", d.dir, "from", "beside from/them")
+}
+
+// Many projects keep their hooks in the work tree, where any agent can write one.
+func runsNoHooks(t *testing.T, c *client.Client) {
+	d := mirrored(t, c, "hooks", "out")
+	d.sh("git config core.hooksPath .githooks")
+	commit(t, c, "", func(tx *client.Txn) error {
+		return tx.WriteFile("hooks/.githooks/post-merge", []byte("#!/bin/sh\n: > ran\n"), 0o755)
+	})
+	mustExport(t, c, "hooks", d.dir, 1)
+	d.expect("ls", "a")
 }

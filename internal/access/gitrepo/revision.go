@@ -1,0 +1,69 @@
+package gitrepo
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/go-git/go-git/v5"
+	"github.com/go-git/go-git/v5/plumbing"
+	"github.com/go-git/go-git/v5/plumbing/storer"
+)
+
+// shortestHash is the fewest digits that git takes for a hash.
+const shortestHash = 4
+
+// Resolve returns the tree of the commit that rev names.
+func (r *Repo) Resolve(rev string) (Hash, error) {
+	if err := r.checkFormat(); err != nil {
+		return Hash{}, err
+	}
+	// go-git parses these, and then answers as if they were not there.
+	if strings.Contains(rev, "@{") || strings.Contains(rev, ":") {
+		return Hash{}, fmt.Errorf("revision %q: give a branch, a tag or a commit's hash, with ~ and ^ if need be", rev)
+	}
+	steps := strings.IndexAny(rev+"~", "~^")
+	start, err := r.lookUp(rev[:steps])
+	var commit *Hash
+	if err == nil {
+		commit, err = (&git.Repository{Storer: r.newStore()}).ResolveRevision(plumbing.Revision(start.String() + rev[steps:]))
+	}
+	if err != nil {
+		return Hash{}, fmt.Errorf("%q names no commit in %s: %w", rev, r.Dir, err)
+	}
+	return r.TreeOf(*commit)
+}
+
+// lookUp reads a name as git does. go-git would take a tag such as 2024 for the start of a hash.
+func (r *Repo) lookUp(name string) (Hash, error) {
+	if plumbing.IsHash(name) {
+		return plumbing.NewHash(name), nil
+	}
+	store := r.newStore()
+	for _, rule := range plumbing.RefRevParseRules {
+		if ref, err := storer.ResolveReference(store, plumbing.ReferenceName(fmt.Sprintf(rule, name))); err == nil {
+			return ref.Hash(), nil
+		}
+	}
+	prefix, err := hex.DecodeString(name[:len(name)/2*2])
+	if err != nil || len(name) < shortestHash {
+		return Hash{}, plumbing.ErrReferenceNotFound
+	}
+	found, err := store.HashesWithPrefix(prefix)
+	found = slices.DeleteFunc(found, func(h Hash) bool {
+		o, err := store.EncodedObject(plumbing.AnyObject, h)
+		return !strings.HasPrefix(h.String(), strings.ToLower(name)) || err == nil && o.Type() != plumbing.CommitObject && o.Type() != plumbing.TagObject
+	})
+	plumbing.HashesSort(found)
+	switch found = slices.Compact(found); { // an object may be stored twice
+	case err != nil:
+		return Hash{}, err
+	case len(found) == 0:
+		return Hash{}, plumbing.ErrReferenceNotFound
+	case len(found) > 1:
+		return Hash{}, errors.New("several commits start so; give more of the hash")
+	}
+	return found[0], nil
+}
