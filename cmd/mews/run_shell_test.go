@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/verify/local"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
 // A runCluster is a cluster for tests of "mews run".
@@ -25,9 +25,7 @@ type runCluster struct {
 }
 
 func startForRuns(t *testing.T, cuts ...string) *runCluster {
-	if _, err := os.Stat("/dev/fuse"); runtime.GOOS != "linux" || err != nil && os.Getenv("CI") == "" {
-		t.Skip("this needs Linux, with FUSE")
-	}
+	nodetest.NeedFUSE(t)
 	binary, err := exec.LookPath("mews")
 	check(t, err)
 	cluster, err := local.Start(t.Context(), local.Options{Binary: binary, Dir: t.TempDir(), Cuts: cuts})
