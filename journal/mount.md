@@ -35,7 +35,7 @@ and not 3,819, while other work kept the load near 10. "Before" is before the tw
 
 ## Where the second goes
 
-A build with nothing to do still opens each source file, most of them twice. In a profile, under a sixth of the mount's time was
+A build with nothing to do still opens each source file, most of them twice. In a profile, about a third of the mount's time was
 in its handlers, and most of the rest in the kernel and in waking threads. So what counts is the number of requests.
 
 | Option | Outcome |

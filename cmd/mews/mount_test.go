@@ -17,7 +17,7 @@ func TestToolsInAMount(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The scripts have no home, and would otherwise download and compile everything again.
-	vars := []string{"SOURCE=" + source, "MEWS_ADDR=" + strings.Join(nodetest.Start(t, nodetest.Options{}).Addrs(), ",")}
+	vars := []string{"SOURCE=" + source, "MEWS_ADDR=" + strings.Join(startForRuns(t).Addrs(), ",")}
 	for _, name := range []string{"GOCACHE", "GOMODCACHE"} {
 		value, err := exec.Command("go", "env", name).Output()
 		if err != nil {
