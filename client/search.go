@@ -214,7 +214,7 @@ func (s *searcher) page(p workspace.Path, moved bool, q Query, after []byte) (pa
 	}, func() error {
 		if after != nil {
 			return nil
-		} else if moved && page.Kind != api.Kind_DIR && !s.txn.draft.disputed() {
+		} else if moved && page.Kind == api.Kind_FILE && !s.txn.draft.disputed() {
 			// Its rename minds every change anyway, and a search for each would soon pass the limit.
 			return s.txn.observe(observation{path: p})
 		}

@@ -46,6 +46,8 @@ whose shards each take seconds: when a page ends, the gateway throws away what l
   as a few bytes though it takes over a hundred.
 - **An old snapshot looked like a lost upload.** `mews chaos --seed 4145565813` held a commit up for longer than the
   retention, and the chunks of a version that it was searching were collected. It now reports `expired`.
+- **A glob under a renamed directory was blamed for finding a path absent.** That came in with the fix for renamed
+  files, and simulation seed 46 caught it. The abort was right, and one of its reasons was not.
 
 ## What we left
 
