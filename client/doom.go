@@ -143,8 +143,9 @@ func (t *Txn) overhear() {
 // newConflicts finds none while a commit is under way, which might be what has changed things.
 func (t *Txn) newConflicts(ctx context.Context) ([]workspace.Conflict, error) {
 	var req *api.CommitRequest
+	var retractions int
 	if err := t.locked(func() (err error) {
-		if t.draft.sends == 0 {
+		if retractions = t.draft.retractions; t.draft.sends == 0 {
 			req, err = t.request("")
 		}
 		return err
@@ -152,6 +153,12 @@ func (t *Txn) newConflicts(ctx context.Context) ([]workspace.Conflict, error) {
 		return nil, err
 	}
 	found, err := t.check(ctx, req)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.draft.retractions != retractions { // what conflicts may be what has just been taken back
+		t.ear.suspect()
+		return nil, err
+	}
 	return slices.DeleteFunc(found, func(c workspace.Conflict) bool {
 		return c.By == t.id || uint64(c.At) <= req.Snapshot // carried over
 	}), err

@@ -20,6 +20,8 @@ type draft struct {
 	reads    map[observation]bool
 	// edits counts those applied, to tell whether anything has happened meanwhile.
 	edits int
+	// retractions counts those after which it may rely on less than before.
+	retractions int
 	// overflowed says that reads were let go to bound memory. Reading may go on, but no commit.
 	overflowed bool
 	// sends counts the commits that were started and not refused outright. While
@@ -71,6 +73,9 @@ func newDraft(snapshot workspace.Timestamp) draft {
 
 func (d *draft) apply(e edit) {
 	d.edits++
+	if len(e.unglimpse)+len(e.unread)+len(e.drop) > 0 || slices.ContainsFunc(e.set, func(c *Change) bool { return d.get(c.Path) != nil && d.get(c.Path).Op == Patch && c.Op != Patch }) {
+		d.retractions++
+	}
 	if e.task != nil {
 		d.task = *e.task
 	}

@@ -63,3 +63,6 @@
   475, in 19 of 343 runs. Fixed: a repair that has copied nothing for 3 s runs on, but holds no place.
 - **Dozing links raised false alarms.** Silence from before a link dozed off, or woke, was counted after it. The test
   rig's nodes tick in step, which hid it; with 30 staggered nodes one alarm became 4 to 8. Found by review. Fixed: a link pulses at both moments.
+- **A notice named a swap that had been written over.** Simulation seed 4342. Either the check was in flight while the swap was
+  replaced, or the notice had come earlier and the workload looked late; the record cannot tell. The SDK now checks again if
+  anything was taken back meanwhile. The checker holds a notice to the swaps staged at some time since the blamed commit was sent.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 )
 
@@ -31,6 +32,7 @@ func TestSoundRemediesPass(t *testing.T) {
 		"a rename to itself reads no patch": `a begin 20; a append d/f +; a rename d/f d/f;` + edited + `a commit 40`,
 		"two rows":                          claimed + `c begin 31; c swap d/b [2] [c]; & c commit 40; z begin 41; z read d/b [b][c]`,
 		"one row":                           claimed + `a check` + lostRow + `a notice` + lostRow + `a advance` + lostRow + `a commit conflict` + lostRow,
+		"a notice that is seen late":        claimed + `a write d/b mine; a notice` + lostRow,
 		"a row that comes back":             claimed + `c begin 31; c swap d/b [b] [1]; c commit 35; a commit 40`,
 		"a swap rests on a peek":            `a begin 20;` + edited + `a peek d/f f1; a swap d/f f1 x; a commit 40`,
 		"text that was never there":         `a begin 20; a swap d/f zz x; a commit !no-match; a outcome fenced`,
@@ -76,13 +78,14 @@ func TestEachBreachOfARemedyIsCaught(t *testing.T) {
 			`a begin 20; a swap d/f f x; b begin 21; b swap d/f 0 1; b commit 30; a commit conflict d/f,modified,b@30,swapped,d/f`, breaches{FalseConflict},
 		},
 
-		"stale peek":           {`a begin 20;` + edited + `a peek d/f f0`, breaches{WrongPeek}},
-		"peek at the future":   {`a begin 20; a peek d/f f1;` + edited, breaches{WrongPeek}},
-		"peek at own changes":  {`a begin 20; a write d/f f1; a peek d/f f1`, breaches{WrongPeek}},
-		"peek that conflicts":  {`a begin 20; a peek d/f f0;` + edited + `a commit conflict d/f,modified,b@30,read,d/f`, breaches{FalseConflict}},
-		"notice of nothing":    {`a begin 20; a read d/f f0; a notice`, breaches{FalseConflict}},
-		"notice of a stranger": {`a begin 20;` + edited + `a notice d/f,modified,b@30,read,d/f`, breaches{FalseConflict}},
-		"nobody has reserved":  {`a begin 20; a write d/f f1; a commit !reserved; a outcome fenced`, breaches{WrongError}},
+		"stale peek":                {`a begin 20;` + edited + `a peek d/f f0`, breaches{WrongPeek}},
+		"peek at the future":        {`a begin 20; a peek d/f f1;` + edited, breaches{WrongPeek}},
+		"peek at own changes":       {`a begin 20; a write d/f f1; a peek d/f f1`, breaches{WrongPeek}},
+		"peek that conflicts":       {`a begin 20; a peek d/f f0;` + edited + `a commit conflict d/f,modified,b@30,read,d/f`, breaches{FalseConflict}},
+		"notice of nothing":         {`a begin 20; a read d/f f0; a notice`, breaches{FalseConflict}},
+		"notice of a swap given up": {strings.Replace(claimed, "b begin", "a write d/b mine; b begin", 1) + `a notice` + lostRow, breaches{FalseConflict}},
+		"notice of a stranger":      {`a begin 20;` + edited + `a notice d/f,modified,b@30,read,d/f`, breaches{FalseConflict}},
+		"nobody has reserved":       {`a begin 20; a write d/f f1; a commit !reserved; a outcome fenced`, breaches{WrongError}},
 
 		"advance past a read":        {`a begin 20; a read d/f f0;` + edited + `a advance >35`, breaches{MissedConflict, TornSnapshot}},
 		"advance past a blind write": {`a begin 20; a write d/f f2;` + edited + `a advance >35; a commit 40`, breaches{MissedConflict}},

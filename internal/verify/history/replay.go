@@ -55,6 +55,9 @@ func (c *checker) replaySnapshot(t *txn, snapshot tree) {
 		}
 		if t.deps != nil {
 			t.deps.note(e, snapshot, v)
+			if !e.Op.observes() && len(v.patches) > 0 {
+				t.patches[e] = maps.Clone(v.patches) // as they were until then
+			}
 		}
 		m := v.run(e)
 		if m == nil {
