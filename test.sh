@@ -19,6 +19,10 @@ fi
 
 go tool -modfile=tools/go.mod golangci-lint run --allow-parallel-runners ./...
 
+# For each large allocation the race detector maps memory afresh, which stalls the whole
+# process, and with it a cluster's worth of nodes. This has it clear what it has instead.
+export GORACE="clear_shadow_mmap_threshold=1073741824 ${GORACE:-}"
+
 # Many tests start a cluster of their own, so run few packages at a time.
 cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 CGO_ENABLED=1 go test -race -p $((cores / 8 + 1)) -timeout 40m "$@" ./...
