@@ -114,12 +114,13 @@ func (c *checker) brokenSwap(t *txn, e *Event, except map[workspace.Path]bool) (
 
 // flawInSwap says why ch did not break a swap, if it did not. A swap may rest on
 // a peek from before the snapshot moved, so any commit since the first one counts.
-// A notice is recorded when it is looked at, and may have come at any time since ch was sent.
+// A notice is recorded when it is looked at, and may have come at any time since ch was sent
+// and t began. What a retry carried over was done before that.
 func (t *txn) flawInSwap(e *Event, ch *change) string {
 	for _, call := range t.calls {
 		if e.Op != Notice || call == e {
 			break
-		} else if call.Op.onTree() && !call.before(ch.by.commits[0]) && t.flawInSwap(call, ch) == "" {
+		} else if call.Op.onTree() && !call.before(t.begin) && !call.before(ch.by.commits[0]) && t.flawInSwap(call, ch) == "" {
 			return ""
 		}
 	}

@@ -84,8 +84,12 @@ func TestEachBreachOfARemedyIsCaught(t *testing.T) {
 		"peek that conflicts":       {`a begin 20; a peek d/f f0;` + edited + `a commit conflict d/f,modified,b@30,read,d/f`, breaches{FalseConflict}},
 		"notice of nothing":         {`a begin 20; a read d/f f0; a notice`, breaches{FalseConflict}},
 		"notice of a swap given up": {strings.Replace(claimed, "b begin", "a write d/b mine; b begin", 1) + `a notice` + lostRow, breaches{FalseConflict}},
-		"notice of a stranger":      {`a begin 20;` + edited + `a notice d/f,modified,b@30,read,d/f`, breaches{FalseConflict}},
-		"nobody has reserved":       {`a begin 20; a write d/f f1; a commit !reserved; a outcome fenced`, breaches{WrongError}},
+		"notice of a swap given up before the retry": {
+			`t begin 11; t write d/b [1][2]; t commit 12; a begin 20; a swap d/b [1] [a]; a write d/b mine;` +
+				`^ b begin 21; ^ b swap d/b [1] [b]; ^ b commit 30; a retry r@25; r notice` + lostRow, breaches{FalseConflict},
+		},
+		"notice of a stranger": {`a begin 20;` + edited + `a notice d/f,modified,b@30,read,d/f`, breaches{FalseConflict}},
+		"nobody has reserved":  {`a begin 20; a write d/f f1; a commit !reserved; a outcome fenced`, breaches{WrongError}},
 
 		"advance past a read":        {`a begin 20; a read d/f f0;` + edited + `a advance >35`, breaches{MissedConflict, TornSnapshot}},
 		"advance past a blind write": {`a begin 20; a write d/f f2;` + edited + `a advance >35; a commit 40`, breaches{MissedConflict}},
