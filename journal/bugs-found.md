@@ -66,3 +66,5 @@
 - **A notice named a swap that had been written over.** Simulation seed 4342. Either the check was in flight while the swap was
   replaced, or the notice had come earlier and the workload looked late; the record cannot tell. The SDK now checks again if
   anything was taken back meanwhile. The checker holds a notice to the swaps staged at some time since the blamed commit was sent.
+- **Probably not the system: in-process clusters lost their quorum under the race detector**, for tens of seconds and all at once. The detector
+  maps memory afresh for each large allocation, which stalls every thread. `test.sh` now turns that off, and runs fewer tests at once.

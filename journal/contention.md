@@ -18,11 +18,13 @@ time. So the runs last 28 minutes, at speedup 1 or 2, and land 100 to 160 long t
 | low | 704 × 1 | 2.27% | 5.15% | **0.44** | 1.55 | 1.70 | 1.96 | 1.64 | 36 ms |
 | low | 200 × 2 | 3.34% | 6.05% | 0.551 | 1.54 | 1.71 | 1.87 | 1.99 | 40 ms |
 | medium | 304 × 2 | 9.83% | 22.52% | **0.44** | 1.99 | 2.01 | 2.42 | 2.10 | 0.5 s |
+| high, 60 min | 600 × 1 | 19.69% | 36.66% | **0.54** | 2.01 | 2.56 | 2.73 | 2.70 | 16 s |
 | high | 352 × 2 | 19.72% | 35.75% | **0.552** | 1.99 | 2.65 | 2.995 | 2.59 | 8.6 s |
 | high | 120 × 4 | 20.84% | 37.21% | 0.56 | 2.04 | 2.64 | 2.67 | 2.55 | 4.3 s |
 | high, 25 min | 72 × 2 | 21.29% | 36.60% | 0.58 | 1.93 | 2.69 | 3.27 | 2.67 | 11 s |
 
-Low at speedup 1 and medium meet the goal. **High just misses it**, and its medium tasks sit on the limit. A model with no
+At real think times low and high meet the goal, and medium does even at speedup 2. **There low and high just miss it**, and high's
+medium tasks sit on the limit. A model with no
 latency gives 0.49 there over two hours, and no [reservation policy](reservations.md) that also lands `sweep` did better than 0.48.
 By estimate, doubled latency is 0.02 to 0.03 of the gap; the rest has not been traced. Commit p99 includes waiting for reservations.
 

@@ -34,5 +34,5 @@ func build(to string) error {
 	if out, err := exec.Command("go", append(args, "github.com/kestrel-works/mews/cmd/mews")...).CombinedOutput(); err != nil {
 		return fmt.Errorf("building mews: %w\n%s", err, out)
 	}
-	return os.Setenv("GORACE", "halt_on_error=1") // a node that races dies, and the test notices
+	return os.Setenv("GORACE", os.Getenv("GORACE")+" halt_on_error=1") // a node that races dies, and the test notices
 }
