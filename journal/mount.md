@@ -28,6 +28,17 @@ and not 3,819, while other work kept the load near 10. "Before" is before the tw
 | One program that is up to date; before; median of 11 | 373 ms (347 to 394) | 1,449 ms (1,403 to 1,509) | 3.9 |
 | The same, a second time in one mount; before | 377 ms (360 to 399) | 639 ms (626 to 684) | 1.7 |
 
+The finished mount, on idle 8-core virtual machines, with 3,824 files. Each cell is a median, with the range.
+
+| `bench/mount` | Disk | Mount | Ratio |
+|---|---|---|---|
+| `full`, 3 rounds | 39.8 s (38.5 to 40.4) | 41.2 s (36.6 to 41.6) | 1.03 |
+| `full`, on a second machine | 39.2 s (38.5 to 46.7) | 39.8 s (39.4 to 43.2) | 1.02 |
+| `edit`, 3 rounds | 15.1 s (14.1 to 15.3) | 16.4 s (15.9 to 16.5) | 1.09 |
+| `noop`, 11 rounds | 219 ms (190 to 243) | 1,029 ms (935 to 1,055) | 4.7 |
+| `noop-again`, 11 rounds | 232 ms (196 to 259) | 464 ms (389 to 513) | 2.0 |
+| `true-small` and `true-large`, 51 runs | | 19 ms (16 to 27) and 20 ms (17 to 30) | |
+
 **So a build that compiles meets the aim, and one with nothing to do misses it.**
 
 `mews run -- true` took 30 ms (26 to 39, in 51 runs) on an empty tree and an idle machine. With the load near 90 it took 244 ms
@@ -47,7 +58,7 @@ in its handlers, and most of the rest in the kernel and in waking threads. So wh
 | No open and release requests at all | Not tried. They are 8,000 of those left, but the open is how an append is told from a read |
 
 In all, requests fell from 22,259 to 19,482, and in the second build from 14,573 to 12,004. The time fell less: with the load
-near 75, from a median of 7.7 s to 7.2 s, against 1.9 s on the disk, in five runs each. It has not been timed again on an idle machine.
+near 75, from a median of 7.7 s to 7.2 s, against 1.9 s on the disk, in five runs each.
 
 ## What the POSIX suite found
 
