@@ -67,12 +67,12 @@ func (r *run) round(ctx context.Context, length time.Duration) error {
 // torment returns with the cluster healed, whole and working.
 func (r *run) torment(ctx context.Context, w *workload.Workload, length time.Duration) error {
 	progress := func(ctx context.Context) error { return awaitProgress(ctx, w) }
-	end := time.Now().Add(length)
 	if err := r.demand(ctx, "cut", func(ctx context.Context) error {
 		return persist(ctx, func() error { return r.admin.Cut(ctx, workload.Cuts(r.root)...) })
 	}); err != nil {
 		return err
 	}
+	end := time.Now().Add(length) // only now, or on a slow machine the cut could leave no time for a fault
 	if r.cluster == nil {
 		r.watch(ctx, w, end)
 		return progress(ctx)
