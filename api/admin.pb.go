@@ -880,7 +880,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\amews.v1\"\xa3\x01\n" +
+	"\x0fapi/admin.proto\x12\amews.v1\x1a\x0fapi/pulse.proto\"\xa3\x01\n" +
 	"\bSettings\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x12&\n" +
@@ -938,10 +938,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rDrainResponse\"#\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x10\n" +
-	"\x0eRemoveResponse2\xe6\x02\n" +
+	"\x0eRemoveResponse2\x9e\x03\n" +
 	"\x05Admin\x123\n" +
 	"\x04Init\x12\x14.mews.v1.InitRequest\x1a\x15.mews.v1.InitResponse\x129\n" +
-	"\x06Status\x12\x16.mews.v1.StatusRequest\x1a\x17.mews.v1.StatusResponse\x120\n" +
+	"\x06Status\x12\x16.mews.v1.StatusRequest\x1a\x17.mews.v1.StatusResponse\x126\n" +
+	"\x05Pulse\x12\x15.mews.v1.PulseRequest\x1a\x16.mews.v1.PulseResponse\x120\n" +
 	"\x03Cut\x12\x13.mews.v1.CutRequest\x1a\x14.mews.v1.CutResponse\x12H\n" +
 	"\vDeclareLost\x12\x1b.mews.v1.DeclareLostRequest\x1a\x1c.mews.v1.DeclareLostResponse\x126\n" +
 	"\x05Drain\x12\x15.mews.v1.DrainRequest\x1a\x16.mews.v1.DrainResponse\x129\n" +
@@ -976,6 +977,8 @@ var file_api_admin_proto_goTypes = []any{
 	(*DrainResponse)(nil),       // 12: mews.v1.DrainResponse
 	(*RemoveRequest)(nil),       // 13: mews.v1.RemoveRequest
 	(*RemoveResponse)(nil),      // 14: mews.v1.RemoveResponse
+	(*PulseRequest)(nil),        // 15: mews.v1.PulseRequest
+	(*PulseResponse)(nil),       // 16: mews.v1.PulseResponse
 }
 var file_api_admin_proto_depIdxs = []int32{
 	0,  // 0: mews.v1.InitRequest.settings:type_name -> mews.v1.Settings
@@ -984,18 +987,20 @@ var file_api_admin_proto_depIdxs = []int32{
 	6,  // 3: mews.v1.StatusResponse.shards:type_name -> mews.v1.ShardStatus
 	1,  // 4: mews.v1.Admin.Init:input_type -> mews.v1.InitRequest
 	3,  // 5: mews.v1.Admin.Status:input_type -> mews.v1.StatusRequest
-	7,  // 6: mews.v1.Admin.Cut:input_type -> mews.v1.CutRequest
-	9,  // 7: mews.v1.Admin.DeclareLost:input_type -> mews.v1.DeclareLostRequest
-	11, // 8: mews.v1.Admin.Drain:input_type -> mews.v1.DrainRequest
-	13, // 9: mews.v1.Admin.Remove:input_type -> mews.v1.RemoveRequest
-	2,  // 10: mews.v1.Admin.Init:output_type -> mews.v1.InitResponse
-	4,  // 11: mews.v1.Admin.Status:output_type -> mews.v1.StatusResponse
-	8,  // 12: mews.v1.Admin.Cut:output_type -> mews.v1.CutResponse
-	10, // 13: mews.v1.Admin.DeclareLost:output_type -> mews.v1.DeclareLostResponse
-	12, // 14: mews.v1.Admin.Drain:output_type -> mews.v1.DrainResponse
-	14, // 15: mews.v1.Admin.Remove:output_type -> mews.v1.RemoveResponse
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
+	15, // 6: mews.v1.Admin.Pulse:input_type -> mews.v1.PulseRequest
+	7,  // 7: mews.v1.Admin.Cut:input_type -> mews.v1.CutRequest
+	9,  // 8: mews.v1.Admin.DeclareLost:input_type -> mews.v1.DeclareLostRequest
+	11, // 9: mews.v1.Admin.Drain:input_type -> mews.v1.DrainRequest
+	13, // 10: mews.v1.Admin.Remove:input_type -> mews.v1.RemoveRequest
+	2,  // 11: mews.v1.Admin.Init:output_type -> mews.v1.InitResponse
+	4,  // 12: mews.v1.Admin.Status:output_type -> mews.v1.StatusResponse
+	16, // 13: mews.v1.Admin.Pulse:output_type -> mews.v1.PulseResponse
+	8,  // 14: mews.v1.Admin.Cut:output_type -> mews.v1.CutResponse
+	10, // 15: mews.v1.Admin.DeclareLost:output_type -> mews.v1.DeclareLostResponse
+	12, // 16: mews.v1.Admin.Drain:output_type -> mews.v1.DrainResponse
+	14, // 17: mews.v1.Admin.Remove:output_type -> mews.v1.RemoveResponse
+	11, // [11:18] is the sub-list for method output_type
+	4,  // [4:11] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1006,6 +1011,7 @@ func file_api_admin_proto_init() {
 	if File_api_admin_proto != nil {
 		return
 	}
+	file_api_pulse_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

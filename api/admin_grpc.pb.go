@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Admin_Init_FullMethodName        = "/mews.v1.Admin/Init"
 	Admin_Status_FullMethodName      = "/mews.v1.Admin/Status"
+	Admin_Pulse_FullMethodName       = "/mews.v1.Admin/Pulse"
 	Admin_Cut_FullMethodName         = "/mews.v1.Admin/Cut"
 	Admin_DeclareLost_FullMethodName = "/mews.v1.Admin/DeclareLost"
 	Admin_Drain_FullMethodName       = "/mews.v1.Admin/Drain"
@@ -37,6 +38,8 @@ type AdminClient interface {
 	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*InitResponse, error)
 	// Status asks every node how it is. It answers even without a quorum.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
+	// Pulse gathers what every node has counted: commits, aborts, reads, latency and agent time.
+	Pulse(ctx context.Context, in *PulseRequest, opts ...grpc.CallOption) (*PulseResponse, error)
 	// Cut starts a new shard at each directory, which need not exist yet, and
 	// spreads the new shards over the nodes. A cut that is already there is kept.
 	Cut(ctx context.Context, in *CutRequest, opts ...grpc.CallOption) (*CutResponse, error)
@@ -71,6 +74,16 @@ func (c *adminClient) Status(ctx context.Context, in *StatusRequest, opts ...grp
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StatusResponse)
 	err := c.cc.Invoke(ctx, Admin_Status_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Pulse(ctx context.Context, in *PulseRequest, opts ...grpc.CallOption) (*PulseResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PulseResponse)
+	err := c.cc.Invoke(ctx, Admin_Pulse_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -127,6 +140,8 @@ type AdminServer interface {
 	Init(context.Context, *InitRequest) (*InitResponse, error)
 	// Status asks every node how it is. It answers even without a quorum.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
+	// Pulse gathers what every node has counted: commits, aborts, reads, latency and agent time.
+	Pulse(context.Context, *PulseRequest) (*PulseResponse, error)
 	// Cut starts a new shard at each directory, which need not exist yet, and
 	// spreads the new shards over the nodes. A cut that is already there is kept.
 	Cut(context.Context, *CutRequest) (*CutResponse, error)
@@ -151,6 +166,9 @@ func (UnimplementedAdminServer) Init(context.Context, *InitRequest) (*InitRespon
 }
 func (UnimplementedAdminServer) Status(context.Context, *StatusRequest) (*StatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
+}
+func (UnimplementedAdminServer) Pulse(context.Context, *PulseRequest) (*PulseResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Pulse not implemented")
 }
 func (UnimplementedAdminServer) Cut(context.Context, *CutRequest) (*CutResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Cut not implemented")
@@ -216,6 +234,24 @@ func _Admin_Status_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).Status(ctx, req.(*StatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Pulse_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PulseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Pulse(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Pulse_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Pulse(ctx, req.(*PulseRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -306,6 +342,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Status",
 			Handler:    _Admin_Status_Handler,
+		},
+		{
+			MethodName: "Pulse",
+			Handler:    _Admin_Pulse_Handler,
 		},
 		{
 			MethodName: "Cut",

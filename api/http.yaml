@@ -14,9 +14,11 @@ http:
     - {selector: mews.v1.Mews.Commit, post: /v1/commit, body: "*"}
     - {selector: mews.v1.Mews.Outcome, post: /v1/outcome, body: "*"}
     - {selector: mews.v1.Mews.Watch, post: /v1/watch, body: "*"}
+    - {selector: mews.v1.Mews.Log, post: /v1/log, body: "*"}
     - {selector: mews.v1.Mews.Hot, post: /v1/hot, body: "*"}
     - {selector: mews.v1.Admin.Init, post: /v1/init, body: "*"}
     - {selector: mews.v1.Admin.Status, post: /v1/status, body: "*"}
+    - {selector: mews.v1.Admin.Pulse, post: /v1/pulse, body: "*"}
     - {selector: mews.v1.Admin.Cut, post: /v1/cut, body: "*"}
     - {selector: mews.v1.Admin.DeclareLost, post: /v1/declare-lost, body: "*"}
     - {selector: mews.v1.Admin.Drain, post: /v1/drain, body: "*"}

@@ -75,6 +75,7 @@ func (n *Node) grpcServer() *grpc.Server {
 				ctx, cancel = context.WithTimeout(ctx, defaultDeadline)
 				defer cancel()
 			}
+			began := time.Now()
 			err = n.guard(info.FullMethod, func() error {
 				done, err := n.admission.Admit(ctx, request)
 				if err == nil {
@@ -83,6 +84,7 @@ func (n *Node) grpcServer() *grpc.Server {
 				}
 				return err
 			})
+			n.meter.Call(info.FullMethod, time.Since(began), request, response, err)
 			return response, err
 		}),
 		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {

@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-works/mews/internal/service/directory"
 	"github.com/kestrel-works/mews/internal/service/gateway"
 	"github.com/kestrel-works/mews/internal/service/membership"
+	"github.com/kestrel-works/mews/internal/service/meter"
 	"github.com/kestrel-works/mews/internal/service/notice"
 	"github.com/kestrel-works/mews/internal/service/oracle"
 	"github.com/kestrel-works/mews/internal/service/replica"
@@ -76,6 +77,7 @@ type Node struct {
 	gateway    *gateway.Gateway
 	steward    *steward.Steward
 	admission  *admission.Control
+	meter      *meter.Meter
 	front      *front
 
 	// serving is set once the node is a member and its replicas are running.
@@ -189,6 +191,8 @@ func (n *Node) wire() {
 	clock := oracle.NewClock(n.ctx, routes)
 	n.replicas = replica.NewServer(n.ctx, n.host, routes, clock, c.World.Wall)
 	routes.Local = n.replicas
+	n.meter = meter.New(c.World.Wall(), clock.Known)
+	n.replicas.Hub().Doomed = n.meter.Doomed
 	relay := notice.NewRelay(n.ctx, routes)
 	n.gateway = &gateway.Gateway{
 		Router: routes, Clock: clock, Relay: relay,
@@ -196,7 +200,7 @@ func (n *Node) wire() {
 	}
 	n.membership = &membership.Service{
 		Self: &statepb.Member{Name: c.Name, Zone: c.Zone, Addr: c.Addr}, Seeds: c.Join,
-		DB: db, Directory: n.directory, Router: routes, Replicas: n.replicas, Wall: c.World.Wall, Log: c.Log, Serve: n.serve,
+		DB: db, Directory: n.directory, Router: routes, Replicas: n.replicas, Meter: n.meter, Wall: c.World.Wall, Log: c.Log, Serve: n.serve,
 	}
 	n.steward = &steward.Steward{Router: routes, Clock: clock, InOffice: n.replicas.LeadsSystem, Survey: n.membership.Survey, Log: c.Log}
 	n.admission = admission.New()

@@ -19,6 +19,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/directory"
+	"github.com/kestrel-works/mews/internal/service/meter"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/replica"
 	"github.com/kestrel-works/mews/internal/service/router"
@@ -37,6 +38,7 @@ type Service struct {
 	Directory *directory.Directory
 	Router    *router.Router
 	Replicas  *replica.Server
+	Meter     *meter.Meter
 	Wall      func() time.Time
 	Log       *slog.Logger
 	// Serve starts the node's work, once it is a member.

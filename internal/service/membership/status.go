@@ -32,6 +32,8 @@ func (s *Service) Describe(_ context.Context, r *peerpb.DescribeRequest) (*peerp
 	}
 	if r.Map {
 		return &peerpb.Description{Map: s.Directory.Essentials()}, nil
+	} else if r.Pulse {
+		return &peerpb.Description{Pulse: s.Meter.Pulse()}, nil
 	} else if !r.Replicas {
 		return &peerpb.Description{}, nil
 	}
@@ -62,7 +64,7 @@ func (s *Service) describe(ctx context.Context, m *statepb.Member, r *peerpb.Des
 	cluster, _ := s.Directory.Self()
 	return peer.Describe(ctx, &peerpb.DescribeRequest{
 		Cluster: cmp.Or(r.Cluster, cluster), Node: m.Id, Name: m.Name, Caller: s.Self.Addr,
-		Lost: r.Lost, Replicas: r.Replicas, Map: r.Map,
+		Lost: r.Lost, Replicas: r.Replicas, Map: r.Map, Pulse: r.Pulse,
 	})
 }
 

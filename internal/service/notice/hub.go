@@ -19,6 +19,8 @@ const (
 // A Hub is where the relays meet. Every node has one, and only the system leader's is called.
 type Hub struct {
 	id uint64
+	// Doomed, if set, is told once of each transaction that has a conflict, and how long it had been open.
+	Doomed func(open time.Duration)
 
 	mu           sync.Mutex
 	kept         []keptLanding

@@ -69,6 +69,9 @@ func (h *Hub) loss(l *peerpb.Loss) []*api.Conflict {
 		}
 	}
 	if counted, _ := h.tolls.counted.ContainsOrAdd(statepb.TxnID(l.GetTxn()), struct{}{}); !counted {
+		if h.Doomed != nil {
+			h.Doomed(time.Duration(l.OpenMs) * time.Millisecond)
+		}
 		for p, why := range blamed {
 			t := h.tolls.of(p)
 			t.aborts, t.why = t.aborts+1, why

@@ -612,7 +612,9 @@ type Chronicle struct {
 	// Stop short of any commit that is still on its way, and do not settle it.
 	StopShort bool `protobuf:"varint,3,opt,name=stop_short,json=stopShort,proto3" json:"stop_short,omitempty"`
 	// If after is below the shard's floor, start from there.
-	FromFloor     bool `protobuf:"varint,4,opt,name=from_floor,json=fromFloor,proto3" json:"from_floor,omitempty"`
+	FromFloor bool `protobuf:"varint,4,opt,name=from_floor,json=fromFloor,proto3" json:"from_floor,omitempty"`
+	// If set, only so many are wanted, from until backwards. They are complete above the response's timestamp.
+	Newest        uint32 `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,7 +677,14 @@ func (x *Chronicle) GetFromFloor() bool {
 	return false
 }
 
-// Recall asks for the outcome records of transactions that have been decided.
+func (x *Chronicle) GetNewest() uint32 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
+// Recall asks for the outcome records of transactions, and changes none.
 type Recall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Txns          [][]byte               `protobuf:"bytes,1,rep,name=txns,proto3" json:"txns,omitempty"`
@@ -1786,6 +1795,7 @@ type DescribeRequest struct {
 	// node of that name whose disk has been wiped can ask there to come back.
 	Name          string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
 	Caller        string `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`
+	Pulse         bool   `protobuf:"varint,8,opt,name=pulse,proto3" json:"pulse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1869,11 +1879,19 @@ func (x *DescribeRequest) GetCaller() string {
 	return ""
 }
 
+func (x *DescribeRequest) GetPulse() bool {
+	if x != nil {
+		return x.Pulse
+	}
+	return false
+}
+
 type Description struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Map           *statepb.Map           `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
 	Status        *api.NodeStatus        `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	Replicas      []*ReplicaStatus       `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Pulse         *api.NodePulse         `protobuf:"bytes,4,opt,name=pulse,proto3" json:"pulse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1925,6 +1943,13 @@ func (x *Description) GetStatus() *api.NodeStatus {
 func (x *Description) GetReplicas() []*ReplicaStatus {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *Description) GetPulse() *api.NodePulse {
+	if x != nil {
+		return x.Pulse
 	}
 	return nil
 }
@@ -2046,7 +2071,7 @@ var File_internal_service_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\"internal/state/statepb/state.proto\"\x99\x06\n" +
+	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\x99\x06\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\"\n" +
@@ -2085,14 +2110,15 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bValidate\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x04R\x05until\x12)\n" +
 	"\x06guards\x18\x02 \x03(\v2\x11.mews.state.GuardR\x06guards\x12-\n" +
-	"\aattempt\x18\x03 \x01(\v2\x13.mews.state.AttemptR\aattempt\"u\n" +
+	"\aattempt\x18\x03 \x01(\v2\x13.mews.state.AttemptR\aattempt\"\x8d\x01\n" +
 	"\tChronicle\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x04R\x05until\x12\x1d\n" +
 	"\n" +
 	"stop_short\x18\x03 \x01(\bR\tstopShort\x12\x1d\n" +
 	"\n" +
-	"from_floor\x18\x04 \x01(\bR\tfromFloor\"\x1c\n" +
+	"from_floor\x18\x04 \x01(\bR\tfromFloor\x12\x16\n" +
+	"\x06newest\x18\x05 \x01(\rR\x06newest\"\x1c\n" +
 	"\x06Recall\x12\x12\n" +
 	"\x04txns\x18\x01 \x03(\fR\x04txns\"\x1e\n" +
 	"\x06Census\x12\x14\n" +
@@ -2170,7 +2196,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12!\n" +
-	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"\xad\x01\n" +
+	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"\xc3\x01\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x12\n" +
@@ -2178,11 +2204,13 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x01(\bR\breplicas\x12\x10\n" +
 	"\x03map\x18\x05 \x01(\bR\x03map\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x16\n" +
-	"\x06caller\x18\a \x01(\tR\x06caller\"\x93\x01\n" +
+	"\x06caller\x18\a \x01(\tR\x06caller\x12\x14\n" +
+	"\x05pulse\x18\b \x01(\bR\x05pulse\"\xbd\x01\n" +
 	"\vDescription\x12!\n" +
 	"\x03map\x18\x01 \x01(\v2\x0f.mews.state.MapR\x03map\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.mews.v1.NodeStatusR\x06status\x124\n" +
-	"\breplicas\x18\x03 \x03(\v2\x18.mews.peer.ReplicaStatusR\breplicas\"\x8f\x02\n" +
+	"\breplicas\x18\x03 \x03(\v2\x18.mews.peer.ReplicaStatusR\breplicas\x12(\n" +
+	"\x05pulse\x18\x04 \x01(\v2\x12.mews.v1.NodePulseR\x05pulse\"\x8f\x02\n" +
 	"\rReplicaStatus\x12,\n" +
 	"\x05shard\x18\x01 \x01(\v2\x16.mews.state.DescriptorR\x05shard\x12\x14\n" +
 	"\x05leads\x18\x02 \x01(\bR\x05leads\x12\x18\n" +
@@ -2262,7 +2290,8 @@ var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*statepb.Descriptor)(nil),    // 43: mews.state.Descriptor
 	(*statepb.Member)(nil),        // 44: mews.state.Member
 	(*api.NodeStatus)(nil),        // 45: mews.v1.NodeStatus
-	(*api.Patches)(nil),           // 46: mews.v1.Patches
+	(*api.NodePulse)(nil),         // 46: mews.v1.NodePulse
+	(*api.Patches)(nil),           // 47: mews.v1.Patches
 }
 var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
 	27, // 0: mews.peer.Request.span:type_name -> mews.state.Span
@@ -2310,23 +2339,24 @@ var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
 	36, // 42: mews.peer.Description.map:type_name -> mews.state.Map
 	45, // 43: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
 	25, // 44: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
-	43, // 45: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
-	46, // 46: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
-	0,  // 47: mews.peer.Shards.Call:input_type -> mews.peer.Request
-	20, // 48: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
-	20, // 49: mews.peer.Members.Found:input_type -> mews.peer.Founding
-	21, // 50: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
-	23, // 51: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
-	17, // 52: mews.peer.Shards.Call:output_type -> mews.peer.Response
-	44, // 53: mews.peer.Members.Reserve:output_type -> mews.state.Member
-	19, // 54: mews.peer.Members.Found:output_type -> mews.peer.Done
-	22, // 55: mews.peer.Members.Join:output_type -> mews.peer.Identity
-	24, // 56: mews.peer.Members.Describe:output_type -> mews.peer.Description
-	52, // [52:57] is the sub-list for method output_type
-	47, // [47:52] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	46, // 45: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
+	43, // 46: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
+	47, // 47: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
+	0,  // 48: mews.peer.Shards.Call:input_type -> mews.peer.Request
+	20, // 49: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
+	20, // 50: mews.peer.Members.Found:input_type -> mews.peer.Founding
+	21, // 51: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
+	23, // 52: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
+	17, // 53: mews.peer.Shards.Call:output_type -> mews.peer.Response
+	44, // 54: mews.peer.Members.Reserve:output_type -> mews.state.Member
+	19, // 55: mews.peer.Members.Found:output_type -> mews.peer.Done
+	22, // 56: mews.peer.Members.Join:output_type -> mews.peer.Identity
+	24, // 57: mews.peer.Members.Describe:output_type -> mews.peer.Description
+	53, // [53:58] is the sub-list for method output_type
+	48, // [48:53] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_peerpb_peer_proto_init() }

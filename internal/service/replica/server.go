@@ -85,6 +85,9 @@ func NewServer(ctx context.Context, host *replication.Host, r *router.Router, cl
 	return s
 }
 
+// Hub is this node's hub.
+func (s *Server) Hub() *notice.Hub { return s.hub }
+
 // Close waits for the calls in progress, and refuses all later ones.
 func (s *Server) Close() { s.open.Lock() }
 
