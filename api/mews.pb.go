@@ -2597,6 +2597,142 @@ func (x *WatchResponse) GetThrough() uint64 {
 	return 0
 }
 
+type LogRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the changes at or under it are told, and only the commits that made any.
+	Path string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// The previous page's next, or any snapshot. Zero is the present.
+	Until uint64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	// The most commits wanted: 20 if zero, and at most 500. The server may return fewer, even none, and still set next.
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, the response is this transaction's commit, even if that has no changes to tell. It is an error of
+	// kind "not-exist" if the transaction has not committed, and "expired" if the cluster no longer keeps that far back.
+	Txn string `protobuf:"bytes,4,opt,name=txn,proto3" json:"txn,omitempty"`
+	// With txn: only the commit's txn and at are wanted.
+	AtOnly        bool `protobuf:"varint,5,opt,name=at_only,json=atOnly,proto3" json:"at_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogRequest) Reset() {
+	*x = LogRequest{}
+	mi := &file_api_mews_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogRequest) ProtoMessage() {}
+
+func (x *LogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
+func (*LogRequest) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *LogRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *LogRequest) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *LogRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *LogRequest) GetTxn() string {
+	if x != nil {
+		return x.Txn
+	}
+	return ""
+}
+
+func (x *LogRequest) GetAtOnly() bool {
+	if x != nil {
+		return x.AtOnly
+	}
+	return false
+}
+
+// To see what a commit did to a file, Read it at the snapshots at - 1 and at.
+type LogResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Commits []*Commit              `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
+	// Zero on the last page, which reaches as far back as the cluster keeps.
+	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogResponse) Reset() {
+	*x = LogResponse{}
+	mi := &file_api_mews_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogResponse) ProtoMessage() {}
+
+func (x *LogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
+func (*LogResponse) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *LogResponse) GetCommits() []*Commit {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+func (x *LogResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 type Commit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Txn     string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
@@ -2611,7 +2747,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_api_mews_proto_msgTypes[36]
+	mi := &file_api_mews_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2759,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[36]
+	mi := &file_api_mews_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2772,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{36}
+	return file_api_mews_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Commit) GetTxn() string {
@@ -2682,7 +2818,7 @@ type HotRequest struct {
 
 func (x *HotRequest) Reset() {
 	*x = HotRequest{}
-	mi := &file_api_mews_proto_msgTypes[37]
+	mi := &file_api_mews_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2830,7 @@ func (x *HotRequest) String() string {
 func (*HotRequest) ProtoMessage() {}
 
 func (x *HotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[37]
+	mi := &file_api_mews_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2843,7 @@ func (x *HotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotRequest.ProtoReflect.Descriptor instead.
 func (*HotRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{37}
+	return file_api_mews_proto_rawDescGZIP(), []int{39}
 }
 
 type HotResponse struct {
@@ -2722,7 +2858,7 @@ type HotResponse struct {
 
 func (x *HotResponse) Reset() {
 	*x = HotResponse{}
-	mi := &file_api_mews_proto_msgTypes[38]
+	mi := &file_api_mews_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2870,7 @@ func (x *HotResponse) String() string {
 func (*HotResponse) ProtoMessage() {}
 
 func (x *HotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[38]
+	mi := &file_api_mews_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2883,7 @@ func (x *HotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotResponse.ProtoReflect.Descriptor instead.
 func (*HotResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{38}
+	return file_api_mews_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HotResponse) GetPaths() []*HotPath {
@@ -2783,7 +2919,7 @@ type HotPath struct {
 
 func (x *HotPath) Reset() {
 	*x = HotPath{}
-	mi := &file_api_mews_proto_msgTypes[39]
+	mi := &file_api_mews_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2931,7 @@ func (x *HotPath) String() string {
 func (*HotPath) ProtoMessage() {}
 
 func (x *HotPath) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[39]
+	mi := &file_api_mews_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2944,7 @@ func (x *HotPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotPath.ProtoReflect.Descriptor instead.
 func (*HotPath) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{39}
+	return file_api_mews_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HotPath) GetPath() string {
@@ -2874,7 +3010,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_mews_proto_msgTypes[40]
+	mi := &file_api_mews_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +3022,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[40]
+	mi := &file_api_mews_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +3035,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{40}
+	return file_api_mews_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Error) GetOp() string {
@@ -2949,7 +3085,7 @@ type ListResponse_Item struct {
 
 func (x *ListResponse_Item) Reset() {
 	*x = ListResponse_Item{}
-	mi := &file_api_mews_proto_msgTypes[41]
+	mi := &file_api_mews_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3097,7 @@ func (x *ListResponse_Item) String() string {
 func (*ListResponse_Item) ProtoMessage() {}
 
 func (x *ListResponse_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[41]
+	mi := &file_api_mews_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3146,7 @@ type Change_Put struct {
 
 func (x *Change_Put) Reset() {
 	*x = Change_Put{}
-	mi := &file_api_mews_proto_msgTypes[42]
+	mi := &file_api_mews_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3158,7 @@ func (x *Change_Put) String() string {
 func (*Change_Put) ProtoMessage() {}
 
 func (x *Change_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[42]
+	mi := &file_api_mews_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3205,7 @@ type Change_Symlink struct {
 
 func (x *Change_Symlink) Reset() {
 	*x = Change_Symlink{}
-	mi := &file_api_mews_proto_msgTypes[43]
+	mi := &file_api_mews_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3217,7 @@ func (x *Change_Symlink) String() string {
 func (*Change_Symlink) ProtoMessage() {}
 
 func (x *Change_Symlink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[43]
+	mi := &file_api_mews_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3250,7 @@ type Change_Mkdir struct {
 
 func (x *Change_Mkdir) Reset() {
 	*x = Change_Mkdir{}
-	mi := &file_api_mews_proto_msgTypes[44]
+	mi := &file_api_mews_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3262,7 @@ func (x *Change_Mkdir) String() string {
 func (*Change_Mkdir) ProtoMessage() {}
 
 func (x *Change_Mkdir) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[44]
+	mi := &file_api_mews_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3294,7 @@ type Change_Remove struct {
 
 func (x *Change_Remove) Reset() {
 	*x = Change_Remove{}
-	mi := &file_api_mews_proto_msgTypes[45]
+	mi := &file_api_mews_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3306,7 @@ func (x *Change_Remove) String() string {
 func (*Change_Remove) ProtoMessage() {}
 
 func (x *Change_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[45]
+	mi := &file_api_mews_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3333,7 @@ type Change_Move struct {
 
 func (x *Change_Move) Reset() {
 	*x = Change_Move{}
-	mi := &file_api_mews_proto_msgTypes[46]
+	mi := &file_api_mews_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3345,7 @@ func (x *Change_Move) String() string {
 func (*Change_Move) ProtoMessage() {}
 
 func (x *Change_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[46]
+	mi := &file_api_mews_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3382,7 @@ type Commit_Changed struct {
 
 func (x *Commit_Changed) Reset() {
 	*x = Commit_Changed{}
-	mi := &file_api_mews_proto_msgTypes[47]
+	mi := &file_api_mews_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3394,7 @@ func (x *Commit_Changed) String() string {
 func (*Commit_Changed) ProtoMessage() {}
 
 func (x *Commit_Changed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[47]
+	mi := &file_api_mews_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3407,7 @@ func (x *Commit_Changed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit_Changed.ProtoReflect.Descriptor instead.
 func (*Commit_Changed) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{36, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *Commit_Changed) GetPath() string {
@@ -3496,7 +3632,17 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x05until\x18\x03 \x01(\x04R\x05until\"T\n" +
 	"\rWatchResponse\x12)\n" +
 	"\acommits\x18\x01 \x03(\v2\x0f.mews.v1.CommitR\acommits\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\"\x8a\x02\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"w\n" +
+	"\n" +
+	"LogRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x04R\x05until\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x10\n" +
+	"\x03txn\x18\x04 \x01(\tR\x03txn\x12\x17\n" +
+	"\aat_only\x18\x05 \x01(\bR\x06atOnly\"L\n" +
+	"\vLogResponse\x12)\n" +
+	"\acommits\x18\x01 \x03(\v2\x0f.mews.v1.CommitR\acommits\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\x8a\x02\n" +
 	"\x06Commit\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x18\n" +
@@ -3531,7 +3677,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04FILE\x10\x01\x12\a\n" +
 	"\x03DIR\x10\x02\x12\v\n" +
-	"\aSYMLINK\x10\x032\x86\x06\n" +
+	"\aSYMLINK\x10\x032\xb8\x06\n" +
 	"\x04Mews\x126\n" +
 	"\x05Begin\x12\x15.mews.v1.BeginRequest\x1a\x16.mews.v1.BeginResponse\x123\n" +
 	"\x04Read\x12\x14.mews.v1.ReadRequest\x1a\x15.mews.v1.ReadResponse\x123\n" +
@@ -3546,6 +3692,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\aOutcome\x12\x17.mews.v1.OutcomeRequest\x1a\x18.mews.v1.OutcomeResponse\x12=\n" +
 	"\x06Listen\x12\x16.mews.v1.ListenRequest\x1a\x17.mews.v1.ListenResponse(\x010\x01\x126\n" +
 	"\x05Watch\x12\x15.mews.v1.WatchRequest\x1a\x16.mews.v1.WatchResponse\x120\n" +
+	"\x03Log\x12\x13.mews.v1.LogRequest\x1a\x14.mews.v1.LogResponse\x120\n" +
 	"\x03Hot\x12\x13.mews.v1.HotRequest\x1a\x14.mews.v1.HotResponseB#Z!github.com/kestrel-works/mews/apib\x06proto3"
 
 var (
@@ -3561,7 +3708,7 @@ func file_api_mews_proto_rawDescGZIP() []byte {
 }
 
 var file_api_mews_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_mews_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_api_mews_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_api_mews_proto_goTypes = []any{
 	(Kind)(0),                  // 0: mews.v1.Kind
 	(ListRequest_Detail)(0),    // 1: mews.v1.ListRequest.Detail
@@ -3603,18 +3750,20 @@ var file_api_mews_proto_goTypes = []any{
 	(*ListenResponse)(nil),     // 37: mews.v1.ListenResponse
 	(*WatchRequest)(nil),       // 38: mews.v1.WatchRequest
 	(*WatchResponse)(nil),      // 39: mews.v1.WatchResponse
-	(*Commit)(nil),             // 40: mews.v1.Commit
-	(*HotRequest)(nil),         // 41: mews.v1.HotRequest
-	(*HotResponse)(nil),        // 42: mews.v1.HotResponse
-	(*HotPath)(nil),            // 43: mews.v1.HotPath
-	(*Error)(nil),              // 44: mews.v1.Error
-	(*ListResponse_Item)(nil),  // 45: mews.v1.ListResponse.Item
-	(*Change_Put)(nil),         // 46: mews.v1.Change.Put
-	(*Change_Symlink)(nil),     // 47: mews.v1.Change.Symlink
-	(*Change_Mkdir)(nil),       // 48: mews.v1.Change.Mkdir
-	(*Change_Remove)(nil),      // 49: mews.v1.Change.Remove
-	(*Change_Move)(nil),        // 50: mews.v1.Change.Move
-	(*Commit_Changed)(nil),     // 51: mews.v1.Commit.Changed
+	(*LogRequest)(nil),         // 40: mews.v1.LogRequest
+	(*LogResponse)(nil),        // 41: mews.v1.LogResponse
+	(*Commit)(nil),             // 42: mews.v1.Commit
+	(*HotRequest)(nil),         // 43: mews.v1.HotRequest
+	(*HotResponse)(nil),        // 44: mews.v1.HotResponse
+	(*HotPath)(nil),            // 45: mews.v1.HotPath
+	(*Error)(nil),              // 46: mews.v1.Error
+	(*ListResponse_Item)(nil),  // 47: mews.v1.ListResponse.Item
+	(*Change_Put)(nil),         // 48: mews.v1.Change.Put
+	(*Change_Symlink)(nil),     // 49: mews.v1.Change.Symlink
+	(*Change_Mkdir)(nil),       // 50: mews.v1.Change.Mkdir
+	(*Change_Remove)(nil),      // 51: mews.v1.Change.Remove
+	(*Change_Move)(nil),        // 52: mews.v1.Change.Move
+	(*Commit_Changed)(nil),     // 53: mews.v1.Commit.Changed
 }
 var file_api_mews_proto_depIdxs = []int32{
 	0,  // 0: mews.v1.Entry.kind:type_name -> mews.v1.Kind
@@ -3623,7 +3772,7 @@ var file_api_mews_proto_depIdxs = []int32{
 	5,  // 3: mews.v1.ReadResponse.content:type_name -> mews.v1.Content
 	1,  // 4: mews.v1.ListRequest.detail:type_name -> mews.v1.ListRequest.Detail
 	0,  // 5: mews.v1.ListResponse.kind:type_name -> mews.v1.Kind
-	45, // 6: mews.v1.ListResponse.items:type_name -> mews.v1.ListResponse.Item
+	47, // 6: mews.v1.ListResponse.items:type_name -> mews.v1.ListResponse.Item
 	13, // 7: mews.v1.SearchRequest.query:type_name -> mews.v1.Query
 	0,  // 8: mews.v1.SearchResponse.kind:type_name -> mews.v1.Kind
 	16, // 9: mews.v1.SearchResponse.matches:type_name -> mews.v1.Match
@@ -3632,11 +3781,11 @@ var file_api_mews_proto_depIdxs = []int32{
 	2,  // 12: mews.v1.Observation.how:type_name -> mews.v1.Observation.How
 	13, // 13: mews.v1.Observation.query:type_name -> mews.v1.Query
 	25, // 14: mews.v1.Observation.patches:type_name -> mews.v1.Patches
-	46, // 15: mews.v1.Change.put:type_name -> mews.v1.Change.Put
-	47, // 16: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
-	48, // 17: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
-	49, // 18: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
-	50, // 19: mews.v1.Change.move:type_name -> mews.v1.Change.Move
+	48, // 15: mews.v1.Change.put:type_name -> mews.v1.Change.Put
+	49, // 16: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
+	50, // 17: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
+	51, // 18: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
+	52, // 19: mews.v1.Change.move:type_name -> mews.v1.Change.Move
 	25, // 20: mews.v1.Change.patches:type_name -> mews.v1.Patches
 	26, // 21: mews.v1.Patches.list:type_name -> mews.v1.Patch
 	23, // 22: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
@@ -3651,45 +3800,48 @@ var file_api_mews_proto_depIdxs = []int32{
 	36, // 31: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
 	23, // 32: mews.v1.Interest.reads:type_name -> mews.v1.Observation
 	24, // 33: mews.v1.Interest.changes:type_name -> mews.v1.Change
-	40, // 34: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
-	51, // 35: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
-	43, // 36: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
-	4,  // 37: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
-	5,  // 38: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
-	5,  // 39: mews.v1.Change.Put.content:type_name -> mews.v1.Content
-	0,  // 40: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
-	0,  // 41: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
-	7,  // 42: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
-	9,  // 43: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
-	11, // 44: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
-	14, // 45: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
-	17, // 46: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
-	19, // 47: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
-	21, // 48: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
-	28, // 49: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
-	30, // 50: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
-	33, // 51: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
-	35, // 52: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
-	38, // 53: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
-	41, // 54: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
-	8,  // 55: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
-	10, // 56: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
-	12, // 57: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
-	15, // 58: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
-	18, // 59: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
-	20, // 60: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
-	22, // 61: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
-	29, // 62: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
-	31, // 63: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
-	34, // 64: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
-	37, // 65: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
-	39, // 66: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
-	42, // 67: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
-	55, // [55:68] is the sub-list for method output_type
-	42, // [42:55] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	42, // 34: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
+	42, // 35: mews.v1.LogResponse.commits:type_name -> mews.v1.Commit
+	53, // 36: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
+	45, // 37: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
+	4,  // 38: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
+	5,  // 39: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
+	5,  // 40: mews.v1.Change.Put.content:type_name -> mews.v1.Content
+	0,  // 41: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
+	0,  // 42: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
+	7,  // 43: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
+	9,  // 44: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
+	11, // 45: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
+	14, // 46: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
+	17, // 47: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
+	19, // 48: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
+	21, // 49: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
+	28, // 50: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
+	30, // 51: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
+	33, // 52: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
+	35, // 53: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
+	38, // 54: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
+	40, // 55: mews.v1.Mews.Log:input_type -> mews.v1.LogRequest
+	43, // 56: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
+	8,  // 57: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
+	10, // 58: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
+	12, // 59: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
+	15, // 60: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
+	18, // 61: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
+	20, // 62: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
+	22, // 63: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
+	29, // 64: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
+	31, // 65: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
+	34, // 66: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
+	37, // 67: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
+	39, // 68: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
+	41, // 69: mews.v1.Mews.Log:output_type -> mews.v1.LogResponse
+	44, // 70: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
+	57, // [57:71] is the sub-list for method output_type
+	43, // [43:57] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_api_mews_proto_init() }
@@ -3711,7 +3863,7 @@ func file_api_mews_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_mews_proto_rawDesc), len(file_api_mews_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   48,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

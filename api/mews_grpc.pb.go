@@ -41,6 +41,7 @@ const (
 	Mews_Outcome_FullMethodName    = "/mews.v1.Mews/Outcome"
 	Mews_Listen_FullMethodName     = "/mews.v1.Mews/Listen"
 	Mews_Watch_FullMethodName      = "/mews.v1.Mews/Watch"
+	Mews_Log_FullMethodName        = "/mews.v1.Mews/Log"
 	Mews_Hot_FullMethodName        = "/mews.v1.Mews/Hot"
 )
 
@@ -73,6 +74,8 @@ type MewsClient interface {
 	Listen(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ListenRequest, ListenResponse], error)
 	// Watch returns the next commits that changed anything at or under a path, in order.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (*WatchResponse, error)
+	// Log returns past commits, the newest first, or the one that a transaction made. It aborts nothing.
+	Log(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogResponse, error)
 	// Hot returns the paths that have lately cost agents most time.
 	Hot(ctx context.Context, in *HotRequest, opts ...grpc.CallOption) (*HotResponse, error)
 }
@@ -208,6 +211,16 @@ func (c *mewsClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.C
 	return out, nil
 }
 
+func (c *mewsClient) Log(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LogResponse)
+	err := c.cc.Invoke(ctx, Mews_Log_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *mewsClient) Hot(ctx context.Context, in *HotRequest, opts ...grpc.CallOption) (*HotResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(HotResponse)
@@ -247,6 +260,8 @@ type MewsServer interface {
 	Listen(grpc.BidiStreamingServer[ListenRequest, ListenResponse]) error
 	// Watch returns the next commits that changed anything at or under a path, in order.
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
+	// Log returns past commits, the newest first, or the one that a transaction made. It aborts nothing.
+	Log(context.Context, *LogRequest) (*LogResponse, error)
 	// Hot returns the paths that have lately cost agents most time.
 	Hot(context.Context, *HotRequest) (*HotResponse, error)
 }
@@ -293,6 +308,9 @@ func (UnimplementedMewsServer) Listen(grpc.BidiStreamingServer[ListenRequest, Li
 }
 func (UnimplementedMewsServer) Watch(context.Context, *WatchRequest) (*WatchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Watch not implemented")
+}
+func (UnimplementedMewsServer) Log(context.Context, *LogRequest) (*LogResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Log not implemented")
 }
 func (UnimplementedMewsServer) Hot(context.Context, *HotRequest) (*HotResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Hot not implemented")
@@ -522,6 +540,24 @@ func _Mews_Watch_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Mews_Log_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MewsServer).Log(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Mews_Log_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MewsServer).Log(ctx, req.(*LogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Mews_Hot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(HotRequest)
 	if err := dec(in); err != nil {
@@ -590,6 +626,10 @@ var Mews_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Watch",
 			Handler:    _Mews_Watch_Handler,
+		},
+		{
+			MethodName: "Log",
+			Handler:    _Mews_Log_Handler,
 		},
 		{
 			MethodName: "Hot",

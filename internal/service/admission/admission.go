@@ -55,7 +55,7 @@ func (c *Control) Admit(ctx context.Context, request any) (done func(), err erro
 		if r.Recursive || r.Detail != api.ListRequest_NAMES {
 			t.weight = 8
 		}
-	case *api.GetChunkRequest:
+	case *api.GetChunkRequest, *api.LogRequest:
 		t.weight = 8
 	case *api.SearchRequest:
 		g, t = c.bulk, bulkTicket(32)

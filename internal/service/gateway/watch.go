@@ -79,13 +79,27 @@ func (g *Gateway) awaitCommits(ctx context.Context, p workspace.Path, c *peerpb.
 
 // chronicle joins what each shard knows, as far as all of them are complete.
 func (g *Gateway) chronicle(ctx context.Context, p workspace.Path, c *peerpb.Chronicle) (_ *api.WatchResponse, shards int, err error) {
+	parts, reaches, err := g.gather(ctx, p, c)
+	if err != nil {
+		return nil, 0, err
+	}
+	through := max(min(slices.Min(reaches), c.Until), c.After)
+	parts = slices.DeleteFunc(parts, func(part *api.Commit) bool { return part.At > through })
+	slices.SortFunc(parts, func(a, b *api.Commit) int { return cmp.Compare(a.At, b.At) })
+	commits, more := joined(parts, pageCommits)
+	if more {
+		through = commits[len(commits)-1].At
+	}
+	return &api.WatchResponse{Commits: commits, Through: through}, len(reaches), nil
+}
+
+// gather asks each shard that has any of p for its parts of commits, and for how far it got.
+func (g *Gateway) gather(ctx context.Context, p workspace.Path, c *peerpb.Chronicle) (parts []*api.Commit, reaches []uint64, err error) {
 	spans := []keys.Span{keys.Subtree(p)}
 	if p != workspace.Root {
 		spans = append(spans, keys.Entry(p).Only())
 	}
 	var mu sync.Mutex
-	var parts []*api.Commit
-	through := c.Until
 	err = router.Scatter(ctx, g.Router, spans, func(s keys.Span) keys.Span { return s }, func(ctx context.Context, shard keys.Span, spans []keys.Span) error {
 		var answers []*peerpb.Response // kept back until all have come, since a split has them asked for again
 		for _, span := range spans {
@@ -98,37 +112,33 @@ func (g *Gateway) chronicle(ctx context.Context, p workspace.Path, c *peerpb.Chr
 		mu.Lock()
 		defer mu.Unlock()
 		for _, answer := range answers {
-			parts, through = append(parts, answer.Commits...), min(through, answer.Timestamp)
+			parts, reaches = append(parts, answer.Commits...), append(reaches, answer.Timestamp)
 		}
-		shards++
 		return nil
 	})
-	return joined(parts, max(through, c.After)), shards, err
+	return parts, reaches, err
 }
 
-// joined makes whole commits of their parts, up to through or as many as make a page.
-func joined(parts []*api.Commit, through uint64) *api.WatchResponse {
-	const pageChanges, pageCommits = 20_000, 500
-	slices.SortFunc(parts, func(a, b *api.Commit) int { return cmp.Compare(a.At, b.At) })
-	response, changes := &api.WatchResponse{Through: through}, 0
+const pageCommits, pageChanges = 500, 20_000
+
+// joined makes whole commits of their sorted parts, up to a limit or as many as make a page.
+func joined(parts []*api.Commit, limit int) (commits []*api.Commit, more bool) {
 	var last *api.Commit
+	changes := 0
 	for _, part := range parts {
-		if part.At > through {
-			break
-		} else if part.At == last.GetAt() {
+		if part.At == last.GetAt() {
 			last.Changes = append(last.Changes, part.Changes...)
-		} else if changes >= pageChanges || len(response.Commits) >= pageCommits {
-			response.Through = last.At
+		} else if more = changes >= pageChanges || len(commits) >= limit; more {
 			break
 		} else {
-			last, response.Commits = part, append(response.Commits, part)
+			last, commits = part, append(commits, part)
 		}
 		changes += len(part.Changes)
 	}
-	for _, commit := range response.Commits {
+	for _, commit := range commits {
 		slices.SortFunc(commit.Changes, func(a, b *api.Commit_Changed) int { return cmp.Compare(a.Path, b.Path) })
 	}
-	return response
+	return commits, more
 }
 
 func (g *Gateway) addMessages(ctx context.Context, commits []*api.Commit) error {

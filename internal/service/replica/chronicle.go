@@ -29,6 +29,10 @@ func (s *Server) chronicle(ctx context.Context, r replica, span keys.Span, c *pe
 		return nil, err
 	}
 	defer reader.Close()
+	if c.Newest > 0 {
+		commits, above, err := reader.Newest(span, after, until, int(c.Newest))
+		return &peerpb.Response{Commits: commits, Timestamp: uint64(above)}, err
+	}
 	commits, through, err := reader.Chronicle(span, after, through)
 	return &peerpb.Response{Commits: commits, Timestamp: uint64(through)}, err
 }

@@ -1,21 +1,27 @@
 package mvcc
 
 import (
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
 
+const (
+	keysPerChange   = 16 // what describing one costs, against passing over one
+	chronicleBudget = 5000 * keysPerChange
+)
+
 // Chronicle is the commits that changed span in (after, until], in order. If they are
 // many it stops early, between two commits, and through says where.
 func (r *Reader) Chronicle(span keys.Span, after, until workspace.Timestamp) (commits []*api.Commit, through workspace.Timestamp, err error) {
-	const keysPerChange = 16 // what describing one costs, against passing over one
-	budget := 5000 * keysPerChange
+	budget := chronicleBudget
 	if after >= until {
 		return nil, until, nil
 	}
-	it, err := r.within(keys.Local(r.shard, keys.Changes, uint64(after)+1), keys.Local(r.shard, keys.Changes, uint64(until)+1))
+	it, err := r.changesIn(after, until)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -25,41 +31,74 @@ func (r *Reader) Chronicle(span keys.Span, after, until workspace.Timestamp) (co
 		if budget < 0 && at > through {
 			return commits, through, nil
 		}
-		var record statepb.Changes
-		if err := decode(it, &record); err != nil {
-			return nil, 0, err
-		}
-		commit, err := r.describe(span, at, record.Keys)
+		commit, cost, err := r.describe(span, it)
 		if err != nil {
 			return nil, 0, err
 		} else if len(commit.Changes) > 0 {
 			commits = append(commits, commit)
 		}
-		through, budget = at, budget-len(record.Keys)-keysPerChange*len(commit.Changes)
+		through, budget = at, budget-cost
 	}
 	return commits, until, it.Error()
 }
 
-// describe says what the commit at a timestamp did to those of its keys that are in span.
-func (r *Reader) describe(span keys.Span, at workspace.Timestamp, written [][]byte) (*api.Commit, error) {
-	commit := &api.Commit{At: uint64(at)}
-	for _, key := range written {
+// Newest is like Chronicle, but goes backwards from until, and stops once it has n commits.
+// It has left out none that is above the timestamp that it returns.
+func (r *Reader) Newest(span keys.Span, after, until workspace.Timestamp, n int) (commits []*api.Commit, above workspace.Timestamp, err error) {
+	if after >= until {
+		return nil, after, nil
+	}
+	it, err := r.changesIn(after, until)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer it.Close()
+	budget, last := chronicleBudget, until
+	for ok := it.Last(); ok; ok = it.Prev() {
+		at := workspace.Timestamp(keys.Number(it.Key(), 0))
+		if (budget < 0 || len(commits) >= n) && at < last {
+			return commits, at, nil
+		}
+		commit, cost, err := r.describe(span, it)
+		if err != nil {
+			return nil, 0, err
+		} else if len(commit.Changes) > 0 {
+			commits = append(commits, commit)
+		}
+		last, budget = at, budget-cost
+	}
+	return commits, after, it.Error()
+}
+
+// changesIn is the change index over (after, until]. One commit may have several records in it.
+func (r *Reader) changesIn(after, until workspace.Timestamp) (*pebble.Iterator, error) {
+	return r.within(keys.Local(r.shard, keys.Changes, uint64(after)+1), keys.Local(r.shard, keys.Changes, uint64(until)+1))
+}
+
+// describe says what the record of the change index at it did to those of its keys that are in span.
+func (r *Reader) describe(span keys.Span, it *pebble.Iterator) (_ *api.Commit, cost int, _ error) {
+	var record statepb.Changes
+	if err := decode(it, &record); err != nil {
+		return nil, 0, err
+	}
+	commit := &api.Commit{At: keys.Number(it.Key(), 0)}
+	for _, key := range record.Keys {
 		k := keys.Key(key)
 		if !span.Contains(k) {
 			continue
 		}
-		after, err := r.Get(k, at)
+		after, err := r.Get(k, workspace.Timestamp(commit.At))
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		before, err := r.previous()
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		if effect := effectOf(before, after); effect != "" {
 			commit.Txn = statepb.TxnID(after.Txn).String()
 			commit.Changes = append(commit.Changes, &api.Commit_Changed{Path: api.Escape(k.Path()), Effect: string(effect), Kind: after.Kind, Was: before.GetKind()})
 		}
 	}
-	return commit, nil
+	return commit, len(record.Keys) + keysPerChange*len(commit.Changes), nil
 }
