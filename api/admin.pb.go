@@ -318,9 +318,11 @@ type NodeStatus struct {
 	Lost       bool    `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
 	Draining   bool    `protobuf:"varint,10,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Of its replicas: their size before compression, and the keys read and written each second.
-	Bytes         uint64  `protobuf:"varint,11,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Load          float64 `protobuf:"fixed64,12,opt,name=load,proto3" json:"load,omitempty"`
-	MemoryBytes   uint64  `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	Bytes       uint64  `protobuf:"varint,11,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Load        float64 `protobuf:"fixed64,12,opt,name=load,proto3" json:"load,omitempty"`
+	MemoryBytes uint64  `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// Since it started, it has caught up with every shard of which it is a voter.
+	Ready         bool `protobuf:"varint,14,opt,name=ready,proto3" json:"ready,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +446,13 @@ func (x *NodeStatus) GetMemoryBytes() uint64 {
 		return x.MemoryBytes
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
 }
 
 type ShardStatus struct {
@@ -880,7 +889,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\amews.v1\x1a\x0fapi/pulse.proto\"\xa3\x01\n" +
+	"\x0fapi/admin.proto\x12\amews.v1\x1a\x0fapi/pulse.proto\x1a\x0fapi/token.proto\"\xa3\x01\n" +
 	"\bSettings\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x12&\n" +
@@ -897,7 +906,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bsettings\x18\x02 \x01(\v2\x11.mews.v1.SettingsR\bsettings\x12)\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x13.mews.v1.NodeStatusR\x05nodes\x12,\n" +
 	"\x06shards\x18\x04 \x03(\v2\x14.mews.v1.ShardStatusR\x06shards\x12\x16\n" +
-	"\x06advice\x18\x05 \x03(\tR\x06advice\"\xcb\x02\n" +
+	"\x06advice\x18\x05 \x03(\tR\x06advice\"\xe1\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -915,7 +924,8 @@ const file_api_admin_proto_rawDesc = "" +
 	" \x01(\bR\bdraining\x12\x14\n" +
 	"\x05bytes\x18\v \x01(\x04R\x05bytes\x12\x12\n" +
 	"\x04load\x18\f \x01(\x01R\x04load\x12!\n" +
-	"\fmemory_bytes\x18\r \x01(\x04R\vmemoryBytes\"\xde\x01\n" +
+	"\fmemory_bytes\x18\r \x01(\x04R\vmemoryBytes\x12\x14\n" +
+	"\x05ready\x18\x0e \x01(\bR\x05ready\"\xde\x01\n" +
 	"\vShardStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\tR\x05start\x12\x1a\n" +
@@ -938,7 +948,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rDrainResponse\"#\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x10\n" +
-	"\x0eRemoveResponse2\x9e\x03\n" +
+	"\x0eRemoveResponse2\xed\x04\n" +
 	"\x05Admin\x123\n" +
 	"\x04Init\x12\x14.mews.v1.InitRequest\x1a\x15.mews.v1.InitResponse\x129\n" +
 	"\x06Status\x12\x16.mews.v1.StatusRequest\x1a\x17.mews.v1.StatusResponse\x126\n" +
@@ -946,7 +956,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x03Cut\x12\x13.mews.v1.CutRequest\x1a\x14.mews.v1.CutResponse\x12H\n" +
 	"\vDeclareLost\x12\x1b.mews.v1.DeclareLostRequest\x1a\x1c.mews.v1.DeclareLostResponse\x126\n" +
 	"\x05Drain\x12\x15.mews.v1.DrainRequest\x1a\x16.mews.v1.DrainResponse\x129\n" +
-	"\x06Remove\x12\x16.mews.v1.RemoveRequest\x1a\x17.mews.v1.RemoveResponseB#Z!github.com/kestrel-works/mews/apib\x06proto3"
+	"\x06Remove\x12\x16.mews.v1.RemoveRequest\x1a\x17.mews.v1.RemoveResponse\x12H\n" +
+	"\vCreateToken\x12\x1b.mews.v1.CreateTokenRequest\x1a\x1c.mews.v1.CreateTokenResponse\x12H\n" +
+	"\vRevokeToken\x12\x1b.mews.v1.RevokeTokenRequest\x1a\x1c.mews.v1.RevokeTokenResponse\x129\n" +
+	"\x06Enlist\x12\x16.mews.v1.EnlistRequest\x1a\x17.mews.v1.EnlistResponseB#Z!github.com/kestrel-works/mews/apib\x06proto3"
 
 var (
 	file_api_admin_proto_rawDescOnce sync.Once
@@ -978,7 +991,13 @@ var file_api_admin_proto_goTypes = []any{
 	(*RemoveRequest)(nil),       // 13: mews.v1.RemoveRequest
 	(*RemoveResponse)(nil),      // 14: mews.v1.RemoveResponse
 	(*PulseRequest)(nil),        // 15: mews.v1.PulseRequest
-	(*PulseResponse)(nil),       // 16: mews.v1.PulseResponse
+	(*CreateTokenRequest)(nil),  // 16: mews.v1.CreateTokenRequest
+	(*RevokeTokenRequest)(nil),  // 17: mews.v1.RevokeTokenRequest
+	(*EnlistRequest)(nil),       // 18: mews.v1.EnlistRequest
+	(*PulseResponse)(nil),       // 19: mews.v1.PulseResponse
+	(*CreateTokenResponse)(nil), // 20: mews.v1.CreateTokenResponse
+	(*RevokeTokenResponse)(nil), // 21: mews.v1.RevokeTokenResponse
+	(*EnlistResponse)(nil),      // 22: mews.v1.EnlistResponse
 }
 var file_api_admin_proto_depIdxs = []int32{
 	0,  // 0: mews.v1.InitRequest.settings:type_name -> mews.v1.Settings
@@ -992,15 +1011,21 @@ var file_api_admin_proto_depIdxs = []int32{
 	9,  // 8: mews.v1.Admin.DeclareLost:input_type -> mews.v1.DeclareLostRequest
 	11, // 9: mews.v1.Admin.Drain:input_type -> mews.v1.DrainRequest
 	13, // 10: mews.v1.Admin.Remove:input_type -> mews.v1.RemoveRequest
-	2,  // 11: mews.v1.Admin.Init:output_type -> mews.v1.InitResponse
-	4,  // 12: mews.v1.Admin.Status:output_type -> mews.v1.StatusResponse
-	16, // 13: mews.v1.Admin.Pulse:output_type -> mews.v1.PulseResponse
-	8,  // 14: mews.v1.Admin.Cut:output_type -> mews.v1.CutResponse
-	10, // 15: mews.v1.Admin.DeclareLost:output_type -> mews.v1.DeclareLostResponse
-	12, // 16: mews.v1.Admin.Drain:output_type -> mews.v1.DrainResponse
-	14, // 17: mews.v1.Admin.Remove:output_type -> mews.v1.RemoveResponse
-	11, // [11:18] is the sub-list for method output_type
-	4,  // [4:11] is the sub-list for method input_type
+	16, // 11: mews.v1.Admin.CreateToken:input_type -> mews.v1.CreateTokenRequest
+	17, // 12: mews.v1.Admin.RevokeToken:input_type -> mews.v1.RevokeTokenRequest
+	18, // 13: mews.v1.Admin.Enlist:input_type -> mews.v1.EnlistRequest
+	2,  // 14: mews.v1.Admin.Init:output_type -> mews.v1.InitResponse
+	4,  // 15: mews.v1.Admin.Status:output_type -> mews.v1.StatusResponse
+	19, // 16: mews.v1.Admin.Pulse:output_type -> mews.v1.PulseResponse
+	8,  // 17: mews.v1.Admin.Cut:output_type -> mews.v1.CutResponse
+	10, // 18: mews.v1.Admin.DeclareLost:output_type -> mews.v1.DeclareLostResponse
+	12, // 19: mews.v1.Admin.Drain:output_type -> mews.v1.DrainResponse
+	14, // 20: mews.v1.Admin.Remove:output_type -> mews.v1.RemoveResponse
+	20, // 21: mews.v1.Admin.CreateToken:output_type -> mews.v1.CreateTokenResponse
+	21, // 22: mews.v1.Admin.RevokeToken:output_type -> mews.v1.RevokeTokenResponse
+	22, // 23: mews.v1.Admin.Enlist:output_type -> mews.v1.EnlistResponse
+	14, // [14:24] is the sub-list for method output_type
+	4,  // [4:14] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1012,6 +1037,7 @@ func file_api_admin_proto_init() {
 		return
 	}
 	file_api_pulse_proto_init()
+	file_api_token_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

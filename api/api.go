@@ -92,17 +92,17 @@ func (c *Content) Hash() workspace.Hash {
 }
 
 // Spill returns the same content with no more data than a commit may carry. put stores a chunk.
-func (c *Content) Spill(put func([]byte) (hash []byte, err error)) (*Content, error) {
+func (c *Content) Spill(put func([]byte) (*Chunk, error)) (*Content, error) {
 	if len(c.GetData()) <= workspace.MaxInlineBytes {
 		return c, nil
 	}
 	spilled := &Content{Chunks: slices.Clone(c.Chunks)}
 	for piece := range slices.Chunk(c.Data, workspace.MaxChunkBytes) {
-		hash, err := put(piece)
+		chunk, err := put(piece)
 		if err != nil {
 			return nil, err
 		}
-		spilled.Chunks = append(spilled.Chunks, &Chunk{Hash: hash, Size: uint32(len(piece))})
+		spilled.Chunks = append(spilled.Chunks, chunk)
 	}
 	return spilled, nil
 }

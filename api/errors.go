@@ -28,6 +28,9 @@ var codeOf = map[workspace.ErrorKind]codes.Code{
 	workspace.Unavailable:  codes.Unavailable,
 	workspace.Overloaded:   codes.ResourceExhausted,
 	workspace.Corrupt:      codes.DataLoss,
+
+	workspace.Unauthenticated: codes.Unauthenticated,
+	workspace.Denied:          codes.PermissionDenied,
 }
 
 // ToStatus turns a handler's error into a gRPC status that keeps its kind.

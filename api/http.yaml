@@ -23,3 +23,5 @@ http:
     - {selector: mews.v1.Admin.DeclareLost, post: /v1/declare-lost, body: "*"}
     - {selector: mews.v1.Admin.Drain, post: /v1/drain, body: "*"}
     - {selector: mews.v1.Admin.Remove, post: /v1/remove, body: "*"}
+    - {selector: mews.v1.Admin.CreateToken, post: /v1/create-token, body: "*"}
+    - {selector: mews.v1.Admin.RevokeToken, post: /v1/revoke-token, body: "*"}

@@ -5,6 +5,8 @@
 // snapshot; the caller reads at that snapshot, remembers what it read, and hands
 // its reads and changes to Commit. Each call may go to a different node.
 //
+// On a secured cluster, every call needs TLS and "authorization: Bearer TOKEN".
+//
 // Paths are strings from the root, such as "a/b.go". A byte that is not valid
 // UTF-8 travels as NUL and two hex digits. No call follows a symbolic link.
 
@@ -382,7 +384,10 @@ type Chunk struct {
 	// BLAKE3-256 of the bytes.
 	Hash []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	// At most 1 MiB.
-	Size          uint32 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Size uint32 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// Given to a token that may not read the whole tree, as proof that it did not guess
+	// the hash. Hand it back wherever the chunk is named.
+	Seal          []byte `protobuf:"bytes,3,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +434,13 @@ func (x *Chunk) GetSize() uint32 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *Chunk) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
 }
 
 type BeginRequest struct {
@@ -1189,8 +1201,10 @@ func (x *PutChunkResponse) GetChunk() *Chunk {
 }
 
 type KeepChunksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hashes        [][]byte               `protobuf:"bytes,1,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Hashes [][]byte               `protobuf:"bytes,1,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	// One for each hash, or none. A chunk that needs a seal and lacks it counts as missing.
+	Seals         [][]byte `protobuf:"bytes,2,rep,name=seals,proto3" json:"seals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1228,6 +1242,13 @@ func (*KeepChunksRequest) Descriptor() ([]byte, []int) {
 func (x *KeepChunksRequest) GetHashes() [][]byte {
 	if x != nil {
 		return x.Hashes
+	}
+	return nil
+}
+
+func (x *KeepChunksRequest) GetSeals() [][]byte {
+	if x != nil {
+		return x.Seals
 	}
 	return nil
 }
@@ -1279,6 +1300,7 @@ func (x *KeepChunksResponse) GetMissing() [][]byte {
 type GetChunkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Seal          []byte                 `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1316,6 +1338,13 @@ func (*GetChunkRequest) Descriptor() ([]byte, []int) {
 func (x *GetChunkRequest) GetHash() []byte {
 	if x != nil {
 		return x.Hash
+	}
+	return nil
+}
+
+func (x *GetChunkRequest) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
 	}
 	return nil
 }
@@ -2739,8 +2768,10 @@ type Commit struct {
 	At      uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	// Those at or under the path that was asked about, sorted.
-	Changes       []*Commit_Changed `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
-	Author        string            `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
+	Changes []*Commit_Changed `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	Author  string            `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
+	// That of the token which made it, on a secured cluster. Unlike the author, it cannot be made up.
+	Identity      string `protobuf:"bytes,6,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2806,6 +2837,13 @@ func (x *Commit) GetChanges() []*Commit_Changed {
 func (x *Commit) GetAuthor() string {
 	if x != nil {
 		return x.Author
+	}
+	return ""
+}
+
+func (x *Commit) GetIdentity() string {
+	if x != nil {
+		return x.Identity
 	}
 	return ""
 }
@@ -3454,10 +3492,11 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x03txn\x18\x06 \x01(\tR\x03txn\"E\n" +
 	"\aContent\x12&\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x0e.mews.v1.ChunkR\x06chunks\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"/\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"C\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"\x0e\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12\x12\n" +
+	"\x04seal\x18\x03 \x01(\fR\x04seal\"\x0e\n" +
 	"\fBeginRequest\"=\n" +
 	"\rBeginResponse\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
@@ -3517,13 +3556,15 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x0fPutChunkRequest\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"8\n" +
 	"\x10PutChunkResponse\x12$\n" +
-	"\x05chunk\x18\x01 \x01(\v2\x0e.mews.v1.ChunkR\x05chunk\"+\n" +
+	"\x05chunk\x18\x01 \x01(\v2\x0e.mews.v1.ChunkR\x05chunk\"A\n" +
 	"\x11KeepChunksRequest\x12\x16\n" +
-	"\x06hashes\x18\x01 \x03(\fR\x06hashes\".\n" +
+	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12\x14\n" +
+	"\x05seals\x18\x02 \x03(\fR\x05seals\".\n" +
 	"\x12KeepChunksResponse\x12\x18\n" +
-	"\amissing\x18\x01 \x03(\fR\amissing\"%\n" +
+	"\amissing\x18\x01 \x03(\fR\amissing\"9\n" +
 	"\x0fGetChunkRequest\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\"&\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
+	"\x04seal\x18\x02 \x01(\fR\x04seal\"&\n" +
 	"\x10GetChunkResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\xe0\x01\n" +
 	"\vObservation\x12\x12\n" +
@@ -3642,13 +3683,14 @@ const file_api_mews_proto_rawDesc = "" +
 	"\aat_only\x18\x05 \x01(\bR\x06atOnly\"L\n" +
 	"\vLogResponse\x12)\n" +
 	"\acommits\x18\x01 \x03(\v2\x0f.mews.v1.CommitR\acommits\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\x8a\x02\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xa6\x02\n" +
 	"\x06Commit\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x121\n" +
 	"\achanges\x18\x04 \x03(\v2\x17.mews.v1.Commit.ChangedR\achanges\x12\x16\n" +
-	"\x06author\x18\x05 \x01(\tR\x06author\x1ay\n" +
+	"\x06author\x18\x05 \x01(\tR\x06author\x12\x1a\n" +
+	"\bidentity\x18\x06 \x01(\tR\bidentity\x1ay\n" +
 	"\aChanged\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06effect\x18\x02 \x01(\tR\x06effect\x12!\n" +

@@ -5,6 +5,8 @@
 // snapshot; the caller reads at that snapshot, remembers what it read, and hands
 // its reads and changes to Commit. Each call may go to a different node.
 //
+// On a secured cluster, every call needs TLS and "authorization: Bearer TOKEN".
+//
 // Paths are strings from the root, such as "a/b.go". A byte that is not valid
 // UTF-8 travels as NUL and two hex digits. No call follows a symbolic link.
 

@@ -59,9 +59,9 @@ func TestOverlappingOccurrencesCountTwice(t *testing.T) {
 
 func TestSpillingKeepsTheHash(t *testing.T) {
 	c := &Content{Data: bytes.Repeat([]byte("0123456789"), 250_000)}
-	spilled, _ := c.Spill(func(data []byte) ([]byte, error) {
+	spilled, _ := c.Spill(func(data []byte) (*Chunk, error) {
 		hash := workspace.HashOf(data)
-		return hash[:], nil
+		return &Chunk{Hash: hash[:], Size: uint32(len(data))}, nil
 	})
 	if len(spilled.Chunks) != 3 || spilled.Hash() != c.Hash() {
 		t.Errorf("%d chunks hash to %s, and their bytes to %s", len(spilled.Chunks), spilled.Hash(), c.Hash())

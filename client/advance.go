@@ -91,13 +91,13 @@ func (t *Txn) revalidateOnce(before func() (*api.CheckRequest, error), then func
 
 // keepChunks makes staged uploads last as long as a new snapshot does. If it fails, Commit may find one missing.
 func (t *Txn) keepChunks(changes []*api.Change) {
-	var hashes [][]byte
+	var chunks []*api.Chunk
 	for _, c := range changes {
-		hashes = append(hashes, mapped(c.GetPut().GetContent().GetChunks(), (*api.Chunk).GetHash)...)
+		chunks = append(chunks, c.GetPut().GetContent().GetChunks()...)
 	}
-	for some := range slices.Chunk(hashes, workspace.MaxFileChunks) {
+	for some := range slices.Chunk(chunks, workspace.MaxFileChunks) {
 		_ = t.call(long, func(ctx context.Context, n *node) error {
-			_, err := n.mews.KeepChunks(ctx, &api.KeepChunksRequest{Hashes: some})
+			_, err := n.mews.KeepChunks(ctx, &api.KeepChunksRequest{Hashes: mapped(some, (*api.Chunk).GetHash), Seals: mapped(some, (*api.Chunk).GetSeal)})
 			return err
 		})
 	}

@@ -133,6 +133,9 @@ func (c *Client) pauseAfter(tries int, err *workspace.Error, left time.Duration)
 }
 
 func (c *Client) gaveUp(after time.Duration, n *node, last *workspace.Error) *workspace.Error {
+	if mismatch := n.mismatch.Load(); mismatch != nil && !c.answered.Load() {
+		return mismatch
+	}
 	const shown = 10
 	var addrs []string
 	for _, n := range c.nodes[:min(len(c.nodes), shown)] {

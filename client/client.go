@@ -38,6 +38,7 @@ import (
 type Client struct {
 	timeout time.Duration
 	author  string
+	token   string
 	dial    func(ctx context.Context, addr string) (net.Conn, error)
 
 	nodes    []*node
@@ -86,7 +87,7 @@ func Dial(addrs []string, opts ...Option) (*Client, error) {
 	}
 	c.open, c.close = context.WithCancel(context.Background())
 	for _, addr := range addrs {
-		n, err := newNode(strings.TrimSpace(addr), c.dial)
+		n, err := newNode(strings.TrimSpace(addr), c.token, c.dial)
 		if err != nil {
 			c.Close()
 			return nil, err

@@ -49,7 +49,7 @@ func (c *Client) download(ctx context.Context, content *api.Content, w io.Writer
 
 func (c *Client) getChunk(ctx context.Context, chunk *api.Chunk) (data []byte, err error) {
 	_, err = c.call(ctx, c.anyNode(), long, func(ctx context.Context, n *node) error {
-		resp, err := n.mews.GetChunk(ctx, &api.GetChunkRequest{Hash: chunk.GetHash()})
+		resp, err := n.mews.GetChunk(ctx, &api.GetChunkRequest{Hash: chunk.GetHash(), Seal: chunk.GetSeal()})
 		if err != nil {
 			return err
 		}

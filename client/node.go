@@ -3,12 +3,12 @@ package client
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	"github.com/kestrel-works/mews/api"
@@ -22,17 +22,23 @@ type node struct {
 	mews  api.MewsClient
 	admin api.AdminClient
 
+	// mismatch is set while the node is not one that the token is for.
+	mismatch atomic.Pointer[workspace.Error]
 	health
 }
 
-func newNode(addr string, dial func(context.Context, string) (net.Conn, error)) (*node, error) {
-	opts := []grpc.DialOption{
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+func newNode(addr, token string, dial func(context.Context, string) (net.Conn, error)) (*node, error) {
+	n := &node{addr: addr}
+	opts, err := n.security(token)
+	if err != nil {
+		return nil, err
+	}
+	opts = append(opts,
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithIdleTimeout(0),
-		grpc.WithStaticStreamWindowSize(8 << 20),
-		grpc.WithStaticConnWindowSize(32 << 20),
+		grpc.WithStaticStreamWindowSize(8<<20),
+		grpc.WithStaticConnWindowSize(32<<20),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 800 * time.Millisecond},
 			MinConnectTimeout: 5 * time.Second,
@@ -42,17 +48,17 @@ func newNode(addr string, dial func(context.Context, string) (net.Conn, error)) 
 			grpc.MaxCallSendMsgSize(workspace.MaxRequestBytes),
 			grpc.MaxCallRecvMsgSize(workspace.MaxRequestBytes),
 		),
-	}
+	)
 	if dial != nil {
 		opts = append(opts, grpc.WithContextDialer(dial))
 	} else if _, port, err := net.SplitHostPort(addr); err != nil || port == "" {
 		return nil, workspace.Errorf(workspace.Invalid, "%q is not a node's address; write it as HOST:PORT", addr)
 	}
-	conn, err := grpc.NewClient("passthrough:///"+addr, opts...)
-	if err != nil {
+	if n.conn, err = grpc.NewClient("passthrough:///"+addr, opts...); err != nil {
 		return nil, workspace.Errorf(workspace.Invalid, "%q is not a node's address (%v); write it as HOST:PORT", addr, err)
 	}
-	return &node{addr: addr, conn: conn, mews: api.NewMewsClient(conn), admin: api.NewAdminClient(conn)}, nil
+	n.mews, n.admin = api.NewMewsClient(n.conn), api.NewAdminClient(n.conn)
+	return n, nil
 }
 
 // connect waits for a working connection. While it fails, nothing has been sent.

@@ -70,8 +70,9 @@ func (u *uploader) cut() {
 	}
 	data, chunk := u.rest, &api.Chunk{Size: uint32(len(u.rest))}
 	u.rest, u.chunks = nil, append(u.chunks, chunk)
-	u.sends.Go(func() (err error) {
-		chunk.Hash, err = u.client.putChunk(u.ctx, data)
+	u.sends.Go(func() error {
+		stored, err := u.client.putChunk(u.ctx, data)
+		chunk.Hash, chunk.Seal = stored.Hash, stored.Seal
 		return err
 	})
 }
@@ -96,22 +97,24 @@ func (u *uploader) finish() (*api.Content, error) {
 	return &api.Content{Chunks: u.chunks}, nil
 }
 
-// putChunk makes data durable, and returns its hash.
-func (c *Client) putChunk(ctx context.Context, data []byte) ([]byte, error) {
+// putChunk makes data durable.
+func (c *Client) putChunk(ctx context.Context, data []byte) (*api.Chunk, error) {
 	hash := workspace.HashOf(data)
+	chunk := &api.Chunk{Hash: hash[:], Size: uint32(len(data))}
 	if len(data) >= askFirstBytes {
-		if kept, err := c.keepChunk(ctx, hash[:]); kept || err != nil {
-			return hash[:], err
+		if kept, err := c.keepChunk(ctx, chunk.Hash); kept || err != nil {
+			return chunk, err
 		}
 	}
 	_, err := c.call(ctx, c.anyNode(), long, func(ctx context.Context, n *node) error {
 		resp, err := n.mews.PutChunk(ctx, &api.PutChunkRequest{Data: data})
-		if err == nil && !slices.Equal(resp.GetChunk().GetHash(), hash[:]) {
+		if err == nil && !slices.Equal(resp.GetChunk().GetHash(), chunk.Hash) {
 			return workspace.Errorf(workspace.Corrupt, "chunk %s was damaged on its way to %s", hash, n.addr)
 		}
+		chunk.Seal = resp.GetChunk().GetSeal()
 		return err
 	})
-	return hash[:], err
+	return chunk, err
 }
 
 // keepChunk reports whether the cluster has a chunk, and if so keeps it as if just uploaded.

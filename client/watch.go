@@ -10,11 +10,13 @@ import (
 
 // A Commit is what one transaction did, to as much of the tree as was asked about.
 type Commit struct {
-	Txn     workspace.TxnID     `json:"txn"`
-	At      workspace.Timestamp `json:"at"`
-	Author  string              `json:"author"` // see [WithAuthor]
-	Message string              `json:"message"`
-	Changes []Changed           `json:"changes"` // sorted by path
+	Txn    workspace.TxnID     `json:"txn"`
+	At     workspace.Timestamp `json:"at"`
+	Author string              `json:"author"` // see [WithAuthor]
+	// Identity is that of the token which made it, on a secured cluster.
+	Identity string    `json:"identity,omitempty"`
+	Message  string    `json:"message"`
+	Changes  []Changed `json:"changes"` // sorted by path
 }
 
 // A Changed is what a commit did to one entry. A rename shows as Moved at the old path, and Created at the new.
@@ -57,7 +59,7 @@ func (c *Client) Log(ctx context.Context, name string, after, until workspace.Ti
 
 func decodeCommit(c *api.Commit) Commit {
 	txn, _ := workspace.ParseTxnID(c.Txn) // a server wrote it
-	return Commit{txn, workspace.Timestamp(c.At), c.Author, c.Message, mapped(c.Changes, func(c *api.Commit_Changed) Changed {
+	return Commit{txn, workspace.Timestamp(c.At), c.Author, c.Identity, c.Message, mapped(c.Changes, func(c *api.Commit_Changed) Changed {
 		return Changed{decodePath(c.Path), workspace.Effect(c.Effect), workspace.Kind(c.Kind), workspace.Kind(c.Was)}
 	})}
 }

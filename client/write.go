@@ -51,7 +51,7 @@ func (t *Txn) put(p workspace.Path, content *api.Content, perm fs.FileMode, keep
 
 // newPut uploads inline content for which the commit or the budget has no room.
 func (t *Txn) newPut(p workspace.Path, content *api.Content, perm fs.FileMode) (Change, error) {
-	content, err := content.Spill(func(data []byte) ([]byte, error) { return t.client.putChunk(t.ctx, data) })
+	content, err := content.Spill(func(data []byte) (*api.Chunk, error) { return t.client.putChunk(t.ctx, data) })
 	if err != nil {
 		return Change{}, err
 	}
@@ -59,11 +59,11 @@ func (t *Txn) newPut(p workspace.Path, content *api.Content, perm fs.FileMode) (
 	full := t.draft.inline+len(content.Data) > inlineBudget
 	t.mu.Unlock()
 	if full && len(content.Data) > 0 {
-		hash, err := t.client.putChunk(t.ctx, content.Data)
+		chunk, err := t.client.putChunk(t.ctx, content.Data)
 		if err != nil {
 			return Change{}, err
 		}
-		content = &api.Content{Chunks: append(content.Chunks, &api.Chunk{Hash: hash, Size: uint32(len(content.Data))})}
+		content = &api.Content{Chunks: append(content.Chunks, chunk)}
 	}
 	return Change{Path: p, Op: Put, Kind: workspace.File, Content: content, Executable: isExecutable(perm)}, nil
 }

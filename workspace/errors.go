@@ -26,6 +26,9 @@ const (
 	NoMatch      ErrorKind = "no-match"      // the old text of a swap is not there exactly once
 	Reserved     ErrorKind = "reserved"      // an older task holds a path that the commit would change; commit again later
 
+	Unauthenticated ErrorKind = "unauthenticated" // no token, or one that has expired or been revoked; nothing changed
+	Denied          ErrorKind = "denied"          // the token does not allow that; also matches fs.ErrPermission
+
 	Conflicted ErrorKind = "conflict"  // aborted: something it relied on has changed
 	Fenced     ErrorKind = "fenced"    // aborted: its outcome was asked for before it committed
 	Expired    ErrorKind = "expired"   // the snapshot is older than the cluster keeps
@@ -79,6 +82,7 @@ func (e *Error) Unwrap() error { return e.Kind }
 func (k ErrorKind) Is(target error) bool {
 	return k == NotExist && target == fs.ErrNotExist ||
 		k == Exist && target == fs.ErrExist ||
+		k == Denied && target == fs.ErrPermission ||
 		k == Invalid && target == fs.ErrInvalid
 }
 

@@ -25,8 +25,8 @@ func (t Timestamp) Add(d time.Duration) Timestamp {
 // Time is roughly when t was issued.
 func (t Timestamp) Time() time.Time { return time.UnixMicro(int64(t)) }
 
-// A TxnID names one transaction: the timestamp at which it began, then eight
-// random bytes. The birth lets a server tell a forgotten ID from an unknown one.
+// A TxnID names one transaction: the timestamp at which it began, then eight bytes
+// that are random, or that tie it to its owner. The birth lets a server tell a forgotten ID from an unknown one.
 type TxnID [16]byte
 
 // NewTxnID names a transaction that begins at birth.
@@ -85,6 +85,7 @@ const (
 	Appended Dependency = "appended"  // its removal or replacement
 	Swapped  Dependency = "swapped"   // a change that leaves the old text there other than exactly once
 	Searched Dependency = "searched"  // a change to the result
+	Reverted Dependency = "reverted"  // would undo a commit's change to it: any change since that commit
 )
 
 // An Effect is what a commit did to a path.
@@ -125,6 +126,8 @@ func (c Conflict) String() string {
 	}
 	did := string(c.Why) + " " + via
 	switch c.Why {
+	case Reverted:
+		return fmt.Sprintf("%s: %s by %s after the commit that you would revert", c.Path, c.Effect, c.By)
 	case Absent:
 		did = "found it absent"
 	case MadeIn:

@@ -18,6 +18,7 @@ import (
 // An app is what every command shares: the global flags, the standard streams
 // and the connection to the cluster. Results go to stdout and progress to stderr.
 type app struct {
+	logging logging
 	addr    string
 	txn     string
 	token   string
@@ -25,6 +26,7 @@ type app struct {
 	author  string
 	timeout time.Duration
 	json    bool
+	at      string // of the commands that can read the past
 
 	stdin          io.Reader
 	stdout, stderr io.Writer
@@ -69,7 +71,7 @@ func (a *app) client() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	a.conn, err = client.Dial(addrs, client.WithTimeout(a.timeout), client.WithAuthor(a.who()))
+	a.conn, err = client.Dial(addrs, client.WithTimeout(a.timeout), client.WithAuthor(a.who()), client.WithToken(a.token))
 	return a.conn, err
 }
 

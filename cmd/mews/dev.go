@@ -41,6 +41,7 @@ process ID and data directory, and the command that starts it again.`,
 	cmd.Flags().IntVar(&opts.Nodes, "nodes", 0, "how many nodes (default 3)")
 	cmd.Flags().IntVar(&opts.Port, "port", 0, "the first node's port; the others follow it (default: any that are free)")
 	cmd.Flags().Var((*byteSize)(&opts.CacheBytes), "cache", "memory for each node's cache, in place of its share")
+	cmd.Flags().BoolVar(&opts.Secure, "secure", false, "found it with TLS and tokens, and print an admin's")
 	f.addFlags(cmd.Flags())
 	return cmd
 }
@@ -61,9 +62,14 @@ func (a *app) runDev(ctx context.Context, opts local.Options) error {
 	if cluster.Resumed() && opts.Settings.SizeVT() > 0 {
 		a.notef("the cluster resumed, and keeps the settings that it was founded with")
 	}
+	a.notef("the console is at http://%s/", cluster.Addrs()[0])
 	a.notef("The cluster is ready; Ctrl-C stops it. In another terminal:")
 	addr := strings.Join(cluster.Addrs(), ",")
-	if err := a.report(object{"addr": addr, "nodes": cluster.Nodes()}, "export MEWS_ADDR=%s", addr); err != nil {
+	result, exports := object{"addr": addr, "nodes": cluster.Nodes()}, "MEWS_ADDR="+addr
+	if token := cluster.Token(); token != "" {
+		result["token"], exports = token, exports+" MEWS_TOKEN="+token
+	}
+	if err := a.report(result, "export %s", exports); err != nil {
 		return err
 	}
 	<-ctx.Done()

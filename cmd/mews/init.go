@@ -1,23 +1,36 @@
 package main
 
 import (
+	"context"
+	"crypto/tls"
 	"fmt"
+	"net"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/node"
 	"github.com/kestrel-works/mews/workspace"
 )
 
 func initCommand(a *app) *cobra.Command {
 	var f founding
+	var dir string
+	var insecure bool
 	cmd := &cobra.Command{
-		Use:   "init",
+		Use:   "init --dir DIR",
 		Short: "Found a cluster, once, on the nodes in MEWS_ADDR",
-		Long: `Init founds a cluster on all the nodes in MEWS_ADDR, which must be running with empty
-data directories. It returns when the cluster serves. It never harms one that exists.`,
+		Long: `Init founds a cluster on all the nodes in MEWS_ADDR. It never harms one that exists.
+
+Run it on the first node's machine. It makes the cluster's certificate authority in that
+node's --dir, prints a join token, and waits for every node to be started with it.
+Once the cluster serves, it prints an admin's token.
+
+Without --dir it founds an open cluster, on nodes that are running: those on loopback,
+or with --insecure, any.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			settings, err := f.settings()
@@ -25,26 +38,77 @@ data directories. It returns when the cluster serves. It never harms one that ex
 				return err
 			}
 			addrs, err := a.addrs()
+			switch {
+			case err != nil:
+			case dir != "" && insecure:
+				err = usagef("--dir is for a secured cluster, and --insecure for an open one; give one of them")
+			case dir != "":
+				a.token, err = a.awaitFounders(cmd.Context(), dir, addrs)
+			case !insecure && slices.ContainsFunc(addrs, func(addr string) bool { return !node.Loopback(addr) }):
+				err = usagef("run this on the first node's machine, with that node's --dir; or for a cluster that is open to all, add --insecure")
+			}
 			if err != nil {
 				return err
 			}
-			c, err := a.client()
-			if err != nil {
+			if err := a.found(cmd.Context(), addrs, settings, f.cuts); err != nil {
 				return err
+			} else if dir == "" {
+				return a.report(object{"addrs": addrs}, "founded a cluster of %s", count(len(addrs), "node"))
 			}
-			if err := c.Init(cmd.Context(), addrs, settings); err != nil {
-				return err
-			}
-			if len(f.cuts) > 0 {
-				if err := c.Cut(cmd.Context(), f.cuts...); err != nil {
-					return fmt.Errorf("the cluster is founded, but cutting its shards failed: %w", err)
-				}
-			}
-			return a.report(object{"addrs": addrs}, "founded a cluster of %s", count(len(addrs), "node"))
+			a.notef("Founded a cluster of %s. This is its admin's token, good for 90 days:", count(len(addrs), "node"))
+			return a.report(object{"addrs": addrs, "token": a.token}, "MEWS_TOKEN=%s", a.token)
 		},
 	}
 	f.addFlags(cmd.Flags())
+	cmd.Flags().StringVar(&dir, "dir", "", "the first node's data `directory`, on this machine")
+	cmd.Flags().BoolVar(&insecure, "insecure", false, "found an open cluster, on nodes that were started with --insecure")
 	return cmd
+}
+
+func (a *app) found(ctx context.Context, addrs []string, settings *api.Settings, cuts []string) error {
+	c, err := a.client()
+	if err == nil {
+		err = c.Init(ctx, addrs, settings)
+	}
+	if err != nil || len(cuts) == 0 {
+		return err
+	}
+	if err := c.Cut(ctx, cuts...); err != nil {
+		return fmt.Errorf("the cluster is founded, but cutting its shards failed: %w", err)
+	}
+	return nil
+}
+
+// awaitFounders returns an admin's token once every founder has the authority in dir.
+func (a *app) awaitFounders(ctx context.Context, dir string, addrs []string) (string, error) {
+	authority, err := node.FoundAuthority(dir)
+	if err != nil {
+		return "", err
+	}
+	join, err := authority.Issue(&api.Grant{Identity: "founders", Join: true}, time.Now(), joinTTL, 0)
+	if err != nil {
+		return "", err
+	}
+	a.notef("Start each node with this in its environment, within an hour:")
+	if err := a.report(object{"join_token": join}, "MEWS_JOIN_TOKEN=%s", join); err != nil {
+		return "", err
+	}
+	dialer := tls.Dialer{Config: authority.Pin().TLS(), NetDialer: &net.Dialer{Timeout: 2 * time.Second}}
+	for _, addr := range addrs {
+		for told := (time.Time{}); ; time.Sleep(100 * time.Millisecond) {
+			conn, err := dialer.DialContext(ctx, "tcp", addr)
+			if err == nil {
+				_ = conn.Close()
+				break
+			} else if ctx.Err() != nil {
+				return "", ctx.Err()
+			} else if time.Since(told) > 30*time.Second {
+				told = time.Now()
+				a.notef("waiting for %s (%v)", addr, err)
+			}
+		}
+	}
+	return authority.Issue(&api.Grant{Identity: "admin", Admin: true}, time.Now(), adminTTL, 0)
 }
 
 // founding holds the flags that shape a new cluster.

@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-works/mews/internal/access/console"
 	"github.com/kestrel-works/mews/internal/node"
 )
 
@@ -21,7 +22,9 @@ func nodeCommand(a *app) *cobra.Command {
 		Short: "Run one node",
 		Long: `Node runs one node in the foreground. With an empty directory it waits for "mews init",
 or joins the cluster of the --join addresses. Always start it with the same command:
-after a crash, a reboot, or the loss of its disk.`,
+after a crash, a reboot, or the loss of its disk.
+
+On SIGTERM it finishes the calls under way and hands over its shards, within 4 seconds.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cores < 0 {
@@ -32,6 +35,7 @@ after a crash, a reboot, or the loss of its disk.`,
 		},
 	}
 	nodeFlags(cmd, &c)
+	a.logging.addFlags(cmd.Flags())
 	cmd.Flags().IntVar(&cores, "cores", 0, "how many cores to use, on a machine shared with others (default: all)")
 	cmd.AddCommand(drainCommand(a), undrainCommand(a), removeCommand(a), lostCommand(a))
 	return cmd
@@ -45,6 +49,9 @@ func nodeFlags(cmd *cobra.Command, c *node.Config) {
 	flags.StringVar(&c.Listen, "listen", "", "the `HOST:PORT` to listen on, if that is not --addr")
 	flags.StringVar(&c.Dir, "dir", "", "the `directory` for its data")
 	flags.StringSliceVar(&c.Join, "join", nil, "comma-separated `addresses` of any members")
+	flags.StringVar(&c.JoinToken, "join-token", "", "the `token` that lets it into a secured cluster, needed until it has joined ($MEWS_JOIN_TOKEN)")
+	flags.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback with no TLS and no tokens, open to all who can reach it")
+	c.JoinToken = os.Getenv("MEWS_JOIN_TOKEN")
 	c.CacheBytes = node.DefaultCacheBytes
 	flags.Var((*byteSize)(&c.CacheBytes), "cache", "memory for the store's cache")
 	for _, name := range []string{"name", "zone", "addr", "dir"} {
@@ -56,9 +63,13 @@ func (a *app) runNode(ctx context.Context, c node.Config) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(200) // the data is outside the Go heap, which is small and short-lived
 	}
-	var level slog.Level
-	_ = level.UnmarshalText([]byte(os.Getenv("MEWS_LOG"))) // anything else leaves it at info
-	c.Log = slog.New(slog.NewTextHandler(a.stderr, &slog.HandlerOptions{Level: level})).With("node", c.Name)
+	log, err := a.logging.logger(a.stderr)
+	if err != nil {
+		return err
+	}
+	c.Log = log.With("node", c.Name)
+	slog.SetDefault(c.Log) // for what net/http has to say
+	c.Console = console.Handler()
 	return node.Run(ctx, c)
 }
 

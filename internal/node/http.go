@@ -1,17 +1,21 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/pprof"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/guard"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -31,9 +35,15 @@ func (n *Node) httpHandler(loopback *grpc.ClientConn) http.Handler {
 	_ = api.RegisterAdminHandlerClient(n.ctx, json, api.NewAdminClient(loopback))
 
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", http.MaxBytesHandler(json, workspace.MaxRequestBytes))
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	if n.config.Console != nil {
+		mux.Handle("/", n.privately(n.config.Console))
+	}
+	// No web page may use its reader's browser to reach an open node on their machine.
+	mux.Handle("/v1/", http.NewCrossOriginProtection().Handler(n.withToken(nil, http.MaxBytesHandler(json, workspace.MaxRequestBytes))))
+	mux.Handle("GET /debug/pprof/", n.withToken(n.isAdmin, http.HandlerFunc(pprof.Index)))
+	mux.Handle("GET /debug/pprof/profile", n.withToken(n.isAdmin, http.HandlerFunc(pprof.Profile)))
+	mux.Handle("GET /metrics", n.withToken(n.isCurrent, n.meter.Handler()))
+	mux.HandleFunc("GET /readyz", n.readyz)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		if !n.serving.Load() {
 			http.Error(w, n.errBlank().Error(), http.StatusServiceUnavailable)
@@ -42,4 +52,51 @@ func (n *Node) httpHandler(loopback *grpc.ClientConn) http.Handler {
 		fmt.Fprintln(w, "ok")
 	})
 	return mux
+}
+
+type trustKey struct{}
+
+func withTrust(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, trustKey{}, trustIn(conn.RemoteAddr()))
+}
+
+// withToken refuses a request that has no genuine token, before reading its body, or that fails a further check.
+func (n *Node) withToken(check func(context.Context) error, next http.Handler) http.Handler {
+	if n.authority == nil {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, err := n.guard.Identify(r.Context(), r.Header.Get("Authorization"))
+		if r.Context().Value(trustKey{}) == exposed {
+			err = guard.ErrNoToken
+		} else if err == nil && check != nil {
+			err = check(ctx)
+		}
+		if err == nil {
+			next.ServeHTTP(w, r)
+			return
+		}
+		refusal := status.Convert(api.ToStatus(err))
+		body, _ := protojson.MarshalOptions{UseProtoNames: true}.Marshal(refusal.Proto()) // it has just been made
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(runtime.HTTPStatusFromCode(refusal.Code()))
+		_, _ = w.Write(body)
+	})
+}
+
+// privately sends a browser to TLS before it is asked for a token.
+func (n *Node) privately(page http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if n.authority != nil && r.Context().Value(trustKey{}) == exposed {
+			http.Redirect(w, r, "https://"+r.Host+"/", http.StatusFound)
+			return
+		}
+		page.ServeHTTP(w, r)
+	})
+}
+
+func (n *Node) isCurrent(ctx context.Context) error { return n.guard.Confirm(ctx, nil) }
+
+func (n *Node) isAdmin(ctx context.Context) error {
+	return cmp.Or(n.isCurrent(ctx), guard.CallerOf(ctx).MayAdminister())
 }

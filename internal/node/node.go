@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/kestrel-works/mews/internal/service/commit"
 	"github.com/kestrel-works/mews/internal/service/directory"
 	"github.com/kestrel-works/mews/internal/service/gateway"
+	"github.com/kestrel-works/mews/internal/service/guard"
 	"github.com/kestrel-works/mews/internal/service/membership"
 	"github.com/kestrel-works/mews/internal/service/meter"
 	"github.com/kestrel-works/mews/internal/service/notice"
@@ -37,9 +39,14 @@ type Config struct {
 	Addr, Listen string
 	Dir          string
 	// Join is the addresses of members, for a node whose directory is empty.
-	Join       []string
+	Join []string
+	// JoinToken gets such a node into a secured cluster. Insecure lets it listen beyond loopback without one.
+	JoinToken  string
+	Insecure   bool
 	CacheBytes int64
 	Log        *slog.Logger
+	// Console, if set, serves every HTTP path that is not the node's own. It needs no token.
+	Console http.Handler
 
 	World World
 }
@@ -69,6 +76,8 @@ type Node struct {
 	cancel context.CancelCauseFunc
 	tasks  sync.WaitGroup
 
+	authority  *guard.Authority // nil on an open node
+	guard      *guard.Guard
 	store      *store
 	directory  *directory.Directory
 	host       *replication.Host
@@ -82,7 +91,11 @@ type Node struct {
 
 	// serving is set once the node is a member and its replicas are running.
 	serving atomic.Bool
-	stopped chan struct{}
+	// stopping is set once it takes no new calls from clients.
+	stopping atomic.Bool
+	// reporting is held for reading by each scrape of the metrics, so that the store is not closed under one.
+	reporting sync.RWMutex
+	stopped   chan struct{}
 }
 
 // ErrRemoved is why a node stops once it is no longer a member.
@@ -102,14 +115,17 @@ func Start(c Config) (*Node, error) {
 	return n, err
 }
 
-// Run runs a node until ctx ends. One that finds its store damaged starts again without it.
+// Run runs a node until ctx ends, and then shuts it down. One that finds its store damaged starts again without it.
 func Run(ctx context.Context, c Config) error {
+	if err := Enlist(ctx, c); err != nil {
+		return err
+	}
 	for {
 		n, err := Start(c)
 		if err != nil {
 			return err
 		}
-		release := context.AfterFunc(ctx, func() { _ = n.Stop() })
+		release := context.AfterFunc(ctx, func() { _ = n.Shutdown() })
 		err = n.Wait()
 		if release(); !damaged(err) || ctx.Err() != nil {
 			return err
@@ -162,6 +178,12 @@ func (c *Config) complete() error {
 
 func (n *Node) open() (err error) {
 	c := n.config
+	asServer, asPeer, err := n.secure()
+	if err != nil {
+		return err
+	} else if asPeer != nil {
+		c.World.Dial = overTLS(c.World.Dial, asPeer)
+	}
 	if n.store, err = openStore(c, n.cancel); err != nil {
 		return err
 	}
@@ -176,7 +198,7 @@ func (n *Node) open() (err error) {
 	} else if err := n.serve(); err != nil {
 		return err
 	}
-	n.front, err = n.listen()
+	n.front, err = n.listen(asServer)
 	return err
 }
 
@@ -192,6 +214,7 @@ func (n *Node) wire() {
 	n.replicas = replica.NewServer(n.ctx, n.host, routes, clock, c.World.Wall)
 	routes.Local = n.replicas
 	n.meter = meter.New(c.World.Wall(), clock.Known)
+	n.meter.OnScrape(n.report)
 	n.replicas.Hub().Doomed = n.meter.Doomed
 	relay := notice.NewRelay(n.ctx, routes)
 	n.gateway = &gateway.Gateway{
@@ -204,6 +227,7 @@ func (n *Node) wire() {
 	}
 	n.steward = &steward.Steward{Router: routes, Clock: clock, InOffice: n.replicas.LeadsSystem, Survey: n.membership.Survey, Log: c.Log}
 	n.admission = admission.New()
+	n.guard = guard.New(n.ctx, n.authority, routes, clock, c.World.Wall)
 }
 
 // serve starts what only a member does.
@@ -212,6 +236,7 @@ func (n *Node) serve() error {
 		n.cancel(err)
 		return err
 	}
+	n.tasks.Go(func() { n.replicas.GetReady(n.ctx) })
 	n.tasks.Go(func() { n.replicas.Sweep(n.ctx) })
 	n.tasks.Go(func() { n.replicas.Tend(n.ctx) })
 	n.tasks.Go(func() { n.replicas.Groom(n.ctx) })
@@ -230,6 +255,7 @@ func (n *Node) close() {
 		n.directory.Pool.Close()
 		n.front.close()
 		n.tasks.Wait()
+		n.reporting.Lock()
 		n.replicas.Close()
 		n.host.Close()
 		n.directory.Close()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -12,13 +13,14 @@ import (
 // open. gRPC then runs on its own transport, which is far cheaper than net/http's.
 type port struct {
 	listener   net.Listener
+	secure     *tls.Config // nil on an open node
 	grpc, http *lane
 	ctx        context.Context
 	cancel     context.CancelFunc
 }
 
-func share(listener net.Listener) *port {
-	p := &port{listener: listener}
+func share(listener net.Listener, secure *tls.Config) *port {
+	p := &port{listener: listener, secure: secure}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.grpc, p.http = &lane{p, make(chan net.Conn)}, &lane{p, make(chan net.Conn)}
 	go p.accept()
@@ -43,25 +45,56 @@ func (p *port) accept() {
 	}
 }
 
-func (p *port) deal(conn net.Conn) {
-	const http2 = "PRI "
-	abandon := context.AfterFunc(p.ctx, func() { _ = conn.Close() })
+func (p *port) deal(raw net.Conn) {
+	const http2, tlsHello = "PRI ", 0x16
+	abandon := context.AfterFunc(p.ctx, func() { _ = raw.Close() })
 	defer abandon()
-	opening := make([]byte, len(http2))
-	_ = conn.SetReadDeadline(time.Now().Add(10 * time.Second))
-	if _, err := io.ReadFull(conn, opening); err != nil || conn.SetReadDeadline(time.Time{}) != nil {
-		_ = conn.Close()
+	_ = raw.SetDeadline(time.Now().Add(10 * time.Second))
+	conn, err := reopen(raw, len(http2))
+	if err == nil && conn.opening[0] == tlsHello && p.secure != nil {
+		secured := tls.Server(conn, p.secure)
+		if conn, err = reopen(secured, len(http2)); len(secured.ConnectionState().PeerCertificates) > 0 {
+			conn.from.trust = fellow // only a node is asked for a certificate, and the handshake has checked it
+		} else {
+			conn.from.trust = private
+		}
+	}
+	if err != nil || raw.SetDeadline(time.Time{}) != nil {
+		_ = raw.Close()
 		return
 	}
 	to := p.http
-	if string(opening) == http2 {
+	if string(conn.opening) == http2 {
 		to = p.grpc
 	}
 	select {
-	case to.conns <- &reopened{conn, opening}:
+	case to.conns <- conn:
 	case <-p.ctx.Done():
-		_ = conn.Close()
+		_ = raw.Close()
 	}
+}
+
+// trust is how much a connection vouches for what comes over it.
+type trust int
+
+const (
+	exposed trust = iota // others may have seen it
+	private              // it came over TLS
+	fellow               // and from a node of this cluster
+)
+
+// An origin is the remote address of a connection that a port has dealt.
+type origin struct {
+	net.Addr
+	trust trust
+}
+
+// trustIn takes any other address for that of the loopback, which only a JSON request that came over TLS gets to.
+func trustIn(addr net.Addr) trust {
+	if from, ok := addr.(origin); ok {
+		return from.trust
+	}
+	return private
 }
 
 // A lane is a net.Listener for one protocol.
@@ -86,7 +119,16 @@ func (l *lane) Addr() net.Addr { return l.port.listener.Addr() }
 type reopened struct {
 	net.Conn
 	opening []byte
+	from    origin
 }
+
+func reopen(conn net.Conn, n int) (*reopened, error) {
+	c := &reopened{conn, make([]byte, n), origin{Addr: conn.RemoteAddr()}}
+	_, err := io.ReadFull(conn, c.opening)
+	return c, err
+}
+
+func (c *reopened) RemoteAddr() net.Addr { return c.from }
 
 func (c *reopened) Read(b []byte) (int, error) {
 	if len(c.opening) == 0 {

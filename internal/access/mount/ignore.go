@@ -49,7 +49,7 @@ func (m *Mount) rules(dir workspace.Path) (*ignore.Rules, error) {
 	var texts [2]string
 	for i, name := range ignoreFiles {
 		text, err := m.tx.ReadFile(dir.Join(name).String())
-		if err != nil && !errors.Is(err, workspace.NotExist) && !errors.Is(err, workspace.IsDir) {
+		if err != nil && !errors.Is(err, workspace.NotExist) && !errors.Is(err, workspace.IsDir) && !errors.Is(err, workspace.Denied) {
 			return nil, err
 		}
 		texts[i] = string(text)

@@ -160,7 +160,7 @@ func Detach(dir string) {
 
 var errnoOf = map[workspace.ErrorKind]syscall.Errno{
 	workspace.NotExist: syscall.ENOENT, workspace.Exist: syscall.EEXIST, workspace.NotDir: syscall.ENOTDIR,
-	workspace.IsDir: syscall.EISDIR, workspace.NotEmpty: syscall.ENOTEMPTY,
+	workspace.IsDir: syscall.EISDIR, workspace.NotEmpty: syscall.ENOTEMPTY, workspace.Denied: syscall.EACCES,
 }
 
 func (m *Mount) errno(err error) syscall.Errno {

@@ -73,7 +73,7 @@ func (a *attempt) run(ctx context.Context) (*statepb.Outcome, error) {
 
 		a.risked = true
 		record, err := a.amend(ctx, &statepb.Amend{Op: &statepb.Amend_Decide{Decide: &statepb.Decide{
-			Attempt: a.name.Id, At: uint64(stamp), Digest: a.digest, Message: a.message, Author: a.author,
+			Attempt: a.name.Id, At: uint64(stamp), Digest: a.digest, Message: a.message, Author: a.author, Identity: a.identity,
 		}}})
 		if err != nil {
 			return nil, err

@@ -16,8 +16,9 @@ import (
 type Txn struct {
 	id      workspace.TxnID
 	message string
-	author  string
-	digest  []byte
+	// author is who the client says that it is, and identity who its token does.
+	author, identity string
+	digest           []byte
 	// age is when its task began, and birth when it did, if that is known.
 	age, birth workspace.Timestamp
 
@@ -46,7 +47,7 @@ type change struct {
 func (c *change) removes() bool { return c.kind == api.Kind_NONE && c.from == workspace.Root }
 
 // Parse checks a commit.
-func Parse(r *api.CommitRequest) (*Txn, error) {
+func Parse(r *api.CommitRequest, identity string) (*Txn, error) {
 	id, err := workspace.ParseTxnID(r.Txn)
 	if err != nil {
 		return nil, err
@@ -62,7 +63,7 @@ func Parse(r *api.CommitRequest) (*Txn, error) {
 		return nil, err
 	}
 	digest := blake3.Sum256(statepb.Encode(r))
-	t.message, t.author, t.digest = r.Message, r.Author, digest[:16]
+	t.message, t.author, t.identity, t.digest = r.Message, r.Author, identity, digest[:16]
 	t.id, t.birth, t.age = id, id.Birth(), cmp.Or(workspace.Timestamp(r.Age), id.Birth())
 	return t, nil
 }
@@ -238,6 +239,7 @@ func checkContent(c *api.Content) *workspace.Error {
 		if len(chunk.GetHash()) != len(workspace.Hash{}) || chunk.Size == 0 {
 			return workspace.Errorf(workspace.Invalid, "a chunk needs the hash and size that its upload returned")
 		}
+		chunk.Seal = nil // it was for the caller alone
 	}
 	return nil
 }

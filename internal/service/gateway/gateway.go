@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/commit"
+	"github.com/kestrel-works/mews/internal/service/guard"
 	"github.com/kestrel-works/mews/internal/service/notice"
 	"github.com/kestrel-works/mews/internal/service/oracle"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
@@ -30,7 +31,7 @@ func (g *Gateway) Begin(ctx context.Context, _ *api.BeginRequest) (*api.BeginRes
 	if err != nil {
 		return nil, err
 	}
-	return &api.BeginResponse{Txn: workspace.NewTxnID(now).String(), Snapshot: uint64(now)}, nil
+	return &api.BeginResponse{Txn: guard.CallerOf(ctx).NewTxnID(now).String(), Snapshot: uint64(now)}, nil
 }
 
 // locate checks the path and the snapshot of a read.
@@ -115,8 +116,8 @@ func (g *Gateway) PutChunk(ctx context.Context, r *api.PutChunkRequest) (*api.Pu
 	if err != nil {
 		return nil, err
 	}
-	hash, err := g.Router.PutChunk(ctx, r.Data, now)
-	return &api.PutChunkResponse{Chunk: &api.Chunk{Hash: hash, Size: uint32(len(r.Data))}}, err
+	chunk, err := g.Router.PutChunk(ctx, r.Data, now)
+	return &api.PutChunkResponse{Chunk: chunk}, err
 }
 
 // KeepChunks implements api.MewsServer.
@@ -187,7 +188,7 @@ func (g *Gateway) Commit(ctx context.Context, r *api.CommitRequest) (*api.Commit
 	if err := g.Clock.Vouch(ctx, workspace.Timestamp(r.Snapshot)); err != nil {
 		return nil, err
 	}
-	t, err := commit.Parse(r)
+	t, err := commit.Parse(r, guard.CallerOf(ctx).Identity())
 	if err != nil {
 		return nil, err
 	}

@@ -155,7 +155,8 @@ func (g *Gateway) addMessages(ctx context.Context, commits []*api.Commit) error 
 		}
 		response, err := g.Router.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Recall{Recall: recall}})
 		for i, record := range response.GetOutcomes() {
-			commits[i].Message, commits[i].Author = record.GetDecision().GetMessage(), record.GetDecision().GetAuthor()
+			c, d := commits[i], record.GetDecision()
+			c.Message, c.Author, c.Identity = d.GetMessage(), d.GetAuthor(), d.GetIdentity()
 		}
 		return err
 	})

@@ -42,6 +42,7 @@ type Request struct {
 	//	*Request_Chronicle
 	//	*Request_Recall
 	//	*Request_Search
+	//	*Request_RevokedSince
 	//	*Request_Command
 	//	*Request_Timestamps
 	//	*Request_Split
@@ -187,6 +188,15 @@ func (x *Request) GetSearch() *Search {
 	return nil
 }
 
+func (x *Request) GetRevokedSince() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Request_RevokedSince); ok {
+			return x.RevokedSince
+		}
+	}
+	return 0
+}
+
 func (x *Request) GetCommand() *statepb.Command {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Command); ok {
@@ -300,6 +310,10 @@ type Request_Search struct {
 	Search *Search `protobuf:"bytes,19,opt,name=search,proto3,oneof"`
 }
 
+type Request_RevokedSince struct {
+	RevokedSince uint64 `protobuf:"varint,25,opt,name=revoked_since,json=revokedSince,proto3,oneof"`
+}
+
 type Request_Command struct {
 	// Only the leader serves these.
 	Command *statepb.Command `protobuf:"bytes,8,opt,name=command,proto3,oneof"`
@@ -351,6 +365,8 @@ func (*Request_Chronicle) isRequest_Op() {}
 func (*Request_Recall) isRequest_Op() {}
 
 func (*Request_Search) isRequest_Op() {}
+
+func (*Request_RevokedSince) isRequest_Op() {}
 
 func (*Request_Command) isRequest_Op() {}
 
@@ -1353,7 +1369,9 @@ type Response struct {
 	// For Recall, one for each.
 	Outcomes []*statepb.Outcome `protobuf:"bytes,19,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// For Search, with next.
-	Matches       []*api.Match `protobuf:"bytes,20,rep,name=matches,proto3" json:"matches,omitempty"`
+	Matches []*api.Match `protobuf:"bytes,20,rep,name=matches,proto3" json:"matches,omitempty"`
+	// Unset if there is nothing new.
+	Revoked       *statepb.Revocations `protobuf:"bytes,25,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1524,6 +1542,13 @@ func (x *Response) GetOutcomes() []*statepb.Outcome {
 func (x *Response) GetMatches() []*api.Match {
 	if x != nil {
 		return x.Matches
+	}
+	return nil
+}
+
+func (x *Response) GetRevoked() *statepb.Revocations {
+	if x != nil {
+		return x.Revoked
 	}
 	return nil
 }
@@ -2071,7 +2096,7 @@ var File_internal_service_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\x99\x06\n" +
+	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\xc0\x06\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\"\n" +
@@ -2083,7 +2108,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x06census\x18\f \x01(\v2\x11.mews.peer.CensusH\x00R\x06census\x124\n" +
 	"\tchronicle\x18\x11 \x01(\v2\x14.mews.peer.ChronicleH\x00R\tchronicle\x12+\n" +
 	"\x06recall\x18\x12 \x01(\v2\x11.mews.peer.RecallH\x00R\x06recall\x12+\n" +
-	"\x06search\x18\x13 \x01(\v2\x11.mews.peer.SearchH\x00R\x06search\x12/\n" +
+	"\x06search\x18\x13 \x01(\v2\x11.mews.peer.SearchH\x00R\x06search\x12%\n" +
+	"\rrevoked_since\x18\x19 \x01(\x04H\x00R\frevokedSince\x12/\n" +
 	"\acommand\x18\b \x01(\v2\x13.mews.state.CommandH\x00R\acommand\x12 \n" +
 	"\n" +
 	"timestamps\x18\t \x01(\rH\x00R\n" +
@@ -2160,7 +2186,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x04Loss\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x17\n" +
 	"\aopen_ms\x18\x02 \x01(\x04R\x06openMs\x12/\n" +
-	"\tconflicts\x18\x03 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\xd7\x05\n" +
+	"\tconflicts\x18\x03 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\x8a\x06\n" +
 	"\bResponse\x12/\n" +
 	"\bredirect\x18\x01 \x01(\v2\x13.mews.peer.RedirectR\bredirect\x120\n" +
 	"\x05items\x18\x02 \x03(\v2\x1a.mews.v1.ListResponse.ItemR\x05items\x12\x12\n" +
@@ -2182,7 +2208,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x03hot\x18\x11 \x01(\v2\x14.mews.v1.HotResponseR\x03hot\x12)\n" +
 	"\acommits\x18\x12 \x03(\v2\x0f.mews.v1.CommitR\acommits\x12/\n" +
 	"\boutcomes\x18\x13 \x03(\v2\x13.mews.state.OutcomeR\boutcomes\x12(\n" +
-	"\amatches\x18\x14 \x03(\v2\x0e.mews.v1.MatchR\amatches\"R\n" +
+	"\amatches\x18\x14 \x03(\v2\x0e.mews.v1.MatchR\amatches\x121\n" +
+	"\arevoked\x18\x19 \x01(\v2\x17.mews.state.RevocationsR\arevoked\"R\n" +
 	"\bRedirect\x12.\n" +
 	"\x06shards\x18\x01 \x03(\v2\x16.mews.state.DescriptorR\x06shards\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\"\x06\n" +
@@ -2287,11 +2314,12 @@ var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*api.Commit)(nil),            // 40: mews.v1.Commit
 	(*statepb.Outcome)(nil),       // 41: mews.state.Outcome
 	(*api.Match)(nil),             // 42: mews.v1.Match
-	(*statepb.Descriptor)(nil),    // 43: mews.state.Descriptor
-	(*statepb.Member)(nil),        // 44: mews.state.Member
-	(*api.NodeStatus)(nil),        // 45: mews.v1.NodeStatus
-	(*api.NodePulse)(nil),         // 46: mews.v1.NodePulse
-	(*api.Patches)(nil),           // 47: mews.v1.Patches
+	(*statepb.Revocations)(nil),   // 43: mews.state.Revocations
+	(*statepb.Descriptor)(nil),    // 44: mews.state.Descriptor
+	(*statepb.Member)(nil),        // 45: mews.state.Member
+	(*api.NodeStatus)(nil),        // 46: mews.v1.NodeStatus
+	(*api.NodePulse)(nil),         // 47: mews.v1.NodePulse
+	(*api.Patches)(nil),           // 48: mews.v1.Patches
 }
 var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
 	27, // 0: mews.peer.Request.span:type_name -> mews.state.Span
@@ -2332,31 +2360,32 @@ var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
 	40, // 35: mews.peer.Response.commits:type_name -> mews.v1.Commit
 	41, // 36: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
 	42, // 37: mews.peer.Response.matches:type_name -> mews.v1.Match
-	43, // 38: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
-	36, // 39: mews.peer.Founding.map:type_name -> mews.state.Map
-	44, // 40: mews.peer.JoinRequest.member:type_name -> mews.state.Member
-	36, // 41: mews.peer.Identity.map:type_name -> mews.state.Map
-	36, // 42: mews.peer.Description.map:type_name -> mews.state.Map
-	45, // 43: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
-	25, // 44: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
-	46, // 45: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
-	43, // 46: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
-	47, // 47: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
-	0,  // 48: mews.peer.Shards.Call:input_type -> mews.peer.Request
-	20, // 49: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
-	20, // 50: mews.peer.Members.Found:input_type -> mews.peer.Founding
-	21, // 51: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
-	23, // 52: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
-	17, // 53: mews.peer.Shards.Call:output_type -> mews.peer.Response
-	44, // 54: mews.peer.Members.Reserve:output_type -> mews.state.Member
-	19, // 55: mews.peer.Members.Found:output_type -> mews.peer.Done
-	22, // 56: mews.peer.Members.Join:output_type -> mews.peer.Identity
-	24, // 57: mews.peer.Members.Describe:output_type -> mews.peer.Description
-	53, // [53:58] is the sub-list for method output_type
-	48, // [48:53] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	43, // 38: mews.peer.Response.revoked:type_name -> mews.state.Revocations
+	44, // 39: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
+	36, // 40: mews.peer.Founding.map:type_name -> mews.state.Map
+	45, // 41: mews.peer.JoinRequest.member:type_name -> mews.state.Member
+	36, // 42: mews.peer.Identity.map:type_name -> mews.state.Map
+	36, // 43: mews.peer.Description.map:type_name -> mews.state.Map
+	46, // 44: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
+	25, // 45: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
+	47, // 46: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
+	44, // 47: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
+	48, // 48: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
+	0,  // 49: mews.peer.Shards.Call:input_type -> mews.peer.Request
+	20, // 50: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
+	20, // 51: mews.peer.Members.Found:input_type -> mews.peer.Founding
+	21, // 52: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
+	23, // 53: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
+	17, // 54: mews.peer.Shards.Call:output_type -> mews.peer.Response
+	45, // 55: mews.peer.Members.Reserve:output_type -> mews.state.Member
+	19, // 56: mews.peer.Members.Found:output_type -> mews.peer.Done
+	22, // 57: mews.peer.Members.Join:output_type -> mews.peer.Identity
+	24, // 58: mews.peer.Members.Describe:output_type -> mews.peer.Description
+	54, // [54:59] is the sub-list for method output_type
+	49, // [49:54] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_peerpb_peer_proto_init() }
@@ -2374,6 +2403,7 @@ func file_internal_service_peerpb_peer_proto_init() {
 		(*Request_Chronicle)(nil),
 		(*Request_Recall)(nil),
 		(*Request_Search)(nil),
+		(*Request_RevokedSince)(nil),
 		(*Request_Command)(nil),
 		(*Request_Timestamps)(nil),
 		(*Request_Split)(nil),

@@ -32,6 +32,8 @@ type machine struct {
 	safe  oracle.Watermark
 	gauge gauge
 	line  line
+	// collected is when it last had no expired versions to drop, or when that was first tried.
+	collected atomic.Pointer[time.Time]
 }
 
 // Loader opens shards for replication.Config.
@@ -72,6 +74,7 @@ type Server struct {
 	reads atomic.Int32
 	// backlogged says that the store's compactions are behind.
 	backlogged atomic.Bool
+	ready      atomic.Bool
 }
 
 // maxReads bounds what all the other nodes together can pile up on this one.
@@ -160,6 +163,8 @@ func (s *Server) serve(ctx context.Context, r replica, span keys.Span, request *
 		if m := r.View().Map; m != nil {
 			return &peerpb.Response{Map: m.Since(op.MapSince)}, nil
 		}
+	case *peerpb.Request_RevokedSince:
+		return revokedSince(ctx, r, op.RevokedSince)
 	case *peerpb.Request_Command:
 		result, err := s.command(ctx, r, op.Command)
 		return &peerpb.Response{Result: result}, err
@@ -176,6 +181,20 @@ func (s *Server) serve(ctx context.Context, r replica, span keys.Span, request *
 		return s.hub.Serve(request), nil
 	}
 	return nil, errMalformed
+}
+
+// revokedSince misses no revocation that was made before it was asked.
+func revokedSince(ctx context.Context, r replica, version uint64) (*peerpb.Response, error) {
+	if err := r.group.CatchUp(ctx); err != nil {
+		return nil, err
+	}
+	switch revoked := r.View().Revoked; {
+	case revoked == nil: // the replica has just been closed
+		return nil, replication.ErrElsewhere
+	case revoked.Version > version:
+		return &peerpb.Response{Revoked: revoked}, nil
+	}
+	return &peerpb.Response{}, nil
 }
 
 var errMalformed = workspace.Errorf(workspace.Invalid, "malformed request")

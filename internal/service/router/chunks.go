@@ -11,13 +11,13 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// PutChunk makes data durable, as touched at a time, and returns its hash.
-func (r *Router) PutChunk(ctx context.Context, data []byte, at workspace.Timestamp) ([]byte, error) {
+// PutChunk makes data durable, as touched at a time.
+func (r *Router) PutChunk(ctx context.Context, data []byte, at workspace.Timestamp) (*api.Chunk, error) {
 	hash := workspace.HashOf(data)
 	_, err := r.Command(ctx, keys.Chunk(hash[:]).Only(), &statepb.Command{Op: &statepb.Command_PutChunk{
 		PutChunk: &statepb.PutChunk{Hash: hash[:], Data: data, At: uint64(at)},
 	}})
-	return hash[:], err
+	return &api.Chunk{Hash: hash[:], Size: uint32(len(data))}, err
 }
 
 // GetChunk fetches the bytes that have a hash.
@@ -28,7 +28,7 @@ func (r *Router) GetChunk(ctx context.Context, hash []byte) ([]byte, error) {
 
 // Spill makes content fit to be stored, with chunks that are touched at a time.
 func (r *Router) Spill(ctx context.Context, c *api.Content, at workspace.Timestamp) (*api.Content, error) {
-	return c.Spill(func(data []byte) ([]byte, error) { return r.PutChunk(ctx, data, at) })
+	return c.Spill(func(data []byte) (*api.Chunk, error) { return r.PutChunk(ctx, data, at) })
 }
 
 // Touch records that chunks were wanted at a time, which keeps them from being

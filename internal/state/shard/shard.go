@@ -51,6 +51,7 @@ type View struct {
 	// In the system shard.
 	Map     *statepb.Map
 	Ceiling workspace.Timestamp
+	Revoked *statepb.Revocations
 }
 
 // Load opens the state that db holds for a shard.
@@ -157,6 +158,8 @@ func (s *step) run(encoded []byte) (*statepb.Result, error) {
 		return s.enrol(op.Enrol)
 	case *statepb.Command_Publish:
 		return s.publish(op.Publish)
+	case *statepb.Command_Revoke:
+		return s.revoke(op.Revoke)
 	}
 	return nil, malformed("command")
 }

@@ -18,6 +18,7 @@ import (
 const (
 	ceilingKey keys.Key = "sc"
 	mapKeys    keys.Key = "sm"
+	revokedKey keys.Key = "sr"
 )
 
 func mapKey(kind byte, id uint64) []byte {
@@ -27,6 +28,10 @@ func mapKey(kind byte, id uint64) []byte {
 func (s *Shard) loadSystem(v *View) error {
 	ceiling := new(statepb.Mark)
 	if _, err := statepb.Load(s.db, keys.Record(ceilingKey), ceiling); err != nil {
+		return err
+	}
+	v.Revoked = new(statepb.Revocations)
+	if _, err := statepb.Load(s.db, keys.Record(revokedKey), v.Revoked); err != nil {
 		return err
 	}
 	v.Ceiling, v.Map = workspace.Timestamp(ceiling.At), new(statepb.Map)
@@ -90,6 +95,23 @@ func (s *step) enrol(asked *statepb.Member) (*statepb.Result, error) {
 		}
 	}
 	return &statepb.Result{Member: m}, nil
+}
+
+func (s *step) revoke(r *statepb.Revoke) (*statepb.Result, error) {
+	const most = 20_000
+	if s.next.Map == nil || r.Revocation == nil {
+		return nil, malformed("revocation")
+	}
+	added := detached(r.Revocation, new(statepb.Revocation))
+	list := slices.DeleteFunc(slices.Clone(s.next.Revoked.List), func(old *statepb.Revocation) bool {
+		return old.Moot < r.Now || old.Token == added.Token && old.Identity == added.Identity && old.Issued <= added.Issued
+	})
+	if len(list) >= most {
+		return nil, workspace.Errorf(workspace.TooLarge, "%d revocations are in force, which is the limit; issue tokens that expire sooner", most)
+	}
+	s.next.Revoked, s.dirty = &statepb.Revocations{Version: s.index, List: append(list, added)}, true
+	statepb.Store(s.batch, keys.Record(revokedKey), s.next.Revoked)
+	return &statepb.Result{}, nil
 }
 
 // publish records descriptors, each unless the map has a newer one.

@@ -95,6 +95,7 @@ type Command struct {
 	//	*Command_Collect
 	//	*Command_DropChunks
 	//	*Command_Fold
+	//	*Command_Revoke
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -243,6 +244,15 @@ func (x *Command) GetFold() *Fold {
 	return nil
 }
 
+func (x *Command) GetRevoke() *Revoke {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -291,6 +301,10 @@ type Command_Fold struct {
 	Fold *Fold `protobuf:"bytes,12,opt,name=fold,proto3,oneof"`
 }
 
+type Command_Revoke struct {
+	Revoke *Revoke `protobuf:"bytes,13,opt,name=revoke,proto3,oneof"`
+}
+
 func (*Command_Prepare) isCommand_Op() {}
 
 func (*Command_Resolve) isCommand_Op() {}
@@ -312,6 +326,8 @@ func (*Command_Collect) isCommand_Op() {}
 func (*Command_DropChunks) isCommand_Op() {}
 
 func (*Command_Fold) isCommand_Op() {}
+
+func (*Command_Revoke) isCommand_Op() {}
 
 // A Result has the fields that belong to its command.
 type Result struct {
@@ -1419,6 +1435,7 @@ type Decide struct {
 	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	Message       string `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
 	Author        string `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
+	Identity      string `protobuf:"bytes,6,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1484,6 +1501,13 @@ func (x *Decide) GetMessage() string {
 func (x *Decide) GetAuthor() string {
 	if x != nil {
 		return x.Author
+	}
+	return ""
+}
+
+func (x *Decide) GetIdentity() string {
+	if x != nil {
+		return x.Identity
 	}
 	return ""
 }
@@ -1960,6 +1984,182 @@ func (x *Member) GetDraining() bool {
 	return false
 }
 
+// A Revocation ends one token, or all that were issued to an identity up to a timestamp.
+type Revocation struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Token    uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	Identity string                 `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	Issued   uint64                 `protobuf:"varint,3,opt,name=issued,proto3" json:"issued,omitempty"`
+	// Seconds since 1970, after which they have all expired anyway.
+	Moot          int64 `protobuf:"varint,4,opt,name=moot,proto3" json:"moot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_internal_state_statepb_state_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_state_statepb_state_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Revocation) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Revocation) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *Revocation) GetIssued() uint64 {
+	if x != nil {
+		return x.Issued
+	}
+	return 0
+}
+
+func (x *Revocation) GetMoot() int64 {
+	if x != nil {
+		return x.Moot
+	}
+	return 0
+}
+
+type Revocations struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Member.
+	Version       uint64        `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	List          []*Revocation `protobuf:"bytes,2,rep,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocations) Reset() {
+	*x = Revocations{}
+	mi := &file_internal_state_statepb_state_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocations) ProtoMessage() {}
+
+func (x *Revocations) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_state_statepb_state_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
+func (*Revocations) Descriptor() ([]byte, []int) {
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Revocations) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Revocations) GetList() []*Revocation {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+// Revoke adds a revocation, and drops those that were moot by now.
+type Revoke struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revocation    *Revocation            `protobuf:"bytes,1,opt,name=revocation,proto3" json:"revocation,omitempty"`
+	Now           int64                  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revoke) Reset() {
+	*x = Revoke{}
+	mi := &file_internal_state_statepb_state_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revoke) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revoke) ProtoMessage() {}
+
+func (x *Revoke) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_state_statepb_state_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
+func (*Revoke) Descriptor() ([]byte, []int) {
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Revoke) GetRevocation() *Revocation {
+	if x != nil {
+		return x.Revocation
+	}
+	return nil
+}
+
+func (x *Revoke) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
 // A Descriptor says which keys a shard owns, and who its replicas are.
 type Descriptor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1980,7 +2180,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[24]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2192,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[24]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2205,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Descriptor) GetId() uint64 {
@@ -2070,7 +2270,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[25]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2282,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[25]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2295,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Map) GetVersion() uint64 {
@@ -2138,7 +2338,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[26]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2350,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[26]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2363,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Mark) GetAt() uint64 {
@@ -2188,7 +2388,7 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"mews.state\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xd0\x04\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xfe\x04\n" +
 	"\aCommand\x12$\n" +
 	"\x04span\x18\x01 \x01(\v2\x10.mews.state.SpanR\x04span\x12/\n" +
 	"\aprepare\x18\x02 \x01(\v2\x13.mews.state.PrepareH\x00R\aprepare\x12/\n" +
@@ -2203,7 +2403,8 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	" \x01(\v2\x13.mews.state.CollectH\x00R\acollect\x129\n" +
 	"\vdrop_chunks\x18\v \x01(\v2\x16.mews.state.DropChunksH\x00R\n" +
 	"dropChunks\x12&\n" +
-	"\x04fold\x18\f \x01(\v2\x10.mews.state.FoldH\x00R\x04foldB\x04\n" +
+	"\x04fold\x18\f \x01(\v2\x10.mews.state.FoldH\x00R\x04fold\x12,\n" +
+	"\x06revoke\x18\r \x01(\v2\x12.mews.state.RevokeH\x00R\x06revokeB\x04\n" +
 	"\x02op\"\xf0\x01\n" +
 	"\x06Result\x12\x18\n" +
 	"\ablocked\x18\x01 \x01(\bR\ablocked\x12/\n" +
@@ -2289,13 +2490,14 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x05fence\x18\x06 \x01(\v2\x11.mews.state.FenceH\x00R\x05fence\x12\x16\n" +
 	"\x05renew\x18\a \x01(\bH\x00R\x05renew\x12\x1c\n" +
 	"\tpreparing\x18\b \x01(\bR\tpreparingB\x04\n" +
-	"\x02op\"|\n" +
+	"\x02op\"\x98\x01\n" +
 	"\x06Decide\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\tR\amessage\x12\x16\n" +
-	"\x06author\x18\x05 \x01(\tR\x06author\"4\n" +
+	"\x06author\x18\x05 \x01(\tR\x06author\x12\x1a\n" +
+	"\bidentity\x18\x06 \x01(\tR\bidentity\"4\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\x04R\x05above\x12\x16\n" +
 	"\x06senior\x18\x02 \x01(\bR\x06senior\"5\n" +
@@ -2326,7 +2528,21 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x04addr\x18\x04 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bdraining\x18\a \x01(\bR\bdraining\"\xcc\x01\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\"j\n" +
+	"\n" +
+	"Revocation\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x1a\n" +
+	"\bidentity\x18\x02 \x01(\tR\bidentity\x12\x16\n" +
+	"\x06issued\x18\x03 \x01(\x04R\x06issued\x12\x12\n" +
+	"\x04moot\x18\x04 \x01(\x03R\x04moot\"S\n" +
+	"\vRevocations\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
+	"\x04list\x18\x02 \x03(\v2\x16.mews.state.RevocationR\x04list\"R\n" +
+	"\x06Revoke\x126\n" +
+	"\n" +
+	"revocation\x18\x01 \x01(\v2\x16.mews.state.RevocationR\n" +
+	"revocation\x12\x10\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"\xcc\x01\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
@@ -2359,7 +2575,7 @@ func file_internal_state_statepb_state_proto_rawDescGZIP() []byte {
 	return file_internal_state_statepb_state_proto_rawDescData
 }
 
-var file_internal_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_state_statepb_state_proto_goTypes = []any{
 	(*Span)(nil),           // 0: mews.state.Span
 	(*Command)(nil),        // 1: mews.state.Command
@@ -2385,16 +2601,19 @@ var file_internal_state_statepb_state_proto_goTypes = []any{
 	(*ChunkRecord)(nil),    // 21: mews.state.ChunkRecord
 	(*RaiseCeiling)(nil),   // 22: mews.state.RaiseCeiling
 	(*Member)(nil),         // 23: mews.state.Member
-	(*Descriptor)(nil),     // 24: mews.state.Descriptor
-	(*Map)(nil),            // 25: mews.state.Map
-	(*Mark)(nil),           // 26: mews.state.Mark
-	(*api.Conflict)(nil),   // 27: mews.v1.Conflict
-	(api.Kind)(0),          // 28: mews.v1.Kind
-	(*api.Patches)(nil),    // 29: mews.v1.Patches
-	(*api.Content)(nil),    // 30: mews.v1.Content
-	(*api.Query)(nil),      // 31: mews.v1.Query
-	(api.Outcome_State)(0), // 32: mews.v1.Outcome.State
-	(*api.Settings)(nil),   // 33: mews.v1.Settings
+	(*Revocation)(nil),     // 24: mews.state.Revocation
+	(*Revocations)(nil),    // 25: mews.state.Revocations
+	(*Revoke)(nil),         // 26: mews.state.Revoke
+	(*Descriptor)(nil),     // 27: mews.state.Descriptor
+	(*Map)(nil),            // 28: mews.state.Map
+	(*Mark)(nil),           // 29: mews.state.Mark
+	(*api.Conflict)(nil),   // 30: mews.v1.Conflict
+	(api.Kind)(0),          // 31: mews.v1.Kind
+	(*api.Patches)(nil),    // 32: mews.v1.Patches
+	(*api.Content)(nil),    // 33: mews.v1.Content
+	(*api.Query)(nil),      // 34: mews.v1.Query
+	(api.Outcome_State)(0), // 35: mews.v1.Outcome.State
+	(*api.Settings)(nil),   // 36: mews.v1.Settings
 }
 var file_internal_state_statepb_state_proto_depIdxs = []int32{
 	0,  // 0: mews.state.Command.span:type_name -> mews.state.Span
@@ -2405,36 +2624,39 @@ var file_internal_state_statepb_state_proto_depIdxs = []int32{
 	19, // 5: mews.state.Command.touch:type_name -> mews.state.Touch
 	22, // 6: mews.state.Command.raise_ceiling:type_name -> mews.state.RaiseCeiling
 	23, // 7: mews.state.Command.enrol:type_name -> mews.state.Member
-	25, // 8: mews.state.Command.publish:type_name -> mews.state.Map
+	28, // 8: mews.state.Command.publish:type_name -> mews.state.Map
 	3,  // 9: mews.state.Command.collect:type_name -> mews.state.Collect
 	20, // 10: mews.state.Command.drop_chunks:type_name -> mews.state.DropChunks
 	5,  // 11: mews.state.Command.fold:type_name -> mews.state.Fold
-	27, // 12: mews.state.Result.conflicts:type_name -> mews.v1.Conflict
-	12, // 13: mews.state.Result.outcome:type_name -> mews.state.Outcome
-	23, // 14: mews.state.Result.member:type_name -> mews.state.Member
-	28, // 15: mews.state.Version.kind:type_name -> mews.v1.Kind
-	29, // 16: mews.state.Version.patches:type_name -> mews.v1.Patches
-	30, // 17: mews.state.Fold.content:type_name -> mews.v1.Content
-	4,  // 18: mews.state.Write.version:type_name -> mews.state.Version
-	6,  // 19: mews.state.Prepare.attempt:type_name -> mews.state.Attempt
-	7,  // 20: mews.state.Prepare.writes:type_name -> mews.state.Write
-	29, // 21: mews.state.Guard.patches:type_name -> mews.v1.Patches
-	31, // 22: mews.state.Guard.query:type_name -> mews.v1.Query
-	32, // 23: mews.state.Outcome.state:type_name -> mews.v1.Outcome.State
-	15, // 24: mews.state.Outcome.decision:type_name -> mews.state.Decide
-	13, // 25: mews.state.Outcome.standings:type_name -> mews.state.Standing
-	15, // 26: mews.state.Amend.decide:type_name -> mews.state.Decide
-	16, // 27: mews.state.Amend.push:type_name -> mews.state.Push
-	17, // 28: mews.state.Amend.fence:type_name -> mews.state.Fence
-	0,  // 29: mews.state.Descriptor.span:type_name -> mews.state.Span
-	23, // 30: mews.state.Map.members:type_name -> mews.state.Member
-	24, // 31: mews.state.Map.shards:type_name -> mews.state.Descriptor
-	33, // 32: mews.state.Map.settings:type_name -> mews.v1.Settings
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	26, // 12: mews.state.Command.revoke:type_name -> mews.state.Revoke
+	30, // 13: mews.state.Result.conflicts:type_name -> mews.v1.Conflict
+	12, // 14: mews.state.Result.outcome:type_name -> mews.state.Outcome
+	23, // 15: mews.state.Result.member:type_name -> mews.state.Member
+	31, // 16: mews.state.Version.kind:type_name -> mews.v1.Kind
+	32, // 17: mews.state.Version.patches:type_name -> mews.v1.Patches
+	33, // 18: mews.state.Fold.content:type_name -> mews.v1.Content
+	4,  // 19: mews.state.Write.version:type_name -> mews.state.Version
+	6,  // 20: mews.state.Prepare.attempt:type_name -> mews.state.Attempt
+	7,  // 21: mews.state.Prepare.writes:type_name -> mews.state.Write
+	32, // 22: mews.state.Guard.patches:type_name -> mews.v1.Patches
+	34, // 23: mews.state.Guard.query:type_name -> mews.v1.Query
+	35, // 24: mews.state.Outcome.state:type_name -> mews.v1.Outcome.State
+	15, // 25: mews.state.Outcome.decision:type_name -> mews.state.Decide
+	13, // 26: mews.state.Outcome.standings:type_name -> mews.state.Standing
+	15, // 27: mews.state.Amend.decide:type_name -> mews.state.Decide
+	16, // 28: mews.state.Amend.push:type_name -> mews.state.Push
+	17, // 29: mews.state.Amend.fence:type_name -> mews.state.Fence
+	24, // 30: mews.state.Revocations.list:type_name -> mews.state.Revocation
+	24, // 31: mews.state.Revoke.revocation:type_name -> mews.state.Revocation
+	0,  // 32: mews.state.Descriptor.span:type_name -> mews.state.Span
+	23, // 33: mews.state.Map.members:type_name -> mews.state.Member
+	27, // 34: mews.state.Map.shards:type_name -> mews.state.Descriptor
+	36, // 35: mews.state.Map.settings:type_name -> mews.v1.Settings
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_state_statepb_state_proto_init() }
@@ -2454,6 +2676,7 @@ func file_internal_state_statepb_state_proto_init() {
 		(*Command_Collect)(nil),
 		(*Command_DropChunks)(nil),
 		(*Command_Fold)(nil),
+		(*Command_Revoke)(nil),
 	}
 	file_internal_state_statepb_state_proto_msgTypes[14].OneofWrappers = []any{
 		(*Amend_Decide)(nil),
@@ -2468,7 +2691,7 @@ func file_internal_state_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_state_statepb_state_proto_rawDesc), len(file_internal_state_statepb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,7 +22,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/node"
 )
 
 // Options describe a cluster. Only Dir is required.
@@ -34,6 +37,8 @@ type Options struct {
 	Nodes, Port int
 	// Settings apply when the cluster is founded.
 	Settings *api.Settings
+	// Secure founds a cluster with TLS and tokens: see Cluster.Token.
+	Secure bool
 	// Cuts are directories at which shards should start.
 	Cuts []string
 	// Share gives each node only its part of the machine's cores. CacheBytes is then
@@ -63,6 +68,8 @@ type Cluster struct {
 	lock    *os.File
 	opts    Options
 	resumed bool
+	// admin and join are tokens, if the cluster is secured.
+	admin, join string
 
 	mu     sync.Mutex
 	plan   *layout
@@ -91,6 +98,9 @@ func Start(ctx context.Context, opts Options) (_ *Cluster, err error) {
 		return nil, err
 	}
 	c.resumed = plan.Founded
+	if err := c.secure(); err != nil {
+		return nil, err
+	}
 	// Scripts wait for this file, so an earlier run's must not be there to mislead them.
 	if err := os.Remove(c.manifest()); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
@@ -106,6 +116,32 @@ func Start(ctx context.Context, opts Options) (_ *Cluster, err error) {
 	return c, c.publish()
 }
 
+// secure keeps the authority beside the nodes' directories, so that it outlasts them all, and gives it to the first.
+func (c *Cluster) secure() error {
+	authority, err := node.LoadAuthority(vfs.Default, c.dir)
+	switch {
+	case err != nil || authority == nil && !c.opts.Secure:
+		return err
+	case authority == nil && c.resumed:
+		return fmt.Errorf("%s holds an open cluster; resume it as it is, or choose another directory", c.dir)
+	case authority == nil:
+		if authority, err = node.FoundAuthority(c.dir); err != nil {
+			return err
+		}
+	}
+	const ttl = 30 * 24 * time.Hour
+	if c.admin, err = authority.Issue(&api.Grant{Identity: "admin", Admin: true}, time.Now(), ttl, 0); err != nil {
+		return err
+	}
+	if c.join, err = authority.Issue(&api.Grant{Identity: "nodes", Join: true}, time.Now(), ttl, 0); err != nil {
+		return err
+	}
+	return node.SaveAuthority(vfs.Default, filepath.Join(c.dir, "n1"), authority)
+}
+
+// Token is an admin's, or empty if the cluster is open.
+func (c *Cluster) Token() string { return c.admin }
+
 // launch starts the plan's nodes that are new.
 func (c *Cluster) launch(plan *layout) error {
 	self, err := os.Executable()
@@ -118,6 +154,9 @@ func (c *Cluster) launch(plan *layout) error {
 	for _, n := range plan.nodes(cmp.Or(c.opts.Binary, self), c.dir)[len(c.nodes):] {
 		if c.opts.Share {
 			n.Command = append(n.Command, plan.share(c.opts.CacheBytes)...)
+		}
+		if c.join != "" {
+			n.Command = append(n.Command, "--join-token", c.join)
 		}
 		if c.opts.Command != nil {
 			n.Command = c.opts.Command(n)

@@ -8,12 +8,14 @@ import (
 	"log/slog"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/node"
+	"github.com/kestrel-works/mews/internal/service/guard"
 )
 
 // Options describes a cluster.
@@ -22,12 +24,18 @@ type Options struct {
 	// Cuts are the directories at which shards start.
 	Cuts     []string
 	Settings *api.Settings
+	// Secure gives it TLS and tokens. Its clients are then admins.
+	Secure bool
 	// Configure, if set, may change each node's configuration before it starts.
 	Configure func(i int, c *node.Config)
 }
 
 // A Cluster lasts until its test ends.
 type Cluster struct {
+	// Authority, and Token, which is an admin's, are set if it is secured.
+	Authority *guard.Authority
+	Token     string
+
 	t         testing.TB
 	configs   []node.Config
 	nodes     []*node.Node
@@ -38,6 +46,15 @@ type Cluster struct {
 func Start(t testing.TB, o Options) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, configure: o.Configure}
+	if o.Secure {
+		var err error
+		if c.Authority, err = guard.NewAuthority(); err == nil {
+			c.Token, err = c.Authority.Issue(&api.Grant{Identity: "admin", Admin: true}, time.Now(), 24*time.Hour, 0)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
 	for range cmp.Or(o.Nodes, 3) {
 		c.prepare()
 	}
@@ -74,6 +91,11 @@ func (c *Cluster) prepare() {
 		Log:   slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", name),
 		World: node.World{Listener: listener, Memory: vfs.NewMem()},
 	})
+	if c.Authority != nil {
+		if err := node.SaveAuthority(vfs.Default, c.configs[i].Dir, c.Authority); err != nil {
+			t.Fatal(err)
+		}
+	}
 	c.nodes = append(c.nodes, nil)
 	t.Cleanup(func() { c.Stop(i) })
 }
@@ -103,7 +125,7 @@ func (c *Cluster) Client(nodes ...int) *client.Client {
 	if len(nodes) == 0 {
 		addrs = c.Addrs()
 	}
-	cl, err := client.Dial(addrs)
+	cl, err := client.Dial(addrs, client.WithToken(c.Token))
 	if err != nil {
 		c.t.Fatal(err)
 	}

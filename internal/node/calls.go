@@ -1,0 +1,121 @@
+package node
+
+import (
+	"context"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/tap"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/replication/replpb"
+	"github.com/kestrel-works/mews/internal/service/guard"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// public reports whether a method is one for clients. All others are for nodes.
+func public(method string) bool {
+	return strings.HasPrefix(method, "/mews.v1.") || strings.HasPrefix(method, "/grpc.reflection.")
+}
+
+// identify sees each call before any of its request has been read, so a stranger can make the node hold nothing.
+func (n *Node) identify(ctx context.Context, call *tap.Info) (_ context.Context, err error) {
+	if n.authority == nil {
+		return ctx, nil
+	}
+	from, _ := peer.FromContext(ctx)
+	switch trust, header := trustIn(from.Addr), call.Header["authorization"]; {
+	case !public(call.FullMethodName) && trust != fellow:
+		err = workspace.Errorf(workspace.Denied, "only the cluster's own nodes may call that")
+	case !public(call.FullMethodName):
+	case trust == exposed || len(header) != 1:
+		err = guard.ErrNoToken
+	default:
+		ctx, err = n.guard.Identify(ctx, header[0])
+	}
+	return ctx, api.ToStatus(err)
+}
+
+// defaultDeadline is for a caller that has set none.
+const defaultDeadline = 30 * time.Second
+
+func (n *Node) unary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
+	if _, ok := ctx.Deadline(); !ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, defaultDeadline)
+		defer cancel()
+	}
+	admitted := func(request any) (any, error) {
+		done, err := n.admission.Admit(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+		return handler(ctx, request)
+	}
+	began := time.Now()
+	err = n.shield(info.FullMethod, func() (err error) {
+		if public(info.FullMethod) {
+			response, err = n.guard.Serve(ctx, request, admitted)
+		} else {
+			response, err = handler(ctx, request)
+		}
+		return err
+	})
+	n.meter.Call(info.FullMethod, time.Since(began), request, response, err)
+	return response, err
+}
+
+func (n *Node) stream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if public(info.FullMethod) {
+		stream = guardedStream{stream, n.guard}
+	}
+	return n.shield(info.FullMethod, func() error { return handler(server, stream) })
+}
+
+// A guardedStream checks each request, so it ends soon after its token does.
+type guardedStream struct {
+	grpc.ServerStream
+	guard *guard.Guard
+}
+
+func (s guardedStream) RecvMsg(request any) error {
+	if err := s.ServerStream.RecvMsg(request); err != nil {
+		return err
+	}
+	return s.guard.Allow(s.Context(), request)
+}
+
+// shield stands around every call. It keeps a blank node from answering, gives
+// errors their status, and keeps one bad request from taking the node down.
+func (n *Node) shield(method string, call func() error) (err error) {
+	if !n.serving.Load() && !foundingCalls[method] {
+		return api.ToStatus(n.errBlank())
+	} else if n.turnsAway(method) {
+		return api.ToStatus(n.errStopping())
+	}
+	defer func() {
+		if p := recover(); p != nil {
+			n.config.Log.Error("a call panicked", "method", method, "panic", p, "stack", string(debug.Stack()))
+			err = workspace.Errorf(workspace.Internal, "a bug in mews: %v", p)
+			if strings.HasPrefix(method, "/"+replpb.Replication_ServiceDesc.ServiceName) {
+				n.cancel(err) // a replica may have been left half changed
+			}
+		}
+		err = api.ToStatus(err)
+	}()
+	return call()
+}
+
+var foundingCalls = map[string]bool{
+	api.Admin_Init_FullMethodName: true, api.Admin_Enlist_FullMethodName: true,
+	peerpb.Members_Reserve_FullMethodName: true, peerpb.Members_Found_FullMethodName: true, peerpb.Members_Describe_FullMethodName: true,
+}
+
+func (n *Node) errBlank() error {
+	return workspace.Errorf(workspace.Unavailable, "node %s is not in a cluster yet; found one with mews init, or start the node with --join", n.config.Name)
+}

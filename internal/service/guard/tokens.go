@@ -1,0 +1,66 @@
+package guard
+
+import (
+	"context"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+var errOpen = workspace.Errorf(workspace.Invalid, "this cluster is open, and has no use for tokens; docs/operations.md shows how to found a secured one")
+
+// CreateToken implements api.AdminServer.
+func (g *Guard) CreateToken(ctx context.Context, r *api.CreateTokenRequest) (*api.CreateTokenResponse, error) {
+	if g.authority == nil {
+		return nil, errOpen
+	}
+	now, err := g.clock.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	token, err := g.authority.Issue(r.Grant, g.wall(), time.Duration(min(r.TtlS, 1<<32))*time.Second, now)
+	return &api.CreateTokenResponse{Token: token}, err
+}
+
+// RevokeToken implements api.AdminServer.
+func (g *Guard) RevokeToken(ctx context.Context, r *api.RevokeTokenRequest) (*api.RevokeTokenResponse, error) {
+	if g.authority == nil {
+		return nil, errOpen
+	}
+	now, err := g.clock.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	const slack = 24 * time.Hour // for clocks that disagree
+	revocation := &statepb.Revocation{Identity: r.Identity, Issued: uint64(now), Moot: g.wall().Add(LongestTTL + slack).Unix()}
+	switch c, err := g.authority.verify(r.Token); {
+	case r.Token == "" && identities.MatchString(r.Identity):
+	case r.Token == "" || r.Identity != "":
+		return nil, workspace.Errorf(workspace.Invalid, "give either a token, or the identity that tokens were made for")
+	case err != nil:
+		return nil, workspace.Errorf(workspace.Invalid, "%v", err)
+	default:
+		revocation = &statepb.Revocation{Token: c.grant.Id, Moot: time.Unix(c.grant.Expires, 0).Add(slack).Unix()}
+	}
+	revoke := &statepb.Revoke{Revocation: revocation, Now: min(now.Time().Unix(), g.wall().Unix())}
+	if _, err := g.router.Command(ctx, keys.System, &statepb.Command{Op: &statepb.Command_Revoke{Revoke: revoke}}); err != nil {
+		return nil, err
+	}
+	select {
+	case <-time.After(lease + lease/20):
+		return &api.RevokeTokenResponse{}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Enlist implements api.AdminServer.
+func (g *Guard) Enlist(context.Context, *api.EnlistRequest) (*api.EnlistResponse, error) {
+	if g.authority == nil {
+		return nil, errOpen
+	}
+	return &api.EnlistResponse{Authority: g.authority.PEM()}, nil
+}
