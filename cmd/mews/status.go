@@ -15,6 +15,7 @@ import (
 
 func statusCommand(a *app) *cobra.Command {
 	var withShards bool
+	var wait time.Duration
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show the cluster's health, and what needs doing",
@@ -24,7 +25,12 @@ func statusCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			status, err := c.Status(cmd.Context())
+			var status *api.StatusResponse
+			if wait > 0 {
+				status, err = a.awaitSound(cmd.Context(), c, wait)
+			} else {
+				status, err = c.Status(cmd.Context())
+			}
 			if err != nil {
 				return err
 			}
@@ -36,6 +42,8 @@ func statusCommand(a *app) *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&withShards, "shards", false, "list every shard too")
+	cmd.Flags().DurationVar(&wait, "wait", 0, "first wait, up to this long, until it is safe to stop any one node")
+	cmd.Flags().Lookup("wait").NoOptDefVal = "10m"
 	return cmd
 }
 
@@ -58,6 +66,7 @@ type nodeHealth struct {
 	Zone        string  `json:"zone"`
 	Addr        string  `json:"addr"`
 	Up          bool    `json:"up"`
+	Ready       bool    `json:"ready"`
 	Lost        bool    `json:"lost"`
 	Draining    bool    `json:"draining"`
 	Replicas    uint32  `json:"replicas"`
@@ -88,7 +97,7 @@ func healthOf(status *api.StatusResponse, withShards bool) health {
 	}
 	for _, n := range status.Nodes {
 		h.Nodes = append(h.Nodes, nodeHealth{
-			n.Name, n.Zone, n.Addr, n.Up, n.Lost, n.Draining, n.Replicas, n.Leaders, n.CpuSeconds, n.DiskBytes, n.MemoryBytes, n.Bytes, n.Load,
+			n.Name, n.Zone, n.Addr, n.Up, n.Ready, n.Lost, n.Draining, n.Replicas, n.Leaders, n.CpuSeconds, n.DiskBytes, n.MemoryBytes, n.Bytes, n.Load,
 		})
 	}
 	for _, s := range status.Shards {
@@ -117,6 +126,8 @@ func (h health) print(out io.Writer) error {
 		switch {
 		case n.Up && n.Draining:
 			state = "draining"
+		case n.Up && !n.Ready:
+			state = "up (catching up)"
 		case n.Up:
 			state = "up"
 		case n.Lost:

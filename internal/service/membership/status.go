@@ -39,7 +39,7 @@ func (s *Service) Describe(_ context.Context, r *peerpb.DescribeRequest) (*peerp
 	}
 	cpu, memory := usage()
 	return &peerpb.Description{
-		Status:   &api.NodeStatus{Up: true, CpuSeconds: cpu.Seconds(), MemoryBytes: memory, DiskBytes: s.DB.Metrics().DiskSpaceUsage()},
+		Status:   &api.NodeStatus{Up: true, Ready: s.Replicas.Ready(), CpuSeconds: cpu.Seconds(), MemoryBytes: memory, DiskBytes: s.DB.Metrics().DiskSpaceUsage()},
 		Replicas: s.Replicas.Describe(),
 	}, nil
 }

@@ -60,6 +60,9 @@ func New(started time.Time, now func() workspace.Timestamp) *Meter {
 		for _, d := range service.Methods {
 			latency := m.histogram("call_seconds", "How long the calls that succeeded took, waiting included.", prometheus.Labels{"method": d.MethodName})
 			m.methods[path.Join("/", service.ServiceName, d.MethodName)] = &method{d.MethodName, m.calls.WithLabelValues(d.MethodName, "ok"), latency}
+			// An alert on a rise would miss the first of these, if it were also the first of its series.
+			m.calls.WithLabelValues(d.MethodName, string(workspace.Internal))
+			m.calls.WithLabelValues(d.MethodName, string(workspace.Corrupt))
 		}
 	}
 	return m

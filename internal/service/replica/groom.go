@@ -19,7 +19,7 @@ func (s *Server) Groom(ctx context.Context) {
 	defer chores.Wait()
 	retention := s.router.Directory.Retention()
 	chores.Go(func() { s.every(ctx, time.Second, s.measure) })
-	chores.Go(func() { s.every(ctx, min(max(retention/32, 250*time.Millisecond), 10*time.Second), s.collect) })
+	chores.Go(func() { s.every(ctx, min(max(retention/32, 250*time.Millisecond), 10*time.Second), s.collectAndNote) })
 	chores.Go(func() { s.every(ctx, 2*time.Second, s.compact) })
 	chores.Go(func() { s.watchBacklog(ctx) })
 }
@@ -56,6 +56,25 @@ func (s *Server) measure(_ context.Context, r replica) error {
 		g.resized(span, bytes, middle)
 	}
 	return err
+}
+
+func (s *Server) collectAndNote(ctx context.Context, r replica) error {
+	r.collected.CompareAndSwap(nil, new(time.Now()))
+	err := s.collect(ctx, r)
+	if err == nil {
+		r.collected.Store(new(time.Now()))
+	}
+	return err
+}
+
+// CollectionLag is the longest that any replica here has gone without a collection that finished.
+func (s *Server) CollectionLag() (lag time.Duration) {
+	for _, g := range s.host.Groups() {
+		if r, ok := replicaOf(g); ok && r.collected.Load() != nil {
+			lag = max(lag, time.Since(*r.collected.Load()))
+		}
+	}
+	return lag
 }
 
 // collect is the leader's to start. A shard that has no garbage logs nothing, and stays quiet.

@@ -149,11 +149,17 @@ func (t *term) recall(c *placement.Cluster) {
 	now, repairAfter := time.Now(), time.Duration(t.Router.Directory.Settings().RepairAfterMs)*time.Millisecond
 	for _, n := range c.Nodes {
 		if since, down := t.downSince[n.Id]; n.Up {
+			if down {
+				t.Log.Info("a node is back", "peer", n.Name, "after", now.Sub(since).Round(time.Second))
+			}
 			delete(t.downSince, n.Id)
 		} else if down {
 			n.Dead = now.Sub(since) >= repairAfter
 		} else {
 			t.downSince[n.Id] = now
+			if !n.Lost {
+				t.Log.Warn("a node does not answer", "peer", n.Name)
+			}
 		}
 	}
 	for _, s := range c.Shards {

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+)
+
+// awaitSound returns the first status in which any one node can be spared.
+func (a *app) awaitSound(ctx context.Context, c *client.Client, limit time.Duration) (*api.StatusResponse, error) {
+	const pause, noteEvery = 250 * time.Millisecond, 10 * time.Second
+	began := time.Now()
+	for noted := began; ; {
+		status, err := c.Status(ctx)
+		if err == nil {
+			err = unsound(status)
+		}
+		switch {
+		case err == nil:
+			return status, nil
+		case time.Since(began) > limit:
+			return nil, fmt.Errorf("after %v it is still not safe to stop a node: %w", limit, err)
+		case time.Since(noted) > noteEvery:
+			noted = time.Now()
+			a.notef("waiting: %v", err)
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// unsound asks for every node, and not just a majority of each shard: after a
+// reboot, a node's replicas take no part until they have heard from all their peers.
+func unsound(status *api.StatusResponse) error {
+	for _, n := range status.Nodes {
+		if !n.Up && !n.Lost {
+			return fmt.Errorf("node %s is down; bring it back, or take it out with mews node remove", n.Name)
+		}
+	}
+	for _, n := range status.Nodes {
+		if n.Up && !n.Ready {
+			return fmt.Errorf("node %s is catching up", n.Name)
+		}
+	}
+	if short := healthOf(status, false).UnderReplicated; short > 0 {
+		return fmt.Errorf("%s short of a replica; see mews status --shards", count(short, "shard"))
+	}
+	return nil
+}

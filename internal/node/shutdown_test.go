@@ -1,0 +1,66 @@
+package node_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-works/mews/internal/node"
+	"github.com/kestrel-works/mews/internal/service/commit"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+func isReady(t *testing.T, addr string) bool {
+	code, _ := fetch(t, http.MethodGet, addr, "/readyz")
+	return code == http.StatusOK
+}
+
+func TestShutdownFinishesACommitAndTakesNoMore(t *testing.T) {
+	validated, proceed := make(chan struct{}, 100), make(chan struct{})
+	c := nodetest.Start(t, nodetest.Options{Configure: func(_ int, c *node.Config) {
+		c.World.Reached = func(step commit.Step, _ workspace.TxnID) {
+			if step == commit.Validated {
+				validated <- struct{}{}
+				<-proceed
+			}
+		}
+	}})
+	addr := c.Addrs()[0]
+	eventually(t, "ready", func() bool { return isReady(t, addr) })
+	tx, err := c.Client(0).Begin(t.Context()) // it has no other node to turn to
+	must(t, err)
+	must(t, tx.WriteFile("f", []byte(content("f")), 0o644))
+	committed, stopped := make(chan error), make(chan error)
+	go func() { _, err := tx.Commit(""); committed <- err }()
+	<-validated
+
+	go func() { stopped <- c.Node(0).Shutdown() }()
+	eventually(t, "unready", func() bool { return !isReady(t, addr) })
+	if _, body := fetch(t, http.MethodPost, addr, "/v1/begin"); !strings.Contains(body, "is stopping") {
+		t.Errorf("begin: %s", body)
+	}
+	close(proceed)
+	must(t, <-committed)
+	must(t, <-stopped)
+	expect(t, c.Client(1), "f")
+}
+
+func TestARebootedNodeIsNotReadyUntilItsPeersHaveVouched(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{})
+	addr := c.Addrs()[0]
+	c.Stop(2)
+	c.Config(0).World.Memory = vfs.NewMem()
+	c.Restart(0)
+	eventually(t, "it waits for n3", func() bool {
+		_, metrics := fetch(t, http.MethodGet, addr, "/metrics")
+		return !strings.Contains(metrics, "\nmews_replicas_awaiting_peers 0\n")
+	})
+	if alive, _ := fetch(t, http.MethodGet, addr, "/healthz"); alive != http.StatusOK || isReady(t, addr) {
+		t.Errorf("it should be alive, and not ready")
+	}
+	c.Restart(2)
+	eventually(t, "ready", func() bool { return isReady(t, addr) })
+}
