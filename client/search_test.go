@@ -56,3 +56,46 @@ func TestSearchesCannotKeepWorkFromLanding(t *testing.T) {
 	}
 	commit(t, tx)
 }
+
+func TestASearchMissesNoChangeToABusyFile(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	for name, row := range map[string]struct {
+		steps  []string // appended, or as OLD>NEW swapped; a dot stands for twenty lines that do not match
+		blamed int      // the step, or -1
+	}{
+		"untouched": {[]string{".", "miss\n", "."}, -1},
+		"grown":     {[]string{".", "hit\n", "."}, 1},
+		"back":      {[]string{".", "hit\n", "hit>hat", "."}, 2},
+		"unended":   {[]string{".", "hit", "ch\n", "."}, 2},
+		"binary":    {[]string{".", "hit\n", "\x00\n", "."}, 2},
+	} {
+		land := func(step string) workspace.TxnID {
+			tx := begin(t, c)
+			if old, replacement, swaps := strings.Cut(step, ">"); swaps {
+				check(t, tx.Swap(name, []byte(old), []byte(replacement)))
+			} else {
+				check(t, tx.Append(name, []byte(step)))
+			}
+			commit(t, tx)
+			return tx.ID()
+		}
+		land("first\n")
+		searcher, want := begin(t, c), []workspace.TxnID(nil)
+		check(t, searcher.Grep(name, client.Query{Pattern: "^hit$"}, func(client.Match) error { return nil }))
+		for i, step := range row.steps {
+			if step == "." {
+				for range 20 {
+					land("other\n")
+				}
+			} else if id := land(step); i == row.blamed {
+				want = append(want, id)
+			}
+		}
+		conflicts, err := searcher.Check()
+		check(t, err)
+		if len(conflicts) != len(want) || len(want) > 0 && conflicts[0].By != want[0] {
+			t.Errorf("%s: got %v, want a conflict with each of %v", name, conflicts, want)
+		}
+	}
+}

@@ -49,7 +49,9 @@ whose shards each take seconds: when a page ends, the gateway throws away what l
 - **A glob under a renamed directory was blamed for finding a path absent.** That came in with the fix for renamed
   files, and simulation seed 46 caught it. The abort was right, and one of its reasons was not.
 
-## What we left
+## A bound that we took back
 
-Of a file that has changed more than 16 times, validation looks at the last few versions and at the snapshot's. A
-result that changed and came back before those goes unnoticed. That is still serializable, and it bounds the cost of a hot file.
+At first, of a file that had changed more than 16 times, validation looked at the last few versions and at the snapshot's,
+to bound the cost of a hot file. A result that changed and came back before those went unnoticed. That is serializable, but it is
+not what we promise. Now every version is tried, except along a run of appended lines, where the result can only grow and its two
+ends are enough. A busy board under a search is the price: each swap costs one search of the file.

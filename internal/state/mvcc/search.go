@@ -1,10 +1,14 @@
 package mvcc
 
 import (
+	"bytes"
+	"cmp"
 	"maps"
 	"math"
 	"slices"
+	"sort"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
@@ -26,32 +30,54 @@ func (r *Reader) ChangedUnder(g *statepb.Guard, span keys.Span, until workspace.
 	return slices.Sorted(maps.Keys(changed)), err
 }
 
-// Alters finds a change to k, at or below until, after which a search gave another result there.
-// Of a file that has changed very often it looks at the last few changes, and at the rest as one.
+// Alters finds the last change to k, at or below until, after which a search gave another result there.
+//
+// It tries every version, except along a run of appended lines. There the result can only grow,
+// so the two ends tell if it has changed, and a journal costs two searches however busy it is.
 func (r *Reader) Alters(g *statepb.Guard, k keys.Key, until workspace.Timestamp, result func(Version) (string, error)) (c workspace.Conflict, found bool, err error) {
-	const mostVersions = 16
-	after, err := r.Get(k, until)
+	versions, err := r.since(k, workspace.Timestamp(g.Since), until)
 	if err != nil {
 		return c, false, err
 	}
-	last, err := result(after)
-	for n := 1; err == nil && uint64(after.At) > g.Since; n++ {
-		var before Version
-		var earlier string
-		if before, err = r.Get(k, after.At-1); err != nil {
-			break
+	last, err := result(versions[0])
+	differs := func(i int) bool {
+		earlier, failed := result(versions[i])
+		err = cmp.Or(err, failed)
+		return earlier != last
+	}
+	blame := func(i int) workspace.Conflict {
+		return conflict(g, k, effectOf(versions[i+1], versions[i]), versions[i])
+	}
+	for i := 0; err == nil && i+1 < len(versions); {
+		if !g.Below && !versions[i].Exists() { // to grep what is gone is an error
+			return blame(i), true, nil
 		}
-		effect := effectOf(before, after)
-		if n >= mostVersions && effect != "" {
-			before, err = r.Get(k, workspace.Timestamp(g.Since))
+		run := slices.IndexFunc(versions[i:], func(v Version) bool { return !addsLines(v) || g.Patches.Swaps() })
+		if run < 0 {
+			run = len(versions) - i
 		}
-		if err == nil {
-			earlier, err = result(before)
+		step := max(run-1, 1)
+		if differs(i + step) {
+			first := sort.Search(step-1, func(n int) bool { return differs(i + 1 + n) })
+			return blame(i + first), err == nil, err
 		}
-		if gone := !g.Below && !after.Exists(); err == nil && (earlier != last || gone) { // to grep what is gone is an error
-			return conflict(g, k, effect, after), true, nil
-		}
-		after = before
+		i += step
 	}
 	return c, false, err
+}
+
+// since is the versions of k in the snapshots from until back to oldest.
+func (r *Reader) since(k keys.Key, oldest, until workspace.Timestamp) (versions []Version, err error) {
+	v, err := r.Get(k, until)
+	for ; err == nil && v.At > oldest; v, err = r.previous() {
+		versions = append(versions, v)
+	}
+	return append(versions, v), err
+}
+
+// addsLines reports whether v only appended whole lines of text.
+func addsLines(v Version) bool {
+	return v.GetPatches() != nil && !slices.ContainsFunc(v.Patches.List, func(p *api.Patch) bool {
+		return p.IsSwap() || !bytes.HasSuffix(p.New, []byte("\n")) || bytes.IndexByte(p.New, 0) >= 0
+	})
 }

@@ -139,7 +139,7 @@ func (c *checker) firstBreak(t *txn, e *Event, strength verdict, upTo workspace.
 			continue
 		}
 		for _, ch := range d.candidates(c.changes, t.snapshot(), upTo) {
-			if d.judge(ch) >= strength && wanted(ch) && (strength < must || d.search == nil || !d.search.faded(c.changes, t.snapshot(), ch)) {
+			if d.judge(ch) >= strength && wanted(ch) {
 				found = append(found, breakage{d, ch})
 				break
 			}

@@ -188,16 +188,6 @@ func (s *search) alters(via workspace.Path, ch *change) bool {
 	return s.differs(ch.path, ch.found, ch.left)
 }
 
-// faded reports that the result which ch altered was back as it had been at from, many changes
-// to the same file later. Of a hot file, validation tells apart only the last few versions.
-func (s *search) faded(l changeLog, from workspace.Timestamp, ch *change) bool {
-	const many = 14
-	later := between(l.at[ch.path], ch.at, endOfTime)
-	return len(later) > many && s.alters(workspace.Root, ch) && slices.ContainsFunc(later[many:], func(back *change) bool {
-		return !s.differs(ch.path, l.holds(ch.path, from), back.left)
-	})
-}
-
 // flawInSearch says why ch did not change the result of the search that a conflict names, if it did not.
 func (c *checker) flawInSearch(t *txn, e *Event, conflict workspace.Conflict, ch *change) string {
 	flaw := "it had done no such thing"
