@@ -83,6 +83,7 @@ func (d *demo) run(ctx context.Context) (err error) {
 		d.say("%s  zone %s  %s  %s", n.Name, n.Zone, n.Addr, faint("pid ", n.PID))
 	}
 	d.shown("three processes, with a replica of every shard in each zone")
+	d.say("While this runs, watch it in the console: %s", bold("http://", d.cluster.Addrs()[0], "/"))
 
 	for _, act := range []func(context.Context) error{d.fleet, d.conflict, d.crash} {
 		if err := act(ctx); err != nil || ctx.Err() != nil {
