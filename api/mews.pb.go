@@ -2771,7 +2771,9 @@ type Commit struct {
 	Changes []*Commit_Changed `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	Author  string            `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
 	// That of the token which made it, on a secured cluster. Unlike the author, it cannot be made up.
-	Identity      string `protobuf:"bytes,6,opt,name=identity,proto3" json:"identity,omitempty"`
+	Identity string `protobuf:"bytes,6,opt,name=identity,proto3" json:"identity,omitempty"`
+	// It has other changes too, which the caller's token may not see. To revert only these would undo half of it.
+	Partial       bool `protobuf:"varint,7,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2846,6 +2848,13 @@ func (x *Commit) GetIdentity() string {
 		return x.Identity
 	}
 	return ""
+}
+
+func (x *Commit) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type HotRequest struct {
@@ -3683,14 +3692,15 @@ const file_api_mews_proto_rawDesc = "" +
 	"\aat_only\x18\x05 \x01(\bR\x06atOnly\"L\n" +
 	"\vLogResponse\x12)\n" +
 	"\acommits\x18\x01 \x03(\v2\x0f.mews.v1.CommitR\acommits\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xa6\x02\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xc0\x02\n" +
 	"\x06Commit\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x121\n" +
 	"\achanges\x18\x04 \x03(\v2\x17.mews.v1.Commit.ChangedR\achanges\x12\x16\n" +
 	"\x06author\x18\x05 \x01(\tR\x06author\x12\x1a\n" +
-	"\bidentity\x18\x06 \x01(\tR\bidentity\x1ay\n" +
+	"\bidentity\x18\x06 \x01(\tR\bidentity\x12\x18\n" +
+	"\apartial\x18\a \x01(\bR\apartial\x1ay\n" +
 	"\aChanged\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06effect\x18\x02 \x01(\tR\x06effect\x12!\n" +

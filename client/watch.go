@@ -17,6 +17,8 @@ type Commit struct {
 	Identity string    `json:"identity,omitempty"`
 	Message  string    `json:"message"`
 	Changes  []Changed `json:"changes"` // sorted by path
+	// Partial says that it has other changes too, which the client's token may not see.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // A Changed is what a commit did to one entry. A rename shows as Moved at the old path, and Created at the new.
@@ -61,5 +63,5 @@ func decodeCommit(c *api.Commit) Commit {
 	txn, _ := workspace.ParseTxnID(c.Txn) // a server wrote it
 	return Commit{txn, workspace.Timestamp(c.At), c.Author, c.Identity, c.Message, mapped(c.Changes, func(c *api.Commit_Changed) Changed {
 		return Changed{decodePath(c.Path), workspace.Effect(c.Effect), workspace.Kind(c.Kind), workspace.Kind(c.Was)}
-	})}
+	}), c.Partial}
 }

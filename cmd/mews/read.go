@@ -25,7 +25,7 @@ func reader(a *app, cmd *cobra.Command, look func(*client.Txn, workspace.Path) e
 		}
 		return a.view(cmd.Context(), func(_ *client.Client, tx *client.Txn) error { return look(tx, path) })
 	}
-	return cmd
+	return inThePast(a, cmd)
 }
 
 func catCommand(a *app) *cobra.Command {

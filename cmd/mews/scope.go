@@ -62,14 +62,19 @@ func (a *app) inTxn(ctx context.Context, fn func(*client.Client, *client.Txn) er
 
 // view calls fn, which only reads, once.
 func (a *app) view(ctx context.Context, fn func(*client.Client, *client.Txn) error) error {
-	if a.txn != "" {
+	if a.txn != "" && a.at == "" {
 		return a.inTxn(ctx, fn)
 	}
 	c, err := a.client()
 	if err != nil {
 		return err
 	}
-	tx, err := c.Begin(ctx)
+	var tx *client.Txn
+	if a.at != "" {
+		tx, err = a.past(ctx, c)
+	} else {
+		tx, err = c.Begin(ctx)
+	}
 	if err != nil {
 		return err
 	}

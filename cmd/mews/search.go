@@ -39,7 +39,7 @@ was printed, so with -n it also minds lines that move.`,
 	flags.BoolVarP(&q.LineNumbers, "line-number", "n", false, "print PATH:LINE:TEXT")
 	flags.BoolVarP(&q.FilesOnly, "files-with-matches", "l", false, "print only the paths")
 	flags.StringVarP(&q.Glob, "glob", "g", "", "only files that match this `pattern`: their names, or if it has a slash, their paths")
-	return cmd
+	return inThePast(a, cmd)
 }
 
 func addMatch(out *listing, q client.Query, m client.Match) error {
@@ -54,7 +54,7 @@ func addMatch(out *listing, q client.Query, m client.Match) error {
 }
 
 func globCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	return inThePast(a, &cobra.Command{
 		Use:     "glob PATTERN",
 		Short:   "Print the paths that match a pattern, relying only on what is found",
 		Example: "  mews glob 'src/**/*_test.go'",
@@ -66,7 +66,7 @@ func globCommand(a *app) *cobra.Command {
 				})
 			})
 		},
-	}
+	})
 }
 
 func (a *app) streamed(cmd *cobra.Command, look func(*client.Txn, *listing) error) error {

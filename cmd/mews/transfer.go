@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -83,7 +84,8 @@ func exportCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "export DIR [PATH]",
 		Short: "Copy what is under PATH into a new local directory, or its commits into git",
-		Long: `Export copies one snapshot into a directory that is new or empty.
+		Long: `Export copies one snapshot into a directory that is new or empty, and writes nothing outside
+it. If the tree has anything called .git, it names that, exports the rest and exits with 1.
 
 With --git, DIR is a git repository, made if need be, and each commit since the last export
 becomes a git commit. The first export, or one after the cluster has dropped those commits,
@@ -96,6 +98,8 @@ that someone else has moved. After a crash, run it again.`,
 			switch {
 			case err != nil:
 				return err
+			case git && a.at != "":
+				return usagef("--git exports up to the present, and does not go with --at")
 			case git:
 				return a.exportGit(cmd.Context(), from, args[0], branch, follow)
 			case follow || branch != "":
@@ -103,18 +107,21 @@ that someone else has moved. After a crash, run it again.`,
 			}
 			return a.view(cmd.Context(), func(c *client.Client, tx *client.Txn) error {
 				start := time.Now()
-				sum, err := transfer.Export(cmd.Context(), c, tx, from, args[0], transfer.Options{Progress: a.stderr})
+				sum, err := transfer.Export(cmd.Context(), c, tx, from, args[0], transfer.Options{Progress: a.stderr, LeftOut: a.noteLeftOut})
 				if err != nil {
 					return err
 				}
-				return a.report(sum, "exported %s", moved(sum, start))
+				if err := a.report(sum, "exported %s", moved(sum, start)); err != nil || sum.LeftOut == 0 {
+					return err
+				}
+				return fmt.Errorf("left out %s, named above; all else is exported", count(sum.LeftOut, "path"))
 			})
 		},
 	}
 	cmd.Flags().BoolVar(&git, "git", false, "add new commits to the git repository in DIR")
 	cmd.Flags().StringVar(&branch, "branch", "", "the `branch` to add to (default: that of HEAD)")
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep exporting commits as they land, until interrupted")
-	return cmd
+	return inThePast(a, cmd)
 }
 
 func (a *app) exportGit(ctx context.Context, from workspace.Path, dir, branch string, follow bool) error {
@@ -132,6 +139,9 @@ func (a *app) exportGit(ctx context.Context, from workspace.Path, dir, branch st
 	defer mirror.Close()
 	for first := true; ; first = false {
 		sum, err := mirror.Export(ctx)
+		for follow && a.outwait(ctx, err) {
+			sum, err = mirror.Export(ctx)
+		}
 		if follow && ctx.Err() != nil {
 			return nil
 		}
@@ -145,6 +155,20 @@ func (a *app) exportGit(ctx context.Context, from workspace.Path, dir, branch st
 			return err
 		}
 		mirror.Await(ctx, sum.Through)
+	}
+}
+
+// outwait reports whether err is one that may pass, after a pause for it to do so.
+func (a *app) outwait(ctx context.Context, err error) bool {
+	if ctx.Err() != nil || !errors.Is(err, workspace.Unavailable) && !errors.Is(err, workspace.Overloaded) {
+		return false
+	}
+	a.notef("will try again: %v", err)
+	select {
+	case <-time.After(time.Second):
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }
 

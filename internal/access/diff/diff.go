@@ -22,8 +22,9 @@ const maxBytes = 4 << 20
 
 // A side is one of the two things compared. It has no content if it is not a file or a link.
 type side struct {
-	path    workspace.Path
-	content *api.Content
+	path       workspace.Path
+	content    *api.Content
+	executable bool
 }
 
 func (s side) label(prefix string) string {
@@ -38,7 +39,7 @@ func sideAt(ctx context.Context, c *client.Client, p workspace.Path, at workspac
 	if errors.Is(err, workspace.NotExist) || entry.GetKind() == api.Kind_DIR {
 		return side{path: p}, nil
 	}
-	return side{p, cmp.Or(content, new(api.Content))}, err
+	return side{p, cmp.Or(content, new(api.Content)), entry.GetExecutable()}, err
 }
 
 // Between is a unified diff of what p holds at two snapshots.

@@ -92,7 +92,7 @@ func ofChange(ctx context.Context, c *client.Client, change client.Change, sourc
 			return "", err
 		}
 	}
-	return unified(ctx, c, before, side{change.Path, change.Content})
+	return unified(ctx, c, before, side{change.Path, change.Content, change.Executable})
 }
 
 // ofPatches has no line numbers, since nobody knows yet what the file will hold.
