@@ -112,7 +112,7 @@ func (t *Txn) listen(e *ear) {
 		case <-e.open.Done():
 			return
 		case <-poll:
-			t.overhear()
+			t.catchUp()
 			continue
 		case <-e.suspicion:
 		}
@@ -127,16 +127,6 @@ func (t *Txn) listen(e *ear) {
 			e.suspect()
 		}
 		_ = sleep(e.open, max(between, min(20*time.Since(began), longest))+rand.N(between))
-	}
-}
-
-// overhear takes in what other processes have done. What they read may have been outdated already.
-func (t *Txn) overhear() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	before := t.draft.edits
-	if _ = t.synced(func() error { return nil }); t.draft.edits != before {
-		t.ear.suspect()
 	}
 }
 

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
@@ -54,7 +53,7 @@ func (t *Txn) Unglimpse(name string) error {
 // Foreign returns what other processes have staged in a kept transaction since it was last called.
 // A change that they took back has no Op.
 func (t *Txn) Foreign() []Change {
-	t.Ended()
+	t.catchUp()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	changes := t.foreign
@@ -62,7 +61,9 @@ func (t *Txn) Foreign() []Change {
 	return changes
 }
 
+// applyForeign is where every edit by another process comes in, whichever call has found it.
 func (t *Txn) applyForeign(e edit) {
+	t.ear.suspect() // what it read may have been outdated already
 	if t.apply(e); t.foreign != nil {
 		t.foreign = append(t.foreign, mapped(e.drop, func(p workspace.Path) Change { return Change{Path: p} })...)
 		t.foreign = append(t.foreign, mapped(e.set, func(c *Change) Change { return *c })...)
@@ -96,12 +97,20 @@ func (t *Txn) Prune() (changed bool, err error) {
 	if err := t.locked(func() error { staged = t.draft.clone(); return t.checkUnsent() }); err != nil {
 		return true, failed("prune", workspace.Root, err)
 	}
+	// A rename may have taken from a path what a change has since put back. One that
+	// is staged from here on replaces the changes under its source, which prune sees.
+	sources := map[workspace.Path]bool{}
+	for c := range staged.under(workspace.Root) {
+		if c.Op == Move {
+			sources[c.From] = true
+		}
+	}
 	for c := range staged.under(workspace.Root) {
 		covered := slices.ContainsFunc(slices.Collect(c.Path.Ancestors()), func(dir workspace.Path) bool {
 			above := staged.get(dir)
-			return above != nil && !above.shared
+			return above != nil && !above.shared || sources[dir]
 		})
-		if !covered && (c.Op == Put && c.Was == workspace.File || c.Op == Remove && c.Was == workspace.None) {
+		if !covered && !sources[c.Path] && (c.Op == Put && c.Was == workspace.File || c.Op == Remove && c.Was == workspace.None) {
 			if err := t.prune(c); err != nil {
 				return true, failed("prune", c.Path, err)
 			}
@@ -121,13 +130,11 @@ func (t *Txn) prune(c *Change) error {
 	if err != nil && !errors.Is(err, workspace.NotExist) {
 		return err
 	}
-	if now := c.entry(); now.GetKind() != it.entry.GetKind() || now.GetExecutable() != it.entry.GetExecutable() || !bytes.Equal(now.GetHash(), it.entry.GetHash()) {
+	if !it.same(c.item(false)) {
 		return nil
 	}
 	return t.locked(func() error {
-		// A rename may have taken from here what the change has since put back.
-		source := t.draft.moves > 0 && slices.ContainsFunc(slices.Collect(t.draft.under(workspace.Root)), func(m *Change) bool { return m.Op == Move && m.From.Contains(c.Path) })
-		if t.draft.get(c.Path) != c || source || t.draft.disputed() {
+		if t.draft.get(c.Path) != c || t.draft.disputed() {
 			return nil
 		}
 		return t.record(edit{drop: []workspace.Path{c.Path}})

@@ -127,7 +127,7 @@ func (t *Txn) Drop(name string) error {
 // MustReadAgain reports whether a [Txn.Retry] has named the path itself, which has not been read since.
 // Any look at it would pass for that, so a program that looks on another's behalf asks first.
 func (t *Txn) MustReadAgain(p workspace.Path) bool {
-	t.Ended() // for what other processes have read
+	t.catchUp()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.ContainsFunc(t.draft.open[p], func(c workspace.Conflict) bool { return c.Why != workspace.Searched })

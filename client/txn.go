@@ -93,7 +93,7 @@ func (t *Txn) Snapshot() workspace.Timestamp {
 
 // Ended reports whether the transaction has been committed, discarded or retried, by any process.
 func (t *Txn) Ended() bool {
-	_ = t.locked(func() error { return nil }) // if the journal is gone, what we last knew of it stands
+	t.catchUp()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.draft.ended
@@ -101,7 +101,7 @@ func (t *Txn) Ended() bool {
 
 // Changes returns what is staged, sorted by path. An abort leaves it as it was.
 func (t *Txn) Changes() []Change {
-	t.Ended() // for what other processes have staged
+	t.catchUp()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	changes := make([]Change, 0, t.draft.len())
@@ -147,6 +147,10 @@ func (t *Txn) locked(fn func() error) error {
 	}
 	return t.synced(fn)
 }
+
+// catchUp takes in what other processes have done to a kept transaction.
+// If its journal is gone, what we last knew of it stands.
+func (t *Txn) catchUp() { _ = t.locked(func() error { return nil }) }
 
 // synced is locked, for a caller that has t.mu and need not wait for a validation.
 func (t *Txn) synced(fn func() error) error {
