@@ -17,13 +17,6 @@ func TestToolsInAMount(t *testing.T) {
 		t.Fatal(err)
 	}
 	cluster := startForRuns(t)
-	t.Cleanup(func() { // two nodes would carry on, and hide a race or a panic in the third
-		for i, n := range cluster.Nodes() {
-			if end, output := cluster.Ended(i); end != nil {
-				t.Errorf("node %s ended (%s):\n%s", n.Name, end, output)
-			}
-		}
-	})
 	// The scripts have no home, and would otherwise download and compile everything again.
 	vars := []string{"SOURCE=" + source, "MEWS_ADDR=" + strings.Join(cluster.Addrs(), ",")}
 	for _, name := range []string{"GOCACHE", "GOMODCACHE"} {

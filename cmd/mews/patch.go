@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -19,27 +21,32 @@ func peekCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			c, err := a.client()
-			if err != nil {
-				return err
-			}
-			if a.txn != "" {
+			err = a.printNewest(cmd.Context(), path)
+			if a.txn != "" && (err == nil || errors.Is(err, workspace.NotExist)) {
 				// The transaction wants to know only if the file is one whose swap it is retrying.
 				_ = a.inTxn(cmd.Context(), func(_ *client.Client, tx *client.Txn) error { return tx.Peeked(path.String()) })
 			}
-			now, err := c.Begin(cmd.Context())
-			if err != nil {
-				return err
-			}
-			f, err := now.Open(path.String())
-			if err != nil {
-				return err
-			}
-			defer f.Close()
-			_, err = io.Copy(a.stdout, f)
 			return err
 		},
 	}
+}
+
+func (a *app) printNewest(ctx context.Context, path workspace.Path) error {
+	c, err := a.client()
+	if err != nil {
+		return err
+	}
+	now, err := c.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	f, err := now.Open(path.String())
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	_, err = io.Copy(a.stdout, f)
+	return err
 }
 
 func appendCommand(a *app) *cobra.Command {

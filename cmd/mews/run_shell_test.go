@@ -28,7 +28,7 @@ func startForRuns(t *testing.T, cuts ...string) *runCluster {
 	nodetest.NeedFUSE(t)
 	binary, err := exec.LookPath("mews")
 	check(t, err)
-	cluster, err := local.Start(t.Context(), local.Options{Binary: binary, Dir: t.TempDir(), Cuts: cuts})
+	cluster, err := local.Start(t.Context(), local.Options{Binary: binary, Dir: t.TempDir(), Cuts: cuts, Exited: failOnExit(t)})
 	check(t, err)
 	t.Cleanup(func() { cluster.Close() })
 	c, err := client.Dial(cluster.Addrs())

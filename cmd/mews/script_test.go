@@ -34,16 +34,21 @@ func TestCommands(t *testing.T) {
 	}
 	cluster, err := local.Start(t.Context(), local.Options{
 		Binary: binary, Dir: t.TempDir(), Cuts: []string{"conflict/docs", "txn/b"},
-		Exited: func(n local.Node, end *os.ProcessState) {
-			log, _ := os.ReadFile(n.Log)
-			t.Errorf("node %s ended (%s):\n%s", n.Name, end, log)
-		},
+		Exited: failOnExit(t),
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { cluster.Close() })
 	runScripts(t, "testdata/commands", "MEWS_ADDR="+strings.Join(cluster.Addrs(), ","), "NODE="+cluster.Addrs()[0])
+}
+
+// failOnExit is for a cluster whose nodes must all last. Two would carry on, and hide a race or a panic in the third.
+func failOnExit(t *testing.T) func(local.Node, *os.ProcessState) {
+	return func(n local.Node, end *os.ProcessState) {
+		log, _ := os.ReadFile(n.Log)
+		t.Errorf("node %s ended (%s):\n%s", n.Name, end, log)
+	}
 }
 
 // TestClusters runs scripts that start and break clusters of their own.
