@@ -178,6 +178,9 @@ func (g *Group) receive(m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		g.unheard = 0
+	case raftpb.MsgHeartbeatResp:
+		g.stepHeartbeatAnswer(m)
+		return
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.candidateSeen(m.GetFrom())
 	case raftpb.MsgReadIndex:

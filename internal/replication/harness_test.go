@@ -65,6 +65,7 @@ type machine struct {
 	silenced        atomic.Uint64
 	// syncTime is the least time from one sync of its disk to the next.
 	syncTime atomic.Int64
+	received atomic.Int64 // bytes of frames
 
 	*Host
 	server *grpc.Server
@@ -185,6 +186,7 @@ func (s *tapped) RecvMsg(v any) error {
 				return from.muted.Load() && m.Raft != nil || from.silenced.Load() == m.Shard
 			})
 			s.to.messages.Add(int64(len(frame.Messages)))
+			s.to.received.Add(int64(frame.SizeVT()))
 			if frame.Alarm {
 				s.to.alarms.Add(1)
 			}

@@ -32,6 +32,8 @@ type raftLog struct {
 	applied                  uint64
 	// lastConfChange is the index of the last entry that changes the replicas.
 	lastConfChange uint64
+	// firstOnly makes Entries return one entry, and keep it in memory (lag.go).
+	firstOnly bool
 }
 
 type slot struct {
@@ -148,29 +150,42 @@ func (l *raftLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	var entries []*raftpb.Entry
 	for size, i := uint64(0), lo; i < hi; i++ {
 		s := l.slot(i)
-		if size += uint64(s.size); size > maxSize && i > lo {
+		if size += uint64(s.size); i > lo && (size > maxSize || l.firstOnly) {
 			break
 		}
-		e := s.entry
-		if e == nil {
-			var err error
-			if e, err = l.read(i); err != nil {
-				panic(broken{fmt.Sprintf("reading entry %d of shard %d: %v", i, l.id, err)})
-			}
-		}
-		entries = append(entries, e)
+		entries = append(entries, s.entry)
+	}
+	if err := l.fill(lo, entries); err != nil {
+		panic(broken{fmt.Sprintf("reading the log of shard %d: %v", l.id, err)})
+	}
+	if l.firstOnly && len(entries) > 0 {
+		l.slot(lo).entry = entries[0]
 	}
 	return entries, nil
 }
 
-func (l *raftLog) read(index uint64) (*raftpb.Entry, error) {
-	value, closer, err := l.db.Get(keys.Group(l.id, keys.Log, index))
-	if err != nil {
-		return nil, err
+// fill reads those of entries that are nil, in one pass over the store. The first has index lo.
+func (l *raftLog) fill(lo uint64, entries []*raftpb.Entry) error {
+	for len(entries) > 0 && entries[len(entries)-1] != nil {
+		entries = entries[:len(entries)-1]
 	}
-	defer closer.Close()
-	e := new(raftpb.Entry)
-	return e, proto.Unmarshal(value, e)
+	if len(entries) == 0 {
+		return nil
+	}
+	next, hi := lo, lo+uint64(len(entries))
+	err := statepb.Each(l.db, keys.Extent{Start: keys.Group(l.id, keys.Log, lo), End: keys.Group(l.id, keys.Log, hi)}, func(_, value []byte) error {
+		e := new(raftpb.Entry)
+		err := proto.Unmarshal(value, e)
+		if err == nil && e.GetIndex() == next {
+			entries[next-lo] = e
+			next++
+		}
+		return err
+	})
+	if err == nil && next < hi {
+		err = fmt.Errorf("entry %d is missing", next)
+	}
+	return err
 }
 
 // Snapshot only promises one. The real one is cut when it is sent, and may be newer.

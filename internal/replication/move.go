@@ -27,18 +27,25 @@ const missingTicks = 10
 type Health struct {
 	// Healthy counts the voters that answer and are being kept up to date.
 	Healthy int
+	// Lagging is the others.
+	Lagging []Lag
 	// Broken: a voter has lost its state, or a move was left half done. A Move
 	// to the nodes that the voters are already on mends either.
 	Broken bool
 }
 
-// Health is meaningful only on the leader.
+// Health is meaningful only on the leader. Elsewhere no voter is healthy, and none lags.
 func (g *Group) Health() (h Health) {
 	g.do(func() {
 		d := g.Descriptor()
 		h.Broken = !g.moving && (len(d.Learners) > 0 || slices.ContainsFunc(d.Voters, g.missing))
 		g.raft.WithProgress(func(id statepb.ReplicaID, role raft.ProgressType, p tracker.Progress) {
-			if role == raft.ProgressTypePeer && g.answers(id) && p.State == tracker.StateReplicate {
+			if role != raft.ProgressTypePeer || !g.Leads() {
+				return
+			}
+			if why := g.lag(id, p); why != "" {
+				h.Lagging = append(h.Lagging, Lag{statepb.NodeOf(id), why})
+			} else {
 				h.Healthy++
 			}
 		})

@@ -1,0 +1,47 @@
+package replication
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kestrel-works/mews/internal/state/keys"
+)
+
+// The follower's disk is slow, so it answers many heartbeats before it can say where its log ends.
+func TestReadsDoNotMultiplyWhatALaggingFollowerIsSent(t *testing.T) {
+	const entries, size = 50, 2 << 10
+	withRig(t, 3, oneShard, func(r *rig) {
+		leader := r.write("a", "one")
+		slow, _ := leader.others()
+		slow.expect("a", "one")
+		slow.isolated.Store(true)
+		for range entries {
+			r.write("a", strings.Repeat("x", size))
+		}
+		synctest.Wait() // until all that is lost
+		slow.syncTime.Store(int64(1500 * time.Millisecond))
+		slow.must(slow.DB.Set(keys.Record("b"), nil, pebble.Sync)) // the next must wait
+		before := slow.received.Load()
+		slow.isolated.Store(false)
+
+		reads := 0
+		r.eventually("the follower has caught up", func() bool {
+			r.write("a", "two")
+			leader.expect("a", "two")
+			lagging := leader.group("a").Health().Lagging
+			if len(lagging) == 1 && lagging[0].Node == slow.id && strings.Contains(lagging[0].Why, "has not said") {
+				reads++
+			}
+			return reads > 0 && len(lagging) == 0
+		})
+		slow.syncTime.Store(0)
+		slow.expect("a", "two")
+		if sent := slow.received.Load() - before; sent > 2*entries*size || reads < 50 {
+			r.Errorf("it lacked %d bytes, and during %d reads it was sent %d", entries*size, reads, sent)
+		}
+	})
+}
