@@ -54,6 +54,7 @@ func (s *Server) Tend(ctx context.Context) {
 	const linger = 3 * time.Second
 	var chores sync.WaitGroup
 	defer chores.Wait()
+	chores.Go(func() { s.reportLag(ctx) })
 	publishing := make(chan struct{}, 1)
 	outlived := map[*replication.Group]time.Time{}
 	for ticker := time.NewTicker(interval); ; {

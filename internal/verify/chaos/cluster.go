@@ -235,6 +235,20 @@ func (c *cluster) checkLogs() error {
 	return nil
 }
 
+// lastSaid is the end of each node's log. There a leader says which replicas lag, and why.
+func (c *cluster) lastSaid() string {
+	const shown = 4
+	var said strings.Builder
+	for _, m := range c.members {
+		log, _ := os.ReadFile(m.Log) // or it has said nothing
+		lines := slices.Collect(strings.Lines(string(log)))
+		for _, line := range lines[max(len(lines)-shown, 0):] {
+			fmt.Fprintf(&said, "%v: %.260s\n", m, strings.TrimSpace(line))
+		}
+	}
+	return said.String()
+}
+
 // dumpStacks ends every node with its goroutines in its log, to explain a stall.
 func (c *cluster) dumpStacks() {
 	for _, m := range c.members {

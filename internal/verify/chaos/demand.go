@@ -32,9 +32,9 @@ func (r *run) demand(ctx context.Context, what string, await func(context.Contex
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
-	state := checkReplication(ctx, r.admin, len(r.members))
+	state, said := checkReplication(ctx, r.admin, len(r.members)), r.lastSaid()
 	r.dumpStacks()
-	return violationf("no %s within %v of healing: %w\nstatus: %v\nthe nodes' logs end with their stacks", what, patience, err, state)
+	return violationf("no %s within %v of healing: %w\nstatus: %v\n%sthe nodes' logs end with their stacks", what, patience, err, state, said)
 }
 
 // awaitProgress returns once every kind of agent has got further.
@@ -50,13 +50,18 @@ func awaitProgress(ctx context.Context, w *workload.Workload) error {
 func awaitReplication(ctx context.Context, admin *client.Client, nodes int) error {
 	const inARow, gap = 4, 400 * time.Millisecond
 	var last error
+	var looks []byte // they tell a replica that is stuck from a cluster that never rests
 	for good := 0; good < inARow; good++ {
 		if !sleep(ctx, gap) {
-			return errors.Join(last, ctx.Err())
+			return errors.Join(last, fmt.Errorf("whole (+) or not (-) at each look: %s: %w", looks, ctx.Err()))
 		}
+		look := byte('+')
 		if err := checkReplication(ctx, admin, nodes); err != nil {
-			last, good = err, -1
+			if look, good = '-', -1; ctx.Err() == nil {
+				last = err
+			}
 		}
+		looks = append(looks, look)
 	}
 	return nil
 }
@@ -69,17 +74,21 @@ func checkReplication(ctx context.Context, admin *client.Client, nodes int) erro
 	if len(status.Nodes) != nodes {
 		return fmt.Errorf("there are %d members, and should be %d", len(status.Nodes), nodes)
 	}
-	if wrong := shortfalls(status); len(wrong) > 0 {
+	const shown = 4
+	if wrong := shortfalls(status); len(wrong) > shown {
+		return fmt.Errorf("%s; and %d more", strings.Join(wrong[:shown], "; "), len(wrong)-shown)
+	} else if len(wrong) > 0 {
 		return errors.New(strings.Join(wrong, "; "))
 	}
 	return nil
 }
 
 func shortfalls(status *api.StatusResponse) []string {
+	var shards []string
 	wrong, due := status.Advice, map[string]uint32{}
 	for _, s := range status.Shards {
 		if s.UnderReplicated || s.Unavailable {
-			wrong = append(wrong, fmt.Sprintf("shard %d (%s) on %v, led by %q, lacks replicas", s.Id, s.Start, s.Replicas, s.Leader))
+			shards = append(shards, fmt.Sprintf("shard %d (%s) on %v, led by %q, lacks replicas", s.Id, s.Start, s.Replicas, s.Leader))
 		}
 		for _, name := range s.Replicas {
 			due[name]++
@@ -90,5 +99,5 @@ func shortfalls(status *api.StatusResponse) []string {
 			wrong = append(wrong, fmt.Sprintf("%s (up: %v) has %d of its %d replicas", n.Name, n.Up, n.Replicas, due[n.Name]))
 		}
 	}
-	return wrong
+	return append(wrong, shards...)
 }
