@@ -1,0 +1,161 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"strings"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/transfer"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// While a restore is under way, the root holds a file named marker and then the backup's name.
+// It tells a half-restored tree from one that is simply not empty, whoever looks and from wherever.
+const marker = ".mews-restoring-"
+
+// Restore makes an empty cluster hold the named backup, or with no name, the newest. It writes
+// nothing until it has verified the backup. It is many commits, and running it again finishes it.
+// Progress must not be nil.
+func Restore(ctx context.Context, c *client.Client, dir, name string, progress io.Writer) (Backup, error) {
+	m, err := readManifest(dir, name)
+	if err != nil {
+		return Backup{}, err
+	}
+	// Look before verifying, which can take an hour, and again after.
+	if err := c.Transact(ctx, func(_ context.Context, tx *client.Txn) error { return m.admit(tx) }); err != nil {
+		return Backup{}, err
+	}
+	fmt.Fprintf(progress, "verifying backup %s\n", m.Name)
+	s, err := m.verify(ctx, dir)
+	if err != nil {
+		return Backup{}, err
+	}
+	err = c.Transact(ctx, func(_ context.Context, tx *client.Txn) error {
+		if err := m.admit(tx); err != nil {
+			return err
+		}
+		return tx.WriteFile(marker+m.Name, []byte("This tree is incomplete until mews restore removes this file.\n"), 0o644)
+	})
+	if err != nil {
+		return Backup{}, err
+	}
+	if err := m.load(ctx, c, s, progress); err != nil {
+		return Backup{}, fmt.Errorf("%w (the tree is incomplete; restore %s again to finish it)", err, m.Name)
+	}
+	return m.Backup, nil
+}
+
+// admit refuses a tree unless it is empty, or is an unfinished restore of this backup.
+func (m *manifest) admit(tx *client.Txn) error {
+	found, err := tx.ReadDir(".")
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	refusal := workspace.Errorf(workspace.NotEmpty, "the cluster is not empty: it has %q; restore into a new cluster", found[0].Name())
+	for _, f := range found {
+		if name, ok := strings.CutPrefix(f.Name(), marker); ok && name == m.Name {
+			return nil
+		} else if ok {
+			refusal = workspace.Errorf(workspace.NotEmpty, "the cluster is not empty: it has part of backup %s; name that one to finish it, or restore into a new cluster", name)
+		}
+	}
+	return refusal
+}
+
+func (m *manifest) load(ctx context.Context, c *client.Client, s *store, progress io.Writer) error {
+	if _, err := transfer.Load(ctx, c, s.source(m.Pages), transfer.Options{Progress: progress}); err != nil {
+		return err
+	}
+	tx, err := c.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	if err := m.compare(tx, s); err != nil {
+		return err
+	}
+	return c.Transact(ctx, func(_ context.Context, tx *client.Txn) error { return tx.RemoveAll(marker + m.Name) })
+}
+
+// compare finds what others have written during the restore. Large files are compared
+// only by size: one that had been appended to is cut afresh, and so gets another hash.
+func (m *manifest) compare(tx *client.Txn, s *store) error {
+	differs := func(p workspace.Path) error {
+		return workspace.Errorf(workspace.NotEmpty, "someone else has written to the cluster, at or just before %q; stop them, and remove what they added", p)
+	}
+	next, stop := iter.Pull2(s.entries(m.Pages))
+	defer stop()
+	err := tx.Scan(".", false, func(path string, got *api.Entry, _ *api.Content) error {
+		if path == marker+m.Name {
+			return nil
+		}
+		want, err, _ := next()
+		if err != nil {
+			return err
+		}
+		blob, _ := s.find(asHash(want.GetHash()))
+		if string(want.path) != path || want.Kind != got.Kind || want.Executable != got.Executable || want.Size != got.Size ||
+			!blob.IsList && !bytes.Equal(want.Hash, got.Hash) {
+			return differs(workspace.Path(path))
+		}
+		return nil
+	})
+	if want, unread, more := next(); err == nil && more {
+		return cmp.Or(unread, differs(want.path))
+	}
+	return err
+}
+
+func (s *store) source(pages [][]byte) transfer.Source {
+	return func(yield func(transfer.Entry, error) bool) {
+		for e, err := range s.entries(pages) {
+			out := transfer.Entry{Path: e.path, Kind: workspace.Kind(e.GetKind())}
+			switch hash := asHash(e.GetHash()); out.Kind {
+			case workspace.File:
+				out.Size, out.Executable = int64(e.Size), e.Executable
+				out.Open = func() (io.ReadCloser, error) { return io.NopCloser(s.reader(hash)), nil }
+			case workspace.Symlink:
+				var target []byte
+				target, err = io.ReadAll(s.reader(hash))
+				out.Target = string(target)
+			}
+			if !yield(out, err) {
+				return
+			}
+		}
+	}
+}
+
+// A reader streams content, and holds one blob at a time.
+type reader struct {
+	store *store
+	data  []byte
+	todo  []*api.Chunk
+}
+
+func (s *store) reader(hash workspace.Hash) io.Reader {
+	return &reader{store: s, todo: []*api.Chunk{{Hash: hash[:]}}}
+}
+
+func (r *reader) Read(p []byte) (int, error) {
+	for len(r.data) == 0 {
+		if len(r.todo) == 0 {
+			return 0, io.EOF
+		}
+		blob, err := r.store.get(asHash(r.todo[0].Hash))
+		if err != nil {
+			return 0, err
+		}
+		if r.data, r.todo = blob.Data, r.todo[1:]; len(blob.Chunks) > 0 {
+			r.todo = append(blob.Chunks, r.todo...)
+		}
+	}
+	n := copy(p, r.data)
+	r.data = r.data[n:]
+	return n, nil
+}

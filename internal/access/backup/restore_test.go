@@ -1,0 +1,160 @@
+package backup_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/backup"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+func mustRefuse(t *testing.T, c *client.Client, dir, name string, kind workspace.ErrorKind, words string) {
+	t.Helper()
+	if _, err := backup.Restore(t.Context(), c, dir, name, io.Discard); !errors.Is(err, kind) || !strings.Contains(err.Error(), words) {
+		t.Fatalf("restore: %v; want an error of kind %q with %q", err, kind, words)
+	}
+}
+
+func TestEveryKindOfEntryComesBack(t *testing.T) {
+	t.Parallel()
+	c, dir := start(t).Client(), filepath.Join(t.TempDir(), "made", "as", "needed")
+	empty := take(t, c, dir)
+	change(t, c, func(tx *client.Txn) error {
+		for i := range 600 { // for several pages
+			must(t, tx.WriteFile(fmt.Sprintf("many/%d/%d", i%7, i), fmt.Append(nil, i%300), 0o644))
+		}
+		for _, name := range []string{"caf\xe9", "new\nline", "\xff\xfe/\x01", ".git/config", "many-more/x", strings.Repeat("n", 255)} {
+			must(t, tx.WriteFile(name, []byte(name), 0o644))
+		}
+		return errors.Join(
+			tx.WriteFile("run", []byte("#!"), 0o755), tx.WriteFile("empty", nil, 0o644), tx.MkdirAll("hollow/inside"),
+			tx.Symlink("../../caf\xe9", "link"), tx.Symlink("#!", "link with a file's hash"),
+			tx.WriteFile("large", bytes.Repeat(noise(1, workspace.MaxChunkBytes/2), 5), 0o755),
+			tx.WriteFile("large log", noise(2, 100_000), 0o644), tx.WriteFile("log", noise(3, 60_000), 0o644),
+		)
+	})
+	change(t, c, func(tx *client.Txn) error {
+		return errors.Join(tx.Append("large log", []byte("more")), tx.Append("log", noise(4, 60_000)))
+	})
+	sum := take(t, c, dir)
+
+	target := start(t).Client()
+	mustRestore(t, target, dir, empty.Name, tree{})
+	mustRestore(t, target, dir, "", treeOf(t, c, sum.Snapshot))
+	mustRefuse(t, target, dir, "", workspace.NotEmpty, "not empty")
+	mustRefuse(t, target, dir, "yesterday", workspace.NotExist, "no backup named")
+}
+
+func TestAnInterruptedRestoreFinishes(t *testing.T) {
+	t.Parallel()
+	c, dir := start(t).Client(), t.TempDir()
+	older := take(t, c, dir)
+	size := fill(t, c, 90) // more than one commit holds
+	sum := take(t, c, dir)
+
+	cluster := start(t)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	_, err := backup.Restore(ctx, tapped(t, cluster, func(_, sent int64) {
+		if sent > size/2 {
+			interrupt()
+		}
+	}), dir, "", io.Discard)
+	if err == nil {
+		t.Fatal("it was not interrupted")
+	}
+
+	target := cluster.Client()
+	mustRefuse(t, target, dir, older.Name, workspace.NotEmpty, "part of backup "+sum.Name)
+	change(t, target, func(tx *client.Txn) error { return tx.WriteFile("stray", nil, 0o644) })
+	mustRefuse(t, target, dir, "", workspace.NotEmpty, `"stray"`)
+	change(t, target, func(tx *client.Txn) error { return tx.Remove("stray") })
+	mustRestore(t, target, dir, "", treeOf(t, c, sum.Snapshot))
+}
+
+func TestDamageIsRefusedBeforeAnythingIsWritten(t *testing.T) {
+	t.Parallel()
+	c, target, dir := start(t).Client(), start(t).Client(), t.TempDir()
+	large := make([]byte, workspace.MaxChunkBytes+1)
+	change(t, c, func(tx *client.Txn) error { return tx.WriteFile("large", large[1:], 0o644) })
+	older := take(t, c, dir)
+	change(t, c, func(tx *client.Txn) error { return tx.WriteFile("large", large, 0o644) }) // a new list, of an old chunk and a new
+	sum := take(t, c, dir)
+	must(t, os.Remove(filepath.Join(dir, "manifests", older.Name)))
+	want := treeOf(t, c, sum.Snapshot)
+
+	files := filesIn(t, dir)
+	if len(files) != 4 {
+		t.Fatalf("want latest, a manifest and two packs, and found %q", files)
+	}
+	for _, path := range files {
+		good, err := os.ReadFile(path)
+		must(t, err)
+		for i := 0; i < len(good); i += 7 {
+			flipped := slices.Clone(good)
+			flipped[i] ^= 1 << (i % 8)
+			for _, bad := range [][]byte{flipped, good[:i]} {
+				must(t, os.WriteFile(path, bad, 0o600))
+				if _, err := backup.Verify(t.Context(), dir, ""); !errors.Is(err, workspace.Corrupt) {
+					t.Fatalf("with damage at byte %d of %s: %v", i, path, err)
+				}
+			}
+		}
+		for _, bad := range [][]byte{append([]byte{^good[0]}, good[1:]...), append(slices.Clone(good), 0)} {
+			must(t, os.WriteFile(path, bad, 0o600))
+			mustRefuse(t, target, dir, "", workspace.Corrupt, path)
+		}
+		must(t, os.Remove(path))
+		mustRefuse(t, target, dir, "", workspace.Corrupt, path+" is missing")
+		must(t, os.WriteFile(path, good, 0o600))
+	}
+	if got := treeOf(t, target, now(t, target)); len(got) > 0 {
+		t.Fatalf("refused restores left %v", got)
+	}
+
+	// Whichever file is ruined, the next backup is whole.
+	for i := range files {
+		ruined := filepath.Join(t.TempDir(), "copy")
+		must(t, os.CopyFS(ruined, os.DirFS(dir)))
+		must(t, os.Truncate(filesIn(t, ruined)[i], 10))
+		take(t, c, ruined)
+		_, err := backup.Verify(t.Context(), ruined, "")
+		must(t, err)
+	}
+	mustRestore(t, target, dir, "", want)
+}
+
+func TestAnUnknownFormatIsRefused(t *testing.T) {
+	t.Parallel()
+	c, dir := start(t).Client(), t.TempDir()
+	take(t, c, dir)
+	future := []byte("mews backup 2\nwhatever")
+	sum := workspace.HashOf(future)
+	for _, path := range slices.Backward(filesIn(t, dir)) { // the manifest, and then latest too
+		must(t, os.WriteFile(path, append(future, sum[:]...), 0o600))
+		mustRefuse(t, c, dir, "", workspace.Invalid, path+` is in format "2"`)
+	}
+	if _, err := backup.Take(t.Context(), c, dir, io.Discard); !errors.Is(err, workspace.Invalid) {
+		t.Errorf("a backup into it returned %v", err)
+	}
+}
+
+func filesIn(t *testing.T, dir string) (paths []string) {
+	must(t, filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+		if err == nil && !d.IsDir() {
+			paths = append(paths, path)
+		}
+		return err
+	}))
+	return paths
+}

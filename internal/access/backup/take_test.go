@@ -1,0 +1,168 @@
+package backup_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/backup"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+func TestABackupUnderLoadIsOneSnapshot(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Cuts: []string{"middle", "z"}})
+	c := cluster.Client()
+	fill(t, c, 10)
+
+	// Amounts move between the first shard and the last, and the backup is held up now and then until one has.
+	landed := make(chan struct{})
+	ctx, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	for range 3 {
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				from, to := fmt.Sprint("a/", rand.N(20)), fmt.Sprint("z/", rand.N(20))
+				if err := c.Transact(ctx, func(_ context.Context, tx *client.Txn) error { return move(tx, from, to) }); err != nil && ctx.Err() == nil {
+					t.Error(err)
+					stop()
+				}
+				select {
+				case landed <- struct{}{}:
+				default:
+				}
+			}
+		})
+	}
+	awaitCommit := func() {
+		select {
+		case <-landed:
+		case <-ctx.Done():
+		}
+	}
+	for range 15 {
+		awaitCommit()
+	}
+	dir := t.TempDir()
+	var holdAt int64
+	sum := take(t, tapped(t, cluster, func(received, _ int64) {
+		if received >= holdAt {
+			holdAt += 50_000
+			awaitCommit()
+		}
+	}), dir)
+	stop()
+
+	want := treeOf(t, c, sum.Snapshot)
+	if maps.Equal(want, treeOf(t, c, now(t, c))) {
+		t.Fatal("nothing was committed during the backup")
+	}
+	mustRestore(t, start(t).Client(), dir, "", want)
+}
+
+func TestABackupOutlivesItsSnapshots(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: 3000}})
+	c := cluster.Client()
+	size := fill(t, c, 100)
+	change(t, c, func(tx *client.Txn) error { return move(tx, "a/gone", "z/0") })
+
+	// Twice, the link stalls some way into a pass, until the snapshot has expired. Meanwhile
+	// the tree changes, both where the backup has been and ahead of it.
+	var received, stallAt atomic.Int64
+	nextPass := writerFunc(func(line []byte) {
+		if bytes.Contains(line, []byte("expired")) {
+			stallAt.Store(received.Load() + size/10)
+		}
+	})
+	stallAt.Store(size / 10)
+	stalls := 0
+	slow := tapped(t, cluster, func(sofar, _ int64) {
+		if received.Store(sofar); stalls == 2 || sofar < stallAt.Load() {
+			return
+		}
+		stalls++
+		stallAt.Store(math.MaxInt64)
+		old := now(t, c)
+		change(t, c, func(tx *client.Txn) error {
+			return errors.Join(tx.RemoveAll("a/gone"), move(tx, "a/0", "z/0"), move(tx, fmt.Sprint("a/new", stalls), "z/1"))
+		})
+		for tick := time.Tick(50 * time.Millisecond); t.Context().Err() == nil; <-tick {
+			if _, err := c.At(t.Context(), old).Stat("z/0"); errors.Is(err, workspace.Expired) {
+				return
+			}
+		}
+	})
+	dir := t.TempDir()
+	sum, err := backup.Take(t.Context(), slow, dir, nextPass)
+	must(t, err)
+	if sum.Expired < 2 || sum.Fetched > size+100 { // the amounts are a few bytes each
+		t.Errorf("%d snapshots expired, and it fetched %d bytes for a tree of %d", sum.Expired, sum.Fetched, size)
+	}
+	mustRestore(t, start(t).Client(), dir, "", treeOf(t, c, now(t, c))) // nothing has changed since the last stall
+}
+
+type writerFunc func([]byte)
+
+func (f writerFunc) Write(p []byte) (int, error) {
+	f(p)
+	return len(p), nil
+}
+
+func TestABackupFetchesOnlyWhatItLacks(t *testing.T) {
+	t.Parallel()
+	cluster, dir := start(t), t.TempDir()
+	c := cluster.Client()
+	large := noise(200, 3*workspace.MaxChunkBytes)
+	change(t, c, func(tx *client.Txn) error { return tx.WriteFile("large", large, 0o644) })
+	first := take(t, c, dir)
+
+	size := fill(t, c, 60)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	_, err := backup.Take(ctx, tapped(t, cluster, func(received, _ int64) {
+		if received > size*2/3 {
+			interrupt()
+		}
+	}), dir, io.Discard)
+	if !errors.Is(err, context.Canceled) {
+		t.Fatalf("an interrupted backup returned %v", err)
+	}
+	must(t, os.WriteFile(filepath.Join(dir, "unfinished", "torn"), large[:100], 0o600)) // as a crash would leave
+	if newest, err := backup.Verify(t.Context(), dir, ""); err != nil || newest != first.Backup {
+		t.Fatalf("after it, the newest backup is %+v (%v)", newest, err)
+	}
+	if resumed := take(t, c, dir); resumed.Fetched == 0 || resumed.Fetched > size*2/3 {
+		t.Errorf("the next fetched %d bytes of %d", resumed.Fetched, size)
+	}
+
+	if same := take(t, c, dir); same.Fetched != 0 || same.Written != 0 {
+		t.Errorf("with no change: %+v", same)
+	}
+	large[workspace.MaxChunkBytes+1]++
+	change(t, c, func(tx *client.Txn) error {
+		return errors.Join(tx.WriteFile("large", large, 0o644), tx.Rename("middle", "moved"))
+	})
+	last := take(t, c, dir)
+	if last.Fetched != workspace.MaxChunkBytes {
+		t.Errorf("after a rename, and a change to one chunk, it fetched %d bytes", last.Fetched)
+	}
+	mustRestore(t, start(t).Client(), dir, "", treeOf(t, c, last.Snapshot))
+	mustRestore(t, start(t).Client(), dir, first.Name, treeOf(t, c, first.Snapshot))
+}
