@@ -42,6 +42,16 @@ func CheckPath(path string, isLink bool) error {
 	return nil
 }
 
+// InDotGit reports whether some file system could take a name in path for .git.
+func InDotGit(path string) bool {
+	for name := range strings.SplitSeq(strings.Map(fold, path), "/") {
+		if dotGit.MatchString(name) {
+			return true
+		}
+	}
+	return false
+}
+
 func fold(r rune) rune {
 	switch {
 	case 'A' <= r && r <= 'Z':

@@ -48,7 +48,7 @@ func (b *Branch) checkedOut() (bool, error) {
 // fastForward leaves a work tree to git, which alone knows its filters, sparse patterns and
 // locks, and which changes nothing if that would overwrite a file that is not committed.
 // Neither a context nor the terminal interrupts it, since half a checkout is worse than a wait.
-// It runs no hooks: they may be kept in the work tree, and so be whatever an agent wrote.
+// It runs no hooks or file monitor: they may be kept in the work tree, and so be whatever an agent wrote.
 func (b *Branch) fastForward(from, to Hash) error {
 	if err := b.expect(from); err != nil {
 		return err
@@ -58,7 +58,7 @@ func (b *Branch) fastForward(from, to Hash) error {
 			return err
 		}
 	}
-	cmd := exec.Command("git", "-C", b.repo.workTree, "-c", "core.hooksPath="+os.DevNull,
+	cmd := exec.Command("git", "-C", b.repo.workTree, "-c", "core.hooksPath="+os.DevNull, "-c", "core.fsmonitor=",
 		"merge", "--quiet", "--ff-only", "--no-squash", "--no-autostash", "--no-overwrite-ignore", to.String())
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { // a hook's, which would point git elsewhere

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/gitrepo"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -19,7 +20,8 @@ const exportWorkers = 16
 
 // Export writes what tx sees under the directory from into the local directory dir.
 // That must be empty or missing, so that it ends up holding the snapshot and nothing
-// else. Whatever the tree holds, nothing is written outside dir.
+// else. Whatever the tree holds or a server says, nothing is written outside dir. It leaves
+// out what is called .git, whose settings and hooks the next git command there would run.
 func Export(ctx context.Context, c *client.Client, tx *client.Txn, from workspace.Path, dir string, opts Options) (Summary, error) {
 	total, err := measure(tx, from)
 	if err != nil {
@@ -37,8 +39,14 @@ func Export(ctx context.Context, c *client.Client, tx *client.Txn, from workspac
 	group.SetLimit(exportWorkers + 1)
 	group.Go(func() error {
 		return tx.Scan(from.String(), true, func(path string, e *api.Entry, content *api.Content) error {
-			name := string(workspace.Path(path).Rebase(from, workspace.Root))
-			if e.Kind == api.Kind_DIR {
+			name, err := nameUnder(from, workspace.Path(path))
+			switch {
+			case err != nil:
+				return err
+			case gitrepo.InDotGit(name):
+				total.leaveOut(workspace.Path(path), e, opts)
+				return nil
+			case e.Kind == api.Kind_DIR:
 				return root.Mkdir(name, 0o777) // now, because its entries come next
 			}
 			group.Go(func() error { return x.write(ctx, name, e, content) })
@@ -51,37 +59,61 @@ func Export(ctx context.Context, c *client.Client, tx *client.Txn, from workspac
 	return total, nil
 }
 
+// nameUnder is where p goes in an export of from. It does not trust the server that named p.
+func nameUnder(from, p workspace.Path) (string, error) {
+	if clean, err := workspace.ParsePath(string(p)); err != nil || clean != p || p == from || !from.Contains(p) {
+		return "", workspace.Errorf(workspace.Corrupt, "the server named %.300q, which is not a path under %q", string(p), from)
+	}
+	return string(p.Rebase(from, workspace.Root)), nil
+}
+
+// leaveOut takes back what measure counted for an entry of a .git.
+func (s *Summary) leaveOut(p workspace.Path, e *api.Entry, opts Options) {
+	s.count(e, -1)
+	if gitrepo.InDotGit(p.Name()) { // and not for each thing in it
+		if s.LeftOut++; opts.LeftOut != nil {
+			opts.LeftOut(p, errors.New("git would take it for a repository, and run what it says"))
+		}
+	}
+}
+
+func (s *Summary) count(e *api.Entry, sign int64) {
+	if e.GetKind() != api.Kind_DIR {
+		s.Files += sign
+	}
+	if e.GetKind() == api.Kind_FILE {
+		s.Bytes += sign * int64(e.Size)
+	}
+}
+
 // measure counts what there is to export.
 func measure(tx *client.Txn, from workspace.Path) (Summary, error) {
 	total := Summary{Snapshot: tx.Snapshot()}
 	err := tx.Scan(from.String(), false, func(_ string, e *api.Entry, _ *api.Content) error {
-		if e.Kind != api.Kind_DIR {
-			total.Files++
-		}
-		if e.Kind == api.Kind_FILE {
-			total.Bytes += int64(e.Size)
-		}
+		total.count(e, 1)
 		return nil
 	})
 	return total, err
 }
 
+// openEmpty looks inside only once it has hold of dir, so that no other can be put in its place between the two.
 func openEmpty(dir string) (*os.Root, error) {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return nil, err
 	}
-	f, err := os.Open(dir)
+	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return nil, err
 	}
-	defer f.Close()
-	switch _, err := f.ReadDir(1); {
-	case err == nil:
-		return nil, workspace.Errorf(workspace.NotEmpty, "%s is not empty; export to a new or empty directory", dir)
-	case !errors.Is(err, io.EOF):
+	found, err := fs.ReadDir(root.FS(), ".")
+	if err == nil && len(found) > 0 {
+		err = workspace.Errorf(workspace.NotEmpty, "%s is not empty; export to a new or empty directory", dir)
+	}
+	if err != nil {
+		root.Close()
 		return nil, err
 	}
-	return os.OpenRoot(dir)
+	return root, nil
 }
 
 type exporter struct {

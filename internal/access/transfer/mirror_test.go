@@ -202,10 +202,12 @@ func leavesRoomForOtherBranches(t *testing.T, c *client.Client) {
 // Many projects keep their hooks in the work tree, where any agent can write one.
 func runsNoHooks(t *testing.T, c *client.Client) {
 	d := mirrored(t, c, "hooks", "out")
-	d.sh("git config core.hooksPath .githooks")
+	d.sh("git config core.hooksPath .githooks; git config core.fsmonitor .githooks/post-merge")
 	commit(t, c, "", func(tx *client.Txn) error {
 		return tx.WriteFile("hooks/.githooks/post-merge", []byte("#!/bin/sh\n: > ran\n"), 0o755)
 	})
+	mustExport(t, c, "hooks", d.dir, 1)
+	put(t, c, "hooks/a", "now that the monitor is there")
 	mustExport(t, c, "hooks", d.dir, 1)
 	d.expect("ls", "a")
 }

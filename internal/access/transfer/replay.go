@@ -72,6 +72,9 @@ func (r *replay) snapshot(ctx context.Context) error {
 	r.tree = r.objects.Edit(gitrepo.Hash{})
 	group.Go(func() error {
 		return tx.Scan(r.from.String(), true, func(path string, e *api.Entry, content *api.Content) error {
+			if _, err := nameUnder(r.from, workspace.Path(path)); err != nil {
+				return err
+			}
 			if name, ok := r.admit(workspace.Path(path), workspace.Kind(e.Kind)); ok {
 				group.Go(func() error {
 					defer meter.files.Add(1)
@@ -118,6 +121,9 @@ func (r *replay) commits(ctx context.Context) error {
 // files and links matter. Removals go first, for where a file and a directory trade places.
 func (r *replay) commit(ctx context.Context, commit client.Commit) error {
 	for _, c := range commit.Changes {
+		if _, err := nameUnder(r.from, c.Path); err != nil && c.Path != r.from {
+			return err
+		}
 		if isBlob(c.Was) && !isBlob(c.Kind) {
 			if err := r.tree.Remove(r.nameOf(c.Path)); err != nil {
 				return err
