@@ -64,6 +64,10 @@ func openJournal(path string) (*journal, workspace.Timestamp, error) {
 	}
 	preamble, _ := unframe(frame)
 	snapshot, ok := bytes.CutPrefix(preamble, []byte(journalMagic))
+	if line, _, _ := bytes.Cut(preamble, []byte("\n")); !ok && preamble != nil {
+		err := workspace.Errorf(workspace.Invalid, "%s is in the format %q, which this mews does not read; finish the transaction with the version that began it", path, line)
+		return nil, 0, errors.Join(err, j.close())
+	}
 	if !ok || len(snapshot) != 8 {
 		return nil, 0, errors.Join(j.damaged(), j.close())
 	}

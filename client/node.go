@@ -34,6 +34,7 @@ func newNode(addr, token string, dial func(context.Context, string) (net.Conn, e
 		return nil, err
 	}
 	opts = append(opts,
+		api.ClientProtocol.Announce(),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithIdleTimeout(0),

@@ -24,8 +24,8 @@ func public(method string) bool {
 
 // identify sees each call before any of its request has been read, so a stranger can make the node hold nothing.
 func (n *Node) identify(ctx context.Context, call *tap.Info) (_ context.Context, err error) {
-	if n.authority == nil {
-		return ctx, nil
+	if err := api.CheckVersions(call.Header); err != nil || n.authority == nil {
+		return ctx, api.ToStatus(err)
 	}
 	from, _ := peer.FromContext(ctx)
 	switch trust, header := trustIn(from.Addr), call.Header["authorization"]; {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -53,6 +54,9 @@ func inspect(disk vfs.FS, dir string) error {
 		return nil // there is no store yet
 	}
 	store, err := pebble.Peek(dir, disk)
+	if err != nil && strings.Contains(err.Error(), "format major version") { // Pebble has no other way to say it
+		return workspace.Errorf(workspace.Invalid, "%s has data in a format that this mews does not read; use the version that wrote it (%v)", dir, err)
+	}
 	if err != nil || !store.Exists {
 		return unreadable(err)
 	}

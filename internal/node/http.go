@@ -10,6 +10,7 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -23,6 +24,9 @@ func (n *Node) httpHandler(loopback *grpc.ClientConn) http.Handler {
 	json := runtime.NewServeMux(
 		// An unknown field is refused: a misspelt "reads" must not commit unvalidated.
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}),
+		runtime.WithMetadata(func(_ context.Context, r *http.Request) metadata.MD {
+			return metadata.MD{api.ClientProtocol.Header: r.Header.Values(api.ClientProtocol.Header)}
+		}),
 		runtime.WithForwardResponseOption(func(_ context.Context, w http.ResponseWriter, m proto.Message) error {
 			if r, ok := m.(*api.CommitResponse); ok && r.Outcome.GetState() == api.Outcome_ABORTED {
 				w.WriteHeader(http.StatusConflict) // so that curl --fail notices

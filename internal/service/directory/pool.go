@@ -75,7 +75,7 @@ func (p *Pool) Conn(addr string, lane Lane) (*grpc.ClientConn, error) {
 // Connect makes a connection that belongs to no pool.
 func Connect(addr string, dial Dialer) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+addr,
-		grpc.WithContextDialer(dial),
+		grpc.WithContextDialer(dial), api.PeerProtocol.Announce(),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(api.Codec{}), grpc.MaxCallRecvMsgSize(2*workspace.MaxRequestBytes)),
 		grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(2*Window),

@@ -1,0 +1,25 @@
+package client
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+func TestAJournalOfAnUnknownFormatIsRefused(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "future.txn"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	j := newJournal(file)
+	if err := errors.Join(j.write([]byte("mews transaction 9\nsnapshot"), false), j.close()); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := openJournal(file.Name()); !errors.Is(err, workspace.Invalid) || !strings.Contains(err.Error(), `format "mews transaction 9"`) {
+		t.Errorf("opening it: %v", err)
+	}
+}
