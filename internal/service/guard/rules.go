@@ -164,16 +164,28 @@ func (c *Caller) censor(request any, run func(request any) (any, error)) (any, e
 		r.Paths = slices.DeleteFunc(r.Paths, func(p *api.HotPath) bool { return hidden(p.Path) })
 	case *api.LogResponse:
 		for _, commit := range r.Commits {
-			commit.Changes = slices.DeleteFunc(commit.Changes, func(c *api.Commit_Changed) bool { return hidden(c.Path) })
-			if len(commit.Changes) == 0 && c.owns(commit.Txn) != nil {
-				commit.Message, commit.Author, commit.Identity = "", "", ""
-			}
+			c.censorCommit(commit)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
 	return response, nil
+}
+
+// censorCommit does not count a directory that was made on the way to a prefix as something left out.
+func (c *Caller) censorCommit(commit *api.Commit) {
+	commit.Changes = slices.DeleteFunc(commit.Changes, func(change *api.Commit_Changed) bool {
+		p := workspace.Path(api.Unescape(change.Path))
+		if c.read.cover(p) {
+			return false
+		}
+		commit.Partial = commit.Partial || !c.read.reach(p) || change.Was != api.Kind_NONE || change.Kind != api.Kind_DIR
+		return true
+	})
+	if len(commit.Changes) == 0 && c.owns(commit.Txn) != nil {
+		commit.Message, commit.Author, commit.Identity = "", "", ""
+	}
 }
 
 // keepKnown says that any other chunk is missing. Whether it is would confirm a guess at a hidden file.

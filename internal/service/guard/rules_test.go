@@ -94,6 +94,8 @@ func TestNothingHiddenLeaks(t *testing.T) {
 			t.Errorf("%s %s answered: %.500s", c.method, c.request, said)
 		}
 	}
+	_, err = now.Revert(must(r.as(token).Show(t.Context(), both))(t))
+	wantKind(t, "reverting the half that it can see", err, workspace.Denied)
 	if hot := must(r.admin.Hot(t.Context()))(t); !strings.Contains(hot.String(), secret) {
 		t.Errorf("Hot had nothing to hide: %v", hot)
 	}
@@ -130,6 +132,9 @@ func TestANarrowTokenDoesItsOwnWork(t *testing.T) {
 	}
 	if commit := must(r.admin.Show(t.Context(), tx.ID()))(t); commit.Identity != "team" || commit.Message != "mine" {
 		t.Errorf("it is recorded as %+v", commit)
+	}
+	if commit := must(c.Show(t.Context(), tx.ID()))(t); commit.Partial {
+		t.Errorf("having made the directory above its prefix, it cannot revert its own commit: %+v", commit)
 	}
 	_, stored, _ := must(r.admin.Begin(t.Context()))(t).Content("apps/team/y/copy")
 	if seal := stored.Chunks[0].Seal; seal != nil {
