@@ -34,10 +34,10 @@ The faults: ` + strings.Join(chaos.FaultNames(), ", ") + ".",
 			switch {
 			case opts.Nodes < 1 || opts.Duration <= 0:
 				return usagef("--nodes and --duration must be more than zero")
-			case given("addr") && (given("nodes") || given("faults")):
-				return usagef("--nodes and --faults are for a cluster of its own; leave them out, or leave out --addr")
+			case given("addr") && (given("nodes") || given("faults") || opts.Secure):
+				return usagef("--nodes, --faults and --secure are for a cluster of its own; leave them out, or leave out --addr")
 			case given("addr"):
-				a.addr = addr
+				a.addr, opts.Token = addr, a.token
 				if opts.Addrs, err = a.addrs(); err != nil {
 					return err
 				}
@@ -52,6 +52,7 @@ The faults: ` + strings.Join(chaos.FaultNames(), ", ") + ".",
 	// This hides the global flag: a variable left over in the shell must not aim a load at a real cluster.
 	flags.StringVar(&addr, "addr", "", "comma-separated `addresses` of a cluster to load (never taken from the environment)")
 	flags.IntVar(&opts.Nodes, "nodes", 6, "how many nodes, over three zones")
+	flags.BoolVar(&opts.Secure, "secure", false, "give its cluster TLS and tokens")
 	flags.DurationVar(&opts.Duration, "duration", time.Minute, "how long to keep up the load")
 	flags.Uint64Var(&opts.Seed, "seed", 0, "fixes the faults and their order (default: any)")
 	flags.StringSliceVar(&opts.Faults, "faults", nil, "comma-separated `kinds` of fault (default: all)")

@@ -45,6 +45,9 @@ type Options struct {
 	// Addrs, if set, names a cluster that exists already. The run then injects
 	// nothing, and waits out whatever somebody else does to that cluster.
 	Addrs []string
+	// Token is an admin's, if that cluster is secured. Secure is for a cluster of the run's own.
+	Token  string
+	Secure bool
 	// Duration is the time under load. Checking comes on top.
 	Duration time.Duration
 	Seed     uint64
@@ -137,11 +140,11 @@ var errDone = errors.New("done")
 func (r *run) execute(ctx context.Context, fail func(error)) (err error) {
 	addrs, longest := r.Addrs, r.Duration // a gap in the load might hide somebody else's fault
 	if len(addrs) == 0 {
-		if r.cluster, err = startCluster(ctx, local.Options{Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes, Settings: hasty}, fail); err != nil {
+		if r.cluster, err = startCluster(ctx, local.Options{Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes, Settings: hasty, Secure: r.Secure}, fail); err != nil {
 			return err
 		}
 		defer r.close()
-		addrs, longest = r.cluster.Addrs(), roundLength
+		addrs, longest, r.Token = r.cluster.Addrs(), roundLength, r.cluster.Token()
 	}
 	defer r.hangUp()
 	if err := r.connect(ctx, addrs); err != nil {
@@ -206,11 +209,11 @@ func (r *run) logf(format string, args ...any) {
 }
 
 func (r *run) connect(ctx context.Context, addrs []string) (err error) {
-	var opts []client.Option
+	opts := []client.Option{client.WithToken(r.Token)}
 	if r.cluster != nil {
 		opts = append(opts, client.WithDialer(r.clientNetwork().dial))
 	}
-	if r.admin, err = client.Dial(addrs); err != nil {
+	if r.admin, err = client.Dial(addrs, client.WithToken(r.Token)); err != nil {
 		return err
 	}
 	if r.agents, err = client.Dial(addrs, opts...); err != nil {
