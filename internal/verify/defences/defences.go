@@ -228,8 +228,8 @@ var defences = []defence{
 	},
 	{
 		name: "watch-all-shards", file: "internal/service/gateway/watch.go",
-		with:    "min(through, answer.Timestamp)",
-		without: "through",
+		with:    "min(slices.Min(reaches), c.Until)",
+		without: "c.Until",
 		guard:   simulation("wrong-watch"),
 	},
 
