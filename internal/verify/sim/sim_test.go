@@ -7,12 +7,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -69,7 +70,7 @@ func spawn(t *testing.T, seed uint64, total *tally) (passed bool) {
 		return false
 	}
 	cmd := exec.CommandContext(t.Context(), os.Args[0],
-		"-test.run=^TestSeeds$", "-test.v", "-test.timeout=3m", fmt.Sprint("-seeds=", seed), "-evidence="+dir)
+		"-test.run=^TestSeeds$", "-test.v", fmt.Sprint("-seeds=", seed), "-evidence="+dir)
 	// With several threads in one bubble, the race detector itself can crash.
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
 	out, err := cmd.CombinedOutput()
@@ -100,13 +101,16 @@ func simulate(t *testing.T, seed uint64, dir string) {
 		return f
 	}
 	record, log := create("history.jsonl"), create("log")
-	synctest.Test(t, func(t *testing.T) {
+	debug.SetTraceback("all")
+	watched(t, time.Second, func(why string) { panic(why) }, func(t *testing.T) {
+		began := time.Now()
 		report, err := sim.Run(sim.NewPlan(seed), record, log)
 		if err != nil {
 			t.Fatal(err)
 		}
-		t.Logf("passed: "+reshaped+", %d calls, %d unanswered, %d commits, %d aborts, %d expired, %d forgotten, %v",
-			report.Splits, report.Moves, report.Events, report.Unanswered, report.Commits, report.Aborts, report.Expired, report.Forgotten, report.Remedies)
+		t.Logf("passed: "+reshaped+", %d calls, %d unanswered, %d commits, %d aborts, %d expired, %d forgotten, %v, %.0f virtual seconds",
+			report.Splits, report.Moves, report.Events, report.Unanswered, report.Commits, report.Aborts, report.Expired, report.Forgotten, report.Remedies,
+			time.Since(began).Seconds())
 	})
 }
 
