@@ -31,6 +31,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -39,6 +40,7 @@ type Client struct {
 	timeout time.Duration
 	author  string
 	token   string
+	grant   *api.Grant // what the token claims, if there is one
 	dial    func(ctx context.Context, addr string) (net.Conn, error)
 
 	nodes    []*node

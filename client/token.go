@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,37 @@ import (
 
 // WithToken is for a secured cluster. The client then speaks TLS, and only to the cluster
 // that issued the token. An empty token changes nothing.
-func WithToken(token string) Option { return func(c *Client) { c.token = token } }
+func WithToken(token string) Option {
+	return func(c *Client) {
+		c.token = token
+		_, c.grant, _ = api.ParseToken(token) // Dial reports one that is malformed
+	}
+}
+
+// MayWrite fails if the token does not allow a change to name. The cluster has the last word, but only
+// at the commit, where one such change would keep all the rest from landing. So none is ever staged.
+func (c *Client) MayWrite(name string) error {
+	p, err := parseName("write", name)
+	if err != nil {
+		return err
+	}
+	return failed("write", p, c.mayStage(&Change{Path: p}))
+}
+
+func (c *Client) mayStage(changes ...*Change) error {
+	if c.grant == nil || c.grant.Admin {
+		return nil
+	}
+	for _, change := range changes {
+		if !slices.ContainsFunc(c.grant.Write, func(text string) bool {
+			prefix, _ := api.ParsePath(text) // the cluster has checked it
+			return prefix.Contains(change.Path) || change.shared && change.Path.Contains(prefix)
+		}) {
+			return workspace.Errorf(workspace.Denied, "%s may not write %q; the token writes %.300v", c.grant.Identity, change.Path, c.grant.Write)
+		}
+	}
+	return nil
+}
 
 // security is how a node is to be dialled.
 func (n *node) security(text string) ([]grpc.DialOption, error) {

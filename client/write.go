@@ -199,7 +199,7 @@ func (t *Txn) carryOut(work func(*plan) error) error {
 		return err
 	}
 	if err == nil {
-		err = cmp.Or(t.draft.admits(pl.edit), t.draft.untangled(pl.edit))
+		err = cmp.Or(t.client.mayStage(pl.edit.set...), t.draft.admits(pl.edit), t.draft.untangled(pl.edit))
 	}
 	// To look at a path on the way is not to read it again, and must clear no conflict.
 	known := func(o observation) bool { return t.draft.reads[o] }

@@ -88,6 +88,8 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) error {
 	tx.Doomed() // for its reservations
 	err = cmp.Or(r.execute(ctx, tx, b), ctx.Err())
 	switch failure, closeErr := m.Failure(), m.Close(); {
+	case err != nil && errors.Is(failure, workspace.Unauthenticated): // through no fault of the work's
+		return errors.Join(fmt.Errorf("nothing was committed: %w", failure), closeErr)
 	case err != nil:
 		return cmp.Or(tx.Discard(), err)
 	case closeErr != nil:

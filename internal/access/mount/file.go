@@ -44,6 +44,11 @@ func onlyAppends(flags uint32) bool {
 
 func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
 	defer n.lock()()
+	if flags&syscall.O_ACCMODE != syscall.O_RDONLY {
+		if err := n.mayWrite(); err != nil {
+			return nil, 0, n.m.errno(err)
+		}
+	}
 	if onlyAppends(flags) && n.tracked() && !n.copied && n.m.takeBack(n.path()) {
 		n.known = false // since nothing relies on it, a snapshot may advance past a change
 		// Even if it writes nothing, the program counts on there being a file.
@@ -74,6 +79,14 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 		n.m.looks.opened(ctx, n.path())
 	}
 	return &handle{}, pages | fuse.FOPEN_NOFLUSH, 0
+}
+
+// mayWrite refuses at once what the token would not let be staged later.
+func (n *node) mayWrite() error {
+	if !n.tracked() {
+		return nil
+	}
+	return n.m.client.MayWrite(n.path().String())
 }
 
 // preload hands the kernel a small file, which saves it a read, and the getattr that follows every read.
@@ -150,6 +163,9 @@ func (m *Mount) markUnstaged(n *node, unstaged bool) {
 func (n *node) truncate(size int64) error {
 	if size > workspace.MaxFileBytes {
 		return syscall.EFBIG
+	}
+	if err := n.mayWrite(); err != nil {
+		return err
 	}
 	if err := n.writable(size); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"os"
@@ -78,7 +79,10 @@ func (n *node) move(dir *node, name string) error {
 	}
 	old, isDir := dir.children[name], n.kind() == syscall.S_IFDIR
 	local, err := dir.keepsLocal(name, n)
-	switch {
+	if err == nil && !local {
+		err = n.m.client.MayWrite(dir.path().Join(name).String())
+	}
+	switch err = cmp.Or(err, n.mayWrite()); {
 	case err != nil:
 		return err
 	case old == n:

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/local"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+)
+
+func TestRunWithANarrowToken(t *testing.T) {
+	nodetest.NeedFUSE(t)
+	binary, err := exec.LookPath("mews")
+	check(t, err)
+	dir := t.TempDir()
+	cluster, err := local.Start(t.Context(), local.Options{Binary: binary, Dir: dir, Secure: true, Exited: failOnExit(t)})
+	check(t, err)
+	t.Cleanup(func() { cluster.Close() })
+	if info, err := os.Stat(filepath.Join(dir, "cluster.json")); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("others may read the join token: %v, %v", info, err)
+	}
+	admin, err := client.Dial(cluster.Addrs(), client.WithToken(cluster.Token()))
+	check(t, err)
+	t.Cleanup(func() { admin.Close() })
+	s := (&runCluster{Cluster: cluster, client: admin}).newShell(t)
+	renew := func() {
+		token, err := admin.CreateToken(t.Context(), &api.Grant{Identity: "ada", Read: []string{s.dir}, Write: []string{s.dir + "/d"}}, time.Hour)
+		check(t, err)
+		t.Setenv("MEWS_TOKEN", token)
+	}
+	renew()
+
+	got := s.run(t, `echo x > d/x.tmp
+		for bad in 'echo 2 > f' 'echo 2 >> f' 'echo 2 1<> f' ': > new' 'rm f' 'mv f d/a' 'mv link d/b' 'mv d/x.tmp g' 'mkdir n' 'chmod +x f' 'ln -s f l'; do
+			sh -c "$bad" 2>&1 | grep -q 'Permission denied' || { echo "$bad was let through" >&2; exit 9; }
+		done; holds f 1; holds g 1; holds d/b 1; echo 2 > d/a; echo scratch > f.tmp`, "--ignore", "*.tmp")
+	if got.code != exitDone {
+		t.Fatalf("what was refused kept the rest from landing: %s", got)
+	}
+
+	got = s.run(t, "holds d/a 2; echo 3 > d/a; mews token revoke $MEWS_TOKEN --token "+cluster.Token()+" >&2; cat d/sub/c")
+	_, kept, _ := strings.Cut(got.stderr, "export MEWS_TXN=")
+	if got.code != exitError || kept == "" || !strings.Contains(got.stderr, "revoked") {
+		t.Fatalf("want the work kept, got %s", got)
+	}
+	renew()
+	if got = s.start(t, "mews", "commit", "--txn", strings.Fields(kept)[0]); got.code != exitDone {
+		t.Fatalf("with a new token: %s", got)
+	}
+	s.must(t, "holds d/a 3")
+}
