@@ -41,7 +41,7 @@ type request func(ctx context.Context, n *node) error
 func (c *Client) call(ctx context.Context, start int, p pace, do request) (int, error) {
 	began := time.Now()
 	deadline := began.Add(c.timeout + p.extra)
-	silences, corrupt := 0, 0
+	silences, corrupt, unwelcome := 0, 0, 0
 	for tries, next := 1, start; ; tries++ {
 		at := c.pick(next)
 		n := c.nodes[at]
@@ -55,6 +55,10 @@ func (c *Client) call(ctx context.Context, start int, p pace, do request) (int, 
 			return at, workspace.Errorf(workspace.Invalid, "the client is closed")
 		case err.Kind == workspace.Corrupt:
 			if corrupt++; corrupt >= len(c.nodes) {
+				return at, err
+			}
+		case err.Kind == workspace.Unauthenticated: // this node's clock may be wrong
+			if unwelcome++; unwelcome >= min(len(c.nodes), 3) {
 				return at, err
 			}
 		case err.Kind == workspace.Unavailable:

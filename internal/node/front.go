@@ -33,6 +33,9 @@ type front struct {
 	loopback *grpc.ClientConn
 }
 
+// maxHeaderBytes bounds what a node reads of a call before it knows whose that is.
+const maxHeaderBytes = 64 << 10
+
 func (n *Node) listen(secure *tls.Config) (f *front, err error) {
 	listener := n.config.World.Listener
 	if listener == nil {
@@ -46,7 +49,10 @@ func (n *Node) listen(secure *tls.Config) (f *front, err error) {
 		f.port.close()
 		return nil, err
 	}
-	f.http = &http.Server{Handler: n.httpHandler(f.loopback), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, ConnContext: withTrust}
+	f.http = &http.Server{
+		Handler: n.httpHandler(f.loopback), ConnContext: withTrust,
+		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+	}
 	// Each of these returns when it is closed.
 	n.tasks.Go(func() { _ = f.grpc.Serve(f.port.grpc) })
 	n.tasks.Go(func() { _ = f.grpc.Serve(inner) })
@@ -65,7 +71,7 @@ func (f *front) close() {
 
 func (n *Node) grpcServer() *grpc.Server {
 	s := grpc.NewServer(
-		grpc.ForceServerCodecV2(api.Codec{}), grpc.MaxRecvMsgSize(workspace.MaxRequestBytes),
+		grpc.ForceServerCodecV2(api.Codec{}), grpc.MaxRecvMsgSize(workspace.MaxRequestBytes), grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.StaticStreamWindowSize(directory.Window), grpc.StaticConnWindowSize(2*directory.Window),
 		grpc.NumStreamWorkers(uint32(16*runtime.GOMAXPROCS(0))), grpc.WaitForHandlers(true), grpc.MaxConcurrentStreams(4096),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}),

@@ -124,9 +124,11 @@ func (a *Authority) prove(purpose, identity string, of []byte) []byte {
 // LongestTTL is the most that a token can last.
 const LongestTTL = 2 * 365 * 24 * time.Hour
 
+// A token fits in the table which spares HTTP/2 from sending it with each call.
+const longestClaims, longestToken = 2800, 4096
+
 // Issue makes a token. Its issued is a timestamp, or zero if there is no cluster to ask for one.
 func (a *Authority) Issue(asked *api.Grant, now time.Time, ttl time.Duration, issued workspace.Timestamp) (string, error) {
-	const longestClaims = 2800 // so that it fits in the table which spares HTTP/2 from sending it with each call
 	var id [8]byte
 	rand.Read(id[:])
 	grant := &api.Grant{

@@ -75,6 +75,9 @@ func (c *Caller) owns(txn string) error {
 	return err
 }
 
+// offline reports whether the token was made from a node's directory, and not by asking the cluster.
+func (c *Caller) offline() bool { return c.grant.Issued == 0 }
+
 // seesAll reports whether there is no file, and so no chunk, that the caller may not read.
 func (c *Caller) seesAll() bool { return c.read.cover(workspace.Root) }
 

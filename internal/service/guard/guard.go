@@ -58,7 +58,7 @@ func (g *Guard) Identify(ctx context.Context, authorization string) (context.Con
 	c, known := g.callers.Get(authorization)
 	if !known {
 		scheme, token, _ := strings.Cut(authorization, " ")
-		if !strings.EqualFold(scheme, "Bearer") {
+		if !strings.EqualFold(scheme, "Bearer") || len(token) > longestToken {
 			return nil, ErrNoToken
 		}
 		var err error
@@ -74,24 +74,26 @@ func (g *Guard) Identify(ctx context.Context, authorization string) (context.Con
 // ErrNoToken refuses a call that came without one, or without TLS.
 var ErrNoToken = workspace.Errorf(workspace.Unauthenticated, "this cluster takes only calls with a token, over TLS; set MEWS_TOKEN to one from: mews token create")
 
+// good takes a token for expired if either this node's clock or the cluster's says so. A node cannot tell
+// its clock running ahead from the cluster's lagging, as that does after an outage, so clients ask another.
 func (g *Guard) good(c *Caller, list *blacklist) error {
 	expires := time.Unix(c.grant.Expires, 0).UTC()
-	switch wall, cluster := g.wall(), list.now.Time().Add(time.Since(list.asked)); {
+	switch cluster := list.now.Time().Add(time.Since(list.asked)); {
+	case list.names(c) && c.offline() && !list.tokens[c.grant.Id]:
+		return workspace.Errorf(workspace.Unauthenticated, "the tokens of %s have been revoked, with any that --dir makes later; use another name", c.Identity())
 	case list.names(c):
 		return workspace.Errorf(workspace.Unauthenticated, "the token of %s has been revoked; ask for another", c.Identity())
-	case list.now != 0 && cluster.After(expires.Add(time.Minute)): // whatever this node's clock says
-	case wall.Before(expires):
-		return nil
-	case list.now != 0 && cluster.Before(expires.Add(-time.Minute)): // another node may have a better clock
-		return workspace.Errorf(workspace.Unavailable, "the token of %s has expired by this node's clock, which says %s", c.Identity(), wall.UTC().Format(time.RFC3339))
+	case !g.wall().Before(expires), list.now != 0 && cluster.After(expires.Add(time.Minute)):
+		return workspace.Errorf(workspace.Unauthenticated, "the token of %s expired at %s; ask for another", c.Identity(), expires.Format(time.RFC3339))
 	}
-	return workspace.Errorf(workspace.Unauthenticated, "the token of %s expired at %s; ask for another", c.Identity(), expires.Format(time.RFC3339))
+	return nil
 }
 
 // Confirm fails unless the caller's token is still good. The request is nil for what is not part of the API.
 //
 // A node that is cut off cannot know. It goes on serving the snapshots that there were when it last
 // knew, and its operators, who may be there to mend the cluster. All else needs the cluster anyway.
+// What cannot be undone it does only for a token that was made with the key in hand.
 func (g *Guard) Confirm(ctx context.Context, request any) error {
 	c := CallerOf(ctx)
 	if c == nil {
@@ -113,6 +115,13 @@ func (g *Guard) Confirm(ctx context.Context, request any) error {
 	})
 	if !ok {
 		return workspace.Errorf(workspace.Unavailable, "the token cannot be checked: a majority of the system shard cannot be reached; see mews status")
+	}
+	switch request.(type) {
+	case *api.DeclareLostRequest, *api.EnlistRequest:
+		if time.Since(list.asked) >= lease && !c.offline() {
+			return workspace.Errorf(workspace.Unavailable,
+				"the token cannot be checked without a majority of the system shard; make one on a node's machine, with mews token create --dir")
+		}
 	}
 	return g.good(c, list)
 }
