@@ -480,9 +480,11 @@ func (*BeginRequest) Descriptor() ([]byte, []int) {
 }
 
 type BeginResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Txn           string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
-	Snapshot      uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Txn      string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	Snapshot uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// As in StatusResponse. A snapshot means nothing on any other.
+	Cluster       string `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +531,13 @@ func (x *BeginResponse) GetSnapshot() uint64 {
 		return x.Snapshot
 	}
 	return 0
+}
+
+func (x *BeginResponse) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 type ReadRequest struct {
@@ -3506,10 +3515,11 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x12\n" +
 	"\x04seal\x18\x03 \x01(\fR\x04seal\"\x0e\n" +
-	"\fBeginRequest\"=\n" +
+	"\fBeginRequest\"W\n" +
 	"\rBeginResponse\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\"w\n" +
+	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x18\n" +
+	"\acluster\x18\x03 \x01(\tR\acluster\"w\n" +
 	"\vReadRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1b\n" +

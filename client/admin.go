@@ -30,6 +30,16 @@ func (c *Client) Status(ctx context.Context) (resp *api.StatusResponse, err erro
 	return resp, err
 }
 
+// Cluster is the name that [Client.Status] gives the cluster. It takes no admin's token.
+func (c *Client) Cluster(ctx context.Context) (name string, err error) {
+	_, err = c.call(ctx, c.anyNode(), quick, func(ctx context.Context, n *node) error {
+		resp, err := n.mews.Begin(ctx, &api.BeginRequest{})
+		name = resp.GetCluster()
+		return err
+	})
+	return name, failed("begin", workspace.Root, err)
+}
+
 // Cut starts a new shard at each directory, which need not exist yet.
 func (c *Client) Cut(ctx context.Context, dirs ...string) error {
 	req := &api.CutRequest{}

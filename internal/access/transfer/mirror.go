@@ -74,11 +74,11 @@ func (m *Mirror) Close() error { return m.branch.Close() }
 
 // Export brings the branch up to the present. After an error, it can be called again.
 func (m *Mirror) Export(ctx context.Context) (GitSummary, error) {
-	status, err := m.client.Status(ctx)
+	cluster, err := m.client.Cluster(ctx)
 	if err != nil {
 		return GitSummary{}, err
 	}
-	r := &replay{Mirror: m, cluster: status.Cluster, objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}}
+	r := &replay{Mirror: m, cluster: cluster, objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}}
 	defer r.objects.Flush() // only to wait for what a failure left under way
 	if err = r.resume(); err == nil {
 		err = r.run(ctx)

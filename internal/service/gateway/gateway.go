@@ -5,6 +5,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/commit"
@@ -31,7 +32,8 @@ func (g *Gateway) Begin(ctx context.Context, _ *api.BeginRequest) (*api.BeginRes
 	if err != nil {
 		return nil, err
 	}
-	return &api.BeginResponse{Txn: guard.CallerOf(ctx).NewTxnID(now).String(), Snapshot: uint64(now)}, nil
+	cluster, _ := g.Router.Directory.Self()
+	return &api.BeginResponse{Txn: guard.CallerOf(ctx).NewTxnID(now).String(), Snapshot: uint64(now), Cluster: fmt.Sprintf("%016x", cluster)}, nil
 }
 
 // locate checks the path and the snapshot of a read.
