@@ -78,6 +78,12 @@ func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
 // await returns once a JavaScript expression is true. An error counts as false, since the page may be reloading.
 func (b tab) await(expression string) {
 	b.Helper()
+	b.repeatUntil(expression, func() {})
+}
+
+// repeatUntil is for what the page shows only for a while, or the cluster may miss once.
+func (b tab) repeatUntil(expression string, action func()) {
+	b.Helper()
 	ctx, cancel := context.WithTimeout(b.ctx, patience)
 	defer cancel()
 	for tick := time.Tick(20 * time.Millisecond); ; <-tick {
@@ -87,6 +93,7 @@ func (b tab) await(expression string) {
 			text, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string]("document.body.innerText.slice(0, 4000)"))
 			b.Fatalf("never true: %s (%v). The page says:\n%s", expression, err, text)
 		}
+		action()
 	}
 }
 

@@ -88,13 +88,12 @@ func (s *scene) overview(t *testing.T) {
 	for _, n := range s.Nodes() {
 		b.shows(".zone", "Zone "+n.Zone, n.Name, "1 of 1 up")
 	}
-	b.shows("#plot-commits strong", "0/s") // so what follows falls between two samples
-	s.collide(t, "shop/cart.go", "Rename Total")
+	work := func() { s.collide(t, "shop/cart.go", "Rename Total") }
 	for _, plot := range []string{"lost", "commits", "aborts", "reads", "commit99", "read99"} {
-		b.await(fmt.Sprintf(`parseFloat(document.querySelector('#plot-%s strong').innerText) > 0 &&
-			[...document.querySelector('#plot-%[1]s polyline').points].some(p => p.y >= 0 && p.y < 100)`, plot))
+		b.repeatUntil(fmt.Sprintf(`parseFloat(document.querySelector('#plot-%s strong').innerText) > 0 &&
+			[...document.querySelector('#plot-%[1]s polyline').points].some(p => p.y >= 0 && p.y < 100)`, plot), work)
 	}
-	b.shows("#hot tr", "shop/cart.go")
+	b.repeatUntil(find("#hot tr", "shop/cart.go"), work)
 	b.shows("#recent tr", "Rename Total")
 }
 
@@ -146,17 +145,16 @@ const (
 
 func (s *scene) hostileText(t *testing.T) {
 	const (
-		name   = markup + "#?&%41\u202egpj.exe\n\x1b\xff"
-		shown  = markup + `#?&%41U+202Egpj.exe\nU+001B\xff`
+		name  = markup + "#?&%41\u202egpj.exe\n\x1b\xff"
+		shown = markup + `#?&%41U+202Egpj.exe\nU+001B\xff`
 	)
-	s.collide(t, name+"/"+name, script+"\u202e")
 	b := open(t, s.browser, s.url)
 	harmless := func() {
 		t.Helper()
 		b.await(`!window.pwned && !document.querySelector('main :is(img, script, [onload], a:not([href^="#"]))') &&
 			!/[\0\x1b\u202e]/.test(document.body.textContent)`)
 	}
-	b.shows("#hot", shown+"/"+shown)
+	b.repeatUntil(find("#hot", shown+"/"+shown), func() { s.collide(t, name+"/"+name, script+"\u202e") })
 	b.shows("#recent tr", script+"U+202E", markup+"U+202E") // its message and its author
 	harmless()
 
