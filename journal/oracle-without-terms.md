@@ -12,6 +12,8 @@ issued anything has moved it. So two oracles can run at once and stay correct, w
 **Time.** A plain counter cannot say when 30 minutes have passed. The wall clock can say anything. Cluster time
 runs on the monotonic clock, at most 5% fast or slow to follow the wall clock. The price: after the whole cluster
 has been down for an hour, modification times lag for twenty.
+A new oracle first took the ceiling for the time, and so gained up to a second. Four elections then expired a snapshot early, once
+in 1,200 simulated runs. Now it resumes a second below the ceiling, unless its wall clock says otherwise and is about right.
 
 **A client's timestamp.** Signing snapshots would need a secret on every node. Instead each node remembers the
 highest timestamp that it knows was issued, and asks the oracle before it believes a higher one. That costs at

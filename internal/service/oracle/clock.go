@@ -44,7 +44,8 @@ func (c *Clock) Now(ctx context.Context) (workspace.Timestamp, error) {
 func (c *Clock) Known() workspace.Timestamp { return c.known.Load() }
 
 // Floor is below every timestamp issued within the last d. It allows for cluster
-// time running fast, and for a few new oracles, each of which jumps ahead.
+// time running fast, and for new oracles: together they gain at most 2.5 times the
+// headroom, and each its elbowRoom, so there is room for fifty.
 func (c *Clock) Floor(d time.Duration) workspace.Timestamp {
 	return c.Known().Add(-(d + d/slewDivisor + max(3*headroom, d/50)))
 }

@@ -29,8 +29,11 @@ type Ceiling interface {
 }
 
 const (
-	// headroom is how far the ceiling is kept ahead, and so how far a new oracle jumps.
+	// headroom is how far the ceiling is kept ahead of cluster time. A new oracle's
+	// timestamps start at the ceiling, and only count up until cluster time gets there.
 	headroom = time.Second
+	// elbowRoom is what it allows itself meanwhile. It is all that a change of oracle adds for good.
+	elbowRoom = 10 * time.Millisecond
 	// Cluster time follows the wall clock by running at most this much fast or
 	// slow, so a clock that jumps cannot expire the open snapshots.
 	slewDivisor = 20
@@ -68,13 +71,13 @@ func (o *Oracle) issue(ctx context.Context, n int) (workspace.Timestamp, error) 
 			return 0, err
 		}
 		if ceiling != o.limit { // another oracle may have issued anything up to it
-			o.last, o.now, o.nowAt = ceiling, ceiling, time.Now()
+			o.takeOver(ceiling)
 		}
 		o.advance()
 		first := max(o.last+1, o.now)
 		last := first + workspace.Timestamp(n) - 1
 		if last > ceiling {
-			limit := last.Add(headroom)
+			limit := max(o.now.Add(headroom), last.Add(elbowRoom))
 			if raised, err := o.ceiling.Raise(ctx, ceiling, limit); err != nil {
 				return 0, err
 			} else if !raised {
@@ -84,6 +87,16 @@ func (o *Oracle) issue(ctx context.Context, n int) (workspace.Timestamp, error) 
 		}
 		o.last = last
 		return first, nil
+	}
+}
+
+// takeOver resumes cluster time, which the last oracle left within headroom of the ceiling.
+// It takes the earliest, unless a wall clock that is about right says later. So time is
+// not gained at each change, and a run of elections cannot expire the open snapshots.
+func (o *Oracle) takeOver(ceiling workspace.Timestamp) {
+	o.last, o.now, o.nowAt = ceiling, ceiling.Add(-headroom), time.Now()
+	if ahead := o.wall().Sub(o.now.Time()); ahead > 0 && ahead < headroom+headroom/2 {
+		o.now = o.now.Add(min(ahead, headroom))
 	}
 }
 

@@ -71,6 +71,22 @@ func TestAReplacedOracleIssuesNothingOld(t *testing.T) {
 	})
 }
 
+func TestARunOfNewOraclesExpiresNothing(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, 0, time.Second, 1400 * time.Millisecond, 2 * time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			ceiling, clock, began := newRegister(), new(Clock), time.Now()
+			wall := func() time.Time { return time.Now().Add(skew) }
+			snapshot := issue(t, New(t.Context(), ceiling, wall))
+			for range 40 {
+				clock.Observe(issue(t, New(t.Context(), ceiling, wall)))
+			}
+			if floor := clock.Floor(time.Since(began)); floor > snapshot {
+				t.Errorf("with a skew of %v, the floor is %v past a snapshot that must be kept", skew, floor.Time().Sub(snapshot.Time()))
+			}
+		})
+	}
+}
+
 func TestCallersShareAQuorumRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ceiling := newRegister()
