@@ -17,12 +17,26 @@ if ((${#missing[@]})); then
   $sudo apt-get update -qq && $sudo apt-get install -y -qq ${missing[@]}
 fi
 
-go tool -modfile=tools/go.mod golangci-lint run --allow-parallel-runners ./...
-
 # For each large allocation the race detector maps memory afresh, which stalls the whole
 # process, and with it a cluster's worth of nodes. This has it clear what it has instead.
-export GORACE="clear_shadow_mmap_threshold=1073741824 ${GORACE:-}"
+export GORACE="clear_shadow_mmap_threshold=1073741824 ${GORACE:-}" CGO_ENABLED=1
 
-# Many tests start a cluster of their own, so run few at a time.
+# What cannot tell a busy machine from an idle one starts first, and together: lint, the compiler,
+# which -p would hold back below, and the simulation. The fault tests come last.
+sim=./internal/verify/sim
+go tool -modfile=tools/go.mod golangci-lint run --allow-parallel-runners ./... &
+lint=$!
+go list -race -test -deps -export ./... >/dev/null || true # go test will say what does not build
+go test -race -timeout 40m "$@" $sim &
+simulation=$!
+
+failed=0
+wait $lint || failed=1
+
+# Many of the other tests start a cluster on real time, so run few at once.
 cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-CGO_ENABLED=1 go test -race -p $((cores / 16 + 1)) -parallel $((cores / 8 + 2)) -timeout 40m "$@" ./...
+others=$(go list -e ./... | grep -v "${sim#.}\$")
+# shellcheck disable=SC2086 # one word for each package
+go test -race -p $((cores / 16 + 1)) -parallel $((cores / 8 + 2)) -timeout 40m "$@" $others || failed=1
+wait $simulation || failed=1
+exit $failed
