@@ -68,3 +68,12 @@
   anything was taken back meanwhile. The checker holds a notice to the swaps staged at some time since the blamed commit was sent.
 - **Probably not the system: in-process clusters lost their quorum under the race detector**, for tens of seconds and all at once. The detector
   maps memory afresh for each large allocation, which stalls every thread. `test.sh` now turns that off, and runs fewer tests at once.
+- **Reads kept a lagging follower from ever catching up.** Until it knows where a follower's log ends, Raft sends the
+  backlog again for each heartbeat answered, and every read is a heartbeat. The leader read those copies from its store on
+  the goroutine that receives the link, so the one answer that would have ended them waited behind ever more heartbeats, for
+  over a minute, and with it every other shard's messages. Found by `TestShortRun` on a slow machine, as "no full replication";
+  with two or three copies on four cores it failed 9 runs of 128. We first suspected the old disk, which had only supplied the lag.
+  Fixed: a repeated question carries no entries, and a backlog is read in one pass. After that, none of 269 runs failed.
+- **Not the system: a real time limit on virtual time.** Four seeds ran past three minutes on a busy machine. The two that we
+  profiled end after 74 and 89 CPU seconds under the race detector, and the first after 12 without it. A watchdog on the
+  virtual clock has replaced the limit. The longest of 2,000 seeds took 152 virtual seconds, and it allows 300.
