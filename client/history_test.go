@@ -60,6 +60,8 @@ func TestHistory(t *testing.T) {
 		{mistake: "mv a/x b/z; chmod+x a/sub/y"},
 		{mistake: "rm-r a; put a 1; rm b/z; put b/z/deep/f 1"},
 		{mistake: "rm-r a; put a/x 5"},
+		{mistake: "rm-r a; mkdir a; put a/sub/w 5"},
+		{mistake: "mv a t; mv b a; put a/sub/w 5"},
 		{mistake: "rm l; ln l b; rm a/x; ln a/x sub"},
 		{mistake: "append a/x 2; append a/log 1; swap b/z 3 4"},
 		{mistake: "put a/x 2", later: "put b/z 4", want: "a/ a/sub/ a/sub/y=2 a/x=1 b/ b/z=4 l->a"},
@@ -69,6 +71,8 @@ func TestHistory(t *testing.T) {
 		{mistake: "rm a/x", later: "mv a c", conflicts: "a"},
 		{mistake: "rm a/x; put a/x/f 1", later: "put a/x/g 1", conflicts: "a/x/g"},
 		{mistake: "mv a c", later: "put c/sub/new 1", conflicts: "c/sub/new"},
+		{mistake: "rm a/x; put a/x/d/f 1", later: "put a/x/d/g 1", conflicts: "a/x/d/g"},
+		{mistake: "mv a t; mv b a; mv t b", later: "put a/new 1", conflicts: "a/new"},
 	} {
 		t.Run("reverts "+test.mistake+" after "+test.later, func(t *testing.T) {
 			plant(t, c, strings.Fields(tree)...)

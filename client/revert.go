@@ -19,7 +19,7 @@ import (
 // It never merges. If a path is no longer as the commit left it, even by an append, it stages nothing
 // and returns the later commits as conflicts. What counts is the content, so commits can be reverted
 // one after another, the newest first. A directory that the commit made stays if it has gained other
-// entries, unless the commit renamed a directory: that would leave them stranded.
+// entries, unless it took the place of something, or the commit renamed a directory: that would leave them stranded.
 //
 // After an error some paths may be staged, so call it again or discard the transaction.
 func (t *Txn) Revert(commit Commit) ([]workspace.Conflict, error) {
@@ -50,9 +50,9 @@ type reversal struct {
 type undo struct {
 	Changed
 	before, after, now item
-	inside             []workspace.Path // what is now in it, if it is a directory that has to go
+	inside             []workspace.Path // what is now in it, if it is a directory that the commit made
+	gained             []workspace.Path // what others have put there, however deep
 	orphaned           bool             // the directory that it was deleted from is gone
-	stays              bool             // it is a directory that others now need
 }
 
 func newReversal(t *Txn, commit Commit) *reversal {
@@ -95,7 +95,7 @@ func (r *reversal) lookAround(u *undo) (err error) {
 		parent, err := r.txn.readIfAny(u.Path.Parent(), false)
 		u.orphaned = kindOf(parent.entry) != workspace.Dir
 		return err
-	case now == workspace.Dir && u.Kind == workspace.Dir && u.Was != workspace.Dir:
+	case now == workspace.Dir && u.Kind == workspace.Dir:
 		entries, err := r.txn.ReadDir(u.Path.String())
 		u.inside = mapped(entries, func(e fs.DirEntry) workspace.Path { return u.Path.Join(e.Name()) })
 		return err
@@ -133,7 +133,7 @@ func (r *reversal) obstacles() ([]workspace.Conflict, error) {
 	return nil, nil
 }
 
-// altered is the paths that are not as the commit left them. It also settles which directories stay.
+// altered is the paths that are not as the commit left them. It also finds what directories have gained.
 func (r *reversal) altered() (paths []workspace.Path) {
 	renamesDir := slices.ContainsFunc(r.undos, func(u *undo) bool { return u.Was == workspace.Dir && u.Effect == workspace.Moved })
 	for _, u := range slices.Backward(r.undos) {
@@ -143,13 +143,14 @@ func (r *reversal) altered() (paths []workspace.Path) {
 			paths = append(paths, u.Path.Parent())
 		}
 		for _, p := range u.inside {
-			if child := r.byPath[p]; child != nil && !child.stays {
-				continue
-			} else if u.Was == workspace.None && !renamesDir {
-				u.stays = true
+			if child := r.byPath[p]; child != nil {
+				u.gained = append(u.gained, child.gained...)
 			} else {
-				paths = append(paths, p)
+				u.gained = append(u.gained, p)
 			}
+		}
+		if u.Was != workspace.None || renamesDir {
+			paths = append(paths, u.gained...)
 		}
 	}
 	slices.Sort(paths)
@@ -170,7 +171,7 @@ func (r *reversal) blame(paths []workspace.Path) ([]workspace.Conflict, error) {
 
 // stage undoes what is there from the leaves up, and then brings back what is gone from the root down.
 func (r *reversal) stage() (err error) {
-	undos := slices.DeleteFunc(r.undos, func(u *undo) bool { return u.stays || u.now.same(u.before) })
+	undos := slices.DeleteFunc(r.undos, func(u *undo) bool { return len(u.gained) > 0 || u.now.same(u.before) })
 	for _, u := range slices.Backward(undos) {
 		if err == nil && u.Kind != workspace.None {
 			err = r.txn.replace(u.now, u.before)
