@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,7 @@ import (
 // A Backup describes one snapshot that a directory holds.
 type Backup struct {
 	Name     string              `json:"name"` // the snapshot's time, in UTC
+	Cluster  string              `json:"cluster"`
 	Snapshot workspace.Timestamp `json:"snapshot"`
 	Files    int64               `json:"files"` // with symbolic links
 	Bytes    int64               `json:"bytes"`
@@ -60,7 +62,8 @@ func Describe(dir, name string) (Backup, error) {
 }
 
 func readManifest(dir, name string) (m manifest, _ error) {
-	if _, err := Names(dir); err != nil {
+	names, err := Names(dir)
+	if err != nil {
 		return m, err
 	}
 	if name == "" {
@@ -69,8 +72,8 @@ func readManifest(dir, name string) (m manifest, _ error) {
 			return m, err
 		}
 		name = string(latest)
-	} else if _, err := os.Stat(filepath.Join(dir, manifestsDir, name)); errors.Is(err, fs.ErrNotExist) {
-		return m, workspace.Errorf(workspace.NotExist, "%s holds no backup named %q", dir, name)
+	} else if !slices.Contains(names, name) {
+		return m, workspace.Errorf(workspace.NotExist, "%s holds no backup named %q; see mews backup --list", dir, name)
 	}
 	path := filepath.Join(dir, manifestsDir, name)
 	body, err := readSealed(path)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
@@ -34,6 +35,13 @@ func Take(ctx context.Context, c *client.Client, dir string, progress io.Writer)
 		return Summary{}, err
 	}
 	defer lock.Close()
+	cluster, err := c.Cluster(ctx)
+	if err == nil {
+		err = checkCluster(dir, cluster)
+	}
+	if err != nil {
+		return Summary{}, err
+	}
 	s, err := salvage(dir, progress)
 	if err != nil {
 		return Summary{}, err
@@ -49,7 +57,7 @@ func Take(ctx context.Context, c *client.Client, dir string, progress io.Writer)
 	if err != nil {
 		return Summary{}, err
 	}
-	m.Name = m.Snapshot.Time().UTC().Format("20060102-150405.000000")
+	m.Name, m.Cluster = m.Snapshot.Time().UTC().Format("20060102-150405.000000"), cluster
 	return Summary{m.Backup, f.fetched.Load(), s.written, expired}, m.save(dir)
 }
 
@@ -81,11 +89,30 @@ func claim(dir string) (io.Closer, error) {
 	return lock, nil
 }
 
+// checkCluster keeps a directory to one cluster. Otherwise, once a lost cluster has been founded
+// anew, a timer would make its empty tree the newest backup, and a restore would bring that back.
+func checkCluster(dir, cluster string) error {
+	names, _ := Names(dir) // there may be none yet
+	for _, name := range slices.Backward(names) {
+		switch b, err := Describe(dir, name); {
+		case err != nil: // an older one will tell
+		case b.Cluster == cluster:
+			return nil
+		default:
+			return workspace.Errorf(workspace.NotEmpty, "%s holds backups of cluster %s, and this is %s; give each cluster a directory of its own", dir, b.Cluster, cluster)
+		}
+	}
+	return nil
+}
+
 // salvage opens every pack in dir, whether or not its backup finished. What a damaged one held can be fetched again.
 func salvage(dir string, progress io.Writer) (*store, error) {
 	s := newStore(dir)
 	packs, err := os.ReadDir(filepath.Join(dir, packsDir))
 	for i := 0; i < len(packs) && err == nil; i++ {
+		if len(packs[i].Name()) != 2*hashBytes {
+			continue // it has been set aside, or is half copied, and could never be verified
+		}
 		if err = s.load(packs[i].Name()); errors.Is(err, workspace.Corrupt) {
 			fmt.Fprintf(progress, "doing without %s, which is damaged; earlier backups may need it\n", s.pathOf(packs[i].Name()))
 			err = nil

@@ -118,6 +118,30 @@ func TestABackupOutlivesItsSnapshots(t *testing.T) {
 	mustRestore(t, start(t).Client(), dir, "", treeOf(t, c, now(t, c))) // nothing has changed since the last stall
 }
 
+// Else a timer that backs up a new cluster would have a restore bring back nothing.
+func TestADirectoryIsForOneCluster(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	take(t, start(t).Client(), dir)
+	if _, err := backup.Take(t.Context(), start(t).Client(), dir, io.Discard); !errors.Is(err, workspace.NotEmpty) {
+		t.Errorf("a backup of another cluster returned %v", err)
+	}
+}
+
+func TestAPackThatWasSetAsideIsNotUsed(t *testing.T) {
+	t.Parallel()
+	c, dir := start(t).Client(), t.TempDir()
+	size := fill(t, c, 1)
+	take(t, c, dir)
+	pack := filesIn(t, filepath.Join(dir, "packs"))[0]
+	must(t, os.Rename(pack, pack+".bad"))
+	if again := take(t, c, dir); again.Fetched != size {
+		t.Errorf("it fetched %d bytes of %d", again.Fetched, size)
+	}
+	_, err := backup.Verify(t.Context(), dir, "")
+	must(t, err)
+}
+
 type writerFunc func([]byte)
 
 func (f writerFunc) Write(p []byte) (int, error) {
