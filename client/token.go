@@ -27,6 +27,15 @@ func WithToken(token string) Option {
 	}
 }
 
+// Scope is the paths that the token says may be read, and those that may also be written.
+// Both are empty for an admin, and on an open cluster.
+func (c *Client) Scope() (read, write []string) {
+	if c.grant.GetAdmin() {
+		return nil, nil
+	}
+	return mapped(c.grant.GetRead(), api.Unescape), mapped(c.grant.GetWrite(), api.Unescape)
+}
+
 // MayWrite fails if the token does not allow a change to name. The cluster has the last word, but only
 // at the commit, where one such change would keep all the rest from landing. So none is ever staged.
 func (c *Client) MayWrite(name string) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
@@ -18,7 +19,15 @@ import (
 const emptyDir = "The directory is empty."
 
 func (s *session) allowed(context.Context, struct{}) (*reply, error) {
-	return say("Allowed directories:\n%s", s.root), nil
+	read, write := s.client.Scope()
+	var dirs []string
+	for _, p := range write {
+		dirs = append(dirs, s.root.show(p))
+	}
+	for _, p := range read {
+		dirs = append(dirs, s.root.show(p)+" (read only)")
+	}
+	return say("Allowed directories:\n%s", cmp.Or(strings.Join(dirs, "\n"), string(s.root))), nil
 }
 
 func (s *session) readDir(tx *client.Txn, name string) ([]fs.DirEntry, error) {

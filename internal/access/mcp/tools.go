@@ -33,7 +33,7 @@ func (s *session) addReferenceTools(server *sdk.Server) {
 	add(server, "search_files", looks, inTxn(s, s.searchFiles),
 		"Find paths by a glob, such as **/*.go. Only a matching path that comes or goes is a conflict.")
 	add(server, "list_allowed_directories", looks, s.allowed,
-		"Show the directory that holds all the files. Paths are absolute, or relative to it.")
+		"Show the directories that you may use. Paths are absolute, or relative to the top of the tree.")
 }
 
 func (s *session) addSharingTools(server *sdk.Server) {
