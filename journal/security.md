@@ -28,3 +28,15 @@ one with only the `x` bit.
 read index, and trusts it for 3 s; `revoke` waits that long. It asks only while tokens arrive, so an idle cluster stays silent.
 A strict lease would have stopped all reads whenever the system shard was out of reach, which today stops only new snapshots and
 commits. So a node that cannot ask goes on serving the snapshots that existed when it last could.
+At first it also took any unexpired join token, and so gave the key to a revoked one. Now it enlists a node, or declares
+one lost, only for a token that was made from a node's directory.
+
+**Expiry.** A node whose clock said "expired" while the cluster's did not used to answer "unavailable". But cluster time
+lags by the length of every outage, so all nodes would have, and a refused commit would have looked like one in doubt.
+Now a node just refuses, and the client asks two more.
+
+**A forbidden change is refused when it is staged.** Left to the commit, one stray write kept all the rest from landing.
+The client reads the grant in its own token. That is a courtesy; the guard still checks.
+
+**What is left open.** A token that writes anything can reserve what it only reads, with an age that nothing proves, and so
+hold up that path's writers until it is revoked. A node does not limit the connections of strangers.

@@ -42,6 +42,17 @@ func TestATokenExpiresWhenEveryClockSaysSo(t *testing.T) {
 	must(must(r.as(r.token(team)).Resume(t.Context(), home, tx.ID()))(t).Commit(""))(t)
 }
 
+func TestASlowClockRevivesNoToken(t *testing.T) {
+	t.Parallel()
+	var behind atomic.Int64
+	r := newRig(t, nodetest.Options{Nodes: 1, Configure: func(_ int, c *node.Config) {
+		c.World.Wall = func() time.Time { return time.Now().Add(-time.Duration(behind.Load())) }
+	}})
+	behind.Store(int64(24 * time.Hour))
+	_, err := r.as(must(r.Authority.Issue(team, time.Now().Add(-2*time.Hour), time.Hour, 0))(t)).Begin(t.Context())
+	wantKind(t, "Begin", err, workspace.Unauthenticated)
+}
+
 func TestANodeCutOffKeepsTheKeyFromATokenThatMayBeRevoked(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nodetest.Options{})

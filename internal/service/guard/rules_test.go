@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/prototext"
 
@@ -74,9 +75,12 @@ func TestNothingHiddenLeaks(t *testing.T) {
 		{"Check", `{"snapshot": OLD, "reads": [{"how": "SEARCH", "query": {"pattern": "S"}}]}`, denied, ""},
 		{"Check", `{"snapshot": OLD, "reads": [{"path": "apps"}, {"path": "apps/team", "how": "WALK"}]}`, allowed, "apps/team/link"},
 		{"Check", `{"snapshot": OLD, "changes": [{"path": "apps", "remove": {}, "replace": true}]}`, denied, ""},
+		{"Check", `{"txn": "TXN", "snapshot": OLD, "reads": [{"how": "WALK"}]}`, denied, ""},
+		{"Commit", `{"txn": "TXN", "snapshot": OLD, "reads": [{"how": "WALK"}]}`, denied, ""},
 		{"GetChunk", `{"hash": "HASH"}`, denied, ""},
 		{"GetChunk", `{"hash": "HASH", "seal": "AAAAAAAAAAAAAAAAAAAAAA=="}`, denied, ""},
 		{"KeepChunks", `{"hashes": ["HASH"]}`, allowed, "missing"},
+		{"KeepChunks", `{"hashes": ["HASH"], "seals": ["AAAAAAAAAAAAAAAAAAAAAA=="]}`, allowed, "missing"},
 		{"Commit", commit(`{"path": "apps/team/c", "put": {"content": {"chunks": [{"hash": "HASH", "size": 300000}]}}}`), workspace.MissingChunk, ""},
 		{"Commit", commit(`{"path": "apps/team/c", "move": {"from": "hidden/big"}}`), denied, ""},
 		{"Commit", commit(`{"path": "apps/team/c", "move": {"from": "lib/b"}}`), denied, ""},
@@ -84,6 +88,7 @@ func TestNothingHiddenLeaks(t *testing.T) {
 		{"Commit", commit(`{"path": "hidden/c", "move": {"from": "apps/team"}}`), denied, ""},
 		{"Commit", commit(`{"path": "lib/b", "patches": {"list": [{"new": "eA=="}]}}`), denied, ""},
 		{"Commit", commit(`{"path": "apps", "mkdir": {"shared": true}, "replace": true}`), denied, ""},
+		{"Commit", commit(`{"path": "apps", "mkdir": {"shared": true}, "vacated": true}`), denied, ""},
 		{"Commit", commit(`{"path": "apps", "symlink": {"target": "hidden"}, "replace": true}`), denied, ""},
 		{"Commit", commit(`{"path": "apps/team/link/c", "put": {"text": "x"}}`), workspace.NotDir, ""},
 		{"Commit", commit(`{"path": "file/below", "put": {"text": "x"}}`), workspace.NotDir, ""},
@@ -130,6 +135,8 @@ func TestANarrowTokenDoesItsOwnWork(t *testing.T) {
 			t.Errorf("%s has %d bytes, want %d", name, len(got), len(want))
 		}
 	}
+	listed := must(r.wire(0, r.token(team)).call(t, method("List"), fmt.Sprintf(`{"snapshot": %d, "path": "lib", "detail": "CONTENT"}`, after.Snapshot())))(t)
+	must(0, c.Download(t.Context(), listed.(*api.ListResponse).Items[0].Content, new(bytes.Buffer)))(t)
 	if commit := must(r.admin.Show(t.Context(), tx.ID()))(t); commit.Identity != "team" || commit.Message != "mine" {
 		t.Errorf("it is recorded as %+v", commit)
 	}
@@ -163,5 +170,36 @@ func TestOneAgentCannotEndAnothersTransaction(t *testing.T) {
 	must(tx.Commit(""))(t)
 	if outcome := must(r.admin.Outcome(t.Context(), tx.ID()))(t); !outcome.Committed {
 		t.Errorf("an admin is told %+v", outcome)
+	}
+}
+
+func TestATokenThatOnlyReadsHoldsNobodyUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{Nodes: 1})
+	// reserve returns once the node has heard, and keeps the stream open.
+	reserve := func(grant *api.Grant, path string) {
+		token := r.token(grant)
+		w, tx := r.wire(0, token), must(r.as(token).Begin(t.Context()))(t)
+		stream := must(api.NewMewsClient(w).Listen(w.context(t)))(t)
+		in := &api.Interest{Txn: tx.ID().String(), Snapshot: uint64(tx.Snapshot()), ReserveAge: uint64(tx.Snapshot()), Reads: []*api.Observation{{Path: path}}}
+		must(0, stream.Send(&api.ListenRequest{Interests: []*api.Interest{in}}))(t)
+		go func() {
+			for beat := time.Tick(api.ListenBeat / 4); stream.Send(&api.ListenRequest{}) == nil; {
+				<-beat
+			}
+		}()
+		must(stream.Recv())(t)
+	}
+	reserve(&api.Grant{Identity: "reader", Read: []string{"a"}}, "a")
+	reserve(&api.Grant{Identity: "writer", Write: []string{"b"}}, "b")
+	w, tx := r.wire(0, r.Token), must(r.admin.Begin(t.Context()))(t)
+	reserved := func(path string) bool {
+		request := fmt.Sprintf(`{"txn": "%s", "snapshot": %d, "age": %[2]d, "changes": [{"path": %q, "put": {}}]}`, tx.ID(), tx.Snapshot(), path)
+		return must(w.call(t, method("Check"), request))(t).(*api.CheckResponse).Reserved
+	}
+	for !reserved("b") { //nolint:revive // each try is a call
+	}
+	if reserved("a") {
+		t.Error("the reader has reserved what it read")
 	}
 }

@@ -206,14 +206,27 @@ func TestARevocationHoldsOnANodeThatMissedIt(t *testing.T) {
 
 func TestANodeCutOffServesOnlyWhatItCouldAlready(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, nodetest.Options{})
+	r := newRig(t, nodetest.Options{Nodes: 5})
 	r.write("", map[string]string{"a": "old"})
-	w := r.wire(0, r.token(&api.Grant{Identity: "reader", Read: []string{"."}}))
+	// Two nodes are left: too few for the system shard, but a majority of the tree's.
+	// One alone might be behind, since any replica may have answered its first read.
+	status := must(r.admin.Status(t.Context()))(t)
+	tree := status.Shards[slices.IndexFunc(status.Shards, func(s *api.ShardStatus) bool { return strings.HasPrefix(s.Start, "tree") })]
+	var left, cut []int
+	for i := range 5 {
+		if slices.Contains(tree.Replicas[:2], r.Config(i).Name) {
+			left = append(left, i)
+		} else {
+			cut = append(cut, i)
+		}
+	}
+	w := r.wire(left[0], r.token(&api.Grant{Identity: "reader", Read: []string{"."}}))
 	began := must(w.call(t, method("Begin"), `{}`))(t).(*api.BeginResponse)
 	read := fmt.Sprintf(`{"snapshot": %d, "path": "a"}`, began.Snapshot)
 	must(w.call(t, method("Read"), read))(t)
-	r.Stop(1)
-	r.Stop(2)
+	for _, i := range cut {
+		r.Stop(i)
+	}
 	// A malformed request is refused as such while the token is known to be good, and after that it waits.
 	for err := error(workspace.Invalid); workspace.KindOf(err) == workspace.Invalid; {
 		ctx, cancel := context.WithTimeout(w.context(t), time.Second)
@@ -222,5 +235,11 @@ func TestANodeCutOffServesOnlyWhatItCouldAlready(t *testing.T) {
 		cancel()
 	}
 	must(w.call(t, method("Read"), read))(t)
-	must(r.Client(0).Status(t.Context()))(t)
+	ctx, cancel := context.WithTimeout(w.context(t), time.Second)
+	defer cancel()
+	_, err := api.NewMewsClient(w).Read(ctx, &api.ReadRequest{Snapshot: uint64(workspace.Timestamp(began.Snapshot).Add(time.Hour)), Path: ".."})
+	if workspace.KindOf(api.FromStatus(err)) == workspace.Invalid {
+		t.Error("a read of a later snapshot was let through")
+	}
+	must(r.Client(left[0]).Status(t.Context()))(t)
 }
