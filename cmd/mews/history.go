@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -59,7 +60,7 @@ func heading(c client.Commit) string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "commit %s at %d\nauthor %s\ntime   %s\n\n", c.Txn, c.At, byline(c), c.At.Time().Format("2006-01-02 15:04:05 MST"))
 	for line := range strings.Lines(c.Message) {
-		fmt.Fprintln(&b, strings.TrimRight("    "+line, " \n"))
+		fmt.Fprintln(&b, harmless(strings.TrimRight("    "+line, " \r\n")))
 	}
 	if c.Message != "" {
 		b.WriteString("\n")
@@ -70,16 +71,29 @@ func heading(c client.Commit) string {
 // byline adds to what the author calls itself the identity that the cluster has checked.
 func byline(c client.Commit) string {
 	if c.Identity == "" {
-		return c.Author
+		return harmless(c.Author)
 	}
-	return fmt.Sprintf("%s (token of %s)", c.Author, c.Identity)
+	return harmless(fmt.Sprintf("%s (token of %s)", c.Author, c.Identity))
+}
+
+// harmless spells out control characters, with which a commit could forge a line of the log, or wipe the one that says who made it.
+func harmless(line string) string {
+	var b strings.Builder
+	for _, r := range line {
+		if unicode.IsControl(r) && r != '\t' {
+			fmt.Fprintf(&b, `\x%02x`, r)
+		} else {
+			b.WriteRune(r)
+		}
+	}
+	return b.String()
 }
 
 func someChanges(c client.Commit) string {
 	const most = 20
 	var b strings.Builder
 	for _, change := range c.Changes[:min(len(c.Changes), most)] {
-		fmt.Fprintf(&b, "  %-8s %s\n", change.Effect, change.Path)
+		fmt.Fprintf(&b, "  %-8s %s\n", change.Effect, harmless(change.Path.String()))
 	}
 	if more := len(c.Changes) - most; more > 0 {
 		fmt.Fprintf(&b, "  and %d more\n", more)
@@ -116,7 +130,7 @@ func showCommand(a *app) *cobra.Command {
 		}
 		fmt.Fprint(a.stdout, heading(commit))
 		return diff.Landed(ctx, c, commit, func(l diff.Landing) error {
-			_, err := fmt.Fprint(a.stdout, l.Headline, "\n", l.Diff)
+			_, err := fmt.Fprint(a.stdout, harmless(l.Headline), "\n", l.Diff)
 			return err
 		})
 	})

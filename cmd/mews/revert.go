@@ -83,7 +83,7 @@ func (a *app) introduce(ctx context.Context, c *client.Client, conflicts []works
 		}
 		seen[conflict.By] = true
 		if later, err := c.Show(ctx, conflict.By); err == nil {
-			a.notef("%s", strings.TrimSuffix(fmt.Sprintf("%s is by %s: %s", later.Txn, byline(later), subjectOf(later)), ": "))
+			a.notef("%s", strings.TrimSuffix(fmt.Sprintf("%s is by %s: %s", later.Txn, byline(later), harmless(subjectOf(later))), ": "))
 		}
 	}
 }

@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // awaitSound returns the first status in which any one node can be spared.
@@ -21,6 +23,8 @@ func (a *app) awaitSound(ctx context.Context, c *client.Client, limit time.Durat
 		switch {
 		case err == nil:
 			return status, nil
+		case errors.Is(err, workspace.Denied):
+			return nil, err
 		case time.Since(began) > limit:
 			return nil, fmt.Errorf("after %v it is still not safe to stop a node: %w", limit, err)
 		case time.Since(noted) > noteEvery:
