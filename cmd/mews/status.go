@@ -42,7 +42,7 @@ func statusCommand(a *app) *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&withShards, "shards", false, "list every shard too")
-	cmd.Flags().DurationVar(&wait, "wait", 0, "first wait, up to this long, until it is safe to stop any one node")
+	cmd.Flags().DurationVar(&wait, "wait", 0, "first wait until it is safe to stop any one node; give a limit as --wait=2m")
 	cmd.Flags().Lookup("wait").NoOptDefVal = "10m"
 	return cmd
 }
