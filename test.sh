@@ -22,7 +22,8 @@ fi
 export GORACE="clear_shadow_mmap_threshold=1073741824 ${GORACE:-}" CGO_ENABLED=1
 
 # What cannot tell a busy machine from an idle one starts first, and together: lint, the compiler,
-# which -p would hold back below, and the simulation. The fault tests come last.
+# which -p would hold back below, and the simulation. The other tests, fault tests among them, wait
+# for lint and the compiler, but share the machine with the simulation until it ends.
 sim=./internal/verify/sim
 go tool -modfile=tools/go.mod golangci-lint run --allow-parallel-runners ./... &
 lint=$!
@@ -35,8 +36,12 @@ wait $lint || failed=1
 
 # Many of the other tests start a cluster on real time, so run few at once.
 cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-others=$(go list -e ./... | grep -v "${sim#.}\$")
+chaos=./internal/verify/chaos
+others=$(go list -e ./... | grep -v -e "${sim#.}\$" -e "${chaos#.}\$")
 # shellcheck disable=SC2086 # one word for each package
 go test -race -p $((cores / 16 + 1)) -parallel $((cores / 8 + 2)) -timeout 40m "$@" $others || failed=1
 wait $simulation || failed=1
+
+# Each of these keeps several cores busy, and demands progress in real time. So they have the machine to themselves.
+go test -race -parallel $((cores / 32 + 2)) -timeout 40m "$@" $chaos || failed=1
 exit $failed
