@@ -42,7 +42,7 @@ type system struct {
 	start func(ctx context.Context, o options, dir string) (store, error)
 }
 
-var systems = []system{{"mews", startMews}}
+var systems = []system{{"postgres", startPostgres}, {"etcd", startEtcd}, {"mews", startMews}}
 
 func main() {
 	log.SetFlags(log.Ltime)
