@@ -102,7 +102,7 @@ func simulate(t *testing.T, seed uint64, dir string) {
 	}
 	record, log := create("history.jsonl"), create("log")
 	debug.SetTraceback("all")
-	watched(t, time.Second, func(why string) { panic(why) }, func(t *testing.T) {
+	watched(t, time.Second, costliest, func(why string) { panic(why) }, func(t *testing.T) {
 		began := time.Now()
 		report, err := sim.Run(sim.NewPlan(seed), record, log)
 		if err != nil {
