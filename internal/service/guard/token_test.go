@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,8 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/service/guard"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
@@ -220,26 +223,58 @@ func TestANodeCutOffServesOnlyWhatItCouldAlready(t *testing.T) {
 			cut = append(cut, i)
 		}
 	}
-	w := r.wire(left[0], r.token(&api.Grant{Identity: "reader", Read: []string{"."}}))
-	began := must(w.call(t, method("Begin"), `{}`))(t).(*api.BeginResponse)
-	read := fmt.Sprintf(`{"snapshot": %d, "path": "a"}`, began.Snapshot)
-	must(w.call(t, method("Read"), read))(t)
+	mustServeWhenCutOff(r, left[0], cut, func(context.Context, *api.BeginResponse) {})
+}
+
+func TestANodeLeftAloneServesWhatItsOwnReplicaCould(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{})
+	r.write("", map[string]string{"a": "old"})
+	asPeer := r.Authority.Pin().TLS()
+	asPeer.ServerName = "peer.mews.invalid"
+	asPeer.Certificates = []tls.Certificate{*must(r.Authority.Certify(r.Addrs()[1], time.Now()))(t)}
+	shards, key := peerpb.NewShardsClient(r.dial(0, "", asPeer)), keys.Entry(must(workspace.ParsePath("a"))(t))
+	mustServeWhenCutOff(r, 0, []int{1, 2}, func(ctx context.Context, began *api.BeginResponse) {
+		// Any replica may answer a client, but only the node's own answers this.
+		get := &peerpb.Request{
+			Cluster: must(strconv.ParseUint(began.Cluster, 16, 64))(t), Span: statepb.FromSpan(key.Only()),
+			Op: &peerpb.Request_Get{Get: &peerpb.Get{At: began.Snapshot, Keys: [][]byte{[]byte(key)}, Detail: api.ListRequest_CONTENT}},
+		}
+		for must(shards.Call(ctx, get))(t).Redirect != nil { //nolint:revive // each try is a call
+		}
+	})
+}
+
+// mustServeWhenCutOff takes a snapshot through a node, hands it to prepare, and stops the nodes in cut.
+// Once the node can no longer check tokens, it must serve that snapshot and its status, but no later snapshot.
+func mustServeWhenCutOff(r *rig, node int, cut []int, prepare func(context.Context, *api.BeginResponse)) {
+	t, w := r.t, r.wire(node, r.token(&api.Grant{Identity: "reader", Read: []string{"."}}))
+	// The guard refuses by waiting, so without a deadline a wrong refusal would be a hang.
+	ctx, cancel := context.WithTimeout(w.context(t), time.Minute)
+	defer cancel()
+	mews := api.NewMewsClient(w)
+	began := must(mews.Begin(ctx, &api.BeginRequest{}))(t)
+	read := &api.ReadRequest{Snapshot: began.Snapshot, Path: "a"}
+	must(mews.Read(ctx, read))(t)
+	prepare(ctx, began)
 	for _, i := range cut {
 		r.Stop(i)
 	}
 	// A malformed request is refused as such while the token is known to be good, and after that it waits.
 	for err := error(workspace.Invalid); workspace.KindOf(err) == workspace.Invalid; {
-		ctx, cancel := context.WithTimeout(w.context(t), time.Second)
-		_, err = api.NewMewsClient(w).Check(ctx, &api.CheckRequest{})
+		brief, cancel := context.WithTimeout(ctx, time.Second)
+		_, err = mews.Check(brief, &api.CheckRequest{})
 		err = api.FromStatus(err)
 		cancel()
 	}
-	must(w.call(t, method("Read"), read))(t)
-	ctx, cancel := context.WithTimeout(w.context(t), time.Second)
+	must(mews.Read(ctx, read))(t)
+	brief, cancel := context.WithTimeout(w.context(t), time.Second)
 	defer cancel()
-	_, err := api.NewMewsClient(w).Read(ctx, &api.ReadRequest{Snapshot: uint64(workspace.Timestamp(began.Snapshot).Add(time.Hour)), Path: ".."})
+	_, err := mews.Read(brief, &api.ReadRequest{Snapshot: uint64(workspace.Timestamp(began.Snapshot).Add(time.Hour)), Path: ".."})
 	if workspace.KindOf(api.FromStatus(err)) == workspace.Invalid {
 		t.Error("a read of a later snapshot was let through")
 	}
-	must(r.Client(left[0]).Status(t.Context()))(t)
+	ctx, cancel = context.WithTimeout(t.Context(), time.Minute) // without the reader's token
+	defer cancel()
+	must(r.Client(node).Status(ctx))(t)
 }
