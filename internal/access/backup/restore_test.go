@@ -3,6 +3,7 @@ package backup_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -100,7 +101,7 @@ func TestDamageIsRefusedBeforeAnythingIsWritten(t *testing.T) {
 	for _, path := range files {
 		good, err := os.ReadFile(path)
 		must(t, err)
-		for i := 0; i < len(good); i += 7 {
+		for i := range good {
 			flipped := slices.Clone(good)
 			flipped[i] ^= 1 << (i % 8)
 			for _, bad := range [][]byte{flipped, good[:i]} {
@@ -132,6 +133,24 @@ func TestDamageIsRefusedBeforeAnythingIsWritten(t *testing.T) {
 		must(t, err)
 	}
 	mustRestore(t, target, dir, "", want)
+}
+
+// The table and every blob are as they were, so only the pack's name can tell.
+func TestAPackWithAByteTooManyIsRefused(t *testing.T) {
+	t.Parallel()
+	c, dir := start(t).Client(), t.TempDir()
+	fill(t, c, 1)
+	take(t, c, dir)
+	path := filesIn(t, filepath.Join(dir, "packs"))[0]
+	good, err := os.ReadFile(path)
+	must(t, err)
+	end := len(good) - 4
+	table := end - int(binary.BigEndian.Uint32(good[end:]))
+	must(t, os.WriteFile(path, slices.Insert(good, table, 0), 0o600))
+	if _, err := backup.Verify(t.Context(), dir, ""); !errors.Is(err, workspace.Corrupt) {
+		t.Errorf("verify: %v", err)
+	}
+	mustRefuse(t, start(t).Client(), dir, "", workspace.Corrupt, path)
 }
 
 func TestAnUnknownFormatIsRefused(t *testing.T) {

@@ -9,12 +9,16 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
@@ -116,6 +120,43 @@ func TestABackupOutlivesItsSnapshots(t *testing.T) {
 		t.Errorf("%d snapshots expired, and it fetched %d bytes for a tree of %d", sum.Expired, sum.Fetched, size)
 	}
 	mustRestore(t, start(t).Client(), dir, "", treeOf(t, c, now(t, c))) // nothing has changed since the last stall
+}
+
+// In a fleeting cluster, a snapshot has expired by the time it is listed.
+type fleeting struct{ api.UnimplementedMewsServer }
+
+func (fleeting) Begin(context.Context, *api.BeginRequest) (*api.BeginResponse, error) {
+	return &api.BeginResponse{Txn: workspace.TxnID{1}.String(), Snapshot: 1}, nil
+}
+
+func (fleeting) List(context.Context, *api.ListRequest) (*api.ListResponse, error) {
+	return nil, api.ToStatus(workspace.Errorf(workspace.Expired, "too late"))
+}
+
+func TestABackupThatGetsNoFurtherGivesUp(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	server := grpc.NewServer()
+	api.RegisterMewsServer(server, fleeting{})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	c, err := client.Dial([]string{listener.Addr().String()})
+	must(t, err)
+	defer c.Close()
+
+	dir, passes := t.TempDir(), 0
+	_, err = backup.Take(t.Context(), c, dir, writerFunc(func(line []byte) {
+		if passes += bytes.Count(line, []byte("expired")); passes > 5 {
+			t.Fatal("it goes on trying")
+		}
+	}))
+	if passes != 5 || !errors.Is(err, workspace.Expired) || !strings.Contains(err.Error(), "longer retention") {
+		t.Errorf("after %d passes it returned %v", passes, err)
+	}
+	if names, err := backup.Names(dir); !errors.Is(err, workspace.NotExist) {
+		t.Errorf("it left backups %q (%v)", names, err)
+	}
 }
 
 // Else a timer that backs up a new cluster would have a restore bring back nothing.
