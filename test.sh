@@ -22,8 +22,8 @@ fi
 export GORACE="clear_shadow_mmap_threshold=1073741824 ${GORACE:-}" CGO_ENABLED=1
 
 # What cannot tell a busy machine from an idle one starts first, and together: lint, the compiler,
-# which -p would hold back below, and the simulation. The other tests, fault tests among them, wait
-# for lint and the compiler, but share the machine with the simulation until it ends.
+# which -p would hold back below, and the simulation. All other tests wait for lint and the compiler.
+# Only chaos waits for the simulation too: the rest, fault tests among them, may run beside it.
 sim=./internal/verify/sim
 go tool -modfile=tools/go.mod golangci-lint run --allow-parallel-runners ./... &
 lint=$!
