@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,24 +14,12 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-var (
-	xStamps = os.Getenv("X_STAMPS") != ""
-	xNames  = os.Getenv("X_NAMES") != "" || xStamps
-	xConns  = max(len(os.Getenv("X_CONNS")), 1)
-	xLeader = os.Getenv("X_LEADER") != ""
-)
-
 // A directory's key stands for its set of names: whoever changed that would put the key too.
 func dirKey(dir workspace.Path) []byte { return []byte("d/" + dir) }
 func fileKey(p workspace.Path) []byte  { return []byte("f/" + p) }
-func nameKey(p workspace.Path) []byte {
-	if !xNames {
-		return fileKey(p)
-	}
-	return []byte("n/" + p)
-}
 
 // etcd has one connection to each member, and deals the workers out among them.
+// Commits go straight to the leader. Should that change, the old one forwards them.
 type etcd struct {
 	etcdCluster
 	conns  []*grpc.ClientConn
@@ -53,7 +40,7 @@ func startEtcd(ctx context.Context, o options, dir string) (store, error) {
 
 func (e *etcd) connect(ctx context.Context) error {
 	const window = 16 << 20 // a fixed one spares both sides the pings that would size it
-	for i, addr := range slices.Repeat(e.addrs, xConns) {
+	for i, addr := range e.addrs {
 		conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(credentials.NewTLS(e.id.client)),
 			grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(window))
 		if err != nil {
@@ -66,7 +53,7 @@ func (e *etcd) connect(ctx context.Context) error {
 		status, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
 		if err != nil {
 			return err
-		} else if status.Leader == status.Header.MemberId {
+		} else if i == 0 || status.Leader == status.Header.MemberId {
 			e.leader = pb.NewKVClient(conn)
 		}
 	}
@@ -100,9 +87,6 @@ func (e *etcd) load(ctx context.Context, paths []workspace.Path) error {
 				if i == 0 || p.Parent() != batch[i-1].Parent() {
 					puts = append(puts, put(dirKey(p.Parent()), nil))
 				}
-				if xNames {
-					puts = append(puts, put(nameKey(p), nil))
-				}
 				puts = append(puts, put(fileKey(p), original(p)))
 			}
 			_, err := pb.NewKVClient(e.conns[0]).Txn(ctx, &pb.TxnRequest{Success: puts})
@@ -121,16 +105,12 @@ func put(key, value []byte) *pb.RequestOp {
 func (e *etcd) begin(ctx context.Context, worker int) (txn, error) {
 	member := pb.NewKVClient(e.conns[worker%len(e.conns)])
 	resp, err := member.Range(ctx, &pb.RangeRequest{Key: dirKey(workspace.Root)})
-	t := &etcdTxn{ctx: ctx, member: member, writer: member, revision: resp.GetHeader().GetRevision()}
-	if xLeader {
-		t.writer = e.leader
-	}
-	return t, err
+	return &etcdTxn{ctx: ctx, member: member, leader: e.leader, revision: resp.GetHeader().GetRevision()}, err
 }
 
 type etcdTxn struct {
 	ctx            context.Context
-	member, writer pb.KVClient
+	member, leader pb.KVClient
 	revision       int64
 	unchanged      []*pb.Compare
 }
@@ -147,16 +127,12 @@ func (t *etcdTxn) read(p workspace.Path) ([]byte, error) {
 	if err != nil || len(resp.Kvs) == 0 {
 		return nil, err
 	}
-	if xStamps {
-		t.relyOn(nameKey(p))
-	} else {
-		t.relyOn(fileKey(p))
-	}
+	t.relyOn(fileKey(p))
 	return resp.Kvs[0].Value, nil
 }
 
 func (t *etcdTxn) list(dir workspace.Path) ([]string, error) {
-	from, to := nameKey(dir+"/"), nameKey(dir+"0") // '0' follows '/'
+	from, to := fileKey(dir+"/"), fileKey(dir+"0") // '0' follows '/'
 	resp, err := t.member.Range(t.ctx, &pb.RangeRequest{Key: from, RangeEnd: to, KeysOnly: true, Revision: t.revision, Serializable: true})
 	names := make([]string, len(resp.GetKvs()))
 	for i, kv := range resp.GetKvs() {
@@ -170,11 +146,8 @@ func (t *etcdTxn) commit(writes []write) error {
 	req := &pb.TxnRequest{Compare: t.unchanged}
 	for _, w := range writes {
 		req.Success = append(req.Success, put(fileKey(w.path), w.data))
-		if xStamps {
-			req.Success = append(req.Success, put(nameKey(w.path), nil))
-		}
 	}
-	resp, err := t.writer.Txn(t.ctx, req)
+	resp, err := t.leader.Txn(t.ctx, req)
 	if err == nil && !resp.Succeeded {
 		return errAborted
 	}

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 )
@@ -23,7 +21,7 @@ func (c *etcdCluster) launch(ctx context.Context, o options, dir string) (err er
 	c.procs = cmp.Or(o.procs, o.cores.share())
 	// etcd's cache is the kernel's, so the memory that others have for theirs may go to its garbage.
 	c.servers = servers{dir: dir, quit: syscall.SIGKILL, env: []string{
-		fmt.Sprint("GOMAXPROCS=", c.procs), "GOGC=" + cmp.Or(os.Getenv("X_GOGC"), "400"),
+		fmt.Sprint("GOMAXPROCS=", c.procs), "GOGC=400",
 	}}
 	binary := filepath.Join(dir, "etcd")
 	if err := build(ctx, o, "bench/peers/etcd", "go.etcd.io/etcd/server/v3", binary); err != nil {
@@ -50,7 +48,7 @@ func (c *etcdCluster) launch(ctx context.Context, o options, dir string) (err er
 			// If HTTP shared the port, gRPC over TLS would be served through net/http, which is far slower.
 			"--listen-client-http-urls=https://" + web[i],
 		}
-		if err := c.start(o.cores.pin(slices.Concat(own, c.flags(), strings.Fields(os.Getenv("X_FLAGS")))...)); err != nil {
+		if err := c.start(o.cores.pin(append(own, c.flags()...)...)); err != nil {
 			return err
 		}
 	}

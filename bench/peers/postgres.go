@@ -15,13 +15,12 @@ import (
 )
 
 // Names are apart from files, so that a listing does not conflict with an edit. Content is
-// out of line and pages are half empty, so that an edit stays on its page and leaves the
-// index alone: locks on an index are by the page, and would make false conflicts.
-var schema = `
+// compressed and out of line, and pages are half empty, so that an edit stays on its page and
+// leaves the index alone: locks on an index are by the page, and would make false conflicts.
+const schema = `
 	CREATE TABLE names (dir text, name text, PRIMARY KEY (dir, name));
 	CREATE TABLE files (path text PRIMARY KEY, content bytea COMPRESSION lz4 NOT NULL)
-		WITH (fillfactor = 50, toast_tuple_target = ` + cmp.Or(os.Getenv("X_TARGET"), "128") + `);
-	ALTER TABLE files ALTER content SET STORAGE ` + cmp.Or(os.Getenv("X_STORAGE"), "EXTENDED")
+		WITH (fillfactor = 50, toast_tuple_target = 128)`
 
 // postgres has a connection to the primary for each worker.
 type postgres struct {

@@ -73,7 +73,7 @@ func (c *postgresCluster) launchPrimary(ctx context.Context, o options) error {
 		return err
 	}
 	conf := postgresConf + fmt.Sprintf("shared_buffers = %dMB\nmax_connections = %d\nssl_cert_file = '%s'\nssl_key_file = '%s'\n",
-		cacheBytes>>20, o.workers+10, c.id.certFile, c.id.keyFile) + os.Getenv("X_CONF") + "\n"
+		cacheBytes>>20, o.workers+10, c.id.certFile, c.id.keyFile)
 	if err := os.WriteFile(filepath.Join(c.data(0), "postgresql.auto.conf"), []byte(conf), 0o600); err != nil {
 		return err
 	}
