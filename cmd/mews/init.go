@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -81,6 +83,9 @@ func (a *app) found(ctx context.Context, addrs []string, settings *api.Settings,
 
 // awaitFounders returns an admin's token once every founder has the authority in dir.
 func (a *app) awaitFounders(ctx context.Context, dir string, addrs []string) (string, error) {
+	if _, err := os.Stat(filepath.Join(dir, node.CertificateFile)); err == nil {
+		a.notef("Keeping the authority that %s already has. For a new cluster, stop every node and empty its directory first.", dir)
+	}
 	authority, err := node.FoundAuthority(dir)
 	if err != nil {
 		return "", err

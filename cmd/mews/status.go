@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -100,6 +102,7 @@ func healthOf(status *api.StatusResponse, withShards bool) health {
 			n.Name, n.Zone, n.Addr, n.Up, n.Ready, n.Lost, n.Draining, n.Replicas, n.Leaders, n.CpuSeconds, n.DiskBytes, n.MemoryBytes, n.Bytes, n.Load,
 		})
 	}
+	slices.SortFunc(h.Nodes, func(a, b nodeHealth) int { return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Name, b.Name)) })
 	for _, s := range status.Shards {
 		state := "ok"
 		if s.UnderReplicated {
