@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -28,7 +29,13 @@ func startForRuns(t *testing.T, cuts ...string) *runCluster {
 	nodetest.NeedFUSE(t)
 	binary, err := exec.LookPath("mews")
 	check(t, err)
-	cluster, err := local.Start(t.Context(), local.Options{Binary: binary, Dir: t.TempDir(), Cuts: cuts, Exited: failOnExit(t)})
+	// Only a test sends SIGKILL. A race or a panic ends a node in another way.
+	exited := func(n local.Node, end *os.ProcessState) {
+		if status := end.Sys().(syscall.WaitStatus); !status.Signaled() || status.Signal() != syscall.SIGKILL {
+			failOnExit(t)(n, end)
+		}
+	}
+	cluster, err := local.Start(t.Context(), local.Options{Binary: binary, Dir: t.TempDir(), Cuts: cuts, Exited: exited})
 	check(t, err)
 	t.Cleanup(func() { cluster.Close() })
 	c, err := client.Dial(cluster.Addrs())
