@@ -44,6 +44,9 @@ type Client struct {
 	dial    func(ctx context.Context, addr string) (net.Conn, error)
 
 	nodes    []*node
+	byAddr   map[string]int
+	hints    hints
+	issued   atomic.Pointer[api.Issued]
 	turn     atomic.Uint32         // spreads work over the nodes
 	answered atomic.Bool           // some node has, at some time: the addresses are right
 	pulse    atomic.Pointer[pulse] // the latest of any node
@@ -74,7 +77,7 @@ func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) O
 // Dial returns a client for the cluster that has nodes at addrs. Any nodes will
 // do, and more than one lets calls fail over. It connects on first use.
 func Dial(addrs []string, opts ...Option) (*Client, error) {
-	c := &Client{timeout: 30 * time.Second}
+	c := &Client{timeout: 30 * time.Second, byAddr: map[string]int{}}
 	for _, opt := range opts {
 		opt(c)
 	}
@@ -94,7 +97,7 @@ func Dial(addrs []string, opts ...Option) (*Client, error) {
 			c.Close()
 			return nil, err
 		}
-		c.nodes = append(c.nodes, n)
+		n.issued, c.byAddr[n.addr], c.nodes = &c.issued, len(c.nodes), append(c.nodes, n)
 	}
 	c.turn.Store(rand.Uint32N(uint32(len(c.nodes))))
 	return c, nil

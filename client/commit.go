@@ -46,6 +46,7 @@ func (t *Txn) ask(ctx context.Context, commit *api.CommitRequest, req *api.Check
 	req.Txn, req.Snapshot, req.Reads, req.Changes = commit.Txn, commit.Snapshot, commit.Reads, mapped(commit.Changes, outline)
 	_, err = t.client.call(ctx, int(t.home.Load()), paceOf(commit), func(ctx context.Context, n *node) (err error) {
 		resp, err = n.mews.Check(ctx, req)
+		t.client.witness(resp.GetIssued())
 		return err
 	})
 	return resp, err
@@ -115,6 +116,11 @@ func (t *Txn) turnedAway(err error) (workspace.Timestamp, error) {
 // send offers the same request to one node after another. It is in doubt once any
 // try has left this process and not come back with a refusal.
 func (t *Txn) send(req *api.CommitRequest) (resp *api.CommitResponse, inDoubt bool, err error) {
+	if len(req.Changes) > 0 { // a coordinator that leads what it writes has fewer calls to make
+		if at, ok := t.client.steer(decodePath(req.Changes[len(req.Changes)/2].Path).Parent()); ok {
+			t.home.Store(int32(at))
+		}
+	}
 	for began := time.Now(); ; {
 		err = t.call(paceOf(req), func(ctx context.Context, n *node) (err error) {
 			if err := cmp.Or(ctx.Err(), n.connect(ctx, quick.patience)); err != nil {

@@ -243,19 +243,20 @@ func (l *lister) observeDir(at place, kind workspace.Kind) error {
 
 // page asks for part of a listing of a snapshot, and records nothing.
 func (t *Txn) page(dir workspace.Path, how listing, at workspace.Timestamp, after []byte) (page *api.ListResponse, err error) {
-	p := quick
-	if how.recursive {
-		p = long
-	}
 	req := &api.ListRequest{Snapshot: uint64(at), Path: api.Escape(dir), Recursive: how.recursive, Detail: how.detail, After: after}
-	err = t.call(p, func(ctx context.Context, n *node) (err error) {
-		if page, err = n.mews.List(ctx, req); err != nil || how.detail != api.ListRequest_CONTENT {
+	do := func(ctx context.Context, n *node) (err error) {
+		if page, err = t.client.list(ctx, n, req); err != nil || how.detail != api.ListRequest_CONTENT {
 			return err
 		}
 		for _, it := range page.Items {
 			err = cmp.Or(err, verify(n, it.Entry, it.Content))
 		}
 		return err
-	})
+	}
+	if how.recursive {
+		err = t.call(long, do)
+	} else {
+		err = t.inquire(dir, do)
+	}
 	return page, err
 }

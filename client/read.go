@@ -234,8 +234,8 @@ func (t *Txn) readAs(o observation, withContent bool) (item, error) {
 
 // fetch asks for an entry of a snapshot, and records nothing.
 func (t *Txn) fetch(req *api.ReadRequest) (resp *api.ReadResponse, err error) {
-	err = t.call(quick, func(ctx context.Context, n *node) (err error) {
-		if resp, err = n.mews.Read(ctx, req); err != nil || req.StatOnly || req.KindOnly {
+	err = t.inquire(decodePath(req.Path).Parent(), func(ctx context.Context, n *node) (err error) {
+		if resp, err = t.client.read(ctx, n, req); err != nil || req.StatOnly || req.KindOnly {
 			return err
 		}
 		return verify(n, resp.Entry, resp.Content)

@@ -69,6 +69,7 @@ func (c *Client) begin(ctx context.Context, task task) (*Txn, error) {
 	if err != nil {
 		return nil, failed("begin", workspace.Root, err)
 	}
+	c.witness(resp.Issued)
 	t := c.newTxn(ctx, id, workspace.Timestamp(resp.Snapshot), home)
 	task.Age, task.Attempt = cmp.Or(task.Age, id.Birth()), task.Attempt+1
 	t.draft.task, t.began = task, time.Now()

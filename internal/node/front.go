@@ -78,7 +78,7 @@ func (n *Node) grpcServer() *grpc.Server {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
 		grpc.InTapHandle(n.identify), grpc.UnaryInterceptor(n.unary), grpc.StreamInterceptor(n.stream),
 	)
-	api.RegisterMewsServer(s, n.gateway)
+	api.RegisterMewsServer(s, mews{n.gateway, n})
 	api.RegisterAdminServer(s, admin{n.membership, n.guard})
 	peerpb.RegisterMembersServer(s, n.membership)
 	peerpb.RegisterShardsServer(s, n.replicas)

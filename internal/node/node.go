@@ -28,6 +28,7 @@ import (
 	"github.com/kestrel-works/mews/internal/service/replica"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/service/steward"
+	"github.com/kestrel-works/mews/internal/state/shard"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -207,7 +208,7 @@ func (n *Node) wire() {
 	c, db := n.config, n.store.DB
 	n.host = replication.NewHost(replication.Config{
 		DB: db, DBOptions: n.store.options, Scratch: c.World.Disk.PathJoin(c.Dir, "incoming"), Witness: witness(c.World.Memory),
-		Peers: n.directory, Load: replica.Loader(db), Fail: n.cancel, Log: c.Log,
+		Peers: n.directory, Load: replica.Loader(db, shard.NewHeads(headBytes(c))), Fail: n.cancel, Log: c.Log,
 	})
 	routes := &router.Router{Directory: n.directory}
 	clock := oracle.NewClock(n.ctx, routes)
@@ -217,8 +218,9 @@ func (n *Node) wire() {
 	n.meter.OnScrape(n.report)
 	n.replicas.Hub().Doomed = n.meter.Doomed
 	relay := notice.NewRelay(n.ctx, routes)
+	n.guard = guard.New(n.ctx, n.authority, routes, clock, c.World.Wall)
 	n.gateway = &gateway.Gateway{
-		Router: routes, Clock: clock, Relay: relay,
+		Guard: n.guard, Router: routes, Replicas: n.replicas, Clock: clock, Relay: relay,
 		Coordinator: &commit.Coordinator{Background: n.ctx, Router: routes, Clock: clock, Relay: relay, Reached: c.World.Reached},
 	}
 	n.membership = &membership.Service{
@@ -227,7 +229,6 @@ func (n *Node) wire() {
 	}
 	n.steward = &steward.Steward{Router: routes, Clock: clock, InOffice: n.replicas.LeadsSystem, Survey: n.membership.Survey, Log: c.Log}
 	n.admission = admission.New()
-	n.guard = guard.New(n.ctx, n.authority, routes, clock, c.World.Wall)
 }
 
 // serve starts what only a member does.

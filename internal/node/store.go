@@ -20,7 +20,7 @@ import (
 )
 
 // format names the layout of package keys and the stored messages.
-const format = "3"
+const format = "4"
 
 // A store is the node's Pebble database.
 type store struct {
@@ -78,22 +78,34 @@ func makeDir(disk vfs.FS, dir string) error {
 	return names.Sync()
 }
 
+// The cache is half for the store and half for heads. Those are on Go's heap, which grows to three times what is in use.
+func headBytes(c Config) int64 { return c.CacheBytes / 2 / 3 }
+
 func storeOptions(c Config, fail func(error)) *pebble.Options {
 	o := &pebble.Options{
 		FS: stopWhenFull(c), Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
 		Logger: storeLogger{c.Log}, Cleaner: noRecycling{},
-		CacheSize: c.CacheBytes, WALMinSyncInterval: c.World.SyncInterval,
+		CacheSize: c.CacheBytes / 2, WALMinSyncInterval: c.World.SyncInterval,
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 			fail(fmt.Errorf("%w: %s: %v", workspace.Corrupt, info.Path, info.Details)) //nolint:errorlint // only the kind matters
+		}, BackgroundError: func(err error) {
+			if c.Log.Error("the store's housekeeping failed", "err", err); damaged(err) {
+				fail(err)
+			}
 		}},
 		// Memtables come out of the cache. Large ones let log entries be truncated before they are flushed.
-		MemTableSize: uint64(min(max(c.CacheBytes/8, 1<<20), 64<<20)), MemTableStopWritesThreshold: 4,
+		MemTableSize: uint64(min(max(c.CacheBytes/8, 1<<20), 256<<20)), MemTableStopWritesThreshold: 4,
 		FlushDelayDeleteRange: 10 * time.Second, // so that a replica that has moved away gives its space back
 		L0CompactionThreshold: 2, L0StopWritesThreshold: 200,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
 	}
 	for i := range o.Levels {
 		o.Levels[i] = pebble.LevelOptions{BlockSize: 16 << 10, IndexBlockSize: 128 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	}
+	// Content comes compressed. It is written to a file of its own when it leaves memory, and compactions move only its key.
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 200, RewriteMinimumAge: time.Second, TargetGarbageRatio: 0.4}
 	}
 	o.TargetFileSizes[0] = 8 << 20
 	o.EnsureDefaults()

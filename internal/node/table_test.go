@@ -40,7 +40,8 @@ func TestADamagedTableIsNeverServedFrom(t *testing.T) {
 
 	config := *c.Config(0)
 	tables, _ := filepath.Glob(filepath.Join(config.Dir, "store", "*.sst"))
-	for _, table := range tables {
+	contents, _ := filepath.Glob(filepath.Join(config.Dir, "store", "*.blob"))
+	for _, table := range append(tables, contents...) {
 		data, err := os.ReadFile(table)
 		must(t, err)
 		for i := 1000; i < len(data)-16<<10; i += 8 << 10 { // sparing the index at the end, so that it still opens

@@ -35,7 +35,7 @@ func (register) Apply(b *pebble.Batch, _ uint64, command []byte) (any, error) {
 	if err := put.UnmarshalVT(command); err != nil {
 		return nil, err
 	}
-	_ = b.Set(keys.Record(keys.Key(put.Hash)), put.Data, nil)
+	_ = b.Set(keys.Record(keys.Key(put.Hash)), slices.Concat(put.Pieces...), nil)
 	return nil, b.Commit(pebble.NoSync)
 }
 
@@ -282,7 +282,7 @@ func (r *rig) onLeader(k keys.Key, fn func(context.Context, *Group) error) (lead
 func (r *rig) write(k keys.Key, value string) (leader *machine) {
 	r.Helper()
 	return r.onLeader(k, func(ctx context.Context, g *Group) error {
-		_, err := g.Propose(ctx, &statepb.PutChunk{Hash: []byte(k), Data: []byte(value)})
+		_, err := g.Propose(ctx, &statepb.PutChunk{Hash: []byte(k), Pieces: [][]byte{[]byte(value)}})
 		return err
 	})
 }

@@ -31,7 +31,9 @@ func (g *Group) sendSnapshot(m *raftpb.Message) {
 	status := raft.SnapshotFinish
 	if err := g.streamSnapshot(m); err != nil {
 		g.host.Log.Debug("snapshot not sent", "shard", g.id, "node", statepb.NodeOf(m.GetTo()), "err", err)
-		status = raft.SnapshotFailure
+		if status = raft.SnapshotFailure; pebble.IsCorruptionError(err) {
+			g.host.fail(err)
+		}
 	}
 	g.do(func() {
 		g.raft.ReportSnapshot(m.GetTo(), status)

@@ -169,7 +169,7 @@ func TestTheOnlyPossibleLeaderLearnsThatItsTermIsOld(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 		defer cancel()
-		if _, err := a.group("a").Propose(ctx, &statepb.PutChunk{Hash: []byte("a"), Data: []byte("unheard")}); err == nil {
+		if _, err := a.group("a").Propose(ctx, &statepb.PutChunk{Hash: []byte("a"), Pieces: [][]byte{[]byte("unheard")}}); err == nil {
 			r.Fatal("A committed alone")
 		}
 		g := a.group("a")

@@ -186,7 +186,7 @@ func (a *attempt) encode(ctx context.Context, part []*write) (*statepb.Prepare, 
 			}
 		}
 		prepare.Writes[i] = &statepb.Write{
-			Key: []byte(w.key), Since: uint64(w.since), Edit: w.edits(), Body: statepb.Encode(content),
+			Key: []byte(w.key), Since: uint64(w.since), Edit: w.edits(), Body: content.Pack(),
 			Version: &statepb.Version{
 				Kind: v.Kind, Executable: v.Executable, Size: v.Size, Hash: v.Hash,
 				Shared: v.Shared, Moved: v.Moved, Chunked: len(content.GetChunks()) > 0,

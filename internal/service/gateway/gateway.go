@@ -13,14 +13,17 @@ import (
 	"github.com/kestrel-works/mews/internal/service/notice"
 	"github.com/kestrel-works/mews/internal/service/oracle"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/replica"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// A Gateway implements api.MewsServer.
+// A Gateway implements api.MewsServer, but for Reads.
 type Gateway struct {
 	Router      *router.Router
+	Replicas    *replica.Server
+	Guard       *guard.Guard
 	Clock       *oracle.Clock
 	Coordinator *commit.Coordinator
 	Relay       *notice.Relay
@@ -33,7 +36,7 @@ func (g *Gateway) Begin(ctx context.Context, _ *api.BeginRequest) (*api.BeginRes
 		return nil, err
 	}
 	cluster, _ := g.Router.Directory.Self()
-	return &api.BeginResponse{Txn: guard.CallerOf(ctx).NewTxnID(now).String(), Snapshot: uint64(now), Cluster: fmt.Sprintf("%016x", cluster)}, nil
+	return &api.BeginResponse{Txn: guard.CallerOf(ctx).NewTxnID(now).String(), Snapshot: uint64(now), Issued: g.Guard.Attest(now), Cluster: fmt.Sprintf("%016x", cluster)}, nil
 }
 
 // locate checks the path and the snapshot of a read.
@@ -170,7 +173,11 @@ func (g *Gateway) Check(ctx context.Context, r *api.CheckRequest) (*api.CheckRes
 	if err != nil {
 		return nil, err
 	}
-	return g.Coordinator.Check(ctx, t, workspace.Timestamp(r.Until), r.Advancing)
+	response, err := g.Coordinator.Check(ctx, t, workspace.Timestamp(r.Until), r.Advancing)
+	if err == nil {
+		response.Issued = g.Guard.Attest(workspace.Timestamp(response.At))
+	}
+	return response, err
 }
 
 // Listen implements api.MewsServer.

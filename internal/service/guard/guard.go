@@ -134,6 +134,22 @@ func (g *Guard) Allow(ctx context.Context, request any) error {
 	return CallerOf(ctx).may(request)
 }
 
+// Sees says which paths the caller may read in full, for now. It is nil if that would take waiting, or the token is no longer good.
+func (g *Guard) Sees(ctx context.Context) func(workspace.Path) bool {
+	if g.authority == nil {
+		return func(workspace.Path) bool { return true }
+	}
+	c, list := CallerOf(ctx), g.revoked.Load()
+	age := time.Since(list.asked)
+	if age >= renewAfter {
+		g.renew()
+	}
+	if c == nil || age >= lease || g.good(c, list) != nil {
+		return nil
+	}
+	return c.read.cover
+}
+
 // Serve runs a call if it is allowed, and returns as much of the answer as the caller may see.
 func (g *Guard) Serve(ctx context.Context, request any, run func(request any) (any, error)) (any, error) {
 	if err := g.Allow(ctx, request); err != nil {

@@ -62,7 +62,7 @@ func (g *gauge) note(k keys.Key, load int) {
 func (g *gauge) command(c *statepb.Command) {
 	switch op := c.GetOp().(type) {
 	case *statepb.Command_Prepare:
-		if c.SizeVT() >= bulkBytes {
+		if bulky(c) {
 			return // a passing burst, which a split would only interrupt; what it leaves counts as size
 		}
 		for _, w := range op.Prepare.GetWrites() {

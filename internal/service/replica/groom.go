@@ -104,6 +104,16 @@ func (s *Server) compact(ctx context.Context, r replica) error {
 	if span.Empty() || freed-r.gauge.compacted < max(least, r.gauge.size()/2) {
 		return nil
 	}
+	// A store that takes less room than its data would uncompressed is in no hurry, and a busy one gets there by itself.
+	var live int64
+	for _, g := range s.host.Groups() {
+		if other, ok := replicaOf(g); ok {
+			live += other.gauge.size()
+		}
+	}
+	if int64(s.host.DB.Metrics().DiskSpaceUsage()) < live {
+		return nil
+	}
 	r.gauge.compacted = freed
 	for _, e := range keys.Extents(r.group.Descriptor().Shard(), span) {
 		if err := s.host.DB.Compact(ctx, e.Start, e.End, false); err != nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -24,6 +25,14 @@ type reading struct {
 }
 
 // read returns a reader whose versions are final up to the reading's timestamp.
+func (s *Server) read(ctx context.Context, r replica, q reading) (*mvcc.Reader, error) {
+	if err := s.finalize(ctx, r, q); err != nil {
+		return nil, err
+	}
+	return r.Read(q.span, q.oldest)
+}
+
+// finalize returns once they are.
 //
 // A commit lays all its intents before it takes its timestamp. So once this
 // replica has caught up with its group at a moment after ts was issued, it has a
@@ -31,26 +40,27 @@ type reading struct {
 // remembers the highest such ts, and most reads need no message at all.
 //
 // Intents that arrive after that can only land higher, so one look is enough.
-func (s *Server) read(ctx context.Context, r replica, q reading) (*mvcc.Reader, error) {
+func (s *Server) finalize(ctx context.Context, r replica, q reading) error {
 	if !keys.Tree.Covers(q.span) || q.at == 0 || q.at >= mvcc.Latest {
-		return nil, errMalformed
+		return errMalformed
 	}
 	if q.at > r.safe.Load() {
 		s.clock.Observe(q.at)
 		issued := s.clock.Known()
 		if err := r.group.CatchUp(ctx); err != nil {
-			return nil, err
+			return err
 		}
 		r.safe.Raise(issued)
 	}
 	if view := r.View(); !view.Quiet() {
 		var obstacles shard.Obstacles
-		q.obstacles(view, &obstacles)
-		if err := s.settler.settle(ctx, r, obstacles, q.claim); err != nil {
-			return nil, err
+		if q.obstacles(view, &obstacles); len(obstacles) > 0 {
+			if err := s.settler.settle(ctx, r, obstacles, q.claim); err != nil {
+				return err
+			}
 		}
 	}
-	return r.Read(q.span, q.oldest)
+	return r.View().Admits(q.span, q.oldest)
 }
 
 // A looking is a Get or a Scan.
@@ -73,7 +83,7 @@ func (s *Server) item(ctx context.Context, reader *mvcc.Reader, k keys.Key, v mv
 	switch {
 	case !v.Exists():
 	case detail == api.ListRequest_NAMES:
-		item.Entry = &api.Entry{Kind: v.Kind, Executable: v.Executable}
+		item.Entry = v.Shape()
 	case v.Partial:
 		content, err := s.assembler.content(ctx, reader, k, v.At)
 		if err != nil {
@@ -93,40 +103,99 @@ func (s *Server) get(ctx context.Context, r replica, span keys.Span, get *peerpb
 	l := &looking{at: workspace.Timestamp(get.At), detail: get.Detail}
 	// A patch to a file that is there keeps its kind and its mode.
 	matters := func(w *statepb.Write) bool { return l.detail != api.ListRequest_NAMES || !w.Edit || !w.Version.Partial }
-	reader, err := s.read(ctx, r, reading{span, l.at, claim{at: l.at}, func(v *shard.View, found *shard.Obstacles) {
+	if err := s.finalize(ctx, r, reading{span, l.at, claim{at: l.at}, func(v *shard.View, found *shard.Obstacles) {
 		for _, k := range get.Keys {
 			l.hiding(v, found, keys.Key(k).Only(), matters)
 		}
-	}})
-	if err != nil {
+	}}); err != nil {
 		return nil, err
 	}
-	defer reader.Close()
 	l.Items = make([]*router.Item, len(get.Keys))
+	missed := false
 	for i, wanted := range get.Keys {
 		k := keys.Key(wanted)
 		if !span.Contains(k) {
 			return nil, errMalformed
 		}
 		r.gauge.note(k, 1)
+		l.Items[i] = l.fromHead(r.Head(k, l.at))
+		missed = missed || l.Items[i] == nil
+	}
+	if missed {
+		return &l.Response, s.fromStore(ctx, r, span, l, get.Keys)
+	}
+	return &l.Response, nil
+}
+
+// fromHead is nil if the head will not do.
+func (l *looking) fromHead(head *shard.Head) *router.Item {
+	switch {
+	case head == nil:
+	case l.detail == api.ListRequest_NAMES:
+		return &router.Item{Entry: head.Shape()}
+	case l.detail == api.ListRequest_ENTRIES:
+		return &router.Item{Entry: head.Entry()}
+	case head.Whole():
+		if content, err := api.UnpackContent(head.Packed); err == nil {
+			return &router.Item{Entry: head.Entry(), Content: content}
+		}
+	}
+	return nil
+}
+
+// fromStore finds the items that are still missing. A lone one is a client's read, and worth keeping as a head.
+func (s *Server) fromStore(ctx context.Context, r replica, span keys.Span, l *looking, wanted [][]byte) error {
+	remember := r.Remembering()
+	reader, err := r.Read(span, l.at)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	for i := range wanted {
+		if l.Items[i] != nil {
+			continue
+		}
+		k := keys.Key(wanted[i])
 		version, outdated, err := reader.Look(k, l.at)
-		if l.Outdated = l.Outdated || outdated; err == nil {
+		if l.Outdated = l.Outdated || outdated; err == nil && len(wanted) == 1 && !outdated && !version.GetPartial() {
+			head := &shard.Head{Version: version}
+			if l.detail == api.ListRequest_CONTENT {
+				head.Packed, err = reader.Packed(k, version)
+			}
+			if l.Items[i] = l.fromHead(head); l.Items[i] != nil {
+				remember(k, version, bytes.Clone(head.Packed))
+			}
+		}
+		if err == nil && l.Items[i] == nil {
 			l.Items[i], err = s.item(ctx, reader, k, version, l.detail)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return &l.Response, nil
+	return nil
 }
 
 func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peerpb.Scan) (*peerpb.Response, error) {
 	const pageBytes = 2 << 20
 	l := &looking{at: workspace.Timestamp(scan.At), detail: scan.Detail}
 	namesOnly := l.detail == api.ListRequest_NAMES
-	reader, err := s.read(ctx, r, reading{span, l.at, claim{at: l.at}, func(v *shard.View, found *shard.Obstacles) {
+	if err := s.finalize(ctx, r, reading{span, l.at, claim{at: l.at}, func(v *shard.View, found *shard.Obstacles) {
 		l.hiding(v, found, span, func(w *statepb.Write) bool { return !namesOnly || !w.Edit })
-	}})
+	}}); err != nil {
+		return nil, err
+	}
+	isListing := namesOnly && span.IsChildren()
+	if head := r.Head(span.Start, l.at); head != nil && isListing {
+		var kept api.ListResponse
+		if kept.UnmarshalVTUnsafe(head.Packed) == nil && len(kept.Items) <= int(scan.Limit) {
+			r.gauge.note(span.Start, 1)
+			l.Items = kept.Items
+			return &l.Response, nil
+		}
+	}
+	remember := r.Remembering()
+	reader, err := r.Read(span, l.at)
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +217,9 @@ func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peer
 		return true, nil
 	})
 	r.gauge.note(span.Start, 1+len(l.Items)/16)
-	l.Outdated = l.Outdated || outdated
+	if l.Outdated = l.Outdated || outdated; err == nil && isListing && !l.Outdated && l.Next == nil && len(l.Items) > 0 {
+		remember(span.Start, mvcc.Version{At: l.at}, statepb.Encode(&api.ListResponse{Kind: api.Kind_DIR, Items: l.Items}))
+	}
 	return &l.Response, err
 }
 
@@ -164,11 +235,17 @@ func (s *Server) validate(ctx context.Context, r replica, span keys.Span, v *pee
 			others = append(others, g)
 		}
 	}
-	reader, err := s.read(ctx, r, reading{span, oldest, claim{at: until, by: v.Attempt}, func(view *shard.View, found *shard.Obstacles) {
+	if err := s.finalize(ctx, r, reading{span, oldest, claim{at: until, by: v.Attempt}, func(view *shard.View, found *shard.Obstacles) {
 		for _, g := range v.Guards {
 			view.Hiding(found, g.Span().Clip(span), until, g.Minds)
 		}
-	}})
+	}}); err != nil {
+		return nil, err
+	}
+	if view := r.View(); len(byContent) == 0 && view.Landed <= oldest && view.Admits(span, oldest) == nil {
+		return &peerpb.Response{}, nil
+	}
+	reader, err := r.Read(span, oldest)
 	if err != nil {
 		return nil, err
 	}

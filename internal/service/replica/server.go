@@ -37,9 +37,9 @@ type machine struct {
 }
 
 // Loader opens shards for replication.Config.
-func Loader(db *pebble.DB) func(keys.ShardID, keys.Span) (replication.Machine, error) {
+func Loader(db *pebble.DB, heads *shard.Heads) func(keys.ShardID, keys.Span) (replication.Machine, error) {
 	return func(id keys.ShardID, span keys.Span) (replication.Machine, error) {
-		s, err := shard.Load(db, id, span)
+		s, err := shard.Load(db, heads, id, span)
 		return &machine{Shard: s}, err
 	}
 }
@@ -111,6 +111,9 @@ func (s *Server) Call(ctx context.Context, request *peerpb.Request) (*peerpb.Res
 	var response *peerpb.Response
 	if err == nil {
 		response, err = s.serve(ctx, r, span, request)
+	}
+	if pebble.IsCorruptionError(err) { // it tells the node of damage to a table, but not to a file of contents
+		s.host.Fail(err)
 	}
 	if errors.Is(err, replication.ErrElsewhere) || errors.Is(err, shard.ErrNotOwned) {
 		return &peerpb.Response{Redirect: s.redirect(span)}, nil
@@ -215,13 +218,21 @@ func (s *Server) command(ctx context.Context, r replica, c *statepb.Command) (*s
 	return result, err
 }
 
-// bulkBytes is the size from which a command is taken for part of an import.
-const bulkBytes = 512 << 10
+// bulky reports whether a command is large enough, before compression, to be taken for part of an import.
+func bulky(c *statepb.Command) bool {
+	size := c.SizeVT() + int(c.GetPutChunk().GetSize())
+	for _, w := range c.GetPrepare().GetWrites() {
+		if !w.GetVersion().GetChunked() {
+			size += int(w.GetVersion().GetSize())
+		}
+	}
+	return size >= 640<<10
+}
 
 // yieldIfBulk holds large writes back while compactions catch up. Otherwise an
 // import would deepen the store until every read was slow, and every write stalled.
 func (s *Server) yieldIfBulk(ctx context.Context, c *statepb.Command) error {
-	for s.backlogged.Load() && c.SizeVT() >= bulkBytes {
+	for s.backlogged.Load() && bulky(c) {
 		if err := router.Pause(ctx, 8); err != nil {
 			return err
 		}

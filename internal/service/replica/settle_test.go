@@ -45,7 +45,7 @@ func TestALaggingReplicaDoesNotTakeAForgottenCommitForAnAbort(t *testing.T) {
 		everything := &statepb.Descriptor{Id: 1, Span: statepb.FromSpan(keys.Span{End: "\xff"}), Voters: []statepb.ReplicaID{1}}
 		must(known.Become(&peerpb.Identity{Cluster: 1, Node: 1, Map: &statepb.Map{Shards: []*statepb.Descriptor{everything}}}, db.NewBatch()))
 
-		lagging, err := shard.Load(db, 1, keys.Tree)
+		lagging, err := shard.Load(db, shard.NewHeads(1<<20), 1, keys.Tree)
 		must(err)
 		txn := workspace.NewTxnID(5)
 		_, err = lagging.Apply(db.NewBatch(), 1, statepb.Encode(&statepb.Command{

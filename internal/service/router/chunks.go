@@ -7,17 +7,16 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/shard"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
 
 // PutChunk makes data durable, as touched at a time.
 func (r *Router) PutChunk(ctx context.Context, data []byte, at workspace.Timestamp) (*api.Chunk, error) {
-	hash := workspace.HashOf(data)
-	_, err := r.Command(ctx, keys.Chunk(hash[:]).Only(), &statepb.Command{Op: &statepb.Command_PutChunk{
-		PutChunk: &statepb.PutChunk{Hash: hash[:], Data: data, At: uint64(at)},
-	}})
-	return &api.Chunk{Hash: hash[:], Size: uint32(len(data))}, err
+	put := shard.PackChunk(data, at)
+	_, err := r.Command(ctx, keys.Chunk(put.Hash).Only(), &statepb.Command{Op: &statepb.Command_PutChunk{PutChunk: put}})
+	return &api.Chunk{Hash: put.Hash, Size: put.Size}, err
 }
 
 // GetChunk fetches the bytes that have a hash.

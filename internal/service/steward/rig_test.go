@@ -61,7 +61,7 @@ func newRig(t *testing.T) *rig {
 	m := &statepb.Map{Version: 1, Members: []*statepb.Member{{Id: 1}}, Settings: &api.Settings{RetentionMs: ms, OutcomeRetentionMs: ms}}
 	for i, span := range []keys.Span{keys.System, left, right, keys.Chunks, keys.Outcomes} {
 		d := &statepb.Descriptor{Id: uint64(i + 1), Span: statepb.FromSpan(span), Generation: 1, Voters: []uint64{statepb.NewReplicaID(1)}}
-		s, err := shard.Load(r.db, d.Shard(), span)
+		s, err := shard.Load(r.db, shard.NewHeads(1<<20), d.Shard(), span)
 		r.must(err)
 		m.Shards, r.shards = append(m.Shards, d), append(r.shards, s)
 	}
@@ -147,7 +147,7 @@ func (c chunk) hash() []byte {
 // upload returns the time of the touch.
 func (r *rig) upload(c chunk) uint64 {
 	at := r.tick()
-	_, err := r.apply(keys.Chunks, &statepb.Command{Op: &statepb.Command_PutChunk{PutChunk: &statepb.PutChunk{Hash: c.hash(), Data: []byte(c), At: at}}})
+	_, err := r.apply(keys.Chunks, &statepb.Command{Op: &statepb.Command_PutChunk{PutChunk: shard.PackChunk([]byte(c), workspace.Timestamp(at))}})
 	r.must(err)
 	return at
 }
@@ -175,7 +175,7 @@ func (r *rig) prepare(path workspace.Path, c chunk, touched uint64) (*statepb.At
 	w := &statepb.Write{Key: []byte(k), Since: now, Version: new(statepb.Version)}
 	if c != "" {
 		w.Version = &statepb.Version{Kind: api.Kind_FILE, Chunked: true}
-		w.Body = statepb.Encode(&api.Content{Chunks: []*api.Chunk{{Hash: c.hash(), Size: uint32(len(c))}}})
+		w.Body = (&api.Content{Chunks: []*api.Chunk{{Hash: c.hash(), Size: uint32(len(c))}}}).Pack()
 	}
 	p := &statepb.Prepare{Attempt: &statepb.Attempt{Txn: txn[:], Id: now, Bound: now}, Writes: []*statepb.Write{w}, Touched: touched}
 	_, err := r.apply(k.Only(), &statepb.Command{Op: &statepb.Command_Prepare{Prepare: p}})

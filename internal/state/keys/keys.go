@@ -65,6 +65,11 @@ func Children(dir workspace.Path) Span {
 	return Span{start, start + "\x01"}
 }
 
+// IsChildren reports whether Children could have made s.
+func (s Span) IsChildren() bool {
+	return strings.HasSuffix(string(s.Start), "/") && s.End == s.Start+"\x01"
+}
+
 // Subtree spans the entries under dir at any depth, but not dir's own.
 func Subtree(dir workspace.Path) Span {
 	stem := Key("t")

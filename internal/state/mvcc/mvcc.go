@@ -54,6 +54,14 @@ func (v Version) Entry() *api.Entry {
 	}
 }
 
+// Shape is only the kind and the executable bit of Entry.
+func (v Version) Shape() *api.Entry {
+	if !v.Exists() {
+		return nil
+	}
+	return &api.Entry{Kind: v.Kind, Executable: v.Executable}
+}
+
 // A Reader sees the store as it was when the Reader was opened. It is for one goroutine.
 type Reader struct {
 	it    *pebble.Iterator
@@ -110,14 +118,22 @@ func decode(it *pebble.Iterator, m statepb.Message) error {
 
 // Content is what version v of k holds, or nil if that is nothing.
 func (r *Reader) Content(k keys.Key, v Version) (*api.Content, error) {
+	packed, err := r.Packed(k, v)
+	if err != nil {
+		return nil, err
+	}
+	return api.UnpackContent(packed)
+}
+
+// Packed is Content as it is stored. It lasts only until the reader is next used.
+func (r *Reader) Packed(k keys.Key, v Version) ([]byte, error) {
 	if v.GetBody() == 0 {
 		return nil, nil
 	}
 	if !r.it.SeekPrefixGE(v.BodyKey(k)) {
 		return nil, cmp.Or(r.it.Error(), fmt.Errorf("%w: the content of %q at %d is missing", workspace.Corrupt, k.Path(), v.At))
 	}
-	content := new(api.Content)
-	return content, decode(r.it, content)
+	return r.it.ValueAndErr()
 }
 
 // within returns a second iterator, over part of the same view.

@@ -2,7 +2,9 @@ package shard
 
 import (
 	"bytes"
+	"slices"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
@@ -12,19 +14,27 @@ import (
 // for the flipped bit, which in a block as large as a chunk takes it a minute.
 const pieceBytes = 32 << 10
 
+// PackChunk is the command that stores data.
+func PackChunk(data []byte, at workspace.Timestamp) *statepb.PutChunk {
+	hash := workspace.HashOf(data)
+	p := &statepb.PutChunk{Hash: hash[:], Size: uint32(len(data)), At: uint64(at)}
+	for piece := range slices.Chunk(data, pieceBytes) {
+		p.Pieces = append(p.Pieces, api.Pack(piece))
+	}
+	return p
+}
+
 func (s *step) putChunk(p *statepb.PutChunk) (*statepb.Result, error) {
-	if len(p.Data) == 0 || len(p.Data) > workspace.MaxChunkBytes {
+	if p.Size == 0 || p.Size > workspace.MaxChunkBytes || len(p.Pieces) != int(p.Size+pieceBytes-1)/pieceBytes {
 		return nil, malformed("chunk")
 	}
 	result, err := s.touch(&statepb.Touch{Hashes: [][]byte{p.Hash}, At: p.At})
 	if err == nil && result.Sizes[0] == 0 {
 		k := keys.Chunk(p.Hash)
-		for piece, rest := 0, p.Data; len(rest) > 0; piece++ {
-			n := min(len(rest), pieceBytes)
-			_ = s.batch.Set(keys.ChunkPiece(k, piece), rest[:n], nil)
-			rest = rest[n:]
+		for i, piece := range p.Pieces {
+			_ = s.batch.Set(keys.ChunkPiece(k, i), piece, nil)
 		}
-		statepb.Store(s.batch, keys.Record(k), &statepb.ChunkRecord{Size: uint32(len(p.Data)), Touched: p.At})
+		statepb.Store(s.batch, keys.Record(k), &statepb.ChunkRecord{Size: p.Size, Touched: p.At})
 	}
 	return result, err
 }
@@ -63,9 +73,10 @@ func (s *step) admitHashes(hashes [][]byte) error {
 // The hash checks the answer, so it does not matter how far the replica lags.
 func (s *Shard) Chunk(hash workspace.Hash) ([]byte, error) {
 	var pieces [][]byte
-	if err := statepb.Each(s.db, keys.Bodies(keys.Chunk(hash[:]).Only()), func(_, piece []byte) error {
-		pieces = append(pieces, bytes.Clone(piece))
-		return nil
+	if err := statepb.Each(s.db, keys.Bodies(keys.Chunk(hash[:]).Only()), func(_, packed []byte) error {
+		piece, err := api.Unpack(packed)
+		pieces = append(pieces, piece)
+		return err
 	}); err != nil || len(pieces) == 0 {
 		return nil, err
 	}

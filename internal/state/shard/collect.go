@@ -3,6 +3,8 @@ package shard
 import (
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/mvcc"
@@ -65,10 +67,15 @@ func (s *step) collectVersions() error {
 			return err
 		}
 		budget -= len(changes.Keys)
-		for _, changed := range changes.Keys {
-			k := keys.Key(changed)
-			if err := r.Superseded(k, workspace.Timestamp(keys.Number(stored, 0)), func(v mvcc.Version) { s.dropVersion(k, v) }); err != nil {
-				return err
+		for i, changed := range changes.Keys {
+			k, old := keys.Key(changed), changes.Superseded[i]
+			drop := func(v mvcc.Version) { s.dropVersion(k, v) }
+			if old.At != 0 {
+				drop(mvcc.Version{At: workspace.Timestamp(old.At), Version: &statepb.Version{Body: old.Body, Size: uint64(old.Size)}})
+			} else if !old.Known {
+				if err := r.Superseded(k, workspace.Timestamp(keys.Number(stored, 0)), drop); err != nil {
+					return err
+				}
 			}
 		}
 		return s.batch.Delete(stored, nil)
@@ -90,22 +97,26 @@ func (s *step) dropVersion(k keys.Key, v mvcc.Version) {
 // collectOutcomes takes the start of each bucket, where the oldest are.
 func (s *step) collectOutcomes() error {
 	budget := collectBound
-	for bucket := range 256 {
-		old := keys.OutcomesBefore(byte(bucket), s.next.Floor).Clip(s.next.Span)
-		if old.Empty() {
+	all := keys.Records(s.next.Span)
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: all.Start, UpperBound: all.End})
+	if err != nil {
+		return err
+	}
+	defer it.Close()
+	for ok := it.First(); ok; {
+		k := keys.Key(it.Key()[1:])
+		if !keys.OutcomesBefore(k[1], s.next.Floor).Contains(k) {
+			ok = it.SeekGE(keys.Record(k[:2] + "\xff")) // no birth is that late
 			continue
 		}
-		if err := statepb.Each(s.db, keys.Records(old), func(stored, value []byte) error {
-			if budget--; budget < 0 {
-				return errEnough
-			}
-			s.Freed.Add(int64(len(stored) + len(value)))
-			return s.batch.Delete(stored, nil)
-		}); err != nil {
-			return err
+		if budget--; budget < 0 {
+			return errEnough
 		}
+		s.Freed.Add(int64(len(it.Key()) + len(it.Value())))
+		_ = s.batch.Delete(it.Key(), nil)
+		ok = it.Next()
 	}
-	return nil
+	return it.Error()
 }
 
 // dropChunks spares any that has been touched since it was found unused.
@@ -140,14 +151,14 @@ const censusBound = 50_000
 func (s *Shard) ChunksNamed(span keys.Span) (hashes [][]byte, next keys.Key, err error) {
 	var last keys.Key
 	_, err = unlessEnough(statepb.Each(s.db, keys.Manifests(span), func(stored, value []byte) error {
-		k, content := keys.ManifestOwner(stored), new(api.Content)
+		k := keys.ManifestOwner(stored)
 		if len(hashes) >= censusBound && k != last {
 			next = k
 			return errEnough
 		}
 		last = k
-		err := content.UnmarshalVT(value)
-		for _, chunk := range content.Chunks {
+		content, err := api.UnpackContent(value)
+		for _, chunk := range content.GetChunks() {
 			hashes = append(hashes, chunk.GetHash())
 		}
 		return err

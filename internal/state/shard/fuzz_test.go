@@ -24,14 +24,14 @@ func FuzzApply(f *testing.F) {
 	seed(keys.Tree,
 		&statepb.Command{Op: &statepb.Command_Prepare{Prepare: &statepb.Prepare{Attempt: &statepb.Attempt{Id: 1}, Writes: []*statepb.Write{
 			{Key: []byte(keys.Entry("a")), Since: 5, Version: &statepb.Version{Kind: api.Kind_DIR, Shared: true}},
-			{Key: []byte(keys.Entry("a/f")), Since: 5, Version: &statepb.Version{Kind: api.Kind_FILE, Size: 1}, Body: []byte("\x12\x01x")},
+			{Key: []byte(keys.Entry("a/f")), Since: 5, Version: &statepb.Version{Kind: api.Kind_FILE, Size: 1}, Body: api.Pack([]byte("\x12\x01x"))},
 		}}}},
 		&statepb.Command{Op: &statepb.Command_Resolve{Resolve: &statepb.Resolve{Attempt: 1, At: 10}}})
 	for _, a := range []*statepb.Amend{push(10, true), fence(1)} {
 		seed(keys.Outcomes, &statepb.Command{Op: &statepb.Command_Amend{Amend: a}}, &statepb.Command{Op: &statepb.Command_Amend{Amend: decide(1, 10)}})
 	}
 	seed(keys.Chunks,
-		&statepb.Command{Op: &statepb.Command_PutChunk{PutChunk: &statepb.PutChunk{Hash: hash[:], Data: []byte("data"), At: 5}}},
+		&statepb.Command{Op: &statepb.Command_PutChunk{PutChunk: PackChunk([]byte("data"), 5)}},
 		&statepb.Command{Op: &statepb.Command_Touch{Touch: &statepb.Touch{Hashes: [][]byte{hash[:]}, At: 10}}})
 	seed(keys.System,
 		&statepb.Command{Op: &statepb.Command_Enrol{Enrol: &statepb.Member{Name: "n1", Addr: "here"}}},

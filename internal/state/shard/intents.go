@@ -25,6 +25,8 @@ func (i Intent) IsPatch() bool { return i.write.GetVersion().GetPartial() }
 type part struct {
 	index uint64
 	*statepb.Prepare
+	// bodies has, for each write, the content of a file that is being read here. It may be nil.
+	bodies [][]byte
 }
 
 // intents are few and short-lived, so all are in memory, where a reader finds
@@ -63,7 +65,7 @@ func (s *Shard) loadIntents(v *View) error {
 	v.intents = newIntents()
 	stored := keys.Extent{Start: keys.Local(s.id, keys.Prepared), End: keys.Local(s.id, keys.Prepared+1)}
 	return statepb.Each(s.db, stored, func(key, value []byte) error {
-		p := part{keys.Number(key, 0), new(statepb.Prepare)}
+		p := part{index: keys.Number(key, 0), Prepare: new(statepb.Prepare)}
 		if err := p.UnmarshalVT(value); err != nil {
 			return err
 		}

@@ -31,6 +31,9 @@ type Shard struct {
 	id   keys.ShardID
 	view atomic.Pointer[View]
 
+	heads    *Heads
+	landings atomic.Uint64
+
 	// Written and Freed count bytes, roughly, for whoever looks after the replica.
 	Written, Freed atomic.Int64
 }
@@ -43,6 +46,8 @@ type View struct {
 	Floor workspace.Timestamp
 	// Closed: no transaction born before this may commit any more.
 	Closed workspace.Timestamp
+	// Landed is at or above every change that the shard has above its floor.
+	Landed workspace.Timestamp
 	// Stale is closed when a newer view is published.
 	Stale chan struct{}
 
@@ -55,8 +60,8 @@ type View struct {
 }
 
 // Load opens the state that db holds for a shard.
-func Load(db *pebble.DB, id keys.ShardID, span keys.Span) (*Shard, error) {
-	s := &Shard{db: db, id: id}
+func Load(db *pebble.DB, heads *Heads, id keys.ShardID, span keys.Span) (*Shard, error) {
+	s := &Shard{db: db, id: id, heads: heads}
 	v := &View{Span: span, Stale: make(chan struct{})}
 	floor := new(statepb.Mark)
 	_, err := statepb.Load(db, keys.Local(id, keys.Floor), floor)
@@ -64,11 +69,26 @@ func Load(db *pebble.DB, id keys.ShardID, span keys.Span) (*Shard, error) {
 	if err == nil {
 		err = s.loadIntents(v)
 	}
+	if err == nil {
+		v.Landed, err = s.lastChange()
+	}
 	if err == nil && span == keys.System {
 		err = s.loadSystem(v)
 	}
 	s.view.Store(v)
 	return s, err
+}
+
+func (s *Shard) lastChange() (at workspace.Timestamp, _ error) {
+	index := s.changesUpTo(mvcc.Latest)
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: index.Start, UpperBound: index.End})
+	if err != nil {
+		return 0, err
+	}
+	if it.Last() {
+		at = workspace.Timestamp(keys.Number(it.Key(), 0))
+	}
+	return at, it.Close()
 }
 
 // View is the state as of the last command applied.
@@ -82,14 +102,15 @@ func (s *Shard) Read(span keys.Span, oldest workspace.Timestamp) (*mvcc.Reader, 
 	}
 	// Data goes only after a view has given it up. So a view that still has it,
 	// taken after the reader was opened, proves that the reader has it too.
-	if err := s.View().admits(span, oldest); err != nil {
+	if err := s.View().Admits(span, oldest); err != nil {
 		r.Close()
 		return nil, err
 	}
 	return r, nil
 }
 
-func (v *View) admits(span keys.Span, oldest workspace.Timestamp) error {
+// Admits fails unless the shard has span at snapshots from oldest up.
+func (v *View) Admits(span keys.Span, oldest workspace.Timestamp) error {
 	if !v.Span.Covers(span) {
 		return ErrNotOwned
 	}
@@ -108,11 +129,12 @@ type Applied struct {
 // A step is one command being applied. It writes to the batch and to next.
 type step struct {
 	*Shard
-	batch *pebble.Batch
-	index uint64
-	span  keys.Span // the command's
-	next  View
-	dirty bool // next differs from the published view
+	batch  *pebble.Batch
+	index  uint64
+	span   keys.Span // the command's
+	next   View
+	dirty  bool // next differs from the published view
+	landed []landing
 }
 
 // Apply carries out the command at a log index, and commits batch with its
@@ -171,6 +193,9 @@ func (s *step) commit() error {
 	s.Written.Add(int64(s.batch.Len()))
 	if err := s.batch.Commit(pebble.NoSync); err != nil {
 		return err
+	}
+	if len(s.landed) > 0 {
+		s.advanceHeads(s.landed)
 	}
 	if s.dirty {
 		s.replaceView(s.next)

@@ -35,7 +35,7 @@ func newFixture(t *testing.T, span keys.Span) *fixture {
 
 // open loads a shard from the same store.
 func (f *fixture) open(id keys.ShardID, span keys.Span) *fixture {
-	s, err := Load(f.db, id, span)
+	s, err := Load(f.db, NewHeads(1<<20), id, span)
 	f.must(err)
 	return &fixture{f.T, s, f.index}
 }
@@ -108,7 +108,7 @@ func TestAValidationThatRacesASplitMissesNothing(t *testing.T) {
 	root := newFixture(t, keys.Tree)
 	root.prepare(1, 5, "z/f")
 	root.resolve(1, 10)
-	changed := &statepb.Changes{Keys: [][]byte{[]byte(keys.Entry("z/f"))}}
+	changed := &statepb.Changes{Keys: [][]byte{[]byte(keys.Entry("z/f"))}, Superseded: []*statepb.Superseded{{}}}
 	for id := keys.ShardID(10); id < 2000 && !t.Failed(); id += 2 {
 		root.must(root.db.Set(keys.Local(id, keys.Changes, 10, 1), statepb.Encode(changed), pebble.NoSync))
 		f := root.open(id, keys.Tree)

@@ -28,8 +28,8 @@ func (s *step) splitIntents(at keys.Key, child keys.ShardID) {
 	parts := s.next.intents.parts
 	s.next.intents = newIntents()
 	for _, p := range parts {
-		left, right := divide(p.Writes, at, (*statepb.Write).GetKey)
-		kept := part{p.index, &statepb.Prepare{Attempt: p.Attempt, Writes: left}}
+		left, right := divide(p.Writes, at)
+		kept := part{index: p.index, Prepare: &statepb.Prepare{Attempt: p.Attempt, Writes: left}}
 		s.storeUnlessEmpty(keys.Local(s.id, keys.Prepared, p.index), kept.Prepare, len(left))
 		if len(left) > 0 {
 			s.next.intents.add(kept)
@@ -47,10 +47,17 @@ func (s *step) splitChanges(at keys.Key, child keys.ShardID) error {
 		if err := changes.UnmarshalVTUnsafe(value); err != nil {
 			return err
 		}
-		if left, right := divide(changes.Keys, at, func(k []byte) []byte { return k }); len(right) > 0 {
-			s.storeUnlessEmpty(stored, &statepb.Changes{Keys: left}, len(left))
-			moved := keys.Local(child, keys.Changes, keys.Number(stored, 0), keys.Number(stored, 1))
-			statepb.Store(s.batch, moved, &statepb.Changes{Keys: right})
+		var left, right statepb.Changes
+		for i, k := range changes.Keys {
+			side := &left
+			if keys.Key(k) >= at {
+				side = &right
+			}
+			side.Keys, side.Superseded = append(side.Keys, k), append(side.Superseded, changes.Superseded[i])
+		}
+		if len(right.Keys) > 0 {
+			s.storeUnlessEmpty(stored, &left, len(left.Keys))
+			statepb.Store(s.batch, keys.Local(child, keys.Changes, keys.Number(stored, 0), keys.Number(stored, 1)), &right)
 		}
 		return nil
 	})
@@ -64,12 +71,12 @@ func (s *step) storeUnlessEmpty(key []byte, m statepb.Message, n int) {
 	}
 }
 
-func divide[T any](items []T, at keys.Key, key func(T) []byte) (left, right []T) {
-	for _, item := range items {
-		if keys.Key(key(item)) < at {
-			left = append(left, item)
+func divide(writes []*statepb.Write, at keys.Key) (left, right []*statepb.Write) {
+	for _, w := range writes {
+		if keys.Key(w.Key) < at {
+			left = append(left, w)
 		} else {
-			right = append(right, item)
+			right = append(right, w)
 		}
 	}
 	return left, right

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -30,22 +31,26 @@ func (s *step) prepare(p *statepb.Prepare) (*statepb.Result, error) {
 	if len(p.Writes) == 0 {
 		return &statepb.Result{}, nil
 	}
-	if landed, err := s.landed(p); err != nil || landed {
+	if landed, err := s.hasLanded(p); err != nil || landed {
 		return &statepb.Result{}, err
 	}
 	if conflicts, err := s.follow(p.Writes); err != nil || len(conflicts) > 0 {
 		return &statepb.Result{Conflicts: api.FromConflicts(conflicts)}, err
 	}
 
-	for _, w := range p.Writes {
-		if len(w.Body) > 0 {
+	bodies := make([][]byte, len(p.Writes))
+	for i, w := range p.Writes {
+		if k := keys.Key(w.Key); len(w.Body) > 0 {
 			w.Version.Body = p.Attempt.Id
-			_ = s.batch.Set(w.Version.BodyKey(keys.Key(w.Key)), w.Body, nil)
+			_ = s.batch.Set(w.Version.BodyKey(k), w.Body, nil)
+			if head := s.Head(k, mvcc.Latest); head != nil && head.Packed != nil {
+				bodies[i] = bytes.Clone(w.Body)
+			}
 		}
 		w.Body, w.Since = nil, 0
 	}
 	// Decode what is stored, because p would keep the whole log entry in memory.
-	stored, kept := statepb.Encode(p), part{s.index, new(statepb.Prepare)}
+	stored, kept := statepb.Encode(p), part{s.index, new(statepb.Prepare), bodies}
 	_ = s.batch.Set(keys.Local(s.id, keys.Prepared, s.index), stored, nil)
 	if err := kept.UnmarshalVTUnsafe(stored); err != nil {
 		return nil, err
@@ -70,12 +75,12 @@ func (s *step) admitPrepare(p *statepb.Prepare) error {
 		}
 		oldest = min(oldest, workspace.Timestamp(w.Since))
 	}
-	return s.next.admits(s.span, oldest)
+	return s.next.Admits(s.span, oldest)
 }
 
-// landed reports a repeat of p that has come after its commit. Most writes then conflict
+// hasLanded reports a repeat of p that has come after its commit. Most writes then conflict
 // with their own versions, but those that share a key would land again, and undo a fold.
-func (s *step) landed(p *statepb.Prepare) (bool, error) {
+func (s *step) hasLanded(p *statepb.Prepare) (bool, error) {
 	i := slices.IndexFunc(p.Writes, func(w *statepb.Write) bool { return w.Version.Partial || w.Version.Shared })
 	if i < 0 {
 		return false, nil
@@ -97,7 +102,7 @@ func (s *step) follow(writes []*statepb.Write) (conflicts []workspace.Conflict, 
 	defer r.Close()
 	for _, w := range writes {
 		k := keys.Key(w.Key)
-		latest, err := r.Get(k, mvcc.Latest)
+		latest, err := s.latest(r, k)
 		if err == nil {
 			err = inherit(w, latest)
 		}
@@ -113,6 +118,18 @@ func (s *step) follow(writes []*statepb.Write) (conflicts []workspace.Conflict, 
 		}
 	}
 	return conflicts, nil
+}
+
+// latest makes a head of what is being written again, since it is likely to be once more.
+func (s *step) latest(r *mvcc.Reader, k keys.Key) (mvcc.Version, error) {
+	if head := s.Head(k, mvcc.Latest); head != nil {
+		return head.Version, nil
+	}
+	v, err := r.Get(k, mvcc.Latest)
+	if err == nil && v.Exists() {
+		s.Remembering()(k, v, nil) // nothing lands while a command is being applied
+	}
+	return v, err
 }
 
 // Overwritten finds, without the log, a conflict that p would meet among its writes that need their keys to themselves.
@@ -154,6 +171,13 @@ func guardOf(w *statepb.Write) *statepb.Guard {
 
 func inherit(w *statepb.Write, latest mvcc.Version) error {
 	v, size := w.Version, 0
+	switch w.Supersedes = nil; {
+	case v.Kind == api.Kind_NONE || v.Partial || v.Shared || latest.GetPartial() || latest.GetChunked():
+	case latest.Exists():
+		w.Supersedes = &statepb.Superseded{Known: true, At: uint64(latest.At), Body: latest.Body, Size: uint32(latest.Size)}
+	default: // a tombstone goes when its own change is collected
+		w.Supersedes = &statepb.Superseded{Known: true}
+	}
 	if v.Kind == api.Kind_FILE && !v.Moved && latest.GetKind() == api.Kind_FILE {
 		v.FileSince, size = cmp.Or(latest.FileSince, uint64(latest.At)), int(latest.Size)
 		v.Executable = v.Executable || v.Partial && latest.Executable
@@ -173,7 +197,7 @@ func (s *step) fold(f *statepb.Fold) (*statepb.Result, error) {
 	if !s.span.Contains(k) || !k.IsEntry() || f.Body == 0 || at == 0 {
 		return nil, malformed("fold")
 	}
-	if err := s.next.admits(s.span, min(at-1, workspace.Timestamp(f.Touched))); err != nil {
+	if err := s.next.Admits(s.span, min(at-1, workspace.Timestamp(f.Touched))); err != nil {
 		return nil, err
 	}
 	v := new(statepb.Version)
@@ -183,7 +207,7 @@ func (s *step) fold(f *statepb.Fold) (*statepb.Result, error) {
 	hash := f.Content.Hash()
 	v.Partial, v.Size, v.Hash = false, f.Content.Len(), hash[:]
 	v.Body, v.Chunked = f.Body, len(f.Content.GetChunks()) > 0
-	statepb.Store(s.batch, v.BodyKey(k), f.Content)
+	_ = s.batch.Set(v.BodyKey(k), f.Content.Pack(), nil)
 	statepb.Store(s.batch, keys.Version(k, at), v)
 	return &statepb.Result{}, nil
 }
@@ -212,12 +236,21 @@ func (s *step) resolve(r *statepb.Resolve) (*statepb.Result, error) {
 }
 
 func (s *step) land(p part, at workspace.Timestamp) {
-	changes := &statepb.Changes{Keys: make([][]byte, len(p.Writes))}
+	changes := &statepb.Changes{Keys: make([][]byte, len(p.Writes)), Superseded: make([]*statepb.Superseded, len(p.Writes))}
 	txn := statepb.Encode(&statepb.Version{Txn: p.Attempt.Txn}) // messages merge when joined
 	for i, w := range p.Writes {
-		changes.Keys[i] = w.Key
-		_ = s.batch.Set(keys.Version(keys.Key(w.Key), at), append(statepb.Encode(w.Version), txn...), nil)
+		changes.Keys[i], changes.Superseded[i] = w.Key, w.Supersedes
+		stored, l := append(statepb.Encode(w.Version), txn...), landing{key: keys.Key(w.Key), renames: !w.Edit}
+		_ = s.batch.Set(keys.Version(l.key, at), stored, nil)
+		if !w.Version.Partial && !w.Version.Shared {
+			l.head = &Head{Version: mvcc.Version{Version: new(statepb.Version), At: at}, owner: s.Shard}
+			if _ = l.head.UnmarshalVTUnsafe(stored); p.bodies != nil { // it has just been encoded
+				l.head.Packed = p.bodies[i]
+			}
+		}
+		s.landed = append(s.landed, l)
 	}
+	s.next.Landed = max(s.next.Landed, at)
 	statepb.Store(s.batch, keys.Local(s.id, keys.Changes, uint64(at), p.index), changes)
 }
 

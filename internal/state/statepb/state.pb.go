@@ -768,12 +768,14 @@ type Write struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Version *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
-	// An encoded mews.v1.Content.
+	// A packed mews.v1.Content.
 	Body []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
 	// The write is refused if the key has changed since this snapshot.
 	Since uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
 	// It keeps the name and the kind, so a listing need not wait for it.
-	Edit          bool `protobuf:"varint,5,opt,name=edit,proto3" json:"edit,omitempty"`
+	Edit bool `protobuf:"varint,5,opt,name=edit,proto3" json:"edit,omitempty"`
+	// Set by the shard, as it lays the intent.
+	Supersedes    *Superseded `protobuf:"bytes,6,opt,name=supersedes,proto3" json:"supersedes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +843,13 @@ func (x *Write) GetEdit() bool {
 		return x.Edit
 	}
 	return false
+}
+
+func (x *Write) GetSupersedes() *Superseded {
+	if x != nil {
+		return x.Supersedes
+	}
+	return nil
 }
 
 // Prepare lays an intent for each write, or for none. It is stored, without its
@@ -961,8 +970,10 @@ func (x *Resolve) GetAt() uint64 {
 
 // Changes is a record of the change index: keys that one commit wrote in this shard.
 type Changes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// One for each key.
+	Superseded    []*Superseded `protobuf:"bytes,2,rep,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1015,83 @@ func (x *Changes) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *Changes) GetSuperseded() []*Superseded {
+	if x != nil {
+		return x.Superseded
+	}
+	return nil
+}
+
+// Superseded is the version that a write takes the place of, so that collection need not look for it.
+type Superseded struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rest is set, and there is no other. With no at, there is none at all.
+	Known         bool   `protobuf:"varint,1,opt,name=known,proto3" json:"known,omitempty"`
+	At            uint64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Body          uint64 `protobuf:"fixed64,3,opt,name=body,proto3" json:"body,omitempty"`
+	Size          uint32 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Superseded) Reset() {
+	*x = Superseded{}
+	mi := &file_internal_state_statepb_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Superseded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Superseded) ProtoMessage() {}
+
+func (x *Superseded) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_state_statepb_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Superseded.ProtoReflect.Descriptor instead.
+func (*Superseded) Descriptor() ([]byte, []int) {
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Superseded) GetKnown() bool {
+	if x != nil {
+		return x.Known
+	}
+	return false
+}
+
+func (x *Superseded) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Superseded) GetBody() uint64 {
+	if x != nil {
+		return x.Body
+	}
+	return 0
+}
+
+func (x *Superseded) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // A Guard is one dependency, as a shard checks it.
 type Guard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1024,7 +1112,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1124,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1137,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Guard) GetPath() []byte {
@@ -1117,7 +1205,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1217,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1230,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outcome) GetState() api.Outcome_State {
@@ -1193,7 +1281,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1293,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1306,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Standing) GetAttempt() uint64 {
@@ -1291,7 +1379,7 @@ type Amend struct {
 
 func (x *Amend) Reset() {
 	*x = Amend{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1391,7 @@ func (x *Amend) String() string {
 func (*Amend) ProtoMessage() {}
 
 func (x *Amend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1404,7 @@ func (x *Amend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amend.ProtoReflect.Descriptor instead.
 func (*Amend) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Amend) GetTxn() []byte {
@@ -1442,7 +1530,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1542,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1555,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Decide) GetAttempt() uint64 {
@@ -1523,7 +1611,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1623,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1636,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Push) GetAbove() uint64 {
@@ -1576,7 +1664,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1676,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1689,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fence) GetBeats() uint64 {
@@ -1619,17 +1707,19 @@ func (x *Fence) GetSenior() bool {
 }
 
 type PutChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	At            uint64                 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hash  []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	At    uint64                 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	// Its bytes, cut as they are stored, and each piece packed.
+	Pieces        [][]byte `protobuf:"bytes,4,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Size          uint32   `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutChunk) Reset() {
 	*x = PutChunk{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1731,7 @@ func (x *PutChunk) String() string {
 func (*PutChunk) ProtoMessage() {}
 
 func (x *PutChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1744,7 @@ func (x *PutChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutChunk.ProtoReflect.Descriptor instead.
 func (*PutChunk) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PutChunk) GetHash() []byte {
@@ -1664,16 +1754,23 @@ func (x *PutChunk) GetHash() []byte {
 	return nil
 }
 
-func (x *PutChunk) GetData() []byte {
+func (x *PutChunk) GetAt() uint64 {
 	if x != nil {
-		return x.Data
+		return x.At
+	}
+	return 0
+}
+
+func (x *PutChunk) GetPieces() [][]byte {
+	if x != nil {
+		return x.Pieces
 	}
 	return nil
 }
 
-func (x *PutChunk) GetAt() uint64 {
+func (x *PutChunk) GetSize() uint32 {
 	if x != nil {
-		return x.At
+		return x.Size
 	}
 	return 0
 }
@@ -1688,7 +1785,7 @@ type Touch struct {
 
 func (x *Touch) Reset() {
 	*x = Touch{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1797,7 @@ func (x *Touch) String() string {
 func (*Touch) ProtoMessage() {}
 
 func (x *Touch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1810,7 @@ func (x *Touch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Touch.ProtoReflect.Descriptor instead.
 func (*Touch) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Touch) GetHashes() [][]byte {
@@ -1741,7 +1838,7 @@ type DropChunks struct {
 
 func (x *DropChunks) Reset() {
 	*x = DropChunks{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[20]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1850,7 @@ func (x *DropChunks) String() string {
 func (*DropChunks) ProtoMessage() {}
 
 func (x *DropChunks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[20]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1863,7 @@ func (x *DropChunks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropChunks.ProtoReflect.Descriptor instead.
 func (*DropChunks) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DropChunks) GetHashes() [][]byte {
@@ -1793,7 +1890,7 @@ type ChunkRecord struct {
 
 func (x *ChunkRecord) Reset() {
 	*x = ChunkRecord{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[21]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1902,7 @@ func (x *ChunkRecord) String() string {
 func (*ChunkRecord) ProtoMessage() {}
 
 func (x *ChunkRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[21]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1915,7 @@ func (x *ChunkRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRecord.ProtoReflect.Descriptor instead.
 func (*ChunkRecord) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChunkRecord) GetSize() uint32 {
@@ -1846,7 +1943,7 @@ type RaiseCeiling struct {
 
 func (x *RaiseCeiling) Reset() {
 	*x = RaiseCeiling{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[22]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1955,7 @@ func (x *RaiseCeiling) String() string {
 func (*RaiseCeiling) ProtoMessage() {}
 
 func (x *RaiseCeiling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[22]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1968,7 @@ func (x *RaiseCeiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseCeiling.ProtoReflect.Descriptor instead.
 func (*RaiseCeiling) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RaiseCeiling) GetFrom() uint64 {
@@ -1907,7 +2004,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[23]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2016,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[23]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2029,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Member) GetId() uint32 {
@@ -1998,7 +2095,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[24]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2107,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[24]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2120,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Revocation) GetToken() uint64 {
@@ -2065,7 +2162,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[25]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2174,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[25]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2187,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Revocations) GetVersion() uint64 {
@@ -2118,7 +2215,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[26]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2227,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[26]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2240,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Revoke) GetRevocation() *Revocation {
@@ -2180,7 +2277,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[27]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2289,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[27]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2302,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Descriptor) GetId() uint64 {
@@ -2270,7 +2367,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[28]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2379,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[28]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2392,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Map) GetVersion() uint64 {
@@ -2338,7 +2435,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[29]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2447,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[29]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2460,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Mark) GetAt() uint64 {
@@ -2443,22 +2540,34 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\aAttempt\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05bound\x18\x03 \x01(\x04R\x05bound\"\x86\x01\n" +
+	"\x05bound\x18\x03 \x01(\x04R\x05bound\"\xbe\x01\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.mews.state.VersionR\aversion\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x12\n" +
-	"\x04edit\x18\x05 \x01(\bR\x04edit\"}\n" +
+	"\x04edit\x18\x05 \x01(\bR\x04edit\x126\n" +
+	"\n" +
+	"supersedes\x18\x06 \x01(\v2\x16.mews.state.SupersededR\n" +
+	"supersedes\"}\n" +
 	"\aPrepare\x12-\n" +
 	"\aattempt\x18\x01 \x01(\v2\x13.mews.state.AttemptR\aattempt\x12)\n" +
 	"\x06writes\x18\x02 \x03(\v2\x11.mews.state.WriteR\x06writes\x12\x18\n" +
 	"\atouched\x18\x03 \x01(\x04R\atouched\"3\n" +
 	"\aResolve\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x04R\x02at\"\x1d\n" +
+	"\x02at\x18\x02 \x01(\x04R\x02at\"U\n" +
 	"\aChanges\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xcc\x01\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x126\n" +
+	"\n" +
+	"superseded\x18\x02 \x03(\v2\x16.mews.state.SupersededR\n" +
+	"superseded\"Z\n" +
+	"\n" +
+	"Superseded\x12\x14\n" +
+	"\x05known\x18\x01 \x01(\bR\x05known\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x12\n" +
+	"\x04body\x18\x03 \x01(\x06R\x04body\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\rR\x04size\"\xcc\x01\n" +
 	"\x05Guard\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x14\n" +
@@ -2503,11 +2612,12 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x06senior\x18\x02 \x01(\bR\x06senior\"5\n" +
 	"\x05Fence\x12\x14\n" +
 	"\x05beats\x18\x01 \x01(\x04R\x05beats\x12\x16\n" +
-	"\x06senior\x18\x02 \x01(\bR\x06senior\"B\n" +
+	"\x06senior\x18\x02 \x01(\bR\x06senior\"Z\n" +
 	"\bPutChunk\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\x12\x0e\n" +
-	"\x02at\x18\x03 \x01(\x04R\x02at\"/\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x04R\x02at\x12\x16\n" +
+	"\x06pieces\x18\x04 \x03(\fR\x06pieces\x12\x12\n" +
+	"\x04size\x18\x05 \x01(\rR\x04size\"/\n" +
 	"\x05Touch\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\":\n" +
@@ -2575,7 +2685,7 @@ func file_internal_state_statepb_state_proto_rawDescGZIP() []byte {
 	return file_internal_state_statepb_state_proto_rawDescData
 }
 
-var file_internal_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_state_statepb_state_proto_goTypes = []any{
 	(*Span)(nil),           // 0: mews.state.Span
 	(*Command)(nil),        // 1: mews.state.Command
@@ -2588,75 +2698,78 @@ var file_internal_state_statepb_state_proto_goTypes = []any{
 	(*Prepare)(nil),        // 8: mews.state.Prepare
 	(*Resolve)(nil),        // 9: mews.state.Resolve
 	(*Changes)(nil),        // 10: mews.state.Changes
-	(*Guard)(nil),          // 11: mews.state.Guard
-	(*Outcome)(nil),        // 12: mews.state.Outcome
-	(*Standing)(nil),       // 13: mews.state.Standing
-	(*Amend)(nil),          // 14: mews.state.Amend
-	(*Decide)(nil),         // 15: mews.state.Decide
-	(*Push)(nil),           // 16: mews.state.Push
-	(*Fence)(nil),          // 17: mews.state.Fence
-	(*PutChunk)(nil),       // 18: mews.state.PutChunk
-	(*Touch)(nil),          // 19: mews.state.Touch
-	(*DropChunks)(nil),     // 20: mews.state.DropChunks
-	(*ChunkRecord)(nil),    // 21: mews.state.ChunkRecord
-	(*RaiseCeiling)(nil),   // 22: mews.state.RaiseCeiling
-	(*Member)(nil),         // 23: mews.state.Member
-	(*Revocation)(nil),     // 24: mews.state.Revocation
-	(*Revocations)(nil),    // 25: mews.state.Revocations
-	(*Revoke)(nil),         // 26: mews.state.Revoke
-	(*Descriptor)(nil),     // 27: mews.state.Descriptor
-	(*Map)(nil),            // 28: mews.state.Map
-	(*Mark)(nil),           // 29: mews.state.Mark
-	(*api.Conflict)(nil),   // 30: mews.v1.Conflict
-	(api.Kind)(0),          // 31: mews.v1.Kind
-	(*api.Patches)(nil),    // 32: mews.v1.Patches
-	(*api.Content)(nil),    // 33: mews.v1.Content
-	(*api.Query)(nil),      // 34: mews.v1.Query
-	(api.Outcome_State)(0), // 35: mews.v1.Outcome.State
-	(*api.Settings)(nil),   // 36: mews.v1.Settings
+	(*Superseded)(nil),     // 11: mews.state.Superseded
+	(*Guard)(nil),          // 12: mews.state.Guard
+	(*Outcome)(nil),        // 13: mews.state.Outcome
+	(*Standing)(nil),       // 14: mews.state.Standing
+	(*Amend)(nil),          // 15: mews.state.Amend
+	(*Decide)(nil),         // 16: mews.state.Decide
+	(*Push)(nil),           // 17: mews.state.Push
+	(*Fence)(nil),          // 18: mews.state.Fence
+	(*PutChunk)(nil),       // 19: mews.state.PutChunk
+	(*Touch)(nil),          // 20: mews.state.Touch
+	(*DropChunks)(nil),     // 21: mews.state.DropChunks
+	(*ChunkRecord)(nil),    // 22: mews.state.ChunkRecord
+	(*RaiseCeiling)(nil),   // 23: mews.state.RaiseCeiling
+	(*Member)(nil),         // 24: mews.state.Member
+	(*Revocation)(nil),     // 25: mews.state.Revocation
+	(*Revocations)(nil),    // 26: mews.state.Revocations
+	(*Revoke)(nil),         // 27: mews.state.Revoke
+	(*Descriptor)(nil),     // 28: mews.state.Descriptor
+	(*Map)(nil),            // 29: mews.state.Map
+	(*Mark)(nil),           // 30: mews.state.Mark
+	(*api.Conflict)(nil),   // 31: mews.v1.Conflict
+	(api.Kind)(0),          // 32: mews.v1.Kind
+	(*api.Patches)(nil),    // 33: mews.v1.Patches
+	(*api.Content)(nil),    // 34: mews.v1.Content
+	(*api.Query)(nil),      // 35: mews.v1.Query
+	(api.Outcome_State)(0), // 36: mews.v1.Outcome.State
+	(*api.Settings)(nil),   // 37: mews.v1.Settings
 }
 var file_internal_state_statepb_state_proto_depIdxs = []int32{
 	0,  // 0: mews.state.Command.span:type_name -> mews.state.Span
 	8,  // 1: mews.state.Command.prepare:type_name -> mews.state.Prepare
 	9,  // 2: mews.state.Command.resolve:type_name -> mews.state.Resolve
-	14, // 3: mews.state.Command.amend:type_name -> mews.state.Amend
-	18, // 4: mews.state.Command.put_chunk:type_name -> mews.state.PutChunk
-	19, // 5: mews.state.Command.touch:type_name -> mews.state.Touch
-	22, // 6: mews.state.Command.raise_ceiling:type_name -> mews.state.RaiseCeiling
-	23, // 7: mews.state.Command.enrol:type_name -> mews.state.Member
-	28, // 8: mews.state.Command.publish:type_name -> mews.state.Map
+	15, // 3: mews.state.Command.amend:type_name -> mews.state.Amend
+	19, // 4: mews.state.Command.put_chunk:type_name -> mews.state.PutChunk
+	20, // 5: mews.state.Command.touch:type_name -> mews.state.Touch
+	23, // 6: mews.state.Command.raise_ceiling:type_name -> mews.state.RaiseCeiling
+	24, // 7: mews.state.Command.enrol:type_name -> mews.state.Member
+	29, // 8: mews.state.Command.publish:type_name -> mews.state.Map
 	3,  // 9: mews.state.Command.collect:type_name -> mews.state.Collect
-	20, // 10: mews.state.Command.drop_chunks:type_name -> mews.state.DropChunks
+	21, // 10: mews.state.Command.drop_chunks:type_name -> mews.state.DropChunks
 	5,  // 11: mews.state.Command.fold:type_name -> mews.state.Fold
-	26, // 12: mews.state.Command.revoke:type_name -> mews.state.Revoke
-	30, // 13: mews.state.Result.conflicts:type_name -> mews.v1.Conflict
-	12, // 14: mews.state.Result.outcome:type_name -> mews.state.Outcome
-	23, // 15: mews.state.Result.member:type_name -> mews.state.Member
-	31, // 16: mews.state.Version.kind:type_name -> mews.v1.Kind
-	32, // 17: mews.state.Version.patches:type_name -> mews.v1.Patches
-	33, // 18: mews.state.Fold.content:type_name -> mews.v1.Content
+	27, // 12: mews.state.Command.revoke:type_name -> mews.state.Revoke
+	31, // 13: mews.state.Result.conflicts:type_name -> mews.v1.Conflict
+	13, // 14: mews.state.Result.outcome:type_name -> mews.state.Outcome
+	24, // 15: mews.state.Result.member:type_name -> mews.state.Member
+	32, // 16: mews.state.Version.kind:type_name -> mews.v1.Kind
+	33, // 17: mews.state.Version.patches:type_name -> mews.v1.Patches
+	34, // 18: mews.state.Fold.content:type_name -> mews.v1.Content
 	4,  // 19: mews.state.Write.version:type_name -> mews.state.Version
-	6,  // 20: mews.state.Prepare.attempt:type_name -> mews.state.Attempt
-	7,  // 21: mews.state.Prepare.writes:type_name -> mews.state.Write
-	32, // 22: mews.state.Guard.patches:type_name -> mews.v1.Patches
-	34, // 23: mews.state.Guard.query:type_name -> mews.v1.Query
-	35, // 24: mews.state.Outcome.state:type_name -> mews.v1.Outcome.State
-	15, // 25: mews.state.Outcome.decision:type_name -> mews.state.Decide
-	13, // 26: mews.state.Outcome.standings:type_name -> mews.state.Standing
-	15, // 27: mews.state.Amend.decide:type_name -> mews.state.Decide
-	16, // 28: mews.state.Amend.push:type_name -> mews.state.Push
-	17, // 29: mews.state.Amend.fence:type_name -> mews.state.Fence
-	24, // 30: mews.state.Revocations.list:type_name -> mews.state.Revocation
-	24, // 31: mews.state.Revoke.revocation:type_name -> mews.state.Revocation
-	0,  // 32: mews.state.Descriptor.span:type_name -> mews.state.Span
-	23, // 33: mews.state.Map.members:type_name -> mews.state.Member
-	27, // 34: mews.state.Map.shards:type_name -> mews.state.Descriptor
-	36, // 35: mews.state.Map.settings:type_name -> mews.v1.Settings
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	11, // 20: mews.state.Write.supersedes:type_name -> mews.state.Superseded
+	6,  // 21: mews.state.Prepare.attempt:type_name -> mews.state.Attempt
+	7,  // 22: mews.state.Prepare.writes:type_name -> mews.state.Write
+	11, // 23: mews.state.Changes.superseded:type_name -> mews.state.Superseded
+	33, // 24: mews.state.Guard.patches:type_name -> mews.v1.Patches
+	35, // 25: mews.state.Guard.query:type_name -> mews.v1.Query
+	36, // 26: mews.state.Outcome.state:type_name -> mews.v1.Outcome.State
+	16, // 27: mews.state.Outcome.decision:type_name -> mews.state.Decide
+	14, // 28: mews.state.Outcome.standings:type_name -> mews.state.Standing
+	16, // 29: mews.state.Amend.decide:type_name -> mews.state.Decide
+	17, // 30: mews.state.Amend.push:type_name -> mews.state.Push
+	18, // 31: mews.state.Amend.fence:type_name -> mews.state.Fence
+	25, // 32: mews.state.Revocations.list:type_name -> mews.state.Revocation
+	25, // 33: mews.state.Revoke.revocation:type_name -> mews.state.Revocation
+	0,  // 34: mews.state.Descriptor.span:type_name -> mews.state.Span
+	24, // 35: mews.state.Map.members:type_name -> mews.state.Member
+	28, // 36: mews.state.Map.shards:type_name -> mews.state.Descriptor
+	37, // 37: mews.state.Map.settings:type_name -> mews.v1.Settings
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_state_statepb_state_proto_init() }
@@ -2678,7 +2791,7 @@ func file_internal_state_statepb_state_proto_init() {
 		(*Command_Fold)(nil),
 		(*Command_Revoke)(nil),
 	}
-	file_internal_state_statepb_state_proto_msgTypes[14].OneofWrappers = []any{
+	file_internal_state_statepb_state_proto_msgTypes[15].OneofWrappers = []any{
 		(*Amend_Decide)(nil),
 		(*Amend_Abort)(nil),
 		(*Amend_Push)(nil),
@@ -2691,7 +2804,7 @@ func file_internal_state_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_state_statepb_state_proto_rawDesc), len(file_internal_state_statepb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

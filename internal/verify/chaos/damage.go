@@ -122,7 +122,7 @@ func (c *cluster) restoreDisk(m *member) {
 
 // corrupt flips bits in the tables, the logs or the manifest, of a node that is running or stopped.
 func (s *strike) corrupt(ctx context.Context) {
-	m, pattern := s.anyNode(), pick(s, "*.sst", "*.sst", "*.log", "MANIFEST-*")
+	m, pattern := s.anyNode(), pick(s, "*.sst", "*.[sb][sl][to]*", "*.log", "MANIFEST-*")
 	stopped, restarted, seed := s.oneIn(2), s.oneIn(2), s.rng.Uint64()
 	if s.copied == m { // the copy shares its tables
 		s.must(os.RemoveAll(copyDir(m)))

@@ -122,7 +122,7 @@ var defences = []defence{
 	// Collection.
 	{
 		name: "read-floor", file: "internal/state/shard/shard.go",
-		with:    "s.View().admits(span, oldest)",
+		with:    "s.View().Admits(span, oldest)",
 		without: "s.View().admits(span, mvcc.Latest)",
 		guard:   simulation("wrong-read|partial-commit|missed-conflict|omitted-conflict|not-serializable"),
 	},

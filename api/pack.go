@@ -1,0 +1,71 @@
+package api
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Content is compressed once, by the node that it arrives at. It stays so in the log,
+// on disk and in memory, and on its way to a client that asks through Reads.
+
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+func borrow(n int) (*[]byte, []byte) {
+	held := scratch.Get().(*[]byte)
+	if cap(*held) < n {
+		*held = make([]byte, n)
+	}
+	return held, (*held)[:n]
+}
+
+// Pack compresses data into a Snappy block.
+func Pack(data []byte) []byte {
+	held, room := borrow(s2.MaxEncodedLen(len(data)))
+	defer scratch.Put(held)
+	return bytes.Clone(s2.EncodeSnappy(room, data))
+}
+
+// Unpack is the inverse of Pack.
+func Unpack(packed []byte) ([]byte, error) {
+	const largest = 4 << 20 // far more than is ever packed, and little enough to allocate for a stranger
+	n, err := s2.DecodedLen(packed)
+	if err == nil && n <= largest {
+		if data, err := s2.Decode(nil, packed); err == nil {
+			return data, nil
+		}
+	}
+	return nil, workspace.Errorf(workspace.Corrupt, "compressed content is damaged")
+}
+
+// Pack encodes and compresses c. Empty content takes no bytes.
+func (c *Content) Pack() []byte {
+	size := c.SizeVT()
+	if size == 0 {
+		return nil
+	}
+	held, encoded := borrow(size)
+	defer scratch.Put(held)
+	_, _ = c.MarshalToSizedBufferVT(encoded) // it has the room that it asked for
+	return Pack(encoded)
+}
+
+// UnpackContent is the inverse of [Content.Pack]. The result shares nothing with packed.
+func UnpackContent(packed []byte) (*Content, error) {
+	if len(packed) == 0 {
+		return nil, nil
+	}
+	encoded, err := Unpack(packed)
+	if err != nil {
+		return nil, err
+	}
+	c := new(Content)
+	if err := c.UnmarshalVTUnsafe(encoded); err != nil {
+		return nil, workspace.Errorf(workspace.Corrupt, "compressed content is damaged: %v", err)
+	}
+	c.Data = c.Data[:len(c.Data):len(c.Data)]
+	return c, nil
+}

@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Any node answers a read, but one that has no replica of it must ask another. So nodes say where
+// the replicas are, and the client goes straight to the nearest, if it was given that address.
+// A hint that has gone stale costs one such detour, which brings a new one.
+type hints struct {
+	mu sync.RWMutex
+	// byDir has, for a directory and all under it that has no hint of its own, indexes of nodes.
+	byDir map[workspace.Path][]int
+}
+
+const (
+	mostHints = 1 << 16
+	// A connection costs about as much as this many detours, so a short-lived client opens few.
+	worthConnecting = 8
+	// After this long a steered read is asked again in the usual way.
+	steeredPatience = 250 * time.Millisecond
+)
+
+// steer returns the index of the best node for what is in dir, or false.
+func (c *Client) steer(dir workspace.Path) (int, bool) {
+	c.hints.mu.RLock()
+	replicas, known := c.hints.byDir[dir]
+	for !known && dir != workspace.Root {
+		dir = dir.Parent()
+		replicas, known = c.hints.byDir[dir]
+	}
+	c.hints.mu.RUnlock()
+
+	// The leader comes first, and is passed over only for a replica that is clearly nearer.
+	const clearly = 500 * time.Microsecond
+	best, distance := 0, time.Duration(0)
+	for _, at := range replicas {
+		n := c.nodes[at]
+		if d := time.Duration(n.distance.Load()); d > 0 && (distance == 0 || d+max(clearly, d/2) < distance) && c.trusts(n) {
+			best, distance = at, d
+		}
+	}
+	return best, distance > 0
+}
+
+// heed takes in a hint that came with an answer about what is in dir.
+func (c *Client) heed(dir workspace.Path, hint *api.Hint) {
+	if hint == nil || len(c.nodes) == 1 {
+		return
+	}
+	var replicas []int
+	for _, addr := range hint.Addrs {
+		if at, given := c.byAddr[addr]; given {
+			replicas = append(replicas, at)
+			if n := c.nodes[at]; n.distance.Load() == 0 && n.hinted.Add(1)%worthConnecting == 0 {
+				n.readStream().sound()
+			}
+		}
+	}
+	c.hints.mu.Lock()
+	defer c.hints.mu.Unlock()
+	if c.hints.byDir == nil || len(c.hints.byDir) >= mostHints {
+		c.hints.byDir = map[workspace.Path][]int{}
+	}
+	for ; dir != workspace.Root && strings.Count(string(dir), "/") >= int(hint.Depth); dir = dir.Parent() {
+		delete(c.hints.byDir, dir)
+	}
+	c.hints.byDir[dir] = replicas
+}
+
+// inquire is a call for what is in dir. It leaves the transaction's home where it is, unless that has to answer.
+func (t *Txn) inquire(dir workspace.Path, do request) error {
+	if at, ok := t.client.steer(dir); ok {
+		n := t.client.nodes[at]
+		switch _, err := t.client.try(t.ctx, n, pace{patience: steeredPatience}, time.Now().Add(t.client.timeout), do); {
+		case err == nil:
+			return nil
+		case err.Kind == workspace.Overloaded:
+			t.client.refusals.Add(1)
+			_ = sleep(t.ctx, t.client.pauseAfter(1, err, t.client.timeout)) // call will notice
+		case err.Kind == workspace.Unavailable && t.ctx.Err() == nil:
+			n.suspect.Store(true)
+		}
+	}
+	return t.call(quick, do)
+}
+
+// witness keeps the newest proof that a snapshot has been issued. Shown to a node, it spares that from asking the oracle.
+func (c *Client) witness(issued *api.Issued) {
+	for old := c.issued.Load(); issued.GetSnapshot() > old.GetSnapshot() && !c.issued.CompareAndSwap(old, issued); {
+		old = c.issued.Load()
+	}
+}
+
+func (c *Client) read(ctx context.Context, n *node, req *api.ReadRequest) (*api.ReadResponse, error) {
+	answer, err := n.ask(ctx, &api.Question{Read: req})
+	if err != nil {
+		return nil, err
+	} else if answer.Read == nil {
+		return nil, errGarbled
+	}
+	c.heed(decodePath(req.Path).Parent(), answer.Hint)
+	if answer.Packed != nil {
+		answer.Read.Content, err = api.UnpackContent(answer.Packed)
+	}
+	return answer.Read, err
+}
+
+func (c *Client) list(ctx context.Context, n *node, req *api.ListRequest) (*api.ListResponse, error) {
+	if req.Recursive || req.Detail != api.ListRequest_NAMES { // such a page would hold up the rest of the stream
+		return n.mews.List(ctx, req)
+	}
+	answer, err := n.ask(ctx, &api.Question{List: req})
+	if err != nil {
+		return nil, err
+	}
+	c.heed(decodePath(req.Path), answer.Hint)
+	page := new(api.ListResponse)
+	if page.UnmarshalVTUnsafe(answer.List) != nil {
+		return nil, errGarbled
+	}
+	return page, nil
+}
+
+var errGarbled = workspace.Errorf(workspace.Corrupt, "the node's answer makes no sense")
