@@ -21,9 +21,6 @@ import (
 // ListenBeat is the longest that either end, while it lives, leaves a Listen stream silent.
 const ListenBeat = 2 * time.Second
 
-// MaxQuestions is how many one ReadsRequest may have.
-const MaxQuestions = 256
-
 // Escape makes any bytes valid UTF-8, as a protobuf string must be. No name
 // contains NUL, so NUL is free to mark an escaped byte.
 func Escape[S ~string](raw S) string {

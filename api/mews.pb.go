@@ -185,7 +185,7 @@ func (x Observation_How) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Observation_How.Descriptor instead.
 func (Observation_How) EnumDescriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{25, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Outcome_State int32
@@ -234,7 +234,7 @@ func (x Outcome_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_State.Descriptor instead.
 func (Outcome_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{34, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // An Entry is what stat shows. A directory has only a kind, because its entry
@@ -890,325 +890,6 @@ func (x *ListResponse) GetOutdated() bool {
 	return false
 }
 
-type ReadsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 256.
-	Questions []*Question `protobuf:"bytes,1,rep,name=questions,proto3" json:"questions,omitempty"`
-	// Optional.
-	Issued        *Issued `protobuf:"bytes,2,opt,name=issued,proto3" json:"issued,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadsRequest) Reset() {
-	*x = ReadsRequest{}
-	mi := &file_api_mews_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadsRequest) ProtoMessage() {}
-
-func (x *ReadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadsRequest.ProtoReflect.Descriptor instead.
-func (*ReadsRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *ReadsRequest) GetQuestions() []*Question {
-	if x != nil {
-		return x.Questions
-	}
-	return nil
-}
-
-func (x *ReadsRequest) GetIssued() *Issued {
-	if x != nil {
-		return x.Issued
-	}
-	return nil
-}
-
-// A Question has either a read or a list.
-type Question struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Comes back in the answer.
-	Id            uint32       `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Read          *ReadRequest `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
-	List          *ListRequest `protobuf:"bytes,3,opt,name=list,proto3" json:"list,omitempty"`
-	TimeoutMs     uint32       `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Question) Reset() {
-	*x = Question{}
-	mi := &file_api_mews_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Question) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Question) ProtoMessage() {}
-
-func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Question.ProtoReflect.Descriptor instead.
-func (*Question) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Question) GetId() uint32 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Question) GetRead() *ReadRequest {
-	if x != nil {
-		return x.Read
-	}
-	return nil
-}
-
-func (x *Question) GetList() *ListRequest {
-	if x != nil {
-		return x.List
-	}
-	return nil
-}
-
-func (x *Question) GetTimeoutMs() uint32 {
-	if x != nil {
-		return x.TimeoutMs
-	}
-	return 0
-}
-
-type ReadsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In any order.
-	Answers []*Answer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
-	// Each request gets one response with this set, in order and at once, even if it has no answer yet.
-	Receipt       bool `protobuf:"varint,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadsResponse) Reset() {
-	*x = ReadsResponse{}
-	mi := &file_api_mews_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadsResponse) ProtoMessage() {}
-
-func (x *ReadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadsResponse.ProtoReflect.Descriptor instead.
-func (*ReadsResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *ReadsResponse) GetAnswers() []*Answer {
-	if x != nil {
-		return x.Answers
-	}
-	return nil
-}
-
-func (x *ReadsResponse) GetReceipt() bool {
-	if x != nil {
-		return x.Receipt
-	}
-	return false
-}
-
-type Answer struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Error *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Read  *ReadResponse          `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
-	// If set, the read's Content: encoded, and compressed as a Snappy block.
-	Packed []byte `protobuf:"bytes,4,opt,name=packed,proto3" json:"packed,omitempty"`
-	// An encoded ListResponse.
-	List          []byte `protobuf:"bytes,5,opt,name=list,proto3" json:"list,omitempty"`
-	Hint          *Hint  `protobuf:"bytes,6,opt,name=hint,proto3" json:"hint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Answer) Reset() {
-	*x = Answer{}
-	mi := &file_api_mews_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Answer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Answer) ProtoMessage() {}
-
-func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Answer.ProtoReflect.Descriptor instead.
-func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *Answer) GetId() uint32 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Answer) GetError() *Error {
-	if x != nil {
-		return x.Error
-	}
-	return nil
-}
-
-func (x *Answer) GetRead() *ReadResponse {
-	if x != nil {
-		return x.Read
-	}
-	return nil
-}
-
-func (x *Answer) GetPacked() []byte {
-	if x != nil {
-		return x.Packed
-	}
-	return nil
-}
-
-func (x *Answer) GetList() []byte {
-	if x != nil {
-		return x.List
-	}
-	return nil
-}
-
-func (x *Answer) GetHint() *Hint {
-	if x != nil {
-		return x.Hint
-	}
-	return nil
-}
-
-// A Hint says which nodes have what was asked about, and so can answer soonest.
-type Hint struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The leader's first, if that is known.
-	Addrs []string `protobuf:"bytes,1,rep,name=addrs,proto3" json:"addrs,omitempty"`
-	// The same goes for all that is under the directory which the first so many names of the path lead to.
-	Depth         uint32 `protobuf:"varint,2,opt,name=depth,proto3" json:"depth,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Hint) Reset() {
-	*x = Hint{}
-	mi := &file_api_mews_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Hint) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Hint) ProtoMessage() {}
-
-func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Hint.ProtoReflect.Descriptor instead.
-func (*Hint) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *Hint) GetAddrs() []string {
-	if x != nil {
-		return x.Addrs
-	}
-	return nil
-}
-
-func (x *Hint) GetDepth() uint32 {
-	if x != nil {
-		return x.Depth
-	}
-	return 0
-}
-
 // A Query with a pattern finds the lines of files that match it. Files with a NUL in their first
 // 8 KiB are passed over, and links are not followed. A Query with only a glob finds paths.
 type Query struct {
@@ -1229,7 +910,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_api_mews_proto_msgTypes[15]
+	mi := &file_api_mews_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +922,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[15]
+	mi := &file_api_mews_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +935,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{15}
+	return file_api_mews_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Query) GetPattern() string {
@@ -1313,7 +994,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_api_mews_proto_msgTypes[16]
+	mi := &file_api_mews_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1006,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[16]
+	mi := &file_api_mews_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1019,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{16}
+	return file_api_mews_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SearchRequest) GetSnapshot() uint64 {
@@ -1383,7 +1064,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_api_mews_proto_msgTypes[17]
+	mi := &file_api_mews_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1076,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[17]
+	mi := &file_api_mews_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1089,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{17}
+	return file_api_mews_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SearchResponse) GetKind() Kind {
@@ -1445,7 +1126,7 @@ type Match struct {
 
 func (x *Match) Reset() {
 	*x = Match{}
-	mi := &file_api_mews_proto_msgTypes[18]
+	mi := &file_api_mews_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1138,7 @@ func (x *Match) String() string {
 func (*Match) ProtoMessage() {}
 
 func (x *Match) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[18]
+	mi := &file_api_mews_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1151,7 @@ func (x *Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Match.ProtoReflect.Descriptor instead.
 func (*Match) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{18}
+	return file_api_mews_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Match) GetPath() string {
@@ -1510,7 +1191,7 @@ type PutChunkRequest struct {
 
 func (x *PutChunkRequest) Reset() {
 	*x = PutChunkRequest{}
-	mi := &file_api_mews_proto_msgTypes[19]
+	mi := &file_api_mews_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1203,7 @@ func (x *PutChunkRequest) String() string {
 func (*PutChunkRequest) ProtoMessage() {}
 
 func (x *PutChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[19]
+	mi := &file_api_mews_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1216,7 @@ func (x *PutChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutChunkRequest.ProtoReflect.Descriptor instead.
 func (*PutChunkRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{19}
+	return file_api_mews_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PutChunkRequest) GetData() []byte {
@@ -1554,7 +1235,7 @@ type PutChunkResponse struct {
 
 func (x *PutChunkResponse) Reset() {
 	*x = PutChunkResponse{}
-	mi := &file_api_mews_proto_msgTypes[20]
+	mi := &file_api_mews_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1247,7 @@ func (x *PutChunkResponse) String() string {
 func (*PutChunkResponse) ProtoMessage() {}
 
 func (x *PutChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[20]
+	mi := &file_api_mews_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1260,7 @@ func (x *PutChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutChunkResponse.ProtoReflect.Descriptor instead.
 func (*PutChunkResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{20}
+	return file_api_mews_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PutChunkResponse) GetChunk() *Chunk {
@@ -1600,7 +1281,7 @@ type KeepChunksRequest struct {
 
 func (x *KeepChunksRequest) Reset() {
 	*x = KeepChunksRequest{}
-	mi := &file_api_mews_proto_msgTypes[21]
+	mi := &file_api_mews_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1293,7 @@ func (x *KeepChunksRequest) String() string {
 func (*KeepChunksRequest) ProtoMessage() {}
 
 func (x *KeepChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[21]
+	mi := &file_api_mews_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1306,7 @@ func (x *KeepChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepChunksRequest.ProtoReflect.Descriptor instead.
 func (*KeepChunksRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{21}
+	return file_api_mews_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeepChunksRequest) GetHashes() [][]byte {
@@ -1651,7 +1332,7 @@ type KeepChunksResponse struct {
 
 func (x *KeepChunksResponse) Reset() {
 	*x = KeepChunksResponse{}
-	mi := &file_api_mews_proto_msgTypes[22]
+	mi := &file_api_mews_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1344,7 @@ func (x *KeepChunksResponse) String() string {
 func (*KeepChunksResponse) ProtoMessage() {}
 
 func (x *KeepChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[22]
+	mi := &file_api_mews_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1357,7 @@ func (x *KeepChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepChunksResponse.ProtoReflect.Descriptor instead.
 func (*KeepChunksResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{22}
+	return file_api_mews_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeepChunksResponse) GetMissing() [][]byte {
@@ -1696,7 +1377,7 @@ type GetChunkRequest struct {
 
 func (x *GetChunkRequest) Reset() {
 	*x = GetChunkRequest{}
-	mi := &file_api_mews_proto_msgTypes[23]
+	mi := &file_api_mews_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1389,7 @@ func (x *GetChunkRequest) String() string {
 func (*GetChunkRequest) ProtoMessage() {}
 
 func (x *GetChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[23]
+	mi := &file_api_mews_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1402,7 @@ func (x *GetChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{23}
+	return file_api_mews_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetChunkRequest) GetHash() []byte {
@@ -1747,7 +1428,7 @@ type GetChunkResponse struct {
 
 func (x *GetChunkResponse) Reset() {
 	*x = GetChunkResponse{}
-	mi := &file_api_mews_proto_msgTypes[24]
+	mi := &file_api_mews_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1440,7 @@ func (x *GetChunkResponse) String() string {
 func (*GetChunkResponse) ProtoMessage() {}
 
 func (x *GetChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[24]
+	mi := &file_api_mews_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1453,7 @@ func (x *GetChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{24}
+	return file_api_mews_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetChunkResponse) GetData() []byte {
@@ -1799,7 +1480,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_api_mews_proto_msgTypes[25]
+	mi := &file_api_mews_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1492,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[25]
+	mi := &file_api_mews_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1505,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{25}
+	return file_api_mews_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Observation) GetPath() string {
@@ -1893,7 +1574,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_mews_proto_msgTypes[26]
+	mi := &file_api_mews_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1586,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[26]
+	mi := &file_api_mews_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1599,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{26}
+	return file_api_mews_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Change) GetPath() string {
@@ -2060,7 +1741,7 @@ type Patches struct {
 
 func (x *Patches) Reset() {
 	*x = Patches{}
-	mi := &file_api_mews_proto_msgTypes[27]
+	mi := &file_api_mews_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +1753,7 @@ func (x *Patches) String() string {
 func (*Patches) ProtoMessage() {}
 
 func (x *Patches) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[27]
+	mi := &file_api_mews_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +1766,7 @@ func (x *Patches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patches.ProtoReflect.Descriptor instead.
 func (*Patches) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{27}
+	return file_api_mews_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Patches) GetList() []*Patch {
@@ -2107,7 +1788,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_api_mews_proto_msgTypes[28]
+	mi := &file_api_mews_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +1800,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[28]
+	mi := &file_api_mews_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +1813,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{28}
+	return file_api_mews_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Patch) GetOld() []byte {
@@ -2171,7 +1852,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_api_mews_proto_msgTypes[29]
+	mi := &file_api_mews_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +1864,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[29]
+	mi := &file_api_mews_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +1877,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{29}
+	return file_api_mews_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Conflict) GetPath() string {
@@ -2275,7 +1956,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_api_mews_proto_msgTypes[30]
+	mi := &file_api_mews_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +1968,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[30]
+	mi := &file_api_mews_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +1981,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{30}
+	return file_api_mews_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CheckRequest) GetSnapshot() uint64 {
@@ -2365,7 +2046,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_api_mews_proto_msgTypes[31]
+	mi := &file_api_mews_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2058,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[31]
+	mi := &file_api_mews_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2071,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{31}
+	return file_api_mews_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CheckResponse) GetAt() uint64 {
@@ -2439,7 +2120,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_api_mews_proto_msgTypes[32]
+	mi := &file_api_mews_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2132,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[32]
+	mi := &file_api_mews_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2145,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{32}
+	return file_api_mews_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CommitRequest) GetTxn() string {
@@ -2527,7 +2208,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_api_mews_proto_msgTypes[33]
+	mi := &file_api_mews_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2220,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[33]
+	mi := &file_api_mews_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2233,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{33}
+	return file_api_mews_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CommitResponse) GetOutcome() *Outcome {
@@ -2582,7 +2263,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_mews_proto_msgTypes[34]
+	mi := &file_api_mews_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2275,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[34]
+	mi := &file_api_mews_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2288,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{34}
+	return file_api_mews_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Outcome) GetState() Outcome_State {
@@ -2640,7 +2321,7 @@ type OutcomeRequest struct {
 
 func (x *OutcomeRequest) Reset() {
 	*x = OutcomeRequest{}
-	mi := &file_api_mews_proto_msgTypes[35]
+	mi := &file_api_mews_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2333,7 @@ func (x *OutcomeRequest) String() string {
 func (*OutcomeRequest) ProtoMessage() {}
 
 func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[35]
+	mi := &file_api_mews_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2346,7 @@ func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRequest.ProtoReflect.Descriptor instead.
 func (*OutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{35}
+	return file_api_mews_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OutcomeRequest) GetTxn() string {
@@ -2684,7 +2365,7 @@ type OutcomeResponse struct {
 
 func (x *OutcomeResponse) Reset() {
 	*x = OutcomeResponse{}
-	mi := &file_api_mews_proto_msgTypes[36]
+	mi := &file_api_mews_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2377,7 @@ func (x *OutcomeResponse) String() string {
 func (*OutcomeResponse) ProtoMessage() {}
 
 func (x *OutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[36]
+	mi := &file_api_mews_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2390,7 @@ func (x *OutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeResponse.ProtoReflect.Descriptor instead.
 func (*OutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{36}
+	return file_api_mews_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OutcomeResponse) GetOutcome() *Outcome {
@@ -2729,7 +2410,7 @@ type ListenRequest struct {
 
 func (x *ListenRequest) Reset() {
 	*x = ListenRequest{}
-	mi := &file_api_mews_proto_msgTypes[37]
+	mi := &file_api_mews_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2422,7 @@ func (x *ListenRequest) String() string {
 func (*ListenRequest) ProtoMessage() {}
 
 func (x *ListenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[37]
+	mi := &file_api_mews_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2435,7 @@ func (x *ListenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListenRequest.ProtoReflect.Descriptor instead.
 func (*ListenRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{37}
+	return file_api_mews_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListenRequest) GetInterests() []*Interest {
@@ -2785,7 +2466,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_api_mews_proto_msgTypes[38]
+	mi := &file_api_mews_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2478,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[38]
+	mi := &file_api_mews_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2491,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{38}
+	return file_api_mews_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Interest) GetTxn() string {
@@ -2872,7 +2553,7 @@ type ListenResponse struct {
 
 func (x *ListenResponse) Reset() {
 	*x = ListenResponse{}
-	mi := &file_api_mews_proto_msgTypes[39]
+	mi := &file_api_mews_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +2565,7 @@ func (x *ListenResponse) String() string {
 func (*ListenResponse) ProtoMessage() {}
 
 func (x *ListenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[39]
+	mi := &file_api_mews_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +2578,7 @@ func (x *ListenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListenResponse.ProtoReflect.Descriptor instead.
 func (*ListenResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{39}
+	return file_api_mews_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListenResponse) GetTxns() []string {
@@ -2921,7 +2602,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_mews_proto_msgTypes[40]
+	mi := &file_api_mews_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +2614,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[40]
+	mi := &file_api_mews_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +2627,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{40}
+	return file_api_mews_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchRequest) GetPath() string {
@@ -2981,7 +2662,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_mews_proto_msgTypes[41]
+	mi := &file_api_mews_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +2674,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[41]
+	mi := &file_api_mews_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +2687,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{41}
+	return file_api_mews_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WatchResponse) GetCommits() []*Commit {
@@ -3042,7 +2723,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_api_mews_proto_msgTypes[42]
+	mi := &file_api_mews_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3054,7 +2735,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[42]
+	mi := &file_api_mews_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +2748,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{42}
+	return file_api_mews_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LogRequest) GetPath() string {
@@ -3117,7 +2798,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_api_mews_proto_msgTypes[43]
+	mi := &file_api_mews_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +2810,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[43]
+	mi := &file_api_mews_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +2823,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{43}
+	return file_api_mews_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LogResponse) GetCommits() []*Commit {
@@ -3177,7 +2858,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_api_mews_proto_msgTypes[44]
+	mi := &file_api_mews_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +2870,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[44]
+	mi := &file_api_mews_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +2883,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{44}
+	return file_api_mews_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Commit) GetTxn() string {
@@ -3262,7 +2943,7 @@ type HotRequest struct {
 
 func (x *HotRequest) Reset() {
 	*x = HotRequest{}
-	mi := &file_api_mews_proto_msgTypes[45]
+	mi := &file_api_mews_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +2955,7 @@ func (x *HotRequest) String() string {
 func (*HotRequest) ProtoMessage() {}
 
 func (x *HotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[45]
+	mi := &file_api_mews_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +2968,7 @@ func (x *HotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotRequest.ProtoReflect.Descriptor instead.
 func (*HotRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{45}
+	return file_api_mews_proto_rawDescGZIP(), []int{40}
 }
 
 type HotResponse struct {
@@ -3302,7 +2983,7 @@ type HotResponse struct {
 
 func (x *HotResponse) Reset() {
 	*x = HotResponse{}
-	mi := &file_api_mews_proto_msgTypes[46]
+	mi := &file_api_mews_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +2995,7 @@ func (x *HotResponse) String() string {
 func (*HotResponse) ProtoMessage() {}
 
 func (x *HotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[46]
+	mi := &file_api_mews_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3008,7 @@ func (x *HotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotResponse.ProtoReflect.Descriptor instead.
 func (*HotResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{46}
+	return file_api_mews_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HotResponse) GetPaths() []*HotPath {
@@ -3363,7 +3044,7 @@ type HotPath struct {
 
 func (x *HotPath) Reset() {
 	*x = HotPath{}
-	mi := &file_api_mews_proto_msgTypes[47]
+	mi := &file_api_mews_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3056,7 @@ func (x *HotPath) String() string {
 func (*HotPath) ProtoMessage() {}
 
 func (x *HotPath) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[47]
+	mi := &file_api_mews_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3069,7 @@ func (x *HotPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotPath.ProtoReflect.Descriptor instead.
 func (*HotPath) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{47}
+	return file_api_mews_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HotPath) GetPath() string {
@@ -3454,7 +3135,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_mews_proto_msgTypes[48]
+	mi := &file_api_mews_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3466,7 +3147,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[48]
+	mi := &file_api_mews_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3479,7 +3160,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{48}
+	return file_api_mews_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Error) GetOp() string {
@@ -3529,7 +3210,7 @@ type ListResponse_Item struct {
 
 func (x *ListResponse_Item) Reset() {
 	*x = ListResponse_Item{}
-	mi := &file_api_mews_proto_msgTypes[49]
+	mi := &file_api_mews_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3222,7 @@ func (x *ListResponse_Item) String() string {
 func (*ListResponse_Item) ProtoMessage() {}
 
 func (x *ListResponse_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[49]
+	mi := &file_api_mews_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3590,7 +3271,7 @@ type Change_Put struct {
 
 func (x *Change_Put) Reset() {
 	*x = Change_Put{}
-	mi := &file_api_mews_proto_msgTypes[50]
+	mi := &file_api_mews_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3283,7 @@ func (x *Change_Put) String() string {
 func (*Change_Put) ProtoMessage() {}
 
 func (x *Change_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[50]
+	mi := &file_api_mews_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3296,7 @@ func (x *Change_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Put.ProtoReflect.Descriptor instead.
 func (*Change_Put) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{26, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Change_Put) GetContent() *Content {
@@ -3649,7 +3330,7 @@ type Change_Symlink struct {
 
 func (x *Change_Symlink) Reset() {
 	*x = Change_Symlink{}
-	mi := &file_api_mews_proto_msgTypes[51]
+	mi := &file_api_mews_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3342,7 @@ func (x *Change_Symlink) String() string {
 func (*Change_Symlink) ProtoMessage() {}
 
 func (x *Change_Symlink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[51]
+	mi := &file_api_mews_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3355,7 @@ func (x *Change_Symlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Symlink.ProtoReflect.Descriptor instead.
 func (*Change_Symlink) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{26, 1}
+	return file_api_mews_proto_rawDescGZIP(), []int{21, 1}
 }
 
 func (x *Change_Symlink) GetTarget() string {
@@ -3694,7 +3375,7 @@ type Change_Mkdir struct {
 
 func (x *Change_Mkdir) Reset() {
 	*x = Change_Mkdir{}
-	mi := &file_api_mews_proto_msgTypes[52]
+	mi := &file_api_mews_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3706,7 +3387,7 @@ func (x *Change_Mkdir) String() string {
 func (*Change_Mkdir) ProtoMessage() {}
 
 func (x *Change_Mkdir) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[52]
+	mi := &file_api_mews_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3719,7 +3400,7 @@ func (x *Change_Mkdir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Mkdir.ProtoReflect.Descriptor instead.
 func (*Change_Mkdir) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{26, 2}
+	return file_api_mews_proto_rawDescGZIP(), []int{21, 2}
 }
 
 func (x *Change_Mkdir) GetShared() bool {
@@ -3738,7 +3419,7 @@ type Change_Remove struct {
 
 func (x *Change_Remove) Reset() {
 	*x = Change_Remove{}
-	mi := &file_api_mews_proto_msgTypes[53]
+	mi := &file_api_mews_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3431,7 @@ func (x *Change_Remove) String() string {
 func (*Change_Remove) ProtoMessage() {}
 
 func (x *Change_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[53]
+	mi := &file_api_mews_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3444,7 @@ func (x *Change_Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Remove.ProtoReflect.Descriptor instead.
 func (*Change_Remove) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{26, 3}
+	return file_api_mews_proto_rawDescGZIP(), []int{21, 3}
 }
 
 // The path becomes what from is in the snapshot, with all that is under it.
@@ -3777,7 +3458,7 @@ type Change_Move struct {
 
 func (x *Change_Move) Reset() {
 	*x = Change_Move{}
-	mi := &file_api_mews_proto_msgTypes[54]
+	mi := &file_api_mews_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3789,7 +3470,7 @@ func (x *Change_Move) String() string {
 func (*Change_Move) ProtoMessage() {}
 
 func (x *Change_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[54]
+	mi := &file_api_mews_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3802,7 +3483,7 @@ func (x *Change_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Move.ProtoReflect.Descriptor instead.
 func (*Change_Move) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{26, 4}
+	return file_api_mews_proto_rawDescGZIP(), []int{21, 4}
 }
 
 func (x *Change_Move) GetFrom() string {
@@ -3826,7 +3507,7 @@ type Commit_Changed struct {
 
 func (x *Commit_Changed) Reset() {
 	*x = Commit_Changed{}
-	mi := &file_api_mews_proto_msgTypes[55]
+	mi := &file_api_mews_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3838,7 +3519,7 @@ func (x *Commit_Changed) String() string {
 func (*Commit_Changed) ProtoMessage() {}
 
 func (x *Commit_Changed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[55]
+	mi := &file_api_mews_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3851,7 +3532,7 @@ func (x *Commit_Changed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit_Changed.ProtoReflect.Descriptor instead.
 func (*Commit_Changed) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{44, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *Commit_Changed) GetPath() string {
@@ -3940,29 +3621,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04Item\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12$\n" +
 	"\x05entry\x18\x02 \x01(\v2\x0e.mews.v1.EntryR\x05entry\x12*\n" +
-	"\acontent\x18\x03 \x01(\v2\x10.mews.v1.ContentR\acontent\"h\n" +
-	"\fReadsRequest\x12/\n" +
-	"\tquestions\x18\x01 \x03(\v2\x11.mews.v1.QuestionR\tquestions\x12'\n" +
-	"\x06issued\x18\x02 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\"\x8d\x01\n" +
-	"\bQuestion\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\x12(\n" +
-	"\x04read\x18\x02 \x01(\v2\x14.mews.v1.ReadRequestR\x04read\x12(\n" +
-	"\x04list\x18\x03 \x01(\v2\x14.mews.v1.ListRequestR\x04list\x12\x1d\n" +
-	"\n" +
-	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\"T\n" +
-	"\rReadsResponse\x12)\n" +
-	"\aanswers\x18\x01 \x03(\v2\x0f.mews.v1.AnswerR\aanswers\x12\x18\n" +
-	"\areceipt\x18\x02 \x01(\bR\areceipt\"\xb8\x01\n" +
-	"\x06Answer\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
-	"\x05error\x18\x02 \x01(\v2\x0e.mews.v1.ErrorR\x05error\x12)\n" +
-	"\x04read\x18\x03 \x01(\v2\x15.mews.v1.ReadResponseR\x04read\x12\x16\n" +
-	"\x06packed\x18\x04 \x01(\fR\x06packed\x12\x12\n" +
-	"\x04list\x18\x05 \x01(\fR\x04list\x12!\n" +
-	"\x04hint\x18\x06 \x01(\v2\r.mews.v1.HintR\x04hint\"2\n" +
-	"\x04Hint\x12\x14\n" +
-	"\x05addrs\x18\x01 \x03(\tR\x05addrs\x12\x14\n" +
-	"\x05depth\x18\x02 \x01(\rR\x05depth\"\xae\x01\n" +
+	"\acontent\x18\x03 \x01(\v2\x10.mews.v1.ContentR\acontent\"\xae\x01\n" +
 	"\x05Query\x12\x18\n" +
 	"\apattern\x18\x01 \x01(\tR\apattern\x12\x14\n" +
 	"\x05fixed\x18\x02 \x01(\bR\x05fixed\x12\x1f\n" +
@@ -4154,12 +3813,11 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04FILE\x10\x01\x12\a\n" +
 	"\x03DIR\x10\x02\x12\v\n" +
-	"\aSYMLINK\x10\x032\xf4\x06\n" +
+	"\aSYMLINK\x10\x032\xb8\x06\n" +
 	"\x04Mews\x126\n" +
 	"\x05Begin\x12\x15.mews.v1.BeginRequest\x1a\x16.mews.v1.BeginResponse\x123\n" +
 	"\x04Read\x12\x14.mews.v1.ReadRequest\x1a\x15.mews.v1.ReadResponse\x123\n" +
-	"\x04List\x12\x14.mews.v1.ListRequest\x1a\x15.mews.v1.ListResponse\x12:\n" +
-	"\x05Reads\x12\x15.mews.v1.ReadsRequest\x1a\x16.mews.v1.ReadsResponse(\x010\x01\x129\n" +
+	"\x04List\x12\x14.mews.v1.ListRequest\x1a\x15.mews.v1.ListResponse\x129\n" +
 	"\x06Search\x12\x16.mews.v1.SearchRequest\x1a\x17.mews.v1.SearchResponse\x12?\n" +
 	"\bPutChunk\x12\x18.mews.v1.PutChunkRequest\x1a\x19.mews.v1.PutChunkResponse\x12E\n" +
 	"\n" +
@@ -4186,7 +3844,7 @@ func file_api_mews_proto_rawDescGZIP() []byte {
 }
 
 var file_api_mews_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_mews_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_api_mews_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_api_mews_proto_goTypes = []any{
 	(Kind)(0),                  // 0: mews.v1.Kind
 	(ListRequest_Detail)(0),    // 1: mews.v1.ListRequest.Detail
@@ -4202,52 +3860,47 @@ var file_api_mews_proto_goTypes = []any{
 	(*ReadResponse)(nil),       // 11: mews.v1.ReadResponse
 	(*ListRequest)(nil),        // 12: mews.v1.ListRequest
 	(*ListResponse)(nil),       // 13: mews.v1.ListResponse
-	(*ReadsRequest)(nil),       // 14: mews.v1.ReadsRequest
-	(*Question)(nil),           // 15: mews.v1.Question
-	(*ReadsResponse)(nil),      // 16: mews.v1.ReadsResponse
-	(*Answer)(nil),             // 17: mews.v1.Answer
-	(*Hint)(nil),               // 18: mews.v1.Hint
-	(*Query)(nil),              // 19: mews.v1.Query
-	(*SearchRequest)(nil),      // 20: mews.v1.SearchRequest
-	(*SearchResponse)(nil),     // 21: mews.v1.SearchResponse
-	(*Match)(nil),              // 22: mews.v1.Match
-	(*PutChunkRequest)(nil),    // 23: mews.v1.PutChunkRequest
-	(*PutChunkResponse)(nil),   // 24: mews.v1.PutChunkResponse
-	(*KeepChunksRequest)(nil),  // 25: mews.v1.KeepChunksRequest
-	(*KeepChunksResponse)(nil), // 26: mews.v1.KeepChunksResponse
-	(*GetChunkRequest)(nil),    // 27: mews.v1.GetChunkRequest
-	(*GetChunkResponse)(nil),   // 28: mews.v1.GetChunkResponse
-	(*Observation)(nil),        // 29: mews.v1.Observation
-	(*Change)(nil),             // 30: mews.v1.Change
-	(*Patches)(nil),            // 31: mews.v1.Patches
-	(*Patch)(nil),              // 32: mews.v1.Patch
-	(*Conflict)(nil),           // 33: mews.v1.Conflict
-	(*CheckRequest)(nil),       // 34: mews.v1.CheckRequest
-	(*CheckResponse)(nil),      // 35: mews.v1.CheckResponse
-	(*CommitRequest)(nil),      // 36: mews.v1.CommitRequest
-	(*CommitResponse)(nil),     // 37: mews.v1.CommitResponse
-	(*Outcome)(nil),            // 38: mews.v1.Outcome
-	(*OutcomeRequest)(nil),     // 39: mews.v1.OutcomeRequest
-	(*OutcomeResponse)(nil),    // 40: mews.v1.OutcomeResponse
-	(*ListenRequest)(nil),      // 41: mews.v1.ListenRequest
-	(*Interest)(nil),           // 42: mews.v1.Interest
-	(*ListenResponse)(nil),     // 43: mews.v1.ListenResponse
-	(*WatchRequest)(nil),       // 44: mews.v1.WatchRequest
-	(*WatchResponse)(nil),      // 45: mews.v1.WatchResponse
-	(*LogRequest)(nil),         // 46: mews.v1.LogRequest
-	(*LogResponse)(nil),        // 47: mews.v1.LogResponse
-	(*Commit)(nil),             // 48: mews.v1.Commit
-	(*HotRequest)(nil),         // 49: mews.v1.HotRequest
-	(*HotResponse)(nil),        // 50: mews.v1.HotResponse
-	(*HotPath)(nil),            // 51: mews.v1.HotPath
-	(*Error)(nil),              // 52: mews.v1.Error
-	(*ListResponse_Item)(nil),  // 53: mews.v1.ListResponse.Item
-	(*Change_Put)(nil),         // 54: mews.v1.Change.Put
-	(*Change_Symlink)(nil),     // 55: mews.v1.Change.Symlink
-	(*Change_Mkdir)(nil),       // 56: mews.v1.Change.Mkdir
-	(*Change_Remove)(nil),      // 57: mews.v1.Change.Remove
-	(*Change_Move)(nil),        // 58: mews.v1.Change.Move
-	(*Commit_Changed)(nil),     // 59: mews.v1.Commit.Changed
+	(*Query)(nil),              // 14: mews.v1.Query
+	(*SearchRequest)(nil),      // 15: mews.v1.SearchRequest
+	(*SearchResponse)(nil),     // 16: mews.v1.SearchResponse
+	(*Match)(nil),              // 17: mews.v1.Match
+	(*PutChunkRequest)(nil),    // 18: mews.v1.PutChunkRequest
+	(*PutChunkResponse)(nil),   // 19: mews.v1.PutChunkResponse
+	(*KeepChunksRequest)(nil),  // 20: mews.v1.KeepChunksRequest
+	(*KeepChunksResponse)(nil), // 21: mews.v1.KeepChunksResponse
+	(*GetChunkRequest)(nil),    // 22: mews.v1.GetChunkRequest
+	(*GetChunkResponse)(nil),   // 23: mews.v1.GetChunkResponse
+	(*Observation)(nil),        // 24: mews.v1.Observation
+	(*Change)(nil),             // 25: mews.v1.Change
+	(*Patches)(nil),            // 26: mews.v1.Patches
+	(*Patch)(nil),              // 27: mews.v1.Patch
+	(*Conflict)(nil),           // 28: mews.v1.Conflict
+	(*CheckRequest)(nil),       // 29: mews.v1.CheckRequest
+	(*CheckResponse)(nil),      // 30: mews.v1.CheckResponse
+	(*CommitRequest)(nil),      // 31: mews.v1.CommitRequest
+	(*CommitResponse)(nil),     // 32: mews.v1.CommitResponse
+	(*Outcome)(nil),            // 33: mews.v1.Outcome
+	(*OutcomeRequest)(nil),     // 34: mews.v1.OutcomeRequest
+	(*OutcomeResponse)(nil),    // 35: mews.v1.OutcomeResponse
+	(*ListenRequest)(nil),      // 36: mews.v1.ListenRequest
+	(*Interest)(nil),           // 37: mews.v1.Interest
+	(*ListenResponse)(nil),     // 38: mews.v1.ListenResponse
+	(*WatchRequest)(nil),       // 39: mews.v1.WatchRequest
+	(*WatchResponse)(nil),      // 40: mews.v1.WatchResponse
+	(*LogRequest)(nil),         // 41: mews.v1.LogRequest
+	(*LogResponse)(nil),        // 42: mews.v1.LogResponse
+	(*Commit)(nil),             // 43: mews.v1.Commit
+	(*HotRequest)(nil),         // 44: mews.v1.HotRequest
+	(*HotResponse)(nil),        // 45: mews.v1.HotResponse
+	(*HotPath)(nil),            // 46: mews.v1.HotPath
+	(*Error)(nil),              // 47: mews.v1.Error
+	(*ListResponse_Item)(nil),  // 48: mews.v1.ListResponse.Item
+	(*Change_Put)(nil),         // 49: mews.v1.Change.Put
+	(*Change_Symlink)(nil),     // 50: mews.v1.Change.Symlink
+	(*Change_Mkdir)(nil),       // 51: mews.v1.Change.Mkdir
+	(*Change_Remove)(nil),      // 52: mews.v1.Change.Remove
+	(*Change_Move)(nil),        // 53: mews.v1.Change.Move
+	(*Commit_Changed)(nil),     // 54: mews.v1.Commit.Changed
 }
 var file_api_mews_proto_depIdxs = []int32{
 	0,  // 0: mews.v1.Entry.kind:type_name -> mews.v1.Kind
@@ -4257,87 +3910,77 @@ var file_api_mews_proto_depIdxs = []int32{
 	5,  // 4: mews.v1.ReadResponse.content:type_name -> mews.v1.Content
 	1,  // 5: mews.v1.ListRequest.detail:type_name -> mews.v1.ListRequest.Detail
 	0,  // 6: mews.v1.ListResponse.kind:type_name -> mews.v1.Kind
-	53, // 7: mews.v1.ListResponse.items:type_name -> mews.v1.ListResponse.Item
-	15, // 8: mews.v1.ReadsRequest.questions:type_name -> mews.v1.Question
-	9,  // 9: mews.v1.ReadsRequest.issued:type_name -> mews.v1.Issued
-	10, // 10: mews.v1.Question.read:type_name -> mews.v1.ReadRequest
-	12, // 11: mews.v1.Question.list:type_name -> mews.v1.ListRequest
-	17, // 12: mews.v1.ReadsResponse.answers:type_name -> mews.v1.Answer
-	52, // 13: mews.v1.Answer.error:type_name -> mews.v1.Error
-	11, // 14: mews.v1.Answer.read:type_name -> mews.v1.ReadResponse
-	18, // 15: mews.v1.Answer.hint:type_name -> mews.v1.Hint
-	19, // 16: mews.v1.SearchRequest.query:type_name -> mews.v1.Query
-	0,  // 17: mews.v1.SearchResponse.kind:type_name -> mews.v1.Kind
-	22, // 18: mews.v1.SearchResponse.matches:type_name -> mews.v1.Match
-	0,  // 19: mews.v1.Match.kind:type_name -> mews.v1.Kind
-	6,  // 20: mews.v1.PutChunkResponse.chunk:type_name -> mews.v1.Chunk
-	2,  // 21: mews.v1.Observation.how:type_name -> mews.v1.Observation.How
-	19, // 22: mews.v1.Observation.query:type_name -> mews.v1.Query
-	31, // 23: mews.v1.Observation.patches:type_name -> mews.v1.Patches
-	54, // 24: mews.v1.Change.put:type_name -> mews.v1.Change.Put
-	55, // 25: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
-	56, // 26: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
-	57, // 27: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
-	58, // 28: mews.v1.Change.move:type_name -> mews.v1.Change.Move
-	31, // 29: mews.v1.Change.patches:type_name -> mews.v1.Patches
-	32, // 30: mews.v1.Patches.list:type_name -> mews.v1.Patch
-	29, // 31: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
-	30, // 32: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
-	33, // 33: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
-	9,  // 34: mews.v1.CheckResponse.issued:type_name -> mews.v1.Issued
-	29, // 35: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
-	30, // 36: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
-	38, // 37: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
-	33, // 38: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
-	3,  // 39: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
-	38, // 40: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
-	42, // 41: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
-	29, // 42: mews.v1.Interest.reads:type_name -> mews.v1.Observation
-	30, // 43: mews.v1.Interest.changes:type_name -> mews.v1.Change
-	48, // 44: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
-	48, // 45: mews.v1.LogResponse.commits:type_name -> mews.v1.Commit
-	59, // 46: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
-	51, // 47: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
-	4,  // 48: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
-	5,  // 49: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
-	5,  // 50: mews.v1.Change.Put.content:type_name -> mews.v1.Content
-	0,  // 51: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
-	0,  // 52: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
-	7,  // 53: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
-	10, // 54: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
-	12, // 55: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
-	14, // 56: mews.v1.Mews.Reads:input_type -> mews.v1.ReadsRequest
-	20, // 57: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
-	23, // 58: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
-	25, // 59: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
-	27, // 60: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
-	34, // 61: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
-	36, // 62: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
-	39, // 63: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
-	41, // 64: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
-	44, // 65: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
-	46, // 66: mews.v1.Mews.Log:input_type -> mews.v1.LogRequest
-	49, // 67: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
-	8,  // 68: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
-	11, // 69: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
-	13, // 70: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
-	16, // 71: mews.v1.Mews.Reads:output_type -> mews.v1.ReadsResponse
-	21, // 72: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
-	24, // 73: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
-	26, // 74: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
-	28, // 75: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
-	35, // 76: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
-	37, // 77: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
-	40, // 78: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
-	43, // 79: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
-	45, // 80: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
-	47, // 81: mews.v1.Mews.Log:output_type -> mews.v1.LogResponse
-	50, // 82: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
-	68, // [68:83] is the sub-list for method output_type
-	53, // [53:68] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	48, // 7: mews.v1.ListResponse.items:type_name -> mews.v1.ListResponse.Item
+	14, // 8: mews.v1.SearchRequest.query:type_name -> mews.v1.Query
+	0,  // 9: mews.v1.SearchResponse.kind:type_name -> mews.v1.Kind
+	17, // 10: mews.v1.SearchResponse.matches:type_name -> mews.v1.Match
+	0,  // 11: mews.v1.Match.kind:type_name -> mews.v1.Kind
+	6,  // 12: mews.v1.PutChunkResponse.chunk:type_name -> mews.v1.Chunk
+	2,  // 13: mews.v1.Observation.how:type_name -> mews.v1.Observation.How
+	14, // 14: mews.v1.Observation.query:type_name -> mews.v1.Query
+	26, // 15: mews.v1.Observation.patches:type_name -> mews.v1.Patches
+	49, // 16: mews.v1.Change.put:type_name -> mews.v1.Change.Put
+	50, // 17: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
+	51, // 18: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
+	52, // 19: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
+	53, // 20: mews.v1.Change.move:type_name -> mews.v1.Change.Move
+	26, // 21: mews.v1.Change.patches:type_name -> mews.v1.Patches
+	27, // 22: mews.v1.Patches.list:type_name -> mews.v1.Patch
+	24, // 23: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
+	25, // 24: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
+	28, // 25: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
+	9,  // 26: mews.v1.CheckResponse.issued:type_name -> mews.v1.Issued
+	24, // 27: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
+	25, // 28: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
+	33, // 29: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
+	28, // 30: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
+	3,  // 31: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
+	33, // 32: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
+	37, // 33: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
+	24, // 34: mews.v1.Interest.reads:type_name -> mews.v1.Observation
+	25, // 35: mews.v1.Interest.changes:type_name -> mews.v1.Change
+	43, // 36: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
+	43, // 37: mews.v1.LogResponse.commits:type_name -> mews.v1.Commit
+	54, // 38: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
+	46, // 39: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
+	4,  // 40: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
+	5,  // 41: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
+	5,  // 42: mews.v1.Change.Put.content:type_name -> mews.v1.Content
+	0,  // 43: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
+	0,  // 44: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
+	7,  // 45: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
+	10, // 46: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
+	12, // 47: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
+	15, // 48: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
+	18, // 49: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
+	20, // 50: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
+	22, // 51: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
+	29, // 52: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
+	31, // 53: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
+	34, // 54: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
+	36, // 55: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
+	39, // 56: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
+	41, // 57: mews.v1.Mews.Log:input_type -> mews.v1.LogRequest
+	44, // 58: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
+	8,  // 59: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
+	11, // 60: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
+	13, // 61: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
+	16, // 62: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
+	19, // 63: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
+	21, // 64: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
+	23, // 65: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
+	30, // 66: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
+	32, // 67: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
+	35, // 68: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
+	38, // 69: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
+	40, // 70: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
+	42, // 71: mews.v1.Mews.Log:output_type -> mews.v1.LogResponse
+	45, // 72: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
+	59, // [59:73] is the sub-list for method output_type
+	45, // [45:59] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_api_mews_proto_init() }
@@ -4345,7 +3988,7 @@ func file_api_mews_proto_init() {
 	if File_api_mews_proto != nil {
 		return
 	}
-	file_api_mews_proto_msgTypes[26].OneofWrappers = []any{
+	file_api_mews_proto_msgTypes[21].OneofWrappers = []any{
 		(*Change_Put_)(nil),
 		(*Change_Symlink_)(nil),
 		(*Change_Mkdir_)(nil),
@@ -4359,7 +4002,7 @@ func file_api_mews_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_mews_proto_rawDesc), len(file_api_mews_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   56,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

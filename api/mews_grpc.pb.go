@@ -34,7 +34,6 @@ const (
 	Mews_Begin_FullMethodName      = "/mews.v1.Mews/Begin"
 	Mews_Read_FullMethodName       = "/mews.v1.Mews/Read"
 	Mews_List_FullMethodName       = "/mews.v1.Mews/List"
-	Mews_Reads_FullMethodName      = "/mews.v1.Mews/Reads"
 	Mews_Search_FullMethodName     = "/mews.v1.Mews/Search"
 	Mews_PutChunk_FullMethodName   = "/mews.v1.Mews/PutChunk"
 	Mews_KeepChunks_FullMethodName = "/mews.v1.Mews/KeepChunks"
@@ -58,8 +57,6 @@ type MewsClient interface {
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
 	// List returns one page of a directory or a subtree.
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
-	// Reads does the work of Read and List for a fraction of their cost, and is what the SDK uses.
-	Reads(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReadsRequest, ReadsResponse], error)
 	// Search returns one page of a grep or a glob.
 	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
 	// PutChunk makes a piece of a large file durable, ahead of the commit that names it.
@@ -122,19 +119,6 @@ func (c *mewsClient) List(ctx context.Context, in *ListRequest, opts ...grpc.Cal
 	}
 	return out, nil
 }
-
-func (c *mewsClient) Reads(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReadsRequest, ReadsResponse], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Mews_ServiceDesc.Streams[0], Mews_Reads_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[ReadsRequest, ReadsResponse]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Mews_ReadsClient = grpc.BidiStreamingClient[ReadsRequest, ReadsResponse]
 
 func (c *mewsClient) Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -208,7 +192,7 @@ func (c *mewsClient) Outcome(ctx context.Context, in *OutcomeRequest, opts ...gr
 
 func (c *mewsClient) Listen(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ListenRequest, ListenResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Mews_ServiceDesc.Streams[1], Mews_Listen_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Mews_ServiceDesc.Streams[0], Mews_Listen_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -259,8 +243,6 @@ type MewsServer interface {
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	// List returns one page of a directory or a subtree.
 	List(context.Context, *ListRequest) (*ListResponse, error)
-	// Reads does the work of Read and List for a fraction of their cost, and is what the SDK uses.
-	Reads(grpc.BidiStreamingServer[ReadsRequest, ReadsResponse]) error
 	// Search returns one page of a grep or a glob.
 	Search(context.Context, *SearchRequest) (*SearchResponse, error)
 	// PutChunk makes a piece of a large file durable, ahead of the commit that names it.
@@ -301,9 +283,6 @@ func (UnimplementedMewsServer) Read(context.Context, *ReadRequest) (*ReadRespons
 }
 func (UnimplementedMewsServer) List(context.Context, *ListRequest) (*ListResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
-}
-func (UnimplementedMewsServer) Reads(grpc.BidiStreamingServer[ReadsRequest, ReadsResponse]) error {
-	return status.Error(codes.Unimplemented, "method Reads not implemented")
 }
 func (UnimplementedMewsServer) Search(context.Context, *SearchRequest) (*SearchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Search not implemented")
@@ -411,13 +390,6 @@ func _Mews_List_Handler(srv interface{}, ctx context.Context, dec func(interface
 	}
 	return interceptor(ctx, in, info, handler)
 }
-
-func _Mews_Reads_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(MewsServer).Reads(&grpc.GenericServerStream[ReadsRequest, ReadsResponse]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Mews_ReadsServer = grpc.BidiStreamingServer[ReadsRequest, ReadsResponse]
 
 func _Mews_Search_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SearchRequest)
@@ -667,12 +639,6 @@ var Mews_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Reads",
-			Handler:       _Mews_Reads_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
 		{
 			StreamName:    "Listen",
 			Handler:       _Mews_Listen_Handler,

@@ -10,7 +10,7 @@ import (
 )
 
 // Content is compressed once, by the node that it arrives at. It stays so in the log,
-// on disk and in memory, and on its way to a client that asks through Reads.
+// on disk and in memory, and on its way to a client that asks on a line.
 
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 

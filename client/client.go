@@ -97,7 +97,7 @@ func Dial(addrs []string, opts ...Option) (*Client, error) {
 			c.Close()
 			return nil, err
 		}
-		n.issued, c.byAddr[n.addr], c.nodes = &c.issued, len(c.nodes), append(c.nodes, n)
+		c.byAddr[n.addr], c.nodes = len(c.nodes), append(c.nodes, n)
 	}
 	c.turn.Store(rand.Uint32N(uint32(len(c.nodes))))
 	return c, nil

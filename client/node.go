@@ -22,10 +22,10 @@ type node struct {
 	mews  api.MewsClient
 	admin api.AdminClient
 
-	reads  atomic.Pointer[readStream]
-	issued *atomic.Pointer[api.Issued] // the client's
-	// distance is its quickest round trip, or zero. Until there is one, hinted counts the hints that name it.
-	distance, hinted atomic.Int64
+	line atomic.Pointer[line]
+	// While it has none, wanted counts the reads that could have used one.
+	wanted   atomic.Int32
+	dialling atomic.Bool
 
 	// mismatch is set while the node is not one that the token is for.
 	mismatch atomic.Pointer[workspace.Error]

@@ -21,8 +21,6 @@ type hints struct {
 
 const (
 	mostHints = 1 << 16
-	// A connection costs about as much as this many detours, so a short-lived client opens few.
-	worthConnecting = 8
 	// After this long a steered read is asked again in the usual way.
 	steeredPatience = 250 * time.Millisecond
 )
@@ -41,9 +39,10 @@ func (c *Client) steer(dir workspace.Path) (int, bool) {
 	const clearly = 500 * time.Microsecond
 	best, distance := 0, time.Duration(0)
 	for _, at := range replicas {
-		n := c.nodes[at]
-		if d := time.Duration(n.distance.Load()); d > 0 && (distance == 0 || d+max(clearly, d/2) < distance) && c.trusts(n) {
-			best, distance = at, d
+		if l := c.nodes[at].line.Load(); l != nil {
+			if d := time.Duration(l.distance.Load()); (distance == 0 || d+max(clearly, d/2) < distance) && c.trusts(c.nodes[at]) {
+				best, distance = at, d
+			}
 		}
 	}
 	return best, distance > 0
@@ -58,9 +57,7 @@ func (c *Client) heed(dir workspace.Path, hint *api.Hint) {
 	for _, addr := range hint.Addrs {
 		if at, given := c.byAddr[addr]; given {
 			replicas = append(replicas, at)
-			if n := c.nodes[at]; n.distance.Load() == 0 && n.hinted.Add(1)%worthConnecting == 0 {
-				n.readStream().sound()
-			}
+			c.lineTo(c.nodes[at])
 		}
 	}
 	c.hints.mu.Lock()
@@ -99,30 +96,43 @@ func (c *Client) witness(issued *api.Issued) {
 }
 
 func (c *Client) read(ctx context.Context, n *node, req *api.ReadRequest) (*api.ReadResponse, error) {
-	answer, err := n.ask(ctx, &api.Question{Read: req})
+	l := c.lineTo(n)
+	if l == nil {
+		return n.mews.Read(ctx, req)
+	}
+	q := &api.Question{Snapshot: req.Snapshot, Path: req.Path}
+	if req.KindOnly {
+		q.Want = api.Question_KIND
+	} else if req.StatOnly {
+		q.Want = api.Question_ENTRY
+	}
+	answer, err := l.ask(ctx, q)
 	if err != nil {
 		return nil, err
-	} else if answer.Read == nil {
-		return nil, errGarbled
 	}
 	c.heed(decodePath(req.Path).Parent(), answer.Hint)
-	if answer.Packed != nil {
-		answer.Read.Content, err = api.UnpackContent(answer.Packed)
+	resp := new(api.ReadResponse)
+	if resp.UnmarshalVT(answer.Response) != nil {
+		return nil, errGarbled
 	}
-	return answer.Read, err
+	if answer.Packed != nil {
+		resp.Content, err = api.UnpackContent(answer.Packed)
+	}
+	return resp, err
 }
 
 func (c *Client) list(ctx context.Context, n *node, req *api.ListRequest) (*api.ListResponse, error) {
-	if req.Recursive || req.Detail != api.ListRequest_NAMES { // such a page would hold up the rest of the stream
+	l := c.lineTo(n)
+	if l == nil || req.Recursive || req.Detail != api.ListRequest_NAMES || len(req.After) > 0 || req.Limit != 0 {
 		return n.mews.List(ctx, req)
 	}
-	answer, err := n.ask(ctx, &api.Question{List: req})
+	answer, err := l.ask(ctx, &api.Question{Snapshot: req.Snapshot, Path: req.Path, Want: api.Question_NAMES})
 	if err != nil {
 		return nil, err
 	}
 	c.heed(decodePath(req.Path), answer.Hint)
 	page := new(api.ListResponse)
-	if page.UnmarshalVTUnsafe(answer.List) != nil {
+	if page.UnmarshalVTUnsafe(answer.Response) != nil {
 		return nil, errGarbled
 	}
 	return page, nil

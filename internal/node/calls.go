@@ -71,7 +71,7 @@ func (n *Node) unary(ctx context.Context, request any, info *grpc.UnaryServerInf
 }
 
 func (n *Node) stream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if public(info.FullMethod) && info.FullMethod != api.Mews_Reads_FullMethodName { // which checks each question
+	if public(info.FullMethod) {
 		stream = guardedStream{stream, n.guard}
 	}
 	return n.shield(info.FullMethod, func() error { return handler(server, stream) })

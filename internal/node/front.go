@@ -57,6 +57,7 @@ func (n *Node) listen(secure *tls.Config) (f *front, err error) {
 	n.tasks.Go(func() { _ = f.grpc.Serve(f.port.grpc) })
 	n.tasks.Go(func() { _ = f.grpc.Serve(inner) })
 	n.tasks.Go(func() { _ = f.http.Serve(f.port.http) })
+	n.tasks.Go(func() { n.serveLines(f.port.lines) })
 	return f, nil
 }
 
@@ -78,7 +79,7 @@ func (n *Node) grpcServer() *grpc.Server {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
 		grpc.InTapHandle(n.identify), grpc.UnaryInterceptor(n.unary), grpc.StreamInterceptor(n.stream),
 	)
-	api.RegisterMewsServer(s, mews{n.gateway, n})
+	api.RegisterMewsServer(s, n.gateway)
 	api.RegisterAdminServer(s, admin{n.membership, n.guard})
 	peerpb.RegisterMembersServer(s, n.membership)
 	peerpb.RegisterShardsServer(s, n.replicas)

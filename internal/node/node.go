@@ -72,10 +72,11 @@ type World struct {
 
 // A Node is a running node.
 type Node struct {
-	config Config
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	tasks  sync.WaitGroup
+	config  Config
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	tasks   sync.WaitGroup
+	workers *workers
 
 	authority  *guard.Authority // nil on an open node
 	guard      *guard.Guard
@@ -228,7 +229,7 @@ func (n *Node) wire() {
 		DB: db, Directory: n.directory, Router: routes, Replicas: n.replicas, Meter: n.meter, Wall: c.World.Wall, Log: c.Log, Serve: n.serve,
 	}
 	n.steward = &steward.Steward{Router: routes, Clock: clock, InOffice: n.replicas.LeadsSystem, Survey: n.membership.Survey, Log: c.Log}
-	n.admission = admission.New()
+	n.admission, n.workers = admission.New(), newWorkers(n.ctx, &n.tasks)
 }
 
 // serve starts what only a member does.

@@ -7,22 +7,24 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/kestrel-works/mews/api"
 )
 
-// A port deals the connections of one listener to gRPC and to HTTP/1, by how they
+// A port deals the connections of one listener to gRPC, to lines and to HTTP/1, by how they
 // open. gRPC then runs on its own transport, which is far cheaper than net/http's.
 type port struct {
-	listener   net.Listener
-	secure     *tls.Config // nil on an open node
-	grpc, http *lane
-	ctx        context.Context
-	cancel     context.CancelFunc
+	listener          net.Listener
+	secure            *tls.Config // nil on an open node
+	grpc, lines, http *lane
+	ctx               context.Context
+	cancel            context.CancelFunc
 }
 
 func share(listener net.Listener, secure *tls.Config) *port {
 	p := &port{listener: listener, secure: secure}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.grpc, p.http = &lane{p, make(chan net.Conn)}, &lane{p, make(chan net.Conn)}
+	p.grpc, p.lines, p.http = &lane{p, make(chan net.Conn)}, &lane{p, make(chan net.Conn)}, &lane{p, make(chan net.Conn)}
 	go p.accept()
 	return p
 }
@@ -64,8 +66,11 @@ func (p *port) deal(raw net.Conn) {
 		return
 	}
 	to := p.http
-	if string(conn.opening) == http2 {
+	switch string(conn.opening) {
+	case http2:
 		to = p.grpc
+	case api.LineOpening:
+		to = p.lines
 	}
 	select {
 	case to.conns <- conn:

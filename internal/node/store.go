@@ -83,7 +83,7 @@ func headBytes(c Config) int64 { return c.CacheBytes / 2 / 3 }
 
 func storeOptions(c Config, fail func(error)) *pebble.Options {
 	o := &pebble.Options{
-		FS: stopWhenFull(c), Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
+		FS: gatherWrites{stopWhenFull(c)}, Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
 		Logger: storeLogger{c.Log}, Cleaner: noRecycling{},
 		CacheSize: c.CacheBytes / 2, WALMinSyncInterval: c.World.SyncInterval,
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -96,7 +96,7 @@ func storeOptions(c Config, fail func(error)) *pebble.Options {
 		// Memtables come out of the cache. Large ones let log entries be truncated before they are flushed.
 		MemTableSize: uint64(min(max(c.CacheBytes/8, 1<<20), 256<<20)), MemTableStopWritesThreshold: 4,
 		FlushDelayDeleteRange: 10 * time.Second, // so that a replica that has moved away gives its space back
-		L0CompactionThreshold: 2, L0StopWritesThreshold: 200,
+		L0CompactionThreshold: 4, BytesPerSync: 4 << 20, L0StopWritesThreshold: 200,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
 	}
 	for i := range o.Levels {

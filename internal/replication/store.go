@@ -109,8 +109,10 @@ func confState(d *statepb.Descriptor) *raftpb.ConfState {
 }
 
 // encode marshals one of raft's messages, which cannot fail.
-func encode(m proto.Message) []byte {
-	b, err := proto.Marshal(m)
+func encode(m proto.Message) []byte { return appendEncoded(nil, m) }
+
+func appendEncoded(b []byte, m proto.Message) []byte {
+	b, err := proto.MarshalOptions{}.MarshalAppend(b, m)
 	if err != nil {
 		panic(err)
 	}

@@ -191,7 +191,7 @@ func (t *transport) stream(ctx context.Context, l *link) error {
 		_, err = stream.Recv()
 	}
 	l.disturbed.Store(err == nil)
-	for err == nil {
+	for room := []byte(nil); err == nil; room = room[:0] { // Send keeps nothing of a frame
 		select {
 		case <-l.wake:
 		case <-ctx.Done():
@@ -203,12 +203,16 @@ func (t *transport) stream(ctx context.Context, l *link) error {
 		frame := &replpb.Frame{Watch: t.watcher.Load() == l.node, Alarm: l.alarm.Swap(false)}
 		for _, p := range l.take() {
 			if p.raft != nil {
-				p.Raft = encode(p.raft)
+				start := len(room)
+				room = appendEncoded(room, p.raft)
+				p.Raft = room[start:]
 			}
 			frame.Messages = append(frame.Messages, p.Message)
 			l.sent.Store(true)
 		}
-		err = stream.Send(frame)
+		if err = stream.Send(frame); cap(room) > 256<<10 { // a node has too many links for each to keep more
+			room = nil
+		}
 	}
 	return err
 }

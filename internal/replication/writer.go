@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-works/mews/internal/replication/replpb"
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -45,6 +47,9 @@ func (w *writer) enqueue(j job) {
 	signal(w.wake)
 }
 
+// busyPace is the least time from one sync to the next, while writes come so fast that they share syncs anyway.
+const busyPace = 2 * time.Millisecond
+
 func (w *writer) run() {
 	var jobs []job
 	for {
@@ -56,7 +61,9 @@ func (w *writer) run() {
 		w.mu.Lock()
 		jobs, w.queue = w.queue, jobs[:0]
 		w.mu.Unlock()
-		if err := w.sync(jobs); err != nil {
+		began := time.Now()
+		writes, err := w.sync(jobs)
+		if err != nil {
 			w.host.fail(fmt.Errorf("writing the log: %w", err))
 			return
 		}
@@ -68,24 +75,27 @@ func (w *writer) run() {
 				j.group.finished(j.responses)
 			})
 		}
-		clear(jobs)
+		if clear(jobs); writes > 1 {
+			time.Sleep(busyPace - time.Since(began))
+		}
 	}
 }
 
-func (w *writer) sync(jobs []job) error {
+func (w *writer) sync(jobs []job) (writes int, _ error) {
 	batch := w.host.DB.NewBatch()
 	defer batch.Close()
 	for _, j := range jobs {
 		if j.write != nil {
 			j.write(batch)
+			writes++
 		}
 	}
 	if batch.Empty() {
-		return nil
+		return 0, nil
 	}
 	w.syncing.Store(1)
 	defer w.syncing.Store(0)
-	return w.commit(batch)
+	return writes, w.commit(batch)
 }
 
 // tick reports whether the disk has stalled. The node then falls silent, because
@@ -124,7 +134,11 @@ func (g *Group) write(m *raftpb.Message, mustSync bool) {
 		j.then = func() { g.log.append(entries) }
 		j.write = g.withHardState(func(batch *pebble.Batch) {
 			for _, e := range entries {
-				_ = batch.Set(keys.Group(g.id, keys.Log, e.GetIndex()), encode(e), nil)
+				key := keys.Group(g.id, keys.Log, e.GetIndex())
+				op := batch.SetDeferred(len(key), proto.Size(e))
+				copy(op.Key, key)
+				appendEncoded(op.Value[:0], e)
+				_ = op.Finish()
 			}
 			for i := last + 1; i <= stale; i++ {
 				_ = batch.Delete(keys.Group(g.id, keys.Log, i), nil)

@@ -7,47 +7,47 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/shard"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// AtHand answers a question as Read or List would, if this node can do so from memory and with
-// nothing to wait for, and the path is one that the caller sees. Otherwise it returns nil.
-func (g *Gateway) AtHand(q *api.Question, sees func(workspace.Path) bool) *api.Answer {
-	if r := q.GetList(); r != nil {
-		p, err := api.ParsePath(r.Path)
-		if err != nil || !sees(p) || r.Recursive || r.Detail != api.ListRequest_NAMES || len(r.After) > 0 || r.Limit != 0 {
-			return nil
-		}
-		if head := g.Replicas.ListingAtHand(p, workspace.Timestamp(r.Snapshot)); head != nil {
-			return &api.Answer{Id: q.Id, List: head.Packed}
-		}
-		return nil
+// AtHand fills in the answer that Read or List would give, if this node can tell from memory, with
+// nothing to wait for, and the path is one that the caller sees. It keeps nothing of the question.
+func (g *Gateway) AtHand(q *api.Question, sees func(workspace.Path) bool, answer *api.Answer) bool {
+	p, err := api.ParsePath(q.Path)
+	if err != nil || !sees(p) {
+		return false
 	}
-	r := q.GetRead()
-	p, err := api.ParsePath(r.GetPath())
-	if err != nil || p == workspace.Root || !sees(p) {
-		return nil
+	var head *shard.Head
+	switch at := workspace.Timestamp(q.Snapshot); {
+	case q.Want == api.Question_NAMES:
+		head = g.Replicas.ListingAtHand(p, at)
+	case p != workspace.Root:
+		head = g.Replicas.EntryAtHand(keys.Entry(p), at)
 	}
-	switch head := g.Replicas.EntryAtHand(keys.Entry(p), workspace.Timestamp(r.Snapshot)); {
+	switch {
 	case head == nil:
-	case r.KindOnly:
-		return &api.Answer{Id: q.Id, Read: &api.ReadResponse{Entry: head.Shape()}}
-	case r.StatOnly:
-		return &api.Answer{Id: q.Id, Read: &api.ReadResponse{Entry: head.Entry()}}
-	case head.Whole() && !head.GetChunked(): // chunks may need seals
-		return &api.Answer{Id: q.Id, Read: &api.ReadResponse{Entry: head.Entry()}, Packed: head.Packed}
+		return false
+	case q.Want == api.Question_KIND:
+		answer.Response = statepb.Encode(&api.ReadResponse{Entry: head.Version().Shape()})
+	case q.Want != api.Question_CONTENT:
+		answer.Response = head.Response()
+	case head.Inline: // chunks may need seals
+		answer.Response, answer.Packed = head.Response(), head.Packed()
+	default:
+		return false
 	}
-	return nil
+	return true
 }
 
 // Hint says where to take questions like one that has just been answered.
 // It names no directory but those of the question's own path, so a narrow token learns nothing from it.
 func (g *Gateway) Hint(q *api.Question) *api.Hint {
-	dir, _ := api.ParsePath(q.List.GetPath())
+	dir, _ := api.ParsePath(q.Path)
 	k := keys.Children(dir).Start
-	if p, _ := api.ParsePath(q.Read.GetPath()); p != workspace.Root {
-		dir, k = p.Parent(), keys.Entry(p)
+	if q.Want != api.Question_NAMES && dir != workspace.Root {
+		dir, k = dir.Parent(), keys.Entry(dir)
 	}
 	route := g.Router.Directory.Route(k)
 	if route == nil {

@@ -19,7 +19,7 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// A Gateway implements api.MewsServer, but for Reads.
+// A Gateway implements api.MewsServer.
 type Gateway struct {
 	Router      *router.Router
 	Replicas    *replica.Server

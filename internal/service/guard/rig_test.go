@@ -119,14 +119,6 @@ func (w wire) call(t *testing.T, m protoreflect.MethodDescriptor, request string
 			err = stream.RecvMsg(out)
 		}
 	}
-	// Reads may send a bare receipt first, and has its refusals in its answers.
-	for reads, ok := out.(*api.ReadsResponse); ok && err == nil && len(in.(*api.ReadsRequest).Questions) > 0; err = stream.RecvMsg(out) {
-		if len(reads.Answers) > 0 && reads.Answers[0].Error != nil {
-			return out, api.ToError(reads.Answers[0].Error)
-		} else if len(reads.Answers) > 0 {
-			break
-		}
-	}
 	return out, api.FromStatus(err)
 }
 

@@ -84,7 +84,7 @@ func TestEveryMethodRefusesANarrowerToken(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nodetest.Options{})
 	big := strings.Repeat("x", 100_000)
-	r.write("", map[string]string{"theirs/big": big, "theirs/small": "s", "mine/a": "a"})
+	r.write("", map[string]string{"theirs/big": big, "mine/a": "a"})
 	theirs, hash := must(r.admin.Begin(t.Context()))(t), workspace.HashOf([]byte(big))
 	token := r.token(&api.Grant{Identity: "narrow", Read: []string{"mine"}})
 	mine := must(r.as(token).Begin(t.Context()))(t)
@@ -98,11 +98,9 @@ func TestEveryMethodRefusesANarrowerToken(t *testing.T) {
 		"PutChunk": `{"data": "eA=="}`, "GetChunk": `{"hash": "HASH"}`, "Watch": `{"path": "theirs"}`, "Log": `{"path": "theirs"}`,
 		"Check":   `{"snapshot": AT, "reads": [{"path": "theirs/big"}]}`,
 		"Commit":  `{"snapshot": AT, "txn": "MINE", "changes": [{"path": "mine/a", "remove": {}}]}`,
-		"Reads":   `{"questions": [{"read": {"snapshot": AT, "path": "theirs/small"}}]}`,
 		"Outcome": `{"txn": "THEIRS"}`, "Listen": `{"interests": [{"txn": "MINE", "reads": [{"path": "theirs/big"}]}]}`,
 	}
 	w := r.wire(0, token)
-	must(r.Client(0).At(t.Context(), mine.Snapshot()).ReadFile("theirs/small"))(t) // so that it is at hand
 	for _, m := range methods("mews.v1.") {
 		name := string(m.Name())
 		request, known := beyond[name]

@@ -35,10 +35,9 @@ type Node struct {
 	Dead   bool
 	Shards []*Shard
 
-	held     usage
-	leads    int
-	awaited  int // by restarted replicas
-	incoming int // replicas on their way
+	held, led usage
+	awaited   int // by restarted replicas
+	incoming  int // replicas on their way
 }
 
 // A Shard is what its replicas have said of it.
@@ -137,7 +136,7 @@ func (s *Shard) settle(nodes []*Node, leader *Node) {
 		n.Shards, n.held = append(n.Shards, s), n.held.plus(s.usage(), 1)
 	}
 	if leader != nil {
-		leader.leads++
+		leader.led = leader.led.plus(s.usage(), 1)
 	}
 }
 
@@ -146,7 +145,7 @@ func (s *Shard) unsettle() {
 		n.Shards, n.held = slices.DeleteFunc(n.Shards, func(t *Shard) bool { return t == s }), n.held.plus(s.usage(), -1)
 	}
 	if s.Leader != nil {
-		s.Leader.leads--
+		s.Leader.led = s.Leader.led.plus(s.usage(), -1)
 	}
 }
 

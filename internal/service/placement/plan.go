@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -75,7 +76,7 @@ func (c *Cluster) Place(span keys.Span) []statepb.NodeID {
 	s := &Shard{Span: span}
 	c.Shards = append(c.Shards, s)
 	nodes := c.fill(s, nil, func(a, b *Node) int { return cmp.Compare(len(a.Shards), len(b.Shards)) })
-	slices.SortStableFunc(nodes, func(a, b *Node) int { return cmp.Compare(a.leads, b.leads) })
+	slices.SortStableFunc(nodes, func(a, b *Node) int { return cmp.Compare(a.led.replicas, b.led.replicas) })
 	return s.move(nodes, "").Nodes
 }
 
@@ -201,14 +202,20 @@ func (c *Cluster) splits() (orders []Order) {
 	return orders
 }
 
-// handOvers evens out the leaders. The system shard's stays put, since all commits pause while it moves.
+// handOvers evens out the leaders, and the load on the shards that they lead, since clients read
+// from a leader unless another replica is nearer. As with replicas, each lowers a sum of squares.
+// The system shard's stays put, since all commits pause while it moves.
 func (c *Cluster) handOvers() (orders []Order) {
+	const margin = 0.15
+	k := c.scale()
+	k = scale{math.Inf(1), k.load / float64(c.replicas), k.replicas / float64(c.replicas)}
 	for _, s := range c.Shards {
 		if s.Busy || !c.Whole(s) || s.Span == keys.System || len(orders) == maxBalances {
 			continue
 		}
-		nodes := slices.SortedStableFunc(slices.Values(s.Nodes), func(a, b *Node) int { return cmp.Compare(a.leads, b.leads) })
-		if nodes[0].open() && nodes[0].leads+2 <= s.Leader.leads {
+		nodes := slices.SortedStableFunc(slices.Values(s.Nodes), func(a, b *Node) int { return cmp.Compare(k.dot(a.led, s.usage()), k.dot(b.led, s.usage())) })
+		benefit := k.dot(s.Leader.led.plus(nodes[0].led, -1).plus(s.usage(), -1), s.usage())
+		if nodes[0].open() && benefit > margin*s.Load/k.load+0.5/(k.replicas*k.replicas) {
 			orders = append(orders, s.move(nodes, "leader"))
 		}
 	}

@@ -35,7 +35,7 @@ type gauge struct {
 
 	ticked time.Time
 	// The shard's counts of bytes when it was last measured, and last compacted.
-	changed, compacted int64
+	written, freed, compacted int64
 }
 
 func (g *gauge) size() int64 {

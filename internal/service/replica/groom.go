@@ -42,17 +42,19 @@ func (s *Server) every(ctx context.Context, pause time.Duration, chore func(cont
 	}
 }
 
-// measure scans a shard only once a tenth of it has changed, so that it costs a fixed share of the writes.
+// measure scans a shard only once its size has changed by a tenth, or it has been rewritten
+// a few times over, so that it costs a small and fixed share of the writes.
 func (s *Server) measure(_ context.Context, r replica) error {
 	g, span := &r.gauge, r.View().Span
 	g.tick()
-	changed := r.Written.Load() + r.Freed.Load()
-	if span == g.measured && changed-g.changed <= g.bytes/10+4<<10 { // only this goroutine writes these
+	written, freed := r.Written.Load(), r.Freed.Load()
+	grown, enough := written-g.written-(freed-g.freed), g.bytes/10+4<<10 // only this goroutine writes these
+	if span == g.measured && max(grown, -grown) <= enough && written-g.written <= 40*enough {
 		return nil
 	}
 	bytes, middle, err := r.Measure()
 	if err == nil {
-		g.changed = changed
+		g.written, g.freed = written, freed
 		g.resized(span, bytes, middle)
 	}
 	return err

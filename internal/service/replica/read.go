@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"errors"
 
@@ -132,12 +131,12 @@ func (l *looking) fromHead(head *shard.Head) *router.Item {
 	switch {
 	case head == nil:
 	case l.detail == api.ListRequest_NAMES:
-		return &router.Item{Entry: head.Shape()}
+		return &router.Item{Entry: head.Version().Shape()}
 	case l.detail == api.ListRequest_ENTRIES:
-		return &router.Item{Entry: head.Entry()}
-	case head.Whole():
-		if content, err := api.UnpackContent(head.Packed); err == nil {
-			return &router.Item{Entry: head.Entry(), Content: content}
+		return &router.Item{Entry: head.Version().Entry()}
+	case head.Inline:
+		if content, err := api.UnpackContent(head.Packed()); err == nil {
+			return &router.Item{Entry: head.Version().Entry(), Content: content}
 		}
 	}
 	return nil
@@ -145,7 +144,7 @@ func (l *looking) fromHead(head *shard.Head) *router.Item {
 
 // fromStore finds the items that are still missing. A lone one is a client's read, and worth keeping as a head.
 func (s *Server) fromStore(ctx context.Context, r replica, span keys.Span, l *looking, wanted [][]byte) error {
-	remember := r.Remembering()
+	memo := r.Memo()
 	reader, err := r.Read(span, l.at)
 	if err != nil {
 		return err
@@ -157,13 +156,14 @@ func (s *Server) fromStore(ctx context.Context, r replica, span keys.Span, l *lo
 		}
 		k := keys.Key(wanted[i])
 		version, outdated, err := reader.Look(k, l.at)
-		if l.Outdated = l.Outdated || outdated; err == nil && len(wanted) == 1 && !outdated && !version.GetPartial() {
-			head := &shard.Head{Version: version}
+		if l.Outdated = l.Outdated || outdated; err == nil && len(wanted) == 1 && !outdated {
+			var packed []byte
 			if l.detail == api.ListRequest_CONTENT {
-				head.Packed, err = reader.Packed(k, version)
+				packed, err = reader.Packed(k, version)
 			}
-			if l.Items[i] = l.fromHead(head); l.Items[i] != nil {
-				remember(k, version, bytes.Clone(head.Packed))
+			if err == nil {
+				memo.Entry(k, version, packed)
+				l.Items[i] = l.fromHead(r.Head(k, l.at))
 			}
 		}
 		if err == nil && l.Items[i] == nil {
@@ -188,13 +188,13 @@ func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peer
 	isListing := namesOnly && span.IsChildren()
 	if head := r.Head(span.Start, l.at); head != nil && isListing {
 		var kept api.ListResponse
-		if kept.UnmarshalVTUnsafe(head.Packed) == nil && len(kept.Items) <= int(scan.Limit) {
+		if kept.UnmarshalVTUnsafe(head.Response()) == nil && len(kept.Items) <= int(scan.Limit) {
 			r.gauge.note(span.Start, 1)
 			l.Items = kept.Items
 			return &l.Response, nil
 		}
 	}
-	remember := r.Remembering()
+	memo := r.Memo()
 	reader, err := r.Read(span, l.at)
 	if err != nil {
 		return nil, err
@@ -218,7 +218,7 @@ func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peer
 	})
 	r.gauge.note(span.Start, 1+len(l.Items)/16)
 	if l.Outdated = l.Outdated || outdated; err == nil && isListing && !l.Outdated && l.Next == nil && len(l.Items) > 0 {
-		remember(span.Start, mvcc.Version{At: l.at}, statepb.Encode(&api.ListResponse{Kind: api.Kind_DIR, Items: l.Items}))
+		memo.Listing(span, l.at, l.Items)
 	}
 	return &l.Response, err
 }

@@ -35,6 +35,7 @@ func (s *step) putChunk(p *statepb.PutChunk) (*statepb.Result, error) {
 			_ = s.batch.Set(keys.ChunkPiece(k, i), piece, nil)
 		}
 		statepb.Store(s.batch, keys.Record(k), &statepb.ChunkRecord{Size: p.Size, Touched: p.At})
+		s.Written.Add(int64(p.Size))
 	}
 	return result, err
 }

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -58,6 +60,14 @@ func (s *step) collectVersions() error {
 		return err
 	}
 	defer r.Close()
+	// The store takes keys fastest in order.
+	var doomed [][]byte
+	defer func() {
+		slices.SortFunc(doomed, bytes.Compare)
+		for _, stored := range doomed {
+			_ = s.batch.Delete(stored, nil)
+		}
+	}()
 	budget := collectBound
 	return statepb.Each(s.db, s.changesUpTo(s.next.Floor), func(stored, value []byte) error {
 		var changes statepb.Changes
@@ -69,7 +79,12 @@ func (s *step) collectVersions() error {
 		budget -= len(changes.Keys)
 		for i, changed := range changes.Keys {
 			k, old := keys.Key(changed), changes.Superseded[i]
-			drop := func(v mvcc.Version) { s.dropVersion(k, v) }
+			drop := func(v mvcc.Version) {
+				if doomed = append(doomed, keys.Version(k, v.At)); v.Body != 0 {
+					doomed = append(doomed, v.BodyKey(k))
+				}
+				s.Freed.Add(weight(k, v.Version))
+			}
 			if old.At != 0 {
 				drop(mvcc.Version{At: workspace.Timestamp(old.At), Version: &statepb.Version{Body: old.Body, Size: uint64(old.Size)}})
 			} else if !old.Known {
@@ -84,14 +99,6 @@ func (s *step) collectVersions() error {
 
 func (s *Shard) changesUpTo(ts workspace.Timestamp) keys.Extent {
 	return keys.Extent{Start: keys.Local(s.id, keys.Changes), End: keys.Local(s.id, keys.Changes, uint64(ts)+1)}
-}
-
-func (s *step) dropVersion(k keys.Key, v mvcc.Version) {
-	_ = s.batch.Delete(keys.Version(k, v.At), nil)
-	if v.Body != 0 {
-		_ = s.batch.Delete(v.BodyKey(k), nil)
-	}
-	s.Freed.Add(weight(k, v.Version))
 }
 
 // collectOutcomes takes the start of each bucket, where the oldest are.

@@ -2,11 +2,14 @@ package shard
 
 import (
 	"hash/maphash"
+	"slices"
 	"strings"
 	"sync"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/mvcc"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -15,135 +18,176 @@ import (
 // found no intent in the way: a landing changes the head before the view gives the intent up.
 //
 // At a directory's first key it is the listing, as it has been at least since At.
-// A partial version is never a head, since patches land in any order. A head never changes.
+// A partial version is never a head, since patches land in any order.
 type Head struct {
-	mvcc.Version
-	// Packed is the content, or the encoded listing. It is nil if there is none, or nobody has asked.
-	Packed []byte
+	At workspace.Timestamp
+	// Inline says that Packed is all the content that there is.
+	Inline bool
 
+	used  bool // since eviction last came by; its stripe's lock guards this, and nothing else changes
 	owner *Shard
-	used  bool // since eviction last came by; its stripe's lock guards this
+	// all has the key, the response, the content and the record, in one piece for the sake
+	// of the processor's cache and the garbage collector. The others say where each starts.
+	all                      []byte
+	response, packed, record int32
 }
 
-// Whole reports whether the head has its content.
-func (h *Head) Whole() bool { return h.Packed != nil || h.GetBody() == 0 }
+func (s *Shard) newHead(k keys.Key, at workspace.Timestamp, response, packed, record []byte) *Head {
+	h := &Head{At: at, owner: s, all: slices.Concat([]byte(k), response, packed, record), response: int32(len(k))}
+	h.packed = h.response + int32(len(response))
+	h.record = h.packed + int32(len(packed))
+	return h
+}
 
-func (h *Head) bytes(k keys.Key) int { return 400 + len(k) + len(h.Packed) }
+// entryHead is nil for a version that cannot be one. Without packed, it has no content.
+func (s *Shard) entryHead(k keys.Key, v mvcc.Version, packed []byte) *Head {
+	if v.GetPartial() {
+		return nil
+	} else if v.GetChunked() {
+		packed = nil
+	}
+	h := s.newHead(k, v.At, statepb.Encode(&api.ReadResponse{Entry: v.Entry()}), packed, statepb.Encode(v.Version))
+	h.Inline = packed != nil || v.GetBody() == 0
+	return h
+}
+
+// Response is an encoded api.ReadResponse that lacks its content, or api.ListResponse.
+func (h *Head) Response() []byte { return h.all[h.response:h.packed] }
+
+// Packed is the content, as it is stored.
+func (h *Head) Packed() []byte { return h.all[h.packed:h.record] }
+
+// Version is the entry's.
+func (h *Head) Version() mvcc.Version {
+	v := mvcc.Version{Version: new(statepb.Version), At: h.At}
+	_ = v.UnmarshalVTUnsafe(h.all[h.record:]) // it was encoded here
+	return v
+}
+
+func (h *Head) is(k keys.Key) bool { return h != nil && string(h.all[:h.response]) == string(k) }
+
+func (h *Head) bytes() int { return 100 + cap(h.all) }
 
 // Heads holds those of all the replicas on a node, up to a size. What it has changes
 // no answer, and no command's effect.
 type Heads struct {
 	seed    maphash.Seed
-	room    int // in each stripe
-	stripes [256]stripe
+	stripes [64]stripe
 }
 
 type stripe struct {
-	mu    sync.Mutex
-	byKey map[keys.Key]*Head
-	bytes int
+	mu     sync.Mutex
+	byHash map[uint64]*Head
+	room   int // that is left
 }
 
 // NewHeads returns room for so many bytes.
 func NewHeads(bytes int64) *Heads {
 	c := &Heads{seed: maphash.MakeSeed()}
-	c.room = int(bytes) / len(c.stripes)
+	for i := range c.stripes {
+		c.stripes[i].byHash, c.stripes[i].room = map[uint64]*Head{}, int(bytes)/len(c.stripes)
+	}
 	return c
 }
 
-func (c *Heads) lock(k keys.Key) *stripe {
-	s := &c.stripes[maphash.String(c.seed, string(k))%uint64(len(c.stripes))]
+func (c *Heads) lock(k keys.Key) (_ *stripe, hash uint64) {
+	hash = maphash.String(c.seed, string(k))
+	s := &c.stripes[hash%uint64(len(c.stripes))]
 	s.mu.Lock()
-	return s
+	return s, hash
 }
 
-// set puts h at k, or with nil, nothing. To make room it passes over the heads in any order, and spares each that is in use once.
-func (s *stripe) set(k keys.Key, h *Head, room int) {
-	if old := s.byKey[k]; old != nil {
-		s.bytes -= old.bytes(k)
-		delete(s.byKey, k)
+// set takes nil for nothing. To make room it passes over the heads in any order, and spares each that is in use once.
+func (s *stripe) set(hash uint64, h *Head) {
+	if old := s.byHash[hash]; old != nil {
+		s.room += old.bytes()
 	}
-	if h == nil || h.bytes(k) > room {
+	if h == nil {
+		delete(s.byHash, hash)
 		return
 	}
-	for s.bytes += h.bytes(k); s.bytes > room; {
-		for k, old := range s.byKey {
+	for s.byHash[hash], s.room = h, s.room-h.bytes(); s.room < 0; {
+		for hash, old := range s.byHash {
 			if old.used {
 				old.used = false
-				continue
-			}
-			if delete(s.byKey, k); s.drop(old.bytes(k)) <= room {
+			} else if s.set(hash, nil); s.room >= 0 {
 				break
 			}
 		}
 	}
-	if s.byKey == nil {
-		s.byKey = map[keys.Key]*Head{}
-	}
-	s.byKey[k] = h
-}
-
-func (s *stripe) drop(bytes int) (left int) {
-	s.bytes -= bytes
-	return s.bytes
 }
 
 // Head is the one at k, if that is in memory and serves the snapshot at ts.
 func (s *Shard) Head(k keys.Key, ts workspace.Timestamp) *Head {
+	stripe, hash := s.heads.lock(k)
+	defer stripe.mu.Unlock()
 	// As in Read, the view comes last: an absence may have been found only because of collection.
-	if h := s.head(k, ts); h != nil && ts >= s.View().Floor {
+	if h := stripe.byHash[hash]; h.is(k) && h.owner == s && h.At <= ts && ts >= s.View().Floor {
+		h.used = true
 		return h
 	}
 	return nil
 }
 
-func (s *Shard) head(k keys.Key, ts workspace.Timestamp) *Head {
-	stripe := s.heads.lock(k)
+// A Memo keeps what a reader finds in the store as heads, unless a commit has landed since the memo was made.
+type Memo struct {
+	shard    *Shard
+	landings uint64
+}
+
+// Memo must be called before the store is read.
+func (s *Shard) Memo() Memo { return Memo{s, s.landings.Load()} }
+
+// Entry is told the newest version of k, and perhaps its content.
+func (m Memo) Entry(k keys.Key, v mvcc.Version, packed []byte) {
+	m.keep(k, m.shard.entryHead(k, v, packed))
+}
+
+// Listing is told the names in span, which have not changed since a snapshot.
+func (m Memo) Listing(span keys.Span, at workspace.Timestamp, items []*api.ListResponse_Item) {
+	const largest = 256 << 10
+	if response := statepb.Encode(&api.ListResponse{Kind: api.Kind_DIR, Items: items}); len(response) <= largest {
+		m.keep(span.Start, m.shard.newHead(span.Start, at, response, nil, nil))
+	}
+}
+
+func (m Memo) keep(k keys.Key, h *Head) {
+	stripe, hash := m.shard.heads.lock(k)
 	defer stripe.mu.Unlock()
-	h := stripe.byKey[k]
-	if h == nil || h.owner != s || h.At > ts {
-		return nil
-	}
-	h.used = true
-	return h
-}
-
-// Remembering is called before the store is read. The function that it returns keeps
-// what was found there as a head, unless a commit has landed meanwhile.
-func (s *Shard) Remembering() func(keys.Key, mvcc.Version, []byte) {
-	before := s.landings.Load()
-	return func(k keys.Key, v mvcc.Version, packed []byte) {
-		stripe := s.heads.lock(k)
-		defer stripe.mu.Unlock()
-		if s.landings.Load() == before && !v.GetPartial() {
-			stripe.set(k, &Head{Version: v, Packed: packed, owner: s}, s.heads.room)
-		}
+	if m.shard.landings.Load() == m.landings {
+		stripe.set(hash, h)
 	}
 }
 
-// A landing is a version that has just been stored.
+// A landing is a write that has just been stored as a version.
 type landing struct {
-	key keys.Key
-	// head is nil if the version may not be the newest.
-	head    *Head
-	renames bool
+	mvcc.Version
+	write *statepb.Write
+	body  []byte
 }
 
 // advanceHeads comes after the landings are in the store, and before their intents have left the view.
+// It makes no head where there was none, so that an import does not push out what agents read.
 func (s *Shard) advanceHeads(landings []landing) {
 	s.landings.Add(1)
 	for _, l := range landings {
-		s.replaceHead(l.key, l.head)
-		if l.renames {
-			s.replaceHead(l.key[:strings.IndexByte(string(l.key), 0)], nil)
+		k := keys.Key(l.write.Key)
+		s.replaceHead(k, func() *Head {
+			if l.Shared { // it may land below another
+				return nil
+			}
+			return s.entryHead(k, l.Version, l.body)
+		})
+		if !l.write.Edit {
+			s.replaceHead(k[:strings.IndexByte(string(k), 0)], func() *Head { return nil })
 		}
 	}
 }
 
-func (s *Shard) replaceHead(k keys.Key, h *Head) {
-	stripe := s.heads.lock(k)
+func (s *Shard) replaceHead(k keys.Key, next func() *Head) {
+	stripe, hash := s.heads.lock(k)
 	defer stripe.mu.Unlock()
-	if stripe.byKey[k] != nil {
-		stripe.set(k, h, s.heads.room)
+	if stripe.byHash[hash].is(k) {
+		stripe.set(hash, next())
 	}
 }

@@ -30,6 +30,7 @@ func (s *step) amend(a *statepb.Amend) (*statepb.Result, error) {
 	} else if !record.Decided() && a.Op != nil {
 		record = amended(record, a)
 		statepb.Store(s.batch, keys.Record(k), record)
+		s.Written.Add(int64(len(k) + record.SizeVT()))
 	}
 	return &statepb.Result{Outcome: record}, nil
 }

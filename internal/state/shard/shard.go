@@ -34,7 +34,7 @@ type Shard struct {
 	heads    *Heads
 	landings atomic.Uint64
 
-	// Written and Freed count bytes, roughly, for whoever looks after the replica.
+	// Written and Freed count bytes before compression, roughly, for whoever looks after the replica.
 	Written, Freed atomic.Int64
 }
 
@@ -190,7 +190,6 @@ func malformed(what string) error { return workspace.Errorf(workspace.Invalid, "
 
 // commit needs no sync: the log has the command, and would apply it again.
 func (s *step) commit() error {
-	s.Written.Add(int64(s.batch.Len()))
 	if err := s.batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -34,18 +33,15 @@ func (s *step) prepare(p *statepb.Prepare) (*statepb.Result, error) {
 	if landed, err := s.hasLanded(p); err != nil || landed {
 		return &statepb.Result{}, err
 	}
-	if conflicts, err := s.follow(p.Writes); err != nil || len(conflicts) > 0 {
+	bodies := make([][]byte, len(p.Writes))
+	if conflicts, err := s.follow(p.Writes, bodies); err != nil || len(conflicts) > 0 {
 		return &statepb.Result{Conflicts: api.FromConflicts(conflicts)}, err
 	}
 
-	bodies := make([][]byte, len(p.Writes))
-	for i, w := range p.Writes {
+	for _, w := range p.Writes {
 		if k := keys.Key(w.Key); len(w.Body) > 0 {
 			w.Version.Body = p.Attempt.Id
 			_ = s.batch.Set(w.Version.BodyKey(k), w.Body, nil)
-			if head := s.Head(k, mvcc.Latest); head != nil && head.Packed != nil {
-				bodies[i] = bytes.Clone(w.Body)
-			}
 		}
 		w.Body, w.Since = nil, 0
 	}
@@ -94,22 +90,33 @@ func (s *step) hasLanded(p *statepb.Prepare) (bool, error) {
 }
 
 // follow fits each write on to its key's latest version, and finds those whose keys have changed under them.
-func (s *step) follow(writes []*statepb.Write) (conflicts []workspace.Conflict, err error) {
+// It keeps the body for each whose head has content, since someone is reading that file here.
+func (s *step) follow(writes []*statepb.Write, bodies [][]byte) (conflicts []workspace.Conflict, err error) {
 	r, err := mvcc.Open(s.db, s.id)
 	if err != nil {
 		return nil, err
 	}
 	defer r.Close()
-	for _, w := range writes {
+	memo := s.Memo()
+	for i, w := range writes {
 		k := keys.Key(w.Key)
-		latest, err := s.latest(r, k)
-		if err == nil {
-			err = inherit(w, latest)
+		var latest mvcc.Version
+		if head := s.Head(k, mvcc.Latest); head != nil {
+			if latest = head.Version(); head.Inline {
+				bodies[i] = w.Body
+			}
+		} else if latest, err = r.Get(k, mvcc.Latest); err != nil {
+			return nil, err
+		} else if latest.Exists() { // what is written again is likely to be once more
+			memo.Entry(k, latest, nil)
 		}
-		if err != nil {
+		if err := inherit(w, latest); err != nil {
 			return nil, err
 		}
-		if guard := guardOf(w); uint64(latest.At) > w.Since && guard != nil {
+		if uint64(latest.At) <= w.Since {
+			continue
+		}
+		if guard := guardOf(w); guard != nil {
 			if conflict, broken, err := r.Breaks(guard, k, mvcc.Latest); err != nil {
 				return nil, err
 			} else if broken {
@@ -118,18 +125,6 @@ func (s *step) follow(writes []*statepb.Write) (conflicts []workspace.Conflict, 
 		}
 	}
 	return conflicts, nil
-}
-
-// latest makes a head of what is being written again, since it is likely to be once more.
-func (s *step) latest(r *mvcc.Reader, k keys.Key) (mvcc.Version, error) {
-	if head := s.Head(k, mvcc.Latest); head != nil {
-		return head.Version, nil
-	}
-	v, err := r.Get(k, mvcc.Latest)
-	if err == nil && v.Exists() {
-		s.Remembering()(k, v, nil) // nothing lands while a command is being applied
-	}
-	return v, err
 }
 
 // Overwritten finds, without the log, a conflict that p would meet among its writes that need their keys to themselves.
@@ -209,6 +204,7 @@ func (s *step) fold(f *statepb.Fold) (*statepb.Result, error) {
 	v.Body, v.Chunked = f.Body, len(f.Content.GetChunks()) > 0
 	_ = s.batch.Set(v.BodyKey(k), f.Content.Pack(), nil)
 	statepb.Store(s.batch, keys.Version(k, at), v)
+	s.Written.Add(weight(k, v))
 	return &statepb.Result{}, nil
 }
 
@@ -237,17 +233,14 @@ func (s *step) resolve(r *statepb.Resolve) (*statepb.Result, error) {
 
 func (s *step) land(p part, at workspace.Timestamp) {
 	changes := &statepb.Changes{Keys: make([][]byte, len(p.Writes)), Superseded: make([]*statepb.Superseded, len(p.Writes))}
-	txn := statepb.Encode(&statepb.Version{Txn: p.Attempt.Txn}) // messages merge when joined
 	for i, w := range p.Writes {
 		changes.Keys[i], changes.Superseded[i] = w.Key, w.Supersedes
-		stored, l := append(statepb.Encode(w.Version), txn...), landing{key: keys.Key(w.Key), renames: !w.Edit}
-		_ = s.batch.Set(keys.Version(l.key, at), stored, nil)
-		if !w.Version.Partial && !w.Version.Shared {
-			l.head = &Head{Version: mvcc.Version{Version: new(statepb.Version), At: at}, owner: s.Shard}
-			if _ = l.head.UnmarshalVTUnsafe(stored); p.bodies != nil { // it has just been encoded
-				l.head.Packed = p.bodies[i]
-			}
+		l := landing{Version: mvcc.Version{Version: w.Version.By(p.Attempt.Txn), At: at}, write: w}
+		if p.bodies != nil && len(p.bodies[i]) > 0 {
+			l.body = p.bodies[i]
 		}
+		statepb.Store(s.batch, keys.Version(keys.Key(w.Key), at), l.Version.Version)
+		s.Written.Add(weight(keys.Key(w.Key), w.Version))
 		s.landed = append(s.landed, l)
 	}
 	s.next.Landed = max(s.next.Landed, at)

@@ -162,6 +162,8 @@ func (m *Map) Since(version uint64) *Map {
 
 // A Message is any of the generated messages.
 type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
 	MarshalVT() ([]byte, error)
 	UnmarshalVT([]byte) error
 }
@@ -193,4 +195,12 @@ func (v *Version) BodyKey(k keys.Key) []byte {
 		return keys.Manifest(k, v.Body)
 	}
 	return keys.Body(k, v.Body)
+}
+
+// By is a copy of v that names its transaction.
+func (v *Version) By(txn []byte) *Version {
+	return &Version{
+		Kind: v.Kind, Executable: v.Executable, Size: v.Size, Hash: v.Hash, Txn: txn, Body: v.Body, Chunked: v.Chunked,
+		Shared: v.Shared, Moved: v.Moved, Patches: v.Patches, Partial: v.Partial, FileSince: v.FileSince,
+	}
 }

@@ -25,7 +25,12 @@ func Load(r pebble.Reader, key []byte, m Message) (bool, error) {
 }
 
 // Store adds m to a batch. Adding to a batch without an index cannot fail.
-func Store(b *pebble.Batch, key []byte, m Message) { _ = b.Set(key, Encode(m), nil) }
+func Store(b *pebble.Batch, key []byte, m Message) {
+	op := b.SetDeferred(len(key), m.SizeVT())
+	copy(op.Key, key)
+	_, _ = m.MarshalToSizedBufferVT(op.Value) // it has the room that it asked for
+	_ = op.Finish()
+}
 
 // Each calls fn for what is stored in an extent, in order. Key and value last only for the call.
 func Each(r pebble.Reader, e keys.Extent, fn func(key, value []byte) error) error {

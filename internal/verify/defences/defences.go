@@ -38,7 +38,7 @@ var defences = []defence{
 	},
 	{
 		name: "write-validation", file: "internal/state/shard/tree.go",
-		with:    "s.follow(p.Writes)",
+		with:    "s.follow(p.Writes, bodies)",
 		without: "s.overwritten(nil)",
 		guard:   simulation("missed-conflict|not-serializable"),
 	},

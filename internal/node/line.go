@@ -1,0 +1,156 @@
+package node
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A line is the node's end of what api/line.proto describes.
+//
+// What is at hand is answered by the goroutine that read the question, which costs less than
+// admission would. Any other question becomes an ordinary call, and is answered when that returns.
+type line struct {
+	*Node
+	conn net.Conn
+	// Each of these has a place for whoever is doing that.
+	writing, calling chan struct{}
+}
+
+const (
+	longestQuestion = 16 << 10
+	mostCalling     = 4096
+	// So many bytes of answers are sent without waiting for the last question.
+	enoughToSend = 64 << 10
+)
+
+func (n *Node) serveLines(lane net.Listener) {
+	for conn, err := lane.Accept(); err == nil; conn, err = lane.Accept() {
+		n.tasks.Go(func() {
+			ctx, cancel := context.WithCancel(peer.NewContext(n.ctx, &peer.Peer{Addr: conn.RemoteAddr()}))
+			defer cancel()
+			context.AfterFunc(ctx, func() { _ = conn.Close() })
+			l := &line{n, conn, make(chan struct{}, 1), make(chan struct{}, mostCalling)}
+			in := bufio.NewReader(conn)
+			if ctx, ok := l.greet(ctx, in); ok {
+				l.serve(ctx, in)
+			}
+		})
+	}
+}
+
+// greet gives no reasons. A client that is turned away makes ordinary calls, which do.
+func (l *line) greet(ctx context.Context, in *bufio.Reader) (_ context.Context, ok bool) {
+	stranger := time.AfterFunc(10*time.Second, func() { _ = l.conn.Close() })
+	defer stranger.Stop()
+	_, _ = in.Discard(len(api.LineOpening)) // the port has seen it
+	var hello api.Hello
+	frame, err := api.ReadFrame(in, nil, longestQuestion)
+	if err != nil || hello.UnmarshalVT(frame) != nil || hello.Version != api.ClientProtocol.Version || l.authority != nil && trustIn(l.conn.RemoteAddr()) == exposed {
+		return nil, false
+	}
+	ctx, err = l.guard.Identify(ctx, hello.Authorization)
+	return ctx, err == nil && l.write(ctx, api.AppendFrame(nil, receipt))
+}
+
+var receipt = new(api.Answer)
+
+// serve allocates next to nothing for what is at hand, so the question points into frame.
+func (l *line) serve(ctx context.Context, in *bufio.Reader) {
+	var (
+		frame, out []byte
+		q          api.Question
+		answer     api.Answer
+		began      time.Time
+		sees       func(workspace.Path) bool
+		err        error
+	)
+	for first := true; ; first = q.Last || len(out) == 0 {
+		q = api.Question{}
+		if frame, err = api.ReadFrame(in, frame, longestQuestion); err != nil || q.UnmarshalVTUnsafe(frame) != nil {
+			return
+		}
+		if first || time.Since(began) > time.Second {
+			if began, sees = time.Now(), nil; l.serving.Load() && !l.stopping.Load() {
+				sees = l.guard.Sees(ctx)
+			}
+		}
+		l.guard.Believe(q.Issued)
+		if answer = (api.Answer{Id: q.Id}); sees != nil && l.gateway.AtHand(&q, sees, &answer) {
+			out = api.AppendFrame(out, &answer)
+			l.meter.Call(methodOf(&q), 0, nil, nil, nil)
+		} else if q.Id != 0 {
+			l.call(ctx, &api.Question{Id: q.Id, Snapshot: q.Snapshot, Path: strings.Clone(q.Path), Want: q.Want, TimeoutMs: q.TimeoutMs})
+		}
+		if q.Last {
+			out = api.AppendFrame(out, receipt)
+		}
+		if q.Last || len(out) >= enoughToSend {
+			if !l.write(ctx, out) {
+				return
+			}
+			out = out[:0]
+		}
+	}
+}
+
+func methodOf(q *api.Question) string {
+	if q.Want == api.Question_NAMES {
+		return api.Mews_List_FullMethodName
+	}
+	return api.Mews_Read_FullMethodName
+}
+
+func (l *line) call(ctx context.Context, q *api.Question) {
+	select {
+	case l.calling <- struct{}{}:
+	case <-ctx.Done():
+		return
+	}
+	l.workers.Go(func() {
+		defer func() { <-l.calling }()
+		if !l.write(ctx, api.AppendFrame(nil, l.answer(ctx, q))) {
+			_ = l.conn.Close()
+		}
+	})
+}
+
+func (l *line) answer(ctx context.Context, q *api.Question) *api.Answer {
+	patience := defaultDeadline
+	if q.TimeoutMs > 0 {
+		patience = min(time.Duration(q.TimeoutMs)*time.Millisecond, patience)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	response, err := l.unary(ctx, q.Request(), &grpc.UnaryServerInfo{FullMethod: methodOf(q)}, func(ctx context.Context, request any) (any, error) {
+		if list, ok := request.(*api.ListRequest); ok {
+			return l.gateway.List(ctx, list)
+		}
+		return l.gateway.Read(ctx, request.(*api.ReadRequest))
+	})
+	if refusal, ok := errors.AsType[*workspace.Error](api.FromStatus(err)); ok {
+		return &api.Answer{Id: q.Id, Error: api.FromError(refusal)}
+	}
+	return &api.Answer{Id: q.Id, Response: statepb.Encode(response.(statepb.Message)), Hint: l.gateway.Hint(q)}
+}
+
+func (l *line) write(ctx context.Context, frames []byte) bool {
+	select {
+	case l.writing <- struct{}{}:
+	case <-ctx.Done():
+		return false
+	}
+	_, err := l.conn.Write(frames)
+	<-l.writing
+	return err == nil
+}
