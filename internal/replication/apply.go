@@ -120,7 +120,7 @@ func (g *Group) applyConfChange(batch *pebble.Batch, e *raftpb.Entry) error {
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	g.state.Store(&state{d, g.Machine()})
+	g.setState(d, g.Machine())
 	return nil
 }
 
@@ -155,7 +155,7 @@ func (g *Group) applySplit(batch *pebble.Batch, e *raftpb.Entry, body []byte) (d
 	// The keys must have an owner here at all times, or another replica could be adopted for them.
 	g.host.mu.Lock()
 	defer g.host.mu.Unlock()
-	g.state.Store(&state{left, g.Machine()})
+	g.setState(left, g.Machine())
 	g.host.enlist(child)
 	if g.Leads() {
 		const followersApply = 10 * time.Millisecond

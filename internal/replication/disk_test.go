@@ -34,7 +34,7 @@ func (w *watched) stored() uint64 {
 func TestTheAppliedIndexIsInTheDatasBatch(t *testing.T) {
 	withRig(t, 1, oneShard, func(r *rig) {
 		w := &watched{g: r.write("a", "one").group("a")}
-		w.g.state.Store(&state{w.g.Descriptor(), w})
+		w.g.setState(w.g.Descriptor(), w)
 		r.write("a", "two")
 		if w.before != w.index-1 || w.after != w.index {
 			r.Errorf("the batch of entry %d took the applied index from %d to %d", w.index, w.before, w.after)

@@ -63,7 +63,12 @@ type Group struct {
 // state is what may be read without the lock.
 type state struct {
 	descriptor *statepb.Descriptor
+	span       keys.Span // the descriptor's, which every read wants
 	machine    Machine
+}
+
+func (g *Group) setState(d *statepb.Descriptor, m Machine) {
+	g.state.Store(&state{d, d.Span.Keys(), m})
 }
 
 type answer struct {
@@ -75,7 +80,7 @@ type answer struct {
 func (g *Group) Descriptor() *statepb.Descriptor { return g.state.Load().descriptor }
 
 // Span is the keys that the replica owns.
-func (g *Group) Span() keys.Span { return g.Descriptor().Span.Keys() }
+func (g *Group) Span() keys.Span { return g.state.Load().span }
 
 // Machine is the replica's state, or nil if it has yet to get a snapshot.
 func (g *Group) Machine() Machine { return g.state.Load().machine }

@@ -192,7 +192,7 @@ func (g *Group) restore(m *raftpb.Message, d *statepb.Descriptor, held keys.Span
 	g.do(func() {
 		g.log.reset(d, progress)
 		g.written, g.unheard = progress.Applied, 0
-		g.state.Store(&state{d, machine})
+		g.setState(d, machine)
 		g.announce()
 		// The acknowledgement goes through the writer, so that the witness counts it.
 		g.host.writer.enqueue(job{group: g, responses: request.Responses, write: g.withHardState(func(*pebble.Batch) {})})

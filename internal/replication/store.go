@@ -85,7 +85,7 @@ func (h *Host) newGroup(d *statepb.Descriptor, self statepb.ReplicaID, log *raft
 		absent:    map[statepb.ReplicaID]int{},
 		applyWake: make(chan struct{}, 1), gone: make(chan struct{}),
 	}
-	g.state.Store(&state{d, m})
+	g.setState(d, m)
 	var err error
 	g.raft, err = raft.NewRawNode(&raft.Config{
 		ID: self, Storage: log, Applied: log.applied,
