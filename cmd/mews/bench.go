@@ -45,14 +45,14 @@ agents times speedup is 4,000. The peer workload never thinks, and goes flat out
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd, a) },
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&f.workload, "workload", "", "play a built-in workload: fleet, sweep, peer, board or rewrite")
+	flags.StringVar(&f.workload, "workload", "", "play a built-in workload: fleet, monorepo, sweep, peer, board or rewrite")
 	flags.StringVar(&f.traceDir, "trace", "", "play the tree.jsonl and tasks.jsonl in this `directory`")
-	flags.Float64Var(&f.Speedup, "speedup", 0, "divide think times by this (default 10 for a workload, 1 for a trace)")
+	flags.Float64Var(&f.Speedup, "speedup", 0, "divide think times by this (default 1 for monorepo or a trace, 10 for other workloads)")
 	flags.DurationVar(&f.Duration, "duration", 0, "stop after this long (default 1m for a workload, all of a trace)")
 	flags.BoolVar(&f.plain, "plain", false, "do without notice, follow, reservations and retry")
 	flags.StringSliceVar(&f.only, "only", nil, "use only these `aids`, of notice, follow, reserve and retry")
-	flags.IntVar(&f.scale.Agents, "agents", 0, "agents in the workload (default 400 for fleet, 64 for peer)")
-	flags.IntVar(&f.scale.Files, "files", 0, "files in the workload (default 250 an agent for fleet, 100,000 for peer)")
+	flags.IntVar(&f.scale.Agents, "agents", 0, "agents in the workload (default 400 for fleet, 4,000 for monorepo, 64 for peer)")
+	flags.IntVar(&f.scale.Files, "files", 0, "files in the workload (default 250 an agent for fleet, 500 for monorepo, 100,000 for peer)")
 	flags.StringVar((*string)(&f.scale.Sharing), "sharing", "", "how much fleet's agents read each other's work: low (default), medium or high")
 	flags.IntVar(&f.scale.Rows, "rows", 0, "rows on the board of board and rewrite (default one for each agent)")
 	flags.Uint64Var(&f.scale.Seed, "seed", 0, "choose another workload of the same shape")
@@ -78,6 +78,9 @@ func (f *benchFlags) run(cmd *cobra.Command, a *app) (err error) {
 	if f.traceDir == "" {
 		if f.Trace, err = f.builtIn(); err != nil {
 			return usageError{err}
+		}
+		if f.workload == "monorepo" {
+			f.Speedup = cmp.Or(f.Speedup, 1)
 		}
 		f.Speedup, f.Duration = cmp.Or(f.Speedup, builtInSpeedup), cmp.Or(f.Duration, builtInDuration)
 	}
@@ -117,6 +120,8 @@ func (f *benchFlags) builtIn() (trace.Trace, error) {
 	switch f.workload {
 	case "fleet":
 		return workload.Fleet(f.scale)
+	case "monorepo":
+		return workload.Monorepo(f.scale)
 	case "board":
 		return workload.Board(f.scale)
 	case "rewrite":
@@ -126,7 +131,7 @@ func (f *benchFlags) builtIn() (trace.Trace, error) {
 	case "peer":
 		return workload.Peer(f.scale)
 	}
-	return nil, fmt.Errorf("--workload is fleet, sweep, peer, board or rewrite, not %q", f.workload)
+	return nil, fmt.Errorf("--workload is fleet, monorepo, sweep, peer, board or rewrite, not %q", f.workload)
 }
 
 // benchProgress prints a line every few seconds, with the rates since the last.

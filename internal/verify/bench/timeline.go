@@ -22,9 +22,11 @@ type Second struct {
 	CommitMax float64 `json:"commit_max_ms"`
 	// Gap is the longest since any agent's commit had landed, at any moment of the second.
 	Gap int64 `json:"commit_gap_ms"`
-	// ReadTimes pairs a number of microseconds with how many reads took about that.
+	// Each of these pairs a number of microseconds with how many calls took about that.
 	// Percentiles cannot be added up over seconds, but these can.
-	ReadTimes [][2]int64 `json:"read_us"`
+	ReadTimes   [][2]int64 `json:"read_us"`
+	CommitTimes [][2]int64 `json:"commit_us"`
+	BeginTimes  [][2]int64 `json:"begin_us"`
 }
 
 // chronicle writes the timeline until the run is over.
@@ -42,11 +44,7 @@ func (r *run) chronicle(start time.Time) {
 			Second: int(now.Sub(start).Round(time.Second).Seconds()), Unix: float64(now.UnixMilli()) / 1000,
 			Commits: p.Commits - last.Commits, Reads: p.Reads - last.Reads, Errors: p.Errors - last.Errors, Refusals: r.refusals() - refused,
 			ReadP99: thousandths(read, 99), CommitMax: thousandths(commit, 100), Gap: r.meter.takeGap().Milliseconds(),
-		}
-		for _, bar := range read.Distribution() {
-			if bar.Count > 0 {
-				s.ReadTimes = append(s.ReadTimes, [2]int64{bar.To, bar.Count})
-			}
+			ReadTimes: bars(read), CommitTimes: bars(commit), BeginTimes: bars(r.meter.takeLately(begins)),
 		}
 		last, refused = p, refused+s.Refusals
 		if err := json.NewEncoder(r.Timeline).Encode(s); err != nil {
@@ -54,6 +52,15 @@ func (r *run) chronicle(start time.Time) {
 			return
 		}
 	}
+}
+
+func bars(h *hdrhistogram.Histogram) (pairs [][2]int64) {
+	for _, bar := range h.Distribution() {
+		if bar.Count > 0 {
+			pairs = append(pairs, [2]int64{bar.To, bar.Count})
+		}
+	}
+	return pairs
 }
 
 // takeLately is the calls since it was last asked.

@@ -14,6 +14,8 @@ import (
 // These sort before the fleet's own files.
 const boardPath, journalPath = "board.md", "journal.md"
 
+var errNoRows = errors.New("a board needs one row or more")
+
 // Board is a fleet that keeps a task board and a journal. Each agent lands an ordinary
 // task about once a minute, which first claims the agent's row and ends by adding a line.
 // By default there are 500 agents, each with a row of its own, and they share nothing else but the library.
@@ -26,7 +28,7 @@ func Rewrite(o Options) (trace.Trace, error) { return newBoard(o, true) }
 func newBoard(o Options, rewrites bool) (trace.Trace, error) {
 	o.Agents = cmp.Or(o.Agents, 500)
 	if o.Rows = cmp.Or(o.Rows, o.Agents); o.Rows < 0 {
-		return nil, errors.New("a board needs one row or more")
+		return nil, errNoRows
 	}
 	f, err := newFleet(o)
 	if err != nil {

@@ -100,6 +100,21 @@ func TestFleetLooksLikeARealRepository(t *testing.T) {
 	}
 }
 
+func TestOneAgentInEightOfTheMonorepoHasARowOfItsOwn(t *testing.T) {
+	_, tasks := sample(t, Monorepo, Options{Agents: 20}, 2)
+	claimed := map[int][]int64{}
+	for agent, own := range tasks {
+		for _, task := range own {
+			if first, last := task.Steps[0], task.Steps[len(task.Steps)-1]; first.Op == trace.Claim && last.Op == trace.Append {
+				claimed[agent] = append(claimed[agent], first.Row)
+			}
+		}
+	}
+	if want := map[int][]int64{0: {0, 0}, 8: {1, 1}, 16: {2, 2}}; !reflect.DeepEqual(claimed, want) {
+		t.Errorf("agents claim rows %v, want %v", claimed, want)
+	}
+}
+
 func TestASeedFixesTheWorkload(t *testing.T) {
 	for _, build := range []func(Options) (trace.Trace, error){Fleet, Peer} {
 		drawn := func(seed uint64) any {
