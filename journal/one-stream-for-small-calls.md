@@ -25,3 +25,4 @@ allocation 10%, compaction 8%. On `fleet`, just after loading, compaction is 26%
 
 **The choice.** Six per cent does not pay for 400 lines and a public protocol, while the store is the larger part.
 It is worth another look once reads are cheaper, and the stream's share is larger.
+That [came](cheap-reads.md).
