@@ -55,6 +55,7 @@ The faults: ` + strings.Join(chaos.FaultNames(), ", ") + ".",
 	flags.BoolVar(&opts.Secure, "secure", false, "give its cluster TLS and tokens")
 	flags.DurationVar(&opts.Duration, "duration", time.Minute, "how long to keep up the load")
 	flags.Uint64Var(&opts.Seed, "seed", 0, "fixes the faults and their order (default: any)")
+	flags.IntVar(&opts.Leisure, "leisure", 1, "rest this many times as long between tasks, for a lighter load beside another")
 	flags.StringSliceVar(&opts.Faults, "faults", nil, "comma-separated `kinds` of fault (default: all)")
 	flags.StringVar(&opts.Dir, "dir", "", "an empty `directory` for data and logs (default: a temporary one, removed if all is well)")
 	cmd.AddCommand(chaosNodeCommand(a))

@@ -51,6 +51,8 @@ type Options struct {
 	// Duration is the time under load. Checking comes on top.
 	Duration time.Duration
 	Seed     uint64
+	// Leisure, if above one, lightens the load by about that factor.
+	Leisure int
 	// Faults are the kinds to inject; by default, all that the cluster can survive.
 	Faults []string
 	// Dir must be empty. It gets the nodes' data and logs, the record, and faults.log.

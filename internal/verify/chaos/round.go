@@ -36,7 +36,7 @@ func (r *run) round(ctx context.Context, length time.Duration) error {
 	recorder := history.NewRecorder(string(r.root), record)
 	w := workload.New(workload.Config{
 		Client: r.agents, Nodes: r.probes, Root: r.root, Recorder: recorder, Seed: r.dice.Uint64(), Editors: editors,
-		Retention: r.terms.Retention, Settler: r.admin, Contenders: true,
+		Retention: r.terms.Retention, Settler: r.admin, Contenders: true, Leisure: r.Leisure,
 	})
 	var litter *workload.Litter
 	if r.cluster != nil {
