@@ -1368,9 +1368,11 @@ func (x *KeepChunksResponse) GetMissing() [][]byte {
 }
 
 type GetChunkRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	Seal          []byte                 `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hash  []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Seal  []byte                 `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	// Send it as it is stored. It is then for the caller to check it against its hash.
+	Packed        bool `protobuf:"varint,3,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1419,9 +1421,18 @@ func (x *GetChunkRequest) GetSeal() []byte {
 	return nil
 }
 
+func (x *GetChunkRequest) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
+}
+
 type GetChunkResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// If packed, in place of data: its parts in order, each a Snappy block.
+	Pieces        [][]byte `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1459,6 +1470,13 @@ func (*GetChunkResponse) Descriptor() ([]byte, []int) {
 func (x *GetChunkResponse) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *GetChunkResponse) GetPieces() [][]byte {
+	if x != nil {
+		return x.Pieces
 	}
 	return nil
 }
@@ -3653,12 +3671,14 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12\x14\n" +
 	"\x05seals\x18\x02 \x03(\fR\x05seals\".\n" +
 	"\x12KeepChunksResponse\x12\x18\n" +
-	"\amissing\x18\x01 \x03(\fR\amissing\"9\n" +
+	"\amissing\x18\x01 \x03(\fR\amissing\"Q\n" +
 	"\x0fGetChunkRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04seal\x18\x02 \x01(\fR\x04seal\"&\n" +
+	"\x04seal\x18\x02 \x01(\fR\x04seal\x12\x16\n" +
+	"\x06packed\x18\x03 \x01(\bR\x06packed\">\n" +
 	"\x10GetChunkResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xe0\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
+	"\x06pieces\x18\x02 \x03(\fR\x06pieces\"\xe0\x01\n" +
 	"\vObservation\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12*\n" +
 	"\x03how\x18\x02 \x01(\x0e2\x18.mews.v1.Observation.HowR\x03how\x12\x0e\n" +

@@ -38,7 +38,7 @@ func Unpack(packed []byte) ([]byte, error) {
 			return data, nil
 		}
 	}
-	return nil, workspace.Errorf(workspace.Corrupt, "compressed content is damaged")
+	return nil, errDamaged
 }
 
 // Pack encodes and compresses c. Empty content takes no bytes.
@@ -64,8 +64,33 @@ func UnpackContent(packed []byte) (*Content, error) {
 	}
 	c := new(Content)
 	if err := c.UnmarshalVTUnsafe(encoded); err != nil {
-		return nil, workspace.Errorf(workspace.Corrupt, "compressed content is damaged: %v", err)
+		return nil, errDamaged
 	}
 	c.Data = c.Data[:len(c.Data):len(c.Data)]
 	return c, nil
 }
+
+// Unpacked is the chunk's bytes, however they came.
+func (r *GetChunkResponse) Unpacked() ([]byte, error) {
+	if len(r.GetPieces()) == 0 {
+		return r.GetData(), nil
+	}
+	size := 0
+	for _, piece := range r.Pieces {
+		n, err := s2.DecodedLen(piece)
+		if size += n; err != nil || size > workspace.MaxChunkBytes {
+			return nil, errDamaged
+		}
+	}
+	data := make([]byte, 0, size)
+	for _, piece := range r.Pieces {
+		part, err := s2.Decode(data[len(data):], piece) // in place, since it fits
+		if err != nil {
+			return nil, errDamaged
+		}
+		data = data[:len(data)+len(part)]
+	}
+	return data, nil
+}
+
+var errDamaged = workspace.Errorf(workspace.Corrupt, "compressed content is damaged")

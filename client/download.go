@@ -49,15 +49,19 @@ func (c *Client) download(ctx context.Context, content *api.Content, w io.Writer
 
 func (c *Client) getChunk(ctx context.Context, chunk *api.Chunk) (data []byte, err error) {
 	_, err = c.call(ctx, c.anyNode(), long, func(ctx context.Context, n *node) error {
-		resp, err := n.mews.GetChunk(ctx, &api.GetChunkRequest{Hash: chunk.GetHash(), Seal: chunk.GetSeal()})
-		if err != nil {
-			return err
+		// Asked to unpack it, a replica with a bad copy finds that out, and another answers.
+		for _, packed := range []bool{true, false} {
+			resp, err := n.mews.GetChunk(ctx, &api.GetChunkRequest{Hash: chunk.GetHash(), Seal: chunk.GetSeal(), Packed: packed})
+			if err != nil {
+				return err
+			}
+			got, err := resp.Unpacked()
+			if hash := workspace.HashOf(got); err == nil && slices.Equal(hash[:], chunk.GetHash()) && len(got) == int(chunk.GetSize()) {
+				data = got
+				return nil
+			}
 		}
-		if hash := workspace.HashOf(resp.Data); !slices.Equal(hash[:], chunk.GetHash()) || len(resp.Data) != int(chunk.GetSize()) {
-			return workspace.Errorf(workspace.Corrupt, "chunk %x from %s does not match its hash", chunk.GetHash(), n.addr)
-		}
-		data = resp.Data
-		return nil
+		return workspace.Errorf(workspace.Corrupt, "chunk %x from %s does not match its hash", chunk.GetHash(), n.addr)
 	})
 	return data, err
 }

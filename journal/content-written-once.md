@@ -19,7 +19,7 @@ A task now writes 350 to 410 KiB on all three replicas together; PostgreSQL writ
 | 2 ms between syncs, once writes are sharing them anyway | 7.5% | 4.3% | yes; a quiet node never waits |
 | Recycled log files, with 64 MiB memtables | | no gain that showed above the noise | no; they take room however little is stored |
 
-**What it costs.** A client that reads on a line unpacks the content itself: about 0.65 ms a peer task, which is an eighth of its CPU.
+**What it costs.** A client that reads on a line unpacks the content itself: about 0.65 ms a peer task, which is a seventh of its CPU.
 Small files compress worse alone than in a block with their neighbours.
 
 **A trap.** Value separation is a preview in Pebble 2.1.7, and it does not report a damaged file of values as it does a damaged

@@ -157,8 +157,7 @@ func (g *Gateway) GetChunk(ctx context.Context, r *api.GetChunkRequest) (*api.Ge
 	if _, err := workspace.ParseHash(r.Hash); err != nil {
 		return nil, err
 	}
-	data, err := g.Router.GetChunk(ctx, r.Hash)
-	return &api.GetChunkResponse{Data: data}, err
+	return g.Router.FetchChunk(ctx, r)
 }
 
 // Check implements api.MewsServer.

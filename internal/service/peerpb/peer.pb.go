@@ -134,7 +134,7 @@ func (x *Request) GetValidate() *Validate {
 	return nil
 }
 
-func (x *Request) GetGetChunk() []byte {
+func (x *Request) GetGetChunk() *api.GetChunkRequest {
 	if x != nil {
 		if x, ok := x.Op.(*Request_GetChunk); ok {
 			return x.GetChunk
@@ -287,7 +287,7 @@ type Request_Validate struct {
 }
 
 type Request_GetChunk struct {
-	GetChunk []byte `protobuf:"bytes,6,opt,name=get_chunk,json=getChunk,proto3,oneof"`
+	GetChunk *api.GetChunkRequest `protobuf:"bytes,6,opt,name=get_chunk,json=getChunk,proto3,oneof"`
 }
 
 type Request_MapSince struct {
@@ -1343,11 +1343,11 @@ type Response struct {
 	// For Get, one for each key, without its path.
 	Items []*api.ListResponse_Item `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
 	// Where Scan stopped, if before the end of the span.
-	Next      []byte          `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
-	Conflicts []*api.Conflict `protobuf:"bytes,4,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
-	Data      []byte          `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
-	Map       *statepb.Map    `protobuf:"bytes,6,opt,name=map,proto3" json:"map,omitempty"`
-	Result    *statepb.Result `protobuf:"bytes,7,opt,name=result,proto3" json:"result,omitempty"`
+	Next      []byte                `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	Conflicts []*api.Conflict       `protobuf:"bytes,4,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	Chunk     *api.GetChunkResponse `protobuf:"bytes,5,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Map       *statepb.Map          `protobuf:"bytes,6,opt,name=map,proto3" json:"map,omitempty"`
+	Result    *statepb.Result       `protobuf:"bytes,7,opt,name=result,proto3" json:"result,omitempty"`
 	// The first of the timestamps asked for. The others follow it.
 	Timestamp uint64 `protobuf:"varint,8,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// For Census, with next. Of the tree it also gives the shard's floor, and the
@@ -1434,9 +1434,9 @@ func (x *Response) GetConflicts() []*api.Conflict {
 	return nil
 }
 
-func (x *Response) GetData() []byte {
+func (x *Response) GetChunk() *api.GetChunkResponse {
 	if x != nil {
-		return x.Data
+		return x.Chunk
 	}
 	return nil
 }
@@ -1818,9 +1818,13 @@ type DescribeRequest struct {
 	Map      bool   `protobuf:"varint,5,opt,name=map,proto3" json:"map,omitempty"`
 	// The name that the caller knows the node by, and the caller's own address. A
 	// node of that name whose disk has been wiped can ask there to come back.
-	Name          string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
-	Caller        string `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`
-	Pulse         bool   `protobuf:"varint,8,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	Name   string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
+	Caller string `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`
+	Pulse  bool   `protobuf:"varint,8,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	// With map: a digest of the caller's own. If the node's is the same, it sends none.
+	Digest uint64 `protobuf:"fixed64,9,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The version of the caller's map. A node whose own is older fetches the news.
+	Version       uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1909,6 +1913,20 @@ func (x *DescribeRequest) GetPulse() bool {
 		return x.Pulse
 	}
 	return false
+}
+
+func (x *DescribeRequest) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *DescribeRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type Description struct {
@@ -2096,14 +2114,14 @@ var File_internal_service_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\xc0\x06\n" +
+	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\xda\x06\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\"\n" +
 	"\x03get\x18\x03 \x01(\v2\x0e.mews.peer.GetH\x00R\x03get\x12%\n" +
 	"\x04scan\x18\x04 \x01(\v2\x0f.mews.peer.ScanH\x00R\x04scan\x121\n" +
-	"\bvalidate\x18\x05 \x01(\v2\x13.mews.peer.ValidateH\x00R\bvalidate\x12\x1d\n" +
-	"\tget_chunk\x18\x06 \x01(\fH\x00R\bgetChunk\x12\x1d\n" +
+	"\bvalidate\x18\x05 \x01(\v2\x13.mews.peer.ValidateH\x00R\bvalidate\x127\n" +
+	"\tget_chunk\x18\x06 \x01(\v2\x18.mews.v1.GetChunkRequestH\x00R\bgetChunk\x12\x1d\n" +
 	"\tmap_since\x18\a \x01(\x04H\x00R\bmapSince\x12+\n" +
 	"\x06census\x18\f \x01(\v2\x11.mews.peer.CensusH\x00R\x06census\x124\n" +
 	"\tchronicle\x18\x11 \x01(\v2\x14.mews.peer.ChronicleH\x00R\tchronicle\x12+\n" +
@@ -2186,13 +2204,13 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x04Loss\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x17\n" +
 	"\aopen_ms\x18\x02 \x01(\x04R\x06openMs\x12/\n" +
-	"\tconflicts\x18\x03 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\x8a\x06\n" +
+	"\tconflicts\x18\x03 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\xa7\x06\n" +
 	"\bResponse\x12/\n" +
 	"\bredirect\x18\x01 \x01(\v2\x13.mews.peer.RedirectR\bredirect\x120\n" +
 	"\x05items\x18\x02 \x03(\v2\x1a.mews.v1.ListResponse.ItemR\x05items\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\fR\x04next\x12/\n" +
-	"\tconflicts\x18\x04 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\x12!\n" +
+	"\tconflicts\x18\x04 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\x12/\n" +
+	"\x05chunk\x18\x05 \x01(\v2\x19.mews.v1.GetChunkResponseR\x05chunk\x12!\n" +
 	"\x03map\x18\x06 \x01(\v2\x0f.mews.state.MapR\x03map\x12*\n" +
 	"\x06result\x18\a \x01(\v2\x12.mews.state.ResultR\x06result\x12\x1c\n" +
 	"\ttimestamp\x18\b \x01(\x04R\ttimestamp\x12\x16\n" +
@@ -2223,7 +2241,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12!\n" +
-	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"\xc3\x01\n" +
+	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"\xf5\x01\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x12\n" +
@@ -2232,7 +2250,10 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x03map\x18\x05 \x01(\bR\x03map\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x16\n" +
 	"\x06caller\x18\a \x01(\tR\x06caller\x12\x14\n" +
-	"\x05pulse\x18\b \x01(\bR\x05pulse\"\xbd\x01\n" +
+	"\x05pulse\x18\b \x01(\bR\x05pulse\x12\x16\n" +
+	"\x06digest\x18\t \x01(\x06R\x06digest\x12\x18\n" +
+	"\aversion\x18\n" +
+	" \x01(\x04R\aversion\"\xbd\x01\n" +
 	"\vDescription\x12!\n" +
 	"\x03map\x18\x01 \x01(\v2\x0f.mews.state.MapR\x03map\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.mews.v1.NodeStatusR\x06status\x124\n" +
@@ -2299,93 +2320,97 @@ var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),         // 25: mews.peer.ReplicaStatus
 	nil,                           // 26: mews.peer.Landing.PatchesEntry
 	(*statepb.Span)(nil),          // 27: mews.state.Span
-	(*statepb.Command)(nil),       // 28: mews.state.Command
-	(*api.HotRequest)(nil),        // 29: mews.v1.HotRequest
-	(api.ListRequest_Detail)(0),   // 30: mews.v1.ListRequest.Detail
-	(*api.Query)(nil),             // 31: mews.v1.Query
-	(*statepb.Guard)(nil),         // 32: mews.state.Guard
-	(*statepb.Attempt)(nil),       // 33: mews.state.Attempt
-	(*api.Conflict)(nil),          // 34: mews.v1.Conflict
-	(*api.ListResponse_Item)(nil), // 35: mews.v1.ListResponse.Item
-	(*statepb.Map)(nil),           // 36: mews.state.Map
-	(*statepb.Result)(nil),        // 37: mews.state.Result
-	(*api.Error)(nil),             // 38: mews.v1.Error
-	(*api.HotResponse)(nil),       // 39: mews.v1.HotResponse
-	(*api.Commit)(nil),            // 40: mews.v1.Commit
-	(*statepb.Outcome)(nil),       // 41: mews.state.Outcome
-	(*api.Match)(nil),             // 42: mews.v1.Match
-	(*statepb.Revocations)(nil),   // 43: mews.state.Revocations
-	(*statepb.Descriptor)(nil),    // 44: mews.state.Descriptor
-	(*statepb.Member)(nil),        // 45: mews.state.Member
-	(*api.NodeStatus)(nil),        // 46: mews.v1.NodeStatus
-	(*api.NodePulse)(nil),         // 47: mews.v1.NodePulse
-	(*api.Patches)(nil),           // 48: mews.v1.Patches
+	(*api.GetChunkRequest)(nil),   // 28: mews.v1.GetChunkRequest
+	(*statepb.Command)(nil),       // 29: mews.state.Command
+	(*api.HotRequest)(nil),        // 30: mews.v1.HotRequest
+	(api.ListRequest_Detail)(0),   // 31: mews.v1.ListRequest.Detail
+	(*api.Query)(nil),             // 32: mews.v1.Query
+	(*statepb.Guard)(nil),         // 33: mews.state.Guard
+	(*statepb.Attempt)(nil),       // 34: mews.state.Attempt
+	(*api.Conflict)(nil),          // 35: mews.v1.Conflict
+	(*api.ListResponse_Item)(nil), // 36: mews.v1.ListResponse.Item
+	(*api.GetChunkResponse)(nil),  // 37: mews.v1.GetChunkResponse
+	(*statepb.Map)(nil),           // 38: mews.state.Map
+	(*statepb.Result)(nil),        // 39: mews.state.Result
+	(*api.Error)(nil),             // 40: mews.v1.Error
+	(*api.HotResponse)(nil),       // 41: mews.v1.HotResponse
+	(*api.Commit)(nil),            // 42: mews.v1.Commit
+	(*statepb.Outcome)(nil),       // 43: mews.state.Outcome
+	(*api.Match)(nil),             // 44: mews.v1.Match
+	(*statepb.Revocations)(nil),   // 45: mews.state.Revocations
+	(*statepb.Descriptor)(nil),    // 46: mews.state.Descriptor
+	(*statepb.Member)(nil),        // 47: mews.state.Member
+	(*api.NodeStatus)(nil),        // 48: mews.v1.NodeStatus
+	(*api.NodePulse)(nil),         // 49: mews.v1.NodePulse
+	(*api.Patches)(nil),           // 50: mews.v1.Patches
 }
 var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
 	27, // 0: mews.peer.Request.span:type_name -> mews.state.Span
 	1,  // 1: mews.peer.Request.get:type_name -> mews.peer.Get
 	2,  // 2: mews.peer.Request.scan:type_name -> mews.peer.Scan
 	4,  // 3: mews.peer.Request.validate:type_name -> mews.peer.Validate
-	7,  // 4: mews.peer.Request.census:type_name -> mews.peer.Census
-	5,  // 5: mews.peer.Request.chronicle:type_name -> mews.peer.Chronicle
-	6,  // 6: mews.peer.Request.recall:type_name -> mews.peer.Recall
-	3,  // 7: mews.peer.Request.search:type_name -> mews.peer.Search
-	28, // 8: mews.peer.Request.command:type_name -> mews.state.Command
-	8,  // 9: mews.peer.Request.split:type_name -> mews.peer.Split
-	9,  // 10: mews.peer.Request.move:type_name -> mews.peer.Move
-	10, // 11: mews.peer.Request.exchange:type_name -> mews.peer.Exchange
-	15, // 12: mews.peer.Request.yield:type_name -> mews.peer.Yield
-	16, // 13: mews.peer.Request.loss:type_name -> mews.peer.Loss
-	29, // 14: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
-	30, // 15: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
-	30, // 16: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
-	31, // 17: mews.peer.Search.query:type_name -> mews.v1.Query
-	32, // 18: mews.peer.Validate.guards:type_name -> mews.state.Guard
-	33, // 19: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
-	11, // 20: mews.peer.Exchange.landings:type_name -> mews.peer.Landing
-	13, // 21: mews.peer.Exchange.holds:type_name -> mews.peer.Hold
-	12, // 22: mews.peer.Exchange.cursor:type_name -> mews.peer.Cursor
-	26, // 23: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
-	11, // 24: mews.peer.Bulletin.landings:type_name -> mews.peer.Landing
-	12, // 25: mews.peer.Bulletin.cursor:type_name -> mews.peer.Cursor
-	34, // 26: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
-	18, // 27: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
-	35, // 28: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
-	34, // 29: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
-	36, // 30: mews.peer.Response.map:type_name -> mews.state.Map
-	37, // 31: mews.peer.Response.result:type_name -> mews.state.Result
-	38, // 32: mews.peer.Response.misfits:type_name -> mews.v1.Error
-	14, // 33: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
-	39, // 34: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
-	40, // 35: mews.peer.Response.commits:type_name -> mews.v1.Commit
-	41, // 36: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
-	42, // 37: mews.peer.Response.matches:type_name -> mews.v1.Match
-	43, // 38: mews.peer.Response.revoked:type_name -> mews.state.Revocations
-	44, // 39: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
-	36, // 40: mews.peer.Founding.map:type_name -> mews.state.Map
-	45, // 41: mews.peer.JoinRequest.member:type_name -> mews.state.Member
-	36, // 42: mews.peer.Identity.map:type_name -> mews.state.Map
-	36, // 43: mews.peer.Description.map:type_name -> mews.state.Map
-	46, // 44: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
-	25, // 45: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
-	47, // 46: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
-	44, // 47: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
-	48, // 48: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
-	0,  // 49: mews.peer.Shards.Call:input_type -> mews.peer.Request
-	20, // 50: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
-	20, // 51: mews.peer.Members.Found:input_type -> mews.peer.Founding
-	21, // 52: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
-	23, // 53: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
-	17, // 54: mews.peer.Shards.Call:output_type -> mews.peer.Response
-	45, // 55: mews.peer.Members.Reserve:output_type -> mews.state.Member
-	19, // 56: mews.peer.Members.Found:output_type -> mews.peer.Done
-	22, // 57: mews.peer.Members.Join:output_type -> mews.peer.Identity
-	24, // 58: mews.peer.Members.Describe:output_type -> mews.peer.Description
-	54, // [54:59] is the sub-list for method output_type
-	49, // [49:54] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	28, // 4: mews.peer.Request.get_chunk:type_name -> mews.v1.GetChunkRequest
+	7,  // 5: mews.peer.Request.census:type_name -> mews.peer.Census
+	5,  // 6: mews.peer.Request.chronicle:type_name -> mews.peer.Chronicle
+	6,  // 7: mews.peer.Request.recall:type_name -> mews.peer.Recall
+	3,  // 8: mews.peer.Request.search:type_name -> mews.peer.Search
+	29, // 9: mews.peer.Request.command:type_name -> mews.state.Command
+	8,  // 10: mews.peer.Request.split:type_name -> mews.peer.Split
+	9,  // 11: mews.peer.Request.move:type_name -> mews.peer.Move
+	10, // 12: mews.peer.Request.exchange:type_name -> mews.peer.Exchange
+	15, // 13: mews.peer.Request.yield:type_name -> mews.peer.Yield
+	16, // 14: mews.peer.Request.loss:type_name -> mews.peer.Loss
+	30, // 15: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
+	31, // 16: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
+	31, // 17: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
+	32, // 18: mews.peer.Search.query:type_name -> mews.v1.Query
+	33, // 19: mews.peer.Validate.guards:type_name -> mews.state.Guard
+	34, // 20: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
+	11, // 21: mews.peer.Exchange.landings:type_name -> mews.peer.Landing
+	13, // 22: mews.peer.Exchange.holds:type_name -> mews.peer.Hold
+	12, // 23: mews.peer.Exchange.cursor:type_name -> mews.peer.Cursor
+	26, // 24: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
+	11, // 25: mews.peer.Bulletin.landings:type_name -> mews.peer.Landing
+	12, // 26: mews.peer.Bulletin.cursor:type_name -> mews.peer.Cursor
+	35, // 27: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
+	18, // 28: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
+	36, // 29: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
+	35, // 30: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
+	37, // 31: mews.peer.Response.chunk:type_name -> mews.v1.GetChunkResponse
+	38, // 32: mews.peer.Response.map:type_name -> mews.state.Map
+	39, // 33: mews.peer.Response.result:type_name -> mews.state.Result
+	40, // 34: mews.peer.Response.misfits:type_name -> mews.v1.Error
+	14, // 35: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
+	41, // 36: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
+	42, // 37: mews.peer.Response.commits:type_name -> mews.v1.Commit
+	43, // 38: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
+	44, // 39: mews.peer.Response.matches:type_name -> mews.v1.Match
+	45, // 40: mews.peer.Response.revoked:type_name -> mews.state.Revocations
+	46, // 41: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
+	38, // 42: mews.peer.Founding.map:type_name -> mews.state.Map
+	47, // 43: mews.peer.JoinRequest.member:type_name -> mews.state.Member
+	38, // 44: mews.peer.Identity.map:type_name -> mews.state.Map
+	38, // 45: mews.peer.Description.map:type_name -> mews.state.Map
+	48, // 46: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
+	25, // 47: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
+	49, // 48: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
+	46, // 49: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
+	50, // 50: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
+	0,  // 51: mews.peer.Shards.Call:input_type -> mews.peer.Request
+	20, // 52: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
+	20, // 53: mews.peer.Members.Found:input_type -> mews.peer.Founding
+	21, // 54: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
+	23, // 55: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
+	17, // 56: mews.peer.Shards.Call:output_type -> mews.peer.Response
+	47, // 57: mews.peer.Members.Reserve:output_type -> mews.state.Member
+	19, // 58: mews.peer.Members.Found:output_type -> mews.peer.Done
+	22, // 59: mews.peer.Members.Join:output_type -> mews.peer.Identity
+	24, // 60: mews.peer.Members.Describe:output_type -> mews.peer.Description
+	56, // [56:61] is the sub-list for method output_type
+	51, // [51:56] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_peerpb_peer_proto_init() }

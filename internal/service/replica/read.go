@@ -263,16 +263,16 @@ func (s *Server) validate(ctx context.Context, r replica, span keys.Span, v *pee
 }
 
 // getChunk must catch up only to say that there is no such chunk.
-func (s *Server) getChunk(ctx context.Context, r replica, span keys.Span, wanted []byte) (*peerpb.Response, error) {
-	hash, err := workspace.ParseHash(wanted)
+func (s *Server) getChunk(ctx context.Context, r replica, span keys.Span, get *api.GetChunkRequest) (*peerpb.Response, error) {
+	hash, err := workspace.ParseHash(get.GetHash())
 	if err != nil {
 		return nil, err
 	}
 	r.gauge.note(span.Start, chunkLoad)
-	data, err := r.Chunk(hash)
+	data, err := r.Chunk(hash, get.Packed)
 	if err == nil && data == nil {
 		if err = r.group.CatchUp(ctx); err == nil {
-			data, err = r.Chunk(hash)
+			data, err = r.Chunk(hash, get.Packed)
 		}
 	}
 	switch {
@@ -280,7 +280,7 @@ func (s *Server) getChunk(ctx context.Context, r replica, span keys.Span, wanted
 		s.host.Fail(err)
 		return nil, err
 	case err != nil || data != nil:
-		return &peerpb.Response{Data: data}, err
+		return &peerpb.Response{Chunk: data}, err
 	case !r.View().Span.Covers(span):
 		return nil, shard.ErrNotOwned
 	}

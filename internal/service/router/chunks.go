@@ -21,8 +21,14 @@ func (r *Router) PutChunk(ctx context.Context, data []byte, at workspace.Timesta
 
 // GetChunk fetches the bytes that have a hash.
 func (r *Router) GetChunk(ctx context.Context, hash []byte) ([]byte, error) {
-	response, err := r.Send(ctx, keys.Chunk(hash).Only(), &peerpb.Request{Op: &peerpb.Request_GetChunk{GetChunk: hash}})
-	return response.GetData(), err
+	chunk, err := r.FetchChunk(ctx, &api.GetChunkRequest{Hash: hash})
+	return chunk.GetData(), err
+}
+
+// FetchChunk is GetChunk for a client, which may take them packed.
+func (r *Router) FetchChunk(ctx context.Context, get *api.GetChunkRequest) (*api.GetChunkResponse, error) {
+	response, err := r.Send(ctx, keys.Chunk(get.Hash).Only(), &peerpb.Request{Op: &peerpb.Request_GetChunk{GetChunk: get}})
+	return response.GetChunk(), err
 }
 
 // Spill makes content fit to be stored, with chunks that are touched at a time.

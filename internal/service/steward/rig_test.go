@@ -163,7 +163,7 @@ func (r *rig) find(c chunk) uint64 {
 }
 
 func (r *rig) has(c chunk) bool {
-	data, err := r.owner(keys.Chunks.Start).Chunk(workspace.Hash(c.hash()))
+	data, err := r.owner(keys.Chunks.Start).Chunk(workspace.Hash(c.hash()), false)
 	r.must(err)
 	return data != nil
 }

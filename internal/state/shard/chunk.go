@@ -70,20 +70,21 @@ func (s *step) admitHashes(hashes [][]byte) error {
 	return nil
 }
 
-// Chunk returns the bytes that have this hash, or nil if this replica has none.
-// The hash checks the answer, so it does not matter how far the replica lags.
-func (s *Shard) Chunk(hash workspace.Hash) ([]byte, error) {
-	var pieces [][]byte
-	if err := statepb.Each(s.db, keys.Bodies(keys.Chunk(hash[:]).Only()), func(_, packed []byte) error {
-		piece, err := api.Unpack(packed)
-		pieces = append(pieces, piece)
-		return err
-	}); err != nil || len(pieces) == 0 {
+// Chunk returns what has this hash, or nil if this replica has none. The hash checks the
+// answer, here or if it is packed at the client, so it does not matter how far the replica lags.
+func (s *Shard) Chunk(hash workspace.Hash, packed bool) (*api.GetChunkResponse, error) {
+	stored := new(api.GetChunkResponse)
+	if err := statepb.Each(s.db, keys.Bodies(keys.Chunk(hash[:]).Only()), func(_, piece []byte) error {
+		stored.Pieces = append(stored.Pieces, bytes.Clone(piece))
+		return nil
+	}); err != nil || len(stored.Pieces) == 0 {
 		return nil, err
+	} else if packed {
+		return stored, nil
 	}
-	data := bytes.Join(pieces, nil)
-	if workspace.HashOf(data) != hash {
+	data, err := stored.Unpacked()
+	if err != nil || workspace.HashOf(data) != hash {
 		return nil, workspace.Errorf(workspace.Corrupt, "the stored copy of chunk %s does not match its hash", hash)
 	}
-	return data, nil
+	return &api.GetChunkResponse{Data: data}, nil
 }

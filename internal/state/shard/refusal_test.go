@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
@@ -34,8 +35,8 @@ func TestNothingRestsOnASnapshotBelowTheFloor(t *testing.T) {
 
 func TestAChunkThatFailsItsHashIsNotServed(t *testing.T) {
 	f, hash := newFixture(t, keys.Chunks), workspace.HashOf([]byte("right"))
-	f.must(f.db.Set(keys.ChunkPiece(keys.Chunk(hash[:]), 0), []byte("wrong"), pebble.NoSync))
-	if data, err := f.Chunk(hash); data != nil || !errors.Is(err, workspace.Corrupt) {
+	f.must(f.db.Set(keys.ChunkPiece(keys.Chunk(hash[:]), 0), api.Pack([]byte("wrong")), pebble.NoSync))
+	if data, err := f.Chunk(hash, false); data != nil || !errors.Is(err, workspace.Corrupt) {
 		t.Errorf("got %q, %v", data, err)
 	}
 }
