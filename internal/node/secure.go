@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/directory"
 	"github.com/kestrel-works/mews/internal/service/guard"
+	"github.com/kestrel-works/mews/internal/service/membership"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -105,7 +106,7 @@ func Enlist(ctx context.Context, c Config) error {
 	if err != nil {
 		return fmt.Errorf("the join token: %w", err)
 	}
-	for told := time.Now().Add(-time.Hour); ; {
+	for began, told := time.Now(), (time.Time{}); ; {
 		// On the first node, mews init may put it there at any moment.
 		switch a, err := LoadAuthority(c.World.Disk, c.Dir); {
 		case a != nil && a.Pin() != token.Pin:
@@ -127,7 +128,7 @@ func Enlist(ctx context.Context, c Config) error {
 			c.Log.Info("waiting for a member to take the join token", "last", seed, "err", err)
 		}
 		select {
-		case <-time.After(100 * time.Millisecond):
+		case <-time.After(membership.JoinPause(began)):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/grpc"
 
@@ -45,6 +46,9 @@ type knowledge struct {
 	settings *api.Settings
 	members  map[statepb.NodeID]*statepb.Member
 	routes   routes
+	// joined is the members in order, and digest is a hash of the essentials.
+	joined []*statepb.Member
+	digest uint64
 }
 
 var identityKey = keys.Node("identity")
@@ -100,8 +104,8 @@ func (d *Directory) Retention() time.Duration {
 // Member is a node's record, or nil.
 func (d *Directory) Member(id statepb.NodeID) *statepb.Member { return d.known.Load().members[id] }
 
-// Members is all the records, lost nodes' too, in the order that they joined.
-func (d *Directory) Members() []*statepb.Member { return d.known.Load().sortedMembers() }
+// Members is all the records, lost nodes' too, in the order that they joined. The slice is shared.
+func (d *Directory) Members() []*statepb.Member { return d.known.Load().joined }
 
 // Named finds the latest member to have had a name, or nil.
 func (d *Directory) Named(name string) (found *statepb.Member) {
@@ -151,6 +155,9 @@ func (d *Directory) Version() uint64 { return d.known.Load().version }
 // Essentials is enough of the map to find the rest: the members and the system shard.
 func (d *Directory) Essentials() *statepb.Map { return d.known.Load().identity().Map }
 
+// Digest is the same on two nodes that have the same essentials.
+func (d *Directory) Digest() uint64 { return d.known.Load().digest }
+
 // Learn takes in whatever m has that is newer. If m has a version, it must hold
 // all that the system shard's map gained between Version and that.
 func (d *Directory) Learn(m *statepb.Map) error {
@@ -187,17 +194,17 @@ func (k *knowledge) learn(m *statepb.Map) (changed bool) {
 	}
 	system := k.routes.find(keys.System.Start)
 	k.routes = k.routes.with(m.GetShards())
-	return changed || k.routes.find(keys.System.Start) != system
+	if changed = changed || k.routes.find(keys.System.Start) != system; changed {
+		k.joined = slices.SortedFunc(maps.Values(k.members), func(a, b *statepb.Member) int { return cmp.Compare(a.Id, b.Id) })
+		k.digest = xxhash.Sum64(statepb.Encode(k.identity().Map))
+	}
+	return changed
 }
 
 func (k *knowledge) identity() *peerpb.Identity {
-	m := &statepb.Map{Members: k.sortedMembers(), Settings: k.settings}
+	m := &statepb.Map{Members: k.joined, Settings: k.settings}
 	if system := k.routes.find(keys.System.Start); system != nil {
 		m.Shards = append(m.Shards, system.Shard)
 	}
 	return &peerpb.Identity{Cluster: k.cluster, Node: k.self, Map: m}
-}
-
-func (k *knowledge) sortedMembers() []*statepb.Member {
-	return slices.SortedFunc(maps.Values(k.members), func(a, b *statepb.Member) int { return cmp.Compare(a.Id, b.Id) })
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
@@ -31,13 +33,23 @@ const Window = 8 << 20
 // A Dialer opens a network connection.
 type Dialer func(ctx context.Context, addr string) (net.Conn, error)
 
-// A Pool keeps connections to other nodes. They reconnect by themselves.
+// idleTimeout is how long a connection stays open with no call on it.
+const idleTimeout = time.Minute
+
+// A Pool keeps connections to other nodes. They reconnect by themselves. It lets go of
+// those that are idle, so a node pays for the peers that it works with, and not for all.
 type Pool struct {
 	dial Dialer
 
 	mu     sync.RWMutex
-	conns  map[endpoint]*grpc.ClientConn
+	conns  map[endpoint]*pooled
 	closed bool
+}
+
+type pooled struct {
+	*grpc.ClientConn
+	wanted atomic.Bool // since the last review
+	review *time.Timer
 }
 
 type endpoint struct {
@@ -46,30 +58,47 @@ type endpoint struct {
 }
 
 // NewPool returns an empty pool.
-func NewPool(dial Dialer) *Pool { return &Pool{dial: dial, conns: map[endpoint]*grpc.ClientConn{}} }
+func NewPool(dial Dialer) *Pool { return &Pool{dial: dial, conns: map[endpoint]*pooled{}} }
 
 // Conn never waits for the network.
 func (p *Pool) Conn(addr string, lane Lane) (*grpc.ClientConn, error) {
 	at := endpoint{addr, lane}
 	p.mu.RLock()
-	conn := p.conns[at]
+	c := p.conns[at]
+	if c != nil && !c.wanted.Load() {
+		c.wanted.Store(true)
+	}
 	p.mu.RUnlock()
-	if conn != nil {
-		return conn, nil
+	if c != nil {
+		return c.ClientConn, nil
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {
 		return nil, workspace.Errorf(workspace.Unavailable, "the node is stopping")
 	}
-	if conn = p.conns[at]; conn != nil {
-		return conn, nil
+	if c = p.conns[at]; c != nil {
+		return c.ClientConn, nil
 	}
 	conn, err := Connect(addr, p.dial)
 	if err == nil {
-		p.conns[at] = conn
+		p.conns[at] = &pooled{ClientConn: conn, review: time.AfterFunc(idleTimeout, func() { p.review(at) })}
 	}
 	return conn, err
+}
+
+// review drops a connection that gRPC has found idle, which would still hold memory and goroutines.
+func (p *Pool) review(at endpoint) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch c := p.conns[at]; {
+	case p.closed:
+	case c.wanted.Swap(false) || c.GetState() != connectivity.Idle:
+		c.review.Reset(idleTimeout)
+	default:
+		delete(p.conns, at)
+		go c.Close()
+	}
 }
 
 // Connect makes a connection that belongs to no pool.
@@ -79,7 +108,7 @@ func Connect(addr string, dial Dialer) (*grpc.ClientConn, error) {
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(api.Codec{}), grpc.MaxCallRecvMsgSize(2*workspace.MaxRequestBytes)),
 		grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(2*Window),
-		grpc.WithDisableRetry(), grpc.WithDisableServiceConfig(),
+		grpc.WithDisableRetry(), grpc.WithDisableServiceConfig(), grpc.WithIdleTimeout(idleTimeout),
 		// The timeout also limits how long sent data may go unacknowledged, so a
 		// connection that a partition has broken does not wait out TCP's backoff.
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 4 * time.Second}),
@@ -94,8 +123,9 @@ func Connect(addr string, dial Dialer) (*grpc.ClientConn, error) {
 func (p *Pool) Close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, conn := range p.conns {
-		_ = conn.Close()
+	for _, c := range p.conns {
+		c.review.Stop()
+		_ = c.Close()
 	}
 	p.closed = true
 }

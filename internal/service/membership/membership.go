@@ -78,29 +78,24 @@ func (s *Service) become(identity *peerpb.Identity, batch *pebble.Batch) error {
 // Run makes the node a member, and then keeps its map fresh until ctx ends.
 // An error means that the cluster will not have this node.
 func (s *Service) Run(ctx context.Context) error {
-	const refreshInterval, leastInterval = 2 * time.Second, 50 * time.Millisecond
-	for round := 0; s.blank(); round++ {
+	for began := time.Now(); s.blank(); {
 		if err := s.join(ctx); err != nil {
 			return err
 		}
-		if router.Pause(ctx, round) != nil {
-			return nil
-		}
-	}
-	for {
-		s.refresh(ctx)
-		if err := s.checkSelf(ctx); err != nil {
-			return err
-		}
-		time.Sleep(leastInterval)
 		select {
-		case <-s.Directory.Doubts:
-		case <-time.After(refreshInterval):
-			s.visit(ctx, rand.N(30) == 0) // in case the system shard's answers come from a replica that is out of touch
+		case <-time.After(JoinPause(began)):
 		case <-ctx.Done():
 			return nil
 		}
 	}
+	return s.keepUp(ctx)
+}
+
+// JoinPause is the time between one try to get in and the next. It grows
+// with the wait so far, because a thousand nodes may be asking the same seed.
+func JoinPause(began time.Time) time.Duration {
+	longest := min(max(time.Since(began)/4, 10*time.Millisecond), time.Second)
+	return longest/2 + rand.N(longest/2)
 }
 
 // join asks one of the seeds. It fails only for a refusal that asking again will not change.
@@ -177,26 +172,4 @@ func (s *Service) checkSelf(ctx context.Context) error {
 		return ErrRemoved
 	}
 	return nil
-}
-
-// refresh fetches what is new in the map. If the system shard is not where it
-// was, or cannot answer, any member may know better.
-func (s *Service) refresh(ctx context.Context) {
-	soon, cancel := context.WithTimeout(ctx, callTimeout/2)
-	defer cancel()
-	response, err := s.Router.Send(soon, keys.System, &peerpb.Request{Op: &peerpb.Request_MapSince{MapSince: s.Directory.Version()}})
-	_ = s.Directory.Learn(response.GetMap()) // if the store has failed, the node is stopping
-	// The answer may have come from our own replica, which cannot catch up without the very node that it lacks.
-	if s.Directory.Stranger.Swap(false) || err != nil {
-		s.visit(ctx, true)
-	}
-}
-
-// visit calls on one member, picked at random, which is how a wiped one is found.
-func (s *Service) visit(ctx context.Context, wantMap bool) {
-	members := s.Directory.Members()
-	if m := members[rand.N(len(members))]; !m.Lost {
-		description, _ := s.describe(ctx, m, &peerpb.DescribeRequest{Map: wantMap})
-		_ = s.Directory.Learn(description.GetMap())
-	}
 }

@@ -30,7 +30,10 @@ func (s *Service) Describe(_ context.Context, r *peerpb.DescribeRequest) (*peerp
 			return nil, err
 		}
 	}
-	if r.Map {
+	if r.Version > s.Directory.Version() && r.Replicas {
+		s.Directory.Doubt()
+	}
+	if r.Map && r.Digest != s.Directory.Digest() {
 		return &peerpb.Description{Map: s.Directory.Essentials()}, nil
 	} else if r.Pulse {
 		return &peerpb.Description{Pulse: s.Meter.Pulse()}, nil
@@ -55,7 +58,8 @@ func usage() (cpu time.Duration, memory uint64) {
 }
 
 func (s *Service) describe(ctx context.Context, m *statepb.Member, r *peerpb.DescribeRequest) (*peerpb.Description, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout/2)
+	// The call may be one of a survey, which has a connection to open to every member.
+	ctx, cancel := context.WithTimeout(ctx, s.scaled(callTimeout/2, 4*time.Millisecond))
 	defer cancel()
 	peer, err := s.call(m.Addr)
 	if err != nil {
@@ -65,6 +69,7 @@ func (s *Service) describe(ctx context.Context, m *statepb.Member, r *peerpb.Des
 	return peer.Describe(ctx, &peerpb.DescribeRequest{
 		Cluster: cmp.Or(r.Cluster, cluster), Node: m.Id, Name: m.Name, Caller: s.Self.Addr,
 		Lost: r.Lost, Replicas: r.Replicas, Map: r.Map, Pulse: r.Pulse,
+		Digest: s.Directory.Digest(), Version: s.Directory.Version(),
 	})
 }
 

@@ -63,11 +63,12 @@ func (c *Cluster) balances() (orders []Order) {
 		sources := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return !n.open() })
 		slices.SortStableFunc(sources, func(a, b *Node) int { return cmp.Compare(scale.dot(b.held, b.held), scale.dot(a.held, a.held)) })
 		var best transfer
+		targets := emptiest(sources)
 		for i, from := range sources {
 			if i >= fullest && best.shard != nil {
 				break
 			}
-			if t := c.bestTransfer(from, scale); t.benefit > best.benefit {
+			if t := c.bestTransfer(from, targets, scale); t.benefit > best.benefit {
 				best = t
 			}
 		}
@@ -81,19 +82,32 @@ func (c *Cluster) balances() (orders []Order) {
 	return orders
 }
 
+// emptiest is the nodes worth moving a replica to. To try all would cost the square of their number.
+func emptiest(fullestFirst []*Node) (targets []*Node) {
+	const perZone = 24
+	taken := map[string]int{}
+	for _, n := range slices.Backward(fullestFirst) {
+		if n.incoming < maxIncoming && taken[n.Zone] < perZone {
+			taken[n.Zone]++
+			targets = append(targets, n)
+		}
+	}
+	return targets
+}
+
 type transfer struct {
 	shard    *Shard
 	from, to *Node
 	benefit  float64
 }
 
-func (c *Cluster) bestTransfer(from *Node, k scale) (best transfer) {
+func (c *Cluster) bestTransfer(from *Node, targets []*Node, k scale) (best transfer) {
 	// Nodes within this much of each other, in the measures of the shard in question, are even enough.
 	const margin = 0.08
 	_, perZone := c.wanted(keys.Tree)
-	targets := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool {
+	targets = slices.DeleteFunc(slices.Clone(targets), func(n *Node) bool {
 		gap := from.held.plus(n.held, -1)
-		return !n.open() || n.incoming >= maxIncoming || k.dot(gap, gap) < margin*margin
+		return k.dot(gap, gap) < margin*margin
 	})
 	for _, s := range from.Shards {
 		if len(targets) == 0 || s.Busy || s.Resting || !s.measured || s.Span == keys.System || min(s.Healthy, s.knowing) < len(s.Nodes) {

@@ -23,7 +23,7 @@ type Cluster struct {
 	Nodes    []*Node
 	Shards   []*Shard
 	replicas int
-	zones    int // that have a node which is not leaving, up or not
+	zones    map[string]int // how many nodes each has that are not leaving, up or not
 }
 
 // A Node is a member, with the shards of which it is a voter.
@@ -120,13 +120,12 @@ func (n *Node) hear(r *peerpb.ReplicaStatus, s *Shard) {
 }
 
 func (c *Cluster) countZones() {
-	zones := map[string]bool{}
+	c.zones = map[string]int{}
 	for _, n := range c.Nodes {
 		if !n.leaving() {
-			zones[n.Zone] = true
+			c.zones[n.Zone]++
 		}
 	}
-	c.zones = len(zones)
 }
 
 // settle records that s is on nodes, and nowhere else.
@@ -167,7 +166,7 @@ func (n *Node) open() bool { return n.Up && !n.leaving() }
 
 // wanted is how many replicas a shard should have, and the most that one zone may.
 func (c *Cluster) wanted(span keys.Span) (replicas, perZone int) {
-	limit := func(replicas int) int { return (replicas + c.zones - 1) / max(c.zones, 1) }
+	limit := func(replicas int) int { return (replicas + len(c.zones) - 1) / max(len(c.zones), 1) }
 	if span == keys.System && c.room(max(limit(5), 2)) >= 5 {
 		return 5, max(limit(5), 2)
 	}
@@ -180,12 +179,8 @@ func (c *Cluster) wanted(span keys.Span) (replicas, perZone int) {
 
 // room is how many replicas of one shard the nodes that are staying could hold.
 func (c *Cluster) room(perZone int) (room int) {
-	inZone := map[string]int{}
-	for _, n := range c.Nodes {
-		if !n.leaving() && inZone[n.Zone] < perZone {
-			inZone[n.Zone]++
-			room++
-		}
+	for _, nodes := range c.zones {
+		room += min(nodes, perZone)
 	}
 	return room
 }
@@ -213,13 +208,13 @@ func (c *Cluster) Advice() (advice []string) {
 			advice = append(advice, fmt.Sprintf(
 				"%d restarted replicas cannot take part until they hear from %[2]s. Bring it back, or if its disk is gone for good: mews node lost %[2]s",
 				n.awaited, n.Name))
-		case !n.Up && len(n.Shards) > 0 && !slices.ContainsFunc(c.Nodes, func(m *Node) bool { return m.open() && m.Zone == n.Zone }) && c.zones <= c.replicas:
+		case !n.Up && len(n.Shards) > 0 && !slices.ContainsFunc(c.Nodes, func(m *Node) bool { return m.open() && m.Zone == n.Zone }) && len(c.zones) <= c.replicas:
 			advice = append(advice, fmt.Sprintf(
 				"%s is down, and its replicas cannot be rebuilt, because no node in zone %s is up. Bring it back, or start another there.", n.Name, n.Zone))
 		}
 	}
-	if c.zones < 3 {
-		advice = append(advice, fmt.Sprintf("The nodes are in %d zones, so the loss of one can stop the cluster. Start nodes in three.", c.zones))
+	if len(c.zones) < 3 {
+		advice = append(advice, fmt.Sprintf("The nodes are in %d zones, so the loss of one can stop the cluster. Start nodes in three.", len(c.zones)))
 	}
 	return advice
 }

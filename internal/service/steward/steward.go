@@ -30,8 +30,8 @@ type Steward struct {
 
 const (
 	roundInterval = time.Second
-	// A cluster that has needed nothing for calmAfter is surveyed less often.
-	calmAfter, calmInterval = 10 * time.Second, 3 * time.Second
+	// A cluster that has needed nothing for calmAfter is surveyed less often, and a large one less often still.
+	calmAfter, calmInterval, calmPerNode = 10 * time.Second, 3 * time.Second, 10 * time.Millisecond
 	// rest is how long a shard's load takes to settle after it has been split or moved.
 	rest         = 6 * time.Second
 	orderTimeout = 10 * time.Minute
@@ -83,7 +83,7 @@ func (s *Steward) serveTerm(ctx context.Context) {
 		if busy := t.round(ctx); busy {
 			lastBusy = began
 		} else if began.Sub(lastBusy) > calmAfter {
-			pause = calmInterval
+			pause = max(calmInterval, time.Duration(len(s.Router.Directory.Members()))*calmPerNode)
 		}
 		if !sleep(ctx, max(pause, 4*time.Since(began)/3)) {
 			return
