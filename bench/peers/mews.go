@@ -35,7 +35,7 @@ func startMews(ctx context.Context, o options, dir string) (_ store, err error) 
 			return nil, err
 		}
 	}
-	m := &mews{procs: cmp.Or(o.procs, o.cores.share())}
+	m := &mews{procs: cmp.Or(o.procs, max(len(o.cores)/2, 1))}
 	m.cluster, err = local.Start(ctx, local.Options{
 		Binary: binary, Dir: dir, Nodes: replicas, Secure: true,
 		Settings: &api.Settings{RetentionMs: uint64(retention.Milliseconds())},
