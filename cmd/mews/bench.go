@@ -24,6 +24,7 @@ type benchFlags struct {
 	scale                         workload.Options
 	traceDir, workload, writeInto string
 	timeline                      string
+	delay                         time.Duration
 	plain                         bool
 	only                          []string
 }
@@ -49,6 +50,7 @@ agents times speedup is 4,000. The peer workload never thinks, and goes flat out
 	flags.StringVar(&f.traceDir, "trace", "", "play the tree.jsonl and tasks.jsonl in this `directory`")
 	flags.Float64Var(&f.Speedup, "speedup", 0, "divide think times by this (default 1 for monorepo or a trace, 10 for other workloads)")
 	flags.DurationVar(&f.Duration, "duration", 0, "stop after this long (default 1m for a workload, all of a trace)")
+	flags.DurationVar(&f.delay, "delay", 0, "load the tree at once, but start the agents no sooner than this")
 	flags.BoolVar(&f.plain, "plain", false, "do without notice, follow, reservations and retry")
 	flags.StringSliceVar(&f.only, "only", nil, "use only these `aids`, of notice, follow, reserve and retry")
 	flags.IntVar(&f.scale.Agents, "agents", 0, "agents in the workload (default 400 for fleet, 4,000 for monorepo, 64 for peer)")
@@ -70,6 +72,7 @@ func (f *benchFlags) run(cmd *cobra.Command, a *app) (err error) {
 	if cmd.Flags().Changed("speedup") && !(f.Speedup >= 0.001 && f.Speedup <= 1e6) || f.Duration < 0 {
 		return usagef("--speedup must be from 0.001 to 1,000,000, and --duration cannot be negative")
 	}
+	f.NotBefore = time.Now().Add(f.delay)
 	if f.plain || f.only != nil {
 		if f.Without, err = bench.AllBut(f.only...); err != nil {
 			return usagef("--only: %v", err)

@@ -42,6 +42,8 @@ type Options struct {
 	Speedup float64
 	// Duration ends the run, by the wall clock. Without it the run lasts as long as the trace.
 	Duration time.Duration
+	// NotBefore holds the agents back once the tree is loaded, so that several runs can add up to a load that rises in steps.
+	NotBefore time.Time
 	// Without is the aids that the agents do without.
 	Without []Aid
 
@@ -68,6 +70,12 @@ func Run(ctx context.Context, c *client.Client, opts Options) (Report, error) {
 	r := &run{Options: opts, client: c, meter: newMeter()}
 	if err := r.load(ctx); err != nil {
 		return Report{}, err
+	}
+	select {
+	case <-time.After(time.Until(r.NotBefore)):
+	case <-ctx.Done():
+		r.ledger.Close()
+		return Report{}, ctx.Err()
 	}
 	before := measureCPU(ctx, c)
 	elapsed, err := r.play(ctx)
