@@ -50,6 +50,9 @@ func openStore(c Config, fail func(error)) (*store, error) {
 	if err == nil {
 		err = s.checkFormat(c.Dir)
 	}
+	if err == nil {
+		err = findBlobs(s.DB, disk, dir)
+	}
 	if err != nil {
 		return s, fmt.Errorf("opening the store: %w", err)
 	}
@@ -83,7 +86,7 @@ func headBytes(c Config) int64 { return c.CacheBytes / 2 / 3 }
 
 func storeOptions(c Config, fail func(error)) *pebble.Options {
 	o := &pebble.Options{
-		FS: gatherWrites{stopWhenFull(c)}, Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
+		FS: gatherWrites{&checkBlobs{stopWhenFull(c), fail}}, Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
 		Logger: storeLogger{c.Log}, Cleaner: noRecycling{},
 		CacheSize: c.CacheBytes / 2, WALMinSyncInterval: c.World.SyncInterval,
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {

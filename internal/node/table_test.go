@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,13 +13,37 @@ import (
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
-func TestADamagedTableIsNeverServedFrom(t *testing.T) {
+// Small contents are kept in tables, and the rest in files of their own. Damage to either must be found by itself.
+func TestADamagedTableIsNeverServedFrom(t *testing.T) { damageContents(t, "*.sst", 400, speckle) }
+
+func TestADamagedFileOfContentsIsNeverServedFrom(t *testing.T) {
+	for name, damage := range map[string]func([]byte) []byte{
+		"contents":  speckle,
+		"index":     func(data []byte) []byte { data[len(data)-50] ^= 0x55; return data },
+		"footer":    func(data []byte) []byte { data[len(data)-30] ^= 0x55; return data },
+		"cut short": func(data []byte) []byte { return data[:len(data)/2] },
+		"gone":      func(data []byte) []byte { return nil },
+	} {
+		t.Run(name, func(t *testing.T) { damageContents(t, "*.blob", 8<<10, damage) })
+	}
+}
+
+// speckle spares the index at the end, so that the file still opens.
+func speckle(data []byte) []byte {
+	for i := 1000; i < len(data)-16<<10; i += 8 << 10 {
+		data[i] ^= 0x55
+	}
+	return data
+}
+
+// damageContents removes a file that damage makes nil.
+func damageContents(t *testing.T, pattern string, size int, damage func([]byte) []byte) {
 	c := nodetest.Start(t, nodetest.Options{Configure: func(_ int, c *node.Config) { c.CacheBytes = 8 << 20 }})
 	files := map[string]string{}
 	tx, err := c.Client().Begin(t.Context())
 	must(t, err)
-	for i := range 100 {
-		name, data := fmt.Sprint("file-", i), make([]byte, 8<<10) // it does not compress, so damage still decodes
+	for i := range 800 << 10 / size {
+		name, data := fmt.Sprint("file-", i), make([]byte, size) // it does not compress, so damage still decodes
 		rand.Read(data)
 		files[name] = string(data)
 		must(t, tx.WriteFile(name, data, 0o644))
@@ -39,15 +64,13 @@ func TestADamagedTableIsNeverServedFrom(t *testing.T) {
 	c.Stop(0)
 
 	config := *c.Config(0)
-	tables, _ := filepath.Glob(filepath.Join(config.Dir, "store", "*.sst"))
-	contents, _ := filepath.Glob(filepath.Join(config.Dir, "store", "*.blob"))
-	for _, table := range append(tables, contents...) {
-		data, err := os.ReadFile(table)
-		must(t, err)
-		for i := 1000; i < len(data)-16<<10; i += 8 << 10 { // sparing the index at the end, so that it still opens
-			data[i] ^= 0x55
+	stored, _ := filepath.Glob(filepath.Join(config.Dir, "store", pattern))
+	for _, name := range stored {
+		data, err := os.ReadFile(name)
+		must(t, errors.Join(err, os.Remove(name)))
+		if data = damage(data); data != nil {
+			must(t, os.WriteFile(name, data, 0o600))
 		}
-		must(t, os.WriteFile(table, data, 0o600))
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	stopped := make(chan error, 1)
