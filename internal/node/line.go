@@ -32,6 +32,10 @@ const (
 	mostCalling     = 4096
 	// So many bytes of answers are sent without waiting for the last question.
 	enoughToSend = 64 << 10
+	// What the guard has said lasts this long at most, which is within the margin that a revocation waits.
+	recheckAfter = 10 * time.Millisecond
+	// A client that takes no answers for this long is cut off, for they pile up.
+	longestWrite = 10 * time.Second
 )
 
 func (n *Node) serveLines(lane net.Listener) {
@@ -41,10 +45,13 @@ func (n *Node) serveLines(lane net.Listener) {
 			defer cancel()
 			context.AfterFunc(ctx, func() { _ = conn.Close() })
 			l := &line{n, conn, make(chan struct{}, 1), make(chan struct{}, mostCalling)}
-			in := bufio.NewReader(conn)
-			if ctx, ok := l.greet(ctx, in); ok {
-				l.serve(ctx, in)
-			}
+			_ = n.shield(api.Mews_Read_FullMethodName, func() error { // hanging up is the only way to say it
+				in := bufio.NewReader(conn)
+				if ctx, ok := l.greet(ctx, in); ok {
+					l.serve(ctx, in)
+				}
+				return nil
+			})
 		})
 	}
 }
@@ -80,7 +87,7 @@ func (l *line) serve(ctx context.Context, in *bufio.Reader) {
 		if frame, err = api.ReadFrame(in, frame, longestQuestion); err != nil || q.UnmarshalVTUnsafe(frame) != nil {
 			return
 		}
-		if first || time.Since(began) > time.Second {
+		if first || time.Since(began) > recheckAfter {
 			if began, sees = time.Now(), nil; l.serving.Load() && !l.stopping.Load() {
 				sees = l.guard.Sees(ctx)
 			}
@@ -132,7 +139,9 @@ func (l *line) answer(ctx context.Context, q *api.Question) *api.Answer {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	var hint *api.Hint
 	response, err := l.unary(ctx, q.Request(), &grpc.UnaryServerInfo{FullMethod: methodOf(q)}, func(ctx context.Context, request any) (any, error) {
+		defer func() { hint = l.gateway.Hint(q) }() // behind the shield, and with what the call has learned of routes
 		if list, ok := request.(*api.ListRequest); ok {
 			return l.gateway.List(ctx, list)
 		}
@@ -141,7 +150,7 @@ func (l *line) answer(ctx context.Context, q *api.Question) *api.Answer {
 	if refusal, ok := errors.AsType[*workspace.Error](api.FromStatus(err)); ok {
 		return &api.Answer{Id: q.Id, Error: api.FromError(refusal)}
 	}
-	return &api.Answer{Id: q.Id, Response: statepb.Encode(response.(statepb.Message)), Hint: l.gateway.Hint(q)}
+	return &api.Answer{Id: q.Id, Response: statepb.Encode(response.(statepb.Message)), Hint: hint}
 }
 
 func (l *line) write(ctx context.Context, frames []byte) bool {
@@ -150,6 +159,7 @@ func (l *line) write(ctx context.Context, frames []byte) bool {
 	case <-ctx.Done():
 		return false
 	}
+	_ = l.conn.SetWriteDeadline(time.Now().Add(longestWrite))
 	_, err := l.conn.Write(frames)
 	<-l.writing
 	return err == nil
