@@ -101,6 +101,8 @@ func (s *Shard) changesUpTo(ts workspace.Timestamp) keys.Extent {
 	return keys.Extent{Start: keys.Local(s.id, keys.Changes), End: keys.Local(s.id, keys.Changes, uint64(ts)+1)}
 }
 
+var pastEveryTxn = keys.Key(bytes.Repeat([]byte{0xff}, len(workspace.TxnID{})+1))
+
 // collectOutcomes takes the start of each bucket, where the oldest are.
 func (s *step) collectOutcomes() error {
 	budget := collectBound
@@ -113,7 +115,7 @@ func (s *step) collectOutcomes() error {
 	for ok := it.First(); ok; {
 		k := keys.Key(it.Key()[1:])
 		if !keys.OutcomesBefore(k[1], s.next.Floor).Contains(k) {
-			ok = it.SeekGE(keys.Record(k[:2] + "\xff")) // no birth is that late
+			ok = it.SeekGE(keys.Record(k[:2] + pastEveryTxn))
 			continue
 		}
 		if budget--; budget < 0 {

@@ -122,7 +122,8 @@ func (s *Shard) Head(k keys.Key, ts workspace.Timestamp) *Head {
 	stripe, hash := s.heads.lock(k)
 	defer stripe.mu.Unlock()
 	// As in Read, the view comes last: an absence may have been found only because of collection.
-	if h := stripe.byHash[hash]; h.is(k) && h.owner == s && h.At <= ts && ts >= s.View().Floor {
+	// One that has been closed has no floor to go by.
+	if h, view := stripe.byHash[hash], s.View(); h.is(k) && h.owner == s && h.At <= ts && ts >= view.Floor && view.Span.Contains(k) {
 		h.used = true
 		return h
 	}
