@@ -96,7 +96,7 @@ func (s *strike) oldDisk(ctx context.Context, reboot bool) {
 
 func copyDir(m *member) string { return m.Dir + ".copy" }
 
-// copyDisk stops the node for as long as it takes. Tables never change, so a link does for a copy.
+// copyDisk stops the node for as long as it takes. Tables and files of contents never change, so a link does for a copy.
 func (c *cluster) copyDisk(m *member) {
 	defer c.down(m)()
 	c.must(errors.Join(os.RemoveAll(copyDir(m)), os.MkdirAll(m.Dir, 0o700)))
@@ -107,7 +107,7 @@ func (c *cluster) copyDisk(m *member) {
 			return err
 		case entry.IsDir():
 			return os.Mkdir(to, 0o700)
-		case filepath.Ext(path) == ".sst":
+		case filepath.Ext(path) == ".sst", filepath.Ext(path) == ".blob":
 			return os.Link(path, to)
 		}
 		data, err := os.ReadFile(path)
@@ -120,9 +120,9 @@ func (c *cluster) restoreDisk(m *member) {
 	c.must(errors.Join(os.RemoveAll(m.Dir), os.Rename(copyDir(m), m.Dir)))
 }
 
-// corrupt flips bits in the tables, the logs or the manifest, of a node that is running or stopped.
+// corrupt flips bits in the tables (alone, or with the files of contents), the logs or the manifest, of a node that is running or stopped.
 func (s *strike) corrupt(ctx context.Context) {
-	m, pattern := s.anyNode(), pick(s, "*.sst", "*.[sb][sl][to]*", "*.log", "MANIFEST-*")
+	m, patterns := s.anyNode(), pick(s, "*.sst", "*.sst *.blob", "*.log", "MANIFEST-*")
 	stopped, restarted, seed := s.oneIn(2), s.oneIn(2), s.rng.Uint64()
 	if s.copied == m { // the copy shares its tables
 		s.must(os.RemoveAll(copyDir(m)))
@@ -132,7 +132,10 @@ func (s *strike) corrupt(ctx context.Context) {
 		defer s.down(m)()
 	}
 	// All are opened first, so that none can belong to the store that replaces this one.
-	files := openAll(filepath.Join(m.Dir, "store", pattern))
+	var files []*os.File
+	for pattern := range strings.FieldsSeq(patterns) {
+		files = append(files, openAll(filepath.Join(m.Dir, "store", pattern))...)
+	}
 	if len(files) == 0 {
 		return
 	}
@@ -141,7 +144,7 @@ func (s *strike) corrupt(ctx context.Context) {
 	for _, f := range files {
 		s.must(errors.Join(flipBits(f, dice), f.Close()))
 	}
-	s.last(ctx, "%v, in %d of %s (stopped: %v)", m, len(files), pattern, stopped)
+	s.last(ctx, "%v, in %d of %s (stopped: %v)", m, len(files), patterns, stopped)
 	if restarted {
 		s.down(m)() // only a start reads the logs and the manifest
 	}

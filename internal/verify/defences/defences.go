@@ -16,6 +16,15 @@ func sweep(test, says string) guard {
 
 const lostChunk = "a committed chunk is missing"
 
+var (
+	heads         = guard{pkg: "internal/state/shard", test: "TestHeadsChangeNothing", says: "the head of .* is wrong"}
+	collectedHead = guard{pkg: "internal/state/shard", test: "TestAHeadServesNoSnapshotThatHasBeenCollected", says: "is absent at 15"}
+)
+
+func onALine(test, says string) guard {
+	return guard{pkg: "internal/service/guard", test: test, says: says}
+}
+
 var defences = []defence{
 	// Validation.
 	{
@@ -38,8 +47,8 @@ var defences = []defence{
 	},
 	{
 		name: "write-validation", file: "internal/state/shard/tree.go",
-		with:    "s.follow(p.Writes, bodies)",
-		without: "s.overwritten(nil)",
+		with:    "if uint64(latest.At) <= w.Since {",
+		without: "if true {",
 		guard:   simulation("missed-conflict|not-serializable"),
 	},
 	{
@@ -122,8 +131,8 @@ var defences = []defence{
 	// Collection.
 	{
 		name: "read-floor", file: "internal/state/shard/shard.go",
-		with:    "s.View().Admits(span, oldest)",
-		without: "s.View().admits(span, mvcc.Latest)",
+		with:    "if oldest < v.Floor {",
+		without: "if false {",
 		guard:   simulation("wrong-read|partial-commit|missed-conflict|omitted-conflict|not-serializable"),
 	},
 	{
@@ -233,6 +242,106 @@ var defences = []defence{
 		guard:   simulation("wrong-watch"),
 	},
 
+	// Heads.
+	{
+		name: "head-advance", file: "internal/state/shard/heads.go",
+		with:    "if stripe.byHash[hash].is(k) {",
+		without: "if false {",
+		guard:   simulation(wrongAnswer),
+	},
+	{
+		name: "head-snapshot", file: "internal/state/shard/heads.go",
+		with:    " && h.At <= ts",
+		without: "",
+		guard:   simulation(wrongAnswer),
+	},
+	{
+		name: "head-listing", file: "internal/state/shard/heads.go",
+		with:    "if !l.write.Edit {",
+		without: "if false {",
+		guard:   simulation(wrongAnswer),
+	},
+	{
+		name: "head-memo", file: "internal/state/shard/heads.go",
+		with:    "if m.shard.landings.Load() == m.landings {",
+		without: "if true {",
+		guard:   heads,
+	},
+	{
+		name: "head-shared", file: "internal/state/shard/heads.go",
+		with:    "if l.Shared {",
+		without: "if false {",
+		guard:   heads,
+	},
+	{
+		name: "head-floor", file: "internal/state/shard/heads.go",
+		with:    " && ts >= view.Floor",
+		without: "",
+		guard:   collectedHead,
+	},
+	{
+		name: "head-closed", file: "internal/state/shard/heads.go",
+		with:    " && view.Span.Contains(k)",
+		without: "",
+		guard:   collectedHead,
+	},
+	{
+		name: "head-owner", file: "internal/state/shard/heads.go",
+		with:    " && h.owner == s",
+		without: "",
+		guard:   guard{pkg: "internal/state/shard", test: "TestAReplicaThatIsReplacedLeavesNoHeads", says: "a head has outlived its replica"},
+	},
+	{
+		name: "at-hand-safe", file: "internal/service/replica/athand.go",
+		with:    " || at > r.safe.Load()",
+		without: "",
+		guard:   simulation(wrongAnswer),
+	},
+	{
+		name: "at-hand-intents", file: "internal/service/replica/athand.go",
+		with:    "!view.Quiet() &&",
+		without: "false &&",
+		guard:   simulation(wrongAnswer),
+	},
+	{
+		name: "landed-mark", file: "internal/state/shard/tree.go",
+		with:    "s.next.Landed = max(s.next.Landed, at)",
+		without: "s.next.Landed = at",
+		guard:   guard{pkg: heads.pkg, test: heads.test, says: "landed above the mark"},
+	},
+
+	// Lines.
+	{
+		name: "line-tls", file: "internal/node/line.go",
+		with:    " || l.authority != nil && trustIn(l.conn.RemoteAddr()) == exposed",
+		without: "",
+		guard:   onALine("TestALineTakesAGoodTokenOverTLS", "in the clear: a line was opened"),
+	},
+	{
+		name: "line-prefixes", file: "internal/service/gateway/athand.go",
+		with:    " || !sees(p)",
+		without: "",
+		guard:   onALine("TestALineShowsNoMoreThanACall", "the line says"),
+	},
+	{
+		name: "line-lapse", file: "internal/service/guard/guard.go",
+		with:    " || g.good(c, list) != nil",
+		without: "",
+		guard:   onALine("TestALineEndsWithItsToken", "expired: got <nil>"),
+	},
+	{
+		name: "line-lease", file: "internal/service/guard/guard.go",
+		with:    " || age >= lease",
+		without: "",
+		guard:   onALine("TestALineEndsWithItsToken", "revoked: got <nil>"),
+	},
+	{
+		name: "issued-proof", file: "internal/service/guard/issued.go",
+		with:    "hmac.Equal(issued.Proof, ",
+		without: "!hmac.Equal(nil, ",
+		guard:   onALine("TestAForgedProofVouchesForNothing", "the future: got <nil>"),
+	},
+
 	// Disks.
 	{
 		name: "sync-before-ack", file: "internal/replication/writer.go",
@@ -245,6 +354,12 @@ var defences = []defence{
 		with:    "return names.Sync()",
 		without: "return nil",
 		guard:   guard{"internal/verify/sim", "TestSeeds", []string{"-seeds=1-1000"}, `the cluster stalled.*short of [a-z ]+`},
+	},
+	{
+		name: "blob-footer", file: "internal/node/blobs.go",
+		with:    `if !strings.HasSuffix(name, ".blob") {`,
+		without: `if strings.HasSuffix(name, "") {`,
+		guard:   guard{pkg: "internal/node", test: "TestADamagedFileOfContentsIsNeverServedFrom", says: "unknown metadata type"},
 	},
 	{
 		name: "old-disk-wait", file: "internal/replication/witness.go",
