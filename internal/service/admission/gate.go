@@ -22,6 +22,8 @@ type gate struct {
 	clients                    map[any]*client
 	queued                     []*client // those with waiters, in turn
 	adjusting                  bool
+	// The first and the last of the latest run of refusals.
+	refusingSince, refused time.Time
 }
 
 type ticket struct {
@@ -77,7 +79,20 @@ func (g *gate) enter(ctx context.Context, t ticket) (leave func(), err error) {
 	if entered {
 		return leave, nil
 	}
-	return nil, &workspace.Error{Kind: workspace.Overloaded, Message: "the node is overloaded; try again shortly", RetryAfter: t.retryAfter}
+	return nil, &workspace.Error{Kind: workspace.Overloaded, Message: "the node is overloaded; try again shortly", RetryAfter: g.retryAfter(t)}
+}
+
+// retryAfter is as long as the gate has been refusing, within the ticket's bounds.
+// Most queues are one burst, which is over long before a client that was sent away for a second is back.
+func (g *gate) retryAfter(t ticket) time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	if now.Sub(g.refused) > time.Second {
+		g.refusingSince = now
+	}
+	g.refused = now
+	return min(max(now.Sub(g.refusingSince), t.patience), t.retryAfter)
 }
 
 // enqueue returns nil for a request that would wait too long, or has no room to.

@@ -119,3 +119,20 @@ func TestAWaiterGoesInOnceTheCPUHasCaughtUpOrHasHadItsChance(t *testing.T) {
 		})
 	}
 }
+
+func TestTheRefusedAreSentAwayForLongerAsOverloadLasts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGate(1, 1, 0, nil)
+		newWork := ticket{weight: 1, patience: 25 * time.Millisecond, retryAfter: time.Second}
+		if _, err := g.enter(t.Context(), newWork); err != nil {
+			t.Fatal(err)
+		}
+		for _, step := range []struct{ afterMs, wantMs time.Duration }{{0, 25}, {300, 300}, {900, 1000}, {2000, 25}} {
+			time.Sleep(step.afterMs * time.Millisecond)
+			_, err := g.enter(t.Context(), newWork)
+			if refusal, ok := errors.AsType[*workspace.Error](err); !ok || refusal.RetryAfter != step.wantMs*time.Millisecond {
+				t.Errorf("%d ms later: %+v, want to be sent away for %d ms", step.afterMs, refusal, step.wantMs)
+			}
+		}
+	})
+}
