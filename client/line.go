@@ -22,7 +22,6 @@ import (
 //
 // A lone question leaves at once. One that finds others on their way waits for their
 // receipt, and leaves with any more, so the busier the client, the less each read costs.
-// It also waits for whoever has just been answered to wake, since most of them will ask again.
 // So that nobody waits long for a receipt, a distant node may have more on their way.
 type line struct {
 	conn net.Conn
@@ -35,7 +34,6 @@ type line struct {
 	waiting map[uint32]chan<- *api.Answer // each is closed if the line breaks
 	unsent  []*api.Question
 	sent    []time.Time // of the batches that have no receipt yet
-	waking  int         // those who have been answered, and have yet to notice
 	heard   int         // answers and receipts
 
 	// Only whoever has set writing uses the rest.
@@ -126,10 +124,7 @@ func (l *line) ask(ctx context.Context, q *api.Question) (*api.Answer, error) {
 	case answer := <-answered:
 		if answer == nil {
 			return nil, errLineBroken
-		}
-		l.mu.Lock()
-		l.waking--
-		if l.flushAndUnlock(); answer.Error != nil {
+		} else if answer.Error != nil {
 			return nil, api.ToStatus(api.ToError(answer.Error))
 		}
 		return answer, nil
@@ -142,7 +137,7 @@ func (l *line) ask(ctx context.Context, q *api.Question) (*api.Answer, error) {
 // flushAndUnlock sends what is due. So little is ever without a receipt that the write does not wait.
 func (l *line) flushAndUnlock() {
 	const mostAtOnce = 32 << 10
-	for !l.writing && l.waking == 0 && len(l.unsent) > 0 && len(l.sent) <= min(int(time.Duration(l.distance.Load())/longestHold), 64) {
+	for !l.writing && len(l.unsent) > 0 && len(l.sent) <= min(int(time.Duration(l.distance.Load())/longestHold), 64) {
 		if issued := l.issued.Load(); issued != l.shown {
 			l.unsent[0].Issued, l.shown = issued, issued
 		}
@@ -168,7 +163,6 @@ func (l *line) hear(answer *api.Answer) {
 	l.heard++
 	if answered := l.waiting[answer.Id]; answered != nil {
 		answered <- answer
-		l.waking++
 		delete(l.waiting, answer.Id)
 	} else if answer.Id == 0 && len(l.sent) > 0 {
 		if took, least := int64(max(time.Since(l.sent[0]), 1)), l.distance.Load(); least == 0 || took < least {
@@ -182,10 +176,7 @@ func (l *line) hear(answer *api.Answer) {
 // withdraw also gives up a line that has long been silent.
 func (l *line) withdraw(q *api.Question, heard int, timedOut bool) {
 	l.mu.Lock()
-	defer l.flushAndUnlock()
-	if l.waiting[q.Id] == nil { // the answer came just then
-		l.waking--
-	}
+	defer l.mu.Unlock()
 	delete(l.waiting, q.Id)
 	l.unsent = slices.DeleteFunc(l.unsent, func(other *api.Question) bool { return other == q })
 	if timedOut && l.heard == heard && len(l.sent) > 0 && time.Since(l.sent[0]) > time.Second {
