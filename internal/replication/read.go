@@ -3,19 +3,26 @@ package replication
 import (
 	"context"
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/kestrel-works/mews/internal/state/statepb"
 )
 
 // reads batches read-index requests. A caller never joins the one in flight,
 // which may have been confirmed before the caller arrived.
-type reads struct{ asked, next *read }
+type reads struct {
+	asked, next *read
+	heardFrom   statepb.ReplicaID // the last to answer a heartbeat
+}
 
 type read struct {
 	name      uint64
 	age       int // in ticks
 	confirmed chan struct{}
 	index     uint64
+	impatient *time.Timer
 }
 
 // CatchUp returns once the replica has applied everything that its group had
@@ -50,7 +57,9 @@ func (g *Group) nextRead() *read {
 
 func (g *Group) askNext() {
 	if g.reads.asked == nil {
-		g.reads = reads{asked: g.reads.next}
+		if g.reads = (reads{asked: g.reads.next}); g.reads.asked != nil {
+			g.askAlone(g.reads.asked)
+		}
 		g.askAgain()
 	}
 }
@@ -77,7 +86,9 @@ func (g *Group) readConfirmed(s raft.ReadState) {
 	if r == nil || len(s.RequestCtx) != 8 || binary.BigEndian.Uint64(s.RequestCtx) != r.name {
 		return
 	}
-	r.index, g.reads.asked = s.Index, nil
+	if r.index, g.reads.asked, g.partner.id = s.Index, nil, g.reads.heardFrom; r.impatient != nil {
+		r.impatient.Stop()
+	}
 	close(r.confirmed)
 	g.askNext()
 }
