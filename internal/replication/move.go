@@ -219,7 +219,23 @@ func (g *Group) handOver(ctx context.Context, to statepb.ReplicaID) {
 	})
 	ctx, cancel := context.WithTimeout(ctx, electionTicks*tickInterval)
 	defer cancel()
-	_ = g.await(ctx, func() (bool, error) { return !g.Leads(), nil }) // if it failed, the next request comes here again
+	for g.Leads() && ctx.Err() == nil && g.host.ctx.Err() == nil { // if it fails, the next request comes here again
+		soon, cancel := context.WithTimeout(ctx, tickInterval/4)
+		_ = g.await(soon, func() (bool, error) { return !g.Leads(), nil })
+		cancel()
+		g.do(g.remindSuccessor)
+	}
+}
+
+// remindSuccessor repeats what raft says only once. A successor that has yet to apply its
+// own promotion ignores that, and the shard takes no writes until raft gives up, a second later.
+func (g *Group) remindSuccessor() {
+	successor := g.raft.BasicStatus().LeadTransferee
+	g.raft.WithProgress(func(id statepb.ReplicaID, _ raft.ProgressType, p tracker.Progress) {
+		if id == successor && p.Match >= g.written {
+			g.send(&raftpb.Message{Type: new(raftpb.MsgTimeoutNow), From: &g.self, To: &id, Term: new(g.term)})
+		}
+	})
 }
 
 // Adopt implements replpb.ReplicationServer. The new replica lives only in
@@ -258,6 +274,12 @@ func (h *Host) Adopt(_ context.Context, r *replpb.AdoptRequest) (*replpb.Done, e
 // replica. It is also true of a new replica that has yet to be added.
 func (g *Group) Outlived(d *statepb.Descriptor) bool {
 	return d.Shard() == g.id && !d.Has(g.self) && d.Generation >= g.Descriptor().Generation
+}
+
+// Leaving reports whether the replica is being replaced, or has been. It may never hear of another entry.
+func (g *Group) Leaving() bool {
+	d := g.Descriptor()
+	return !g.Leads() && !slices.Contains(d.Voters, g.self) && !slices.Contains(d.Learners, g.self)
 }
 
 // Newcomer reports whether the replica has been adopted, and has yet to get its snapshot.

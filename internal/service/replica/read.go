@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/replication"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -44,6 +45,9 @@ func (s *Server) finalize(ctx context.Context, r replica, q reading) error {
 		return errMalformed
 	}
 	if q.at > r.safe.Load() {
+		if r.group.Leaving() { // it would wait in vain
+			return replication.ErrElsewhere
+		}
 		s.clock.Observe(q.at)
 		issued := s.clock.Known()
 		if err := r.group.CatchUp(ctx); err != nil {

@@ -36,7 +36,11 @@ func (r *Router) Send(ctx context.Context, span keys.Span, request *peerpb.Reque
 		defer r.reads.observe(time.Now())
 	case *peerpb.Request_Scan, *peerpb.Request_GetChunk:
 		delay = longestHedge
-	case *peerpb.Request_Validate, *peerpb.Request_Chronicle, *peerpb.Request_Recall:
+	case *peerpb.Request_Validate:
+		if isLight(request.GetValidate()) {
+			delay = 3 * r.reads.hedgeAfter()
+		}
+	case *peerpb.Request_Chronicle, *peerpb.Request_Recall:
 	case *peerpb.Request_MapSince:
 		c.anyOne = true // the nearest may have been removed, which only a newer map would tell it
 	case *peerpb.Request_Search:
@@ -67,6 +71,11 @@ func (r *Router) Send(ctx context.Context, span keys.Span, request *peerpb.Reque
 		reason = c.err.Error()
 	}
 	return nil, workspace.Errorf(workspace.Unavailable, "no answer from the shard of %s (%s); see mews status", span.Start, reason)
+}
+
+// isLight reports whether a validation costs about as little as a read, and so may as well be asked twice.
+func isLight(v *peerpb.Validate) bool {
+	return len(v.Guards) < 1000 && !slices.ContainsFunc(v.Guards, func(g *statepb.Guard) bool { return g.Query != nil })
 }
 
 // A call is one request, with up to three goroutines looking for its answer.
