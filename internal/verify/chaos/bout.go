@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/internal/service/commit"
+	"github.com/kestrel-works/mews/internal/verify/workload"
 )
 
 // bout injects a few faults that overlap, and returns once all are lifted.
@@ -23,7 +24,7 @@ func (r *run) bout(ctx context.Context) error {
 	for i, f := range hand {
 		s := &strike{run: r, name: f.name, rng: rand.New(rand.NewPCG(r.dice.Uint64(), 0))}
 		striking.Go(func() {
-			if sleep(ctx, time.Duration(i)*s.between(0, time.Second)) {
+			if workload.Sleep(ctx, time.Duration(i)*s.between(0, time.Second)) {
 				f.inject(s, ctx)
 			}
 		})
@@ -80,7 +81,7 @@ func (s *strike) last(ctx context.Context, format string, args ...any) {
 		span += 15 * time.Second
 	}
 	s.begin(format+", for %v", append(args, span)...)
-	sleep(ctx, span)
+	workload.Sleep(ctx, span)
 }
 
 // nextStep goes through the steps of a commit in turn.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/internal/verify/local"
+	"github.com/kestrel-works/mews/internal/verify/workload"
 )
 
 func TestShortRun(t *testing.T) {
@@ -83,7 +84,7 @@ func TestADeathThatNobodyOrderedIsAViolation(t *testing.T) {
 	}
 	defer c.close()
 	c.must(c.Signal(0, syscall.SIGABRT))
-	sleep(ctx, patience)
+	workload.Sleep(ctx, patience)
 	if _, ok := errors.AsType[violation](context.Cause(ctx)); !ok {
 		t.Errorf("got %v, want a violation", context.Cause(ctx))
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/service/commit"
+	"github.com/kestrel-works/mews/internal/verify/workload"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -164,7 +165,7 @@ func (s *wideStage) orphan(victim *member, step commit.Step) (_ workspace.TxnID,
 	var committing sync.WaitGroup
 	committing.Go(func() { _, _ = tx.Commit("") }) // killAt asks for the outcome
 	for end, _ := s.Ended(victim.index); end == nil; end, _ = s.Ended(victim.index) {
-		if !sleep(s.ctx, time.Millisecond) {
+		if !workload.Sleep(s.ctx, time.Millisecond) {
 			s.Fatalf("%v never reached the step %s", victim, step)
 		}
 	}
@@ -186,7 +187,7 @@ func (s *wideStage) startReaders() *crowd {
 	c := &crowd{seen: map[string]bool{}, stop: func() { halt(); reading.Wait() }}
 	for range readers {
 		reading.Go(func() {
-			for sleep(resting, rand.N(s.rest)) {
+			for workload.Sleep(resting, rand.N(s.rest)) {
 				if err := c.read(s.ctx, s.readers); err != nil {
 					s.Error(err)
 					halt()

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/kestrel-works/mews/internal/verify/workload"
 )
 
 // The faults here destroy state. mews promises to survive that in a minority of
@@ -79,7 +81,7 @@ func (s *strike) oldDisk(ctx context.Context, reboot bool) {
 		m = s.copied
 	} else {
 		s.copyDisk(m)
-		sleep(ctx, s.between(time.Second, 3*time.Second))
+		workload.Sleep(ctx, s.between(time.Second, 3*time.Second))
 	}
 	up := s.down(m)
 	s.restoreDisk(m)

@@ -52,7 +52,7 @@ func awaitReplication(ctx context.Context, admin *client.Client, nodes int) erro
 	var last error
 	var looks []byte // they tell a replica that is stuck from a cluster that never rests
 	for good := 0; good < inARow; good++ {
-		if !sleep(ctx, gap) {
+		if !workload.Sleep(ctx, gap) {
 			return errors.Join(last, fmt.Errorf("whole (+) or not (-) at each look: %s: %w", looks, ctx.Err()))
 		}
 		look := byte('+')

@@ -64,7 +64,7 @@ func (s *strike) restart(ctx context.Context) {
 	s.begin("%v", m)
 	for range 1 + s.rng.IntN(3) {
 		s.down(m)()
-		sleep(ctx, s.between(0, 500*time.Millisecond)) // so the next may find it starting
+		workload.Sleep(ctx, s.between(0, 500*time.Millisecond)) // so the next may find it starting
 	}
 }
 
@@ -104,7 +104,7 @@ func (s *strike) crashAtStep(ctx context.Context) {
 	defer s.impose(on(m, func(c *conditions) { c.CrashAt = step }))()
 	const patience = 10 * time.Second // for it to coordinate a commit
 	for waited := time.Duration(0); m.crashes.Load() == before; waited += pollInterval {
-		if waited > patience || !sleep(ctx, pollInterval) {
+		if waited > patience || !workload.Sleep(ctx, pollInterval) {
 			return
 		}
 	}

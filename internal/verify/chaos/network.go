@@ -6,6 +6,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/kestrel-works/mews/internal/verify/workload"
 )
 
 // A link is the state of the connections that one party has dialled to another.
@@ -36,7 +38,7 @@ type network struct {
 func (n network) dial(ctx context.Context, addr string) (net.Conn, error) {
 	n.renew()
 	for l := n.link(addr); l.Mute || l.Deaf; l = n.link(addr) {
-		if !sleep(ctx, pollInterval) {
+		if !workload.Sleep(ctx, pollInterval) {
 			return nil, ctx.Err()
 		}
 	}
@@ -84,13 +86,4 @@ func (n network) carry(addr string, from, to net.Conn, held func(link) bool) {
 			_, _ = to.Write(p.data) // if it has closed, the other direction will say so
 		}
 	}
-}
-
-// sleep reports whether to go on.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -91,7 +91,7 @@ func (r *run) torment(ctx context.Context, w *workload.Workload, length time.Dur
 
 // watch shows how the load fares under somebody else's faults.
 func (r *run) watch(ctx context.Context, w *workload.Workload, end time.Time) {
-	for time.Now().Before(end) && sleep(ctx, min(5*time.Second, time.Until(end))) {
+	for time.Now().Before(end) && workload.Sleep(ctx, min(5*time.Second, time.Until(end))) {
 		r.logf("%+v", w.Progress())
 	}
 }
@@ -169,7 +169,7 @@ func fingerprint(ctx context.Context, c *client.Client, root workspace.Path) (st
 func persist(ctx context.Context, try func() error) error {
 	for {
 		err := try()
-		if !refused(err) && !errors.Is(err, workspace.Expired) || !sleep(ctx, time.Second) {
+		if !refused(err) && !errors.Is(err, workspace.Expired) || !workload.Sleep(ctx, time.Second) {
 			return err
 		}
 	}

@@ -94,7 +94,7 @@ func (s *strike) destroy(ctx context.Context, unaided bool) {
 func (s *strike) insist(ctx context.Context, what string, try func(context.Context) error) {
 	s.must(s.demand(ctx, what, func(ctx context.Context) error {
 		for {
-			if err := try(ctx); err == nil || !sleep(ctx, 25*pollInterval) {
+			if err := try(ctx); err == nil || !workload.Sleep(ctx, 25*pollInterval) {
 				return err
 			}
 		}

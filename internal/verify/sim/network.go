@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/kestrel-works/mews/internal/verify/workload"
 )
 
 // A host is a place on the network. A node's host is its address.
@@ -138,7 +140,7 @@ func (p *port) severed() bool {
 
 func (p *port) dial(ctx context.Context, addr string) (net.Conn, error) {
 	const retransmit = 200 * time.Millisecond
-	for wait := p.net.latency; sleep(ctx, wait); wait = retransmit {
+	for wait := p.net.latency; workload.Sleep(ctx, wait); wait = retransmit {
 		if c, err := p.connect(host(addr)); c != nil || err != nil {
 			return c, err
 		}
@@ -188,11 +190,3 @@ func (p *port) Close() error {
 }
 
 func (p *port) Addr() net.Addr { return p.host }
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

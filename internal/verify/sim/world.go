@@ -116,7 +116,7 @@ func insist(ctx context.Context, try func(context.Context) error) error {
 		} else if ctx.Err() == nil {
 			last = err
 		}
-		if !sleep(ctx, 250*time.Millisecond) {
+		if !workload.Sleep(ctx, 250*time.Millisecond) {
 			return errors.Join(last, ctx.Err())
 		}
 	}

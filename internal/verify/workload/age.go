@@ -86,7 +86,7 @@ func (w *Workload) chunk(n uint64) []byte {
 func (a *agent) settle(ctx context.Context) {
 	const patience = 4 * time.Second
 	ids := a.ledger.unsettled()
-	if !sleep(ctx, patience) {
+	if !Sleep(ctx, patience) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)

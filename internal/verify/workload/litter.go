@@ -47,7 +47,7 @@ func (l *Litter) AwaitCollection(ctx context.Context) error {
 		{"outcome", workspace.Forgotten, func() error { return s.ask(ctx, s.tx.ID()) }},
 	} {
 		for err := piece.look(); !errors.Is(err, piece.gone); err = piece.look() {
-			if !sleep(ctx, time.Second) {
+			if !Sleep(ctx, time.Second) {
 				return fmt.Errorf("an old %s has not been collected: %w", piece.what, errors.Join(err, ctx.Err()))
 			}
 		}

@@ -24,7 +24,7 @@ func (s *session) commitWhileAsked() {
 	delay := time.Duration(s.rng.Int64N(int64(time.Millisecond << s.rng.IntN(9))))
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		if sleep(s.ctx, delay) {
+		if Sleep(s.ctx, delay) {
 			_ = s.ask(s.ctx, s.tx.ID()) // the record has it
 		}
 	})

@@ -22,7 +22,7 @@ type Reshaping struct {
 // Watch counts until ctx ends. It only looks now and then, and a node's map may be
 // out of date, so it errs low: a replica that returns to a node is not counted again.
 func (r *Reshaping) Watch(ctx context.Context, admin *client.Client) {
-	for ok := true; ok; ok = sleep(ctx, 2*time.Second) {
+	for ok := true; ok; ok = Sleep(ctx, 2*time.Second) {
 		if status, err := admin.Status(ctx); err == nil {
 			r.see(status.Shards)
 		}

@@ -194,10 +194,11 @@ func pick[T any](a *agent, choices ...T) T { return choices[a.rng.IntN(len(choic
 // pause waits for up to limit, and reports whether to go on. It always takes
 // some time, or a virtual clock would never move.
 func (a *agent) pause(ctx context.Context, limit time.Duration) bool {
-	return sleep(ctx, 1+time.Duration(a.rng.Int64N(int64(limit))))
+	return Sleep(ctx, 1+time.Duration(a.rng.Int64N(int64(limit))))
 }
 
-func sleep(ctx context.Context, d time.Duration) bool {
+// Sleep reports whether to go on.
+func Sleep(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-time.After(d):
 	case <-ctx.Done():
