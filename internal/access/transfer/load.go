@@ -61,7 +61,6 @@ func Load(ctx context.Context, c *client.Client, src Source, opts Options) (Summ
 // cut passes over directories that exist. An earlier load has cut for those, and
 // a tree that has changed a little since would otherwise add a second set of shards.
 func cut(ctx context.Context, c *client.Client, plan *Plan, opts Options) (cuts int, _ error) {
-	const perCall = 16 // so that each call ends well within the client's timeout
 	status, err := c.Status(ctx)
 	if errors.Is(err, workspace.Denied) {
 		return 0, nil // only an admin may cut, and shards that grow are split anyway
@@ -82,6 +81,8 @@ func cut(ctx context.Context, c *client.Client, plan *Plan, opts Options) (cuts 
 			return 0, err
 		}
 	}
+	// Few, so that each call ends well within the client's timeout. But each also surveys every node.
+	perCall := max(16, len(status.Nodes)/4)
 	if len(dirs) > perCall && opts.Progress != nil {
 		fmt.Fprintf(opts.Progress, "cutting %d shards\n", len(dirs))
 	}

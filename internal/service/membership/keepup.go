@@ -13,13 +13,13 @@ import (
 
 // keepUp costs a node the same in a cluster of any size. It fetches the map when it has
 // cause to, as when the steward's survey shows that there is a newer one. Otherwise it does so
-// only now and then: all the members together ask the system shard ten times a second at most.
+// only now and then: all the members together ask the system shard about ten times a second.
 func (s *Service) keepUp(ctx context.Context) error {
 	const interval, leastInterval = 2 * time.Second, 50 * time.Millisecond
 	var due time.Time
 	for steps := 1; ; {
 		if wanted := !time.Now().Before(due) || s.Replicas.LeadsSystem(); wanted && s.refresh(ctx) {
-			due = time.Now().Add(s.scaled(interval, 100*time.Millisecond))
+			due = time.Now().Add(s.scaled(interval, 50*time.Millisecond+rand.N(100*time.Millisecond))) // or all would ask at once
 		}
 		if err := s.checkSelf(ctx); err != nil {
 			return err
