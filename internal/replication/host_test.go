@@ -213,10 +213,29 @@ func TestAShardSplitsAndMovesWithItsData(t *testing.T) {
 			if got, err := m.read("a8"); err == nil {
 				r.Errorf("node %d, which no longer has a replica, read %q", m.id, got)
 			}
+			if !m.group("a9").Leaving() || m.group("a1").Leaving() {
+				r.Errorf("node %d does not know which of its replicas has been replaced", m.id)
+			}
 			if g := m.group("a9"); !g.Outlived(moved) || g.Destroy(moved) != nil {
 				r.Errorf("node %d could not remove its old replica", m.id)
 			}
 			m.expect("a1", "left")
+		}
+	})
+}
+
+func TestASuccessorThatMissedItsCueIsReminded(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		leader := r.write("a", "1")
+		successor, third := leader.others()
+		time.Sleep(time.Second)
+		leader.muted.Store(true)
+		time.AfterFunc(10*time.Millisecond, func() { leader.muted.Store(false) })
+		began := time.Now()
+		_ = leader.group("a").Move(r.Context(), []statepb.NodeID{successor.id, leader.id, third.id}) // it always says to ask the successor
+		r.eventually("the successor leads", func() bool { return successor.group("a").Leads() || time.Since(began) > tickInterval })
+		if !successor.group("a").Leads() {
+			r.Errorf("the shard has taken no writes for %v", time.Since(began))
 		}
 	})
 }
