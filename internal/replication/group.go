@@ -36,8 +36,6 @@ type Group struct {
 	term uint64
 	// written is where the log will end once the writer has caught up.
 	written uint64
-	// acknowledged is the entry that it last told a leader that it has.
-	acknowledged uint64
 	// busy counts what the writer and the applier have yet to finish.
 	busy    int
 	toApply []*raftpb.Message
@@ -170,18 +168,8 @@ func (g *Group) send(m *raftpb.Message) {
 		g.host.running.Go(func() { g.sendSnapshot(m) })
 	case g.maySend(m) && !g.partner.spares(m):
 		g.restless = g.restless || m.GetType() == raftpb.MsgApp
-		g.host.transport.send(parcel{g.address(m.GetTo()), m, g.bringsNoEntry(m)})
+		g.host.transport.send(parcel{g.address(m.GetTo()), m})
 	}
-}
-
-// bringsNoEntry picks out half of the messages that a proposal causes: the news that it has committed, and the replies to that.
-func (g *Group) bringsNoEntry(m *raftpb.Message) bool {
-	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
-		repeat := m.GetIndex() == g.acknowledged
-		g.acknowledged = m.GetIndex()
-		return repeat
-	}
-	return m.GetType() == raftpb.MsgApp && len(m.Entries) == 0
 }
 
 func (g *Group) address(to statepb.ReplicaID) *replpb.Message {

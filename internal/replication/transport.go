@@ -41,7 +41,6 @@ type transport struct {
 type link struct {
 	node  statepb.NodeID
 	wake  chan struct{}
-	leave *time.Timer // wakes it, for parcels that can wait
 	close context.CancelFunc
 
 	silent, unused, idle atomic.Int32 // in ticks
@@ -62,11 +61,7 @@ type link struct {
 type parcel struct {
 	*replpb.Message
 	raft *raftpb.Message
-	// canWait says that nobody is held up by it, so that it may as well share the next frame.
-	canWait bool
 }
-
-const longestWait = time.Millisecond
 
 func (p parcel) size() int {
 	size := 64
@@ -91,9 +86,6 @@ func (t *transport) use(node statepb.NodeID) *link {
 		if l = t.links[node]; l == nil {
 			ctx, cancel := context.WithCancel(t.host.ctx)
 			l = &link{node: node, wake: make(chan struct{}, 1), close: cancel}
-			made := l
-			l.leave = time.AfterFunc(time.Hour, func() { signal(made.wake) })
-			l.leave.Stop()
 			t.links[node] = l
 			t.host.running.Go(func() { t.carry(ctx, l) })
 		}
@@ -117,13 +109,8 @@ func (t *transport) send(p parcel) {
 	} else {
 		l.disturbed.Store(true)
 	}
-	first := len(l.queue) == 1
 	l.mu.Unlock()
-	if !p.canWait {
-		signal(l.wake)
-	} else if first {
-		l.leave.Reset(longestWait)
-	}
+	signal(l.wake)
 }
 
 // tick returns the nodes whose links have been disturbed.
@@ -164,7 +151,6 @@ func (l *link) take() []parcel {
 		size += l.queue[n].size()
 		l.queued -= l.queue[n].size()
 	}
-	l.leave.Stop()
 	taken := l.queue[:n]
 	if l.queue = slices.Clone(l.queue[n:]); len(l.queue) > 0 {
 		signal(l.wake)
