@@ -52,6 +52,13 @@ func (k scale) dot(u, v usage) float64 {
 	return u.bytes*v.bytes/(k.bytes*k.bytes) + u.load*v.load/(k.load*k.load) + u.replicas*v.replicas/(k.replicas*k.replicas)
 }
 
+// chance is how much of a move's benefit may be owed to luck. Two nodes with the same agents
+// differ from moment to moment, by a few times the root of their load.
+func (k scale) chance(s *Shard) float64 {
+	const spread = 8
+	return spread / math.Sqrt(k.load) * s.Load / k.load
+}
+
 // gain is how much n's part of the sum would grow, less what is the same for any node, if it were given s.
 func (k scale) gain(n *Node, s *Shard) float64 { return k.dot(n.held, s.usage()) }
 
@@ -118,7 +125,7 @@ func (c *Cluster) bestTransfer(from *Node, targets []*Node, k scale) (best trans
 			if to.Zone != from.Zone && inZone(s.Nodes, to.Zone) >= perZone || slices.Contains(s.Nodes, to) {
 				continue
 			}
-			benefit := k.gain(from, s) - k.gain(to, s) - size
+			benefit := k.gain(from, s) - k.gain(to, s) - size - k.chance(s)
 			if benefit > best.benefit && benefit*benefit > margin*margin*size/4 {
 				best = transfer{s, from, to, benefit}
 			}

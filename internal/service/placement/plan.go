@@ -215,7 +215,7 @@ func (c *Cluster) handOvers() (orders []Order) {
 		}
 		nodes := slices.SortedStableFunc(slices.Values(s.Nodes), func(a, b *Node) int { return cmp.Compare(k.dot(a.led, s.usage()), k.dot(b.led, s.usage())) })
 		benefit := k.dot(s.Leader.led.plus(nodes[0].led, -1).plus(s.usage(), -1), s.usage())
-		if nodes[0].open() && benefit > margin*s.Load/k.load+0.5/(k.replicas*k.replicas) {
+		if nodes[0].open() && benefit > max(margin*s.Load/k.load, k.chance(s))+0.5/(k.replicas*k.replicas) {
 			orders = append(orders, s.move(nodes, "leader"))
 		}
 	}

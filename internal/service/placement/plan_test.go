@@ -134,3 +134,20 @@ func TestLoadMovesReplicasOnlyOnceSomeNodeIsBusy(t *testing.T) {
 		}
 	}
 }
+
+func TestChanceDifferencesInLoadMoveNothing(t *testing.T) {
+	const nodes, shardsEach = 30, 20
+	c := newCluster(nodes, slices.Repeat([]usage{{bytes: 1e8, load: 25}}, nodes*shardsEach)...)
+	for i, s := range c.Shards {
+		s.Load *= 1 + 0.12*float64(i%nodes-nodes/2)/(nodes/2) // the last node leads a quarter more than the first
+	}
+	for _, n := range c.Nodes {
+		n.Shards, n.held, n.led = nil, usage{}, usage{}
+	}
+	for i, s := range c.Shards {
+		s.settle([]*Node{c.Nodes[i%nodes], c.Nodes[(i+1)%nodes], c.Nodes[(i+2)%nodes]}, c.Nodes[i%nodes])
+	}
+	if orders := run(t, c); orders > 0 {
+		t.Errorf("%d orders", orders)
+	}
+}
