@@ -73,7 +73,7 @@ func (f *front) close() {
 func (n *Node) grpcServer() *grpc.Server {
 	s := grpc.NewServer(
 		grpc.ForceServerCodecV2(api.Codec{}), grpc.MaxRecvMsgSize(workspace.MaxRequestBytes), grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.StaticStreamWindowSize(directory.Window), grpc.StaticConnWindowSize(2*directory.Window), grpc.WriteBufferSize(directory.WriteBuffer),
+		grpc.StaticStreamWindowSize(directory.Window), grpc.StaticConnWindowSize(2*directory.Window),
 		grpc.NumStreamWorkers(uint32(16*runtime.GOMAXPROCS(0))), grpc.WaitForHandlers(true), grpc.MaxConcurrentStreams(4096),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),

@@ -54,7 +54,7 @@ func (p *port) deal(raw net.Conn) {
 	_ = raw.SetDeadline(time.Now().Add(10 * time.Second))
 	conn, err := reopen(raw, len(http2))
 	if err == nil && conn.opening[0] == tlsHello && p.secure != nil {
-		secured := corkedTLS(tls.Server, conn, p.secure)
+		secured := tls.Server(conn, p.secure)
 		if conn, err = reopen(secured, len(http2)); len(secured.ConnectionState().PeerCertificates) > 0 {
 			conn.from.trust = fellow // only a node is asked for a certificate, and the handshake has checked it
 		} else {

@@ -156,7 +156,7 @@ func overTLS(dial directory.Dialer, config *tls.Config) directory.Dialer {
 		if err != nil {
 			return nil, err
 		}
-		secured := corkedTLS(tls.Client, conn, config)
+		secured := tls.Client(conn, config)
 		if err := secured.HandshakeContext(ctx); err != nil {
 			_ = conn.Close()
 			return nil, err

@@ -27,12 +27,8 @@ const (
 	Replication
 )
 
-const (
-	// Window is the flow-control window of streams between nodes.
-	Window = 8 << 20
-	// WriteBuffer holds a usual commit whole. A connection borrows one only while it writes.
-	WriteBuffer = 256 << 10
-)
+// Window is the flow-control window of streams between nodes.
+const Window = 8 << 20
 
 // A Dialer opens a network connection.
 type Dialer func(ctx context.Context, addr string) (net.Conn, error)
@@ -111,7 +107,7 @@ func Connect(addr string, dial Dialer) (*grpc.ClientConn, error) {
 		grpc.WithContextDialer(dial), api.PeerProtocol.Announce(),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(api.Codec{}), grpc.MaxCallRecvMsgSize(2*workspace.MaxRequestBytes)),
-		grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(2*Window), grpc.WithWriteBufferSize(WriteBuffer),
+		grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(2*Window),
 		grpc.WithDisableRetry(), grpc.WithDisableServiceConfig(), grpc.WithIdleTimeout(idleTimeout),
 		// The timeout also limits how long sent data may go unacknowledged, so a
 		// connection that a partition has broken does not wait out TCP's backoff.
