@@ -2,7 +2,7 @@
 
 **The problem.** An open transaction costs the servers nothing, and any node serves any call. Access control must not
 undo that: a token, the owner of a transaction and the right to a chunk each have to be checked on any node, with no
-lookup. These were decided on paper; only the cost of TLS was measured, in [performance](../docs/performance.md).
+lookup. These were decided on paper; every figure in [performance](../docs/performance.md) that says TLS includes their cost.
 
 **One secret.** Every node holds the key of the certificate authority, and proves all three with it.
 The alternative was to keep the key in the system shard and give each node only a certificate. That shard's five replicas
