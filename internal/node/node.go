@@ -211,7 +211,7 @@ func (n *Node) wire() {
 		DB: db, DBOptions: n.store.options, Scratch: c.World.Disk.PathJoin(c.Dir, "incoming"), Witness: witness(c.World.Memory),
 		Peers: n.directory, Load: replica.Loader(db, shard.NewHeads(headBytes(c))), Fail: n.cancel, Log: c.Log,
 	})
-	routes := &router.Router{Directory: n.directory}
+	routes := &router.Router{Directory: n.directory, Silent: n.host.Silent}
 	clock := oracle.NewClock(n.ctx, routes)
 	n.replicas = replica.NewServer(n.ctx, n.host, routes, clock, c.World.Wall)
 	routes.Local = n.replicas

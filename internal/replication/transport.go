@@ -99,6 +99,12 @@ func (t *transport) alive(node statepb.NodeID) bool {
 	return node == t.host.self || t.use(node).silent.Load() < silentTicks
 }
 
+// Silent reports whether a node with which this one shares a group is taken for dead.
+func (h *Host) Silent(node statepb.NodeID) bool {
+	l := h.transport.find(node)
+	return l != nil && l.silent.Load() >= silentTicks
+}
+
 // send never blocks. If the queue is full the message is lost, which Raft survives.
 func (t *transport) send(p parcel) {
 	l := t.use(statepb.NodeOf(p.To))

@@ -26,6 +26,8 @@ type Router struct {
 	Directory *directory.Directory
 	// Local is this node's own replicas, which are called without the network.
 	Local peerpb.ShardsServer
+	// Silent, if set, knows of nodes that are dead. Without it, each shard that one of them led would cost a hedge to find that out.
+	Silent func(statepb.NodeID) bool
 
 	shunned shunned
 	reads   latency

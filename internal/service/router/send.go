@@ -151,6 +151,8 @@ func (c *call) claim(route *directory.Route, tried []statepb.NodeID) (best state
 
 func (c *call) cost(node statepb.NodeID, route *directory.Route) int {
 	switch {
+	case c.Silent != nil && c.Silent(node):
+		return 5
 	case c.shunned.has(node):
 		return 4
 	case c.anyOne:
