@@ -197,7 +197,7 @@ func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out 
 		return nil, nil, 0, n.m.errno(err)
 	}
 	child.opens, child.opened = child.opens+1, true
-	return child.entry(out, true), h, fuse.FOPEN_KEEP_CACHE, 0
+	return child.entry(out, true), n.m.noteMappable(child, h, flags), fuse.FOPEN_KEEP_CACHE, 0
 }
 
 func (n *node) Mkdir(ctx context.Context, name string, mode uint32, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {

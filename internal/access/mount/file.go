@@ -72,7 +72,7 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 		n.passed, pages = false, 0
 	}
 	if n.opens, n.opened = n.opens+1, true; flags&syscall.O_ACCMODE != syscall.O_RDONLY {
-		return &handle{appends: atEnd(flags)}, pages, 0
+		return n.m.noteMappable(n, &handle{appends: atEnd(flags)}, flags), pages, 0
 	}
 	if first && n.tracked() {
 		n.preload()
@@ -285,8 +285,9 @@ func (n *node) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
 	return n.m.errno(n.m.tx.Sync())
 }
 
-func (n *node) Release(context.Context, fs.FileHandle) syscall.Errno {
+func (n *node) Release(_ context.Context, h fs.FileHandle) syscall.Errno {
 	defer n.lock()()
+	n.m.forgetMappable(h.(*handle))
 	if n.opens--; n.opens > 0 {
 		return 0
 	}

@@ -67,12 +67,13 @@ type Mount struct {
 
 	mu       sync.Mutex
 	unstaged map[*node]bool
+	mappable map[*handle]*node
 	failure  error
 }
 
 // New mounts tx at dir, which must be empty.
 func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Options) (_ *Mount, err error) {
-	m := &Mount{Options: o, ctx: ctx, client: c, tx: tx, dir: dir, unstaged: map[*node]bool{}}
+	m := &Mount{Options: o, ctx: ctx, client: c, tx: tx, dir: dir, unstaged: map[*node]bool{}, mappable: map[*handle]*node{}}
 	m.root = &node{m: m, ino: 1, mode: syscall.S_IFDIR | 0o755, mtime: dirTime, known: true}
 	if err := cmp.Or(os.RemoveAll(o.Scratch), os.MkdirAll(o.Scratch, 0o700)); err != nil {
 		return nil, err
@@ -111,6 +112,7 @@ Without it, work through "mews begin", "cat", "put", "grep" and "commit", or "me
 
 // Flush stages all that has been written. Until it has succeeded, a commit would be of part of the work.
 func (m *Mount) Flush() (err error) {
+	lost := m.drainMappings()
 	m.names.RLock()
 	defer m.names.RUnlock()
 	m.mu.Lock()
@@ -121,7 +123,7 @@ func (m *Mount) Flush() (err error) {
 		err = cmp.Or(err, n.stage())
 		n.mu.Unlock()
 	}
-	return err
+	return cmp.Or(err, lost)
 }
 
 // Failure is the first reason for which a request got no answer. Many programs take any error to mean
@@ -138,8 +140,9 @@ func (m *Mount) Wait() { m.server.Wait() }
 // Close flushes and unmounts, even if programs are still in the directory. It leaves the transaction open.
 func (m *Mount) Close() error {
 	_ = m.pokes.Close()
+	lost := m.drainMappings()
 	Detach(m.dir)
-	if err := m.Flush(); err != nil {
+	if err := cmp.Or(m.Flush(), lost); err != nil {
 		saved := m.Scratch + "." + m.tx.ID().String() // or the next mount would empty it
 		if os.Rename(m.Scratch, saved) != nil {
 			saved = m.Scratch
