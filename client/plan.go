@@ -87,7 +87,11 @@ func (pl *plan) patch(p workspace.Path, patch *api.Patch) error {
 	if patch.IsSwap() {
 		return nil
 	}
-	return pl.makeDirs(p.Parent())
+	err := pl.makeDirs(p.Parent())
+	if slices.ContainsFunc(pl.edit.set, func(c *Change) bool { return c.Op == Mkdir && !c.shared }) {
+		return errOwnContent // a directory has taken the place of a swap in a file that is not there
+	}
+	return err
 }
 
 func checkPatchable(kind workspace.Kind) error {

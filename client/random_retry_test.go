@@ -134,3 +134,17 @@ func (r *retrier) clear() {
 	}
 	r.Fatalf("these cannot be cleared:%s", listed(r.conflicts()))
 }
+
+// The directory takes the swap's place, and nothing under such a one can be left to the server to patch.
+func TestAnAppendUnderASwapInAMissingFile(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	tx := begin(t, c)
+	check(t, tx.Swap("c", []byte("old"), []byte("new")))
+	check(t, tx.Append("c/sub", []byte("line")))
+	_, err := tx.Commit("")
+	check(t, err)
+	if got, err := c.Peek(t.Context(), "c/sub"); err != nil || string(got) != "line" {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
