@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
@@ -66,7 +67,7 @@ func UnpackContent(packed []byte) (*Content, error) {
 	if err := c.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, errDamaged
 	}
-	c.Data = c.Data[:len(c.Data):len(c.Data)]
+	c.Data = slices.Clip(c.Data)
 	return c, nil
 }
 

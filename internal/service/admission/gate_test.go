@@ -127,11 +127,11 @@ func TestTheRefusedAreSentAwayForLongerAsOverloadLasts(t *testing.T) {
 		if _, err := g.enter(t.Context(), newWork); err != nil {
 			t.Fatal(err)
 		}
-		for _, step := range []struct{ afterMs, wantMs time.Duration }{{0, 25}, {300, 300}, {900, 1000}, {2000, 25}} {
-			time.Sleep(step.afterMs * time.Millisecond)
+		for _, step := range []struct{ after, want time.Duration }{{0, 25}, {300, 300}, {900, 1000}, {2000, 25}} {
+			time.Sleep(step.after * time.Millisecond)
 			_, err := g.enter(t.Context(), newWork)
-			if refusal, ok := errors.AsType[*workspace.Error](err); !ok || refusal.RetryAfter != step.wantMs*time.Millisecond {
-				t.Errorf("%d ms later: %+v, want to be sent away for %d ms", step.afterMs, refusal, step.wantMs)
+			if refusal, ok := errors.AsType[*workspace.Error](err); !ok || refusal.RetryAfter != step.want*time.Millisecond {
+				t.Errorf("%d ms later: %+v, want to be sent away for %d ms", step.after, refusal, step.want)
 			}
 		}
 	})

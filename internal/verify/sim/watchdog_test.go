@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -29,6 +30,7 @@ func cpuTime() time.Duration {
 // watched runs fn in a bubble, and calls hung if it seems that fn will never return, or once the process has used more than cpu.
 // It counts looks, not seconds, so that a process which was suspended is not blamed.
 func watched(t *testing.T, look, cpu time.Duration, hung func(why string), fn func(*testing.T)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // with several threads in one bubble, the race detector itself can crash
 	var beats atomic.Int64
 	done := make(chan struct{})
 	defer close(done)
