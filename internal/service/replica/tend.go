@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-works/mews/internal/replication"
@@ -50,13 +51,11 @@ func (s *Server) move(ctx context.Context, r replica, nodes []statepb.NodeID) (*
 // its state. Each replica that the map no longer names is removed.
 func (s *Server) Tend(ctx context.Context) {
 	const interval = 250 * time.Millisecond
-	// A removed replica lingers, in case the others need its vote to learn that they have removed it.
-	const linger = 3 * time.Second
 	var chores sync.WaitGroup
 	defer chores.Wait()
 	chores.Go(func() { s.reportLag(ctx) })
 	publishing := make(chan struct{}, 1)
-	outlived := map[*replication.Group]time.Time{}
+	outlived := map[*replication.Group]*lingering{}
 	for ticker := time.NewTicker(interval); ; {
 		select {
 		case <-ticker.C:
@@ -77,16 +76,39 @@ func (s *Server) Tend(ctx context.Context) {
 			case g.Abandoned():
 				_ = g.Destroy(d) // if it is busy, next time
 			case g.Newcomer() || route == nil || !g.Outlived(route.Shard):
-			case outlived[g].IsZero():
-				outlived[g] = time.Now()
-			case time.Since(outlived[g]) > linger && g.Destroy(route.Shard) == nil:
-				delete(outlived, g)
+			case outlived[g] == nil:
+				outlived[g] = &lingering{since: time.Now()}
+			case outlived[g].needless.Load():
+				if g.Destroy(route.Shard) == nil {
+					delete(outlived, g)
+				}
+			case time.Since(outlived[g].since) > linger:
+				l := outlived[g]
+				l.since = time.Now()
+				chores.Go(func() { s.askIfNeeded(ctx, l, route.Span.Start) })
 			}
 		}
 		if len(news.Shards) > 0 && len(publishing) == 0 {
 			publishing <- struct{}{}
 			chores.Go(func() { s.publish(ctx, news); <-publishing })
 		}
+	}
+}
+
+// A removed replica lingers, in case the others need its vote to learn that they have removed it.
+type lingering struct {
+	since    time.Time
+	needless atomic.Bool
+}
+
+const linger = 3 * time.Second
+
+// askIfNeeded has the shard commit a command that does nothing. Whoever syncs that also syncs how much is committed before it.
+func (s *Server) askIfNeeded(ctx context.Context, l *lingering, start keys.Key) {
+	ctx, cancel := context.WithTimeout(ctx, linger)
+	defer cancel()
+	if _, err := s.router.Command(ctx, start.Only(), &statepb.Command{Op: &statepb.Command_Touch{Touch: new(statepb.Touch)}}); err == nil {
+		l.needless.Store(true)
 	}
 }
 
