@@ -77,3 +77,11 @@
 - **Not the system: a real time limit on virtual time.** Four seeds ran past three minutes on a busy machine. The two that we
   profiled end after 74 and 89 CPU seconds under the race detector, and the first after 12 without it. A watchdog on the
   virtual clock has replaced the limit. The longest of 2,000 seeds took 152 virtual seconds, and it allows 300.
+- **A removed replica left too soon.** It lingered for three seconds, in case the others needed its vote. In seed 21857, one of 3,000, the leader
+  lost its disk as a move ended, and the shard stayed down for good. As we read the log, the two survivors had not heard that the move was
+  committed, so they still needed a majority of the old voters, one of which had by then removed itself. Fixed: it stays until the shard
+  has committed something without it.
+- **What a mapping wrote could be lost.** The kernel sends a shared mapping's pages in the background, and `mews run` could commit before they
+  came. A test had covered this from the start, and passed until the machine was busy. Fixed: a flush first syncs each file that is open to
+  read and write.
+- **An append under a swap in a missing file could never be committed.** The refusal was clean. Found by the SDK's random test of retries.
