@@ -80,7 +80,8 @@
 - **A removed replica left too soon.** It lingered for three seconds, in case the others needed its vote. In seed 21857, one of 3,000, the leader
   lost its disk as a move ended, and the shard stayed down for good. As we read the log, the two survivors had not heard that the move was
   committed, so they still needed a majority of the old voters, one of which had by then removed itself. Fixed: it stays until the shard
-  has committed something without it.
+  has committed something without it. That seed had failed 5 runs of 400. Our first fix failed 2, in a new way: it sent its question to
+  a directory, which may lie in two shards, and so some replicas never left.
 - **What a mapping wrote could be lost.** The kernel sends a shared mapping's pages in the background, and `mews run` could commit before they
   came. A test had covered this from the start, and passed until the machine was busy. Fixed: a flush first syncs each file that is open to
   read and write.

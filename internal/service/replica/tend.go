@@ -85,7 +85,7 @@ func (s *Server) Tend(ctx context.Context) {
 			case time.Since(outlived[g].since) > linger:
 				l := outlived[g]
 				l.since = time.Now()
-				chores.Go(func() { s.askIfNeeded(ctx, l, route.Span.Start) })
+				chores.Go(func() { s.askIfNeeded(ctx, l, route.Span) })
 			}
 		}
 		if len(news.Shards) > 0 && len(publishing) == 0 {
@@ -104,10 +104,10 @@ type lingering struct {
 const linger = 3 * time.Second
 
 // askIfNeeded has the shard commit a command that does nothing. Whoever syncs that also syncs how much is committed before it.
-func (s *Server) askIfNeeded(ctx context.Context, l *lingering, start keys.Key) {
+func (s *Server) askIfNeeded(ctx context.Context, l *lingering, span keys.Span) {
 	ctx, cancel := context.WithTimeout(ctx, linger)
 	defer cancel()
-	if _, err := s.router.Command(ctx, start.Only(), &statepb.Command{Op: &statepb.Command_Touch{Touch: new(statepb.Touch)}}); err == nil {
+	if _, err := s.router.Command(ctx, span, &statepb.Command{Op: &statepb.Command_Touch{Touch: new(statepb.Touch)}}); err == nil {
 		l.needless.Store(true)
 	}
 }
