@@ -84,5 +84,5 @@
   a directory, which may lie in two shards, and so some replicas never left.
 - **What a mapping wrote could be lost.** The kernel sends a shared mapping's pages in the background, and `mews run` could commit before they
   came. A test had covered this from the start, and passed until the machine was busy. Fixed: a flush first syncs each file that is open to
-  read and write.
+  read and write. A review found that the first version, which synced from the mount's own process, could hang for ever if killed; a child does it now.
 - **An append under a swap in a missing file could never be committed.** The refusal was clean. Found by the SDK's random test of retries.

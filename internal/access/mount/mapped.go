@@ -1,11 +1,13 @@
 package mount
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"maps"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -28,29 +30,44 @@ func (m *Mount) forgetMappable(h *handle) {
 }
 
 // drainMappings waits for those writes, by syncing each file that could have any. It goes through the kernel, so it must hold no lock.
-func (m *Mount) drainMappings() (err error) {
+func (m *Mount) drainMappings() error {
+	var synced []string
+	for range 3 { // a program that still runs may rename one meanwhile
+		names := slices.DeleteFunc(m.mappableNames(), func(name string) bool { return slices.Contains(synced, name) })
+		if len(names) == 0 || m.tx.Ended() {
+			break
+		} else if err := syncFiles(names); err != nil {
+			return err
+		}
+		synced = append(synced, names...)
+	}
+	return nil
+}
+
+// mappableNames leaves out a file that another process has changed. The kernel has dropped its pages, and to open it would read it.
+func (m *Mount) mappableNames() (names []string) {
 	m.mu.Lock()
 	nodes := slices.Collect(maps.Values(m.mappable))
 	m.mu.Unlock()
 	for _, n := range nodes {
 		unlock := n.lock()
-		tracked, p := n.tracked(), n.path()
-		if unlock(); !tracked {
-			continue
+		if n.tracked() && n.known {
+			names = append(names, filepath.Join(m.dir, n.path().String()))
 		}
-		// It is missing if it has just been renamed, or the directory unmounted.
-		if failed := syncFile(filepath.Join(m.dir, p.String())); failed != nil && !errors.Is(failed, syscall.ENOENT) {
-			err = fmt.Errorf("syncing %s: %w", p, failed)
-		}
+		unlock()
 	}
-	return err
+	return names
 }
 
-// syncFile avoids package os, which would have the runtime poll this process's own mount.
-func syncFile(name string) error {
-	fd, err := syscall.Open(name, syscall.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_CLOEXEC, 0)
-	if err != nil {
-		return err
+// syncFiles leaves it to a child. A process that was killed while it waited for its own mount could never end.
+func syncFiles(names []string) error {
+	cmd := exec.Command("sync", append([]string{"--"}, names...)...)
+	cmd.Env = []string{"LC_ALL=C"}
+	out, err := cmd.CombinedOutput()
+	complaints := string(out)
+	// One is missing if it has just been renamed, or the directory unmounted.
+	if missing := strings.Count(complaints, "No such file or directory\n"); err == nil || missing > 0 && missing == strings.Count(complaints, "\n") {
+		return nil
 	}
-	return errors.Join(syscall.Fsync(fd), syscall.Close(fd))
+	return fmt.Errorf("waiting for mapped files: %s", cmp.Or(strings.TrimSpace(complaints), err.Error()))
 }

@@ -111,8 +111,12 @@ Without it, work through "mews begin", "cat", "put", "grep" and "commit", or "me
 }
 
 // Flush stages all that has been written. Until it has succeeded, a commit would be of part of the work.
-func (m *Mount) Flush() (err error) {
+func (m *Mount) Flush() error {
 	lost := m.drainMappings()
+	return cmp.Or(m.stageAll(), lost)
+}
+
+func (m *Mount) stageAll() (err error) {
 	m.names.RLock()
 	defer m.names.RUnlock()
 	m.mu.Lock()
@@ -123,7 +127,7 @@ func (m *Mount) Flush() (err error) {
 		err = cmp.Or(err, n.stage())
 		n.mu.Unlock()
 	}
-	return cmp.Or(err, lost)
+	return err
 }
 
 // Failure is the first reason for which a request got no answer. Many programs take any error to mean
@@ -142,7 +146,7 @@ func (m *Mount) Close() error {
 	_ = m.pokes.Close()
 	lost := m.drainMappings()
 	Detach(m.dir)
-	if err := cmp.Or(m.Flush(), lost); err != nil {
+	if err := cmp.Or(m.stageAll(), lost); err != nil {
 		saved := m.Scratch + "." + m.tx.ID().String() // or the next mount would empty it
 		if os.Rename(m.Scratch, saved) != nil {
 			saved = m.Scratch
