@@ -81,7 +81,8 @@
   lost its disk as a move ended, and the shard stayed down for good. As we read the log, the two survivors had not heard that the move was
   committed, so they still needed a majority of the old voters, one of which had by then removed itself. Fixed: it stays until the shard
   has committed something without it. That seed had failed 5 runs of 400. Our first fix failed 2, in a new way: it sent its question to
-  a directory, which may lie in two shards, and so some replicas never left.
+  a directory, which may lie in two shards, and so some replicas never left. The second failed 1 of 600: a move straight back to the
+  same node destroyed the replica too, so a leader now commits an empty entry before that.
 - **What a mapping wrote could be lost.** The kernel sends a shared mapping's pages in the background, and `mews run` could commit before they
   came. A test had covered this from the start, and passed until the machine was busy. Fixed: a flush first syncs each file that is open to
   read and write. A review found that the first version, which synced from the mount's own process, could hang for ever if killed; a child does it now.

@@ -58,7 +58,7 @@ func (g *Group) apply(e *raftpb.Entry) (err error) {
 		result, err = g.Machine().Apply(batch, e.GetIndex(), body)
 	case h.kind == splitEntry:
 		result, err = g.applySplit(batch, e, body)
-	case h.kind == 0:
+	case h.kind == emptyEntry:
 		err = batch.Commit(pebble.NoSync)
 	default:
 		err = fmt.Errorf("entry %d is of an unknown kind, %d; this node needs a newer mews", e.GetIndex(), h.kind)

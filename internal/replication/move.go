@@ -159,6 +159,12 @@ func (g *Group) addLearner(ctx context.Context, d *statepb.Descriptor, node stat
 	if err != nil {
 		return err
 	}
+	// The node may have a removed replica, which Adopt destroys. A majority must first know that it has been removed.
+	if on(d.Electors(), node) == 0 {
+		if _, err := g.propose(ctx, emptyEntry, new(replpb.Done)); err != nil {
+			return err
+		}
+	}
 	adoptCtx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	id := statepb.NewReplicaID(node)

@@ -23,7 +23,8 @@ type header struct {
 type entryKind byte
 
 const (
-	commandEntry entryKind = 1 + iota
+	emptyEntry entryKind = iota
+	commandEntry
 	splitEntry
 )
 
