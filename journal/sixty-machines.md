@@ -22,5 +22,5 @@ under 2%, so the cost is the number of calls: one for each `Begin`, two for each
 No experiment has proved this. To try: keep other shards off that node; one stream from each node for timestamps and the hub; no call to the
 hub while nothing is reserved. Apart from that, each of sixty nodes batches less: the median one was 61% busy for 8.7 commits a second, and one of six 50% for 10.
 
-A few commits took 60 to 537 s, and all ended within 71 s of the zone's return. They may have waited for reservations, which should have expired. Cutting 59 shards
+A few commits took 60 to 537 s, and all ended within 71 s of the zone's return. They may have waited for reservations, which can last 20 minutes, but that would not end them together. Cutting 59 shards
 in a cluster of 2,800 slowed timestamps to 80-180 ms for some seconds. And "replicas still lag" was logged 31,547 times, chiefly during the outage.
