@@ -23,13 +23,10 @@ func (g *Group) pairs(id statepb.ReplicaID) bool {
 // answerAsPair answers a follower's request for a read index, if it can without asking the third.
 // The follower is the second voice: it ignores an answer from a term that it has left behind.
 func (g *Group) answerAsPair(m *raftpb.Message) bool {
-	if !g.pairs(m.GetFrom()) {
+	if !g.pairs(m.GetFrom()) || !g.knowsAllCommitted() {
 		return false
 	}
 	commit := g.raft.BasicStatus().GetCommit()
-	if term, _ := g.log.Term(g.log.applied); term != g.term { // it may not yet know all that is committed
-		return false
-	}
 	g.send(&raftpb.Message{Type: raftpb.MsgReadIndexResp.Enum(), From: new(g.self), To: m.From, Term: new(g.term), Index: &commit, Entries: m.Entries})
 	return true
 }

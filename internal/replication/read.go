@@ -74,9 +74,11 @@ func (g *Group) askAgain() {
 // mayConfirmReads is false on a leader that does not yet know what is committed.
 // Raft checks this too, but not for a group with one voter.
 func (g *Group) mayConfirmReads() bool {
-	if !g.Leads() || len(g.Descriptor().Electors()) > 1 {
-		return true
-	}
+	return !g.Leads() || len(g.Descriptor().Electors()) > 1 || g.knowsAllCommitted()
+}
+
+// knowsAllCommitted is true of a leader once it has applied an entry of its own term.
+func (g *Group) knowsAllCommitted() bool {
 	term, _ := g.log.Term(g.log.applied)
 	return term == g.term
 }

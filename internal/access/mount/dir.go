@@ -190,13 +190,13 @@ func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out 
 	defer child.mu.Unlock()
 	if h.blind {
 		child.known = false
-		child.opens, child.opened = child.opens+1, true
+		child.noteOpen()
 		return child.entry(out, false), h, fuse.FOPEN_DIRECT_IO, 0
 	}
 	if err := child.copyUp(nil, 0); err != nil {
 		return nil, nil, 0, n.m.errno(err)
 	}
-	child.opens, child.opened = child.opens+1, true
+	child.noteOpen()
 	return child.entry(out, true), n.m.noteMappable(child, h, flags), fuse.FOPEN_KEEP_CACHE, 0
 }
 

@@ -55,7 +55,7 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 		if err := n.m.tx.Append(n.path().String(), nil); err != nil {
 			return nil, 0, n.m.errno(err)
 		}
-		n.opens, n.opened = n.opens+1, true
+		n.noteOpen()
 		return &handle{blind: true, appends: true}, fuse.FOPEN_DIRECT_IO, 0
 	}
 	err := n.rely()
@@ -71,7 +71,7 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 	if n.passed {
 		n.passed, pages = false, 0
 	}
-	if n.opens, n.opened = n.opens+1, true; flags&syscall.O_ACCMODE != syscall.O_RDONLY {
+	if n.noteOpen(); flags&syscall.O_ACCMODE != syscall.O_RDONLY {
 		return n.m.noteMappable(n, &handle{appends: atEnd(flags)}, flags), pages, 0
 	}
 	if first && n.tracked() {
@@ -80,6 +80,8 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 	}
 	return &handle{}, pages | fuse.FOPEN_NOFLUSH, 0
 }
+
+func (n *node) noteOpen() { n.opens, n.opened = n.opens+1, true }
 
 // mayWrite refuses at once what the token would not let be staged later.
 func (n *node) mayWrite() error {
