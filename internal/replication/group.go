@@ -49,7 +49,7 @@ type Group struct {
 	serial    uint64 // names proposals and reads; it starts at random, so no run reuses a name
 	proposals map[uint64]chan answer
 	reads     reads
-	partners  partners
+	partner   partner
 
 	ticking
 	vouching *replpb.Vouching
@@ -104,7 +104,7 @@ func (g *Group) do(fn func()) {
 	for g.raft.HasReady() {
 		g.handle(g.raft.Ready())
 	}
-	g.partners.alone = false
+	g.partner.alone = false
 }
 
 func (g *Group) stopIfBroken() {
@@ -166,7 +166,7 @@ func (g *Group) send(m *raftpb.Message) {
 		_ = g.raft.Step(m) // raft made it
 	case m.GetType() == raftpb.MsgSnap:
 		g.host.running.Go(func() { g.sendSnapshot(m) })
-	case g.maySend(m) && !g.partners.spares(m):
+	case g.maySend(m) && !g.partner.spares(m):
 		g.restless = g.restless || m.GetType() == raftpb.MsgApp
 		g.host.transport.send(parcel{g.address(m.GetTo()), m})
 	}
@@ -186,7 +186,7 @@ func (g *Group) receive(m *raftpb.Message) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		g.unheard = 0
 	case raftpb.MsgHeartbeatResp:
-		g.partners.answered(m.GetFrom())
+		g.reads.heardFrom = m.GetFrom()
 		g.stepHeartbeatAnswer(m)
 		return
 	case raftpb.MsgPreVote, raftpb.MsgVote:

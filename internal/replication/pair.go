@@ -31,32 +31,19 @@ func (g *Group) answerAsPair(m *raftpb.Message) bool {
 	return true
 }
 
-// partners are the followers that a busy leader asks alone: just enough for a majority.
-// Asking all is quicker, so one that is not busy does.
-type partners struct {
-	latest    [2]statepb.ReplicaID // to answer a heartbeat, the very last first
-	ids       []statepb.ReplicaID  // whose answers last confirmed a read
+// A partner is the follower that a busy leader asks alone. Asking both is quicker, so one that is not busy does.
+type partner struct {
+	id        statepb.ReplicaID // whose answer last confirmed a read
 	lastAsked time.Time
 	// alone is set while Raft's heartbeats for a read are to go to no other.
 	alone bool
 }
 
-func (p *partners) answered(id statepb.ReplicaID) {
-	if id != p.latest[0] {
-		p.latest = [2]statepb.ReplicaID{id, p.latest[0]}
-	}
-}
-
-func (p *partners) confirmed(voters int) {
-	p.ids = append(p.ids[:0], p.latest[:min(voters/2, len(p.latest))]...)
-}
-
-// askAlone comes before the first asking of a read. If a partner is slow, the others are asked after all, and may take its place.
-// Raft still counts the answers, so a poor choice of partners costs only time.
+// askAlone comes before the first asking of a read. If the partner is slow, the other is asked after all, and may take its place.
 func (g *Group) askAlone(r *read) {
 	const busy, patience = 20 * time.Millisecond, 8 * time.Millisecond
-	now, p := time.Now(), &g.partners
-	p.alone, p.lastAsked = now.Sub(p.lastAsked) < busy && g.Leads() && len(p.ids) > 0 && !slices.Contains(p.ids, 0), now
+	now, p := time.Now(), &g.partner
+	p.alone, p.lastAsked = now.Sub(p.lastAsked) < busy && g.pairs(p.id), now
 	if p.alone {
 		r.impatient = time.AfterFunc(patience, func() {
 			g.do(func() {
@@ -69,6 +56,6 @@ func (g *Group) askAlone(r *read) {
 }
 
 // spares reports whether m is a heartbeat that need not be sent.
-func (p *partners) spares(m *raftpb.Message) bool {
-	return p.alone && m.GetType() == raftpb.MsgHeartbeat && !slices.Contains(p.ids, m.GetTo())
+func (p *partner) spares(m *raftpb.Message) bool {
+	return p.alone && m.GetType() == raftpb.MsgHeartbeat && m.GetTo() != p.id
 }

@@ -40,7 +40,7 @@ func TestALeaderWhosePartnerFallsSilentFindsAnother(t *testing.T) {
 		r.messagesFor(10, leader)
 		var silent statepb.NodeID
 		g := leader.group("a")
-		g.do(func() { silent = statepb.NodeOf(g.partners.ids[0]) })
+		g.do(func() { silent = statepb.NodeOf(g.partner.id) })
 		r.nodes[silent].isolated.Store(true)
 
 		start := time.Now()

@@ -6,11 +6,16 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/kestrel-works/mews/internal/state/statepb"
 )
 
 // reads batches read-index requests. A caller never joins the one in flight,
 // which may have been confirmed before the caller arrived.
-type reads struct{ asked, next *read }
+type reads struct {
+	asked, next *read
+	heardFrom   statepb.ReplicaID // the last to answer a heartbeat
+}
 
 type read struct {
 	name      uint64
@@ -83,8 +88,7 @@ func (g *Group) readConfirmed(s raft.ReadState) {
 	if r == nil || len(s.RequestCtx) != 8 || binary.BigEndian.Uint64(s.RequestCtx) != r.name {
 		return
 	}
-	g.partners.confirmed(len(g.Descriptor().Voters))
-	if r.index, g.reads.asked = s.Index, nil; r.impatient != nil {
+	if r.index, g.reads.asked, g.partner.id = s.Index, nil, g.reads.heardFrom; r.impatient != nil {
 		r.impatient.Stop()
 	}
 	close(r.confirmed)
