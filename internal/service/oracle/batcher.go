@@ -8,15 +8,16 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// A batcher keeps one fetch in flight. Callers who arrive meanwhile share the
-// next, never that one: it might have been confirmed before they arrived.
+// A batcher keeps at most so many fetches in flight. Callers who arrive meanwhile share the
+// next, never one of those: it might have been confirmed before they arrived.
 type batcher struct {
 	ctx   context.Context
 	fetch func(ctx context.Context, n int) (workspace.Timestamp, error)
+	most  int
 
 	mu       sync.Mutex
 	next     *batch
-	fetching bool
+	fetching int
 }
 
 type batch struct {
@@ -33,8 +34,8 @@ func (b *batcher) get(ctx context.Context, n int) (workspace.Timestamp, error) {
 	}
 	mine, offset := b.next, b.next.size
 	mine.size += n
-	if !b.fetching {
-		b.fetching = true
+	if b.fetching < b.most {
+		b.fetching++
 		go b.run()
 	}
 	b.mu.Unlock()
@@ -52,7 +53,9 @@ func (b *batcher) run() {
 	for {
 		b.mu.Lock()
 		current := b.next
-		b.next, b.fetching = nil, current != nil
+		if b.next = nil; current == nil {
+			b.fetching--
+		}
 		b.mu.Unlock()
 		if current == nil {
 			return

@@ -15,29 +15,45 @@ import (
 type Clock struct {
 	batcher batcher
 	known   Watermark
+	asked   atomic.Pointer[time.Time] // when the call began that last brought a timestamp
 }
 
 // NewClock returns a clock that works until ctx ends.
 func NewClock(ctx context.Context, r *router.Router) *Clock {
-	return &Clock{batcher: batcher{ctx: ctx, fetch: func(ctx context.Context, n int) (workspace.Timestamp, error) {
+	return newClock(ctx, func(ctx context.Context, n int) (workspace.Timestamp, error) {
 		response, err := r.Send(ctx, keys.System, &peerpb.Request{Op: &peerpb.Request_Timestamps{Timestamps: uint32(n)}})
 		return workspace.Timestamp(response.GetTimestamp()), err
-	}}}
+	})
+}
+
+func newClock(ctx context.Context, fetch func(context.Context, int) (workspace.Timestamp, error)) *Clock {
+	const inFlight = 2 // with one, a slow answer would be waited for twice
+	return &Clock{batcher: batcher{ctx: ctx, fetch: fetch, most: inFlight}}
 }
 
 // Now returns a new timestamp, above all that were issued before the call.
 func (c *Clock) Now(ctx context.Context) (workspace.Timestamp, error) {
-	for {
+	for began := time.Now(); ; {
 		ts, err := c.batcher.get(ctx, 1)
 		switch {
 		case err == nil:
 			c.known.Raise(ts)
+			c.asked.Store(&began)
 			return ts, nil
 		case ctx.Err() != nil || c.batcher.ctx.Err() != nil:
 			return 0, workspace.Errorf(workspace.Unavailable, "no timestamp: a majority of the system shard cannot be reached; see mews status")
 		}
 		_ = router.Pause(ctx, 0)
 	}
+}
+
+// Lately returns a timestamp that is at most a moment old, which spares the oracle a call.
+// It orders nothing. It is for telling ages, where [Clock.Floor] allows far more than that moment.
+func (c *Clock) Lately(ctx context.Context) (workspace.Timestamp, error) {
+	if asked := c.asked.Load(); asked != nil && time.Since(*asked) < headroom/4 {
+		return c.Known(), nil
+	}
+	return c.Now(ctx)
 }
 
 // Known is the highest timestamp that this node knows to have been issued.

@@ -55,7 +55,7 @@ type Oracle struct {
 // New returns an oracle that works until ctx ends.
 func New(ctx context.Context, ceiling Ceiling, wall func() time.Time) *Oracle {
 	o := &Oracle{ceiling: ceiling, wall: wall}
-	o.batcher = batcher{ctx: ctx, fetch: o.issue}
+	o.batcher = batcher{ctx: ctx, most: 1, fetch: o.issue}
 	return o
 }
 
