@@ -55,6 +55,9 @@ func (a *attempt) run(ctx context.Context) (*statepb.Outcome, error) {
 		a.conflicts = conflicts
 		return nil, err
 	}
+	if err := a.clearance.Wait(); err != nil {
+		return nil, err
+	}
 	close(a.prepared)
 	a.reached(Prepared)
 	for {

@@ -24,6 +24,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/notice"
 	"github.com/kestrel-works/mews/internal/service/oracle"
@@ -137,6 +139,7 @@ type job struct {
 	// unchecked is the plan's guards, each moved up to the last timestamp at which it held.
 	unchecked []*statepb.Guard
 	touched   workspace.Timestamp
+	clearance errgroup.Group
 	latest    *statepb.Attempt
 	conflicts []workspace.Conflict // those that stopped it
 }
@@ -147,19 +150,16 @@ func (j *job) run(ctx context.Context) (record *statepb.Outcome, err error) {
 		return nil, err
 	}
 	j.unchecked = j.guards
-	if reserved := j.Relay.Yield(ctx, j.id, j.age, j.edits()); reserved != nil {
-		return j.standBack(ctx, reserved)
-	}
-	if err := j.touchChunks(ctx); err != nil {
-		return nil, err
-	}
+	j.seekClearance(ctx)
 	if err := j.validateEarly(ctx); err != nil {
 		return nil, err
 	}
 	j.reached(Planned)
 	// An attempt that loses a race is nobody's conflict, so the client never hears of it.
 	for round := 0; len(j.conflicts) == 0; round++ {
-		if record, err = j.attempt(ctx); err != nil || record.Decided() {
+		if record, err = j.attempt(ctx); errors.Is(err, workspace.Reserved) {
+			return j.standBack(ctx, err)
+		} else if err != nil || record.Decided() {
 			return record, err
 		}
 		if len(j.conflicts) == 0 && router.Pause(ctx, round+2) != nil {
@@ -171,24 +171,32 @@ func (j *job) run(ctx context.Context) (record *statepb.Outcome, err error) {
 
 // standBack refuses the commit for now, unless it is doomed and so has nothing to wait for.
 func (j *job) standBack(ctx context.Context, reserved error) (*statepb.Outcome, error) {
-	if _, conflicts, err := j.validateNow(ctx, slices.Concat(j.guards, j.locked), nil); err != nil || len(conflicts) == 0 {
+	if _, conflicts, err := j.validateNow(ctx, slices.Concat(j.guards, j.locked), j.latest); err != nil || len(conflicts) == 0 {
 		return nil, cmp.Or(err, reserved)
 	}
 	return j.abort(ctx, j.id, workspace.Conflicted)
 }
 
-// touchChunks checks that the chunks which the writes name exist, and keeps them from collection.
-func (j *job) touchChunks(ctx context.Context) error {
+// seekClearance starts on the two things that must be so before the stamp: no older task has reserved
+// what the commit writes, and its chunks exist. Both nearly always are, so the intents are laid meanwhile.
+func (j *job) seekClearance(ctx context.Context) {
+	j.clearance.Go(func() error { return j.Relay.Yield(ctx, j.id, j.age, j.edits()) })
 	var hashes [][]byte
 	for _, w := range j.writes {
 		for _, chunk := range w.content.GetChunks() {
 			hashes = append(hashes, chunk.Hash)
 		}
 	}
-	if len(hashes) == 0 {
-		return nil
+	if len(hashes) > 0 {
+		j.touched = j.Clock.Known()
+		j.clearance.Go(func() error { return j.touch(ctx, hashes) })
 	}
-	j.touched = j.Clock.Known()
+}
+
+// touch checks that chunks exist, and keeps them from collection. It need not come before the intents:
+// a sweep that raises its floor past the touch either has the prepare refused or finds its intent,
+// and any other sweep either finds the touch, or has dropped the chunk before the touch looks for it.
+func (j *job) touch(ctx context.Context, hashes [][]byte) error {
 	sizes, err := j.Router.Touch(ctx, hashes, j.touched)
 	if err != nil {
 		return err
