@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
@@ -62,8 +64,21 @@ func (s *Steward) Sweep(ctx context.Context) error {
 	return s.collect(ctx, keys.Outcomes, &statepb.Collect{Floor: uint64(inUse.forgettable)})
 }
 
-func (s *Steward) collect(ctx context.Context, section keys.Span, c *statepb.Collect) error {
+// each takes the shards at a walk. All at once, they would hold up the oracle on this node, and reads on every other.
+func (s *Steward) each(ctx context.Context, section keys.Span, fn func(context.Context, keys.Span) error) error {
+	const gap, passesPerRetention = 20 * time.Millisecond, 40
+	d := s.Router.Directory
+	pace := rate.NewLimiter(rate.Every(min(gap, d.Retention()/time.Duration(passesPerRetention*max(len(d.Routes()), 1)))), 1)
 	return s.Router.Each(ctx, section, func(ctx context.Context, span keys.Span) error {
+		if err := pace.Wait(ctx); err != nil {
+			return err
+		}
+		return fn(ctx, span)
+	})
+}
+
+func (s *Steward) collect(ctx context.Context, section keys.Span, c *statepb.Collect) error {
+	return s.each(ctx, section, func(ctx context.Context, span keys.Span) error {
 		for {
 			if result, err := s.Router.Command(ctx, span, &statepb.Command{Op: &statepb.Command_Collect{Collect: c}}); !result.GetMore() {
 				return err
@@ -73,7 +88,7 @@ func (s *Steward) collect(ctx context.Context, section keys.Span, c *statepb.Col
 }
 
 func (s *Steward) census(ctx context.Context, section keys.Span, below workspace.Timestamp, fn func(context.Context, keys.Span, *peerpb.Response) error) error {
-	return s.Router.Each(ctx, section, func(ctx context.Context, span keys.Span) error {
+	return s.each(ctx, section, func(ctx context.Context, span keys.Span) error {
 		for span.Start != "" {
 			page, err := s.Router.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Census{Census: &peerpb.Census{Below: uint64(below)}}})
 			if err == nil {
