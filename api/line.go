@@ -43,3 +43,6 @@ func (q *Question) Request() any {
 	}
 	return &ReadRequest{Snapshot: q.Snapshot, Path: q.Path, StatOnly: q.Want == Question_ENTRY, KindOnly: q.Want == Question_KIND}
 }
+
+// HintBits is the most of a hash that a [Hint] goes by. Shards start at the hashes of real chunks, which finer hints would give away.
+const HintBits = 16

@@ -308,61 +308,6 @@ func (x *Answer) GetHint() *Hint {
 	return nil
 }
 
-// A Hint says which nodes have what was asked about, and so can answer soonest.
-type Hint struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The leader's first, if that is known.
-	Addrs []string `protobuf:"bytes,1,rep,name=addrs,proto3" json:"addrs,omitempty"`
-	// The same goes for all that is under the directory which the first so many names of the path lead to.
-	Depth         uint32 `protobuf:"varint,2,opt,name=depth,proto3" json:"depth,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Hint) Reset() {
-	*x = Hint{}
-	mi := &file_api_line_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Hint) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Hint) ProtoMessage() {}
-
-func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_line_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Hint.ProtoReflect.Descriptor instead.
-func (*Hint) Descriptor() ([]byte, []int) {
-	return file_api_line_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Hint) GetAddrs() []string {
-	if x != nil {
-		return x.Addrs
-	}
-	return nil
-}
-
-func (x *Hint) GetDepth() uint32 {
-	if x != nil {
-		return x.Depth
-	}
-	return 0
-}
-
 var File_api_line_proto protoreflect.FileDescriptor
 
 const file_api_line_proto_rawDesc = "" +
@@ -390,10 +335,7 @@ const file_api_line_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\v2\x0e.mews.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bresponse\x18\x03 \x01(\fR\bresponse\x12\x16\n" +
 	"\x06packed\x18\x04 \x01(\fR\x06packed\x12!\n" +
-	"\x04hint\x18\x05 \x01(\v2\r.mews.v1.HintR\x04hint\"2\n" +
-	"\x04Hint\x12\x14\n" +
-	"\x05addrs\x18\x01 \x03(\tR\x05addrs\x12\x14\n" +
-	"\x05depth\x18\x02 \x01(\rR\x05depthB#Z!github.com/kestrel-works/mews/apib\x06proto3"
+	"\x04hint\x18\x05 \x01(\v2\r.mews.v1.HintR\x04hintB#Z!github.com/kestrel-works/mews/apib\x06proto3"
 
 var (
 	file_api_line_proto_rawDescOnce sync.Once
@@ -408,21 +350,21 @@ func file_api_line_proto_rawDescGZIP() []byte {
 }
 
 var file_api_line_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_line_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_line_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_api_line_proto_goTypes = []any{
 	(Question_Want)(0), // 0: mews.v1.Question.Want
 	(*Hello)(nil),      // 1: mews.v1.Hello
 	(*Question)(nil),   // 2: mews.v1.Question
 	(*Answer)(nil),     // 3: mews.v1.Answer
-	(*Hint)(nil),       // 4: mews.v1.Hint
-	(*Issued)(nil),     // 5: mews.v1.Issued
-	(*Error)(nil),      // 6: mews.v1.Error
+	(*Issued)(nil),     // 4: mews.v1.Issued
+	(*Error)(nil),      // 5: mews.v1.Error
+	(*Hint)(nil),       // 6: mews.v1.Hint
 }
 var file_api_line_proto_depIdxs = []int32{
 	0, // 0: mews.v1.Question.want:type_name -> mews.v1.Question.Want
-	5, // 1: mews.v1.Question.issued:type_name -> mews.v1.Issued
-	6, // 2: mews.v1.Answer.error:type_name -> mews.v1.Error
-	4, // 3: mews.v1.Answer.hint:type_name -> mews.v1.Hint
+	4, // 1: mews.v1.Question.issued:type_name -> mews.v1.Issued
+	5, // 2: mews.v1.Answer.error:type_name -> mews.v1.Error
+	6, // 3: mews.v1.Answer.hint:type_name -> mews.v1.Hint
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -442,7 +384,7 @@ func file_api_line_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_line_proto_rawDesc), len(file_api_line_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

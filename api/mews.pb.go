@@ -185,7 +185,7 @@ func (x Observation_How) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Observation_How.Descriptor instead.
 func (Observation_How) EnumDescriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{20, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type Outcome_State int32
@@ -234,7 +234,7 @@ func (x Outcome_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_State.Descriptor instead.
 func (Outcome_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{29, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // An Entry is what stat shows. A directory has only a kind, because its entry
@@ -1229,6 +1229,7 @@ func (x *PutChunkRequest) GetData() []byte {
 type PutChunkResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Chunk         *Chunk                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Hint          *Hint                  `protobuf:"bytes,2,opt,name=hint,proto3" json:"hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1266,6 +1267,13 @@ func (*PutChunkResponse) Descriptor() ([]byte, []int) {
 func (x *PutChunkResponse) GetChunk() *Chunk {
 	if x != nil {
 		return x.Chunk
+	}
+	return nil
+}
+
+func (x *PutChunkResponse) GetHint() *Hint {
+	if x != nil {
+		return x.Hint
 	}
 	return nil
 }
@@ -1433,6 +1441,7 @@ type GetChunkResponse struct {
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// If packed, in place of data: its parts in order, each a Snappy block.
 	Pieces        [][]byte `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Hint          *Hint    `protobuf:"bytes,3,opt,name=hint,proto3" json:"hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1481,6 +1490,69 @@ func (x *GetChunkResponse) GetPieces() [][]byte {
 	return nil
 }
 
+func (x *GetChunkResponse) GetHint() *Hint {
+	if x != nil {
+		return x.Hint
+	}
+	return nil
+}
+
+// A Hint says which nodes have what was asked about, and so can answer soonest. A client may ignore it.
+type Hint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The leader's first, if that is known.
+	Addrs []string `protobuf:"bytes,1,rep,name=addrs,proto3" json:"addrs,omitempty"`
+	// The same goes for all that is under the directory which the first so many names of the path lead to,
+	// or for all the chunks whose hashes begin with the same so many bits.
+	Depth         uint32 `protobuf:"varint,2,opt,name=depth,proto3" json:"depth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hint) Reset() {
+	*x = Hint{}
+	mi := &file_api_mews_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hint) ProtoMessage() {}
+
+func (x *Hint) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hint.ProtoReflect.Descriptor instead.
+func (*Hint) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Hint) GetAddrs() []string {
+	if x != nil {
+		return x.Addrs
+	}
+	return nil
+}
+
+func (x *Hint) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
 // An Observation is something that the transaction saw, and may have acted on.
 type Observation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1498,7 +1570,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_api_mews_proto_msgTypes[20]
+	mi := &file_api_mews_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1582,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[20]
+	mi := &file_api_mews_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1595,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{20}
+	return file_api_mews_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Observation) GetPath() string {
@@ -1592,7 +1664,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_mews_proto_msgTypes[21]
+	mi := &file_api_mews_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1676,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[21]
+	mi := &file_api_mews_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1689,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{21}
+	return file_api_mews_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Change) GetPath() string {
@@ -1759,7 +1831,7 @@ type Patches struct {
 
 func (x *Patches) Reset() {
 	*x = Patches{}
-	mi := &file_api_mews_proto_msgTypes[22]
+	mi := &file_api_mews_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1843,7 @@ func (x *Patches) String() string {
 func (*Patches) ProtoMessage() {}
 
 func (x *Patches) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[22]
+	mi := &file_api_mews_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1856,7 @@ func (x *Patches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patches.ProtoReflect.Descriptor instead.
 func (*Patches) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{22}
+	return file_api_mews_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Patches) GetList() []*Patch {
@@ -1806,7 +1878,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_api_mews_proto_msgTypes[23]
+	mi := &file_api_mews_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1890,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[23]
+	mi := &file_api_mews_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1903,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{23}
+	return file_api_mews_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Patch) GetOld() []byte {
@@ -1870,7 +1942,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_api_mews_proto_msgTypes[24]
+	mi := &file_api_mews_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1954,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[24]
+	mi := &file_api_mews_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1967,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{24}
+	return file_api_mews_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Conflict) GetPath() string {
@@ -1974,7 +2046,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_api_mews_proto_msgTypes[25]
+	mi := &file_api_mews_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2058,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[25]
+	mi := &file_api_mews_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2071,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{25}
+	return file_api_mews_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CheckRequest) GetSnapshot() uint64 {
@@ -2064,7 +2136,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_api_mews_proto_msgTypes[26]
+	mi := &file_api_mews_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2148,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[26]
+	mi := &file_api_mews_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2161,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{26}
+	return file_api_mews_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CheckResponse) GetAt() uint64 {
@@ -2138,7 +2210,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_api_mews_proto_msgTypes[27]
+	mi := &file_api_mews_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2222,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[27]
+	mi := &file_api_mews_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2235,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{27}
+	return file_api_mews_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CommitRequest) GetTxn() string {
@@ -2226,7 +2298,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_api_mews_proto_msgTypes[28]
+	mi := &file_api_mews_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2310,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[28]
+	mi := &file_api_mews_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2323,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{28}
+	return file_api_mews_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CommitResponse) GetOutcome() *Outcome {
@@ -2281,7 +2353,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_mews_proto_msgTypes[29]
+	mi := &file_api_mews_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2365,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[29]
+	mi := &file_api_mews_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2378,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{29}
+	return file_api_mews_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Outcome) GetState() Outcome_State {
@@ -2339,7 +2411,7 @@ type OutcomeRequest struct {
 
 func (x *OutcomeRequest) Reset() {
 	*x = OutcomeRequest{}
-	mi := &file_api_mews_proto_msgTypes[30]
+	mi := &file_api_mews_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2423,7 @@ func (x *OutcomeRequest) String() string {
 func (*OutcomeRequest) ProtoMessage() {}
 
 func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[30]
+	mi := &file_api_mews_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2436,7 @@ func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRequest.ProtoReflect.Descriptor instead.
 func (*OutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{30}
+	return file_api_mews_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OutcomeRequest) GetTxn() string {
@@ -2383,7 +2455,7 @@ type OutcomeResponse struct {
 
 func (x *OutcomeResponse) Reset() {
 	*x = OutcomeResponse{}
-	mi := &file_api_mews_proto_msgTypes[31]
+	mi := &file_api_mews_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2467,7 @@ func (x *OutcomeResponse) String() string {
 func (*OutcomeResponse) ProtoMessage() {}
 
 func (x *OutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[31]
+	mi := &file_api_mews_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2480,7 @@ func (x *OutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeResponse.ProtoReflect.Descriptor instead.
 func (*OutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{31}
+	return file_api_mews_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OutcomeResponse) GetOutcome() *Outcome {
@@ -2428,7 +2500,7 @@ type ListenRequest struct {
 
 func (x *ListenRequest) Reset() {
 	*x = ListenRequest{}
-	mi := &file_api_mews_proto_msgTypes[32]
+	mi := &file_api_mews_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2512,7 @@ func (x *ListenRequest) String() string {
 func (*ListenRequest) ProtoMessage() {}
 
 func (x *ListenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[32]
+	mi := &file_api_mews_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2525,7 @@ func (x *ListenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListenRequest.ProtoReflect.Descriptor instead.
 func (*ListenRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{32}
+	return file_api_mews_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListenRequest) GetInterests() []*Interest {
@@ -2484,7 +2556,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_api_mews_proto_msgTypes[33]
+	mi := &file_api_mews_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2568,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[33]
+	mi := &file_api_mews_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2581,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{33}
+	return file_api_mews_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Interest) GetTxn() string {
@@ -2571,7 +2643,7 @@ type ListenResponse struct {
 
 func (x *ListenResponse) Reset() {
 	*x = ListenResponse{}
-	mi := &file_api_mews_proto_msgTypes[34]
+	mi := &file_api_mews_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2655,7 @@ func (x *ListenResponse) String() string {
 func (*ListenResponse) ProtoMessage() {}
 
 func (x *ListenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[34]
+	mi := &file_api_mews_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2668,7 @@ func (x *ListenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListenResponse.ProtoReflect.Descriptor instead.
 func (*ListenResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{34}
+	return file_api_mews_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListenResponse) GetTxns() []string {
@@ -2620,7 +2692,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_mews_proto_msgTypes[35]
+	mi := &file_api_mews_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2704,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[35]
+	mi := &file_api_mews_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2717,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{35}
+	return file_api_mews_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WatchRequest) GetPath() string {
@@ -2680,7 +2752,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_mews_proto_msgTypes[36]
+	mi := &file_api_mews_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2764,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[36]
+	mi := &file_api_mews_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2777,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{36}
+	return file_api_mews_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchResponse) GetCommits() []*Commit {
@@ -2741,7 +2813,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_api_mews_proto_msgTypes[37]
+	mi := &file_api_mews_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2825,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[37]
+	mi := &file_api_mews_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2838,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{37}
+	return file_api_mews_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LogRequest) GetPath() string {
@@ -2816,7 +2888,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_api_mews_proto_msgTypes[38]
+	mi := &file_api_mews_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2900,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[38]
+	mi := &file_api_mews_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2913,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{38}
+	return file_api_mews_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LogResponse) GetCommits() []*Commit {
@@ -2876,7 +2948,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_api_mews_proto_msgTypes[39]
+	mi := &file_api_mews_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +2960,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[39]
+	mi := &file_api_mews_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +2973,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{39}
+	return file_api_mews_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Commit) GetTxn() string {
@@ -2961,7 +3033,7 @@ type HotRequest struct {
 
 func (x *HotRequest) Reset() {
 	*x = HotRequest{}
-	mi := &file_api_mews_proto_msgTypes[40]
+	mi := &file_api_mews_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3045,7 @@ func (x *HotRequest) String() string {
 func (*HotRequest) ProtoMessage() {}
 
 func (x *HotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[40]
+	mi := &file_api_mews_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3058,7 @@ func (x *HotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotRequest.ProtoReflect.Descriptor instead.
 func (*HotRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{40}
+	return file_api_mews_proto_rawDescGZIP(), []int{41}
 }
 
 type HotResponse struct {
@@ -3001,7 +3073,7 @@ type HotResponse struct {
 
 func (x *HotResponse) Reset() {
 	*x = HotResponse{}
-	mi := &file_api_mews_proto_msgTypes[41]
+	mi := &file_api_mews_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3085,7 @@ func (x *HotResponse) String() string {
 func (*HotResponse) ProtoMessage() {}
 
 func (x *HotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[41]
+	mi := &file_api_mews_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3098,7 @@ func (x *HotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotResponse.ProtoReflect.Descriptor instead.
 func (*HotResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{41}
+	return file_api_mews_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HotResponse) GetPaths() []*HotPath {
@@ -3062,7 +3134,7 @@ type HotPath struct {
 
 func (x *HotPath) Reset() {
 	*x = HotPath{}
-	mi := &file_api_mews_proto_msgTypes[42]
+	mi := &file_api_mews_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3146,7 @@ func (x *HotPath) String() string {
 func (*HotPath) ProtoMessage() {}
 
 func (x *HotPath) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[42]
+	mi := &file_api_mews_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3159,7 @@ func (x *HotPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotPath.ProtoReflect.Descriptor instead.
 func (*HotPath) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{42}
+	return file_api_mews_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HotPath) GetPath() string {
@@ -3153,7 +3225,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_mews_proto_msgTypes[43]
+	mi := &file_api_mews_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3237,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[43]
+	mi := &file_api_mews_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3250,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{43}
+	return file_api_mews_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Error) GetOp() string {
@@ -3228,7 +3300,7 @@ type ListResponse_Item struct {
 
 func (x *ListResponse_Item) Reset() {
 	*x = ListResponse_Item{}
-	mi := &file_api_mews_proto_msgTypes[44]
+	mi := &file_api_mews_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3240,7 +3312,7 @@ func (x *ListResponse_Item) String() string {
 func (*ListResponse_Item) ProtoMessage() {}
 
 func (x *ListResponse_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[44]
+	mi := &file_api_mews_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3361,7 @@ type Change_Put struct {
 
 func (x *Change_Put) Reset() {
 	*x = Change_Put{}
-	mi := &file_api_mews_proto_msgTypes[45]
+	mi := &file_api_mews_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3373,7 @@ func (x *Change_Put) String() string {
 func (*Change_Put) ProtoMessage() {}
 
 func (x *Change_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[45]
+	mi := &file_api_mews_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3386,7 @@ func (x *Change_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Put.ProtoReflect.Descriptor instead.
 func (*Change_Put) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *Change_Put) GetContent() *Content {
@@ -3348,7 +3420,7 @@ type Change_Symlink struct {
 
 func (x *Change_Symlink) Reset() {
 	*x = Change_Symlink{}
-	mi := &file_api_mews_proto_msgTypes[46]
+	mi := &file_api_mews_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3432,7 @@ func (x *Change_Symlink) String() string {
 func (*Change_Symlink) ProtoMessage() {}
 
 func (x *Change_Symlink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[46]
+	mi := &file_api_mews_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3445,7 @@ func (x *Change_Symlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Symlink.ProtoReflect.Descriptor instead.
 func (*Change_Symlink) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{21, 1}
+	return file_api_mews_proto_rawDescGZIP(), []int{22, 1}
 }
 
 func (x *Change_Symlink) GetTarget() string {
@@ -3393,7 +3465,7 @@ type Change_Mkdir struct {
 
 func (x *Change_Mkdir) Reset() {
 	*x = Change_Mkdir{}
-	mi := &file_api_mews_proto_msgTypes[47]
+	mi := &file_api_mews_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3477,7 @@ func (x *Change_Mkdir) String() string {
 func (*Change_Mkdir) ProtoMessage() {}
 
 func (x *Change_Mkdir) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[47]
+	mi := &file_api_mews_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3490,7 @@ func (x *Change_Mkdir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Mkdir.ProtoReflect.Descriptor instead.
 func (*Change_Mkdir) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{21, 2}
+	return file_api_mews_proto_rawDescGZIP(), []int{22, 2}
 }
 
 func (x *Change_Mkdir) GetShared() bool {
@@ -3437,7 +3509,7 @@ type Change_Remove struct {
 
 func (x *Change_Remove) Reset() {
 	*x = Change_Remove{}
-	mi := &file_api_mews_proto_msgTypes[48]
+	mi := &file_api_mews_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3521,7 @@ func (x *Change_Remove) String() string {
 func (*Change_Remove) ProtoMessage() {}
 
 func (x *Change_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[48]
+	mi := &file_api_mews_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3534,7 @@ func (x *Change_Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Remove.ProtoReflect.Descriptor instead.
 func (*Change_Remove) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{21, 3}
+	return file_api_mews_proto_rawDescGZIP(), []int{22, 3}
 }
 
 // The path becomes what from is in the snapshot, with all that is under it.
@@ -3476,7 +3548,7 @@ type Change_Move struct {
 
 func (x *Change_Move) Reset() {
 	*x = Change_Move{}
-	mi := &file_api_mews_proto_msgTypes[49]
+	mi := &file_api_mews_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3560,7 @@ func (x *Change_Move) String() string {
 func (*Change_Move) ProtoMessage() {}
 
 func (x *Change_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[49]
+	mi := &file_api_mews_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3573,7 @@ func (x *Change_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Move.ProtoReflect.Descriptor instead.
 func (*Change_Move) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{21, 4}
+	return file_api_mews_proto_rawDescGZIP(), []int{22, 4}
 }
 
 func (x *Change_Move) GetFrom() string {
@@ -3525,7 +3597,7 @@ type Commit_Changed struct {
 
 func (x *Commit_Changed) Reset() {
 	*x = Commit_Changed{}
-	mi := &file_api_mews_proto_msgTypes[50]
+	mi := &file_api_mews_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3609,7 @@ func (x *Commit_Changed) String() string {
 func (*Commit_Changed) ProtoMessage() {}
 
 func (x *Commit_Changed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[50]
+	mi := &file_api_mews_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3622,7 @@ func (x *Commit_Changed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit_Changed.ProtoReflect.Descriptor instead.
 func (*Commit_Changed) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{39, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *Commit_Changed) GetPath() string {
@@ -3664,9 +3736,10 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04line\x18\x03 \x01(\x04R\x04line\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\fR\x04text\"%\n" +
 	"\x0fPutChunkRequest\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"8\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"[\n" +
 	"\x10PutChunkResponse\x12$\n" +
-	"\x05chunk\x18\x01 \x01(\v2\x0e.mews.v1.ChunkR\x05chunk\"A\n" +
+	"\x05chunk\x18\x01 \x01(\v2\x0e.mews.v1.ChunkR\x05chunk\x12!\n" +
+	"\x04hint\x18\x02 \x01(\v2\r.mews.v1.HintR\x04hint\"A\n" +
 	"\x11KeepChunksRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12\x14\n" +
 	"\x05seals\x18\x02 \x03(\fR\x05seals\".\n" +
@@ -3675,10 +3748,14 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x0fGetChunkRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x12\x16\n" +
-	"\x06packed\x18\x03 \x01(\bR\x06packed\">\n" +
+	"\x06packed\x18\x03 \x01(\bR\x06packed\"a\n" +
 	"\x10GetChunkResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
-	"\x06pieces\x18\x02 \x03(\fR\x06pieces\"\xe0\x01\n" +
+	"\x06pieces\x18\x02 \x03(\fR\x06pieces\x12!\n" +
+	"\x04hint\x18\x03 \x01(\v2\r.mews.v1.HintR\x04hint\"2\n" +
+	"\x04Hint\x12\x14\n" +
+	"\x05addrs\x18\x01 \x03(\tR\x05addrs\x12\x14\n" +
+	"\x05depth\x18\x02 \x01(\rR\x05depth\"\xe0\x01\n" +
 	"\vObservation\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12*\n" +
 	"\x03how\x18\x02 \x01(\x0e2\x18.mews.v1.Observation.HowR\x03how\x12\x0e\n" +
@@ -3864,7 +3941,7 @@ func file_api_mews_proto_rawDescGZIP() []byte {
 }
 
 var file_api_mews_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_mews_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_api_mews_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_api_mews_proto_goTypes = []any{
 	(Kind)(0),                  // 0: mews.v1.Kind
 	(ListRequest_Detail)(0),    // 1: mews.v1.ListRequest.Detail
@@ -3890,37 +3967,38 @@ var file_api_mews_proto_goTypes = []any{
 	(*KeepChunksResponse)(nil), // 21: mews.v1.KeepChunksResponse
 	(*GetChunkRequest)(nil),    // 22: mews.v1.GetChunkRequest
 	(*GetChunkResponse)(nil),   // 23: mews.v1.GetChunkResponse
-	(*Observation)(nil),        // 24: mews.v1.Observation
-	(*Change)(nil),             // 25: mews.v1.Change
-	(*Patches)(nil),            // 26: mews.v1.Patches
-	(*Patch)(nil),              // 27: mews.v1.Patch
-	(*Conflict)(nil),           // 28: mews.v1.Conflict
-	(*CheckRequest)(nil),       // 29: mews.v1.CheckRequest
-	(*CheckResponse)(nil),      // 30: mews.v1.CheckResponse
-	(*CommitRequest)(nil),      // 31: mews.v1.CommitRequest
-	(*CommitResponse)(nil),     // 32: mews.v1.CommitResponse
-	(*Outcome)(nil),            // 33: mews.v1.Outcome
-	(*OutcomeRequest)(nil),     // 34: mews.v1.OutcomeRequest
-	(*OutcomeResponse)(nil),    // 35: mews.v1.OutcomeResponse
-	(*ListenRequest)(nil),      // 36: mews.v1.ListenRequest
-	(*Interest)(nil),           // 37: mews.v1.Interest
-	(*ListenResponse)(nil),     // 38: mews.v1.ListenResponse
-	(*WatchRequest)(nil),       // 39: mews.v1.WatchRequest
-	(*WatchResponse)(nil),      // 40: mews.v1.WatchResponse
-	(*LogRequest)(nil),         // 41: mews.v1.LogRequest
-	(*LogResponse)(nil),        // 42: mews.v1.LogResponse
-	(*Commit)(nil),             // 43: mews.v1.Commit
-	(*HotRequest)(nil),         // 44: mews.v1.HotRequest
-	(*HotResponse)(nil),        // 45: mews.v1.HotResponse
-	(*HotPath)(nil),            // 46: mews.v1.HotPath
-	(*Error)(nil),              // 47: mews.v1.Error
-	(*ListResponse_Item)(nil),  // 48: mews.v1.ListResponse.Item
-	(*Change_Put)(nil),         // 49: mews.v1.Change.Put
-	(*Change_Symlink)(nil),     // 50: mews.v1.Change.Symlink
-	(*Change_Mkdir)(nil),       // 51: mews.v1.Change.Mkdir
-	(*Change_Remove)(nil),      // 52: mews.v1.Change.Remove
-	(*Change_Move)(nil),        // 53: mews.v1.Change.Move
-	(*Commit_Changed)(nil),     // 54: mews.v1.Commit.Changed
+	(*Hint)(nil),               // 24: mews.v1.Hint
+	(*Observation)(nil),        // 25: mews.v1.Observation
+	(*Change)(nil),             // 26: mews.v1.Change
+	(*Patches)(nil),            // 27: mews.v1.Patches
+	(*Patch)(nil),              // 28: mews.v1.Patch
+	(*Conflict)(nil),           // 29: mews.v1.Conflict
+	(*CheckRequest)(nil),       // 30: mews.v1.CheckRequest
+	(*CheckResponse)(nil),      // 31: mews.v1.CheckResponse
+	(*CommitRequest)(nil),      // 32: mews.v1.CommitRequest
+	(*CommitResponse)(nil),     // 33: mews.v1.CommitResponse
+	(*Outcome)(nil),            // 34: mews.v1.Outcome
+	(*OutcomeRequest)(nil),     // 35: mews.v1.OutcomeRequest
+	(*OutcomeResponse)(nil),    // 36: mews.v1.OutcomeResponse
+	(*ListenRequest)(nil),      // 37: mews.v1.ListenRequest
+	(*Interest)(nil),           // 38: mews.v1.Interest
+	(*ListenResponse)(nil),     // 39: mews.v1.ListenResponse
+	(*WatchRequest)(nil),       // 40: mews.v1.WatchRequest
+	(*WatchResponse)(nil),      // 41: mews.v1.WatchResponse
+	(*LogRequest)(nil),         // 42: mews.v1.LogRequest
+	(*LogResponse)(nil),        // 43: mews.v1.LogResponse
+	(*Commit)(nil),             // 44: mews.v1.Commit
+	(*HotRequest)(nil),         // 45: mews.v1.HotRequest
+	(*HotResponse)(nil),        // 46: mews.v1.HotResponse
+	(*HotPath)(nil),            // 47: mews.v1.HotPath
+	(*Error)(nil),              // 48: mews.v1.Error
+	(*ListResponse_Item)(nil),  // 49: mews.v1.ListResponse.Item
+	(*Change_Put)(nil),         // 50: mews.v1.Change.Put
+	(*Change_Symlink)(nil),     // 51: mews.v1.Change.Symlink
+	(*Change_Mkdir)(nil),       // 52: mews.v1.Change.Mkdir
+	(*Change_Remove)(nil),      // 53: mews.v1.Change.Remove
+	(*Change_Move)(nil),        // 54: mews.v1.Change.Move
+	(*Commit_Changed)(nil),     // 55: mews.v1.Commit.Changed
 }
 var file_api_mews_proto_depIdxs = []int32{
 	0,  // 0: mews.v1.Entry.kind:type_name -> mews.v1.Kind
@@ -3930,77 +4008,79 @@ var file_api_mews_proto_depIdxs = []int32{
 	5,  // 4: mews.v1.ReadResponse.content:type_name -> mews.v1.Content
 	1,  // 5: mews.v1.ListRequest.detail:type_name -> mews.v1.ListRequest.Detail
 	0,  // 6: mews.v1.ListResponse.kind:type_name -> mews.v1.Kind
-	48, // 7: mews.v1.ListResponse.items:type_name -> mews.v1.ListResponse.Item
+	49, // 7: mews.v1.ListResponse.items:type_name -> mews.v1.ListResponse.Item
 	14, // 8: mews.v1.SearchRequest.query:type_name -> mews.v1.Query
 	0,  // 9: mews.v1.SearchResponse.kind:type_name -> mews.v1.Kind
 	17, // 10: mews.v1.SearchResponse.matches:type_name -> mews.v1.Match
 	0,  // 11: mews.v1.Match.kind:type_name -> mews.v1.Kind
 	6,  // 12: mews.v1.PutChunkResponse.chunk:type_name -> mews.v1.Chunk
-	2,  // 13: mews.v1.Observation.how:type_name -> mews.v1.Observation.How
-	14, // 14: mews.v1.Observation.query:type_name -> mews.v1.Query
-	26, // 15: mews.v1.Observation.patches:type_name -> mews.v1.Patches
-	49, // 16: mews.v1.Change.put:type_name -> mews.v1.Change.Put
-	50, // 17: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
-	51, // 18: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
-	52, // 19: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
-	53, // 20: mews.v1.Change.move:type_name -> mews.v1.Change.Move
-	26, // 21: mews.v1.Change.patches:type_name -> mews.v1.Patches
-	27, // 22: mews.v1.Patches.list:type_name -> mews.v1.Patch
-	24, // 23: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
-	25, // 24: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
-	28, // 25: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
-	9,  // 26: mews.v1.CheckResponse.issued:type_name -> mews.v1.Issued
-	24, // 27: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
-	25, // 28: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
-	33, // 29: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
-	28, // 30: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
-	3,  // 31: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
-	33, // 32: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
-	37, // 33: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
-	24, // 34: mews.v1.Interest.reads:type_name -> mews.v1.Observation
-	25, // 35: mews.v1.Interest.changes:type_name -> mews.v1.Change
-	43, // 36: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
-	43, // 37: mews.v1.LogResponse.commits:type_name -> mews.v1.Commit
-	54, // 38: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
-	46, // 39: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
-	4,  // 40: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
-	5,  // 41: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
-	5,  // 42: mews.v1.Change.Put.content:type_name -> mews.v1.Content
-	0,  // 43: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
-	0,  // 44: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
-	7,  // 45: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
-	10, // 46: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
-	12, // 47: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
-	15, // 48: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
-	18, // 49: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
-	20, // 50: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
-	22, // 51: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
-	29, // 52: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
-	31, // 53: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
-	34, // 54: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
-	36, // 55: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
-	39, // 56: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
-	41, // 57: mews.v1.Mews.Log:input_type -> mews.v1.LogRequest
-	44, // 58: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
-	8,  // 59: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
-	11, // 60: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
-	13, // 61: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
-	16, // 62: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
-	19, // 63: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
-	21, // 64: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
-	23, // 65: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
-	30, // 66: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
-	32, // 67: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
-	35, // 68: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
-	38, // 69: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
-	40, // 70: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
-	42, // 71: mews.v1.Mews.Log:output_type -> mews.v1.LogResponse
-	45, // 72: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
-	59, // [59:73] is the sub-list for method output_type
-	45, // [45:59] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	24, // 13: mews.v1.PutChunkResponse.hint:type_name -> mews.v1.Hint
+	24, // 14: mews.v1.GetChunkResponse.hint:type_name -> mews.v1.Hint
+	2,  // 15: mews.v1.Observation.how:type_name -> mews.v1.Observation.How
+	14, // 16: mews.v1.Observation.query:type_name -> mews.v1.Query
+	27, // 17: mews.v1.Observation.patches:type_name -> mews.v1.Patches
+	50, // 18: mews.v1.Change.put:type_name -> mews.v1.Change.Put
+	51, // 19: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
+	52, // 20: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
+	53, // 21: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
+	54, // 22: mews.v1.Change.move:type_name -> mews.v1.Change.Move
+	27, // 23: mews.v1.Change.patches:type_name -> mews.v1.Patches
+	28, // 24: mews.v1.Patches.list:type_name -> mews.v1.Patch
+	25, // 25: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
+	26, // 26: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
+	29, // 27: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
+	9,  // 28: mews.v1.CheckResponse.issued:type_name -> mews.v1.Issued
+	25, // 29: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
+	26, // 30: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
+	34, // 31: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
+	29, // 32: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
+	3,  // 33: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
+	34, // 34: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
+	38, // 35: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
+	25, // 36: mews.v1.Interest.reads:type_name -> mews.v1.Observation
+	26, // 37: mews.v1.Interest.changes:type_name -> mews.v1.Change
+	44, // 38: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
+	44, // 39: mews.v1.LogResponse.commits:type_name -> mews.v1.Commit
+	55, // 40: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
+	47, // 41: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
+	4,  // 42: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
+	5,  // 43: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
+	5,  // 44: mews.v1.Change.Put.content:type_name -> mews.v1.Content
+	0,  // 45: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
+	0,  // 46: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
+	7,  // 47: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
+	10, // 48: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
+	12, // 49: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
+	15, // 50: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
+	18, // 51: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
+	20, // 52: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
+	22, // 53: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
+	30, // 54: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
+	32, // 55: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
+	35, // 56: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
+	37, // 57: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
+	40, // 58: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
+	42, // 59: mews.v1.Mews.Log:input_type -> mews.v1.LogRequest
+	45, // 60: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
+	8,  // 61: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
+	11, // 62: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
+	13, // 63: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
+	16, // 64: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
+	19, // 65: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
+	21, // 66: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
+	23, // 67: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
+	31, // 68: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
+	33, // 69: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
+	36, // 70: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
+	39, // 71: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
+	41, // 72: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
+	43, // 73: mews.v1.Mews.Log:output_type -> mews.v1.LogResponse
+	46, // 74: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
+	61, // [61:75] is the sub-list for method output_type
+	47, // [47:61] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_api_mews_proto_init() }
@@ -4008,7 +4088,7 @@ func file_api_mews_proto_init() {
 	if File_api_mews_proto != nil {
 		return
 	}
-	file_api_mews_proto_msgTypes[21].OneofWrappers = []any{
+	file_api_mews_proto_msgTypes[22].OneofWrappers = []any{
 		(*Change_Put_)(nil),
 		(*Change_Symlink_)(nil),
 		(*Change_Mkdir_)(nil),
@@ -4022,7 +4102,7 @@ func file_api_mews_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_mews_proto_rawDesc), len(file_api_mews_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,15 +43,16 @@ type Client struct {
 	grant   *api.Grant // what the token claims, if there is one
 	dial    func(ctx context.Context, addr string) (net.Conn, error)
 
-	nodes    []*node
-	byAddr   map[string]int
-	hints    hints
-	issued   atomic.Pointer[api.Issued]
-	turn     atomic.Uint32         // spreads work over the nodes
-	answered atomic.Bool           // some node has, at some time: the addresses are right
-	pulse    atomic.Pointer[pulse] // the latest of any node
-	refusals atomic.Int64
-	listener listener
+	nodes  []*node
+	byAddr map[string]int
+	// Where the files are, and where the chunks.
+	paths, chunks hints
+	issued        atomic.Pointer[api.Issued]
+	turn          atomic.Uint32         // spreads work over the nodes
+	answered      atomic.Bool           // some node has, at some time: the addresses are right
+	pulse         atomic.Pointer[pulse] // the latest of any node
+	refusals      atomic.Int64
+	listener      listener
 
 	open  context.Context // until Close
 	close context.CancelFunc

@@ -117,7 +117,7 @@ func (t *Txn) turnedAway(err error) (workspace.Timestamp, error) {
 // try has left this process and not come back with a refusal.
 func (t *Txn) send(req *api.CommitRequest) (resp *api.CommitResponse, inDoubt bool, err error) {
 	if len(req.Changes) > 0 { // a coordinator that leads what it writes has fewer calls to make
-		if at, ok := t.client.steer(decodePath(req.Changes[len(req.Changes)/2].Path).Parent()); ok {
+		if at, ok := t.client.steer(&t.client.paths, decodePath(req.Changes[len(req.Changes)/2].Path).Parent()); ok {
 			t.home.Store(int32(at))
 		}
 	}

@@ -48,13 +48,14 @@ func (c *Client) download(ctx context.Context, content *api.Content, w io.Writer
 }
 
 func (c *Client) getChunk(ctx context.Context, chunk *api.Chunk) (data []byte, err error) {
-	_, err = c.call(ctx, c.anyNode(), long, func(ctx context.Context, n *node) error {
+	_, err = c.call(ctx, c.nodeFor(chunk.GetHash()), long, func(ctx context.Context, n *node) error {
 		// Asked to unpack it, a replica with a bad copy finds that out, and another answers.
 		for _, packed := range []bool{true, false} {
 			resp, err := n.mews.GetChunk(ctx, &api.GetChunkRequest{Hash: chunk.GetHash(), Seal: chunk.GetSeal(), Packed: packed})
 			if err != nil {
 				return err
 			}
+			c.heed(&c.chunks, chunkDir(chunk.GetHash()), resp.Hint)
 			got, err := resp.Unpacked()
 			if hash := workspace.HashOf(got); err == nil && slices.Equal(hash[:], chunk.GetHash()) && len(got) == int(chunk.GetSize()) {
 				data = got

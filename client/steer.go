@@ -19,6 +19,15 @@ type hints struct {
 	byDir map[workspace.Path][]int
 }
 
+// chunkDir is where hints have a chunk: in a directory for each bit of its hash.
+func chunkDir(hash []byte) workspace.Path {
+	dir := make([]byte, 0, 2*api.HintBits)
+	for i := range min(api.HintBits, 8*len(hash)) {
+		dir = append(dir, '/', '0'+hash[i/8]>>(7-i%8)&1)
+	}
+	return workspace.Path(dir[min(1, len(dir)):])
+}
+
 const (
 	mostHints = 1 << 16
 	// After this long a steered read is asked again in the usual way.
@@ -26,14 +35,14 @@ const (
 )
 
 // steer returns the index of the best node for what is in dir, or false.
-func (c *Client) steer(dir workspace.Path) (int, bool) {
-	c.hints.mu.RLock()
-	replicas, known := c.hints.byDir[dir]
+func (c *Client) steer(h *hints, dir workspace.Path) (int, bool) {
+	h.mu.RLock()
+	replicas, known := h.byDir[dir]
 	for !known && dir != workspace.Root {
 		dir = dir.Parent()
-		replicas, known = c.hints.byDir[dir]
+		replicas, known = h.byDir[dir]
 	}
-	c.hints.mu.RUnlock()
+	h.mu.RUnlock()
 
 	// The leader comes first, and is passed over only for a replica that is clearly nearer.
 	const clearly = 500 * time.Microsecond
@@ -49,7 +58,7 @@ func (c *Client) steer(dir workspace.Path) (int, bool) {
 }
 
 // heed takes in a hint that came with an answer about what is in dir.
-func (c *Client) heed(dir workspace.Path, hint *api.Hint) {
+func (c *Client) heed(h *hints, dir workspace.Path, hint *api.Hint) {
 	if hint == nil || len(c.nodes) == 1 {
 		return
 	}
@@ -60,20 +69,28 @@ func (c *Client) heed(dir workspace.Path, hint *api.Hint) {
 			c.lineTo(c.nodes[at])
 		}
 	}
-	c.hints.mu.Lock()
-	defer c.hints.mu.Unlock()
-	if c.hints.byDir == nil || len(c.hints.byDir) >= mostHints {
-		c.hints.byDir = map[workspace.Path][]int{}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.byDir == nil || len(h.byDir) >= mostHints {
+		h.byDir = map[workspace.Path][]int{}
 	}
 	for ; dir != workspace.Root && strings.Count(string(dir), "/") >= int(hint.Depth); dir = dir.Parent() {
-		delete(c.hints.byDir, dir)
+		delete(h.byDir, dir)
 	}
-	c.hints.byDir[dir] = replicas
+	h.byDir[dir] = replicas
+}
+
+// nodeFor is the best node to take a chunk to, or to ask for it.
+func (c *Client) nodeFor(hash []byte) int {
+	if at, ok := c.steer(&c.chunks, chunkDir(hash)); ok {
+		return at
+	}
+	return c.anyNode()
 }
 
 // inquire is a call for what is in dir. It leaves the transaction's home where it is, unless that has to answer.
 func (t *Txn) inquire(dir workspace.Path, do request) error {
-	if at, ok := t.client.steer(dir); ok {
+	if at, ok := t.client.steer(&t.client.paths, dir); ok {
 		n := t.client.nodes[at]
 		switch _, err := t.client.try(t.ctx, n, pace{patience: steeredPatience}, time.Now().Add(t.client.timeout), do); {
 		case err == nil:
@@ -110,7 +127,7 @@ func (c *Client) read(ctx context.Context, n *node, req *api.ReadRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	c.heed(decodePath(req.Path).Parent(), answer.Hint)
+	c.heed(&c.paths, decodePath(req.Path).Parent(), answer.Hint)
 	resp := new(api.ReadResponse)
 	if resp.UnmarshalVT(answer.Response) != nil {
 		return nil, errGarbled
@@ -130,7 +147,7 @@ func (c *Client) list(ctx context.Context, n *node, req *api.ListRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	c.heed(decodePath(req.Path), answer.Hint)
+	c.heed(&c.paths, decodePath(req.Path), answer.Hint)
 	page := new(api.ListResponse)
 	if page.UnmarshalVTUnsafe(answer.Response) != nil {
 		return nil, errGarbled

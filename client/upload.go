@@ -106,12 +106,13 @@ func (c *Client) putChunk(ctx context.Context, data []byte) (*api.Chunk, error) 
 			return chunk, err
 		}
 	}
-	_, err := c.call(ctx, c.anyNode(), long, func(ctx context.Context, n *node) error {
+	_, err := c.call(ctx, c.nodeFor(chunk.Hash), long, func(ctx context.Context, n *node) error {
 		resp, err := n.mews.PutChunk(ctx, &api.PutChunkRequest{Data: data})
 		if err == nil && !slices.Equal(resp.GetChunk().GetHash(), chunk.Hash) {
 			return workspace.Errorf(workspace.Corrupt, "chunk %s was damaged on its way to %s", hash, n.addr)
 		}
 		chunk.Seal = resp.GetChunk().GetSeal()
+		c.heed(&c.chunks, chunkDir(chunk.Hash), resp.GetHint())
 		return err
 	})
 	return chunk, err

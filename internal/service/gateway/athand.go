@@ -1,10 +1,6 @@
 package gateway
 
 import (
-	"cmp"
-	"slices"
-	"strings"
-
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/shard"
@@ -39,34 +35,4 @@ func (g *Gateway) AtHand(q *api.Question, sees func(workspace.Path) bool, answer
 		return false
 	}
 	return true
-}
-
-// Hint says where to take questions like one that has just been answered.
-// It names no directory but those of the question's own path, so a narrow token learns nothing from it.
-func (g *Gateway) Hint(q *api.Question) *api.Hint {
-	dir, _ := api.ParsePath(q.Path)
-	k := keys.Children(dir).Start
-	if q.Want != api.Question_NAMES && dir != workspace.Root {
-		dir, k = dir.Parent(), keys.Entry(dir)
-	}
-	route := g.Router.Directory.Route(k)
-	if route == nil {
-		return nil
-	}
-	leader := cmp.Or(g.Replicas.Leader(k), route.Leader.Load())
-	hint := new(api.Hint)
-	for _, voter := range route.Shard.Voters {
-		if m := g.Router.Directory.Member(statepb.NodeOf(voter)); m.GetId() == leader {
-			hint.Addrs = slices.Insert(hint.Addrs, 0, m.GetAddr())
-		} else {
-			hint.Addrs = append(hint.Addrs, m.GetAddr())
-		}
-	}
-	for dir != workspace.Root && route.Span.Covers(keys.Subtree(dir.Parent())) {
-		dir = dir.Parent()
-	}
-	if dir != workspace.Root {
-		hint.Depth = uint32(strings.Count(string(dir), "/") + 1)
-	}
-	return hint
 }

@@ -117,12 +117,12 @@ func (g *Gateway) PutChunk(ctx context.Context, r *api.PutChunkRequest) (*api.Pu
 	} else if len(r.Data) > workspace.MaxChunkBytes {
 		return nil, workspace.Errorf(workspace.TooLarge, "a chunk of %d bytes is over the limit of %d", len(r.Data), workspace.MaxChunkBytes)
 	}
-	now, err := g.Clock.Now(ctx)
+	now, err := g.Clock.Lately(ctx)
 	if err != nil {
 		return nil, err
 	}
 	chunk, err := g.Router.PutChunk(ctx, r.Data, now)
-	return &api.PutChunkResponse{Chunk: chunk}, err
+	return &api.PutChunkResponse{Chunk: chunk, Hint: g.chunkHint(chunk.Hash)}, err
 }
 
 // KeepChunks implements api.MewsServer.
@@ -135,7 +135,7 @@ func (g *Gateway) KeepChunks(ctx context.Context, r *api.KeepChunksRequest) (*ap
 			return nil, err
 		}
 	}
-	now, err := g.Clock.Now(ctx)
+	now, err := g.Clock.Lately(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -157,7 +157,11 @@ func (g *Gateway) GetChunk(ctx context.Context, r *api.GetChunkRequest) (*api.Ge
 	if _, err := workspace.ParseHash(r.Hash); err != nil {
 		return nil, err
 	}
-	return g.Router.FetchChunk(ctx, r)
+	response, err := g.Router.FetchChunk(ctx, r)
+	if response != nil {
+		response.Hint = g.chunkHint(r.Hash)
+	}
+	return response, err
 }
 
 // Check implements api.MewsServer.
@@ -184,7 +188,7 @@ func (g *Gateway) Listen(stream api.Mews_ListenServer) error { return g.Relay.Li
 
 // Hot implements api.MewsServer.
 func (g *Gateway) Hot(ctx context.Context, r *api.HotRequest) (*api.HotResponse, error) {
-	response, err := g.Router.Send(ctx, keys.System, &peerpb.Request{Op: &peerpb.Request_Hot{Hot: r}})
+	response, err := g.Router.Send(ctx, keys.Hub, &peerpb.Request{Op: &peerpb.Request_Hot{Hot: r}})
 	return response.GetHot(), err
 }
 

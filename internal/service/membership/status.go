@@ -43,7 +43,7 @@ func (s *Service) Describe(_ context.Context, r *peerpb.DescribeRequest) (*peerp
 	cpu, memory := usage()
 	return &peerpb.Description{
 		Status:   &api.NodeStatus{Up: true, Ready: s.Replicas.Ready(), CpuSeconds: cpu.Seconds(), MemoryBytes: memory, DiskBytes: s.DB.Metrics().DiskSpaceUsage()},
-		Replicas: s.Replicas.Describe(),
+		Replicas: s.Replicas.Describe(), Duty: float32(s.Replicas.Duty()),
 	}, nil
 }
 

@@ -16,7 +16,7 @@ const (
 	mostTopicsKept = 2 << 20
 )
 
-// A Hub is where the relays meet. Every node has one, and only the system leader's is called.
+// A Hub is where the relays meet. Every node has one, and only one at a time is called.
 type Hub struct {
 	id uint64
 	// Doomed, if set, is told once of each transaction that has a conflict, and how long it had been open.

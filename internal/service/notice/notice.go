@@ -4,7 +4,7 @@
 //	coordinator ── landed ──► relay ──► hub ──► relay ── "check now" ──► client
 //	coordinator ── may I? ────────────► hub ◄── relay ◄── what I rely on ── client
 //
-// Each node has a relay, and the hub is beside the system shard's leader. All that
+// Each node has a relay, and the hub is beside the leader of [keys.Hub]. All that
 // they know is a hint, kept in memory. Losing it costs time and never an answer,
 // because a client that is told something calls Check, and every commit validates.
 //

@@ -103,7 +103,7 @@ func (r *Relay) Report(ctx context.Context, txn workspace.TxnID, open time.Durat
 func (r *Relay) ask(ctx context.Context, patience time.Duration, request *peerpb.Request) *peerpb.Response {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	response, _ := r.router.Send(ctx, keys.System, request)
+	response, _ := r.router.Send(ctx, keys.Hub, request)
 	return response
 }
 

@@ -332,7 +332,7 @@ type Request_Move struct {
 }
 
 type Request_Exchange struct {
-	// Only the system shard's leader serves these.
+	// These are for the hub, beside the leader of the first outcomes.
 	Exchange *Exchange `protobuf:"bytes,13,opt,name=exchange,proto3,oneof"`
 }
 
@@ -1930,11 +1930,13 @@ func (x *DescribeRequest) GetVersion() uint64 {
 }
 
 type Description struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Map           *statepb.Map           `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
-	Status        *api.NodeStatus        `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	Replicas      []*ReplicaStatus       `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Pulse         *api.NodePulse         `protobuf:"bytes,4,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Map      *statepb.Map           `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	Status   *api.NodeStatus        `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	Replicas []*ReplicaStatus       `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Pulse    *api.NodePulse         `protobuf:"bytes,4,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	// With replicas: its load as the oracle or the hub, which no replica's includes.
+	Duty          float32 `protobuf:"fixed32,5,opt,name=duty,proto3" json:"duty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1995,6 +1997,13 @@ func (x *Description) GetPulse() *api.NodePulse {
 		return x.Pulse
 	}
 	return nil
+}
+
+func (x *Description) GetDuty() float32 {
+	if x != nil {
+		return x.Duty
+	}
+	return 0
 }
 
 type ReplicaStatus struct {
@@ -2253,12 +2262,13 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x05pulse\x18\b \x01(\bR\x05pulse\x12\x16\n" +
 	"\x06digest\x18\t \x01(\x06R\x06digest\x12\x18\n" +
 	"\aversion\x18\n" +
-	" \x01(\x04R\aversion\"\xbd\x01\n" +
+	" \x01(\x04R\aversion\"\xd1\x01\n" +
 	"\vDescription\x12!\n" +
 	"\x03map\x18\x01 \x01(\v2\x0f.mews.state.MapR\x03map\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.mews.v1.NodeStatusR\x06status\x124\n" +
 	"\breplicas\x18\x03 \x03(\v2\x18.mews.peer.ReplicaStatusR\breplicas\x12(\n" +
-	"\x05pulse\x18\x04 \x01(\v2\x12.mews.v1.NodePulseR\x05pulse\"\x8f\x02\n" +
+	"\x05pulse\x18\x04 \x01(\v2\x12.mews.v1.NodePulseR\x05pulse\x12\x12\n" +
+	"\x04duty\x18\x05 \x01(\x02R\x04duty\"\x8f\x02\n" +
 	"\rReplicaStatus\x12,\n" +
 	"\x05shard\x18\x01 \x01(\v2\x16.mews.state.DescriptorR\x05shard\x12\x14\n" +
 	"\x05leads\x18\x02 \x01(\bR\x05leads\x12\x18\n" +

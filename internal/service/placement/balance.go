@@ -70,7 +70,8 @@ func (c *Cluster) balances() (orders []Order) {
 		sources := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return !n.open() })
 		slices.SortStableFunc(sources, func(a, b *Node) int { return cmp.Compare(scale.dot(b.held, b.held), scale.dot(a.held, a.held)) })
 		var best transfer
-		targets := emptiest(sources)
+		// A node whose duty is most of its load is given nothing for what it has shed: the copying would slow every commit.
+		targets := slices.DeleteFunc(emptiest(sources), func(n *Node) bool { return n.duty > n.held.load/float64(2*c.replicas) })
 		for i, from := range sources {
 			if i >= fullest && best.shard != nil {
 				break
@@ -117,7 +118,7 @@ func (c *Cluster) bestTransfer(from *Node, targets []*Node, k scale) (best trans
 		return k.dot(gap, gap) < margin*margin
 	})
 	for _, s := range from.Shards {
-		if len(targets) == 0 || s.Busy || s.Resting || !s.measured || s.Span == keys.System || min(s.Healthy, s.knowing) < len(s.Nodes) {
+		if len(targets) == 0 || s.Busy || s.Resting || !s.measured || s.pinned() || min(s.Healthy, s.knowing) < len(s.Nodes) {
 			continue
 		}
 		size := k.dot(s.usage(), s.usage())

@@ -36,8 +36,9 @@ type Node struct {
 	Shards []*Shard
 
 	held, led usage
-	awaited   int // by restarted replicas
-	incoming  int // replicas on their way
+	duty      float64 // its load as the oracle or the hub
+	awaited   int     // by restarted replicas
+	incoming  int     // replicas on their way
 }
 
 // A Shard is what its replicas have said of it.
@@ -69,6 +70,8 @@ func Survey(settings *api.Settings, members []*statepb.Member, said []*peerpb.De
 	nodes, shards := map[statepb.NodeID]*Node{}, map[uint64]*Shard{}
 	for i, m := range members {
 		n := &Node{Member: m, Up: said[i] != nil, Status: cmp.Or(said[i].GetStatus(), new(api.NodeStatus))}
+		n.bear(float64(said[i].GetDuty()), c.replicas)
+		n.Status.Load = n.duty
 		n.Status.Name, n.Status.Zone, n.Status.Addr, n.Status.Lost, n.Status.Draining = m.Name, m.Zone, m.Addr, m.Lost, m.Draining
 		c.Nodes, nodes[m.Id] = append(c.Nodes, n), n
 	}
@@ -99,6 +102,13 @@ func Survey(settings *api.Settings, members []*statepb.Member, said []*peerpb.De
 	return c
 }
 
+// bear counts a duty as it would a shard that n led and had every replica of, so that busy shards leave n.
+func (n *Node) bear(duty float64, replicas int) {
+	n.duty += duty
+	n.led.load += duty
+	n.held.load += duty * float64(replicas)
+}
+
 func (n *Node) hear(r *peerpb.ReplicaStatus, s *Shard) {
 	n.Status.Replicas++
 	n.Status.Bytes += r.Bytes
@@ -127,6 +137,10 @@ func (c *Cluster) countZones() {
 		}
 	}
 }
+
+// pinned reports whether s is left where it is for the sake of balance. All commits
+// pause while the system shard's leader moves, and a hub that moves forgets what is hot.
+func (s *Shard) pinned() bool { return s.Span == keys.System || s.Span.Covers(keys.Hub) }
 
 // settle records that s is on nodes, and nowhere else.
 func (s *Shard) settle(nodes []*Node, leader *Node) {

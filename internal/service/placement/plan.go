@@ -68,7 +68,7 @@ func (s *Shard) move(nodes []*Node, why string) Order {
 
 // Plan is what to start now, the most urgent first.
 func (c *Cluster) Plan() []Order {
-	return slices.Concat(c.repairs(), c.splits(), c.balances(), c.handOvers())
+	return slices.Concat(c.repairs(), c.splits(), c.partDuties(), c.balances(), c.handOvers())
 }
 
 // Place picks the nodes for a new, empty shard, the leader's first.
@@ -202,15 +202,34 @@ func (c *Cluster) splits() (orders []Order) {
 	return orders
 }
 
+// partDuties takes the hub away from the oracle's node, once they are a fair part of its work. Every commit calls on both.
+func (c *Cluster) partDuties() []Order {
+	const leastDuty = 1000
+	system := slices.IndexFunc(c.Shards, func(s *Shard) bool { return s.Span == keys.System })
+	hub := slices.IndexFunc(c.Shards, func(s *Shard) bool { return s.Span.Covers(keys.Hub) })
+	if system < 0 || hub < 0 {
+		return nil
+	}
+	s := c.Shards[hub]
+	if s.Busy || !c.Whole(s) || s.Leader != c.Shards[system].Leader || s.Leader.duty < leastDuty {
+		return nil
+	}
+	nodes := s.byWorth()
+	if len(nodes) < 2 || !nodes[1].open() {
+		return nil
+	}
+	nodes[0], nodes[1] = nodes[1], nodes[0]
+	return []Order{s.move(nodes, "leader")}
+}
+
 // handOvers evens out the leaders, and the load on the shards that they lead, since clients read
 // from a leader unless another replica is nearer. As with replicas, each lowers a sum of squares.
-// The system shard's stays put, since all commits pause while it moves.
 func (c *Cluster) handOvers() (orders []Order) {
 	const margin = 0.15
 	k := c.scale()
 	k = scale{math.Inf(1), k.load / float64(c.replicas), k.replicas / float64(c.replicas)}
 	for _, s := range c.Shards {
-		if s.Busy || !c.Whole(s) || s.Span == keys.System || len(orders) == maxBalances {
+		if s.Busy || !c.Whole(s) || s.pinned() || len(orders) == maxBalances {
 			continue
 		}
 		nodes := slices.SortedStableFunc(slices.Values(s.Nodes), func(a, b *Node) int { return cmp.Compare(k.dot(a.led, s.usage()), k.dot(b.led, s.usage())) })

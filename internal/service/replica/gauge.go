@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -16,6 +17,8 @@ import (
 // Load is counted in reads of one small file. These are what other things cost, roughly.
 const (
 	writeLoad = 2
+	dutyLoad  = 4 // a call to the oracle or the hub
+	entryLoad = 8 // a small command, through the log
 	chunkLoad = 16
 )
 
@@ -71,7 +74,7 @@ func (g *gauge) command(c *statepb.Command) {
 	case *statepb.Command_PutChunk:
 		g.note(c.Span.Keys().Start, chunkLoad)
 	case *statepb.Command_Amend:
-		g.note(c.Span.Keys().Start, writeLoad)
+		g.note(c.Span.Keys().Start, entryLoad)
 	}
 }
 
@@ -127,6 +130,24 @@ func (s *Server) Describe() (all []*peerpb.ReplicaStatus) {
 		all = append(all, status)
 	}
 	return all
+}
+
+// watchDuty keeps Duty up to date, until ctx ends.
+func (s *Server) watchDuty(ctx context.Context) {
+	for ticker := time.NewTicker(time.Second); ; s.duty.tick() {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Duty is this node's load as the oracle or the hub.
+func (s *Server) Duty() float64 {
+	s.duty.mu.Lock()
+	defer s.duty.mu.Unlock()
+	return s.duty.load
 }
 
 // LeadsSystem reports whether this node thinks that it leads the system shard.

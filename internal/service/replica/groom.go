@@ -22,6 +22,7 @@ func (s *Server) Groom(ctx context.Context) {
 	chores.Go(func() { s.every(ctx, min(max(retention/32, 250*time.Millisecond), 10*time.Second), s.collectAndNote) })
 	chores.Go(func() { s.every(ctx, 2*time.Second, s.compact) })
 	chores.Go(func() { s.watchBacklog(ctx) })
+	chores.Go(func() { s.watchDuty(ctx) })
 }
 
 // every does a chore for each replica in turn, and again after a pause.

@@ -16,6 +16,7 @@ func (s *Server) timestamps(ctx context.Context, r replica, n uint32) (*peerpb.R
 	}
 	first, err := s.oracle.Issue(ctx, int(n))
 	if err == nil {
+		s.duty.count.Add(dutyLoad)
 		s.clock.Observe(first + workspace.Timestamp(n) - 1)
 	}
 	return &peerpb.Response{Timestamp: uint64(first)}, err

@@ -65,6 +65,8 @@ type Server struct {
 	assembler *assembler
 	hub       *notice.Hub
 	log       *slog.Logger
+	// duty is the calls to the oracle and the hub.
+	duty gauge
 
 	searching chan struct{}
 	folding   sync.Map // the keys being folded
@@ -181,6 +183,7 @@ func (s *Server) serve(ctx context.Context, r replica, span keys.Span, request *
 		if !r.group.Leads() {
 			return nil, replication.ErrElsewhere
 		}
+		s.duty.count.Add(dutyLoad)
 		return s.hub.Serve(request), nil
 	}
 	return nil, errMalformed

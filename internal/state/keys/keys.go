@@ -34,6 +34,9 @@ var (
 	Tree     = Span{"t", "u"}
 )
 
+// Hub holds no data. Whichever node leads the shard that has it is where notices and reservations meet.
+var Hub = Span{Outcomes.Start, Outcomes.Start + "\x00"}
+
 // Chunk is the key of the chunk with this hash.
 func Chunk(hash []byte) Key { return "c" + Key(hash) }
 
