@@ -139,6 +139,7 @@ func (t *Txn) send(req *api.CommitRequest) (resp *api.CommitResponse, inDoubt bo
 // standBy waits until the commit would not be refused as reserved. It returns false if time runs out first.
 func (t *Txn) standBy(req *api.CommitRequest, began time.Time) bool {
 	const soonest, latest = 20 * time.Millisecond, time.Second
+	defer func(from time.Time) { t.waited.Add(int64(time.Since(from))) }(time.Now())
 	for time.Since(began) < t.client.timeout && sleep(t.ctx, min(max(time.Since(began)/4, soonest), latest)) == nil {
 		if resp, _ := t.ask(t.ctx, req, &api.CheckRequest{Age: req.Age}); !resp.GetReserved() {
 			return true
@@ -146,6 +147,9 @@ func (t *Txn) standBy(req *api.CommitRequest, began time.Time) bool {
 	}
 	return false
 }
+
+// Waited is how much of this process's calls of [Txn.Commit] went on waiting for older tasks' reservations.
+func (t *Txn) Waited() time.Duration { return time.Duration(t.waited.Load()) }
 
 // isRefusal reports whether a node said that it has not committed the request, and will not.
 func isRefusal(err error) bool {

@@ -209,6 +209,9 @@ func TestAYoungerWriterWaitsForAReservationAndAnOlderDoesNot(t *testing.T) {
 	check(t, young.WriteFile("a/x", []byte("young"), 0o644))
 	_, err := young.Commit("")
 	wantError(t, err, workspace.Reserved, holder.ID().String(), "a/x")
+	if young.Waited() == 0 {
+		t.Error("its wait was not counted")
+	}
 
 	check(t, holder.WriteFile("a/y", nil, 0o644))
 	commit(t, holder)
@@ -221,6 +224,9 @@ func TestAYoungerWriterWaitsForAReservationAndAnOlderDoesNot(t *testing.T) {
 	_, err = elder.Advance()
 	check(t, errors.Join(err, elder.WriteFile("a/x", []byte("elder"), 0o644)))
 	commit(t, elder)
+	if elder.Waited() != 0 {
+		t.Errorf("the elder is said to have waited for %v", elder.Waited())
+	}
 	<-holder.Doomed()
 }
 

@@ -28,6 +28,7 @@ type Txn struct {
 	id     workspace.TxnID
 	began  time.Time    // if it did in this process
 	home   atomic.Int32 // the node that last answered, and so has caught up with the snapshot
+	waited atomic.Int64 // for reservations, as a time.Duration
 
 	mu      sync.Mutex // never held across a request
 	draft   draft

@@ -197,19 +197,15 @@ func (a *attempt) commit(ctx context.Context) error {
 	for _, c := range changes {
 		size += c.Content.Len()
 	}
-	kind := commits
-	if size > smallCommitBytes {
-		kind = largeCommits
-	}
 
 	start := time.Now()
 	outcome, conflicts, err := a.decide(ctx)
 	a.decided(outcome, conflicts)
+	failure := err
 	if outcome.Reason == workspace.Conflicted || outcome.Reason == workspace.Reserved {
-		a.meter.time(kind, start, nil) // an answer like any other
-	} else {
-		a.meter.time(kind, start, err)
+		failure = nil // an answer like any other
 	}
+	a.meter.timeCommit(size, time.Since(start), a.tx.Waited(), failure)
 	if outcome.Committed {
 		a.meter.commit()
 	}

@@ -28,6 +28,8 @@ const (
 	peeks
 	commits
 	largeCommits
+	waits           // the part of a small commit that went on reservations, if any did
+	commitsLessWait // the rest of every small commit
 	callKinds
 )
 
@@ -58,7 +60,23 @@ func newMeter() *meter {
 }
 
 func (m *meter) time(kind callKind, start time.Time, err error) {
-	took := time.Since(start)
+	m.count(kind, time.Since(start), err)
+}
+
+// timeCommit also times a small commit's two parts, for a wait is another task's doing and says nothing of the cluster.
+func (m *meter) timeCommit(size uint64, took, waited time.Duration, err error) {
+	if size > smallCommitBytes {
+		m.count(largeCommits, took, err)
+		return
+	}
+	m.count(commits, took, err)
+	m.count(commitsLessWait, took-waited, err)
+	if waited > 0 {
+		m.count(waits, waited, nil)
+	}
+}
+
+func (m *meter) count(kind callKind, took time.Duration, err error) {
 	if err != nil {
 		took = max(took, missed)
 	}

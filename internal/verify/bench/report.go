@@ -58,7 +58,7 @@ type Latency struct {
 	Max   float64 `json:"max_ms"`
 }
 
-var callNames = [callKinds]string{"begin", "read", "large_read", "list", "peek", "commit", "large_commit"}
+var callNames = [callKinds]string{"begin", "read", "large_read", "list", "peek", "commit", "large_commit", "commit_wait", "commit_less_wait"}
 
 func (r *run) report(elapsed time.Duration, findings ledger.Findings, cpu cpuUse) Report {
 	counts, read, commit := r.meter.progress(), r.meter.latency(reads), r.meter.latency(commits)

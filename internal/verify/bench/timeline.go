@@ -27,6 +27,8 @@ type Second struct {
 	ReadTimes   [][2]int64 `json:"read_us"`
 	CommitTimes [][2]int64 `json:"commit_us"`
 	BeginTimes  [][2]int64 `json:"begin_us"`
+	// WaitTimes is how long those of the commits that met a reservation waited for it.
+	WaitTimes [][2]int64 `json:"wait_us,omitempty"`
 }
 
 // chronicle writes the timeline until the run is over.
@@ -45,6 +47,7 @@ func (r *run) chronicle(start time.Time) {
 			Commits: p.Commits - last.Commits, Reads: p.Reads - last.Reads, Errors: p.Errors - last.Errors, Refusals: r.refusals() - refused,
 			ReadP99: thousandths(read, 99), CommitMax: thousandths(commit, 100), Gap: r.meter.takeGap().Milliseconds(),
 			ReadTimes: bars(read), CommitTimes: bars(commit), BeginTimes: bars(r.meter.takeLately(begins)),
+			WaitTimes: bars(r.meter.takeLately(waits)),
 		}
 		last, refused = p, refused+s.Refusals
 		if err := json.NewEncoder(r.Timeline).Encode(s); err != nil {

@@ -39,3 +39,13 @@ func TestATimelineShowsAStallWhileItLasts(t *testing.T) {
 		}
 	})
 }
+
+func TestAWaitCountsInItsCommitAndAlsoApart(t *testing.T) {
+	m := newMeter()
+	m.timeCommit(1, time.Millisecond, 0, nil)
+	m.timeCommit(1, time.Minute+2*time.Millisecond, time.Minute, nil)
+	if all, wait, rest := m.latency(commits), m.latency(waits), m.latency(commitsLessWait); all.Count != 2 || all.Max < 60_000 ||
+		wait.Count != 1 || wait.P50 < 60_000 || rest.Count != 2 || rest.Max != 2 {
+		t.Errorf("got commits %+v, waits %+v and the rest %+v", all, wait, rest)
+	}
+}
