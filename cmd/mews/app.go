@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/kestrel-works/mews/client"
-	"github.com/kestrel-works/mews/workspace"
 )
 
 // An app is what every command shares: the global flags, the standard streams
@@ -92,15 +91,4 @@ func (a *app) close() {
 	if a.conn != nil {
 		a.conn.Close()
 	}
-}
-
-// pathArg parses argument i as a path in the tree. If it was left out, that is the root.
-func pathArg(args []string, i int) (workspace.Path, error) {
-	if i >= len(args) {
-		return workspace.Root, nil
-	}
-	if args[i] == "" { // more likely an unset variable than a wish for the root
-		return "", workspace.Errorf(workspace.Invalid, `a path cannot be empty; the root is "."`)
-	}
-	return workspace.ParsePath(args[i])
 }

@@ -20,32 +20,22 @@ func logCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "log [PATH]",
 		Short: "List the commits that changed anything under a path, the newest first",
-		Args:  cobra.MaximumNArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			path, err := pathArg(args, 0)
-			if err != nil {
-				return err
-			}
-			c, err := a.client()
-			if err != nil {
-				return err
-			}
-			out, shown := a.startList(), uint(0)
-			for commit, err := range c.History(cmd.Context(), path.String()) {
-				if err == nil {
-					err = out.add(dated(commit), heading(commit)+someChanges(commit))
-				}
-				if err != nil {
-					return err
-				} else if shown++; shown == most {
-					break
-				}
-			}
-			return out.end()
-		},
 	}
 	cmd.Flags().UintVarP(&most, "number", "n", 20, "how many to show; 0 is all that the cluster keeps")
-	return cmd
+	return withPath(a, cmd, func(ctx context.Context, c *client.Client, path workspace.Path) error {
+		out, shown := a.startList(), uint(0)
+		for commit, err := range c.History(ctx, path.String()) {
+			if err == nil {
+				err = out.add(dated(commit), heading(commit)+someChanges(commit))
+			}
+			if err != nil {
+				return err
+			} else if shown++; shown == most {
+				break
+			}
+		}
+		return out.end()
+	})
 }
 
 type datedCommit struct {
@@ -103,23 +93,13 @@ func someChanges(c client.Commit) string {
 
 // withCommit calls fn with the commit whose ID is the command's argument.
 func withCommit(a *app, cmd *cobra.Command, fn func(context.Context, *client.Client, client.Commit) error) *cobra.Command {
-	cmd.Args = cobra.ExactArgs(1)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		id, err := workspace.ParseTxnID(args[0])
+	return withID(a, cmd, func(ctx context.Context, c *client.Client, id workspace.TxnID) error {
+		commit, err := c.Show(ctx, id)
 		if err != nil {
 			return err
 		}
-		c, err := a.client()
-		if err != nil {
-			return err
-		}
-		commit, err := c.Show(cmd.Context(), id)
-		if err != nil {
-			return err
-		}
-		return fn(cmd.Context(), c, commit)
-	}
-	return cmd
+		return fn(ctx, c, commit)
+	})
 }
 
 func showCommand(a *app) *cobra.Command {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 
 	"github.com/spf13/cobra"
@@ -107,26 +108,17 @@ func abortCommand(a *app) *cobra.Command {
 }
 
 func outcomeCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "outcome ID",
 		Short: "Say whether a transaction committed or aborted",
 		Long: `Outcome prints "committed" or "aborted" first, and its answer never changes.
 To keep it so, asking about a transaction that is still open aborts it.`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			id, err := workspace.ParseTxnID(args[0])
-			if err != nil {
-				return err
-			}
-			c, err := a.client()
-			if err != nil {
-				return err
-			}
-			outcome, err := c.Outcome(cmd.Context(), id)
-			if err != nil {
-				return err
-			}
-			return a.reportVerdict(verdictOf(id, outcome))
-		},
 	}
+	return withID(a, cmd, func(ctx context.Context, c *client.Client, id workspace.TxnID) error {
+		outcome, err := c.Outcome(ctx, id)
+		if err != nil {
+			return err
+		}
+		return a.reportVerdict(verdictOf(id, outcome))
+	})
 }

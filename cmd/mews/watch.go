@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -19,42 +20,32 @@ func watchCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "watch [PATH]",
 		Short: "Print each commit that changes anything under a path, in order, as it lands",
-		Args:  cobra.MaximumNArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			path, err := pathArg(args, 0)
-			if err != nil {
-				return err
-			}
-			c, err := a.client()
-			if err != nil {
-				return err
-			}
-			if !cmd.Flags().Changed("after") {
-				now, err := c.Begin(cmd.Context())
-				if err != nil {
-					return err
-				}
-				after = uint64(now.Snapshot())
-			}
-			a.notef("watching %s after %d", path, after)
-			for commit, err := range c.Watch(cmd.Context(), path.String(), workspace.Timestamp(after)) {
-				if err == nil {
-					err = a.report(escapeCommit(commit), "%s", commitLines(commit))
-				}
-				if cmd.Context().Err() != nil {
-					break
-				} else if errors.Is(err, workspace.Expired) {
-					return workspace.Errorf(workspace.Expired, "the commits just after %d are no longer kept; --after 0 starts from the oldest that are", after)
-				} else if err != nil {
-					return fmt.Errorf("%w; to carry on, add --after %d", err, after)
-				}
-				after = uint64(commit.At)
-			}
-			return nil
-		},
 	}
 	cmd.Flags().Uint64Var(&after, "after", 0, "start after this `timestamp`, such as the last commit's (default: now)")
-	return cmd
+	return withPath(a, cmd, func(ctx context.Context, c *client.Client, path workspace.Path) error {
+		if !cmd.Flags().Changed("after") {
+			now, err := c.Begin(ctx)
+			if err != nil {
+				return err
+			}
+			after = uint64(now.Snapshot())
+		}
+		a.notef("watching %s after %d", path, after)
+		for commit, err := range c.Watch(ctx, path.String(), workspace.Timestamp(after)) {
+			if err == nil {
+				err = a.report(escapeCommit(commit), "%s", commitLines(commit))
+			}
+			if ctx.Err() != nil {
+				break
+			} else if errors.Is(err, workspace.Expired) {
+				return workspace.Errorf(workspace.Expired, "the commits just after %d are no longer kept; --after 0 starts from the oldest that are", after)
+			} else if err != nil {
+				return fmt.Errorf("%w; to carry on, add --after %d", err, after)
+			}
+			after = uint64(commit.At)
+		}
+		return nil
+	})
 }
 
 func commitLines(c client.Commit) string {
