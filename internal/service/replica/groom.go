@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -35,13 +36,18 @@ func (s *Server) every(ctx context.Context, pause time.Duration, chore func(cont
 		}
 		for _, g := range s.host.Groups() {
 			if r, ok := replicaOf(g); ok && ctx.Err() == nil {
-				if err := chore(ctx, r); err != nil {
+				if err := chore(ctx, r); errors.Is(err, errNoneNeedIt) {
+					break
+				} else if err != nil {
 					s.log.Debug("left for the next round", "shard", g.Descriptor().Id, "err", err)
 				}
 			}
 		}
 	}
 }
+
+// errNoneNeedIt is how a chore ends its round early.
+var errNoneNeedIt = errors.New("no replica needs this for now")
 
 // measure scans a shard only once its size has changed by a tenth, or it has been rewritten
 // a few times over, so that it costs a small and fixed share of the writes.
@@ -115,7 +121,7 @@ func (s *Server) compact(ctx context.Context, r replica) error {
 		}
 	}
 	if int64(s.host.DB.Metrics().DiskSpaceUsage()) < live {
-		return nil
+		return errNoneNeedIt
 	}
 	r.gauge.compacted = freed
 	for _, e := range keys.Extents(r.group.Descriptor().Shard(), span) {
