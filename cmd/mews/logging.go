@@ -2,11 +2,14 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
+	"strings"
 
 	"github.com/spf13/pflag"
+	"google.golang.org/grpc/grpclog"
 )
 
 // logging holds the flags that shape a node's log.
@@ -30,3 +33,21 @@ func (l *logging) logger(w io.Writer) (*slog.Logger, error) {
 	}
 	return nil, usagef("--log-format is text or json, not %q", l.format)
 }
+
+// logGRPC puts the errors of gRPC and its JSON gateway in the node's log, unless someone is debugging
+// gRPC itself. They are warnings there, for a client causes one just by hanging up early.
+func logGRPC(log *slog.Logger) {
+	if os.Getenv("GRPC_GO_LOG_SEVERITY_LEVEL") == "" {
+		grpclog.SetLoggerV2(grpcLog{grpclog.NewLoggerV2(io.Discard, io.Discard, os.Stderr), log})
+	}
+}
+
+type grpcLog struct {
+	grpclog.LoggerV2 // for what is fatal
+	log              *slog.Logger
+}
+
+func (g grpcLog) Error(v ...any)            { g.warn(fmt.Sprint(v...)) }
+func (g grpcLog) Errorln(v ...any)          { g.warn(fmt.Sprintln(v...)) }
+func (g grpcLog) Errorf(f string, v ...any) { g.warn(fmt.Sprintf(f, v...)) }
+func (g grpcLog) warn(text string)          { g.log.Warn("gRPC failed", "err", strings.TrimSpace(text)) }

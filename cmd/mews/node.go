@@ -69,6 +69,7 @@ func (a *app) runNode(ctx context.Context, c node.Config) error {
 	}
 	c.Log = log.With("node", c.Name)
 	slog.SetDefault(c.Log) // for what net/http has to say
+	logGRPC(c.Log)
 	c.Console = console.Handler()
 	return node.Run(ctx, c)
 }
