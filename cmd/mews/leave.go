@@ -88,9 +88,7 @@ func (a *app) drain(ctx context.Context, c *client.Client, name string) error {
 		return err
 	}
 	for last := -1; ; {
-		select {
-		case <-time.After(500 * time.Millisecond):
-		case <-ctx.Done():
+		if !sleep(ctx, 500*time.Millisecond) {
 			return ctx.Err()
 		}
 		status, err := c.Status(ctx)

@@ -31,9 +31,7 @@ func (a *app) awaitSound(ctx context.Context, c *client.Client, limit time.Durat
 			noted = time.Now()
 			a.notef("waiting: %v", err)
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !sleep(ctx, pause) {
 			return nil, ctx.Err()
 		}
 	}

@@ -164,12 +164,7 @@ func (a *app) outwait(ctx context.Context, err error) bool {
 		return false
 	}
 	a.notef("will try again: %v", err)
-	select {
-	case <-time.After(time.Second):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return sleep(ctx, time.Second)
 }
 
 func moved(sum transfer.Summary, start time.Time) string {

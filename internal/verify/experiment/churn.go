@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/workload"
 )
 
 // The churn keeps the live data the same size. Its content is random, so that
@@ -60,7 +61,7 @@ func churn(ctx context.Context) error {
 		err := c.Transact(ctx, func(_ context.Context, tx *client.Txn) error {
 			return errors.Join(tx.RemoveAll("src"), tx.RemoveAll("large"), tx.RemoveAll("queue"))
 		})
-		sleep(ctx, idle**retention)
+		workload.Sleep(ctx, idle**retention)
 		stop()
 		sampler.Wait()
 		return errors.Join(err, failed)
@@ -136,7 +137,7 @@ func (c *churner) holdOpen(ctx context.Context, _ int) {
 		defer c.opened.Add(-1)
 		_, err = tx.ReadFile(smallFile(rand.Int()))
 	}
-	if err == nil && sleep(ctx, time.Duration(float64(*open)/readerRate()*1e9)) {
+	if err == nil && workload.Sleep(ctx, time.Duration(float64(*open)/readerRate()*1e9)) {
 		_, err = tx.ReadFile(smallFile(rand.Int()))
 	}
 	c.others.note(start, err)
@@ -155,7 +156,7 @@ func (c *churner) readLate(ctx context.Context, i int) {
 		early, err = twin.ReadFile(name)
 		return err
 	}))
-	if err == nil && sleep(ctx, time.Until(start.Add(*retention*99/100))) {
+	if err == nil && workload.Sleep(ctx, time.Until(start.Add(*retention*99/100))) {
 		if late, err = tx.ReadFile(name); err == nil && !bytes.Equal(early, late) {
 			err = errors.New(name + " has changed within a snapshot")
 		}
@@ -167,7 +168,7 @@ func (c *churner) sample(ctx context.Context) (failed error) {
 	const mib = 1 << 20
 	bound := replicas * (2*liveBytes + writtenPerSecond*retention.Seconds())
 	fmt.Println("seconds open disk held bound memory commit50 commit99 list50 late failed shards")
-	for start := time.Now(); sleep(ctx, sampleEvery); {
+	for start := time.Now(); workload.Sleep(ctx, sampleEvery); {
 		status, err := c.Status(context.WithoutCancel(ctx))
 		if err != nil {
 			return err

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/workload"
 )
 
 // The target fleet: 4,000 transactions are open, and each second they read 20,000 files and commit 100 times.
@@ -92,7 +93,7 @@ func (n *noticer) compare(ctx context.Context, c *client.Client) error {
 		if was := n.mode.Swap(mode); i == 0 || was == listen && mode != listen { // a task that listens does so to its end
 			settle = (taskSeconds + 1) * time.Second
 		}
-		sleep(ctx, settle)
+		workload.Sleep(ctx, settle)
 		if err := n.measure(ctx, c, mode); err != nil {
 			return err
 		}
@@ -104,7 +105,7 @@ func (n *noticer) measure(ctx context.Context, c *client.Client, mode string) er
 	before, err := serverCPU(ctx, c)
 	start, _, _, _ := time.Now(), n.reads.take(), n.commits.take(), n.notices.take()
 	n.lost.Store(0)
-	sleep(ctx, *window)
+	workload.Sleep(ctx, *window)
 	after, lateErr := serverCPU(ctx, c)
 	log.Printf("%s: %.3f cores, %d open; notices: %v, %d lost; commits: %v; reads: %v", mode,
 		(after-before)/time.Since(start).Seconds(), n.open.Load(), n.notices.take(), n.lost.Load(), n.commits.take(), n.reads.take())

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/workload"
 )
 
 const (
@@ -57,7 +58,7 @@ func (t *tree) grow(ctx context.Context, files int) error {
 	}
 	t.files = files
 	loaded, shards, layout := time.Now(), 0, ""
-	for changed := loaded; time.Since(changed) < calm && time.Since(loaded) < patience && sleep(ctx, time.Second); {
+	for changed := loaded; time.Since(changed) < calm && time.Since(loaded) < patience && workload.Sleep(ctx, time.Second); {
 		status, err := t.Status(ctx)
 		if err != nil {
 			return err
@@ -192,7 +193,7 @@ func (t *tree) amidReaders(ctx context.Context, name string, fn func(context.Con
 	var readers sync.WaitGroup
 	reading, stop := context.WithCancel(ctx)
 	readers.Go(func() { t.read(reading, &watch) })
-	sleep(ctx, time.Second)
+	workload.Sleep(ctx, time.Second)
 	watch.take()
 	start := time.Now()
 	err := t.Transact(ctx, fn)

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/transfer"
 	"github.com/kestrel-works/mews/internal/verify/bench/content"
+	"github.com/kestrel-works/mews/internal/verify/workload"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -20,18 +21,9 @@ import (
 func steadily(ctx context.Context, perSecond float64, call func(ctx context.Context, i int)) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for i, start := 0, time.Now(); sleep(ctx, time.Until(start.Add(time.Duration(float64(i)/perSecond*1e9)))); i++ {
+	for i, start := 0, time.Now(); workload.Sleep(ctx, time.Until(start.Add(time.Duration(float64(i)/perSecond*1e9)))); i++ {
 		calls.Go(func() { call(context.WithoutCancel(ctx), i) })
 	}
-}
-
-// sleep returns false if ctx has ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // A stopwatch times calls from many goroutines.
