@@ -11,8 +11,27 @@ requests one by one; [the figures](../docs/performance.md) are elsewhere.
 | Commit p99 was 655 ms for 90 s after a zone fell silent | Each node learned of each shard's dead leader by its own 300 ms hedge | Silent nodes are asked last (`7069aad`). In one trial of 55 s, with a zone frozen, p99 was 2.6 s for 5 s and then 90 ms |
 | 19 changes of leader a second, at a steady load | The planner chased differences in load that chance explains | It leaves those alone (`b701fda`). The rate has not been measured again |
 | Commits of several seconds | The three that we traced waited for a reservation | Nothing: that is what it is for |
+| "replicas still lag" was logged 31,547 times | Each peer of a node that was down said so every 15 s | It says so once |
 
 **A wrong guess.** That one client machine could play 4,000 agents. Its network alone then had a p99 of 13 ms.
+
+## The commits that took minutes
+
+Four took 61 to 537 s, and all ended just after the zone came back, so we blamed the outage. That was chance. A workload follows from its seed, so
+a throwaway model played the same agents with the rules for reservations and no faults. It found those four, and one other, of a commit too large for
+the timeline to count. We then played just their teams (12, 79 and 85 of `--seed 69`, and 60 of `--seed 72`) on one machine, at five times the speed.
+Each cell is how long the commit took and when it ended, in the workload's seconds:
+
+| Seed, agent | On sixty machines; zone back at 1,917 | In the model | 3 nodes, no fault | 9 nodes, the system leader's zone frozen from 1,005 to 1,615 |
+|---|---|---|---|---|
+| 69, 103 | 537 at 1,930 | 526 at 1,928 | 545 at 1,935 | 545 at 1,945 |
+| 72, 480 | 61 at 1,954 | 59 at 1,951 | 58 at 1,955 | 60 at 1,975 |
+| 69, 639 | 319 at 1,989 | 304 at 1,987 | 315 at 1,995 | 315 at 2,005 |
+| 69, 634 | 117 at 1,989 | 116 at 1,987 | 121 at 2,000 | 115 at 2,005 |
+
+Each waited for a teammate's task of 12 to 14 minutes, which had lost twice and so held firmly; the last two for the same one. It takes a long task
+a good part of a run to lose twice, which is why they came late. This is [the known price](reservations.md#what-it-costs) of letting such a task land.
+The bench now reports a commit's wait apart. Without it, the slowest of these runs' small commits took 58 ms, and 318 with the zone frozen.
 
 ## Still open
 
@@ -22,5 +41,4 @@ under 2%, so the cost is the number of calls: one for each `Begin`, two for each
 No experiment has proved this. To try: keep other shards off that node; one stream from each node for timestamps and the hub; no call to the
 hub while nothing is reserved. Apart from that, each of sixty nodes batches less: the median one was 61% busy for 8.7 commits a second, and one of six 50% for 10.
 
-A few commits took 60 to 537 s, and all ended within 71 s of the zone's return. They may have waited for reservations, which can last 20 minutes, but that would not end them together. Cutting 59 shards
-in a cluster of 2,800 slowed timestamps to 80-180 ms for some seconds. And "replicas still lag" was logged 31,547 times, chiefly during the outage.
+Cutting 59 shards in a cluster of 2,800 slowed timestamps to 80-180 ms for some seconds.
