@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -15,13 +17,15 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// Pebble 2.1 panics, where it means to report damage, if a file of contents is missing or its footer is bad.
-// The node would then crash at every start, and never be rebuilt. So such damage is found here first.
+// Pebble 2.1 panics, where it means to report damage, if a file of contents is missing or its footer is bad,
+// or if it meets a bad block as it rewrites one. The node would then crash at every start, and never be
+// rebuilt. So such damage is found here first.
 
-// checkBlobs is a disk that checks each file of contents as it is opened.
+// checkBlobs is a disk that checks each file of contents as it is opened, and again before it is rewritten.
 type checkBlobs struct {
 	vfs.FS
-	fail func(error)
+	fail      func(error)
+	rewriting atomic.Pointer[rewrite] // Pebble does one at a time
 }
 
 func (d *checkBlobs) Unwrap() vfs.FS { return d.FS }
@@ -32,37 +36,57 @@ func (d *checkBlobs) Open(name string, opts ...vfs.OpenOption) (vfs.File, error)
 		return f, err
 	}
 	if err == nil {
-		if err = readFooter(f); err != nil {
-			f, _ = nil, f.Close()
+		if _, err = readFooter(f); err == nil {
+			return &blobFile{f, d, name}, nil
 		}
+		_ = f.Close()
 	}
+	return nil, d.report(name, err)
+}
+
+// report tells the node of an error that is damage, and returns what Pebble may be told.
+func (d *checkBlobs) report(name string, err error) error {
 	if errors.Is(err, os.ErrNotExist) || pebble.IsCorruptionError(err) {
 		err = fmt.Errorf("%w: %s: %v", workspace.Corrupt, name, err) //nolint:errorlint // Pebble must not know it for damage
 		d.fail(err)
 	}
-	return f, err
-}
-
-func readFooter(f vfs.File) error {
-	readable, err := sstable.NewSimpleReadable(f)
-	if err == nil {
-		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{}) // it holds nothing but f
-	}
 	return err
 }
 
-// findBlobs is for those that were missing when the store was opened, which Pebble never asks the disk for.
-func findBlobs(db *pebble.DB, disk vfs.FS, dir string) error {
-	gone := map[string]bool{}
-	for range 2 { // a compaction may remove a file, but only once the store has ceased to name it
-		for file := range db.DebugCurrentVersion().BlobFiles.All() {
-			name := disk.PathJoin(dir, file.Physical.FileNum.String()+".blob")
-			if gone[name] {
-				return fmt.Errorf("%w: %s is missing", workspace.Corrupt, name)
-			}
-			_, err := disk.Stat(name)
-			gone[name] = errors.Is(err, os.ErrNotExist)
+// readFooter returns a reader that holds nothing but f.
+func readFooter(f vfs.File) (*blob.FileReader, error) {
+	readable, err := sstable.NewSimpleReadable(f)
+	if err != nil {
+		return nil, err
+	}
+	return blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+}
+
+// findBlobs is for those that are missing when the store is opened, which Pebble never asks the disk for.
+// It opens the store only to read: otherwise a compaction could start at once, and miss one first.
+func findBlobs(c Config, dir string, fail func(error)) error {
+	options := storeOptions(c, fail)
+	options.FS, options.ReadOnly = withoutLogs{options.FS}, true
+	db, err := pebble.Open(dir, options)
+	if err = unreadable(err); damaged(err) {
+		return nil // there may be no store yet, and that is for the real opening to judge
+	} else if err != nil {
+		return err
+	}
+	defer db.Close()
+	for file := range db.DebugCurrentVersion().BlobFiles.All() {
+		name := options.FS.PathJoin(dir, file.Physical.FileNum.String()+".blob")
+		if _, err := options.FS.Stat(name); errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("%w: %s is missing", workspace.Corrupt, name)
 		}
 	}
 	return nil
+}
+
+// withoutLogs saves replaying them twice. They name no file of contents.
+type withoutLogs struct{ vfs.FS }
+
+func (d withoutLogs) List(dir string) ([]string, error) {
+	names, err := d.FS.List(dir)
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, ".log") }), err
 }

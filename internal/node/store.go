@@ -44,14 +44,14 @@ func openStore(c Config, fail func(error)) (*store, error) {
 	}
 	s := &store{options: storeOptions(c, fail), lock: lock}
 	if err = inspect(disk, dir); err == nil {
+		err = findBlobs(c, dir, fail)
+	}
+	if err == nil {
 		s.DB, err = pebble.Open(dir, s.options)
 		err = unreadable(err)
 	}
 	if err == nil {
 		err = s.checkFormat(c.Dir)
-	}
-	if err == nil {
-		err = findBlobs(s.DB, disk, dir)
 	}
 	if err != nil {
 		return s, fmt.Errorf("opening the store: %w", err)
@@ -85,8 +85,9 @@ func makeDir(disk vfs.FS, dir string) error {
 func headBytes(c Config) int64 { return c.CacheBytes / 2 / 3 }
 
 func storeOptions(c Config, fail func(error)) *pebble.Options {
+	blobs := &checkBlobs{FS: stopWhenFull(c), fail: fail}
 	o := &pebble.Options{
-		FS: gatherWrites{&checkBlobs{stopWhenFull(c), fail}}, Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
+		FS: gatherWrites{blobs}, Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
 		Logger: storeLogger{c.Log}, Cleaner: noRecycling{},
 		CacheSize: c.CacheBytes / 2, WALMinSyncInterval: c.World.SyncInterval,
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -95,7 +96,7 @@ func storeOptions(c Config, fail func(error)) *pebble.Options {
 			if c.Log.Error("the store's housekeeping failed", "err", err); damaged(err) {
 				fail(err)
 			}
-		}},
+		}, BlobFileRewriteBegin: blobs.beginRewrite, BlobFileRewriteEnd: blobs.endRewrite},
 		// Memtables come out of the cache. Large ones let log entries be truncated before they are flushed.
 		MemTableSize: uint64(min(max(c.CacheBytes/8, 1<<20), 256<<20)), MemTableStopWritesThreshold: 4,
 		FlushDelayDeleteRange: 10 * time.Second, // so that a replica that has moved away gives its space back

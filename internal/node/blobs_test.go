@@ -1,0 +1,139 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-works/mews/internal/state/keys"
+)
+
+// No read comes here. Pebble itself meets the damage, as it rewrites a file that is mostly garbage.
+func TestDamageThatARewriteMeetsIsReported(t *testing.T) {
+	for name, offset := range map[string]int64{"first block": 1000, "last block": -1000, "index": -50, "footer": -30} {
+		t.Run(name, func(t *testing.T) {
+			c := inMemory()
+			synctest.Test(t, func(t *testing.T) { // no further, since a rewrite that fails leaves a goroutine behind
+				if err := overwrite(c.World.Disk, dueForRewrite(t, c), offset); err != nil {
+					t.Fatal(err)
+				}
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			ctx, fail := context.WithCancelCause(ctx)
+			s, err := openStore(c, fail)
+			defer s.close(c, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if <-ctx.Done(); !damaged(context.Cause(ctx)) {
+				t.Errorf("got %v, want damage", context.Cause(ctx))
+			}
+		})
+	}
+}
+
+func TestAMissingFileIsFoundBeforeARewriteStarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := inMemory()
+		if err := c.World.Disk.Remove(dueForRewrite(t, c)); err != nil {
+			t.Fatal(err)
+		}
+		c.World.Disk = slowToStat{c.World.Disk}
+		s, err := openStore(c, func(error) {})
+		if s.close(c, nil); !damaged(err) {
+			t.Errorf("got %v, want damage", err)
+		}
+	})
+}
+
+func TestASoundFileIsRewritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := inMemory()
+		old := dueForRewrite(t, c)
+		s, err := openStore(c, func(err error) { t.Error(err) })
+		defer s.close(c, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		<-time.After(time.Minute)
+		name := theBlob(c, s.DB)
+		if name == old {
+			t.Fatalf("%s is still in use", old)
+		}
+		f, err := c.World.Disk.Open(name)
+		if err == nil {
+			err = errors.Join(readBlocks(f), f.Close()) // its index has more in it than the first one had
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func inMemory() Config {
+	return Config{Dir: "data", CacheBytes: 64 << 20, Log: slog.New(slog.DiscardHandler), World: World{Disk: vfs.NewMem()}}
+}
+
+func theBlob(c Config, db *pebble.DB) (name string) {
+	for file := range db.DebugCurrentVersion().BlobFiles.All() {
+		name = c.World.Disk.PathJoin(c.Dir, storeDir, file.Physical.FileNum.String()+".blob")
+	}
+	return name
+}
+
+// dueForRewrite makes a store with one file of contents, which Pebble will rewrite once it is opened. It needs a bubble.
+func dueForRewrite(t *testing.T, c Config) (name string) {
+	options := storeOptions(c, nil)
+	options.DisableAutomaticCompactions = true
+	db, err := pebble.Open(c.World.Disk.PathJoin(c.Dir, storeDir), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	key := func(i int) []byte { return keys.Node(string(rune('A' + i))) }
+	for i := range 50 {
+		err = errors.Join(err, db.Set(key(i), make([]byte, 8<<10), nil))
+	}
+	err = errors.Join(err, db.Flush())
+	for i := 5; i < 45; i++ {
+		err = errors.Join(err, db.Delete(key(i), nil))
+	}
+	err = errors.Join(err, db.Compact(t.Context(), key(0), key(50), false))
+	name = theBlob(c, db)
+	if err = errors.Join(err, db.Close()); err != nil {
+		t.Fatal(err)
+	}
+	<-time.After(time.Minute) // a young file is left alone
+	return name
+}
+
+// overwrite counts an offset below zero from the end.
+func overwrite(disk vfs.FS, name string, offset int64) error {
+	f, err := disk.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err == nil {
+		_, err = f.WriteAt([]byte("damage"), (offset+info.Size())%info.Size())
+	}
+	return err
+}
+
+// slowToStat lets all else that can run do so, before the node learns whether a file of contents is there.
+type slowToStat struct{ vfs.FS }
+
+func (d slowToStat) Stat(name string) (vfs.FileInfo, error) {
+	if strings.HasSuffix(name, ".blob") {
+		synctest.Wait()
+	}
+	return d.FS.Stat(name)
+}
