@@ -18,6 +18,7 @@ func TestReadsDoNotMultiplyWhatALaggingFollowerIsSent(t *testing.T) {
 		leader := r.write("a", "one")
 		slow, _ := leader.others()
 		slow.expect("a", "one")
+		synctest.Wait() // until the leader knows that it has that
 		slow.isolated.Store(true)
 		for range entries {
 			r.write("a", strings.Repeat("x", size))
