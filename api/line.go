@@ -12,7 +12,7 @@ import (
 // LineOpening tells a line from the other protocols on a node's port.
 const LineOpening = "MEWS"
 
-// AppendFrame adds a message to what is to be sent on a line.
+// AppendFrame adds a message to what is to be sent on a line, or between nodes.
 func AppendFrame(out []byte, m generated) []byte {
 	size := m.SizeVT()
 	out = slices.Grow(binary.BigEndian.AppendUint32(out, uint32(size)), size)

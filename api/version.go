@@ -23,7 +23,7 @@ var (
 	ClientProtocol = Protocol{"mews-version", "1", workspace.Invalid}
 	// PeerProtocol is that between nodes, with the commands in their logs and the snapshots that they send.
 	// A node of another version counts as down, so its peers turn to others, and no client is blamed.
-	PeerProtocol = Protocol{"mews-peer-version", "2", workspace.Unavailable}
+	PeerProtocol = Protocol{"mews-peer-version", "3", workspace.Unavailable}
 )
 
 // Announce makes a connection name the protocol in every call.
@@ -39,12 +39,20 @@ func (a announcement) GetRequestMetadata(context.Context, ...string) (map[string
 
 func (announcement) RequireTransportSecurity() bool { return false }
 
+// Check refuses any version but ours.
+func (p Protocol) Check(version string) error {
+	if version != p.Version {
+		return workspace.Errorf(p.Refusal, "the caller speaks %s %.20q, and this node only %q; run the same version of mews on both", p.Header, version, p.Version)
+	}
+	return nil
+}
+
 // CheckVersions refuses a call that names a version other than ours. One that names none, as from curl, means ours.
 func CheckVersions(header metadata.MD) error {
 	for _, p := range [...]Protocol{ClientProtocol, PeerProtocol} {
 		for _, version := range header[p.Header] {
-			if version != p.Version {
-				return workspace.Errorf(p.Refusal, "the caller speaks %s %.20q, and this node only %q; run the same version of mews on both", p.Header, version, p.Version)
+			if err := p.Check(version); err != nil {
+				return err
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"net"
 	"runtime/debug"
 	"strings"
 	"time"
@@ -38,6 +39,19 @@ func (n *Node) identify(ctx context.Context, call *tap.Info) (_ context.Context,
 		ctx, err = n.guard.Identify(ctx, header[0])
 	}
 	return ctx, api.ToStatus(err)
+}
+
+// serveWires lets in those who could make a node's call.
+func (n *Node) serveWires(lane net.Listener) {
+	for conn, err := lane.Accept(); err == nil; conn, err = lane.Accept() {
+		n.tasks.Go(func() {
+			if n.serving.Load() && (n.authority == nil || trustIn(conn.RemoteAddr()) == fellow) {
+				n.host.Answer(conn)
+			} else {
+				_ = conn.Close()
+			}
+		})
+	}
 }
 
 // defaultDeadline is for a caller that has set none.

@@ -9,22 +9,24 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/replication"
 )
 
-// A port deals the connections of one listener to gRPC, to lines and to HTTP/1, by how they
-// open. gRPC then runs on its own transport, which is far cheaper than net/http's.
+// A port deals the connections of one listener to gRPC, to lines, to wires and to HTTP/1, by how
+// they open. gRPC then runs on its own transport, which is far cheaper than net/http's.
 type port struct {
-	listener          net.Listener
-	secure            *tls.Config // nil on an open node
-	grpc, lines, http *lane
-	ctx               context.Context
-	cancel            context.CancelFunc
+	listener                 net.Listener
+	secure                   *tls.Config // nil on an open node
+	grpc, lines, wires, http *lane
+	ctx                      context.Context
+	cancel                   context.CancelFunc
 }
 
 func share(listener net.Listener, secure *tls.Config) *port {
 	p := &port{listener: listener, secure: secure}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.grpc, p.lines, p.http = &lane{p, make(chan net.Conn)}, &lane{p, make(chan net.Conn)}, &lane{p, make(chan net.Conn)}
+	newLane := func() *lane { return &lane{p, make(chan net.Conn)} }
+	p.grpc, p.lines, p.wires, p.http = newLane(), newLane(), newLane(), newLane()
 	go p.accept()
 	return p
 }
@@ -71,6 +73,8 @@ func (p *port) deal(raw net.Conn) {
 		to = p.grpc
 	case api.LineOpening:
 		to = p.lines
+	case replication.WireOpening:
+		to = p.wires
 	}
 	select {
 	case to.conns <- conn:

@@ -91,7 +91,7 @@ func TestClientsAndPeersNameTheirVersions(t *testing.T) {
 	})
 	must(t, err)
 	defer conn.Close()
-	if _, err := api.NewMewsClient(conn).Begin(t.Context(), new(api.BeginRequest)); !strings.Contains(err.Error(), "client [], peer [2]") {
+	if _, err := api.NewMewsClient(conn).Begin(t.Context(), new(api.BeginRequest)); !strings.Contains(err.Error(), "client [], peer [3]") {
 		t.Errorf("a peer: %v", err)
 	}
 }

@@ -60,6 +60,9 @@ func (t *transport) tickLink(l *link) {
 	if l.silent.Load() < silentTicks && l.silent.Add(1) == 2*pulseTicks {
 		t.alarmed.Store(true)
 	}
+	if w := l.wire.Load(); w != nil && w.quiet.Add(1) == quietTicks {
+		w.hangUp(errQuiet)
+	}
 	if sent := l.sent.Swap(false); now%pulseTicks == 0 && !sent {
 		signal(l.wake)
 	}
@@ -71,6 +74,10 @@ func (t *transport) heard(l *link, frame *replpb.Frame) {
 	}
 	if frame.Alarm {
 		t.alarmed.Store(true)
+	}
+	if l.silent.Swap(0) >= silentTicks {
+		l.disturbed.Store(true)
+		l.idle.Store(0)
 	}
 }
 

@@ -34,7 +34,7 @@ func FuzzEntry(f *testing.F) {
 
 func FuzzFrame(f *testing.F) {
 	for _, kind := range []raftpb.MessageType{raftpb.MsgApp, raftpb.MsgReadIndex, raftpb.MsgHup} {
-		f.Add(statepb.Encode(&replpb.Frame{Hello: &replpb.Hello{Cluster: 1, From: 2, To: 1}, Messages: []*replpb.Message{
+		f.Add(statepb.Encode(&replpb.Frame{Messages: []*replpb.Message{
 			{Shard: 1, From: 2, To: 1, Raft: encode(&raftpb.Message{Type: &kind, To: new(uint64(1)), Entries: []*raftpb.Entry{{Data: []byte("x")}}})},
 			{Shard: 1, From: 2, To: 1, Question: &replpb.Testimony{Round: 1, Shard: &statepb.Descriptor{Id: 1}}},
 		}}))

@@ -1,10 +1,13 @@
 package replication
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"math"
 	"net"
 	"runtime"
 	"slices"
@@ -50,6 +53,7 @@ type rig struct {
 	nodes    []*machine   // from 1
 	messages atomic.Int64 // of groups; empty frames are not counted
 	alarms   atomic.Int64 // frames that carried one
+	dialled  atomic.Int64 // wires
 
 	mu   sync.Mutex
 	lost map[statepb.NodeID]bool
@@ -63,13 +67,16 @@ type machine struct {
 	// What is lost on the way from it: everything (and to it too), all of Raft, or all of one shard.
 	isolated, muted atomic.Bool
 	silenced        atomic.Uint64
+	// firewalled: it can dial no wire.
+	firewalled atomic.Bool
 	// syncTime is the least time from one sync of its disk to the next.
 	syncTime atomic.Int64
 	received atomic.Int64 // bytes of frames
 
 	*Host
-	server *grpc.Server
-	conns  []*grpc.ClientConn
+	server    *grpc.Server
+	conns     []*grpc.ClientConn
+	answering sync.WaitGroup
 }
 
 // withRig founds shards that start at each of starts, on the first three of n nodes.
@@ -142,10 +149,7 @@ func (m *machine) start(founded ...*statepb.Descriptor) {
 		Fail: func(err error) { m.Errorf("node %d failed: %v", m.id, err) }, Log: slog.New(slog.DiscardHandler),
 	})
 	m.must(m.Start())
-	m.server = grpc.NewServer(grpc.ForceServerCodecV2(api.Codec{}), grpc.WaitForHandlers(true),
-		grpc.StreamInterceptor(func(server any, s grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			return handler(server, &tapped{ServerStream: s, to: m})
-		}))
+	m.server = grpc.NewServer(grpc.ForceServerCodecV2(api.Codec{}), grpc.WaitForHandlers(true))
 	replpb.RegisterReplicationServer(m.server, m.Host)
 	listener, server := bufconn.Listen(1<<20), m.server
 	m.listener.Store(listener)
@@ -164,35 +168,51 @@ func (m *machine) accept(ctx context.Context, _ string) (net.Conn, error) {
 	return nil, errors.New("refused")
 }
 
-// tapped counts messages, and loses the frames to and from an isolated node.
-type tapped struct {
-	grpc.ServerStream
-	to   *machine
-	from statepb.NodeID
+// Wire goes through a tap in each direction, and has no buffers, so a write waits for its reader.
+func (m *machine) Wire(_ context.Context, id statepb.NodeID) (net.Conn, error) {
+	to := m.nodes[id]
+	if to.listener.Load() == nil || m.firewalled.Load() {
+		return nil, errors.New("refused")
+	}
+	m.dialled.Add(1)
+	caller, near := net.Pipe()
+	far, callee := net.Pipe()
+	host := to.Host
+	to.answering.Go(func() { host.Answer(callee) })
+	go m.tap(to, near, far, len(WireOpening))
+	go to.tap(m, far, near, 0)
+	return caller, nil
 }
 
-func (s *tapped) RecvMsg(v any) error {
+// tap counts what m sends, and loses the frames to and from an isolated node.
+func (m *machine) tap(to *machine, src, dst net.Conn, opening int) {
+	defer dst.Close()
+	defer src.Close()
+	in := bufio.NewReader(src)
+	out := make([]byte, opening)
+	_, _ = io.ReadFull(in, out)
+	hello := new(replpb.Hello)
+	if data, err := api.ReadFrame(in, nil, longestHello); err != nil || hello.UnmarshalVT(data) != nil {
+		return
+	}
+	_, _ = dst.Write(api.AppendFrame(out, hello))
 	for {
-		frame, ok := v.(*replpb.Frame)
-		if err := s.ServerStream.RecvMsg(v); err != nil || !ok {
-			return err
+		frame := new(replpb.Frame)
+		if data, err := api.ReadFrame(in, nil, math.MaxInt); err != nil || frame.UnmarshalVT(data) != nil {
+			return
 		}
-		if frame.Hello != nil {
-			s.from = frame.Hello.From
-			return nil
+		if to.isolated.Load() || m.isolated.Load() {
+			continue
 		}
-		if from := s.to.nodes[s.from]; !s.to.isolated.Load() && !from.isolated.Load() {
-			frame.Messages = slices.DeleteFunc(frame.Messages, func(m *replpb.Message) bool {
-				return from.muted.Load() && m.Raft != nil || from.silenced.Load() == m.Shard
-			})
-			s.to.messages.Add(int64(len(frame.Messages)))
-			s.to.received.Add(int64(frame.SizeVT()))
-			if frame.Alarm {
-				s.to.alarms.Add(1)
-			}
-			return nil
+		frame.Messages = slices.DeleteFunc(frame.Messages, func(message *replpb.Message) bool {
+			return m.muted.Load() && message.Raft != nil || m.silenced.Load() == message.Shard
+		})
+		to.messages.Add(int64(len(frame.Messages)))
+		to.received.Add(int64(frame.SizeVT()))
+		if frame.Alarm {
+			to.alarms.Add(1)
 		}
-		frame.Reset()
+		_, _ = dst.Write(api.AppendFrame(nil, frame))
 	}
 }
 
@@ -204,6 +224,7 @@ func (m *machine) stop() {
 	m.listener.Store(nil)
 	m.Interrupt()
 	m.server.Stop()
+	m.answering.Wait()
 	for _, conn := range m.conns[1:] {
 		_ = conn.Close()
 	}

@@ -8,8 +8,8 @@
 //	apply.go   the group's own goroutine applies what has been committed
 //
 // Nothing that vouches for the disk leaves the node before the second stage has
-// synced. Messages to one node travel together (transport.go), and an idle
-// group sends none (tick.go). A restarted replica does nothing until it knows
+// synced. Messages to one node travel together (transport.go, wire.go), and an
+// idle group sends none (tick.go). A restarted replica does nothing until it knows
 // that its disk has not been rolled back (vouch.go).
 //
 // The spans of one node's replicas never overlap, and only ever shrink. That is
@@ -21,6 +21,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,7 +49,9 @@ type Machine interface {
 type Peers interface {
 	// Self is this node and its cluster.
 	Self() (cluster uint64, node statepb.NodeID)
-	// Conn is a connection to a node that is kept for replication.
+	// Wire dials a node's port.
+	Wire(context.Context, statepb.NodeID) (net.Conn, error)
+	// Conn is a connection to a node that is kept for moving replicas.
 	Conn(statepb.NodeID) (grpc.ClientConnInterface, error)
 	Zone(statepb.NodeID) string
 	// Newest is the latest known descriptor of the shard that has a key, or nil.

@@ -2,16 +2,15 @@ package replication
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/replication/replpb"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
@@ -40,7 +39,9 @@ type transport struct {
 
 type link struct {
 	node  statepb.NodeID
+	wire  atomic.Pointer[wire]
 	wake  chan struct{}
+	ctx   context.Context
 	close context.CancelFunc
 
 	silent, unused, idle atomic.Int32 // in ticks
@@ -50,11 +51,6 @@ type link struct {
 	mu     sync.Mutex
 	queue  []parcel
 	queued int // bytes
-
-	// Only the newest stream from the node is listened to, so that nothing from
-	// a process that has died is delivered after anything from its successor.
-	inboundMu sync.Mutex
-	inbound   uint64
 }
 
 // A parcel is a message whose Raft part is encoded later, outside its group's lock.
@@ -84,10 +80,10 @@ func (t *transport) use(node statepb.NodeID) *link {
 	if l == nil {
 		t.mu.Lock()
 		if l = t.links[node]; l == nil {
-			ctx, cancel := context.WithCancel(t.host.ctx)
-			l = &link{node: node, wake: make(chan struct{}, 1), close: cancel}
+			l = &link{node: node, wake: make(chan struct{}, 1)}
+			l.ctx, l.close = context.WithCancel(t.host.ctx)
 			t.links[node] = l
-			t.host.running.Go(func() { t.carry(ctx, l) })
+			t.host.running.Go(func() { t.keepUp(l) })
 		}
 		t.mu.Unlock()
 	}
@@ -164,68 +160,22 @@ func (l *link) take() []parcel {
 	return taken
 }
 
-func (t *transport) carry(ctx context.Context, l *link) {
-	for ctx.Err() == nil {
-		err := t.stream(ctx, l)
-		t.host.Log.Debug("link down", "node", l.node, "err", err)
-		l.mu.Lock()
+// dropQueue forgets what has no wire to go on. The next wire will count as a disturbance.
+func (l *link) dropQueue() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.wire.Load() == nil {
 		l.queue, l.queued = nil, 0
-		l.mu.Unlock()
-		// To call again for no reason would reopen the other end, which would do the same in its turn.
-		t.mu.Lock()
-		t.closeIfUnused(l, silentTicks)
-		t.mu.Unlock()
-		select {
-		case <-time.After(tickInterval):
-		case <-ctx.Done():
-		}
 	}
-}
-
-func (t *transport) stream(ctx context.Context, l *link) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	client, hello, err := t.host.client(l.node)
-	if err != nil {
-		return err
-	}
-	stream, err := client.Send(ctx)
-	if err == nil {
-		err = stream.Send(&replpb.Frame{Hello: hello})
-	}
-	if err == nil {
-		_, err = stream.Recv()
-	}
-	l.disturbed.Store(err == nil)
-	for room := []byte(nil); err == nil; room = room[:0] { // Send keeps nothing of a frame
-		select {
-		case <-l.wake:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		if t.muted.Load() {
-			continue
-		}
-		frame := &replpb.Frame{Watch: t.watcher.Load() == l.node, Alarm: l.alarm.Swap(false)}
-		for _, p := range l.take() {
-			if p.raft != nil {
-				start := len(room)
-				room = appendEncoded(room, p.raft)
-				p.Raft = room[start:]
-			}
-			frame.Messages = append(frame.Messages, p.Message)
-			l.sent.Store(true)
-		}
-		if err = stream.Send(frame); cap(room) > 256<<10 { // a node has too many links for each to keep more
-			room = nil
-		}
-	}
-	return err
 }
 
 func (h *Host) client(node statepb.NodeID) (replpb.ReplicationClient, *replpb.Hello, error) {
 	conn, err := h.Peers.Conn(node)
-	return replpb.NewReplicationClient(conn), &replpb.Hello{Cluster: h.cluster, From: h.self, To: node}, err
+	return replpb.NewReplicationClient(conn), h.hello(node), err
+}
+
+func (h *Host) hello(to statepb.NodeID) *replpb.Hello {
+	return &replpb.Hello{Cluster: h.cluster, From: h.self, To: to, Version: api.PeerProtocol.Version}
 }
 
 func (h *Host) greet(hello *replpb.Hello) error {
@@ -233,49 +183,6 @@ func (h *Host) greet(hello *replpb.Hello) error {
 		return workspace.Errorf(workspace.Unavailable, "this is node %d of cluster %x, which does not know the caller as a member", h.self, h.cluster)
 	}
 	return nil
-}
-
-var errSuperseded = errors.New("a newer stream has taken over")
-
-// Send implements replpb.ReplicationServer.
-func (h *Host) Send(stream replpb.Replication_SendServer) error {
-	frame, err := stream.Recv()
-	if err != nil {
-		return err
-	}
-	hello := frame.Hello
-	if err := h.greet(hello); err != nil {
-		return err
-	}
-	l := h.transport.use(hello.From)
-	l.inboundMu.Lock()
-	l.inbound++
-	mine := l.inbound
-	l.inboundMu.Unlock()
-
-	for err = stream.Send(&replpb.Done{}); err == nil; {
-		if l.silent.Swap(0) >= silentTicks || frame.Hello != nil {
-			l.disturbed.Store(true)
-			l.idle.Store(0)
-		}
-		if frame, err = stream.Recv(); err == nil {
-			err = h.greet(hello)
-		}
-		l.inboundMu.Lock()
-		switch {
-		case l.inbound != mine || h.transport.find(hello.From) != l:
-			err = errSuperseded
-		case err != nil:
-			l.silent.Store(silentTicks) // no need to wait and see
-		default:
-			h.transport.heard(l, frame)
-			for _, m := range frame.Messages {
-				h.deliver(hello.From, m)
-			}
-		}
-		l.inboundMu.Unlock()
-	}
-	return err
 }
 
 func (h *Host) deliver(from statepb.NodeID, m *replpb.Message) {

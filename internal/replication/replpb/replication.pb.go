@@ -61,10 +61,12 @@ func (*Done) Descriptor() ([]byte, []int) {
 }
 
 type Hello struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	From          uint32                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint32                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	From    uint32                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To      uint32                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	// Of the peer protocol. Only a wire needs it, for a call names it in a header.
+	Version       string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,10 +122,17 @@ func (x *Hello) GetTo() uint32 {
 	return 0
 }
 
-// A Frame with nothing in it says that its sender is alive.
+func (x *Hello) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+// A Frame carries the messages of all groups from one node to another, on a wire
+// (wire.go). One with nothing in it says that its sender is alive.
 type Frame struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Hello    *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
 	Messages []*Message             `protobuf:"bytes,2,rep,name=messages,proto3" json:"messages,omitempty"`
 	// The sender asks to be watched closely, so the link must not doze.
 	Watch bool `protobuf:"varint,3,opt,name=watch,proto3" json:"watch,omitempty"`
@@ -161,13 +170,6 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
 	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Frame) GetHello() *Hello {
-	if x != nil {
-		return x.Hello
-	}
-	return nil
 }
 
 func (x *Frame) GetMessages() []*Message {
@@ -842,16 +844,16 @@ var File_internal_replication_replpb_replication_proto protoreflect.FileDescript
 const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"-internal/replication/replpb/replication.proto\x12\x10mews.replication\x1a\"internal/state/statepb/state.proto\"\x06\n" +
-	"\x04Done\"E\n" +
+	"\x04Done\"_\n" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\rR\x02to\"\x99\x01\n" +
-	"\x05Frame\x12-\n" +
-	"\x05hello\x18\x01 \x01(\v2\x17.mews.replication.HelloR\x05hello\x125\n" +
+	"\x02to\x18\x03 \x01(\rR\x02to\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\tR\aversion\"p\n" +
+	"\x05Frame\x125\n" +
 	"\bmessages\x18\x02 \x03(\v2\x19.mews.replication.MessageR\bmessages\x12\x14\n" +
 	"\x05watch\x18\x03 \x01(\bR\x05watch\x12\x14\n" +
-	"\x05alarm\x18\x04 \x01(\bR\x05alarm\"\xc5\x01\n" +
+	"\x05alarm\x18\x04 \x01(\bR\x05alarmJ\x04\b\x01\x10\x02\"\xc5\x01\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -898,9 +900,8 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\adoubted\x18\x03 \x01(\bR\adoubted\"/\n" +
 	"\x05Tally\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs2\xc9\x01\n" +
-	"\vReplication\x12;\n" +
-	"\x04Send\x12\x17.mews.replication.Frame\x1a\x16.mews.replication.Done(\x010\x01\x12?\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs2\x8c\x01\n" +
+	"\vReplication\x12?\n" +
 	"\x05Adopt\x12\x1e.mews.replication.AdoptRequest\x1a\x16.mews.replication.Done\x12<\n" +
 	"\aInstall\x12\x17.mews.replication.Piece\x1a\x16.mews.replication.Done(\x01B;Z9github.com/kestrel-works/mews/internal/replication/replpbb\x06proto3"
 
@@ -934,28 +935,25 @@ var file_internal_replication_replpb_replication_proto_goTypes = []any{
 	(*statepb.Span)(nil),       // 13: mews.state.Span
 }
 var file_internal_replication_replpb_replication_proto_depIdxs = []int32{
-	1,  // 0: mews.replication.Frame.hello:type_name -> mews.replication.Hello
-	3,  // 1: mews.replication.Frame.messages:type_name -> mews.replication.Message
-	4,  // 2: mews.replication.Message.question:type_name -> mews.replication.Testimony
-	4,  // 3: mews.replication.Message.answer:type_name -> mews.replication.Testimony
-	12, // 4: mews.replication.Testimony.shard:type_name -> mews.state.Descriptor
-	1,  // 5: mews.replication.AdoptRequest.hello:type_name -> mews.replication.Hello
-	12, // 6: mews.replication.AdoptRequest.shard:type_name -> mews.state.Descriptor
-	1,  // 7: mews.replication.Piece.hello:type_name -> mews.replication.Hello
-	3,  // 8: mews.replication.Piece.message:type_name -> mews.replication.Message
-	12, // 9: mews.replication.Piece.shard:type_name -> mews.state.Descriptor
-	13, // 10: mews.replication.Bequest.span:type_name -> mews.state.Span
-	2,  // 11: mews.replication.Replication.Send:input_type -> mews.replication.Frame
-	5,  // 12: mews.replication.Replication.Adopt:input_type -> mews.replication.AdoptRequest
-	6,  // 13: mews.replication.Replication.Install:input_type -> mews.replication.Piece
-	0,  // 14: mews.replication.Replication.Send:output_type -> mews.replication.Done
-	0,  // 15: mews.replication.Replication.Adopt:output_type -> mews.replication.Done
-	0,  // 16: mews.replication.Replication.Install:output_type -> mews.replication.Done
-	14, // [14:17] is the sub-list for method output_type
-	11, // [11:14] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 0: mews.replication.Frame.messages:type_name -> mews.replication.Message
+	4,  // 1: mews.replication.Message.question:type_name -> mews.replication.Testimony
+	4,  // 2: mews.replication.Message.answer:type_name -> mews.replication.Testimony
+	12, // 3: mews.replication.Testimony.shard:type_name -> mews.state.Descriptor
+	1,  // 4: mews.replication.AdoptRequest.hello:type_name -> mews.replication.Hello
+	12, // 5: mews.replication.AdoptRequest.shard:type_name -> mews.state.Descriptor
+	1,  // 6: mews.replication.Piece.hello:type_name -> mews.replication.Hello
+	3,  // 7: mews.replication.Piece.message:type_name -> mews.replication.Message
+	12, // 8: mews.replication.Piece.shard:type_name -> mews.state.Descriptor
+	13, // 9: mews.replication.Bequest.span:type_name -> mews.state.Span
+	5,  // 10: mews.replication.Replication.Adopt:input_type -> mews.replication.AdoptRequest
+	6,  // 11: mews.replication.Replication.Install:input_type -> mews.replication.Piece
+	0,  // 12: mews.replication.Replication.Adopt:output_type -> mews.replication.Done
+	0,  // 13: mews.replication.Replication.Install:output_type -> mews.replication.Done
+	12, // [12:14] is the sub-list for method output_type
+	10, // [10:12] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replpb_replication_proto_init() }

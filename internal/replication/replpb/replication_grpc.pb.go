@@ -21,7 +21,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Replication_Send_FullMethodName    = "/mews.replication.Replication/Send"
 	Replication_Adopt_FullMethodName   = "/mews.replication.Replication/Adopt"
 	Replication_Install_FullMethodName = "/mews.replication.Replication/Install"
 )
@@ -30,9 +29,6 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type ReplicationClient interface {
-	// Send carries the messages of all groups from one node to another. The first
-	// frame is a hello, and the sender waits for one Done before it sends more.
-	Send(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Frame, Done], error)
 	// Adopt makes an empty replica, which its leader is about to add as a learner.
 	Adopt(ctx context.Context, in *AdoptRequest, opts ...grpc.CallOption) (*Done, error)
 	// Install replaces a replica's state with its leader's.
@@ -47,19 +43,6 @@ func NewReplicationClient(cc grpc.ClientConnInterface) ReplicationClient {
 	return &replicationClient{cc}
 }
 
-func (c *replicationClient) Send(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Frame, Done], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Replication_ServiceDesc.Streams[0], Replication_Send_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[Frame, Done]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Replication_SendClient = grpc.BidiStreamingClient[Frame, Done]
-
 func (c *replicationClient) Adopt(ctx context.Context, in *AdoptRequest, opts ...grpc.CallOption) (*Done, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Done)
@@ -72,7 +55,7 @@ func (c *replicationClient) Adopt(ctx context.Context, in *AdoptRequest, opts ..
 
 func (c *replicationClient) Install(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Piece, Done], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Replication_ServiceDesc.Streams[1], Replication_Install_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Replication_ServiceDesc.Streams[0], Replication_Install_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -87,9 +70,6 @@ type Replication_InstallClient = grpc.ClientStreamingClient[Piece, Done]
 // All implementations should embed UnimplementedReplicationServer
 // for forward compatibility.
 type ReplicationServer interface {
-	// Send carries the messages of all groups from one node to another. The first
-	// frame is a hello, and the sender waits for one Done before it sends more.
-	Send(grpc.BidiStreamingServer[Frame, Done]) error
 	// Adopt makes an empty replica, which its leader is about to add as a learner.
 	Adopt(context.Context, *AdoptRequest) (*Done, error)
 	// Install replaces a replica's state with its leader's.
@@ -103,9 +83,6 @@ type ReplicationServer interface {
 // pointer dereference when methods are called.
 type UnimplementedReplicationServer struct{}
 
-func (UnimplementedReplicationServer) Send(grpc.BidiStreamingServer[Frame, Done]) error {
-	return status.Error(codes.Unimplemented, "method Send not implemented")
-}
 func (UnimplementedReplicationServer) Adopt(context.Context, *AdoptRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method Adopt not implemented")
 }
@@ -131,13 +108,6 @@ func RegisterReplicationServer(s grpc.ServiceRegistrar, srv ReplicationServer) {
 	}
 	s.RegisterService(&Replication_ServiceDesc, srv)
 }
-
-func _Replication_Send_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(ReplicationServer).Send(&grpc.GenericServerStream[Frame, Done]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Replication_SendServer = grpc.BidiStreamingServer[Frame, Done]
 
 func _Replication_Adopt_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AdoptRequest)
@@ -177,12 +147,6 @@ var Replication_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Send",
-			Handler:       _Replication_Send_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
 		{
 			StreamName:    "Install",
 			Handler:       _Replication_Install_Handler,

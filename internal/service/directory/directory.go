@@ -7,7 +7,9 @@ package directory
 
 import (
 	"cmp"
+	"context"
 	"maps"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -125,20 +127,37 @@ func (d *Directory) Lost(id statepb.NodeID) bool { return d.Member(id).GetLost()
 
 // Conn implements replication.Peers.
 func (d *Directory) Conn(id statepb.NodeID) (grpc.ClientConnInterface, error) {
-	return d.Dial(id, Replication)
+	return d.Dial(id, Moves)
+}
+
+// Wire implements replication.Peers.
+func (d *Directory) Wire(ctx context.Context, id statepb.NodeID) (net.Conn, error) {
+	addr, err := d.addr(id)
+	if err != nil {
+		return nil, err
+	}
+	return d.Pool.dial(ctx, addr)
 }
 
 // Dial is a connection to a member.
 func (d *Directory) Dial(id statepb.NodeID, lane Lane) (*grpc.ClientConn, error) {
+	addr, err := d.addr(id)
+	if err != nil {
+		return nil, err
+	}
+	return d.Pool.Conn(addr, lane)
+}
+
+func (d *Directory) addr(id statepb.NodeID) (string, error) {
 	m := d.Member(id)
 	if m == nil {
 		d.Stranger.Store(true)
 		d.Doubt()
 	}
 	if m == nil || m.Lost {
-		return nil, workspace.Errorf(workspace.Unavailable, "node %d is not known as a member", id)
+		return "", workspace.Errorf(workspace.Unavailable, "node %d is not known as a member", id)
 	}
-	return d.Pool.Conn(m.Addr, lane)
+	return m.Addr, nil
 }
 
 // Doubt asks for the map to be fetched again soon.

@@ -17,14 +17,14 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// A Lane is one of the connections to a node. Replication has its own, so that
-// no amount of reading can make a live node look dead.
+// A Lane is one of the connections to a node. Moving replicas has its own,
+// so that no call waits behind a snapshot.
 type Lane int
 
 // The lanes.
 const (
 	Calls Lane = iota
-	Replication
+	Moves
 )
 
 // Window is the flow-control window of streams between nodes.

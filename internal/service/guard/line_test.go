@@ -3,6 +3,8 @@ package guard_test
 import (
 	"crypto/tls"
 	"fmt"
+	"net"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +13,8 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/node"
+	"github.com/kestrel-works/mews/internal/replication"
+	"github.com/kestrel-works/mews/internal/replication/replpb"
 	"github.com/kestrel-works/mews/internal/service/guard"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
@@ -59,6 +63,31 @@ func TestALineTakesAGoodTokenOverTLS(t *testing.T) {
 		}
 	}
 	r.line(r.Token)
+}
+
+func TestOnlyANodeGetsAWire(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{Nodes: 1})
+	asPeer := func(a *guard.Authority) *tls.Config {
+		config := r.Authority.Pin().TLS()
+		config.ServerName = "peer.mews.invalid"
+		config.Certificates = []tls.Certificate{*must(a.Certify(r.Addrs()[0], time.Now()))(t)}
+		return config
+	}
+	hello := &replpb.Hello{Cluster: must(strconv.ParseUint(r.begin().Cluster, 16, 64))(t), From: 9, To: 1, Version: api.PeerProtocol.Version}
+	for who, config := range map[string]*tls.Config{
+		"anyone in the clear": nil, "a client": r.Authority.Pin().TLS(), "another cluster's node": asPeer(must(guard.NewAuthority())(t)), "a node": asPeer(r.Authority),
+	} {
+		conn := must(net.Dial("tcp", r.Addrs()[0]))(t)
+		if config != nil {
+			conn = tls.Client(conn, config)
+		}
+		_, _ = conn.Write(api.AppendFrame([]byte(replication.WireOpening), hello))
+		if _, err := conn.Read(make([]byte, 1)); (err == nil) != (who == "a node") {
+			t.Errorf("%s was answered: %v", who, err == nil)
+		}
+		_ = conn.Close()
+	}
 }
 
 func TestALineShowsNoMoreThanACall(t *testing.T) {

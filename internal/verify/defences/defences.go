@@ -318,6 +318,12 @@ var defences = []defence{
 		guard:   onALine("TestALineTakesAGoodTokenOverTLS", "in the clear: a line was opened"),
 	},
 	{
+		name: "wire-fellow", file: "internal/node/calls.go",
+		with:    "trustIn(conn.RemoteAddr()) == fellow",
+		without: "true",
+		guard:   onALine("TestOnlyANodeGetsAWire", "answered: true"),
+	},
+	{
 		name: "line-prefixes", file: "internal/service/gateway/athand.go",
 		with:    " || !sees(p)",
 		without: "",

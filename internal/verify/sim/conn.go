@@ -16,7 +16,7 @@ type conn struct {
 	closed     bool
 }
 
-// A pipe is one direction of a connection. Only gRPC's flow control bounds it.
+// A pipe is one direction of a connection. It has no bound of its own.
 type pipe struct {
 	route
 	segments []segment
