@@ -40,4 +40,4 @@ On 8-core machines whose speed drifts by up to a half, in runs of 15 s:
 **The wrong guess**, three times over, was that fewer system calls must mean more tasks. Each of 64 agents waits for every one of
 its 210 answers, so whatever makes an answer wait takes more from the rate than it gives back.
 
-**What is left.** gRPC between nodes is about a quarter of the profile. A line for Raft's frames might save 7%.
+**What is left.** gRPC between nodes is about a quarter of the profile. A line for Raft's frames might save 7%. [It did not](one-connection.md), on this task.
