@@ -99,7 +99,7 @@ func TestAWireLastsAsLongAsBytesArrive(t *testing.T) {
 func TestAPanicInDeliveryStopsTheNode(t *testing.T) {
 	withPuppets(t, func(m *machine) {
 		failed := make(chan error, 1)
-		m.Host.Fail = func(err error) { failed <- err }
+		m.Fail = func(err error) { failed <- err }
 		m.roster.Store(nil)
 		m.puppet(api.PeerProtocol.Version).say(&replpb.Message{From: statepb.NewReplicaID(2)})
 		if err := <-failed; !strings.Contains(err.Error(), "a bug in mews") {
