@@ -154,6 +154,38 @@ func TestEachKindOfConflictIsNoticed(t *testing.T) {
 	}
 }
 
+// A notice may name the second conflict only once that can no longer be dropped.
+func TestASecondConflictOverAPathInDisputeDoomsOnlyOnceItIsReadAgain(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	for _, mine := range []string{"read a/x", "put a/x 2"} {
+		plant(t, c, "a/x=1", "a/y=1")
+		retry := func() *client.Txn {
+			tx := begin(t, c)
+			_, _ = perform(tx, mine)
+			_, _ = perform(tx, "read a/y")
+			land(t, c, "a/x", "theirs")
+			tx, _, err := tx.Retry()
+			check(t, err)
+			land(t, c, "a/x", "theirs again")
+			return tx
+		}
+		tx := retry()
+		land(t, c, "a/y", "theirs")
+		ctx, stop := tx.UntilDoomed()
+		<-ctx.Done()
+		if abort, _ := errors.AsType[*workspace.AbortError](context.Cause(ctx)); len(abort.Conflicts) != 1 || abort.Conflicts[0].Path != "a/y" {
+			t.Errorf("after %s, the notice was of %v", mine, abort.Conflicts)
+		}
+		stop()
+
+		tx = retry()
+		doomed := tx.Doomed()
+		wantFile(t, tx, "a/x", "theirs")
+		<-doomed
+	}
+}
+
 func TestTransactIsCutShortWhenDoomed(t *testing.T) {
 	t.Parallel()
 	_, c := start(t)

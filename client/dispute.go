@@ -145,16 +145,26 @@ func (d *draft) untangled(e edit) error {
 }
 
 func (d *draft) tangles(c *Change) bool {
-	stale := func(c *Change) bool { return c != nil && c.at != d.snapshot }
-	if old := d.get(c.Path); stale(c) { // it may only be written over, in place
+	if old := d.get(c.Path); d.stale(c) { // it may only be written over, in place
 		return old == nil || old.at != c.at || c.Op == Move || old.onlySwaps() && !c.onlySwaps()
 	}
-	for dir := range c.Path.Ancestors() {
-		if stale(d.get(dir)) {
-			return true
-		}
-	}
-	return !c.shared && slices.ContainsFunc(slices.Collect(d.under(c.Path)), stale)
+	return d.staleAbove(c.Path) || !c.shared && d.staleBelow(c.Path)
+}
+
+// inDispute reports whether dropping what is in dispute might take away the ground of c.
+func (d *draft) inDispute(c workspace.Conflict) bool {
+	return len(d.open[c.Via]) > 0 || len(d.open) > 0 && overChange(c) && (d.stale(d.get(c.Via)) || d.staleAbove(c.Via) || d.staleBelow(c.Via))
+}
+
+// stale reports whether a change is in dispute, and so rests on an earlier snapshot.
+func (d *draft) stale(c *Change) bool { return c != nil && c.at != d.snapshot }
+
+func (d *draft) staleAbove(p workspace.Path) bool {
+	return slices.ContainsFunc(slices.Collect(p.Ancestors()), func(dir workspace.Path) bool { return d.stale(d.get(dir)) })
+}
+
+func (d *draft) staleBelow(p workspace.Path) bool {
+	return slices.ContainsFunc(slices.Collect(d.under(p)), d.stale)
 }
 
 // entangled is the changes that a conflict is over, and all that cannot stand without them, or they without it.

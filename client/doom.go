@@ -12,8 +12,8 @@ import (
 )
 
 // Doomed returns a channel that is closed soon after another commit has made it certain that
-// this transaction cannot land. [Txn.Check] then says why. Conflicts that a retry carried over do
-// not count. A notice can be lost, so an open channel proves nothing: only Commit is sure.
+// this transaction cannot land, short of dropping a swap or an append that has lost. [Txn.Check] then says why.
+// Conflicts that are [Txn.Clearable] do not count. A notice can be lost, so an open channel proves nothing: only Commit is sure.
 //
 // The first call starts listening, until the transaction or its context ends. Meanwhile a task
 // that keeps losing holds its reservations: see [Reserving].
@@ -150,8 +150,16 @@ func (t *Txn) newConflicts(ctx context.Context) ([]workspace.Conflict, error) {
 		return nil, err
 	}
 	return slices.DeleteFunc(found, func(c workspace.Conflict) bool {
-		return c.By == t.id || uint64(c.At) <= req.Snapshot // carried over
+		return c.By == t.id || uint64(c.At) <= req.Snapshot || t.draft.inDispute(c)
 	}), err
+}
+
+// Clearable reports whether a conflict from [Txn.Check] may yet go without another retry: the
+// last one carried it over, or it is with a path that is still in conflict since, and can be dropped.
+func (t *Txn) Clearable(c workspace.Conflict) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return c.At <= t.draft.snapshot || t.draft.inDispute(c)
 }
 
 // interest is what a stream has yet to be told of the transaction, or nil.

@@ -181,7 +181,10 @@ func (t *Txn) record(e edit) error {
 
 func (t *Txn) apply(e edit) {
 	t.ear.note(e, &t.draft)
-	t.draft.apply(e)
+	disputed := len(t.draft.open)
+	if t.draft.apply(e); len(t.draft.open) < disputed {
+		t.ear.suspect() // a conflict there may have been passed over, while it could still be dropped
+	}
 	if t.ear != nil && len(e.reads) > 0 && t.draft.task.reserves() {
 		t.client.listener.hurry(t)
 	}

@@ -47,7 +47,7 @@ func (t *txn) learn(conflicts []workspace.Conflict, err error) {
 		switch {
 		case c.By == t.ID(): // it has landed, and whoever sent it has not heard
 			t.inDoubt = true
-		case c.At <= t.Snapshot():
+		case t.Clearable(c):
 			t.carried = append(t.carried, c)
 		default:
 			t.fresh = append(t.fresh, c)

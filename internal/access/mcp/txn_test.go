@@ -296,3 +296,17 @@ func TestAfterAFailedBeginNothingLandsSingly(t *testing.T) {
 	m.does("abort")
 	m.does("write_file", "path", "f", "content", "f").says("committed at once")
 }
+
+func TestASecondConflictOverWhatCanStillBeDroppedIsNoDoom(t *testing.T) {
+	m := newWorld(t, "f=1").connect()
+	m.does("begin")
+	m.does("write_file", "path", "f", "content", "mine")
+	m.does("write_file", "path", "g", "content", "mine")
+	m.put("f=2")
+	m.does("retry")
+	m.put("f=3")
+	m.does("check").omits("cannot commit").says("read f again")
+	m.does("drop", "path", "f")
+	m.does("commit")
+	m.holds("g", "mine")
+}
