@@ -6,6 +6,7 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/meter"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/state/shard"
 )
 
 // report reads the node's state for Prometheus. What is counted as it happens is in package meter.
@@ -31,7 +32,7 @@ func (n *Node) report(s meter.Scrape) {
 
 func (n *Node) reportStore(s meter.Scrape) {
 	m := n.store.Metrics()
-	s.Gauge("store_bytes", "The space that the store takes on disk.", float64(m.DiskSpaceUsage()))
+	s.Gauge("store_bytes", "The space that the store takes on disk.", float64(shard.DiskBytes(m)))
 	s.Gauge("compaction_debt_bytes", "How much the store has yet to rewrite.", float64(m.Compact.EstimatedDebt))
 	s.Gauge("store_sublevels", "Unsorted runs that a read may have to look in. Above 12, bulk writes are held back.", float64(m.Levels[0].Sublevels))
 	s.Durations("sync_seconds", "How long syncs of the log took.", m.LogWriter.FsyncLatency)

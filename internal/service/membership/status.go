@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/placement"
+	"github.com/kestrel-works/mews/internal/state/shard"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -42,7 +43,7 @@ func (s *Service) Describe(_ context.Context, r *peerpb.DescribeRequest) (*peerp
 	}
 	cpu, memory := usage()
 	return &peerpb.Description{
-		Status:   &api.NodeStatus{Up: true, Ready: s.Replicas.Ready(), CpuSeconds: cpu.Seconds(), MemoryBytes: memory, DiskBytes: s.DB.Metrics().DiskSpaceUsage()},
+		Status:   &api.NodeStatus{Up: true, Ready: s.Replicas.Ready(), CpuSeconds: cpu.Seconds(), MemoryBytes: memory, DiskBytes: shard.DiskBytes(s.DB.Metrics())},
 		Replicas: s.Replicas.Describe(), Duty: float32(s.Replicas.Duty()),
 	}, nil
 }
@@ -115,15 +116,15 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 			status.Nodes = append(status.Nodes, n.Status)
 		}
 	}
-	for _, shard := range c.Shards {
+	for _, one := range c.Shards {
 		line := &api.ShardStatus{
-			Id: shard.Id, Start: shard.Span.Start.String(), Bytes: uint64(shard.Bytes), Load: shard.Load,
-			UnderReplicated: !c.Whole(shard), Unavailable: shard.Healthy <= len(shard.Nodes)/2,
+			Id: one.Id, Start: one.Span.Start.String(), Bytes: uint64(one.Bytes), Load: one.Load,
+			UnderReplicated: !c.Whole(one), Unavailable: one.Healthy <= len(one.Nodes)/2,
 		}
-		if shard.Leader != nil {
-			line.Leader = shard.Leader.Name
+		if one.Leader != nil {
+			line.Leader = one.Leader.Name
 		}
-		for _, n := range shard.Nodes {
+		for _, n := range one.Nodes {
 			line.Replicas = append(line.Replicas, n.Name)
 		}
 		slices.Sort(line.Replicas)

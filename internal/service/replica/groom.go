@@ -120,7 +120,7 @@ func (s *Server) compact(ctx context.Context, r replica) error {
 			live += other.gauge.size()
 		}
 	}
-	if int64(s.host.DB.Metrics().DiskSpaceUsage()) < live {
+	if int64(shard.DiskBytes(s.host.DB.Metrics())) < live {
 		return errNoneNeedIt
 	}
 	r.gauge.compacted = freed

@@ -1,9 +1,17 @@
 package shard
 
 import (
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 )
+
+// DiskBytes is the space that a whole store takes. Pebble's own sum counts its files of
+// contents from zero at each opening, and so wraps round once the older ones are deleted.
+func DiskBytes(m *pebble.Metrics) uint64 {
+	return m.DiskSpaceUsage() - m.BlobFiles.Local.LiveSize + m.BlobFiles.LiveSize
+}
 
 // weight is about what a version takes up, before compression.
 func weight(k keys.Key, v *statepb.Version) int64 {
