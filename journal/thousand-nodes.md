@@ -71,7 +71,7 @@ enough to be collected.
 
 ## What would break first at 10,000
 
-This is extrapolation. **The system shard's leader**, because it is the oracle, the hub and the steward at once, and every
+This is extrapolation. **The system shard's leader**, because it is the oracle and the steward at once (and the hub too, when this was measured), and every
 node that has a client talks to it. At only 85 commits a second it took 56% of a core, with 2,044 connections and 629 MiB; the
 median node took 3.7%. (That is one sample of 3 s.) Timestamps are batched by node, so a load spread thinly is not batched at all. And each
 node that sees tokens asks for a timestamp and the revocations every second, whatever its load. That is 20,000 calls a second and
