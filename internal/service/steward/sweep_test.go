@@ -96,7 +96,7 @@ func TestAFileThatIsRenamedDuringASweepKeepsItsChunk(t *testing.T) {
 				r.must(r.commit("z/f", "moved", r.upload("moved")))
 				r.age()
 				rename := sync.OnceFunc(func() {
-					time.Sleep(time.Millisecond) // virtual, so the other shard has been counted by then
+					time.Sleep(time.Minute) // virtual, so the other shard has been counted by then, at any pace
 					r.must(errors.Join(r.commit("a/f", "moved", 0), r.commit("z/f", "", 0)))
 					if slow {
 						floor := r.tick()
