@@ -48,6 +48,9 @@ type link struct {
 	disturbed            atomic.Bool  // messages may have been lost, either way
 	sent, alarm          atomic.Bool
 
+	// delivering keeps the link from being closed, since the one made in its place would not wait for the delivery.
+	delivering sync.Mutex
+
 	mu     sync.Mutex
 	queue  []parcel
 	queued int // bytes
@@ -136,9 +139,10 @@ func (t *transport) tick(mute bool) (disturbed []statepb.NodeID) {
 
 // closeIfUnused needs the lock.
 func (t *transport) closeIfUnused(l *link, ticks int32) bool {
-	if l.unused.Load() <= ticks || t.links[l.node] != l {
+	if l.unused.Load() <= ticks || t.links[l.node] != l || !l.delivering.TryLock() {
 		return false
 	}
+	defer l.delivering.Unlock()
 	l.close()
 	delete(t.links, l.node)
 	return true

@@ -223,17 +223,26 @@ func (t *transport) listen(ctx context.Context, l *link, w *wire) (err error) {
 		if room, err = api.ReadFrame(w.in, room, workspace.MaxRequestBytes); err != nil {
 			return err
 		}
-		var frame replpb.Frame
-		if err := cmp.Or(ctx.Err(), frame.UnmarshalVT(room)); err != nil {
+		if err := t.deliverFrame(ctx, l, room); err != nil {
 			return err
-		} else if t.host.Peers.Lost(l.node) {
-			return fmt.Errorf("node %d has been declared lost", l.node)
-		}
-		t.heard(l, &frame)
-		for _, m := range frame.Messages {
-			t.host.deliver(l.node, m)
 		}
 	}
+}
+
+func (t *transport) deliverFrame(ctx context.Context, l *link, data []byte) error {
+	l.delivering.Lock()
+	defer l.delivering.Unlock()
+	var frame replpb.Frame
+	if err := cmp.Or(ctx.Err(), frame.UnmarshalVT(data)); err != nil {
+		return err
+	} else if t.host.Peers.Lost(l.node) {
+		return fmt.Errorf("node %d has been declared lost", l.node)
+	}
+	t.heard(l, &frame)
+	for _, m := range frame.Messages {
+		t.host.deliver(l.node, m)
+	}
+	return nil
 }
 
 func reuse(buffer []byte) []byte {

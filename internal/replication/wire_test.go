@@ -65,6 +65,45 @@ func TestOnlyTheNewestWireIsHeard(t *testing.T) {
 	})
 }
 
+// stalling holds up the next delivery until the gate that it is given is closed.
+type stalling struct {
+	Peers
+	gates chan chan struct{}
+}
+
+func (s stalling) Lost(statepb.NodeID) bool {
+	select {
+	case gate := <-s.gates:
+		<-gate
+	default:
+	}
+	return false
+}
+
+// After the longer wait, no group has needed the link for so long that it would be closed and made anew.
+func TestASuccessorWaitsForWhatIsStillBeingDelivered(t *testing.T) {
+	for _, wait := range []time.Duration{0, 2 * unusedTicks * tickInterval} {
+		withPuppets(t, func(m *machine) {
+			peers, gate := stalling{m, make(chan chan struct{}, 1)}, make(chan struct{})
+			m.Peers = peers
+			old := m.puppet(api.PeerProtocol.Version)
+			peers.gates <- gate
+			old.say()
+			time.Sleep(wait)
+
+			answered := make(chan *puppet, 1)
+			go func() { answered <- m.puppet(api.PeerProtocol.Version) }()
+			if synctest.Wait(); len(answered) > 0 {
+				m.Errorf("after %v, a successor could overtake a dead process's frame", wait)
+			}
+			close(gate)
+			if successor := <-answered; successor == nil || !successor.say() {
+				m.Errorf("after %v, the successor is not heard", wait)
+			}
+		})
+	}
+}
+
 func TestAWireIsOnlyForMembersOfThisVersion(t *testing.T) {
 	withPuppets(t, func(m *machine) {
 		if m.puppet("") != nil || m.puppet("99") != nil {
