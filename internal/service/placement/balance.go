@@ -40,7 +40,8 @@ func (c *Cluster) scale() scale {
 	const leastBytes, leastLoad, busy = 4 << 20, 200, 400
 	mean := c.mean()
 	// A light load is a few commits falling where they may. Chasing it would cost more than serving it.
-	if !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.held.load >= busy }) {
+	// A light duty has no say in that, or its node would shed shards until it was not busy, and then get them back.
+	if !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.duty >= leastDuty || c.shardLoad(n) >= busy }) {
 		mean.load = math.Inf(1)
 	}
 	// Replicas matter less in themselves, so they are measured against three shares.
@@ -71,7 +72,7 @@ func (c *Cluster) balances() (orders []Order) {
 		slices.SortStableFunc(sources, func(a, b *Node) int { return cmp.Compare(scale.dot(b.held, b.held), scale.dot(a.held, a.held)) })
 		var best transfer
 		// A node whose duty is most of its load is given nothing for what it has shed: the copying would slow every commit.
-		targets := slices.DeleteFunc(emptiest(sources), func(n *Node) bool { return n.duty > n.held.load/float64(2*c.replicas) })
+		targets := slices.DeleteFunc(emptiest(sources), func(n *Node) bool { return n.duty >= leastDuty && c.shardLoad(n) < n.held.load/2 })
 		for i, from := range sources {
 			if i >= fullest && best.shard != nil {
 				break

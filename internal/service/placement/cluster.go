@@ -102,12 +102,18 @@ func Survey(settings *api.Settings, members []*statepb.Member, said []*peerpb.De
 	return c
 }
 
+// leastDuty is the least for which a node is set aside.
+const leastDuty = 1000
+
 // bear counts a duty as it would a shard that n led and had every replica of, so that busy shards leave n.
 func (n *Node) bear(duty float64, replicas int) {
 	n.duty += duty
 	n.led.load += duty
 	n.held.load += duty * float64(replicas)
 }
+
+// shardLoad is the load that n holds, less its duty.
+func (c *Cluster) shardLoad(n *Node) float64 { return n.held.load - n.duty*float64(c.replicas) }
 
 func (n *Node) hear(r *peerpb.ReplicaStatus, s *Shard) {
 	n.Status.Replicas++

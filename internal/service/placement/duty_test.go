@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"github.com/kestrel-works/mews/internal/state/keys"
 )
 
@@ -48,4 +50,44 @@ func TestABusyOracleShedsItsShardsAndIsGivenNoOthers(t *testing.T) {
 			t.Fatalf("it was given shard %d", s.Id)
 		}
 	}
+}
+
+// An idle cluster still asks for a timestamp now and then.
+func TestAnIdleOracleIsGivenItsShare(t *testing.T) {
+	c := newCluster(6, slices.Repeat([]usage{{bytes: 1e8}}, 60)...)
+	oracle := c.Nodes[5]
+	oracle.bear(4, c.replicas)
+	if run(t, c); len(oracle.Shards) < 25 {
+		t.Errorf("it holds %d shards, and its share is 30", len(oracle.Shards))
+	}
+}
+
+// If such a duty made the cluster count as busy, its node would shed shards until it no longer did, and then get them back.
+func TestALightDutyMovesNothing(t *testing.T) {
+	for duty := 10.0; duty < leastDuty; duty += 10 {
+		c := newCluster(6, slices.Repeat([]usage{{bytes: 1e8, load: 10}}, 40)...)
+		run(t, c)
+		c.Nodes[0].bear(duty, c.replicas)
+		if orders := run(t, c); orders > 0 {
+			t.Errorf("a duty of %v took %d orders", duty, orders)
+		}
+	}
+}
+
+func TestPlansEndWhateverTheDuties(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		load := rapid.Float64Range(0, 300).Draw(t, "load")
+		c := newCluster(rapid.IntRange(3, 12).Draw(t, "nodes"), slices.Repeat([]usage{{bytes: 1e8, load: load}}, 40)...)
+		c.Shards[0].Span, c.Shards[1].Span = keys.System, keys.Outcomes
+		for range 3 {
+			rapid.SampledFrom(c.Nodes).Draw(t, "node").bear(rapid.Float64Range(0, 5000).Draw(t, "duty"), c.replicas)
+			run(t, c)
+		}
+		if len(c.Nodes) > 3 {
+			c.Nodes[0].Draining = true
+			if run(t, c); len(c.Nodes[0].Shards) > 0 {
+				t.Errorf("a drained oracle keeps %d shards", len(c.Nodes[0].Shards))
+			}
+		}
+	})
 }

@@ -204,7 +204,6 @@ func (c *Cluster) splits() (orders []Order) {
 
 // partDuties takes the hub away from the oracle's node, once they are a fair part of its work. Every commit calls on both.
 func (c *Cluster) partDuties() []Order {
-	const leastDuty = 1000
 	system := slices.IndexFunc(c.Shards, func(s *Shard) bool { return s.Span == keys.System })
 	hub := slices.IndexFunc(c.Shards, func(s *Shard) bool { return s.Span.Covers(keys.Hub) })
 	if system < 0 || hub < 0 {
