@@ -48,7 +48,7 @@ func (c *Clock) Now(ctx context.Context) (workspace.Timestamp, error) {
 }
 
 // Lately returns a timestamp that is at most a moment old, which spares the oracle a call.
-// It orders nothing. It is for telling ages, where [Clock.Floor] allows far more than that moment.
+// It orders nothing. It is for telling ages, and [Clock.Floor] allows for that moment.
 func (c *Clock) Lately(ctx context.Context) (workspace.Timestamp, error) {
 	if asked := c.asked.Load(); asked != nil && time.Since(*asked) < headroom/4 {
 		return c.Known(), nil
@@ -61,7 +61,7 @@ func (c *Clock) Known() workspace.Timestamp { return c.known.Load() }
 
 // Floor is below every timestamp issued within the last d. It allows for cluster
 // time running fast, and for new oracles: together they gain at most 2.5 times the
-// headroom, and each its elbowRoom, so there is room for fifty.
+// headroom, and each its elbowRoom, so after what [Clock.Lately] takes there is room for 25.
 func (c *Clock) Floor(d time.Duration) workspace.Timestamp {
 	return c.Known().Add(-(d + d/slewDivisor + max(3*headroom, d/50)))
 }
