@@ -21,6 +21,12 @@ var (
 	collectedHead = guard{pkg: "internal/state/shard", test: "TestAHeadServesNoSnapshotThatHasBeenCollected", says: "is absent at 15"}
 )
 
+func pebblePanics(test string) guard {
+	return guard{pkg: "internal/node", test: test, says: "unknown metadata type"}
+}
+
+var overtaking = guard{pkg: "internal/replication", test: "TestASuccessorWaitsForWhatIsStillBeingDelivered", says: "could overtake a dead process's frame"}
+
 func onALine(test, says string) guard {
 	return guard{pkg: "internal/service/guard", test: test, says: says}
 }
@@ -152,6 +158,12 @@ var defences = []defence{
 		with:    "if p.Touched != 0 {",
 		without: "if false {",
 		guard:   sweep("TestACommitThatStallsAfterFindingItsChunkNeverLandsWithoutIt", lostChunk),
+	},
+	{
+		name: "touch-wait", file: "internal/service/commit/attempt.go",
+		with:    "a.clearance.Wait()",
+		without: "ctx.Err()",
+		guard:   guard{pkg: "client", test: "TestBadRequests", says: `FAIL: TestBadRequests/no_such_chunk`},
 	},
 	{
 		name: "conditional-drop", file: "internal/state/shard/collect.go",
@@ -365,7 +377,37 @@ var defences = []defence{
 		name: "blob-footer", file: "internal/node/blobs.go",
 		with:    `if !strings.HasSuffix(name, ".blob") {`,
 		without: `if strings.HasSuffix(name, "") {`,
-		guard:   guard{pkg: "internal/node", test: "TestADamagedFileOfContentsIsNeverServedFrom", says: "unknown metadata type"},
+		guard:   pebblePanics("TestADamagedFileOfContentsIsNeverServedFrom"),
+	},
+	{
+		name: "blob-rewrite", file: "internal/node/store.go",
+		with:    "BlobFileRewriteBegin: blobs.beginRewrite, ",
+		without: "",
+		guard:   pebblePanics("TestDamageThatARewriteMeetsIsReported"),
+	},
+	{
+		name: "blob-missing", file: "internal/node/store.go",
+		with:    "err = findBlobs(c, dir, fail)",
+		without: "",
+		guard:   pebblePanics("TestAMissingFileIsFoundBeforeARewriteStarts"),
+	},
+	{
+		name: "blob-read-only", file: "internal/node/blobs.go",
+		with:    "withoutLogs{options.FS}, true",
+		without: "withoutLogs{options.FS}, false",
+		guard:   pebblePanics("TestAMissingFileIsFoundBeforeARewriteStarts"),
+	},
+	{
+		name: "wire-order", file: "internal/replication/wire.go",
+		with:    "<-old.ended",
+		without: "",
+		guard:   overtaking,
+	},
+	{
+		name: "link-order", file: "internal/replication/wire.go",
+		with:    "l.delivering.Lock()\n\tdefer l.delivering.Unlock()",
+		without: "",
+		guard:   overtaking,
 	},
 	{
 		name: "old-disk-wait", file: "internal/replication/witness.go",
