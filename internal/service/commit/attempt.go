@@ -27,7 +27,7 @@ type attempt struct {
 	prepared chan struct{}
 }
 
-// attempt returns an undecided record if it found conflicts, or was fenced.
+// attempt returns an undecided record if it found conflicts, was fenced, or had to wait for its clearance.
 func (j *job) attempt(ctx context.Context) (*statepb.Outcome, error) {
 	j.latest = &statepb.Attempt{Txn: j.id[:], Id: rand.Uint64() | 1, Bound: uint64(j.Clock.Known())}
 	a := &attempt{job: j, name: j.latest, hurry: make(chan struct{}, 1), prepared: make(chan struct{})}
@@ -55,7 +55,7 @@ func (a *attempt) run(ctx context.Context) (*statepb.Outcome, error) {
 		a.conflicts = conflicts
 		return nil, err
 	}
-	if err := a.clearance.Wait(); err != nil {
+	if granted, err := a.clearance.await(); !granted {
 		return nil, err
 	}
 	close(a.prepared)

@@ -5,6 +5,7 @@
 //
 //	plan      read the snapshot, to turn changes into writes and guards    plan.go
 //	prepare   lay an intent for each write, unless its key has changed     attempt.go
+//	          meanwhile ask the hub, and touch the chunks                  clearance.go
 //	stamp     with every intent durable, take the commit's timestamp
 //	validate  ask each shard that was read what has changed up to the stamp
 //	decide    one conditional write to the outcome record: the commit point
@@ -23,8 +24,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/notice"
@@ -139,7 +138,7 @@ type job struct {
 	// unchecked is the plan's guards, each moved up to the last timestamp at which it held.
 	unchecked []*statepb.Guard
 	touched   workspace.Timestamp
-	clearance errgroup.Group
+	clearance *clearance
 	latest    *statepb.Attempt
 	conflicts []workspace.Conflict // those that stopped it
 }
@@ -150,13 +149,16 @@ func (j *job) run(ctx context.Context) (record *statepb.Outcome, err error) {
 		return nil, err
 	}
 	j.unchecked = j.guards
-	j.seekClearance(ctx)
+	j.clearance = j.seekClearance(ctx)
 	if err := j.validateEarly(ctx); err != nil {
 		return nil, err
 	}
 	j.reached(Planned)
 	// An attempt that loses a race is nobody's conflict, so the client never hears of it.
 	for round := 0; len(j.conflicts) == 0; round++ {
+		if round > 0 {
+			<-j.clearance.done // holding nothing
+		}
 		if record, err = j.attempt(ctx); errors.Is(err, workspace.Reserved) {
 			return j.standBack(ctx, err)
 		} else if err != nil || record.Decided() {
@@ -175,41 +177,6 @@ func (j *job) standBack(ctx context.Context, reserved error) (*statepb.Outcome, 
 		return nil, cmp.Or(err, reserved)
 	}
 	return j.abort(ctx, j.id, workspace.Conflicted)
-}
-
-// seekClearance starts on the two things that must be so before the stamp: no older task has reserved
-// what the commit writes, and its chunks exist. Both nearly always are, so the intents are laid meanwhile.
-func (j *job) seekClearance(ctx context.Context) {
-	j.clearance.Go(func() error { return j.Relay.Yield(ctx, j.id, j.age, j.edits()) })
-	var hashes [][]byte
-	for _, w := range j.writes {
-		for _, chunk := range w.content.GetChunks() {
-			hashes = append(hashes, chunk.Hash)
-		}
-	}
-	if len(hashes) > 0 {
-		j.touched = j.Clock.Known()
-		j.clearance.Go(func() error { return j.touch(ctx, hashes) })
-	}
-}
-
-// touch checks that chunks exist, and keeps them from collection. It need not come before the intents:
-// a sweep that raises its floor past the touch either has the prepare refused or finds its intent,
-// and any other sweep either finds the touch, or has dropped the chunk before the touch looks for it.
-func (j *job) touch(ctx context.Context, hashes [][]byte) error {
-	sizes, err := j.Router.Touch(ctx, hashes, j.touched)
-	if err != nil {
-		return err
-	}
-	for _, w := range j.writes {
-		for _, chunk := range w.content.GetChunks() {
-			if sizes[0] != chunk.Size {
-				return workspace.Errorf(workspace.MissingChunk, "there is no chunk %x of %d bytes; upload it, and commit again", chunk.Hash, chunk.Size).At(w.key.Path())
-			}
-			sizes = sizes[1:]
-		}
-	}
-	return nil
 }
 
 // validateEarly does a long validation while no intents are holding anyone up.

@@ -161,8 +161,8 @@ var defences = []defence{
 	},
 	{
 		name: "touch-wait", file: "internal/service/commit/attempt.go",
-		with:    "a.clearance.Wait()",
-		without: "ctx.Err()",
+		with:    "a.clearance.await()",
+		without: "true, ctx.Err()",
 		guard:   guard{pkg: "client", test: "TestBadRequests", says: `FAIL: TestBadRequests/no_such_chunk`},
 	},
 	{
