@@ -118,7 +118,9 @@ func (l *lister) emit(it item) error {
 func (l *lister) run(dir workspace.Path) error {
 	switch at := l.staged.find(dir); {
 	case at.staged != nil && at.staged.onlySwaps():
-		return l.snapshot(dir, place{shows: true, source: dir})
+		if err := l.snapshot(dir, place{shows: true, source: dir}); err != nil {
+			return err
+		}
 	case at.staged != nil && at.staged.Kind != workspace.Dir:
 		return errNotDir
 	case at.staged == nil && !at.shows:

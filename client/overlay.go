@@ -146,6 +146,16 @@ func (o *overlay) find(p workspace.Path) place {
 	return place{staged: staged, shows: true, source: p}
 }
 
+// moved reports whether a rename has put p where it is, even if that is where it was before.
+func (o *overlay) moved(p workspace.Path) bool {
+	for ; p != workspace.Root && o.moves > 0; p = p.Parent() {
+		if c := o.get(p); c != nil && c.Op == Move {
+			return true
+		}
+	}
+	return false
+}
+
 // hides reports whether a change below dir covers what the snapshot has at p.
 func (o *overlay) hides(dir, p workspace.Path) bool {
 	for at := p; at != dir && o.len() > 0; at = at.Parent() {

@@ -91,14 +91,14 @@ func (c *Client) Peek(ctx context.Context, name string) ([]byte, error) {
 // no conflict, followed by [Txn.Peeked].
 func (t *Txn) Peek(name string) ([]byte, error) {
 	data, err := t.client.Peek(t.ctx, name)
-	if err == nil || errors.Is(err, workspace.NotExist) {
+	if err == nil || errors.Is(err, workspace.NotExist) || errors.Is(err, workspace.IsDir) {
 		err = cmp.Or(t.Peeked(name), err)
 	}
 	return data, err
 }
 
-// Peeked says that the caller has seen what a file now holds. After a [Txn.Retry],
-// that is reading it again, if it was in conflict only over swaps.
+// Peeked says that the caller has seen what a file now holds, or that it is no longer a file.
+// After a [Txn.Retry], that is reading it again, if it was in conflict only over swaps.
 func (t *Txn) Peeked(name string) error {
 	p, err := parseName("peek", name)
 	if err != nil {

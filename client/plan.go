@@ -57,7 +57,7 @@ var errOwnContent = errors.New("the file's content is the transaction's own")
 
 func (pl *plan) patch(p workspace.Path, patch *api.Patch) error {
 	at := pl.staged.find(p)
-	if !at.shows || at.source != p {
+	if !at.shows || pl.staged.moved(p) {
 		return errOwnContent
 	}
 	if at.staged != nil && at.staged.Op != Patch {

@@ -168,7 +168,7 @@ func (s *session) peek(ctx context.Context, args readArgs) (*reply, error) {
 		return nil, err
 	}
 	r, err := s.readText(now, args)
-	if s.txn != nil && !s.txn.Ended() && (err == nil || errors.Is(err, fs.ErrNotExist)) {
+	if s.txn != nil && !s.txn.Ended() && (err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, workspace.IsDir)) {
 		err = cmp.Or(s.txn.Peeked(p.String()), err)
 	}
 	return r, err

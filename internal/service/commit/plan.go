@@ -43,6 +43,8 @@ type write struct {
 // edits reports whether w leaves the same thing at its path, with other content.
 func (w *write) edits() bool { return w.was == w.version.Kind && !w.version.Moved }
 
+func (w *write) onlySwaps() bool { return w.version.Partial && !w.version.Patches.Appends() }
+
 func (w *write) span() keys.Span { return w.key.Only() }
 
 // edits is the writes, as those who listen for them need to know them.
@@ -141,20 +143,24 @@ func (p *planner) apply(ctx context.Context, c *change) error {
 	return nil
 }
 
-// patch relies on the snapshot only as far as an append may make a new name.
+// patch relies on the snapshot only as far as an append may make a new name. A swap may rest on
+// a peek, so it says nothing of the tree's shape. If another change needs a shape that leaves
+// no room for its file, then both cannot pass their guards, and the guards will say which.
 func (p *planner) patch(c *change) error {
-	if p.hidden(c.path) {
-		return workspace.Errorf(workspace.Invalid, "it cannot be patched under a directory that the commit makes, moves or replaces; put its content instead").At(c.path)
-	}
-	w := p.stage(c.path, c.at)
-	w.version, p.fresh[c.path] = &statepb.Version{Kind: api.Kind_FILE, Patches: c.patches, Partial: true}, true
 	if c.patches.Swaps() {
 		swapped := guard(c.path, workspace.Swapped, c.at, false)
 		swapped.Patches, swapped.BlameSince = c.patches, uint64(min(c.at, cmp.Or(p.birth, c.at)))
 		p.plan.guards = append(p.plan.guards, swapped)
 	}
+	if !c.patches.Appends() && p.underNewName(c.path) {
+		return nil
+	} else if p.hidden(c.path) {
+		return workspace.Errorf(workspace.Invalid, "it cannot be patched under a directory that the commit makes, moves or replaces; put its content instead").At(c.path)
+	}
+	w := p.stage(c.path, c.at)
+	w.version, p.fresh[c.path] = &statepb.Version{Kind: api.Kind_FILE, Patches: c.patches, Partial: true}, c.patches.Appends()
 	switch {
-	case !c.patches.Appends():
+	case w.onlySwaps():
 		w.was = api.Kind_FILE // or else it does not land
 		return nil
 	case w.was == api.Kind_DIR:
@@ -297,7 +303,7 @@ func (p *planner) stage(path workspace.Path, at workspace.Timestamp) *write {
 // kindAt is what is at path after the changes so far. A missing parent that has
 // been staged still counts as missing, since each change has its own snapshot.
 func (p *planner) kindAt(path workspace.Path, at workspace.Timestamp) api.Kind {
-	if w, ok := p.staged.Get(&write{key: keys.Entry(path)}); ok && !w.version.Shared {
+	if w, ok := p.staged.Get(&write{key: keys.Entry(path)}); ok && !w.version.Shared && !w.onlySwaps() {
 		return w.version.Kind
 	}
 	if p.hidden(path) {
@@ -310,6 +316,17 @@ func (p *planner) hidden(path workspace.Path) bool {
 	for dir := range path.Ancestors() {
 		if p.fresh[dir] {
 			return true
+		}
+	}
+	return false
+}
+
+// underNewName reports whether path is hidden by a change to something that was no
+// directory. Whoever has put a file at path since then has made one there, and so conflicts.
+func (p *planner) underNewName(path workspace.Path) bool {
+	for dir := range path.Ancestors() {
+		if w, ok := p.staged.Get(&write{key: keys.Entry(dir)}); ok && p.fresh[dir] && !p.hidden(dir) {
+			return w.was != api.Kind_DIR
 		}
 	}
 	return false
