@@ -38,6 +38,8 @@ func (a *attempt) Stat(p workspace.Path) (workspace.Kind, error) {
 		answer = ledger.Answer{Kind: workspace.Kind(e.Kind), Size: int64(e.Size), Version: workspace.Timestamp(e.Version)}
 	} else if errors.Is(err, workspace.NotExist) {
 		err = nil
+	} else if errors.Is(err, workspace.IsDir) { // where the task has claimed a row, on the strength of a peek
+		answer.Kind, err = workspace.Dir, nil
 	}
 	a.meter.time(reads, start, failure(err))
 	return answer.Kind, a.called(ledger.Call{Op: ledger.Stat, Path: p, Answer: answer}, err)

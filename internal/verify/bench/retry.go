@@ -23,6 +23,9 @@ func spoiled(steps []trace.Step, conflicts []workspace.Conflict) (again []int) {
 		via[c.Via] = false
 	}
 	for i, s := range steps {
+		if _, conflicting := via[s.Path]; conflicting && covers(s, steps) {
+			return nil
+		}
 		switch s.Op {
 		case trace.Think:
 			if again != nil {
@@ -49,7 +52,26 @@ func spoiled(steps []trace.Step, conflicts []workspace.Conflict) (again []int) {
 			return nil
 		}
 	}
-	return again
+	return listingsLast(steps, again)
+}
+
+// covers reports whether s may change a file that another step takes for a directory.
+// What that step found, or can do, then hangs on the change.
+func covers(s trace.Step, steps []trace.Step) bool {
+	return changes(s) && slices.ContainsFunc(steps, func(t trace.Step) bool { return t.Path != s.Path && s.Path.Contains(t.Path) })
+}
+
+// listingsLast keeps a listing from showing a change that is still in conflict, and may yet be given up.
+func listingsLast(steps []trace.Step, again []int) []int {
+	var listings, others []int
+	for _, i := range again {
+		if op := steps[i].Op; op == trace.List || op == trace.Walk {
+			listings = append(listings, i)
+		} else {
+			others = append(others, i)
+		}
+	}
+	return append(others, listings...)
 }
 
 func overlaps(s trace.Step, p workspace.Path) bool {
@@ -58,11 +80,14 @@ func overlaps(s trace.Step, p workspace.Path) bool {
 
 // retry follows an abort that spoiled only the last steps. To the ledger, it is a transaction
 // that makes all the calls that were kept at its own snapshot, and must get the old answers.
+// It also keeps the parents that it had made.
 func (a *attempt) retry(ctx context.Context) (err error) {
+	prior := a.record
 	if a.record, err = a.ledger.Open(ctx); err != nil {
 		return err
 	}
 	defer a.record.End()
+	a.record.Retries(prior)
 
 	start := time.Now()
 	next, conflicts, err := a.tx.Retry()

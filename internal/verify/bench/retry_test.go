@@ -22,6 +22,10 @@ func TestOnlyStepsAfterTheLastThoughtAreTakenAgain(t *testing.T) {
 		{"think 1, edit d/b, rename d e", "d/b", nil},
 		{"think 1, rename a b, edit b", "b", nil},
 		{"think 1, edit b", "b other", nil},
+		{"edit a, read a/b", "a", nil},
+		{"edit a/b, edit a", "a a/b", nil},
+		{"stat a, edit a/b", "a a/b", []int{0, 1}},
+		{"walk d, edit d/b", "d d/b", []int{1, 0}},
 	} {
 		var conflicts []workspace.Conflict
 		for p := range strings.FieldsSeq(c.conflicts) {

@@ -85,6 +85,10 @@ func (l *Ledger) audit(a *Attempt) (f Findings) {
 		note(&f.WrongAnswers, "its snapshot lacks the commit at %d, acknowledged before it began", a.mustSee)
 	}
 	tx := l.tree.Begin(a.snapshot)
+	if a.prior != nil {
+		tx.Carry(a.prior.parents)
+		a.prior = nil
+	}
 	advances := a.advances
 	for i, c := range a.calls {
 		for ; len(advances) > 0 && advances[0].calls == i; advances = advances[1:] {
@@ -96,6 +100,8 @@ func (l *Ledger) audit(a *Attempt) (f Findings) {
 			note(&f.WrongAnswers, "%s %q gave %+v, not %+v", c.Op, c.Path, c.Answer, want)
 		}
 	}
+
+	a.parents = tx.Parents()
 
 	switch {
 	case a.outcome.Committed:

@@ -96,6 +96,10 @@ type Attempt struct {
 	outcome   workspace.Outcome
 	conflicts []workspace.Conflict
 
+	prior   *Attempt         // the one that it retries, which is audited first
+	retries int              // how many such came before it
+	parents []workspace.Path // that it made; known once it has been audited
+
 	unaudited, inDoubt *list.Element
 }
 
@@ -112,6 +116,9 @@ func (l *Ledger) Open(ctx context.Context) (*Attempt, error) {
 	a.unaudited = l.unaudited.PushBack(a)
 	return a, nil
 }
+
+// Retries says that the transaction carries on the work of an attempt that has ended.
+func (a *Attempt) Retries(prior *Attempt) { a.prior, a.retries = prior, prior.retries+1 }
 
 // Began records the snapshot.
 func (a *Attempt) Began(id workspace.TxnID, snapshot workspace.Timestamp) {
@@ -217,11 +224,19 @@ func (l *Ledger) nextSettled(closing bool) *Attempt {
 	return heap.Pop(&l.waiting).(*Attempt)
 }
 
-// byDue is a heap. A commit comes before whatever else is due at its timestamp, which may have seen it.
+// byDue is a heap. A commit comes before whatever else is due at its timestamp, which may have seen it,
+// and an attempt before its retry.
 type byDue []*Attempt
 
 func (h byDue) Less(i, j int) bool {
-	return h[i].due < h[j].due || h[i].due == h[j].due && h[i].outcome.Committed && !h[j].outcome.Committed
+	switch a, b := h[i], h[j]; {
+	case a.due != b.due:
+		return a.due < b.due
+	case a.outcome.Committed != b.outcome.Committed:
+		return a.outcome.Committed
+	default:
+		return a.retries < b.retries
+	}
 }
 func (h byDue) Len() int      { return len(h) }
 func (h byDue) Swap(i, j int) { h[i], h[j] = h[j], h[i] }

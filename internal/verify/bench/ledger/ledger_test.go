@@ -130,6 +130,18 @@ func TestFaultsAreFound(t *testing.T) {
 			winner := h.begin(12, write("d/a", 2), write("d/b", 2)).commits(20)
 			loser.aborts(winner.changed("d/a"), winner.changed("d/b"))
 		}, [3]int{0, 1, 0}},
+		"none over a parent that was made before two retries, though another has made it since": {func(h history) {
+			retryUnderRemoval(h, h.begin(11, read("d/a", 1), write("e/f/mine", 2)))
+		}, [3]int{0, 0, 0}},
+		"a conflict over a directory that a retry has only passed through": {func(h history) {
+			h.begin(11, write("e/f/first", 2)).commits(12)
+			retryUnderRemoval(h, h.begin(12, read("d/a", 1), write("e/f/mine", 2)))
+		}, [3]int{0, 1, 0}},
+		"a conflict over a removal that was renamed along, and one over a name that was not": {func(h history) {
+			loser := h.begin(11, Call{Op: Remove, Path: "d/a"}, Call{Op: Rename, Path: "d", To: "e"})
+			winner := h.begin(12, write("e/a", 2), write("e/c", 2)).commits(20)
+			loser.aborts(winner.changed("e"), winner.changed("e/a"), winner.changed("e/c"))
+		}, [3]int{0, 1, 0}},
 		"a conflict with a commit that never landed": {func(h history) {
 			h.begin(11, write("d/a", 2)).aborts(workspace.Conflict{Path: "d/a", At: 99})
 		}, [3]int{0, 1, 0}},
@@ -147,6 +159,19 @@ func TestFaultsAreFound(t *testing.T) {
 			t.Errorf("%s: got %+v, want %v", name, got, c.want)
 		}
 	}
+}
+
+// retryUnderRemoval has a task lose twice over d/a, while another writes in e/f. Then it is told that e has gone.
+func retryUnderRemoval(h history, task *Attempt) {
+	for _, at := range []workspace.Timestamp{20, 30} {
+		winner := h.begin(at-1, write("d/a", uint64(at)), write("e/f/theirs", 2)).commits(at)
+		task.aborts(winner.changed("d/a"))
+		next := h.begin(at, write("e/f/mine", 2), read("d/a", uint64(at)))
+		next.Retries(task)
+		task = next
+	}
+	remover := h.begin(30, Call{Op: Remove, Path: "e"}).commits(40)
+	task.aborts(remover.changed("e"), remover.changed("e/f"))
 }
 
 func TestAnOpenSnapshotOutlivesManyCommits(t *testing.T) {

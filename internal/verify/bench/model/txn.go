@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"slices"
 
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -15,6 +16,7 @@ type Txn struct {
 	relies   []reliance
 	staged   map[workspace.Path]change // a directory that is removed or moved is staged entry by entry
 	moved    map[workspace.Path]bool   // what the snapshot has there has been renamed
+	carried  []workspace.Path          // parents that were made before a retry
 }
 
 // A change is what a path is to become.
@@ -100,11 +102,46 @@ func (t *Txn) Rename(from, to workspace.Path) bool {
 	if !t.makeRoom(to) {
 		return false
 	}
+	t.moveRemovals(from, to)
 	for p, e := range t.Remove(from) {
 		t.moved[p], e.At = true, 0
 		t.put(p.Rebase(from, to), e)
 	}
 	return true
+}
+
+// moveRemovals takes what t has removed in a directory along to its new name. A commit is
+// its net result, which is the same whether the removal came before the rename or after it.
+func (t *Txn) moveRemovals(from, to workspace.Path) {
+	var removed []workspace.Path
+	for p, c := range t.staged {
+		if c.Kind == workspace.None && from.Contains(p) && t.See(p.Parent()).Kind == workspace.Dir {
+			removed = append(removed, p.Rebase(from, to))
+		}
+	}
+	for _, p := range removed {
+		t.put(p, Entry{})
+	}
+}
+
+// Parents is the directories that t makes, or by way of a retry has made, only because they were missing.
+func (t *Txn) Parents() []workspace.Path {
+	parents := slices.Clone(t.carried)
+	for p, c := range t.staged {
+		if c.shared && !slices.Contains(t.carried, p) {
+			parents = append(parents, p)
+		}
+	}
+	return parents
+}
+
+// Carry gives a retry the parents that its task has made. They are among its
+// changes still, so it relies on them even if its own snapshot has them already.
+func (t *Txn) Carry(parents []workspace.Path) {
+	for _, p := range parents {
+		t.rely(workspace.MadeIn, p)
+	}
+	t.carried = parents
 }
 
 // Commit applies the changes, whatever their conflicts, above every earlier commit.
