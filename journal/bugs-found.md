@@ -87,3 +87,10 @@
   came. A test had covered this from the start, and passed until the machine was busy. Fixed: a flush first syncs each file that is open to
   read and write. A review found that the first version, which synced from the mount's own process, could hang for ever if killed; a child does it now.
 - **An append under a swap in a missing file could never be committed.** The refusal was clean. Found by the SDK's random test of retries.
+- **Mostly not the system: the bench named a false conflict, or could not land a task**, in 4 runs of 486 of its test of random steps. The
+  conflicts were real. The ledger had forgotten the missing parents that a retry carries, and the removals that go along with a renamed directory.
+  The task that could not land was the SDK's fault: a peek that found a directory did not count as peeking again. Other seeds showed "wrong answers",
+  which we first took for stale reads. The bench's agent had kept an answer that hung on an edit which it then took back.
+- **A swap was taken to mean that its path is a file.** It may rest on a peek, so the snapshot may have a directory there, or nothing above it. A commit that had
+  also changed something above or below was then refused as invalid, and not aborted for its conflict. A listing of that directory left out the
+  transaction's own changes. Found with those other seeds, as was an append that could never be committed, in a directory renamed away and back.
