@@ -98,33 +98,65 @@ func FuzzJSON(f *testing.F) {
 // Random bytes seldom make a commit whose changes bear on each other, so here
 // every three bytes are a change among a few paths.
 func FuzzCommit(f *testing.F) {
-	paths := strings.Fields("a b c a/a a/b a/c b/a b/b c/a a/a/a a/a/b a/b/a b/a/a c/a/a a/a/a/a")
-	f.Add([]byte{4, 2, 0, 0, 8, 0})
-	f.Add([]byte{4 + 5, 0, 1, 4 + 5, 1, 0, 3, 4, 0})
-	f.Add([]byte{3 + 5, 0, 0, 2, 9, 0, 4 + 10, 6, 9})
+	const put, symlink, mkdir, remove, move, swap, add, replacing, half, inverted = 0, 1, 2, 3, 4, 5, 6, 7, 14, 28
+	f.Add([]byte{move, 2, 0, put, 8, 0})
+	f.Add([]byte{move + replacing, 0, 1, move + replacing, 1, 0, remove, 4, 0})
+	f.Add([]byte{remove + replacing, 0, 0, mkdir, 9, 0, move + half, 6, 9})
+	f.Add([]byte{swap, 4, 0, add, 7, 1, add, 8, 0})
+	for _, op := range []byte{put, symlink, mkdir, remove, add} {
+		f.Add([]byte{swap, 7, 0, op + half, 1, 0})      // under a name that was free
+		f.Add([]byte{swap, 9, 0, op + inverted, 3, 0})  // under what was a file
+		f.Add([]byte{swap, 4, 0, op + inverted, 11, 0}) // in what was a directory
+		f.Add([]byte{swap, 9, 0, op + replacing, 0, 0}) // under a directory that goes
+	}
 	s := newSandbox(f)
 	f.Fuzz(func(t *testing.T, script []byte) {
 		request := s.begin(t)
 		for ; len(script) >= 3 && len(request.Changes) < 6; script = script[3:] {
-			op, other := int(script[0]), paths[int(script[2])%len(paths)]
-			change := []*api.Change{
-				{Op: &api.Change_Put_{Put: &api.Change_Put{Text: other}}},
-				{Op: &api.Change_Symlink_{Symlink: &api.Change_Symlink{Target: other}}},
-				{Op: &api.Change_Mkdir_{Mkdir: &api.Change_Mkdir{Shared: script[2]%2 == 1}}},
-				{Op: &api.Change_Remove_{Remove: &api.Change_Remove{}}},
-				{Op: &api.Change_Move_{Move: &api.Change_Move{From: other}}},
-			}[op%5]
-			change.Path, change.Replace = paths[int(script[1])%len(paths)], op/5%2 == 1
-			if op/10%4 == 1 {
-				change.At = s.halfPlanted
-			}
-			request.Changes = append(request.Changes, change)
+			request.Changes = append(request.Changes, s.change(int(script[0]), int(script[1]), int(script[2])))
 		}
-		if _, err := s.Commit(t.Context(), request); err != nil {
+		if response, err := s.Commit(t.Context(), request); err != nil {
 			wantRefusal(t, err)
+		} else if response.Outcome.At != 0 {
+			s.wantPatched(t, request.Changes, response.Outcome.At)
 		}
 		s.inspect(t)
 	})
+}
+
+var fewPaths = strings.Fields("a b c a/a a/b a/c b/a b/b c/a a/a/a a/a/b a/b/a b/a/a c/a/a a/a/a/a")
+
+func (s *sandbox) change(op, which, detail int) *api.Change {
+	path, other := fewPaths[which%len(fewPaths)], fewPaths[detail%len(fewPaths)]
+	swap, add := &api.Patch{Old: []byte(path), New: []byte("swapped")}, &api.Patch{New: []byte("added")} // a planted file holds its name
+	change := []*api.Change{
+		{Op: &api.Change_Put_{Put: &api.Change_Put{Text: other}}},
+		{Op: &api.Change_Symlink_{Symlink: &api.Change_Symlink{Target: other}}},
+		{Op: &api.Change_Mkdir_{Mkdir: &api.Change_Mkdir{Shared: detail%2 == 1}}},
+		{Op: &api.Change_Remove_{Remove: &api.Change_Remove{}}},
+		{Op: &api.Change_Move_{Move: &api.Change_Move{From: other}}},
+		{Op: &api.Change_Patches{Patches: &api.Patches{List: []*api.Patch{swap}}}},
+		{Op: &api.Change_Patches{Patches: &api.Patches{List: []*api.Patch{add, swap}[:1+detail%2]}}},
+	}[op%7]
+	change.Path, change.Replace, change.At = path, op/7%2 == 1, []uint64{0, s.halfPlanted, s.inverted}[op/14%3]
+	return change
+}
+
+// wantPatched checks that a commit has applied each of its patches to what was there just before it.
+func (s *sandbox) wantPatched(t *testing.T, changes []*api.Change, at uint64) {
+	read := func(path string, at uint64) []byte {
+		response, err := s.Read(t.Context(), &api.ReadRequest{Snapshot: at, Path: path})
+		must(t, err)
+		return response.Content.GetData()
+	}
+	for _, c := range changes {
+		if c.GetPatches() == nil {
+			continue
+		}
+		if want, err := c.GetPatches().Apply(read(c.Path, at-1)); err != nil || string(read(c.Path, at)) != string(want) {
+			t.Errorf("%v has landed, and left %q in %s, not %q (%v)", changes, read(c.Path, at), c.Path, want, err)
+		}
+	}
 }
 
 // wantRefusal fails for the kind with which a node reports a panic, and for those that blame the cluster.

@@ -72,14 +72,20 @@ func (b *bare) land(t *testing.T, request *api.CommitRequest) (at uint64) {
 // A sandbox shows every input the same tree, so that one that fails does so again by itself.
 type sandbox struct {
 	*bare
-	halfPlanted, planted uint64
-	entries, cuts        int
+	// Earlier snapshots. The first has files where the tree has directories, and the other way round.
+	inverted, halfPlanted uint64
+	planted               uint64
+	entries, cuts         int
 }
 
 func newSandbox(f *testing.F) *sandbox { return &sandbox{bare: startBare(f, nil)} }
 
 func (s *sandbox) begin(t *testing.T) *api.CommitRequest {
 	if s.planted == 0 {
+		s.inverted = s.land(t, s.bare.begin(t, "a/a", "a/b/a", "c"))
+		felling := s.bare.begin(t)
+		felling.Changes = []*api.Change{remove("a"), remove("c")}
+		s.land(t, felling)
 		s.halfPlanted = s.land(t, s.bare.begin(t, "a/a/a", "a/b"))
 		s.planted, s.entries = s.land(t, s.bare.begin(t, "a/a/b", "b/b")), 7
 	}
