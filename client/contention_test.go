@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -183,6 +184,38 @@ func TestASecondConflictOverAPathInDisputeDoomsOnlyOnceItIsReadAgain(t *testing.
 		doomed := tx.Doomed()
 		wantFile(t, tx, "a/x", "theirs")
 		<-doomed
+	}
+}
+
+// A change that is made after the retry can go with a dispute too, and its conflict with it.
+func TestAConflictThatGoesWithADisputeIsClearable(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	for _, test := range []struct{ before, theirs, after, contested, clearing string }{
+		{"read a/x", "put a/x 2", "rm-r a", "a/new", "stat a/x, drop a/x"},
+		{"read a/x", "put a/x 2", "mv a b", "b", "stat a/x, drop a/x"},
+		{"put a/new 1", "rm-r a", "put a/more 1", "a/more", "drop a"},
+	} {
+		do := func(tx *client.Txn, steps string) *client.Txn {
+			for step := range strings.SplitSeq(steps, ", ") {
+				_, err := perform(tx, step)
+				check(t, err)
+			}
+			return tx
+		}
+		plant(t, c, "a/x=1")
+		tx := do(begin(t, c), test.before)
+		do(begin(t, c), test.theirs+", commit")
+		tx, _, err := tx.Retry()
+		check(t, err)
+		do(tx, test.after)
+		land(t, c, test.contested, "theirs")
+		conflicts, err := tx.Check()
+		check(t, err)
+		dooming := slices.DeleteFunc(conflicts, tx.Clearable)
+		if do(tx, test.clearing+", commit"); len(dooming) > 0 {
+			t.Errorf("after %s it has landed, though doomed by:%s", test.after, listed(dooming))
+		}
 	}
 }
 

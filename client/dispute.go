@@ -153,7 +153,32 @@ func (d *draft) tangles(c *Change) bool {
 
 // inDispute reports whether dropping what is in dispute might take away the ground of c.
 func (d *draft) inDispute(c workspace.Conflict) bool {
-	return len(d.open[c.Via]) > 0 || len(d.open) > 0 && overChange(c) && (d.stale(d.get(c.Via)) || d.staleAbove(c.Via) || d.staleBelow(c.Via))
+	return len(d.open[c.Via]) > 0 || len(d.open) > 0 && overChange(c) && d.atStake()[c.Via]
+}
+
+// atStake is the paths relied on by the changes that a dispute can take with it, even those made since the retry.
+func (d *draft) atStake() map[workspace.Path]bool {
+	if d.stakes != nil {
+		return d.stakes
+	}
+	changes := map[workspace.Path]*Change{}
+	for via, open := range d.open {
+		if cover, ok := d.cover(via); ok && changes[cover] == nil {
+			maps.Copy(changes, d.entangled(workspace.Conflict{Via: cover}))
+		}
+		for _, c := range open {
+			if overChange(c) && changes[via] == nil {
+				maps.Copy(changes, d.entangled(c))
+			}
+		}
+	}
+	d.stakes = map[workspace.Path]bool{}
+	for p, c := range changes {
+		for d.stakes[c.From] = true; p != workspace.Root; p = p.Parent() {
+			d.stakes[p] = true
+		}
+	}
+	return d.stakes
 }
 
 // stale reports whether a change is in dispute, and so rests on an earlier snapshot.
@@ -228,15 +253,21 @@ func (d *draft) undoAt(p workspace.Path) (e edit) {
 			}
 		}
 	}
-	// What was only seen may since have been written over.
-	if at := d.find(p); slices.ContainsFunc(d.open[p], func(c workspace.Conflict) bool { return c.Why != workspace.Searched }) && (!at.shows || at.source != p) {
-		cover := p
-		for d.get(cover) == nil || d.get(cover).shared {
-			cover = cover.Parent()
-		}
+	if cover, ok := d.cover(p); ok {
 		return d.undo(d.entangled(workspace.Conflict{Via: cover}), d.open[p][0])
 	}
 	return e
+}
+
+// cover finds the change that hides a path in dispute: what was only seen may since have been written over.
+func (d *draft) cover(p workspace.Path) (_ workspace.Path, ok bool) {
+	if at := d.find(p); at.shows && at.source == p || !slices.ContainsFunc(d.open[p], func(c workspace.Conflict) bool { return c.Why != workspace.Searched }) {
+		return p, false
+	}
+	for d.get(p) == nil || d.get(p).shared {
+		p = p.Parent()
+	}
+	return p, true
 }
 
 // undo takes back the changes that a conflict is over. Edits under a renamed directory go back

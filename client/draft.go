@@ -22,6 +22,8 @@ type draft struct {
 	edits int
 	// retractions counts those after which it may rely on less than before.
 	retractions int
+	// stakes keeps what atStake has found, until the next edit.
+	stakes map[workspace.Path]bool
 	// overflowed says that reads were let go to bound memory. Reading may go on, but no commit.
 	overflowed bool
 	// sends counts the commits that were started and not refused outright. While
@@ -72,7 +74,7 @@ func newDraft(snapshot workspace.Timestamp) draft {
 }
 
 func (d *draft) apply(e edit) {
-	d.edits++
+	d.edits, d.stakes = d.edits+1, nil
 	if len(e.unglimpse)+len(e.unread)+len(e.drop) > 0 || slices.ContainsFunc(e.set, func(c *Change) bool { return d.get(c.Path) != nil && d.get(c.Path).Op == Patch && c.Op != Patch }) {
 		d.retractions++
 	}
