@@ -12,7 +12,8 @@ import (
 )
 
 // Doomed returns a channel that is closed soon after another commit has made it certain that
-// this transaction cannot land, short of dropping a swap or an append that has lost. [Txn.Check] then says why.
+// this transaction cannot land as it stands. [Txn.Check] then says why. It still can if it gives up the change that has
+// lost, as [Txn.Drop] allows, or takes back a [Txn.Glimpse]; or if the text of a swap comes back.
 // Conflicts that are [Txn.Clearable] do not count. A notice can be lost, so an open channel proves nothing: only Commit is sure.
 //
 // The first call starts listening, until the transaction or its context ends. Meanwhile a task
