@@ -2,6 +2,7 @@ package bench
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
@@ -38,7 +39,7 @@ func (a *attempt) Stat(p workspace.Path) (workspace.Kind, error) {
 		answer = ledger.Answer{Kind: workspace.Kind(e.Kind), Size: int64(e.Size), Version: workspace.Timestamp(e.Version)}
 	} else if errors.Is(err, workspace.NotExist) {
 		err = nil
-	} else if errors.Is(err, workspace.IsDir) { // where the task has claimed a row, on the strength of a peek
+	} else if errors.Is(err, workspace.IsDir) && a.claimed(p) { // on the strength of a peek
 		answer.Kind, err = workspace.Dir, nil
 	}
 	a.meter.time(reads, start, failure(err))
@@ -96,6 +97,11 @@ func (a *attempt) Rename(from, to workspace.Path) error {
 
 func (a *attempt) Remove(p workspace.Path) error {
 	return a.called(ledger.Call{Op: ledger.Remove, Path: p}, a.tx.RemoveAll(a.name(p)))
+}
+
+// claimed reports whether the task has a swap staged in p.
+func (a *attempt) claimed(p workspace.Path) bool {
+	return slices.ContainsFunc(a.calls, func(c madeCall) bool { return c.Path == p && c.Op == ledger.Swap })
 }
 
 // placed records a call that may find a file where a parent should be.

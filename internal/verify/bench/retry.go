@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-works/mews/internal/verify/bench/ledger"
 	"github.com/kestrel-works/mews/internal/verify/bench/trace"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -110,7 +109,7 @@ func (a *attempt) retry(ctx context.Context) (err error) {
 	}
 	for _, i := range again { // a step that now finds its path gone has not written it again
 		p := a.task.Steps[i].Path
-		if slices.ContainsFunc(a.calls, func(c madeCall) bool { return c.Path == p && c.Op == ledger.Swap }) {
+		if a.claimed(p) {
 			continue // Drop would take back the new claim
 		}
 		// Dropping it also ends the reliance on its being gone, so nothing sound is left to commit.
