@@ -166,7 +166,7 @@ func (c *Config) complete() error {
 	}
 	c.CacheBytes, c.Log = cmp.Or(c.CacheBytes, DefaultCacheBytes), cmp.Or(c.Log, slog.Default())
 	w := &c.World
-	w.Disk = cmp.Or(w.Disk, vfs.Default)
+	w.Disk = cmp.Or(w.Disk, Disk())
 	if w.Dial == nil {
 		w.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)

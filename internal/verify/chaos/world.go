@@ -73,7 +73,7 @@ func World(dataDir string) node.World {
 		renew: func() { m.load() },
 	}
 	return node.World{
-		Disk:    errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(m.write)),
+		Disk:    errorfs.Wrap(node.Disk(), errorfs.InjectorFunc(m.write)),
 		Memory:  rooted{vfs.Default, memoryDir(dataDir)},
 		Dial:    wires.dial,
 		Wall:    func() time.Time { return time.Now().Round(0).Add(m.now.Load().Skew) },
