@@ -16,7 +16,7 @@ only after 8 ms of silence ([pair.go](../internal/replication/pair.go)). No cloc
 | **Pairs** (`258f469`) | 369, 414, 429 | 13.4, 13.2, 12.9 | 88, 83, 92 | yes |
 
 **What it costs.** The commit p99 rose by half. More tasks are in flight, and a leader that asks one follower no longer gets the
-quicker of two answers; we did not tell these apart. It is still about half of the peers', and a quiet leader asks both.
+quicker of two answers; we did not tell these apart. ([The tail had another cause.](commit-tail.md)) It is still about half of the peers', and a quiet leader asks both.
 
 ## What did not help
 
