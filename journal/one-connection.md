@@ -30,4 +30,4 @@ Segments with data rose, from 116 to 123. We took that for the lack of gRPC's yi
 | One connection | 442, 454, 446, 442 | 12.6, 12.0, 12.2, 12.3 | 79, 77, 99, 110 |
 
 The first run was the first on a fresh machine; without it there is no difference. We did not find out why.
-It is kept for clusters in which a frame is seldom shared. It has not been measured on 60 machines.
+It is kept for clusters in which a frame is seldom shared. On 60 machines it was [one trial among several](ten-times-the-load.md).

@@ -33,12 +33,4 @@ Each waited for a teammate's task of 12 to 14 minutes, which had lost twice and 
 a good part of a run to lose twice, which is why they came late. This is [the known price](reservations.md#what-it-costs) of letting such a task land.
 The bench now reports a commit's wait apart. Without it, the slowest of these runs' small commits took 58 ms, and 318 with the zone frozen.
 
-## Still open
-
-**Sixty nodes hold less than half as much each as six.** The likeliest cause is the system shard's leader. At 290 commits a second its machine was 72% busy
-and the median one 38%, and `Begin`, which waits for little but the oracle, slows first. Reading and writing gRPC are 38% of its profile, and the hub
-under 2%, so the cost is the number of calls: one for each `Begin`, two for each commit, and every node's polls. It has its share of ordinary shards too.
-No experiment has proved this. To try: keep other shards off that node; one stream from each node for timestamps and the hub; no call to the
-hub while nothing is reserved. Apart from that, each of sixty nodes batches less: the median one was 61% busy for 8.7 commits a second, and one of six 50% for 10.
-
-Cutting 59 shards in a cluster of 2,800 slowed timestamps to 80-180 ms for some seconds.
+More load than this is [another story](ten-times-the-load.md).
