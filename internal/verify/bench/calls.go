@@ -39,8 +39,9 @@ func (a *attempt) Stat(p workspace.Path) (workspace.Kind, error) {
 		answer = ledger.Answer{Kind: workspace.Kind(e.Kind), Size: int64(e.Size), Version: workspace.Timestamp(e.Version)}
 	} else if errors.Is(err, workspace.NotExist) {
 		err = nil
-	} else if errors.Is(err, workspace.IsDir) && a.claimed(p) { // on the strength of a peek
-		answer.Kind, err = workspace.Dir, nil
+	} else if errors.Is(err, workspace.IsDir) {
+		// That is right only where a claim rests on a peek. No right stat is blocked, so the ledger finds the others wrong.
+		answer.Kind, answer.Blocked, err = workspace.Dir, !a.claimed(p), nil
 	}
 	a.meter.time(reads, start, failure(err))
 	return answer.Kind, a.called(ledger.Call{Op: ledger.Stat, Path: p, Answer: answer}, err)
