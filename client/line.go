@@ -134,6 +134,18 @@ func (l *line) ask(ctx context.Context, q *api.Question) (*api.Answer, error) {
 	}
 }
 
+// ping asks for nothing but a receipt, which measures the distance. It does nothing on nil, or on a line that is in use.
+func (l *line) ping() {
+	if l == nil {
+		return
+	}
+	l.mu.Lock()
+	if !l.broken && len(l.sent)+len(l.unsent) == 0 {
+		l.unsent = append(l.unsent, new(api.Question))
+	}
+	l.flushAndUnlock()
+}
+
 // flushAndUnlock sends what is due. So little is ever without a receipt that the write does not wait.
 func (l *line) flushAndUnlock() {
 	const mostAtOnce = 32 << 10

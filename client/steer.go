@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -30,6 +31,8 @@ func chunkDir(hash []byte) workspace.Path {
 
 const (
 	mostHints = 1 << 16
+	// A replica that is passed over is still measured now and then, or one slow handshake would make it look distant for good.
+	remeasureOneIn = 256
 	// After this long a steered read is asked again in the usual way.
 	steeredPatience = 250 * time.Millisecond
 )
@@ -53,6 +56,9 @@ func (c *Client) steer(h *hints, dir workspace.Path) (int, bool) {
 				best, distance = at, d
 			}
 		}
+	}
+	if i := rand.N(remeasureOneIn); i < len(replicas) && replicas[i] != best {
+		c.nodes[replicas[i]].line.Load().ping()
 	}
 	return best, distance > 0
 }
