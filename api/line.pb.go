@@ -137,7 +137,7 @@ func (x *Hello) GetAuthorization() string {
 
 type Question struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// It comes back in the answer. Zero asks for no answer, and so with last, only for a receipt.
+	// It comes back in the answer. It is zero only in a question with no path, which asks for nothing but a receipt.
 	Id        uint32        `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Snapshot  uint64        `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Path      string        `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`

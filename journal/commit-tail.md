@@ -44,5 +44,7 @@ discard probably never had the stall; we measured no other kind.
 about four times a second over the three nodes, nearly always with no slow commit. Why the p99 was lower before pairs we did not test;
 with so few bursts in a run, it swings from 33 to 117 ms on the same code.
 
-**What is left.** In some traced runs one or two nodes coordinated every commit, and those runs landed the fewest tasks.
-That may also be the 280 above. We have not found out why.
+**One more thing that the trace showed.** In some runs one or two nodes coordinated every commit, and those runs landed the fewest tasks. The SDK passes
+over a replica that is clearly farther than another, by the quickest round trip on its line. The first is the handshake, and a replica that was passed over
+for a slow one was never measured again. In 3 of 6 runs on one busy machine, a node 25 microseconds away stayed at 1 to 5 ms, and served a sixth to a quarter as much as the busiest.
+Such a line is now pinged now and then, and 0 of 6 runs did that. It may also be why some of sixty nodes had a third of the others' load; that was not measured again.
