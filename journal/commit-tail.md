@@ -48,3 +48,6 @@ with so few bursts in a run, it swings from 33 to 117 ms on the same code.
 over a replica that is clearly farther than another, by the quickest round trip on its line. The first is the handshake, and a replica that was passed over
 for a slow one was never measured again. In 3 of 6 runs on one busy machine, a node 25 microseconds away stayed at 1 to 5 ms, and served a sixth to a quarter as much as the busiest.
 Such a line is now pinged now and then, and 0 of 6 runs did that. It may also be why some of sixty nodes had a third of the others' load; that was not measured again.
+
+In turn, 20 s after 15 s, the pings gave 451, 460, 474 and 479 tasks a second, against 442, 467, 416 and 396 without: the bad runs are what went. An earlier comparison
+had them slower, at 417, 370 and 383 against 445, 450 and 385, but there only the new code ran after the peers, and on a busier host.
