@@ -94,3 +94,9 @@
 - **A swap was taken to mean that its path is a file.** It may rest on a peek, so the snapshot may have a directory there, or nothing above it. A commit that had
   also changed something above or below was then refused as invalid, and not aborted for its conflict. A listing of that directory left out the
   transaction's own changes. Found with those other seeds, as was an append that could never be committed, in a directory renamed away and back.
+- **A notice could be false.** After a retry, a second conflict over a path in dispute counted as doom, though dropping that path let the transaction land.
+  Found by the independent check. Fixed, and again after a review found the same for changes made since the retry.
+- **A store forgot its size at each restart**, and `mews status` once showed 16 EiB. Pebble counts files of contents from zero. Fixed.
+- **Open: a shard stayed without a leader.** In seed 33602, one of 5,000, a shard had just been split off and copied to a new node when every node lost power.
+  It did not answer in the 65 s that followed, so a drain never ended. Repeated, that seed failed 1 run of 300, and none of 300 at `2c91068`, which is too few
+  to say whether the bug is new. We have not found the cause.
