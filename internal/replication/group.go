@@ -164,6 +164,7 @@ func (g *Group) send(m *raftpb.Message) {
 	switch {
 	case m.GetTo() == g.self:
 		_ = g.raft.Step(m) // raft made it
+	case m.GetTo() == raft.None: // the reply to what nobody sent (promotion.go)
 	case m.GetType() == raftpb.MsgSnap:
 		g.host.running.Go(func() { g.sendSnapshot(m) })
 	case g.maySend(m) && !g.partner.spares(m):

@@ -85,6 +85,11 @@ func (l *raftLog) lastTerm() uint64 {
 	return term
 }
 
+func (l *raftLog) appliedTerm() uint64 {
+	term, _ := l.Term(l.applied)
+	return term
+}
+
 func (l *raftLog) slot(index uint64) *slot { return &l.slots[index-l.truncated-1] }
 
 // append replaces whatever the log has from the first of entries onwards.

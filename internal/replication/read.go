@@ -78,10 +78,7 @@ func (g *Group) mayConfirmReads() bool {
 }
 
 // knowsAllCommitted is true of a leader once it has applied an entry of its own term.
-func (g *Group) knowsAllCommitted() bool {
-	term, _ := g.log.Term(g.log.applied)
-	return term == g.term
-}
+func (g *Group) knowsAllCommitted() bool { return g.log.appliedTerm() == g.term }
 
 func (g *Group) readConfirmed(s raft.ReadState) {
 	r := g.reads.asked

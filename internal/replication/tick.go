@@ -137,6 +137,7 @@ func (g *Group) candidateSeen(candidate statepb.ReplicaID) {
 func (g *Group) tickOrphan() {
 	const ticksPerTurn = 2
 	g.abandonReads()
+	g.askWhatIsCommitted()
 	g.raft.Tick()
 	standing := slices.DeleteFunc(slices.Clone(g.Descriptor().Electors()), func(id statepb.ReplicaID) bool { return !g.answers(id) })
 	slices.Sort(standing)

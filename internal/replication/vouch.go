@@ -115,12 +115,12 @@ func (g *Group) testify(to statepb.ReplicaID, question *replpb.Testimony) {
 		g.forgetLeader()
 	}
 	// Speak only of what is on disk, after everything that is on its way there.
-	term := g.term
+	term, applied, appliedTerm := g.term, g.log.applied, g.log.appliedTerm()
 	g.host.writer.enqueue(job{group: g, then: func() {
 		m := g.address(to)
 		m.Answer = &replpb.Testimony{
 			Round: question.Round, Term: term, LogTerm: g.log.lastTerm(), LogIndex: g.log.last(),
-			Shard: g.Descriptor(), Absent: g.Newcomer(),
+			Shard: g.Descriptor(), Absent: g.Newcomer(), Applied: applied, AppliedTerm: appliedTerm,
 		}
 		g.host.transport.send(parcel{Message: m})
 	}})
@@ -162,6 +162,7 @@ func (g *Group) hear(from statepb.ReplicaID, answer *replpb.Testimony) {
 	} else if !known && g.Descriptor().Has(from) {
 		g.absent[from] = 0
 	}
+	g.learnWhatIsCommitted(answer)
 	q := g.inquiry
 	if q == nil || answer.Round != q.round || g.frozen {
 		return
@@ -174,12 +175,12 @@ func (g *Group) hear(from statepb.ReplicaID, answer *replpb.Testimony) {
 // conclude takes on every promise that the replica might have made.
 func (g *Group) conclude() {
 	v := &replpb.Vouching{Term: g.vouching.Term, Reach: g.vouching.Reach}
-	for _, a := range g.inquiry.answers {
+	for id, a := range g.inquiry.answers {
 		v.Term, v.Reach = max(v.Term, a.Term), max(v.Reach, a.LogIndex)
-		if !satisfies(v, a.LogTerm, a.LogIndex) {
-			continue
+		// The voters have all that is committed. A longer log elsewhere could never be elected.
+		if slices.Contains(g.inquiry.newest.Electors(), id) && satisfies(v, a.LogTerm, a.LogIndex) {
+			v.LogTerm, v.LogIndex = a.LogTerm, a.LogIndex
 		}
-		v.LogTerm, v.LogIndex = a.LogTerm, a.LogIndex
 	}
 	g.vouching, g.inquiry, g.orphaned = v, nil, 0
 	if v.Term > g.term {

@@ -291,7 +291,10 @@ type Testimony struct {
 	LogIndex uint64 `protobuf:"varint,5,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	// The newest that the node knows of, even if the replica is absent. In a
 	// question, it lets a node that missed a split take up its place.
-	Shard         *statepb.Descriptor `protobuf:"bytes,6,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard *statepb.Descriptor `protobuf:"bytes,6,opt,name=shard,proto3" json:"shard,omitempty"`
+	// In an answer: the last entry applied, and so known to be committed.
+	Applied       uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
+	AppliedTerm   uint64 `protobuf:"varint,8,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +369,20 @@ func (x *Testimony) GetShard() *statepb.Descriptor {
 		return x.Shard
 	}
 	return nil
+}
+
+func (x *Testimony) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Testimony) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
 }
 
 type AdoptRequest struct {
@@ -860,14 +877,16 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04raft\x18\x04 \x01(\fR\x04raft\x127\n" +
 	"\bquestion\x18\x05 \x01(\v2\x1b.mews.replication.TestimonyR\bquestion\x123\n" +
-	"\x06answer\x18\x06 \x01(\v2\x1b.mews.replication.TestimonyR\x06answer\"\xb3\x01\n" +
+	"\x06answer\x18\x06 \x01(\v2\x1b.mews.replication.TestimonyR\x06answer\"\xf0\x01\n" +
 	"\tTestimony\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x16\n" +
 	"\x06absent\x18\x02 \x01(\bR\x06absent\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x04 \x01(\x04R\alogTerm\x12\x1b\n" +
 	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\x12,\n" +
-	"\x05shard\x18\x06 \x01(\v2\x16.mews.state.DescriptorR\x05shard\"\x85\x01\n" +
+	"\x05shard\x18\x06 \x01(\v2\x16.mews.state.DescriptorR\x05shard\x12\x18\n" +
+	"\aapplied\x18\a \x01(\x04R\aapplied\x12!\n" +
+	"\fapplied_term\x18\b \x01(\x04R\vappliedTerm\"\x85\x01\n" +
 	"\fAdoptRequest\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.mews.replication.HelloR\x05hello\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12,\n" +
