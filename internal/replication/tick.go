@@ -110,8 +110,12 @@ func (g *Group) answers(id statepb.ReplicaID) bool {
 	return id == g.self || g.host.transport.alive(statepb.NodeOf(id)) && !absent
 }
 
+// forgetDeadLeader also forgets one that has removed itself, and so stepped down without a word.
+// A leader that is only too new for this replica's descriptor would not be silent.
 func (g *Group) forgetDeadLeader() {
-	if leader := g.leader.Load(); leader != 0 && !g.answers(leader) {
+	leader := g.leader.Load()
+	removed := !g.Descriptor().Has(leader) && g.unheard > 2
+	if leader != 0 && (removed || !g.answers(leader)) {
 		g.forgetLeader()
 	}
 }

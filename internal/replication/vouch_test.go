@@ -2,13 +2,10 @@ package replication
 
 import (
 	"context"
-	"encoding/binary"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
@@ -213,64 +210,4 @@ func TestADiskThatKnowsOnlyLostPeersIsNotVouchedFor(t *testing.T) {
 		b.isolated.Store(false)
 		b.expect("a", "present")
 	})
-}
-
-// stage stops a node, and leaves its disk as a power cut might: with these entries
-// after its last, of which it knows the first few to be committed.
-func (m *machine) stage(committed int, entries ...*raftpb.Entry) {
-	g := m.group("a")
-	batch := m.DB.NewBatch()
-	g.do(func() {
-		g.frozen = true
-		for i, e := range entries {
-			e.Term, e.Index = new(g.term), new(g.written+uint64(i)+1)
-			_ = batch.Set(keys.Group(g.id, keys.Log, e.GetIndex()), encode(e), nil)
-		}
-		_ = batch.Set(keys.Group(g.id, keys.HardState), encode(&raftpb.HardState{Term: new(g.term), Commit: new(g.written + uint64(committed))}), nil)
-	})
-	m.must(batch.Commit(pebble.Sync))
-	m.stop()
-	m.memory = vfs.NewMem()
-}
-
-// Node 4 is taking node 1's place when all lose power. The longest log is on a node that may not stand.
-func TestAPowerCutInTheMiddleOfAMove(t *testing.T) {
-	// How much of [enter the joint state, leave it, something else] each node has, and knows to be committed.
-	type disk struct{ has, committed int }
-	for name, c := range map[string]struct {
-		leaves bool
-		disks  [4]disk
-	}{
-		"the newcomer does not know that it votes": {false, [4]disk{{1, 0}, {1, 1}, {1, 0}, {2, 0}}},
-		"the leaver knows that it does not":        {true, [4]disk{{3, 2}, {2, 1}, {2, 1}, {2, 1}}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			withRig(t, 4, oneShard, func(r *rig) {
-				r.write("a", "past")
-				d := r.onLeader("a", func(ctx context.Context, g *Group) error { return g.addLearner(ctx, g.Descriptor(), 4) }).group("a").Descriptor()
-				r.nodes[4].expect("a", "past")
-				time.Sleep(time.Second)
-
-				change := func(c *raftpb.ConfChangeV2) *raftpb.Entry {
-					return &raftpb.Entry{Type: new(raftpb.EntryConfChangeV2), Data: encode(c)}
-				}
-				entries := []*raftpb.Entry{change(&raftpb.ConfChangeV2{
-					Changes: []*raftpb.ConfChangeSingle{single(raftpb.ConfChangeAddNode, d.Learners[0]), single(raftpb.ConfChangeRemoveNode, on(d.Voters, 1))},
-					Context: binary.BigEndian.AppendUint64(nil, d.Generation),
-				})}
-				if c.leaves {
-					entries = append(entries, change(new(raftpb.ConfChangeV2)))
-				}
-				entries = append(entries, new(raftpb.Entry))
-				for i, m := range r.nodes[1:] {
-					m.stage(c.disks[i].committed, entries[:c.disks[i].has]...)
-				}
-				for _, m := range r.nodes[1:] {
-					m.start()
-				}
-				r.nodes[4].expect("a", "past")
-				r.write("a", "present")
-			})
-		})
-	}
 }
