@@ -115,6 +115,12 @@ func (m *machine) Lost(id statepb.NodeID) bool {
 	return m.lost[id]
 }
 
+func (r *rig) declareLost(id statepb.NodeID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lost[id] = true
+}
+
 func (m *machine) Conn(id statepb.NodeID) (grpc.ClientConnInterface, error) { return m.conns[id], nil }
 
 func (m *machine) must(err error) {

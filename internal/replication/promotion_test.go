@@ -34,20 +34,21 @@ func (m *machine) stage(committed int, entries ...*raftpb.Entry) {
 	})
 	m.must(batch.Commit(pebble.Sync))
 	m.stop()
-	m.memory = vfs.NewMem()
 }
 
-// Node 4 is taking node 1's place when all lose power. The longest log is on one of those two.
+// Node 4 is taking node 1's place when all stop. The longest log is on one of those two.
 func TestAPowerCutInTheMiddleOfAMove(t *testing.T) {
 	// How much of [enter the joint state, leave it, something else] each node has, and knows to be committed.
 	type disk struct{ has, committed int }
+	var lost disk
 	for name, c := range map[string]struct {
-		leaves bool
-		disks  [4]disk
+		leaves, rebooted bool
+		disks            [4]disk
 	}{
-		"the newcomer does not know that it votes": {false, [4]disk{{1, 0}, {1, 1}, {1, 0}, {2, 0}}},
-		"the leaver knows that it does not":        {true, [4]disk{{3, 2}, {2, 1}, {2, 1}, {2, 1}}},
-		"the leaver is elected, and then leaves":   {false, [4]disk{{2, 1}, {1, 1}, {1, 1}, {1, 1}}},
+		"the newcomer does not know that it votes": {false, true, [4]disk{{1, 0}, {1, 1}, {1, 0}, {2, 0}}},
+		"nor has it any cause for doubt":           {false, false, [4]disk{{1, 1}, {1, 1}, lost, {2, 0}}},
+		"the leaver knows that it has left":        {true, true, [4]disk{{3, 2}, {1, 1}, lost, {2, 1}}},
+		"the leaver is elected, and then leaves":   {false, true, [4]disk{{2, 1}, {1, 1}, {1, 1}, {1, 1}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, 4, oneShard, func(r *rig) {
@@ -70,8 +71,15 @@ func TestAPowerCutInTheMiddleOfAMove(t *testing.T) {
 				for i, m := range r.nodes[1:] {
 					m.stage(c.disks[i].committed, entries[:c.disks[i].has]...)
 				}
-				for _, m := range r.nodes[1:] {
-					m.start()
+				for i, m := range r.nodes[1:] {
+					if c.rebooted {
+						m.memory = vfs.NewMem()
+					}
+					if c.disks[i] == lost {
+						r.declareLost(m.id)
+					} else {
+						m.start()
+					}
 				}
 				time.Sleep(3 * time.Second)
 				r.write("a1", "present") // before any read, which would wake a follower
@@ -159,9 +167,7 @@ func (r *rig) cutPower(dice *rand.Rand, stop func() []keys.Key) (saved []keys.Ke
 		m.stop()
 		m.disk, m.memory = disk, vfs.NewMem()
 	}
-	r.mu.Lock()
-	r.lost[gone] = true
-	r.mu.Unlock()
+	r.declareLost(gone)
 	for m := range disks {
 		if m.isolated.Store(false); m.id != gone {
 			m.start()

@@ -120,9 +120,7 @@ func TestTheMachineVouchesAfterAProcessCrash(t *testing.T) {
 		if awaits := b.group("a").Awaits(); len(awaits) != 1 || awaits[0] != c.id {
 			r.Errorf("B awaits %v, want C (%d)", awaits, c.id)
 		}
-		r.mu.Lock()
-		r.lost[c.id] = true
-		r.mu.Unlock()
+		r.declareLost(c.id)
 		b.expect("a", "two")
 	})
 }
@@ -198,9 +196,7 @@ func TestADiskThatKnowsOnlyLostPeersIsNotVouchedFor(t *testing.T) {
 		b.expect("a", "present")
 		for _, id := range []statepb.NodeID{2, 3} {
 			r.nodes[id].stop()
-			r.mu.Lock()
-			r.lost[id] = true
-			r.mu.Unlock()
+			r.declareLost(id)
 		}
 		b.stop()
 		b.disk = old
