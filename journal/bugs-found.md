@@ -97,6 +97,4 @@
 - **A notice could be false.** After a retry, a second conflict over a path in dispute counted as doom, though dropping that path let the transaction land.
   Found by the independent check. Fixed, and again after a review found the same for changes made since the retry.
 - **A store forgot its size at each restart**, and `mews status` once showed 16 EiB. Pebble counts files of contents from zero. Fixed.
-- **Open: a shard stayed without a leader.** In seed 33602, one of 5,000, a shard had just been split off and copied to a new node when every node lost power.
-  It did not answer in the 65 s that followed, so a drain never ended. Repeated, that seed failed 1 run of 300, and none of 300 at `2c91068`, which is too few
-  to say whether the bug is new. We have not found the cause.
+- **A move that was cut short could leave a shard without a leader for good.** Seed 33602, one of 5,000. It turned out to be [three bugs](a-move-cut-short.md).
