@@ -14,21 +14,22 @@ nodes. Both were innocent. A throwaway patch made leaderless replicas print thei
 After a reboot a replica votes only for a log as long as any that it has been told of. That was node 4's, and node 4 did not know that it might stand.
 The same trap needs no reboot: if the leader dies, the others may need the vote of a learner whose log is longer than theirs.
 
-**Options.**
+**Our first fix lost data.** We had the learner ask the others what was committed, and made a removed replica's log not bind, for the mirror image
+of the trap. A review showed that the second half loses a write when three voters become two: Raft needs no joint state for that, so the leaver and one old disk
+can be all that have it. Growing from two to three **had always had the same hole**, and every cluster that starts with one node does that. Neither the simulation
+nor chaos had found it, since both keep their number of replicas. The review also left our learner stuck again, when only the map knew of its promotion.
 
-| | For | Against |
-|---|---|---|
-| Ignore the log of a replica that calls itself a learner | One line | Loses data. When two voters become three there is no joint state, so an entry can be committed by the leader and that learner alone. Nor does it help without a reboot. |
-| Put its entry's term in each descriptor, so that any descriptor proves a commit | Works from the map alone | The map does not say in which term it was committed, so a deposed leader could be told that we have its entry |
-| **A leaderless replica with an undecided change in its log asks the voters what they have applied** | Only ever adds a true fact, which Raft checks against the log | Needs someone to remember, so applying a change now syncs: three more syncs on each replica for a move |
+| Option | Verdict |
+|---|---|
+| **Every change of voters is joint**, even of one | Kept. Closes both holes, for one more entry. |
+| **A log binds only if its holder takes itself for a voter** | Kept. We first rejected it as unsafe, which it is without the row above. |
+| **A leaderless replica with an undecided change in its log asks the voters what they have applied** ([promotion.go](../internal/replication/promotion.go)) | Kept, for when the learner's vote is needed. It only adds a true fact, which Raft checks against the log. |
+| Sync on applying a change, so that some disk always knows | Built (`c726d2b`), and removed: that disk can be the one that is lost. |
+| Put its entry's term in each descriptor, so that the map proves a commit | Not built. The map does not say in which term it was committed, so a deposed leader could be told that we have its entry. |
 
-We built only the third ([promotion.go](../internal/replication/promotion.go)). TiKV's Raft carries the commit index in its votes, for the same reason.
+**One more.** The simulation hits these few milliseconds once in thousands of seeds, so we wrote a test that always does:
+`go test ./internal/replication -run PowerCuts -cuts 1000`. The old code failed about 40 of those, nearly all for another reason. The replica that is leaving gets elected,
+finishes the move, and steps down. Groups are [quiet](quiet-groups.md) and its node is alive, so the others went on following it until a request made one of them ask.
+Now a follower forgets a silent leader that is not in its descriptor.
 
-**Two more.** The simulation hits these few milliseconds once in thousands of seeds, so we wrote a test that always does:
-`go test ./internal/replication -run PowerCuts -cuts 1000`. The old code fails 45 of those, and loses no write.
-
-- *The mirror image*, found by thinking about the first: the longest log is on the replica that has just been removed. Now only voters' logs bind.
-- *The leaver is elected*, found by the new test, and the cause of 35 of 1,000. It finishes the move, and steps down. Groups are [quiet](quiet-groups.md) and its node is alive,
-  so the others went on following it, and writes failed until a read made one of them ask. Now a follower forgets a silent leader that is not in its descriptor.
-
-Each of the three has a staged test that fails without its fix. The random test alone catches only the last when one fix is taken out: the others mask each other, or are too rare.
+**The lesson.** The random test catches only that last fix being taken out. The others each needed a staged test, and the lost write needed a reader who did not believe our comment.

@@ -117,8 +117,7 @@ func (g *Group) applyConfChange(batch *pebble.Batch, e *raftpb.Entry) error {
 	}
 	d.Generation, d.Voters, d.Learners, d.Outgoing = e.GetIndex(), conf.Voters, conf.Learners, conf.VotersOutgoing
 	statepb.Store(batch, keys.Group(g.id, keys.Descriptor), d)
-	// Others will hear of d, so a disk must remember that it was committed (promotion.go).
-	if err := batch.Commit(pebble.Sync); err != nil {
+	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
 	g.setState(d, g.Machine())

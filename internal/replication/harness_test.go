@@ -55,6 +55,8 @@ type rig struct {
 	alarms   atomic.Int64 // frames that carried one
 	dialled  atomic.Int64 // wires
 
+	published atomic.Pointer[statepb.Descriptor]
+
 	mu   sync.Mutex
 	lost map[statepb.NodeID]bool
 }
@@ -107,7 +109,7 @@ func withRig(t *testing.T, n int, starts []keys.Key, test func(*rig)) {
 func (m *machine) Self() (uint64, statepb.NodeID) { return 1, m.id }
 func (m *machine) Zone(id statepb.NodeID) string  { return fmt.Sprint(id % 3) }
 
-func (m *machine) Newest(keys.Key) *statepb.Descriptor { return nil }
+func (m *machine) Newest(keys.Key) *statepb.Descriptor { return m.published.Load() }
 
 func (m *machine) Lost(id statepb.NodeID) bool {
 	m.rig.mu.Lock()

@@ -177,10 +177,18 @@ func (g *Group) addLearner(ctx context.Context, d *statepb.Descriptor, node stat
 // change proposes changes to d, and returns once d is no longer the descriptor.
 // Raft drops a change silently while another is pending, hence the repeats.
 func (g *Group) change(ctx context.Context, d *statepb.Descriptor, changes ...*raftpb.ConfChangeSingle) error {
+	change := &raftpb.ConfChangeV2{Changes: changes, Context: binary.BigEndian.AppendUint64(nil, d.Generation)}
+	// Even one voter comes or goes by way of a joint state. Otherwise the old majority and the
+	// new might share only one disk, and if that went back nobody would think to ask the rest.
+	if slices.ContainsFunc(changes, func(c *raftpb.ConfChangeSingle) bool {
+		return c.GetType() == raftpb.ConfChangeAddNode || slices.Contains(d.Voters, c.GetNodeId())
+	}) {
+		change.Transition = new(raftpb.ConfChangeTransitionJointImplicit)
+	}
 	for {
 		g.do(func() {
 			if len(changes) > 0 && g.active() {
-				_ = g.raft.ProposeConfChange(&raftpb.ConfChangeV2{Changes: changes, Context: binary.BigEndian.AppendUint64(nil, d.Generation)})
+				_ = g.raft.ProposeConfChange(change)
 			}
 		})
 		soon, cancel := context.WithTimeout(ctx, 2*tickInterval)

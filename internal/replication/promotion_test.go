@@ -47,6 +47,7 @@ func TestAPowerCutInTheMiddleOfAMove(t *testing.T) {
 	}{
 		"the newcomer does not know that it votes": {false, true, [4]disk{{1, 0}, {1, 1}, {1, 0}, {2, 0}}},
 		"nor has it any cause for doubt":           {false, false, [4]disk{{1, 1}, {1, 1}, lost, {2, 0}}},
+		"only the map knows":                       {false, true, [4]disk{{1, 0}, lost, {1, 0}, {2, 0}}},
 		"the leaver knows that it has left":        {true, true, [4]disk{{3, 2}, {1, 1}, lost, {2, 1}}},
 		"the leaver is elected, and then leaves":   {false, true, [4]disk{{2, 1}, {1, 1}, {1, 1}, {1, 1}}},
 	} {
@@ -71,6 +72,10 @@ func TestAPowerCutInTheMiddleOfAMove(t *testing.T) {
 				for i, m := range r.nodes[1:] {
 					m.stage(c.disks[i].committed, entries[:c.disks[i].has]...)
 				}
+				joint := d.Edit()
+				joint.Generation, joint.Outgoing, joint.Learners = entries[0].GetIndex(), d.Voters, nil
+				joint.Voters = []statepb.ReplicaID{on(d.Voters, 2), on(d.Voters, 3), d.Learners[0]}
+				r.published.Store(joint)
 				for i, m := range r.nodes[1:] {
 					if c.rebooted {
 						m.memory = vfs.NewMem()
@@ -81,12 +86,74 @@ func TestAPowerCutInTheMiddleOfAMove(t *testing.T) {
 						m.start()
 					}
 				}
+				began := time.Now()
 				time.Sleep(3 * time.Second)
 				r.write("a1", "present") // before any read, which would wake a follower
+				if took := time.Since(began); took > 5*electionTicks*tickInterval {
+					r.Errorf("it took %v, so somebody was stuck and had to start over", took)
+				}
 				r.nodes[4].expect("a", "past")
 			})
 		})
 	}
+}
+
+// neverStale checks that for a good while these nodes give the right answer, or none.
+func (r *rig) neverStale(k keys.Key, want string, nodes ...*machine) {
+	r.Helper()
+	for range 100 {
+		for _, m := range nodes {
+			if got, err := m.read(k); err == nil && got != want {
+				r.Fatalf("node %d answered %q", m.id, got)
+			}
+		}
+		time.Sleep(tickInterval)
+	}
+}
+
+// A and C commit a write, and try to remove C, while B is down. Then A's disk goes back.
+func TestAnOldDiskLosesNothingAsAVoterGoes(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		a := r.write("a", "past")
+		b, _ := a.others()
+		b.expect("a", "past")
+		old := a.image()
+		b.stop()
+		r.write("a", "present")
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_ = a.group("a").Move(ctx, []statepb.NodeID{a.id, b.id}) // it cannot finish without B
+		a.stop()
+		a.disk = old
+		b.start()
+		a.start()
+		r.neverStale("a", "present", a, b)
+		a.expect("a", "present")
+	})
+}
+
+// C has just become the third voter, and commits a write with A. Then A's disk goes back.
+func TestAnOldDiskLosesNothingAsAVoterComes(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		a, b, c := r.nodes[1], r.nodes[2], r.nodes[3]
+		r.write("a", "past")
+		r.onLeader("a", func(ctx context.Context, g *Group) error { return g.Move(ctx, []statepb.NodeID{1, 2}) })
+		r.onLeader("a", func(ctx context.Context, g *Group) error { return g.addLearner(ctx, g.Descriptor(), 3) })
+		c.expect("a", "past")
+		time.Sleep(time.Second)
+		old := a.image()
+		r.onLeader("a", func(ctx context.Context, g *Group) error { return g.Move(ctx, []statepb.NodeID{1, 2, 3}) })
+		b.stop() // it has synced the last change, and not that it was committed
+		r.write("a", "present")
+		c.isolated.Store(true)
+		a.stop()
+		a.disk = old
+		b.start()
+		a.start()
+		r.neverStale("a", "present", a, b)
+		c.isolated.Store(false)
+		a.expect("a", "present")
+	})
 }
 
 var cuts = flag.Int("cuts", 40, "how many moves to interrupt with a power cut")
@@ -109,20 +176,20 @@ func TestPowerCutsAtRandomMomentsOfAMove(t *testing.T) {
 				time.Sleep(upTo(120 * time.Millisecond))
 				saved := r.cutPower(dice, stop)
 
-				r.write("a", "present")
-				r.onLeader("a", func(ctx context.Context, g *Group) error {
-					if err := g.CatchUp(ctx); err != nil {
-						return err
+				for _, id := range r.write("a", "present").group("a").Descriptor().Voters {
+					m := r.nodes[statepb.NodeOf(id)]
+					if m.Host == nil {
+						continue // it never came back
 					}
+					m.expect("a", "present")
 					for _, k := range saved {
-						_, closer, err := g.host.DB.Get(keys.Record(k))
+						_, closer, err := m.DB.Get(keys.Record(k))
 						if err != nil {
-							r.Fatalf("%s was acknowledged: %v", k, err)
+							r.Fatalf("%s was acknowledged, and on node %d: %v", k, m.id, err)
 						}
 						closer.Close()
 					}
-					return nil
-				})
+				}
 			})
 		})
 	}

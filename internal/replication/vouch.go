@@ -177,8 +177,9 @@ func (g *Group) conclude() {
 	v := &replpb.Vouching{Term: g.vouching.Term, Reach: g.vouching.Reach}
 	for id, a := range g.inquiry.answers {
 		v.Term, v.Reach = max(v.Term, a.Term), max(v.Reach, a.LogIndex)
-		// The voters have all that is committed. A longer log elsewhere could never be elected.
-		if slices.Contains(g.inquiry.newest.Electors(), id) && satisfies(v, a.LogTerm, a.LogIndex) {
+		// Only a log that can be elected may bind. That loses nothing, since every change of voters is joint:
+		// a newcomer knows that it votes before the old majority ceases to count, and a leaver is not needed after.
+		if a.Shard != nil && slices.Contains(a.Shard.Electors(), id) && satisfies(v, a.LogTerm, a.LogIndex) {
 			v.LogTerm, v.LogIndex = a.LogTerm, a.LogIndex
 		}
 	}
