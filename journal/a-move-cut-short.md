@@ -16,8 +16,8 @@ The same trap needs no reboot: if the leader dies, the others may need the vote 
 
 **Our first fix lost data.** We had the learner ask the others what was committed, and made a removed replica's log not bind, for the mirror image
 of the trap. A review showed that the second half loses a write when three voters become two: Raft needs no joint state for that, so the leaver and one old disk
-can be all that have it. Growing from two to three **had always had the same hole**, and every cluster that starts with one node does that. Neither the simulation
-nor chaos had found it, since both keep their number of replicas. The review also left our learner stuck again, when only the map knew of its promotion.
+can be all that have it. Growing from two to three **had always had the same hole**, and every cluster that starts with one node does that. The simulation
+could not find it, since it starts with at least three. The review also left our learner stuck again, when only the map knew of its promotion.
 
 | Option | Verdict |
 |---|---|

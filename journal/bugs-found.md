@@ -97,4 +97,5 @@
 - **A notice could be false.** After a retry, a second conflict over a path in dispute counted as doom, though dropping that path let the transaction land.
   Found by the independent check. Fixed, and again after a review found the same for changes made since the retry.
 - **A store forgot its size at each restart**, and `mews status` once showed 16 EiB. Pebble counts files of contents from zero. Fixed.
-- **A move that was cut short could leave a shard without a leader for good.** Seed 33602, one of 5,000. It turned out to be [three bugs](a-move-cut-short.md).
+- **A move that was cut short could leave a shard without a leader for good.** Seed 33602, one of 5,000. [Tracing it](a-move-cut-short.md) turned up a worse one:
+  **a shard that had just grown from two voters to three could lose a write** if one disk then went back to an old copy. Both are fixed.
