@@ -91,10 +91,15 @@ func (c *Client) Peek(ctx context.Context, name string) ([]byte, error) {
 // no conflict, followed by [Txn.Peeked].
 func (t *Txn) Peek(name string) ([]byte, error) {
 	data, err := t.client.Peek(t.ctx, name)
-	if err == nil || errors.Is(err, workspace.NotExist) || errors.Is(err, workspace.IsDir) {
+	if CountsAsPeek(err) {
 		err = cmp.Or(t.Peeked(name), err)
 	}
 	return data, err
+}
+
+// CountsAsPeek reports whether a read of the newest commit that ended with err calls for [Txn.Peeked].
+func CountsAsPeek(err error) bool {
+	return err == nil || errors.Is(err, workspace.NotExist) || errors.Is(err, workspace.IsDir)
 }
 
 // Peeked says that the caller has seen what a file now holds, or that it is no longer a file.

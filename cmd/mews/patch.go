@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -22,7 +21,7 @@ func peekCommand(a *app) *cobra.Command {
 				return err
 			}
 			err = a.printNewest(cmd.Context(), path)
-			if a.txn != "" && (err == nil || errors.Is(err, workspace.NotExist) || errors.Is(err, workspace.IsDir)) {
+			if a.txn != "" && client.CountsAsPeek(err) {
 				// The transaction wants to know only if the file is one whose swap it is retrying.
 				_ = a.inTxn(cmd.Context(), func(_ *client.Client, tx *client.Txn) error { return tx.Peeked(path.String()) })
 			}

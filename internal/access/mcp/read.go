@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"mime"
 	"net/http"
 	"net/url"
@@ -168,7 +167,7 @@ func (s *session) peek(ctx context.Context, args readArgs) (*reply, error) {
 		return nil, err
 	}
 	r, err := s.readText(now, args)
-	if s.txn != nil && !s.txn.Ended() && (err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, workspace.IsDir)) {
+	if s.txn != nil && !s.txn.Ended() && client.CountsAsPeek(err) {
 		err = cmp.Or(s.txn.Peeked(p.String()), err)
 	}
 	return r, err
