@@ -151,7 +151,7 @@ func (t *Txn) newConflicts(ctx context.Context) ([]workspace.Conflict, error) {
 		return nil, err
 	}
 	return slices.DeleteFunc(found, func(c workspace.Conflict) bool {
-		return c.By == t.id || uint64(c.At) <= req.Snapshot || t.draft.inDispute(c)
+		return c.By == t.id || t.draft.clearable(c, workspace.Timestamp(req.Snapshot))
 	}), err
 }
 
@@ -160,7 +160,12 @@ func (t *Txn) newConflicts(ctx context.Context) ([]workspace.Conflict, error) {
 func (t *Txn) Clearable(c workspace.Conflict) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return c.At <= t.draft.snapshot || t.draft.inDispute(c)
+	return t.draft.clearable(c, t.draft.snapshot)
+}
+
+// clearable is for a conflict that was found by a check from this snapshot.
+func (d *draft) clearable(c workspace.Conflict, snapshot workspace.Timestamp) bool {
+	return c.At <= snapshot || d.inDispute(c)
 }
 
 // interest is what a stream has yet to be told of the transaction, or nil.
