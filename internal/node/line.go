@@ -93,10 +93,12 @@ func (l *line) serve(ctx context.Context, in *bufio.Reader) {
 			}
 		}
 		l.guard.Believe(q.Issued)
-		if answer = (api.Answer{Id: q.Id}); sees != nil && l.gateway.AtHand(&q, sees, &answer) {
+		switch answer = (api.Answer{Id: q.Id}); {
+		case q.Id == 0: // a ping, whose answer would pass for a second receipt
+		case sees != nil && l.gateway.AtHand(&q, sees, &answer):
 			out = api.AppendFrame(out, &answer)
 			l.meter.Call(methodOf(&q), 0, nil, nil, nil)
-		} else if q.Id != 0 {
+		default:
 			l.call(ctx, &api.Question{Id: q.Id, Snapshot: q.Snapshot, Path: strings.Clone(q.Path), Want: q.Want, TimeoutMs: q.TimeoutMs})
 		}
 		if q.Last {

@@ -91,6 +91,31 @@ func TestAnAnswerIsNotAtHandOnceItIsOutdated(t *testing.T) {
 	}
 }
 
+// A client measures its distance by receipts, so each ping must get exactly one.
+func TestAPingGetsOneReceiptAndNothingElse(t *testing.T) {
+	t.Parallel()
+	b := startBare(t, nil)
+	b.land(t, b.begin(t, "f"))
+	snapshot := b.begin(t).Snapshot
+	atHand := &api.Question{Snapshot: snapshot, Want: api.Question_NAMES}
+	for range 2 {
+		_, err := b.line(t).Ask(atHand)
+		must(t, err)
+	}
+	for _, ping := range []*api.Question{{Last: true}, {Snapshot: snapshot, Want: api.Question_NAMES, Last: true}} {
+		l := b.line(t)
+		_, err := l.Write(api.AppendFrame(api.AppendFrame(nil, ping), atHand))
+		must(t, err)
+		for _, want := range []string{"receipt", "answer", "receipt"} {
+			got, err := l.Hear()
+			must(t, err)
+			if want == "receipt" && got.SizeVT() > 0 || want == "answer" && got.Id != atHand.Id {
+				t.Fatalf("after the ping {%v}: got {%v}, want the %s", ping, got, want)
+			}
+		}
+	}
+}
+
 func TestAClientThatTakesNoAnswersIsCutOff(t *testing.T) {
 	t.Parallel()
 	b := startBare(t, nil)
