@@ -127,9 +127,7 @@ func Enlist(ctx context.Context, c Config) error {
 			told = time.Now()
 			c.Log.Info("waiting for a member to take the join token", "last", seed, "err", err)
 		}
-		select {
-		case <-time.After(membership.JoinPause(began)):
-		case <-ctx.Done():
+		if !membership.PauseToJoin(ctx, began) {
 			return ctx.Err()
 		}
 	}

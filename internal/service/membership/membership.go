@@ -82,20 +82,23 @@ func (s *Service) Run(ctx context.Context) error {
 		if err := s.join(ctx); err != nil {
 			return err
 		}
-		select {
-		case <-time.After(JoinPause(began)):
-		case <-ctx.Done():
+		if !PauseToJoin(ctx, began) {
 			return nil
 		}
 	}
 	return s.keepUp(ctx)
 }
 
-// JoinPause is the time between one try to get in and the next. It grows
-// with the wait so far, because a thousand nodes may be asking the same seed.
-func JoinPause(began time.Time) time.Duration {
+// PauseToJoin waits between one try to get in and the next, and returns false if ctx ends first.
+// The pause grows with the wait so far, because a thousand nodes may be asking the same seed.
+func PauseToJoin(ctx context.Context, began time.Time) bool {
 	longest := min(max(time.Since(began)/4, 10*time.Millisecond), time.Second)
-	return longest/2 + rand.N(longest/2)
+	select {
+	case <-time.After(longest/2 + rand.N(longest/2)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // join asks one of the seeds. It fails only for a refusal that asking again will not change.

@@ -27,7 +27,7 @@ type Op string
 // The kinds of call, and the fields of the Answer that each sets.
 const (
 	Read   Op = "read"   // Kind, and a file's Size and Sum
-	Stat   Op = "stat"   // Kind, and a file's Size and Version
+	Stat   Op = "stat"   // Kind, and a file's Size and Version; Blocked, which here is always wrong: a refusal that no swap explains
 	List   Op = "list"   // a Listing
 	Walk   Op = "walk"   // a Listing
 	Write  Op = "write"  // the Size and Sum of what was written; Blocked
@@ -40,7 +40,7 @@ const (
 // An Answer is a digest of what the cluster said.
 type Answer struct {
 	Kind    workspace.Kind
-	Blocked bool // a file was where a parent should be
+	Blocked bool // it was refused: a file was where a parent should be, unless its Op says otherwise
 	Size    int64
 	Sum     uint64
 	Version workspace.Timestamp
