@@ -21,7 +21,7 @@ func TestAnyRetryCanBeFinished(t *testing.T) {
 	_, c := start(t)
 	rapid.Check(t, func(t *rapid.T) {
 		plant(t, c, "a/a=[1]", "a/sub/b=[1]", "b/b=[1]", "sub=[1]")
-		r := retrier{T: t, tx: begin(t, c)}
+		r := retrier{T: t, tx: begin(t, c), owed: map[workspace.Conflict][]workspace.Path{}}
 		for range rapid.IntRange(1, 3).Draw(t, "rounds") {
 			for range rapid.IntRange(1, 5).Draw(t, "steps") {
 				r.step("me", r.tx, changing+" read stat ls walk advance drop")
@@ -62,12 +62,15 @@ type retrier struct {
 	*rapid.T
 	tx       *client.Txn
 	disputed bool // since the last retry
+	// owed has the conflicts whose paths have been read again, and the changes that this undid.
+	owed map[workspace.Conflict][]workspace.Path
 }
 
 func (r *retrier) step(who string, tx *client.Txn, verbs string) {
 	path := rapid.SampledFrom(strings.Fields("a a/a a/sub a/sub/b b b/b sub c c/a c/sub c/sub/b c/b a/b b/a b/a/sub b/sub b/sub/b"))
 	verb := rapid.SampledFrom(strings.Fields(verbs)).Draw(r.T, "verb")
-	step := verb + " " + path.Draw(r.T, "path")
+	name := path.Draw(r.T, "path")
+	step := verb + " " + name
 	switch verb {
 	case "mv":
 		step += " " + path.Draw(r.T, "to")
@@ -76,17 +79,62 @@ func (r *retrier) step(who string, tx *client.Txn, verbs string) {
 	case "swap":
 		step += " [1] " + who
 	}
-	var unseen []workspace.Conflict
-	if tx == r.tx && r.disputed && slices.Contains(strings.Fields(changing), verb) {
-		unseen = slices.DeleteFunc(r.conflicts(), func(c workspace.Conflict) bool { return c.Why != workspace.Read })
+	take := func() {
+		result, err := perform(tx, step)
+		r.Logf("%s %s: %s %v", who, step, result, err)
 	}
-	result, err := perform(tx, step)
-	r.Logf("%s %s: %s %v", who, step, result, err)
-	for _, c := range unseen {
-		if !slices.Contains(r.conflicts(), c) {
+	switch {
+	case tx != r.tx || !r.disputed || verb == "advance" || verb == "drop":
+		take()
+	case slices.Contains(strings.Fields(changing), verb):
+		r.change(take)
+	default:
+		r.look(workspace.Path(name), take)
+	}
+}
+
+// look takes a step that reads p, and notes what has to be written again because of it.
+func (r *retrier) look(p workspace.Path, take func()) {
+	before := r.undone()
+	take()
+	undid := slices.DeleteFunc(r.undone(), func(u workspace.Path) bool { return slices.Contains(before, u) })
+	for _, c := range r.overSeen() {
+		if c.Via == p && len(undid) > 0 {
+			r.owed[c] = undid
+		}
+	}
+}
+
+// change takes a step that shows nothing. It may end a conflict over what was seen only if
+// the path has been read again, and the step writes again all that this has left undone.
+func (r *retrier) change(take func()) {
+	before, undone := r.overSeen(), r.undone()
+	take()
+	after := r.conflicts()
+	for _, c := range before {
+		due := slices.DeleteFunc(slices.Clone(r.owed[c]), func(p workspace.Path) bool { return !slices.Contains(undone, p) })
+		repaid := len(due) > 0 && len(slices.DeleteFunc(due, r.staged)) == 0
+		if !repaid && !slices.Contains(after, c) {
 			r.Fatalf("without a read, this has gone: %v", c)
 		}
 	}
+}
+
+func (r *retrier) staged(p workspace.Path) bool {
+	return slices.ContainsFunc(r.tx.Changes(), func(c client.Change) bool { return c.Path == p && !c.Undone })
+}
+
+func (r *retrier) overSeen() []workspace.Conflict {
+	return slices.DeleteFunc(r.conflicts(), func(c workspace.Conflict) bool { return c.Why != workspace.Read })
+}
+
+func (r *retrier) undone() (paths []workspace.Path) {
+	for _, c := range r.tx.Changes() {
+		if c.Undone {
+			paths = append(paths, c.Path)
+		}
+	}
+	return paths
 }
 
 func (r *retrier) conflicts() []workspace.Conflict {
