@@ -354,3 +354,21 @@ func TestALostSwapIsNamedEvenIfItsTextComesBack(t *testing.T) {
 	}
 	running.Wait()
 }
+
+func TestPruningIsNotReadingAgain(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	plant(t, c, "f=1")
+	tx, other := begin(t, c), begin(t, c)
+	_, err := tx.ReadFile("f")
+	check(t, errors.Join(err, other.WriteFile("f", []byte("2"), 0o644)))
+	commit(t, other)
+	tx, _, err = tx.Retry()
+	check(t, err)
+	check(t, tx.WriteFile("f", []byte("1+mine"), 0o644))
+	_, err = tx.Prune()
+	check(t, err)
+	if _, err := tx.Commit(""); !errors.Is(err, workspace.Conflicted) {
+		t.Errorf("a write over what was never read: got %v, want a conflict", err)
+	}
+}

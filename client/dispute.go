@@ -113,6 +113,11 @@ func (d *draft) reread(o observation) {
 	}
 }
 
+// awaitsRead reports whether reading p would close a conflict via p.
+func (d *draft) awaitsRead(p workspace.Path) bool {
+	return slices.ContainsFunc(d.open[p], func(c workspace.Conflict) bool { return d.answers(observation{path: p}, c) })
+}
+
 func (d *draft) answers(o observation, c workspace.Conflict) bool {
 	switch {
 	case c.Why == workspace.Searched || o.how == api.Observation_SEARCH:
@@ -145,10 +150,16 @@ func (d *draft) untangled(e edit) error {
 }
 
 func (d *draft) tangles(c *Change) bool {
-	if old := d.get(c.Path); d.stale(c) { // it may only be written over, in place
-		return old == nil || old.at != c.at || c.Op == Move || old.onlySwaps() && !c.onlySwaps()
+	old := d.get(c.Path)
+	switch {
+	case !d.stale(c):
+		return d.staleAbove(c.Path) || !c.shared && d.staleBelow(c.Path)
+	case old == nil || old.at != c.at || c.Op == Move: // it may only be written over, in place
+		return true
+	case old.onlySwaps() && !c.onlySwaps(), old.showsThrough() && !c.showsThrough(): // only the earlier snapshot knows what c would cover
+		return true
 	}
-	return d.staleAbove(c.Path) || !c.shared && d.staleBelow(c.Path)
+	return old.Kind == workspace.Dir && c.Op != Remove // a renamed one, whose source has gone, may have changes under it
 }
 
 // inDispute reports whether dropping what is in dispute might take away the ground of c.

@@ -60,6 +60,7 @@ type edit struct {
 	advance   workspace.Timestamp
 	at        workspace.Timestamp // the snapshot that it was planned at
 	reads     []observation
+	unseen    bool // the caller was not shown the reads, so they close no conflict
 	unglimpse []workspace.Path
 	drop      []workspace.Path // goes before set
 	set       []*Change
@@ -88,7 +89,10 @@ func (d *draft) apply(e edit) {
 		}
 	}
 	for _, o := range e.reads {
-		if d.reread(o); len(d.reads) < workspace.MaxReads {
+		if !e.unseen {
+			d.reread(o)
+		}
+		if len(d.reads) < workspace.MaxReads {
 			d.reads[o] = true
 		} else if !d.reads[o] {
 			d.overflowed = true

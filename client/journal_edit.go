@@ -12,6 +12,7 @@ import (
 // A storedEdit is an edit as a journal holds it. Paths are escaped as in the API.
 type storedEdit struct {
 	Reads     []storedRead        `json:"reads,omitempty"`
+	Unseen    bool                `json:"unseen,omitempty"`
 	Task      *task               `json:"task,omitempty"`
 	Advance   workspace.Timestamp `json:"advance,omitempty"`
 	Open      []*api.Conflict     `json:"open,omitempty"`
@@ -48,7 +49,7 @@ type storedDebt struct {
 
 func encodeEdit(e edit) ([]byte, error) {
 	out := storedEdit{
-		Task: e.task, Advance: e.advance, Sends: e.sends, End: e.end, Landed: e.landed,
+		Task: e.task, Advance: e.advance, Unseen: e.unseen, Sends: e.sends, End: e.end, Landed: e.landed,
 		Unglimpse: mapped(e.unglimpse, api.Escape), Drop: mapped(e.drop, api.Escape), Set: mapped(e.set, storeChange), Unread: mapped(e.unread, api.Escape),
 		Open: api.FromConflicts(e.open), Lift: mapped(e.lift, api.Escape), Waive: mapped(e.waive, api.Escape),
 	}
@@ -82,7 +83,7 @@ func decodeEdit(payload []byte) (e edit, err error) {
 		return decodeChange(&change, workspace.Kind(c.Was), workspace.Kind(c.Kind))
 	}
 	e = edit{
-		task: in.Task, advance: in.Advance, sends: in.Sends, end: in.End, landed: in.Landed,
+		task: in.Task, advance: in.Advance, unseen: in.Unseen, sends: in.Sends, end: in.End, landed: in.Landed,
 		unglimpse: mapped(in.Unglimpse, decodePath), drop: mapped(in.Drop, decodePath), set: mapped(in.Set, loadChange),
 		ruling: ruling{open: api.ToConflicts(in.Open), lift: mapped(in.Lift, decodePath), waive: mapped(in.Waive, decodePath), unread: mapped(in.Unread, decodePath)},
 	}

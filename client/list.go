@@ -122,6 +122,12 @@ func (l *lister) run(dir workspace.Path) error {
 			return err
 		}
 	case at.staged != nil && at.staged.Kind != workspace.Dir:
+		// An append makes it a file either way, but only the snapshot's answer counts as listing it again.
+		if at.shows && l.txn.inDispute(at.source) {
+			if err := l.snapshot(dir, place{shows: true, source: at.source}); err != nil && !errors.Is(err, workspace.NotExist) {
+				return err
+			}
+		}
 		return errNotDir
 	case at.staged == nil && !at.shows:
 		return errNotExist

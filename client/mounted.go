@@ -94,7 +94,8 @@ func (t *Txn) Sync() error {
 // written back as it was, or made and removed again. It reports whether any change is left.
 func (t *Txn) Prune() (changed bool, err error) {
 	var staged *overlay
-	if err := t.locked(func() error { staged = t.draft.clone(); return t.checkUnsent() }); err != nil {
+	var disputed bool // then its reads would pass for the caller's
+	if err := t.locked(func() error { staged, disputed = t.draft.clone(), t.draft.disputed(); return t.checkUnsent() }); err != nil {
 		return true, failed("prune", workspace.Root, err)
 	}
 	// A rename may have taken from a path what a change has since put back. One that
@@ -110,7 +111,7 @@ func (t *Txn) Prune() (changed bool, err error) {
 			above := staged.get(dir)
 			return above != nil && !above.shared || sources[dir]
 		})
-		if !covered && !sources[c.Path] && (c.Op == Put && c.Was == workspace.File || c.Op == Remove && c.Was == workspace.None) {
+		if !disputed && !covered && !sources[c.Path] && (c.Op == Put && c.Was == workspace.File || c.Op == Remove && c.Was == workspace.None) {
 			if err := t.prune(c); err != nil {
 				return true, failed("prune", c.Path, err)
 			}
@@ -134,7 +135,7 @@ func (t *Txn) prune(c *Change) error {
 		return nil
 	}
 	return t.locked(func() error {
-		if t.draft.get(c.Path) != c || t.draft.disputed() {
+		if t.draft.get(c.Path) != c {
 			return nil
 		}
 		return t.record(edit{drop: []workspace.Path{c.Path}})

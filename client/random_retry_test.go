@@ -125,7 +125,9 @@ func (r *retrier) staged(p workspace.Path) bool {
 }
 
 func (r *retrier) overSeen() []workspace.Conflict {
-	return slices.DeleteFunc(r.conflicts(), func(c workspace.Conflict) bool { return c.Why != workspace.Read })
+	return slices.DeleteFunc(r.conflicts(), func(c workspace.Conflict) bool {
+		return !slices.Contains([]workspace.Dependency{workspace.Read, workspace.Absent, workspace.Listed, workspace.Walked}, c.Why)
+	})
 }
 
 func (r *retrier) undone() (paths []workspace.Path) {

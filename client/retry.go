@@ -136,7 +136,7 @@ func (t *Txn) MustReadAgain(p workspace.Path) bool {
 // findUnseen is find, for a read that shows the caller nothing, and so must not pass for reading p again.
 func (t *Txn) findUnseen(p workspace.Path) (at place, err error) {
 	err = t.locked(func() error {
-		if at = t.draft.find(p); at.shows && slices.ContainsFunc(t.draft.open[at.source], overRead) {
+		if at = t.draft.find(p); at.shows && t.draft.awaitsRead(at.source) {
 			return workspace.Errorf(workspace.Invalid, "it has changed since it was read; read it again, or drop it, first")
 		}
 		return nil

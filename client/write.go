@@ -201,13 +201,16 @@ func (t *Txn) carryOut(work func(*plan) error) error {
 	if err == nil {
 		err = cmp.Or(t.client.mayStage(pl.edit.set...), t.draft.admits(pl.edit), t.draft.untangled(pl.edit))
 	}
-	// To look at a path on the way is not to read it again, and must clear no conflict.
-	known := func(o observation) bool { return t.draft.reads[o] }
-	if err != nil || len(pl.edit.set) == 0 {
-		return cmp.Or(t.observe(slices.DeleteFunc(pl.saw, known)...), err)
+	e := pl.edit
+	if err != nil || len(e.set) == 0 {
+		e = edit{reads: pl.saw}
 	}
-	pl.edit.reads = slices.DeleteFunc(pl.edit.reads, known)
-	return t.record(pl.edit)
+	e.reads = slices.DeleteFunc(e.reads, func(o observation) bool { return t.draft.reads[o] })
+	if len(e.reads)+len(e.set) == 0 {
+		return err
+	}
+	e.unseen = len(e.reads) > 0 // to look at a path on the way is not to read it again
+	return cmp.Or(t.record(e), err)
 }
 
 func (t *Txn) checkUnsent() error {

@@ -99,3 +99,7 @@
 - **A store forgot its size at each restart**, and `mews status` once showed 16 EiB. Pebble counts files of contents from zero. Fixed.
 - **A move that was cut short could leave a shard without a leader for good.** Seed 33602, one of 5,000. [Tracing it](a-move-cut-short.md) turned up a worse one:
   **a shard that had just grown from two voters to three could lose a write** if one disk then went back to an old copy. Both are fixed.
+- **After a retry, a look that showed nothing could pass for reading again.** A `mkdir` that failed, or a `chmod`, cleared the conflict over a listed directory
+  that had become a file, and `Prune` cleared one over a file that had been read and then written blindly. The commit then landed. The random test of retries had
+  watched only conflicts over reads; once it watched listings too, it failed in 85 tries. Fixed. Longer runs of it, some on fewer paths, found three ways to get stuck:
+  a file put over a renamed directory whose source had gone, a directory made in place of an append in conflict, and a listing that an append kept from being made again. Fixed.
