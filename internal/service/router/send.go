@@ -22,6 +22,8 @@ const (
 	hedgeCommand, hedgeChore = 300 * time.Millisecond, 5 * time.Second
 	hedgeSearch              = 500 * time.Millisecond
 	maxHedges                = 2
+	// heavyBytes is the size from which a command costs far more to send than to ask about.
+	heavyBytes = 64 << 10
 )
 
 // Send returns the answer of a replica that owns all of span, or ErrSplit.
@@ -168,7 +170,7 @@ func (c *call) cost(node statepb.NodeID, route *directory.Route) int {
 }
 
 func (c *call) ask(ctx context.Context, node statepb.NodeID, route *directory.Route) {
-	response, err := c.invoke(ctx, node)
+	response, err := c.deliver(ctx, node, route)
 	switch kind := workspace.KindOf(err); {
 	case ctx.Err() != nil && err != nil:
 	case kind == workspace.Unavailable || kind == workspace.Overloaded || kind == workspace.Corrupt || kind == workspace.Internal:
@@ -189,15 +191,28 @@ func (c *call) ask(ctx context.Context, node statepb.NodeID, route *directory.Ro
 	}
 }
 
-func (c *call) invoke(ctx context.Context, node statepb.NodeID) (*peerpb.Response, error) {
+// deliver sends a heavy command to a node that is not known to lead only once that has taken an empty one.
+// The hedges go round the followers for as long as the leader is slow, and with a chunk in hand they would keep it slow.
+func (c *call) deliver(ctx context.Context, node statepb.NodeID, route *directory.Route) (*peerpb.Response, error) {
+	if node != route.Leader.Load() && c.request.GetCommand().SizeVT() >= heavyBytes {
+		empty := &statepb.Command{Span: c.request.Span, Op: &statepb.Command_Touch{Touch: new(statepb.Touch)}}
+		knock := &peerpb.Request{Cluster: c.request.Cluster, Span: c.request.Span, Op: &peerpb.Request_Command{Command: empty}}
+		if response, err := c.invoke(ctx, node, knock); err != nil || response.GetRedirect() != nil {
+			return response, err
+		}
+	}
+	return c.invoke(ctx, node, c.request)
+}
+
+func (c *call) invoke(ctx context.Context, node statepb.NodeID, request *peerpb.Request) (*peerpb.Response, error) {
 	if node == c.self {
-		return c.Local.Call(ctx, c.request)
+		return c.Local.Call(ctx, request)
 	}
 	conn, err := c.Directory.Dial(node, directory.Calls)
 	if err != nil {
 		return nil, err
 	}
-	response, err := peerpb.NewShardsClient(conn).Call(ctx, c.request)
+	response, err := peerpb.NewShardsClient(conn).Call(ctx, request)
 	return response, api.FromStatus(err)
 }
 
