@@ -88,10 +88,15 @@ func cut(ctx context.Context, c *client.Client, plan *Plan, opts Options) (cuts 
 	}
 	for some := range slices.Chunk(dirs, perCall) {
 		if err := c.Cut(ctx, some...); err != nil {
-			return 0, err
+			// Cutting ahead only saves time. If the cluster is down and not just busy, the first batch will say so.
+			if ctx.Err() == nil && opts.Progress != nil {
+				fmt.Fprintf(opts.Progress, "leaving the cluster to split shards as they grow: %v\n", err)
+			}
+			return cuts, ctx.Err()
 		}
+		cuts += len(some)
 	}
-	return len(dirs), nil
+	return cuts, nil
 }
 
 type loader struct {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,11 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/transfer"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
@@ -87,6 +93,46 @@ func TestALoadResumesWithoutRewritingOrCuttingAgain(t *testing.T) {
 		if data, err := os.ReadFile(filepath.Join(dir, string(e.Path))); string(data) != string(e.Path) {
 			t.Fatalf("%s holds %q (%v)", e.Path, data, err)
 		}
+	}
+}
+
+// withoutCuts returns the address of a proxy for a node, through which no cut succeeds.
+func withoutCuts(t *testing.T, addr string) string {
+	node, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	must(t, err)
+	proxy := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, call grpc.ServerStream) error {
+		method, _ := grpc.MethodFromServerStream(call)
+		if method == api.Admin_Cut_FullMethodName {
+			return api.ToStatus(workspace.Errorf(workspace.Internal, "no cuts today"))
+		}
+		var request, response emptypb.Empty // which keep the fields that they do not know
+		if err := call.RecvMsg(&request); err != nil {
+			return err
+		}
+		if err := node.Invoke(call.Context(), method, &request, &response); err != nil {
+			return err
+		}
+		return call.SendMsg(&response)
+	}))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	go func() { _ = proxy.Serve(listener) }()
+	t.Cleanup(func() { proxy.Stop(); node.Close() })
+	return listener.Addr().String()
+}
+
+func TestALoadGoesOnWhenItCannotCut(t *testing.T) {
+	c, err := client.Dial([]string{withoutCuts(t, nodetest.Start(t, nodetest.Options{}).Addrs()[0])})
+	must(t, err)
+	defer c.Close()
+	var entries []transfer.Entry
+	for i := range 1000 {
+		entries = append(entries, file(fmt.Sprintf("src/%02d/%d", i/100, i)))
+	}
+	var progress strings.Builder
+	sum, err := transfer.Load(t.Context(), c, sourceOf(entries...), transfer.Options{Progress: &progress})
+	if must(t, err); sum.Files != 1000 || sum.Cuts != 0 || !strings.Contains(progress.String(), "no cuts today") {
+		t.Errorf("%+v, having said %q", sum, &progress)
 	}
 }
 
