@@ -23,12 +23,18 @@ type pace struct {
 	watched bool
 	// extra is added to the client's timeout, for work that is known to be large.
 	extra time.Duration
+	// queued calls, which are also watched, may be waiting behind the client's own chunks.
+	queued bool
 }
 
 var (
 	quick = pace{patience: time.Second}
 	long  = pace{patience: time.Second, watched: true}
+	bulk  = pace{patience: time.Second, watched: true, queued: true}
 )
+
+// longestQueue, in timeouts, ends a call that is stuck on a dead shard while other uploads come and go.
+const longestQueue = 10
 
 // wrongAddressAfter is how long nodes get to start listening, if none ever has.
 const wrongAddressAfter = 3 * time.Second
@@ -40,12 +46,11 @@ type request func(ctx context.Context, n *node) error
 // client's timeout runs out. It returns the index of the last that it tried.
 func (c *Client) call(ctx context.Context, start int, p pace, do request) (int, error) {
 	began := time.Now()
-	deadline := began.Add(c.timeout + p.extra)
 	silences, corrupt, unwelcome := 0, 0, 0
 	for tries, next := 1, start; ; tries++ {
 		at := c.pick(next)
 		n := c.nodes[at]
-		silent, err := c.try(ctx, n, p.after(silences), deadline, do)
+		silent, err := c.try(ctx, n, p.after(silences), began, do)
 		switch {
 		case err == nil:
 			return at, nil
@@ -69,6 +74,7 @@ func (c *Client) call(ctx context.Context, start int, p pace, do request) (int, 
 			return at, err
 		}
 		next = at + 1
+		deadline := c.deadline(began, p)
 		if silent {
 			silences, next = silences+1, c.scout(ctx, at, deadline)
 		}
@@ -83,16 +89,30 @@ func (c *Client) call(ctx context.Context, start int, p pace, do request) (int, 
 	}
 }
 
+// deadline is when a call gives up, as things stand. An import has many chunks on their way, and they
+// gather at the slowest shard. So the time that one waits says little, while the cluster stores others.
+func (c *Client) deadline(began time.Time, p pace) time.Time {
+	allowed := c.timeout + p.extra
+	if stored := c.stored.Load(); p.queued && stored != nil {
+		allowed = min(allowed+max(stored.Sub(began), 0), longestQueue*c.timeout)
+	}
+	return began.Add(allowed)
+}
+
 func (p pace) after(silences int) pace {
 	p.patience <<= min(silences/2, 5)
 	return p
 }
 
-// try makes one request of one node. It is silent if the client stopped waiting.
-func (c *Client) try(ctx context.Context, n *node, p pace, deadline time.Time, do request) (silent bool, _ *workspace.Error) {
+// try makes one request of one node, for a call that began at a time. It is silent if the client stopped waiting.
+func (c *Client) try(ctx context.Context, n *node, p pace, began time.Time, do request) (silent bool, _ *workspace.Error) {
+	deadline := c.deadline(began, p)
+	if p.queued { // its deadline may yet move, so the watch keeps that
+		deadline = began.Add(longestQueue * c.timeout)
+	}
 	if p.watched {
 		var stop context.CancelFunc
-		ctx, stop = c.watch(ctx, n, p.patience)
+		ctx, stop = c.watch(ctx, n, p, began)
 		defer stop()
 	} else if sooner := time.Now().Add(p.patience); sooner.Before(deadline) {
 		deadline = sooner

@@ -52,6 +52,7 @@ type Client struct {
 	answered      atomic.Bool           // some node has, at some time: the addresses are right
 	pulse         atomic.Pointer[pulse] // the latest of any node
 	refusals      atomic.Int64
+	stored        atomic.Pointer[time.Time] // when the cluster last took a chunk
 	listener      listener
 
 	open  context.Context // until Close
@@ -62,6 +63,7 @@ type Client struct {
 type Option func(*Client)
 
 // WithTimeout gives up on a call that has made no progress for d. The default is 30 seconds.
+// An upload counts any chunk that the client stores as progress, for up to ten times d on one chunk.
 func WithTimeout(d time.Duration) Option { return func(c *Client) { c.timeout = d } }
 
 // WithAuthor names who makes the client's commits, as "Name <address>" or in any other words,

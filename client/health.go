@@ -100,13 +100,13 @@ func (c *Client) probe(n *node) {
 }
 
 // watch returns a context for a long call to n. It ends if n is paused or cut off,
-// and not if n is merely busy.
-func (c *Client) watch(ctx context.Context, n *node, patience time.Duration) (context.Context, context.CancelFunc) {
+// or at the call's deadline, and not if n is merely busy.
+func (c *Client) watch(ctx context.Context, n *node, p pace, began time.Time) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	began := time.Now()
+	asked := time.Now()
 	timer := time.AfterFunc(probeEvery, func() {
 		defer cancel()
-		for !c.outrun(n, began, patience) && sleep(ctx, probeEvery/2) == nil {
+		for time.Now().Before(c.deadline(began, p)) && !c.outrun(n, asked, p.patience) && sleep(ctx, probeEvery/2) == nil {
 		}
 	})
 	return ctx, func() { timer.Stop(); cancel() }

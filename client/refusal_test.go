@@ -1,15 +1,21 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"net"
+	"regexp"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -39,5 +45,59 @@ func TestRefusalsAreRetriedAndCounted(t *testing.T) {
 	begin(t, c)
 	if c.Refusals() != 3 {
 		t.Errorf("%d refusals were counted, want 3", c.Refusals())
+	}
+}
+
+// A slowNode takes 20 s over a chunk. One that starts with a zero must also wait until so many others are stored.
+type slowNode struct {
+	busyNode
+	refuses bool // rather than keeping it waiting
+	others  atomic.Int32
+}
+
+func (n *slowNode) KeepChunks(_ context.Context, r *api.KeepChunksRequest) (*api.KeepChunksResponse, error) {
+	return &api.KeepChunksResponse{Missing: r.Hashes}, nil
+}
+
+func (n *slowNode) PutChunk(ctx context.Context, r *api.PutChunkRequest) (*api.PutChunkResponse, error) {
+	for waits := true; waits && ctx.Err() == nil; waits = r.Data[0] == 0 && n.others.Load() > 0 {
+		if n.refuses && r.Data[0] == 0 && n.others.Load() > 0 {
+			return nil, api.ToStatus(&workspace.Error{Kind: workspace.Overloaded, RetryAfter: time.Second})
+		}
+		<-time.After(20 * time.Second)
+	}
+	n.others.Add(-1)
+	hash := workspace.HashOf(r.Data)
+	return &api.PutChunkResponse{Chunk: &api.Chunk{Hash: hash[:]}}, nil
+}
+
+func TestAChunkWaitsWhileOthersAreStored(t *testing.T) {
+	const never = 1000
+	for name, tt := range map[string]struct {
+		refuses       bool
+		others, after int // five others are stored every 20 s
+		want          string
+	}{
+		"refused for two timeouts":      {true, 15, 15, "<nil>"},
+		"kept waiting for two timeouts": {false, 15, 15, "<nil>"},
+		"refused for good":              {true, 15, never, "after 1m(29|30)"},
+		"kept waiting for good":         {false, 15, never, "after 1m30"},
+		"alone":                         {false, 0, never, "after 30"},
+		"passed by others for too long": {false, 80, never, "after 5m0s"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			listener, server, slow := bufconn.Listen(1<<20), grpc.NewServer(grpc.ForceServerCodecV2(api.Codec{})), &slowNode{refuses: tt.refuses}
+			slow.others.Store(int32(tt.after))
+			api.RegisterMewsServer(server, slow)
+			go func() { _ = server.Serve(listener) }()
+			defer server.GracefulStop()
+			c := dial(t, []string{"slow"}, client.WithDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
+
+			file := bytes.Repeat([]byte{1}, (1+tt.others)*workspace.MaxChunkBytes)
+			file[0] = 0
+			if _, err := c.Upload(t.Context(), bytes.NewReader(file)); !regexp.MustCompile(tt.want).MatchString(fmt.Sprint(err)) {
+				t.Errorf("%s: got %v, want %s", name, err, tt.want)
+			}
+		})
 	}
 }

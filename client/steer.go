@@ -98,7 +98,7 @@ func (c *Client) nodeFor(hash []byte) int {
 func (t *Txn) inquire(dir workspace.Path, do request) error {
 	if at, ok := t.client.steer(&t.client.paths, dir); ok {
 		n := t.client.nodes[at]
-		switch _, err := t.client.try(t.ctx, n, pace{patience: steeredPatience}, time.Now().Add(t.client.timeout), do); {
+		switch _, err := t.client.try(t.ctx, n, pace{patience: steeredPatience}, time.Now(), do); {
 		case err == nil:
 			return nil
 		case err.Kind == workspace.Overloaded:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -72,7 +73,9 @@ func (u *uploader) cut() {
 	u.rest, u.chunks = nil, append(u.chunks, chunk)
 	u.sends.Go(func() error {
 		stored, err := u.client.putChunk(u.ctx, data)
-		chunk.Hash, chunk.Seal = stored.Hash, stored.Seal
+		if chunk.Hash, chunk.Seal = stored.Hash, stored.Seal; err == nil {
+			u.client.stored.Store(new(time.Now()))
+		}
 		return err
 	})
 }
@@ -106,7 +109,7 @@ func (c *Client) putChunk(ctx context.Context, data []byte) (*api.Chunk, error) 
 			return chunk, err
 		}
 	}
-	_, err := c.call(ctx, c.nodeFor(chunk.Hash), long, func(ctx context.Context, n *node) error {
+	_, err := c.call(ctx, c.nodeFor(chunk.Hash), bulk, func(ctx context.Context, n *node) error {
 		resp, err := n.mews.PutChunk(ctx, &api.PutChunkRequest{Data: data})
 		if err == nil && !slices.Equal(resp.GetChunk().GetHash(), chunk.Hash) {
 			return workspace.Errorf(workspace.Corrupt, "chunk %s was damaged on its way to %s", hash, n.addr)
@@ -120,7 +123,7 @@ func (c *Client) putChunk(ctx context.Context, data []byte) (*api.Chunk, error) 
 
 // keepChunk reports whether the cluster has a chunk, and if so keeps it as if just uploaded.
 func (c *Client) keepChunk(ctx context.Context, hash []byte) (kept bool, err error) {
-	_, err = c.call(ctx, c.anyNode(), long, func(ctx context.Context, n *node) error {
+	_, err = c.call(ctx, c.anyNode(), bulk, func(ctx context.Context, n *node) error {
 		resp, err := n.mews.KeepChunks(ctx, &api.KeepChunksRequest{Hashes: [][]byte{hash}})
 		kept = err == nil && len(resp.Missing) == 0
 		return err
