@@ -44,5 +44,33 @@ so there is no longer one node in the way. Two things are:
 - That a stream for calls between nodes would save packets. `ss -ti` showed about one packet for each request already, so we did not build it.
 - That keeping leaders off the oracle's node would be enough. As a follower of 84 shards it was as busy as before.
 
-**Not mended.** Of 96 imports that each cut 59 shards at the same moment, 13 gave up after 46 s (39 before these changes). Of 16 clients that together
-uploaded 1.2 GB a second, three gave up on a chunk after 30 s; we did not trace why. Both fail with an error, and lose nothing.
+## Imports that gave up
+
+Of 96 imports that each cut 59 shards at the same moment, 13 gave up after 46 s (39 before the changes above). Of 16 clients that together
+uploaded 1.2 GB a second, three gave up on a chunk after 30 s. No node had failed. We made both happen on one machine, with `mews bench --trace` as in
+`bench/fleet ballast`, and a throwaway patch that logged each try. **The sixty machines have not been run since**, so that these were their causes too is an inference.
+The machine was busy with other work: the times vary by half from run to run.
+
+**Cuts.** 18 nodes on three cores, and 96 imports of 1,000 files that each cut 17 shards. Nothing was stuck: 8 to 22 new shards a second reached their nodes
+throughout, but some 1,600 were waiting, and a call that waited for its own ran out of time. Cutting ahead only saves time, so an import that cannot cut now says so, and loads.
+Before, 36 and 22 failed. After, none did in three runs, in which 21, 11 and 25 went on without all their cuts.
+
+**Chunks.** Six nodes on two cores, and 16 clients that each load 16 files of 40 MB. There were two causes.
+
+- *The timeout measured the queue.* An import keeps 96 chunks on their way, so here 1,536 wait for a cluster that stores about 100 a second, and one that is unlucky
+  for 30 s ended its import. Now a chunk's timeout runs from when the client last stored any chunk. Ten timeouts is the limit, for a client whose other uploads never end.
+- *Hedges multiplied the chunks.* Once a leader had taken 300 ms, two hedges went round its followers, up to twenty times a second and each time with the whole chunk, only to be
+  redirected. A chunk arrived at a replica 21 times on average. A node that is not known to lead must now take an empty command first, and it is 2.9 times.
+
+| | Clients of 16 that failed, in each run | The last to finish, s |
+|---|---|---|
+| Before | 5, 8, 13 | |
+| Only the hedges mended | 13 | |
+| And only a *refused* chunk gets more time | 0, 1, 13 | |
+| Only the timeout mended | 0, 0 | 112, 178 |
+| **Both** | 0, 0, 0, 0, 0 | 101, 109, 112, 132, 142 |
+
+Our wrong guess was the third row: a chunk that has been let in may wait as long as one that is refused. The times are too noisy to say what mending the hedges gained.
+
+A dead cluster still gives an error. With every node paused, uploads failed 30 s later, and with two of six killed, 41 s. With every node killed during the cuts,
+imports failed after 59 to 72 s: the cut's timeout, and then the first batch's.
