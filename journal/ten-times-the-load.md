@@ -65,7 +65,7 @@ Before, 36 and 22 failed. After, none did in three runs, in which 21, 11 and 25 
 | | Clients of 16 that failed, in each run | The last to finish, s |
 |---|---|---|
 | Before | 5, 8, 13 | |
-| Only the hedges mended | 13 | |
+| Only the hedges mended (on a disk, where 11 and 9 failed before; the other rows are on a RAM disk) | 13 | |
 | And only a *refused* chunk gets more time | 0, 1, 13 | |
 | Only the timeout mended | 0, 0 | 112, 178 |
 | **Both** | 0, 0, 0, 0, 0 | 101, 109, 112, 132, 142 |
