@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kestrel-works/mews/internal/replication/replpb"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 )
 
 // A change of replicas takes effect when it is applied, and only a leader says what
@@ -17,7 +18,7 @@ func (g *Group) askWhatIsCommitted() {
 		return
 	}
 	for _, id := range g.Descriptor().Electors() {
-		if id != g.self {
+		if statepb.NodeOf(id) != g.host.self {
 			g.ask(id, 0)
 		}
 	}

@@ -242,3 +242,18 @@ func (r *rig) cutPower(dice *rand.Rand, stop func() []keys.Key) (saved []keys.Ke
 	}
 	return saved
 }
+
+// B's disk was wiped. Its new replica reboots while the old one, on the same node, is still a voter.
+func TestANewcomerDoesNotWaitForTheVoterThatItReplaces(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		b, _ := r.write("a", "past").others()
+		b.stop()
+		b.disk = vfs.NewCrashableMem()
+		b.start()
+		r.write("a", "present")
+		r.onLeader("a", func(ctx context.Context, g *Group) error { return g.addLearner(ctx, g.Descriptor(), b.id) })
+		b.expect("a", "present")
+		b.reboot()
+		b.expect("a", "present")
+	})
+}

@@ -74,10 +74,12 @@ func (g *Group) ask(id statepb.ReplicaID, round uint64) {
 }
 
 // awaited is the voters that must still be asked. One whose node is lost, or has no such replica, counts as heard.
+// So does the one that this replica is to replace on its own node.
 func (g *Group) awaited() []statepb.ReplicaID {
 	seconded := g.seconded()
 	return slices.DeleteFunc(slices.Clone(g.inquiry.newest.Electors()), func(id statepb.ReplicaID) bool {
-		return id == g.self || g.host.Peers.Lost(statepb.NodeOf(id)) || g.inquiry.answers[id] != nil && seconded
+		node := statepb.NodeOf(id)
+		return node == g.host.self || g.host.Peers.Lost(node) || g.inquiry.answers[id] != nil && seconded
 	})
 }
 
