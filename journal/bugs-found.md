@@ -103,3 +103,7 @@
   that had become a file, and `Prune` cleared one over a file that had been read and then written blindly. The commit then landed. The random test of retries had
   watched only conflicts over reads; once it watched listings too, it failed in 85 tries. Fixed. Longer runs of it, some on fewer paths, found three ways to get stuck:
   a file put over a renamed directory whose source had gone, a directory made in place of an append in conflict, and a listing that an append kept from being made again. Fixed.
+- **A new replica waited for the one that it was to replace.** In seed 36685 a wiped node rebooted while its old replica was still a voter. The new one asked
+  every voter, and so its own node, which has no link to itself. The shard served, but stayed at two replicas for good. That seed had failed 36 runs of 500.
+- **A swap could miss its notice**, if the other commit landed in the 100 ms before the client had spoken of it. The node remembered recent landings by
+  topic alone, and left swaps out so as not to raise false alarms. Now it keeps the landings. `TestEachKindOfConflictIsNoticed` had hung in 10 of 48 runs on a starved machine, and then in none of 120.

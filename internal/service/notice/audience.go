@@ -22,9 +22,8 @@ type audience struct {
 	listeners map[*listener]bool
 	concerns  int // with all else that listeners keep here, counted in concerns of the same size
 	cursor    *peerpb.Cursor
-	// When each topic was last touched, for a concern that arrives just after the landing that it minds.
-	recent, earlier map[topic]workspace.Timestamp
-	turned          time.Time
+	// recent is for a concern that arrives just after the landing that it minds.
+	recent []*news
 }
 
 type listener struct {
@@ -44,6 +43,9 @@ type listener struct {
 }
 
 func (a *audience) mind(l *listener, concerns []concern) {
+	if slices.ContainsFunc(a.recent, func(n *news) bool { return n.disturbs(concerns) }) {
+		l.tell(l.txn)
+	}
 	for _, c := range concerns {
 		if len(l.concerns) >= mostPerListener || a.concerns+c.weight() > mostConcerns {
 			l.overflowed = true
@@ -51,9 +53,6 @@ func (a *audience) mind(l *listener, concerns []concern) {
 		}
 		l.concerns = append(l.concerns, c)
 		a.charge(l, c.weight())
-		if c.swaps == nil && max(a.recent[c.topic], a.earlier[c.topic]) > c.since {
-			l.tell(l.txn)
-		}
 	}
 }
 
@@ -78,7 +77,7 @@ func (l *listener) renew(now time.Time) *peerpb.Hold {
 // speak adds the audience's part to an exchange.
 func (a *audience) speak(e *peerpb.Exchange, now time.Time) {
 	if len(a.listeners) == 0 {
-		a.cursor, a.recent, a.earlier = nil, nil, nil
+		a.cursor, a.recent = nil, nil
 		return
 	}
 	e.Cursor = cmp.Or(a.cursor, new(peerpb.Cursor))
@@ -91,14 +90,11 @@ func (a *audience) speak(e *peerpb.Exchange, now time.Time) {
 
 // hear tells each listener that minds anything in b.
 func (a *audience) hear(b *peerpb.Bulletin, now time.Time) {
-	if a.cursor = b.Cursor; a.recent == nil || now.Sub(a.turned) > keptFor/2 {
-		a.recent, a.earlier, a.turned = map[topic]workspace.Timestamp{}, a.recent, now
-	}
-	n := digest(b.Landings)
-	for t, landings := range n.byTopic {
-		for _, landing := range landings {
-			a.recent[t] = max(a.recent[t], workspace.Timestamp(landing.At))
-		}
+	a.cursor = b.Cursor
+	a.recent = slices.DeleteFunc(a.recent, func(n *news) bool { return now.Sub(n.heard) > keptFor })
+	n := digest(b.Landings, now)
+	if len(n.byTopic) > 0 {
+		a.recent = append(a.recent, n)
 	}
 	for l := range a.listeners {
 		if l.sent > 0 && slices.ContainsFunc(b.Unknown, func(txn []byte) bool { return bytes.Equal(txn, l.txn[:]) }) {
@@ -116,14 +112,15 @@ func (a *audience) hear(b *peerpb.Bulletin, now time.Time) {
 
 // news is some landings, by topic.
 type news struct {
+	heard   time.Time
 	byTopic map[topic][]*peerpb.Landing
 	// sieve has a bit for each topic. Nearly all concerns are not in the news, and
 	// finding that out for each is cheaper than keeping an index of them up to date.
 	sieve [1 << 10]uint64
 }
 
-func digest(landings []*peerpb.Landing) *news {
-	n := &news{byTopic: map[topic][]*peerpb.Landing{}}
+func digest(landings []*peerpb.Landing, now time.Time) *news {
+	n := &news{heard: now, byTopic: map[topic][]*peerpb.Landing{}}
 	for _, l := range landings {
 		for _, t := range l.GetTopics() {
 			n.byTopic[t] = append(n.byTopic[t], l)

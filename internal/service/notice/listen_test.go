@@ -94,6 +94,16 @@ func TestAListenerIsToldOfWhatItMindsAndNoMore(t *testing.T) {
 		if b.Announce(snapshot+2, []Edit{c.fatal}); !b.exchange() {
 			t.Errorf("%s: no notice", name)
 		}
+
+		for fatal, e := range map[bool]Edit{false: c.harmless, true: c.fatal} {
+			b = newBench(t)
+			b.say(reads(api.Observation_READ, "other"))
+			b.Announce(snapshot+1, []Edit{e})
+			b.exchange()
+			if b.say(c.interest); b.exchange() != fatal {
+				t.Errorf("%s, said just after the landing: told %v, want %v", name, !fatal, fatal)
+			}
+		}
 	}
 }
 
