@@ -3,6 +3,7 @@ package replication
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -114,6 +115,9 @@ func (g *Group) applyConfChange(batch *pebble.Batch, e *raftpb.Entry) error {
 	g.do(func() { conf, g.restless = g.raft.ApplyConfChange(change), true })
 	if conf == nil {
 		return ErrElsewhere // the node is stopping
+	}
+	if change.LeaveJoint() {
+		d.Left = slices.DeleteFunc(slices.Clone(d.Outgoing), func(id statepb.ReplicaID) bool { return slices.Contains(conf.Voters, id) })
 	}
 	d.Generation, d.Voters, d.Learners, d.Outgoing = e.GetIndex(), conf.Voters, conf.Learners, conf.VotersOutgoing
 	statepb.Store(batch, keys.Group(g.id, keys.Descriptor), d)

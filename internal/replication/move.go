@@ -38,7 +38,7 @@ type Health struct {
 func (g *Group) Health() (h Health) {
 	g.do(func() {
 		d := g.Descriptor()
-		h.Broken = !g.moving && (len(d.Learners) > 0 || slices.ContainsFunc(d.Voters, g.missing))
+		h.Broken = !g.moving && (len(d.Learners)+len(d.Outgoing) > 0 || slices.ContainsFunc(d.Voters, g.missing))
 		g.raft.WithProgress(func(id statepb.ReplicaID, role raft.ProgressType, p tracker.Progress) {
 			if role != raft.ProgressTypePeer || !g.Leads() {
 				return
@@ -185,10 +185,14 @@ func (g *Group) change(ctx context.Context, d *statepb.Descriptor, changes ...*r
 	}) {
 		change.Transition = new(raftpb.ConfChangeTransitionJointImplicit)
 	}
-	for {
+	for again := false; ; again = true {
 		g.do(func() {
-			if len(changes) > 0 && g.active() {
+			switch {
+			case !g.active():
+			case len(changes) > 0:
 				_ = g.raft.ProposeConfChange(change)
+			case again: // raft leaves the joint state as it applies an entry, unless it was handing over just then
+				_ = g.raft.Propose(nil)
 			}
 		})
 		soon, cancel := context.WithTimeout(ctx, 2*tickInterval)

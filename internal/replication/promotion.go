@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kestrel-works/mews/internal/replication/replpb"
@@ -39,4 +41,14 @@ func (g *Group) learnWhatIsCommitted(a *replpb.Testimony) {
 			Type: new(raftpb.MsgApp), Term: new(max(g.term, a.Term)), Index: &a.Applied, LogTerm: &a.AppliedTerm, Commit: &a.Applied,
 		})
 	}
+}
+
+// mayLead is whom a doubted replica must ask. A learner may be leading already, if any voter has yet to apply a change.
+func (q *inquiry) mayLead() []statepb.ReplicaID {
+	for _, a := range q.answers {
+		if a.Undecided {
+			return slices.Concat(q.newest.Electors(), q.newest.Learners)
+		}
+	}
+	return slices.Clone(q.newest.Electors())
 }

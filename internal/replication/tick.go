@@ -111,12 +111,8 @@ func (g *Group) answers(id statepb.ReplicaID) bool {
 }
 
 // forgetDeadLeader also forgets one that has removed itself, and so stepped down without a word.
-// One that is only too new for this replica's descriptor sends heartbeats until the replica has caught up.
 func (g *Group) forgetDeadLeader() {
-	const missedHeartbeats = 2
-	leader := g.leader.Load()
-	removed := !g.Descriptor().Has(leader) && g.unheard > missedHeartbeats
-	if leader != 0 && (removed || !g.answers(leader)) {
+	if leader := g.leader.Load(); leader != 0 && !g.Leads() && (g.shuns(leader) || !g.answers(leader)) {
 		g.forgetLeader()
 	}
 }

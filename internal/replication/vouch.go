@@ -24,6 +24,7 @@ import (
 // Any vote that it has forgotten was for a candidate that had that term, and any
 // entry came from a leader that had it. So the answers bound what it could have
 // promised, and from then on it keeps those promises as if it had made them.
+// While the voters change, that takes more care: see promotion.go and leaver.go.
 
 // An inquiry is one round of questions.
 type inquiry struct {
@@ -33,10 +34,14 @@ type inquiry struct {
 	newest *statepb.Descriptor
 }
 
+func newInquiry(d *statepb.Descriptor) *inquiry {
+	return &inquiry{rand.Uint64() | 1, map[statepb.ReplicaID]*replpb.Testimony{}, d}
+}
+
 // inquire asks those who have yet to answer.
 func (g *Group) inquire() {
 	if g.inquiry == nil {
-		g.inquiry = &inquiry{rand.Uint64() | 1, map[statepb.ReplicaID]*replpb.Testimony{}, g.Descriptor()}
+		g.inquiry = newInquiry(g.Descriptor())
 	}
 	g.inquiry.consider(g.host.Peers.Newest(g.start))
 	for _, id := range g.awaited() {
@@ -46,9 +51,13 @@ func (g *Group) inquire() {
 }
 
 func (q *inquiry) consider(d *statepb.Descriptor) {
-	if d.GetId() == q.newest.Id && d.Generation > q.newest.Generation {
-		q.newest = d
+	if d.GetId() != q.newest.Id || d.Generation <= q.newest.Generation {
+		return
 	}
+	if !slices.Equal(d.Left, q.newest.Left) { // those who have answered were not asked to shun them
+		*q = *newInquiry(d)
+	}
+	q.newest = d
 }
 
 // seconded reports whether any other voter has answered, and still has its replica.
@@ -70,6 +79,9 @@ func (g *Group) concludeIfHeard() {
 func (g *Group) ask(id statepb.ReplicaID, round uint64) {
 	m := g.address(id)
 	m.Question = &replpb.Testimony{Round: round, LogTerm: g.log.lastTerm(), LogIndex: g.log.last(), Shard: g.Descriptor()}
+	if g.inquiry != nil {
+		m.Question.Shun = g.inquiry.newest.Left
+	}
 	g.host.transport.send(parcel{Message: m})
 }
 
@@ -77,7 +89,7 @@ func (g *Group) ask(id statepb.ReplicaID, round uint64) {
 // So does the one that this replica is to replace on its own node.
 func (g *Group) awaited() []statepb.ReplicaID {
 	seconded := g.seconded()
-	return slices.DeleteFunc(slices.Clone(g.inquiry.newest.Electors()), func(id statepb.ReplicaID) bool {
+	return slices.DeleteFunc(g.inquiry.mayLead(), func(id statepb.ReplicaID) bool {
 		node := statepb.NodeOf(id)
 		return node == g.host.self || g.host.Peers.Lost(node) || g.inquiry.answers[id] != nil && seconded
 	})
@@ -116,6 +128,7 @@ func (g *Group) testify(to statepb.ReplicaID, question *replpb.Testimony) {
 	case restarted && to == g.leader.Load():
 		g.forgetLeader()
 	}
+	g.shun(question.Shun)
 	// Speak only of what is on disk, after everything that is on its way there.
 	term, applied, appliedTerm := g.term, g.log.applied, g.log.appliedTerm()
 	g.host.writer.enqueue(job{group: g, then: func() {
@@ -123,6 +136,7 @@ func (g *Group) testify(to statepb.ReplicaID, question *replpb.Testimony) {
 		m.Answer = &replpb.Testimony{
 			Round: question.Round, Term: term, LogTerm: g.log.lastTerm(), LogIndex: g.log.last(),
 			Shard: g.Descriptor(), Absent: g.Newcomer(), Applied: applied, AppliedTerm: appliedTerm,
+			Undecided: g.log.lastConfChange > applied,
 		}
 		g.host.transport.send(parcel{Message: m})
 	}})
@@ -176,12 +190,13 @@ func (g *Group) hear(from statepb.ReplicaID, answer *replpb.Testimony) {
 
 // conclude takes on every promise that the replica might have made.
 func (g *Group) conclude() {
-	v := &replpb.Vouching{Term: g.vouching.Term, Reach: g.vouching.Reach}
+	v := g.lasting()
 	for id, a := range g.inquiry.answers {
 		v.Term, v.Reach = max(v.Term, a.Term), max(v.Reach, a.LogIndex)
 		// Only a log that can be elected may bind. That loses nothing, since every change of voters is joint:
 		// a newcomer knows that it votes before the old majority ceases to count, and a leaver is not needed after.
-		if a.Shard != nil && slices.Contains(a.Shard.Electors(), id) && satisfies(v, a.LogTerm, a.LogIndex) {
+		stands := a.Shard != nil && slices.Contains(a.Shard.Electors(), id) && slices.Contains(g.inquiry.newest.Electors(), id)
+		if stands && satisfies(v, a.LogTerm, a.LogIndex) {
 			v.LogTerm, v.LogIndex = a.LogTerm, a.LogIndex
 		}
 	}
@@ -190,8 +205,18 @@ func (g *Group) conclude() {
 		g.raiseTerm(v.Term)
 		g.orphanedIn = v.Term
 	}
+	g.saveVouching()
+}
+
+// lasting is what carries over from one inquiry to the next.
+func (g *Group) lasting() *replpb.Vouching {
+	return &replpb.Vouching{Term: g.vouching.Term, Reach: g.vouching.Reach, Shunned: g.vouching.Shunned}
+}
+
+func (g *Group) saveVouching() {
+	encoded := statepb.Encode(g.vouching)
 	g.host.writer.enqueue(job{group: g, write: g.withHardState(func(batch *pebble.Batch) {
-		statepb.Store(batch, keys.Group(g.id, keys.Vouching), v)
+		_ = batch.Set(keys.Group(g.id, keys.Vouching), encoded, nil)
 	})})
 }
 
@@ -208,6 +233,9 @@ func (g *Group) mayReceive(m *raftpb.Message) bool {
 		if q := g.inquiry; q != nil && q.answers[m.GetFrom()] == nil && !slices.Contains(q.newest.Electors(), m.GetFrom()) {
 			g.ask(m.GetFrom(), q.round) // a stranger, who may know of a newer descriptor
 		}
+		return false
+	}
+	if g.shuns(m.GetFrom()) && !raft.IsResponseMsg(m.GetType()) {
 		return false
 	}
 	switch m.GetType() {
@@ -230,7 +258,8 @@ func (g *Group) maySend(m *raftpb.Message) bool {
 // reported, as happens if its only holder has since lost its own disk.
 func (g *Group) doubtAgainIfStuck() {
 	if g.stuck() && len(g.silentVoters()) == 0 {
-		g.vouching = &replpb.Vouching{Doubted: true, Term: g.vouching.Term, Reach: g.vouching.Reach}
+		g.vouching = g.lasting()
+		g.vouching.Doubted = true
 	}
 }
 

@@ -293,8 +293,12 @@ type Testimony struct {
 	// question, it lets a node that missed a split take up its place.
 	Shard *statepb.Descriptor `protobuf:"bytes,6,opt,name=shard,proto3" json:"shard,omitempty"`
 	// In an answer: the last entry applied, and so known to be committed.
-	Applied       uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
-	AppliedTerm   uint64 `protobuf:"varint,8,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	Applied     uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
+	AppliedTerm uint64 `protobuf:"varint,8,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	// In an answer: its log has a change of replicas that it has yet to apply.
+	Undecided bool `protobuf:"varint,9,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	// In a question: removed voters, which whoever answers must never follow or vote for.
+	Shun          []uint64 `protobuf:"fixed64,10,rep,packed,name=shun,proto3" json:"shun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +387,20 @@ func (x *Testimony) GetAppliedTerm() uint64 {
 		return x.AppliedTerm
 	}
 	return 0
+}
+
+func (x *Testimony) GetUndecided() bool {
+	if x != nil {
+		return x.Undecided
+	}
+	return false
+}
+
+func (x *Testimony) GetShun() []uint64 {
+	if x != nil {
+		return x.Shun
+	}
+	return nil
 }
 
 type AdoptRequest struct {
@@ -671,7 +689,9 @@ type Vouching struct {
 	LogTerm  uint64 `protobuf:"varint,3,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	LogIndex uint64 `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	// The longest log reported. It may have applied that far before.
-	Reach         uint64 `protobuf:"varint,5,opt,name=reach,proto3" json:"reach,omitempty"`
+	Reach uint64 `protobuf:"varint,5,opt,name=reach,proto3" json:"reach,omitempty"`
+	// Removed voters that it has promised to ignore, before its own descriptor said so.
+	Shunned       []uint64 `protobuf:"fixed64,6,rep,packed,name=shunned,proto3" json:"shunned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,6 +759,13 @@ func (x *Vouching) GetReach() uint64 {
 		return x.Reach
 	}
 	return 0
+}
+
+func (x *Vouching) GetShunned() []uint64 {
+	if x != nil {
+		return x.Shunned
+	}
+	return nil
 }
 
 // A Bequest is keys that a replica gave up without applying the splits that gave them away.
@@ -877,7 +904,7 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04raft\x18\x04 \x01(\fR\x04raft\x127\n" +
 	"\bquestion\x18\x05 \x01(\v2\x1b.mews.replication.TestimonyR\bquestion\x123\n" +
-	"\x06answer\x18\x06 \x01(\v2\x1b.mews.replication.TestimonyR\x06answer\"\xf0\x01\n" +
+	"\x06answer\x18\x06 \x01(\v2\x1b.mews.replication.TestimonyR\x06answer\"\xa2\x02\n" +
 	"\tTestimony\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x16\n" +
 	"\x06absent\x18\x02 \x01(\bR\x06absent\x12\x12\n" +
@@ -886,7 +913,10 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\x12,\n" +
 	"\x05shard\x18\x06 \x01(\v2\x16.mews.state.DescriptorR\x05shard\x12\x18\n" +
 	"\aapplied\x18\a \x01(\x04R\aapplied\x12!\n" +
-	"\fapplied_term\x18\b \x01(\x04R\vappliedTerm\"\x85\x01\n" +
+	"\fapplied_term\x18\b \x01(\x04R\vappliedTerm\x12\x1c\n" +
+	"\tundecided\x18\t \x01(\bR\tundecided\x12\x12\n" +
+	"\x04shun\x18\n" +
+	" \x03(\x06R\x04shun\"\x85\x01\n" +
 	"\fAdoptRequest\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.mews.replication.HelloR\x05hello\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12,\n" +
@@ -906,13 +936,14 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12!\n" +
 	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12\x1c\n" +
 	"\ttruncated\x18\x04 \x01(\x04R\ttruncated\x12%\n" +
-	"\x0etruncated_term\x18\x05 \x01(\x04R\rtruncatedTerm\"\x86\x01\n" +
+	"\x0etruncated_term\x18\x05 \x01(\x04R\rtruncatedTerm\"\xa0\x01\n" +
 	"\bVouching\x12\x18\n" +
 	"\adoubted\x18\x01 \x01(\bR\adoubted\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x03 \x01(\x04R\alogTerm\x12\x1b\n" +
 	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x14\n" +
-	"\x05reach\x18\x05 \x01(\x04R\x05reach\"c\n" +
+	"\x05reach\x18\x05 \x01(\x04R\x05reach\x12\x18\n" +
+	"\ashunned\x18\x06 \x03(\x06R\ashunned\"c\n" +
 	"\aBequest\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\x18\n" +

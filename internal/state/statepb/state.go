@@ -54,7 +54,7 @@ func (d *Descriptor) Has(id ReplicaID) bool {
 
 // Edit returns a shallow copy of d, which is otherwise immutable.
 func (d *Descriptor) Edit() *Descriptor {
-	return &Descriptor{Id: d.Id, Span: d.Span, Generation: d.Generation, Voters: d.Voters, Learners: d.Learners, Outgoing: d.Outgoing}
+	return &Descriptor{Id: d.Id, Span: d.Span, Generation: d.Generation, Voters: d.Voters, Learners: d.Learners, Outgoing: d.Outgoing, Left: d.Left}
 }
 
 // Edit returns a copy of m, which is otherwise immutable.

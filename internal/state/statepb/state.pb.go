@@ -2270,7 +2270,9 @@ type Descriptor struct {
 	// The old voters, during a joint change.
 	Outgoing []uint64 `protobuf:"fixed64,6,rep,packed,name=outgoing,proto3" json:"outgoing,omitempty"`
 	// In the map only: as in Member.
-	Version       uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	// The voters that the last joint change removed.
+	Left          []uint64 `protobuf:"fixed64,8,rep,packed,name=left,proto3" json:"left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2352,6 +2354,13 @@ func (x *Descriptor) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Descriptor) GetLeft() []uint64 {
+	if x != nil {
+		return x.Left
+	}
+	return nil
 }
 
 // A Map is the cluster's members and shards, or those changed since some version.
@@ -2652,7 +2661,7 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"revocation\x18\x01 \x01(\v2\x16.mews.state.RevocationR\n" +
 	"revocation\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\"\xcc\x01\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"\xe0\x01\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
@@ -2663,7 +2672,8 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\blearners\x18\x05 \x03(\x06R\blearners\x12\x1a\n" +
 	"\boutgoing\x18\x06 \x03(\x06R\boutgoing\x12\x18\n" +
-	"\aversion\x18\a \x01(\x04R\aversion\"\xac\x01\n" +
+	"\aversion\x18\a \x01(\x04R\aversion\x12\x12\n" +
+	"\x04left\x18\b \x03(\x06R\x04left\"\xac\x01\n" +
 	"\x03Map\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
 	"\amembers\x18\x02 \x03(\v2\x12.mews.state.MemberR\amembers\x12.\n" +
