@@ -63,8 +63,11 @@ type Client struct {
 type Option func(*Client)
 
 // WithTimeout gives up on a call that has made no progress for d. The default is 30 seconds.
-// An upload counts any chunk that the client stores as progress, for up to ten times d on one chunk.
-func WithTimeout(d time.Duration) Option { return func(c *Client) { c.timeout = d } }
+// While the client's uploads are being stored, any one chunk may wait for up to ten times d.
+func WithTimeout(d time.Duration) Option {
+	const never = 10 * 365 * 24 * time.Hour // and short enough that a deadline made from it cannot overflow
+	return func(c *Client) { c.timeout = min(d, never) }
+}
 
 // WithAuthor names who makes the client's commits, as "Name <address>" or in any other words,
 // for [Client.Log] to show. Nothing checks it, so it proves nothing.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"regexp"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -99,5 +101,15 @@ func TestAChunkWaitsWhileOthersAreStored(t *testing.T) {
 				t.Errorf("%s: got %v, want %s", name, err, tt.want)
 			}
 		})
+	}
+}
+
+func TestATimeoutMayStandForNever(t *testing.T) {
+	addrs := nodetest.Start(t, nodetest.Options{}).Addrs()
+	for _, never := range []time.Duration{999_999 * time.Hour, math.MaxInt64} {
+		c := dial(t, addrs, client.WithTimeout(never))
+		if _, err := c.Upload(t.Context(), bytes.NewReader(make([]byte, workspace.MaxChunkBytes))); err != nil {
+			t.Errorf("with a timeout of %v: %v", never, err)
+		}
 	}
 }
