@@ -28,8 +28,19 @@ could not find it, since it starts with at least three. The review also left our
 | Put its entry's term in each descriptor, so that the map proves a commit | Not built. The map does not say in which term it was committed, so a deposed leader could be told that we have its entry. |
 
 **One more.** The simulation hits these few milliseconds once in thousands of seeds, so we wrote a test that always does:
-`go test ./internal/replication -run PowerCuts -cuts 1000`. The old code failed about 40 of those, nearly all for another reason. The replica that is leaving gets elected,
+`go test ./internal/replication -run PowerCuts -cuts 1000`. The old code failed 26 to 45 of those, nearly all for another reason. The replica that is leaving gets elected,
 finishes the move, and steps down. Groups are [quiet](quiet-groups.md) and its node is alive, so the others went on following it until a request made one of them ask.
-Now a follower forgets a silent leader that is not in its descriptor.
+Now a follower forgets a leader that has left.
 
-**The lesson.** The random test catches only that last fix being taken out. The others each needed a staged test, and the lost write needed a reader who did not believe our comment.
+**A second review found that the inquiry did not ask everyone who might hold a forgotten promise.** Both holes were old, and each needs an old disk within moments of a move.
+
+- *A learner that already leads*, while the voters have yet to apply its promotion. Now it is awaited too, but only if some voter has a change pending:
+  otherwise any dead learner would hold up a reboot.
+- *A leaver that does not know it has left*, and is still collecting votes. We cannot wait for it, since most leavers are dead. We thought of forbidding it to stand, but it may have
+  the only log that can win; and of raising every term, but its own has no bound. So the voters [promise to ignore it](../internal/replication/leaver.go). At first one that
+  had applied the removal made no such promise, and our test lost a write: what is applied is not synced.
+
+It also found that Raft stays in the joint state if it was handing over at the wrong moment, and [the founder's old disk](forgetful-disks.md).
+
+**The lesson.** Random tests were nearly blind here. Ours catches only one of these fixes being taken out, and the reviewer's, with 11,700 old disks in 6,000 seeds, found none of the
+holes. Each came from reading, and then from a staged test. So there may be more, and a model checker is the tool that we lack.

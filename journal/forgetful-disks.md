@@ -10,7 +10,8 @@ A wiped node is then nothing special, and gets its own ID back without a quorum.
 
 **Hearing from all voters, not from enough to cover each quorum.** With three replicas these are the same. With
 five, three answers would cover every quorum that has formed, but not one still forming: the unheard peer may be
-a candidate that holds this replica's forgotten vote. Hearing from all costs more waiting, and needs no proof.
+a candidate that holds this replica's forgotten vote. Hearing from all costs more waiting, and is simple,
+except [while the voters change](a-move-cut-short.md). It covers a minority of old disks, counted in the shard as it was when they were copied.
 
 **What the design did not foresee.**
 

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
@@ -56,6 +57,7 @@ type rig struct {
 	dialled  atomic.Int64 // wires
 
 	published atomic.Pointer[statepb.Descriptor]
+	losing    atomic.Pointer[loss]
 
 	mu   sync.Mutex
 	lost map[statepb.NodeID]bool
@@ -192,6 +194,11 @@ func (m *machine) Wire(_ context.Context, id statepb.NodeID) (net.Conn, error) {
 	return caller, nil
 }
 
+// A loss picks out messages that never arrive. For a question or an answer, m is nil.
+type loss func(from, to statepb.NodeID, m *raftpb.Message) bool
+
+func (r *rig) lose(which loss) { r.losing.Store(&which) }
+
 // tap counts what m sends, and loses the frames to and from an isolated node.
 func (m *machine) tap(to *machine, src, dst net.Conn, opening int) {
 	defer dst.Close()
@@ -213,6 +220,9 @@ func (m *machine) tap(to *machine, src, dst net.Conn, opening int) {
 			continue
 		}
 		frame.Messages = slices.DeleteFunc(frame.Messages, func(message *replpb.Message) bool {
+			if lost := m.losing.Load(); lost != nil && (*lost)(m.id, to.id, decodeRaft(message)) {
+				return true
+			}
 			return m.muted.Load() && message.Raft != nil || m.silenced.Load() == message.Shard
 		})
 		to.messages.Add(int64(len(frame.Messages)))

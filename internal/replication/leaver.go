@@ -15,9 +15,10 @@ func (g *Group) shuns(id statepb.ReplicaID) bool {
 	return slices.Contains(g.Descriptor().Left, id) || slices.Contains(g.vouching.Shunned, id)
 }
 
-// shun is on disk before any answer that follows it.
+// shun is on disk before any answer that follows it. The descriptor would not do, for that is not synced.
 func (g *Group) shun(leavers []statepb.ReplicaID) {
-	if unknown := slices.DeleteFunc(slices.Clone(leavers), g.shuns); len(unknown) > 0 {
+	promised := func(id statepb.ReplicaID) bool { return slices.Contains(g.vouching.Shunned, id) }
+	if unknown := slices.DeleteFunc(slices.Clone(leavers), promised); len(unknown) > 0 {
 		g.vouching.Shunned = slices.Concat(g.vouching.Shunned, unknown)
 		g.saveVouching()
 	}

@@ -137,12 +137,12 @@ func TestAnOldDiskLosesNothingAsAVoterComes(t *testing.T) {
 	withRig(t, 3, oneShard, func(r *rig) {
 		a, b, c := r.nodes[1], r.nodes[2], r.nodes[3]
 		r.write("a", "past")
-		r.onLeader("a", func(ctx context.Context, g *Group) error { return g.Move(ctx, []statepb.NodeID{1, 2}) })
+		r.moveTo(1, 2)
 		r.onLeader("a", func(ctx context.Context, g *Group) error { return g.addLearner(ctx, g.Descriptor(), 3) })
 		c.expect("a", "past")
 		time.Sleep(time.Second)
 		old := a.image()
-		r.onLeader("a", func(ctx context.Context, g *Group) error { return g.Move(ctx, []statepb.NodeID{1, 2, 3}) })
+		r.moveTo(1, 2, 3)
 		b.stop() // it has synced the last change, and not that it was committed
 		r.write("a", "present")
 		c.isolated.Store(true)

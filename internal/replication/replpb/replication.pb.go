@@ -690,7 +690,7 @@ type Vouching struct {
 	LogIndex uint64 `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	// The longest log reported. It may have applied that far before.
 	Reach uint64 `protobuf:"varint,5,opt,name=reach,proto3" json:"reach,omitempty"`
-	// Removed voters that it has promised to ignore, before its own descriptor said so.
+	// Removed voters that it has promised to ignore.
 	Shunned       []uint64 `protobuf:"fixed64,6,rep,packed,name=shunned,proto3" json:"shunned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
