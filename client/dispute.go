@@ -113,9 +113,15 @@ func (d *draft) reread(o observation) {
 	}
 }
 
-// awaitsRead reports whether reading p would close a conflict via p.
-func (d *draft) awaitsRead(p workspace.Path) bool {
-	return slices.ContainsFunc(d.open[p], func(c workspace.Conflict) bool { return d.answers(observation{path: p}, c) })
+// awaitsRead reports whether reading what is at a place would close a conflict, via its source or a directory above that.
+func (d *draft) awaitsRead(at place) bool {
+	if at.staged != nil && at.staged.Op == Patch { // which reads its file, even if a change above covers that
+		at = place{shows: true, source: at.staged.Path}
+	}
+	closes := func(via workspace.Path) bool {
+		return slices.ContainsFunc(d.open[via], func(c workspace.Conflict) bool { return d.answers(observation{path: at.source}, c) })
+	}
+	return len(d.open) > 0 && at.shows && (closes(at.source) || slices.ContainsFunc(slices.Collect(at.source.Ancestors()), closes))
 }
 
 func (d *draft) answers(o observation, c workspace.Conflict) bool {

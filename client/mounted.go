@@ -50,6 +50,33 @@ func (t *Txn) Unglimpse(name string) error {
 	}))
 }
 
+// Unread returns the entry of a file that has to be read again after a [Txn.Retry], and otherwise nil.
+// It is no read: it is for answering a lookup, before it is known whether anyone will see the file.
+func (t *Txn) Unread(p workspace.Path) (*api.Entry, error) {
+	t.mu.Lock()
+	settled := len(t.draft.open) == 0 // and then it stays so, whatever other processes do
+	t.mu.Unlock()
+	if settled {
+		return nil, nil
+	}
+	var at place
+	if err := t.locked(func() error {
+		if at = t.draft.find(p); len(t.draft.undoAt(p).drop) > 0 {
+			at = place{shows: true, source: p}
+		} else if !t.draft.awaitsRead(at) {
+			at = place{}
+		}
+		return nil
+	}); err != nil || !at.shows {
+		return nil, failed("lstat", p, err)
+	}
+	resp, err := t.fetch(&api.ReadRequest{Snapshot: uint64(t.Snapshot()), Path: api.Escape(at.source), StatOnly: true})
+	if err != nil || kindOf(resp.Entry) != workspace.File {
+		return nil, failed("lstat", p, err)
+	}
+	return resp.Entry, nil
+}
+
 // Foreign returns what other processes have staged in a kept transaction since it was last called.
 // A change that they took back has no Op.
 func (t *Txn) Foreign() []Change {

@@ -124,24 +124,33 @@ func (t *Txn) Drop(name string) error {
 	}))
 }
 
-// MustReadAgain reports whether a [Txn.Retry] has named the path itself, which has not been read since.
+// MustReadAgain reports whether a [Txn.Retry] has named the path, perhaps by the name that it had before a rename, and it has not been read since.
 // Any look at it would pass for that, so a program that looks on another's behalf asks first.
 func (t *Txn) MustReadAgain(p workspace.Path) bool {
 	t.catchUp()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return slices.ContainsFunc(t.draft.open[p], func(c workspace.Conflict) bool { return c.Why != workspace.Searched })
+	return slices.ContainsFunc(t.draft.open[p], func(c workspace.Conflict) bool { return c.Why != workspace.Searched }) ||
+		len(t.draft.undoAt(p).drop) > 0 || t.draft.awaitsRead(t.draft.find(p))
 }
 
 // findUnseen is find, for a read that shows the caller nothing, and so must not pass for reading p again.
 func (t *Txn) findUnseen(p workspace.Path) (at place, err error) {
 	err = t.locked(func() error {
-		if at = t.draft.find(p); at.shows && t.draft.awaitsRead(at.source) {
+		if at = t.draft.find(p); t.draft.awaitsRead(at) {
 			return workspace.Errorf(workspace.Invalid, "it has changed since it was read; read it again, or drop it, first")
 		}
 		return nil
 	})
 	return at, err
+}
+
+// checkSeen is for an operation that reads much and shows none of it. It needs the lock.
+func (t *Txn) checkSeen() error {
+	if len(t.draft.open) > 0 {
+		return workspace.Errorf(workspace.Invalid, "the retry has left conflicts; read those paths again, or drop them, first")
+	}
+	return nil
 }
 
 func (t *Txn) inDispute(p workspace.Path) bool {

@@ -28,6 +28,9 @@ func (t *Txn) Revert(commit Commit) ([]workspace.Conflict, error) {
 	} else if t.Snapshot() < commit.At {
 		return nil, workspace.Errorf(workspace.Invalid, "this transaction began before %s committed; advance it first", commit.Txn).During("revert")
 	}
+	if err := t.locked(t.checkSeen); err != nil {
+		return nil, failed("revert", workspace.Root, err)
+	}
 	r := newReversal(t, commit)
 	if err := r.survey(); err != nil {
 		return nil, err

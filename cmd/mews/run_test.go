@@ -109,6 +109,25 @@ func TestRun(t *testing.T) {
 			t.Fatalf("want a conflict, got %s", got)
 		}
 	})
+	t.Run("after a retry, to open a file for writing is not to read it again", func(t *testing.T) {
+		t.Parallel()
+		shell := cluster.newShell(t)
+		got := shell.start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews begin); mkfifo ready
+			echo mine | mews put $D/f; mews cat $D/g; mews cat $D/log; mews mv $D/d $D/e
+			meanwhile 'for f in f g log d/a; do echo theirs > $f; done'; MEWS_TXN=$(mews retry)
+			mews mount m > ready & read _ < ready; trap 'kill $! || true; wait' EXIT
+			for f in f g log d/a; do
+				for blind in '>' '>>'; do sh -c "echo blind $blind m/$D/$f" && exit 8; done
+				mews check | grep -q "^$D/$f:"
+			done
+			test -s m/$D/log
+			for f in f g d/a; do holds m/$D/$f theirs; echo mine >> m/$D/$f; done
+			mv m/$D/d m/$D/e; mews commit`)
+		if got.code != exitDone || !strings.Contains(got.stderr, "read it again") {
+			t.Fatalf("got %s", got)
+		}
+		shell.must(t, "for f in f g e/a; do holds $f theirs mine; done; holds log theirs")
+	})
 	t.Run("what one run left running cannot reach the next", func(t *testing.T) {
 		t.Parallel()
 		shell := cluster.newShell(t)

@@ -271,6 +271,26 @@ func TestASecondConflictHasToBeReadToo(t *testing.T) {
 	m.holds("f", "3 mine")
 }
 
+// Nor at a path that the conflict reaches through a rename, made before the retry or after it.
+func TestAWriteThroughARenameIsNotReadingAgain(t *testing.T) {
+	m := newWorld(t, "a/f=1", "c/f=1").connect()
+	m.does("begin")
+	m.does("move_file", "source", "a", "destination", "b")
+	m.does("read_text_file", "path", "c/f")
+	m.put("a/f=2", "c/f=2")
+	m.does("retry")
+	m.does("move_file", "source", "c", "destination", "d")
+	for _, path := range []string{"a/f", "d/f"} {
+		m.fails("write_file", "path", path, "content", "blind").says("read it again first")
+		m.does("read_text_file", "path", path).is("2")
+		m.does("write_file", "path", path, "content", "2 mine")
+	}
+	m.does("move_file", "source", "a", "destination", "b")
+	m.does("commit")
+	m.holds("b/f", "2 mine")
+	m.holds("d/f", "2 mine")
+}
+
 func TestCommitDoesNotStayInDoubtOnceAnotherProcessHasRetried(t *testing.T) {
 	w := newWorld(t)
 	tx, err := w.other.BeginIn(t.Context(), w.config.StateDir)

@@ -69,6 +69,9 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	case child == nil && !n.tracked():
 		return nil, syscall.ENOENT
 	}
+	if inode, err := n.lookupUnread(ctx, name, out); inode != nil || err != nil {
+		return inode, n.m.errno(err)
+	}
 	cacheable := child != nil && !child.tracked() || n.m.looks.note(p, glimpsed)
 	if child == nil {
 		if !cacheable {

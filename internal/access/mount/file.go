@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,7 +46,7 @@ func onlyAppends(flags uint32) bool {
 func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
 	defer n.lock()()
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY {
-		if err := n.mayWrite(); err != nil {
+		if err := cmp.Or(n.mayWrite(), n.checkRead()); err != nil {
 			return nil, 0, n.m.errno(err)
 		}
 	}

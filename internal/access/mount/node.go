@@ -175,6 +175,9 @@ func (n *node) rely() error {
 
 func (n *node) Setattr(_ context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
 	defer n.lock()()
+	if err := n.checkRead(); err != nil {
+		return n.m.errno(err)
+	}
 	err := n.rely()
 	if size, ok := in.GetSize(); ok && err == nil {
 		err = n.truncate(int64(min(size, math.MaxInt64)))
