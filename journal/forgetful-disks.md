@@ -24,6 +24,13 @@ except [while the voters change](a-move-cut-short.md). It covers a minority of o
 - *A swap is done when all have applied it.* `mews status` called a shard whole while it was still counting on the
   wiped voter, so a test wiped the next node, and the shard was stuck.
 
+**A sole voter has nobody to ask.** It used to conclude at once. Review restored a founder's directory from before the cluster
+grew: with its peers paused it served the old tree and took writes, and with them up it crashed. Now its node first asks every
+member for all the shards that it knows or holds, since one may have left the node altogether. If the disk knows no member, there
+are only `--join` and whoever calls. To wait for ever without those would stop every one-node cluster at its first reboot, so it
+waits 5 s, and that case stays a stated limit. Knowing better was not enough, either: such a replica's own vote is a majority, and
+never passed the check on what may be sent. The first fix for that still let it win, in the tick in which it began to doubt again.
+
 **Corruption: the whole store, not one replica.** Pebble reports the bounds of a bad table, so only the replicas
 within them could be dropped. But a fresh table spans most shards, and a bad manifest or log has no bounds. One
 path handles all: the store is renamed, never deleted, and the node returns as if wiped. It costs a node's worth of

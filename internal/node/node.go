@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,7 +40,7 @@ type Config struct {
 	// Addr is where others reach the node, and unless Listen is set, where it listens.
 	Addr, Listen string
 	Dir          string
-	// Join is the addresses of members, for a node whose directory is empty.
+	// Join is the addresses of members, for a node whose directory is empty, or too old to know them.
 	Join []string
 	// JoinToken gets such a node into a secured cluster. Insecure lets it listen beyond loopback without one.
 	JoinToken  string
@@ -197,11 +198,27 @@ func (n *Node) open() (err error) {
 		c.Log.Info("not in a cluster yet: waiting for mews init, or to join", "addr", c.Addr)
 	} else if name := n.directory.Member(id).GetName(); name != c.Name {
 		return workspace.Errorf(workspace.Invalid, "%s holds the data of node %s, not %s; correct --name or --dir", c.Dir, name, c.Name)
+	} else if err := n.refuseOldCopy(); err != nil {
+		return err
 	} else if err := n.serve(); err != nil {
 		return err
 	}
 	n.front, err = n.listen(asServer)
 	return err
+}
+
+// refuseOldCopy stops a node that knows its disk to be old, and has nobody to ask what it has missed.
+func (n *Node) refuseOldCopy() error {
+	c := n.config
+	if len(n.directory.Members()) > 1 || slices.ContainsFunc(c.Join, func(addr string) bool { return addr != c.Addr }) {
+		return nil
+	}
+	witness, err := n.host.Contradicted()
+	if witness == "" {
+		return err
+	}
+	return workspace.Errorf(workspace.Invalid, "%s is older than what this node last wrote. If the cluster has other nodes, name them with --join; "+
+		"if this is its only one, and you mean to go back to this copy, remove %s", c.Dir, witness)
 }
 
 // wire connects the parts, from the bottom up.

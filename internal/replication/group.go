@@ -162,12 +162,13 @@ func (g *Group) leaderChanged() {
 // send passes m to another replica, or back to this one.
 func (g *Group) send(m *raftpb.Message) {
 	switch {
+	case !g.maySend(m):
 	case m.GetTo() == g.self:
 		_ = g.raft.Step(m) // raft made it
 	case m.GetTo() == raft.None: // the reply to what nobody sent (promotion.go)
 	case m.GetType() == raftpb.MsgSnap:
 		g.host.running.Go(func() { g.sendSnapshot(m) })
-	case g.maySend(m) && !g.partner.spares(m):
+	case !g.partner.spares(m):
 		g.restless = g.restless || m.GetType() == raftpb.MsgApp
 		g.host.transport.send(parcel{g.address(m.GetTo()), m})
 	}

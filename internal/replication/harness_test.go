@@ -57,6 +57,7 @@ type rig struct {
 	dialled  atomic.Int64 // wires
 
 	published atomic.Pointer[statepb.Descriptor]
+	unvetted  atomic.Bool
 	losing    atomic.Pointer[loss]
 
 	mu   sync.Mutex
@@ -112,6 +113,7 @@ func (m *machine) Self() (uint64, statepb.NodeID) { return 1, m.id }
 func (m *machine) Zone(id statepb.NodeID) string  { return fmt.Sprint(id % 3) }
 
 func (m *machine) Newest(keys.Key) *statepb.Descriptor { return m.published.Load() }
+func (m *machine) Vetted() bool                        { return !m.unvetted.Load() }
 
 func (m *machine) Lost(id statepb.NodeID) bool {
 	m.rig.mu.Lock()

@@ -70,8 +70,15 @@ func (g *Group) seconded() bool {
 }
 
 func (g *Group) concludeIfHeard() {
-	alone := slices.Equal(g.inquiry.newest.Electors(), []statepb.ReplicaID{g.self})
-	if alone || g.seconded() && len(g.awaited()) == 0 {
+	// A sole voter has nobody to ask, but its disk may be from before the shard grew.
+	alone := func() bool { return slices.Equal(g.inquiry.newest.Electors(), []statepb.ReplicaID{g.self}) }
+	if alone() {
+		if !g.host.Peers.Vetted() {
+			return
+		}
+		g.inquiry.consider(g.host.Peers.Newest(g.start)) // any earlier look may have been before the vetting
+	}
+	if alone() || g.seconded() && len(g.awaited()) == 0 {
 		g.conclude()
 	}
 }
@@ -251,7 +258,9 @@ func (g *Group) mayReceive(m *raftpb.Message) bool {
 
 // maySend keeps a replica from standing, which is a vote for its own log, until it has caught up.
 func (g *Group) maySend(m *raftpb.Message) bool {
-	return m.GetType() != raftpb.MsgPreVote || g.caughtUp()
+	// One that takes itself for the only voter asks nobody else.
+	stands := m.GetType() == raftpb.MsgPreVote || m.GetType() == raftpb.MsgPreVoteResp && m.GetTo() == g.self
+	return !stands || !g.vouching.Doubted && g.caughtUp() // it may have stood just before it was doubted again
 }
 
 // doubtAgainIfStuck starts over when nobody turns up with the log that was

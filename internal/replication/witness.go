@@ -75,6 +75,30 @@ func (w *Witness) close() {
 	}
 }
 
+func (h *Host) witnessName() string {
+	cluster, self := h.Peers.Self()
+	return fmt.Sprintf("%016x-%d", cluster, self)
+}
+
+// Contradicted returns the witness's file if that has seen writes which the store lacks. It is called before Start.
+func (h *Host) Contradicted() (file string, err error) {
+	stored, err := storedTally(h.DB)
+	if err != nil {
+		return "", err
+	}
+	w := h.Witness
+	seen, err := w.open(h.witnessName())
+	defer w.close()
+	if err != nil || seen.Run == 0 {
+		return "", err
+	}
+	// A crash may have kept a run's first sync from the witness.
+	if seen.Run == stored.Run && seen.Syncs > stored.Syncs || seen.Run != stored.Run && stored.Syncs > 1 {
+		return w.FS.PathJoin(w.Dir, h.witnessName()), nil
+	}
+	return "", nil
+}
+
 // open starts a new run. Unless the witness vouches for the store, it marks the
 // replicas as doubted in the same write, so that a crash cannot clear the doubt.
 func (w *writer) open(replicas []keys.ShardID) error {
@@ -83,7 +107,7 @@ func (w *writer) open(replicas []keys.ShardID) error {
 	if err != nil {
 		return err
 	}
-	seen, err := h.Witness.open(fmt.Sprintf("%016x-%d", h.cluster, h.self))
+	seen, err := h.Witness.open(h.witnessName())
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,9 @@ type Directory struct {
 	Doubts chan struct{}
 	// Stranger is set when someone has wanted to reach a node that the map lacks.
 	Stranger atomic.Bool
+	// Unvetted is signalled when a replica is waiting for MarkVetted.
+	Unvetted chan struct{}
+	vetted   atomic.Bool
 
 	// updating orders updates. It is held across a sync, and virtual time stands
 	// still while anyone waits for a mutex, so it is a channel with room for one.
@@ -57,7 +60,7 @@ var identityKey = keys.Node("identity")
 
 // Open recalls what the node knew when it last ran.
 func Open(db *pebble.DB, pool *Pool) (*Directory, error) {
-	d := &Directory{Pool: pool, db: db, Doubts: make(chan struct{}, 1), updating: make(chan struct{}, 1)}
+	d := &Directory{Pool: pool, db: db, Doubts: make(chan struct{}, 1), Unvetted: make(chan struct{}, 1), updating: make(chan struct{}, 1)}
 	identity := new(peerpb.Identity)
 	if _, err := statepb.Load(db, identityKey, identity); err != nil {
 		return nil, err
@@ -167,6 +170,18 @@ func (d *Directory) Doubt() {
 	default:
 	}
 }
+
+// Vetted implements replication.Peers.
+func (d *Directory) Vetted() bool {
+	select {
+	case d.Unvetted <- struct{}{}:
+	default:
+	}
+	return d.vetted.Load()
+}
+
+// MarkVetted says that the map has taken in all that the other members know.
+func (d *Directory) MarkVetted() { d.vetted.Store(true) }
 
 // Version is the version of the system shard's map up to which this one is complete.
 func (d *Directory) Version() uint64 { return d.known.Load().version }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/directory"
@@ -32,7 +33,7 @@ import (
 type Service struct {
 	// Self is the node as it was configured: its name, zone and address.
 	Self *statepb.Member
-	// Seeds are the addresses through which a blank node asks to join.
+	// Seeds are the addresses through which a blank node asks to join, and an old disk finds its cluster (vet.go).
 	Seeds     []string
 	DB        *pebble.DB
 	Directory *directory.Directory
@@ -72,6 +73,7 @@ func (s *Service) become(identity *peerpb.Identity, batch *pebble.Batch) error {
 	if err := s.Directory.Become(identity, batch); err != nil {
 		return err
 	}
+	s.Directory.MarkVetted() // a blank disk has no past to be wrong about
 	return s.Serve()
 }
 
@@ -86,7 +88,10 @@ func (s *Service) Run(ctx context.Context) error {
 			return nil
 		}
 	}
-	return s.keepUp(ctx)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.vet(ctx) })
+	group.Go(func() error { return s.keepUp(ctx) })
+	return group.Wait()
 }
 
 // PauseToJoin waits between one try to get in and the next, and returns false if ctx ends first.
@@ -101,12 +106,17 @@ func PauseToJoin(ctx context.Context, began time.Time) bool {
 	}
 }
 
+// leads is where the cluster may be found without a map.
+func (s *Service) leads() []string {
+	if caller := s.caller.Load(); caller != nil {
+		return append(slices.Clip(s.Seeds), *caller)
+	}
+	return s.Seeds
+}
+
 // join asks one of the seeds. It fails only for a refusal that asking again will not change.
 func (s *Service) join(ctx context.Context) error {
-	seeds := s.Seeds
-	if caller := s.caller.Load(); caller != nil {
-		seeds = append(slices.Clip(seeds), *caller)
-	}
+	seeds := s.leads()
 	if len(seeds) == 0 {
 		return nil
 	}

@@ -20,10 +20,17 @@ import (
 
 // Describe implements peerpb.MembersServer.
 func (s *Service) Describe(_ context.Context, r *peerpb.DescribeRequest) (*peerpb.Description, error) {
-	if s.blank() && r.Name == s.Self.Name {
+	cluster, self := s.Directory.Self()
+	ours := cluster != 0 && r.Cluster == cluster
+	if (cluster == 0 || ours) && r.Name == s.Self.Name && r.Caller != s.Self.Addr {
 		s.caller.Store(&r.Caller)
 	}
-	if cluster, self := s.Directory.Self(); cluster == 0 || r.Cluster != cluster || r.Node != self {
+	switch {
+	case r.Everything && ours:
+		return &peerpb.Description{Map: s.everything()}, nil
+	case r.Everything:
+		return &peerpb.Description{}, nil
+	case !ours || r.Node != self:
 		return nil, workspace.Errorf(workspace.Unavailable, "this is not that node")
 	}
 	if m := s.Directory.Member(r.Lost); m != nil {
@@ -69,7 +76,7 @@ func (s *Service) describe(ctx context.Context, m *statepb.Member, r *peerpb.Des
 	cluster, _ := s.Directory.Self()
 	return peer.Describe(ctx, &peerpb.DescribeRequest{
 		Cluster: cmp.Or(r.Cluster, cluster), Node: m.Id, Name: m.Name, Caller: s.Self.Addr,
-		Lost: r.Lost, Replicas: r.Replicas, Map: r.Map, Pulse: r.Pulse,
+		Lost: r.Lost, Replicas: r.Replicas, Map: r.Map, Pulse: r.Pulse, Everything: r.Everything,
 		Digest: s.Directory.Digest(), Version: s.Directory.Version(),
 	})
 }

@@ -1824,7 +1824,10 @@ type DescribeRequest struct {
 	// With map: a digest of the caller's own. If the node's is the same, it sends none.
 	Digest uint64 `protobuf:"fixed64,9,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The version of the caller's map. A node whose own is older fetches the news.
-	Version       uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
+	// Asks whichever node is at the address for every member and shard that it
+	// knows of. One that is blank, or in another cluster, answers without a map.
+	Everything    bool `protobuf:"varint,11,opt,name=everything,proto3" json:"everything,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1927,6 +1930,13 @@ func (x *DescribeRequest) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *DescribeRequest) GetEverything() bool {
+	if x != nil {
+		return x.Everything
+	}
+	return false
 }
 
 type Description struct {
@@ -2250,7 +2260,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12!\n" +
-	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"\xf5\x01\n" +
+	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"\x95\x02\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x12\n" +
@@ -2262,7 +2272,10 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x05pulse\x18\b \x01(\bR\x05pulse\x12\x16\n" +
 	"\x06digest\x18\t \x01(\x06R\x06digest\x12\x18\n" +
 	"\aversion\x18\n" +
-	" \x01(\x04R\aversion\"\xd1\x01\n" +
+	" \x01(\x04R\aversion\x12\x1e\n" +
+	"\n" +
+	"everything\x18\v \x01(\bR\n" +
+	"everything\"\xd1\x01\n" +
 	"\vDescription\x12!\n" +
 	"\x03map\x18\x01 \x01(\v2\x0f.mews.state.MapR\x03map\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.mews.v1.NodeStatusR\x06status\x124\n" +
