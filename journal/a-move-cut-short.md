@@ -42,5 +42,9 @@ Now a follower forgets a leader that has left.
 
 It also found that Raft stays in the joint state if it was handing over at the wrong moment, and [the founder's old disk](forgetful-disks.md).
 
+**A third review found that shunning was not free.** A leader that slept through its removal was never told of the new term, so a leaver's messages from a past term now pass.
+A shunned leaver with the longest log could neither win nor let another, so its vote now counts as given. And a voter that had yet to apply a split answered "absent", and
+so made no promise; now it is awaited.
+
 **The lesson.** Random tests were nearly blind here. Ours catches only one of these fixes being taken out, and the reviewer's, with 11,700 old disks in 6,000 seeds, found none of the
 holes. Each came from reading, and then from a staged test. So there may be more, and a model checker is the tool that we lack.

@@ -140,7 +140,7 @@ func (g *Group) applySplit(batch *pebble.Batch, e *raftpb.Entry, body []byte) (d
 	}
 	left.Generation, left.Span = e.GetIndex(), statepb.FromSpan(keys.Span{Start: span.Start, End: at})
 	right.Generation, right.Span = e.GetIndex(), statepb.FromSpan(keys.Span{Start: at, End: span.End})
-	right.Id = split.Child
+	right.Id, right.Left = split.Child, nil
 	statepb.Store(batch, keys.Group(g.id, keys.Descriptor), left)
 	storeNewReplica(batch, right, g.self, e.GetTerm())
 	statepb.Store(batch, keys.Group(right.Shard(), keys.Vouching), &replpb.Vouching{Doubted: g.mayHaveApplied(e.GetIndex())})

@@ -171,6 +171,7 @@ func (g *Group) send(m *raftpb.Message) {
 	case !g.partner.spares(m):
 		g.restless = g.restless || m.GetType() == raftpb.MsgApp
 		g.host.transport.send(parcel{g.address(m.GetTo()), m})
+		g.waiveVote(m)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kestrel-works/mews/internal/replication/replpb"
@@ -131,5 +132,98 @@ func TestAShardLeavesTheJointStateThoughAHandOverFailed(t *testing.T) {
 			r.Error("nothing would mend it")
 		}
 		r.moveTo(1, 2, 3, 4)
+	})
+}
+
+// C leads, sleeps through its own replacement, and wakes.
+func TestALeaderThatSleptThroughItsRemovalStepsDown(t *testing.T) {
+	withLearner(t, 3, func(r *rig, _, _, c, _ *machine) {
+		g := c.group("a")
+		g.pause()
+		c.isolated.Store(true)
+		r.moveTo(1, 2, 4)
+		time.Sleep(time.Second)
+		g.thaw()
+		c.isolated.Store(false)
+		g.do(func() { g.restless = true }) // as a new wire makes it
+		time.Sleep(5 * tickInterval)
+		if g.Leads() {
+			r.Fatal("nobody has told it of the new term")
+		}
+	})
+}
+
+// Node 4 has taken node 1's place, which only the map and a disk that is gone knew. Node 1 has the longest log.
+func TestAShunnedLeaverHasNoVeto(t *testing.T) {
+	withLearner(t, 2, func(r *rig, a, b, c, d *machine) {
+		was := b.group("a").Descriptor()
+		enter, leave := swapEntries(was)
+		a.stage(1, enter, leave, new(raftpb.Entry))
+		c.stage(1, enter, leave)
+		d.stage(1, enter, leave)
+		b.stop()
+		b.disk = vfs.NewCrashableMem()
+		now := was.Edit()
+		now.Generation, now.Learners, now.Left = leave.GetIndex(), nil, []statepb.ReplicaID{on(was.Voters, a.id)}
+		now.Voters = []statepb.ReplicaID{on(was.Voters, b.id), on(was.Voters, c.id), was.Learners[0]}
+		r.published.Store(now)
+		c.memory = vfs.NewMem()
+		for _, m := range r.nodes[1:] {
+			m.start()
+		}
+		r.write("a", "present")
+		d.expect("a", "present")
+	})
+}
+
+// D lags behind a split, and meanwhile the child loses a voter. Had D said "absent", it could later have voted for that one.
+func TestAVoterThatIsYetToSplitOffIsAwaited(t *testing.T) {
+	withRig(t, 4, oneShard, func(r *rig) {
+		a, d := r.nodes[1], r.nodes[2]
+		r.write("a9", "past")
+		r.moveTo(1, 2, 3)
+		d.expect("a9", "past")
+		d.group("a").pause()
+		r.onLeader("a", func(ctx context.Context, g *Group) error { return g.Split(ctx, "a5", 2) })
+		r.onLeader("a9", func(ctx context.Context, g *Group) error { return g.addLearner(ctx, g.Descriptor(), 4) })
+		r.nodes[4].expect("a9", "past")
+		r.onLeader("a9", func(ctx context.Context, g *Group) error {
+			was := g.Descriptor()
+			return g.change(ctx, was, single(raftpb.ConfChangeAddNode, was.Learners[0]), single(raftpb.ConfChangeRemoveNode, on(was.Voters, 3)))
+		})
+		r.write("a9", "present")
+		time.Sleep(time.Second)
+
+		a.reboot()
+		r.refuses("a9", a)
+		d.group("a").thaw()
+		a.expect("a9", "present")
+	})
+}
+
+func TestADeadLearnerDoesNotHoldUpAReboot(t *testing.T) {
+	withLearner(t, 1, func(r *rig, _, b, _, d *machine) {
+		d.stop()
+		b.reboot()
+		b.expect("a", "past")
+	})
+}
+
+func TestAPromiseToShunOutlivesAnInquiry(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		b, _ := r.write("a", "past").others()
+		leaver, g := statepb.NewReplicaID(9), b.group("a")
+		g.do(func() { g.shun([]statepb.ReplicaID{leaver}) })
+		time.Sleep(tickInterval)
+		for range 2 {
+			b.reboot()
+			b.expect("a", "past")
+		}
+		g = b.group("a")
+		g.do(func() {
+			if !g.shuns(leaver) {
+				r.Error("it has forgotten")
+			}
+		})
 	})
 }

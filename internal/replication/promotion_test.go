@@ -36,6 +36,17 @@ func (m *machine) stage(committed int, entries ...*raftpb.Entry) {
 	m.stop()
 }
 
+// swapEntries put d's learner in the place of its voter on node 1.
+func swapEntries(d *statepb.Descriptor) (enter, leave *raftpb.Entry) {
+	entry := func(c *raftpb.ConfChangeV2) *raftpb.Entry {
+		return &raftpb.Entry{Type: new(raftpb.EntryConfChangeV2), Data: encode(c)}
+	}
+	return entry(&raftpb.ConfChangeV2{
+		Changes: []*raftpb.ConfChangeSingle{single(raftpb.ConfChangeAddNode, d.Learners[0]), single(raftpb.ConfChangeRemoveNode, on(d.Voters, 1))},
+		Context: binary.BigEndian.AppendUint64(nil, d.Generation),
+	}), entry(new(raftpb.ConfChangeV2))
+}
+
 // Node 4 is taking node 1's place when all stop. The longest log is on one of those two.
 func TestAPowerCutInTheMiddleOfAMove(t *testing.T) {
 	// How much of [enter the joint state, leave it, something else] each node has, and knows to be committed.
@@ -58,15 +69,10 @@ func TestAPowerCutInTheMiddleOfAMove(t *testing.T) {
 				r.nodes[4].expect("a", "past")
 				time.Sleep(time.Second)
 
-				change := func(c *raftpb.ConfChangeV2) *raftpb.Entry {
-					return &raftpb.Entry{Type: new(raftpb.EntryConfChangeV2), Data: encode(c)}
-				}
-				entries := []*raftpb.Entry{change(&raftpb.ConfChangeV2{
-					Changes: []*raftpb.ConfChangeSingle{single(raftpb.ConfChangeAddNode, d.Learners[0]), single(raftpb.ConfChangeRemoveNode, on(d.Voters, 1))},
-					Context: binary.BigEndian.AppendUint64(nil, d.Generation),
-				})}
+				enter, leave := swapEntries(d)
+				entries := []*raftpb.Entry{enter}
 				if c.leaves {
-					entries = append(entries, change(new(raftpb.ConfChangeV2)))
+					entries = append(entries, leave)
 				}
 				entries = append(entries, new(raftpb.Entry))
 				for i, m := range r.nodes[1:] {

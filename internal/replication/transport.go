@@ -198,6 +198,7 @@ func (h *Host) deliver(from statepb.NodeID, m *replpb.Message) {
 		g = h.inherit(m.To, m.Question.Shard)
 	}
 	switch {
+	case g == nil && len(m.Question.GetShun()) > 0 && h.hasYetToSplitOff(m.To, m.Question.Shard): // it will be asked again
 	case g == nil && m.Answer == nil:
 		h.disown(m)
 	case g == nil:

@@ -197,6 +197,7 @@ func (g *Group) hear(from statepb.ReplicaID, answer *replpb.Testimony) {
 
 // conclude takes on every promise that the replica might have made.
 func (g *Group) conclude() {
+	g.shun(g.inquiry.newest.Left)
 	v := g.lasting()
 	for id, a := range g.inquiry.answers {
 		v.Term, v.Reach = max(v.Term, a.Term), max(v.Reach, a.LogIndex)
@@ -242,7 +243,7 @@ func (g *Group) mayReceive(m *raftpb.Message) bool {
 		}
 		return false
 	}
-	if g.shuns(m.GetFrom()) && !raft.IsResponseMsg(m.GetType()) {
+	if g.ignores(m) {
 		return false
 	}
 	switch m.GetType() {
