@@ -68,6 +68,9 @@ func (n *slowNode) PutChunk(ctx context.Context, r *api.PutChunkRequest) (*api.P
 		}
 		<-time.After(20 * time.Second)
 	}
+	if err := ctx.Err(); err != nil {
+		return nil, api.ToStatus(err) // the client, whose deadline is the same instant, may still be listening
+	}
 	n.others.Add(-1)
 	hash := workspace.HashOf(r.Data)
 	return &api.PutChunkResponse{Chunk: &api.Chunk{Hash: hash[:]}}, nil
