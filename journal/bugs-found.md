@@ -105,6 +105,7 @@
   a file put over a renamed directory whose source had gone, a directory made in place of an append in conflict, and a listing that an append kept from being made again. Fixed.
 - **So could the looks that other doors take on the caller's behalf.** A review of that fix found them in `mews rm -r`, `mews revert`, an MCP write or a `chmod` that
   reached the conflict through a rename, and the kernel's lookup before `echo > f` in a mount. Fixed, but for a lookup that finds a directory, a link or nothing.
+  That fix let a rename onto such a file through, which a later read undid behind the kernel's back, so that an append committed wrong bytes. The next review caught it.
 - **A new replica waited for the one that it was to replace.** In seed 36685 a wiped node rebooted while its old replica was still a voter. The new one asked
   every voter, and so its own node, which has no link to itself. The shard served, but stayed at two replicas for good. That seed had failed 36 runs of 500.
 - **A swap could miss its notice**, if the other commit landed in the 100 ms before the client had spoken of it. The node remembered recent landings by

@@ -30,6 +30,7 @@ member for all the shards that it knows or holds, since one may have left the no
 are only `--join` and whoever calls. To wait for ever without those would stop every one-node cluster at its first reboot, so it
 waits 5 s, and that case stays a stated limit. Knowing better was not enough, either: such a replica's own vote is a majority, and
 never passed the check on what may be sent. The first fix for that still let it win, in the tick in which it began to doubt again.
+A further review found that a lost member counted as company, and that a member at a new address was awaited for ever.
 
 **Corruption: the whole store, not one replica.** Pebble reports the bounds of a bad table, so only the replicas
 within them could be dropped. But a fresh table spans most shards, and a bad manifest or log has no bounds. One

@@ -24,7 +24,8 @@ func nodeCommand(a *app) *cobra.Command {
 or joins the cluster of the --join addresses. Always start it with the same command:
 after a crash, a reboot, or the loss of its disk.
 
-On SIGTERM it finishes the calls under way and hands over its shards, within 4 seconds.`,
+On SIGTERM it finishes the calls under way and hands over its shards, for 4 seconds
+at most, and then closes its store.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cores < 0 {

@@ -118,6 +118,7 @@ func TestRun(t *testing.T) {
 			mews mount m > ready & read _ < ready; trap 'kill $! || true; wait' EXIT
 			for f in f g log d/a; do
 				for blind in '>' '>>'; do sh -c "echo blind $blind m/$D/$f" && exit 8; done
+				echo blind > m/$D/tmp; perl -e 'exit rename($ARGV[0], $ARGV[1])' m/$D/tmp m/$D/$f; rm m/$D/tmp
 				mews check | grep -q "^$D/$f:"
 			done
 			test -s m/$D/log

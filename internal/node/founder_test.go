@@ -114,6 +114,44 @@ func awaitBareFounder(t *testing.T, admin *client.Client) {
 	}
 }
 
+// withUnreachable founds a cluster on n1, with a second member whose wrong address keeps it from getting any replica.
+func withUnreachable(t *testing.T) *nodetest.Cluster {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Configure: func(i int, config *node.Config) {
+		if i == 1 {
+			config.Listen, config.Addr = config.Addr, "127.0.0.1:1"
+		}
+	}})
+	put(t, c.Client(0), "past")
+	c.Grow()
+	second, err := client.Dial([]string{c.Config(1).Listen})
+	must(t, err)
+	defer second.Close()
+	expect(t, second, "past") // so it has joined
+	return c
+}
+
+func TestALostMemberIsNoCompanyForAnOldDisk(t *testing.T) {
+	t.Parallel()
+	c := withUnreachable(t)
+	c.Stop(1)
+	must(t, c.Client(0).DeclareLost(t.Context(), "n2"))
+	c.Stop(0)
+	c.Config(0).Join, c.Config(0).World.Memory = []string{"127.0.0.1:2"}, vfs.NewMem()
+	c.Restart(0)
+	expectSilence(t, c.Client(0))
+}
+
+func TestASoleVoterHearsFromAMemberAtANewAddress(t *testing.T) {
+	t.Parallel()
+	c := withUnreachable(t)
+	c.Stop(1)
+	c.Config(0).World.Memory = vfs.NewMem()
+	c.Restart(0)
+	c.Config(1).Addr = c.Config(1).Listen
+	c.Restart(1)
+	expect(t, c.Client(0), "past")
+}
+
 func TestALoneNodeServesAfterAReboot(t *testing.T) {
 	t.Parallel()
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1})

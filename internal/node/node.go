@@ -210,7 +210,7 @@ func (n *Node) open() (err error) {
 // refuseOldCopy stops a node that knows its disk to be old, and has nobody to ask what it has missed.
 func (n *Node) refuseOldCopy() error {
 	c := n.config
-	if len(n.directory.Members()) > 1 || slices.ContainsFunc(c.Join, func(addr string) bool { return addr != c.Addr }) {
+	if !n.directory.Solitary() || slices.ContainsFunc(c.Join, func(addr string) bool { return addr != c.Addr }) {
 		return nil
 	}
 	witness, err := n.host.Contradicted()

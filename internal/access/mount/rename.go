@@ -82,6 +82,9 @@ func (n *node) move(dir *node, name string) error {
 	if err == nil && !local {
 		err = n.m.client.MayWrite(dir.path().Join(name).String())
 	}
+	if err == nil && old != nil {
+		err = old.checkRead() // or to read it later would undo this rename, behind the kernel's back
+	}
 	switch err = cmp.Or(err, n.mayWrite()); {
 	case err != nil:
 		return err

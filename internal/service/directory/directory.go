@@ -180,6 +180,12 @@ func (d *Directory) Vetted() bool {
 	return d.vetted.Load()
 }
 
+// Solitary reports whether the map has no other member that could be asked anything.
+func (d *Directory) Solitary() bool {
+	_, self := d.Self()
+	return !slices.ContainsFunc(d.Members(), func(m *statepb.Member) bool { return m.Id != self && !m.Lost })
+}
+
 // MarkVetted says that the map has taken in all that the other members know.
 func (d *Directory) MarkVetted() { d.vetted.Store(true) }
 

@@ -175,6 +175,7 @@ func (s *Service) checkSelf(ctx context.Context) error {
 	_, id := s.Directory.Self()
 	known := s.Directory.Member(id)
 	if known.Addr != s.Self.Addr || known.Zone != s.Self.Zone {
+		s.describeAll(ctx, s.Directory.Members(), &peerpb.DescribeRequest{}) // the system shard may be waiting to hear from this node (vet.go)
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		moved := known.Edit()

@@ -27,7 +27,7 @@ func (s *Service) Describe(_ context.Context, r *peerpb.DescribeRequest) (*peerp
 	}
 	switch {
 	case r.Everything && ours:
-		return &peerpb.Description{Map: s.everything()}, nil
+		return &peerpb.Description{Map: s.everything(), Status: &api.NodeStatus{Name: s.Self.Name}}, nil
 	case r.Everything:
 		return &peerpb.Description{}, nil
 	case !ours || r.Node != self:

@@ -33,7 +33,7 @@ func (s *Service) vet(ctx context.Context) error {
 			return err
 		}
 		members, leads := s.unheard(heard)
-		solitary := len(s.Directory.Members()) == 1
+		solitary := s.Directory.Solitary()
 		switch {
 		case len(members) == 0 && (!solitary || len(leads) == 0 && time.Since(began) > callersWithin):
 			s.Directory.MarkVetted()
@@ -57,8 +57,12 @@ func (s *Service) vet(ctx context.Context) error {
 // unheard is the addresses that have yet to answer. A member must answer with a map; for a lead it is enough to be blank.
 func (s *Service) unheard(heard map[string]*peerpb.Description) (members, leads []string) {
 	_, self := s.Directory.Self()
+	answered := map[string]bool{} // by name, for the map cannot learn a new address while the system shard waits
+	for _, answer := range heard {
+		answered[answer.GetStatus().GetName()] = true
+	}
 	for _, m := range s.Directory.Members() {
-		if m.Id != self && !m.Lost && heard[m.Addr].GetMap() == nil {
+		if m.Id != self && !m.Lost && !answered[m.Name] {
 			members = append(members, m.Addr)
 		}
 	}
