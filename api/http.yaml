@@ -13,6 +13,7 @@ http:
     - {selector: mews.v1.Mews.Check, post: /v1/check, body: "*"}
     - {selector: mews.v1.Mews.Commit, post: /v1/commit, body: "*"}
     - {selector: mews.v1.Mews.Outcome, post: /v1/outcome, body: "*"}
+    - {selector: mews.v1.Mews.PeekOutcome, post: /v1/peek-outcome, body: "*"}
     - {selector: mews.v1.Mews.Watch, post: /v1/watch, body: "*"}
     - {selector: mews.v1.Mews.Log, post: /v1/log, body: "*"}
     - {selector: mews.v1.Mews.Hot, post: /v1/hot, body: "*"}

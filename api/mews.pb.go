@@ -1,6 +1,9 @@
 // The public API of mews. Every node serves all of it, as gRPC and as JSON over
 // HTTP (POST /v1/begin, /v1/read and so on; see http.yaml).
 //
+// Over HTTP, a reply's content is the whole file in data, unless the request sets
+// chunks. POST /v1/cat takes a ReadRequest, and streams the bytes of a file of any size.
+//
 // The servers keep nothing for an open transaction. Begin returns an ID and a
 // snapshot; the caller reads at that snapshot, remembers what it read, and hands
 // its reads and changes to Commit. Each call may go to a different node.
@@ -194,6 +197,8 @@ const (
 	Outcome_UNSET     Outcome_State = 0
 	Outcome_COMMITTED Outcome_State = 1
 	Outcome_ABORTED   Outcome_State = 2
+	// Only from PeekOutcome.
+	Outcome_UNDECIDED Outcome_State = 3
 )
 
 // Enum value maps for Outcome_State.
@@ -202,11 +207,13 @@ var (
 		0: "UNSET",
 		1: "COMMITTED",
 		2: "ABORTED",
+		3: "UNDECIDED",
 	}
 	Outcome_State_value = map[string]int32{
 		"UNSET":     0,
 		"COMMITTED": 1,
 		"ABORTED":   2,
+		"UNDECIDED": 3,
 	}
 )
 
@@ -479,6 +486,7 @@ func (*BeginRequest) Descriptor() ([]byte, []int) {
 	return file_api_mews_proto_rawDescGZIP(), []int{3}
 }
 
+// All its fields may be passed on to Check and Commit.
 type BeginResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Txn      string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
@@ -607,7 +615,10 @@ type ReadRequest struct {
 	Path     string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	StatOnly bool                   `protobuf:"varint,3,opt,name=stat_only,json=statOnly,proto3" json:"stat_only,omitempty"`
 	// Of the entry, only the kind and the executable bit are wanted.
-	KindOnly      bool `protobuf:"varint,4,opt,name=kind_only,json=kindOnly,proto3" json:"kind_only,omitempty"`
+	KindOnly bool `protobuf:"varint,4,opt,name=kind_only,json=kindOnly,proto3" json:"kind_only,omitempty"`
+	// Over HTTP: the caller fetches chunks itself, as a gRPC caller always does. Without
+	// this, data is the whole file, and one over 16 MiB is an error of kind "too-large".
+	Chunks        bool `protobuf:"varint,5,opt,name=chunks,proto3" json:"chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +677,13 @@ func (x *ReadRequest) GetStatOnly() bool {
 func (x *ReadRequest) GetKindOnly() bool {
 	if x != nil {
 		return x.KindOnly
+	}
+	return false
+}
+
+func (x *ReadRequest) GetChunks() bool {
+	if x != nil {
+		return x.Chunks
 	}
 	return false
 }
@@ -741,7 +759,9 @@ type ListRequest struct {
 	// The previous page's next.
 	After []byte `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
 	// The most items wanted. The server may return fewer, even none, and still set next.
-	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// As in ReadRequest.
+	Chunks        bool `protobuf:"varint,7,opt,name=chunks,proto3" json:"chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -816,6 +836,13 @@ func (x *ListRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListRequest) GetChunks() bool {
+	if x != nil {
+		return x.Chunks
+	}
+	return false
 }
 
 type ListResponse struct {
@@ -2039,7 +2066,10 @@ type CheckRequest struct {
 	// The caller only hopes to move its snapshot, so a conflict costs it nothing yet.
 	Advancing bool `protobuf:"varint,6,opt,name=advancing,proto3" json:"advancing,omitempty"`
 	// If set, as in CommitRequest, the response says if a reservation is in the way.
-	Age           uint64 `protobuf:"varint,7,opt,name=age,proto3" json:"age,omitempty"`
+	Age uint64 `protobuf:"varint,7,opt,name=age,proto3" json:"age,omitempty"`
+	// As in CommitRequest.
+	Cluster       string  `protobuf:"bytes,8,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Issued        *Issued `protobuf:"bytes,9,opt,name=issued,proto3" json:"issued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2123,6 +2153,20 @@ func (x *CheckRequest) GetAge() uint64 {
 	return 0
 }
 
+func (x *CheckRequest) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *CheckRequest) GetIssued() *Issued {
+	if x != nil {
+		return x.Issued
+	}
+	return nil
+}
+
 type CheckResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The snapshot as of which the conflicts are complete.
@@ -2203,7 +2247,10 @@ type CommitRequest struct {
 	// A commit is refused as "reserved" while an older task holds what it would change.
 	Age uint64 `protobuf:"varint,6,opt,name=age,proto3" json:"age,omitempty"`
 	// Who made it, in the client's own words: nothing checks them. At most 256 bytes.
-	Author        string `protobuf:"bytes,7,opt,name=author,proto3" json:"author,omitempty"`
+	Author string `protobuf:"bytes,7,opt,name=author,proto3" json:"author,omitempty"`
+	// Optional, from BeginResponse. Any other cluster refuses the request.
+	Cluster       string  `protobuf:"bytes,8,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Issued        *Issued `protobuf:"bytes,9,opt,name=issued,proto3" json:"issued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2285,6 +2332,20 @@ func (x *CommitRequest) GetAuthor() string {
 		return x.Author
 	}
 	return ""
+}
+
+func (x *CommitRequest) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *CommitRequest) GetIssued() *Issued {
+	if x != nil {
+		return x.Issued
+	}
+	return nil
 }
 
 // Over HTTP, an abort has status 409.
@@ -3682,23 +3743,25 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\":\n" +
 	"\x06Issued\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\"w\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"\x8f\x01\n" +
 	"\vReadRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1b\n" +
 	"\tstat_only\x18\x03 \x01(\bR\bstatOnly\x12\x1b\n" +
-	"\tkind_only\x18\x04 \x01(\bR\bkindOnly\"|\n" +
+	"\tkind_only\x18\x04 \x01(\bR\bkindOnly\x12\x16\n" +
+	"\x06chunks\x18\x05 \x01(\bR\x06chunks\"|\n" +
 	"\fReadResponse\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.mews.v1.EntryR\x05entry\x12*\n" +
 	"\acontent\x18\x02 \x01(\v2\x10.mews.v1.ContentR\acontent\x12\x1a\n" +
-	"\boutdated\x18\x03 \x01(\bR\boutdated\"\xeb\x01\n" +
+	"\boutdated\x18\x03 \x01(\bR\boutdated\"\x83\x02\n" +
 	"\vListRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x03 \x01(\bR\trecursive\x123\n" +
 	"\x06detail\x18\x04 \x01(\x0e2\x1b.mews.v1.ListRequest.DetailR\x06detail\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\fR\x05after\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\"-\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06chunks\x18\a \x01(\bR\x06chunks\"-\n" +
 	"\x06Detail\x12\t\n" +
 	"\x05NAMES\x10\x00\x12\v\n" +
 	"\aENTRIES\x10\x01\x12\v\n" +
@@ -3807,7 +3870,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x03why\x18\x05 \x01(\tR\x03why\x12\x10\n" +
 	"\x03via\x18\x06 \x01(\tR\x03via\x12\x16\n" +
 	"\x06advice\x18\a \x01(\tR\x06advice\x12\x16\n" +
-	"\x06search\x18\b \x01(\tR\x06search\"\xd9\x01\n" +
+	"\x06search\x18\b \x01(\tR\x06search\"\x9c\x02\n" +
 	"\fCheckRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12*\n" +
 	"\x05reads\x18\x02 \x03(\v2\x14.mews.v1.ObservationR\x05reads\x12)\n" +
@@ -3815,12 +3878,14 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x03txn\x18\x04 \x01(\tR\x03txn\x12\x14\n" +
 	"\x05until\x18\x05 \x01(\x04R\x05until\x12\x1c\n" +
 	"\tadvancing\x18\x06 \x01(\bR\tadvancing\x12\x10\n" +
-	"\x03age\x18\a \x01(\x04R\x03age\"\x95\x01\n" +
+	"\x03age\x18\a \x01(\x04R\x03age\x12\x18\n" +
+	"\acluster\x18\b \x01(\tR\acluster\x12'\n" +
+	"\x06issued\x18\t \x01(\v2\x0f.mews.v1.IssuedR\x06issued\"\x95\x01\n" +
 	"\rCheckResponse\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12/\n" +
 	"\tconflicts\x18\x02 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\x12\x1a\n" +
 	"\breserved\x18\x03 \x01(\bR\breserved\x12'\n" +
-	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\"\xd8\x01\n" +
+	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\"\x9b\x02\n" +
 	"\rCommitRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12*\n" +
@@ -3828,18 +3893,21 @@ const file_api_mews_proto_rawDesc = "" +
 	"\achanges\x18\x04 \x03(\v2\x0f.mews.v1.ChangeR\achanges\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\tR\amessage\x12\x10\n" +
 	"\x03age\x18\x06 \x01(\x04R\x03age\x12\x16\n" +
-	"\x06author\x18\a \x01(\tR\x06author\"m\n" +
+	"\x06author\x18\a \x01(\tR\x06author\x12\x18\n" +
+	"\acluster\x18\b \x01(\tR\acluster\x12'\n" +
+	"\x06issued\x18\t \x01(\v2\x0f.mews.v1.IssuedR\x06issued\"m\n" +
 	"\x0eCommitResponse\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x10.mews.v1.OutcomeR\aoutcome\x12/\n" +
-	"\tconflicts\x18\x02 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\x8f\x01\n" +
+	"\tconflicts\x18\x02 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\x9e\x01\n" +
 	"\aOutcome\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.mews.v1.Outcome.StateR\x05state\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\".\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"=\n" +
 	"\x05State\x12\t\n" +
 	"\x05UNSET\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +
-	"\aABORTED\x10\x02\"\"\n" +
+	"\aABORTED\x10\x02\x12\r\n" +
+	"\tUNDECIDED\x10\x03\"\"\n" +
 	"\x0eOutcomeRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\"=\n" +
 	"\x0fOutcomeResponse\x12*\n" +
@@ -3910,7 +3978,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04FILE\x10\x01\x12\a\n" +
 	"\x03DIR\x10\x02\x12\v\n" +
-	"\aSYMLINK\x10\x032\xb8\x06\n" +
+	"\aSYMLINK\x10\x032\xfa\x06\n" +
 	"\x04Mews\x126\n" +
 	"\x05Begin\x12\x15.mews.v1.BeginRequest\x1a\x16.mews.v1.BeginResponse\x123\n" +
 	"\x04Read\x12\x14.mews.v1.ReadRequest\x1a\x15.mews.v1.ReadResponse\x123\n" +
@@ -3922,7 +3990,8 @@ const file_api_mews_proto_rawDesc = "" +
 	"\bGetChunk\x12\x18.mews.v1.GetChunkRequest\x1a\x19.mews.v1.GetChunkResponse\x126\n" +
 	"\x05Check\x12\x15.mews.v1.CheckRequest\x1a\x16.mews.v1.CheckResponse\x129\n" +
 	"\x06Commit\x12\x16.mews.v1.CommitRequest\x1a\x17.mews.v1.CommitResponse\x12<\n" +
-	"\aOutcome\x12\x17.mews.v1.OutcomeRequest\x1a\x18.mews.v1.OutcomeResponse\x12=\n" +
+	"\aOutcome\x12\x17.mews.v1.OutcomeRequest\x1a\x18.mews.v1.OutcomeResponse\x12@\n" +
+	"\vPeekOutcome\x12\x17.mews.v1.OutcomeRequest\x1a\x18.mews.v1.OutcomeResponse\x12=\n" +
 	"\x06Listen\x12\x16.mews.v1.ListenRequest\x1a\x17.mews.v1.ListenResponse(\x010\x01\x126\n" +
 	"\x05Watch\x12\x15.mews.v1.WatchRequest\x1a\x16.mews.v1.WatchResponse\x120\n" +
 	"\x03Log\x12\x13.mews.v1.LogRequest\x1a\x14.mews.v1.LogResponse\x120\n" +
@@ -4028,59 +4097,63 @@ var file_api_mews_proto_depIdxs = []int32{
 	28, // 24: mews.v1.Patches.list:type_name -> mews.v1.Patch
 	25, // 25: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
 	26, // 26: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
-	29, // 27: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
-	9,  // 28: mews.v1.CheckResponse.issued:type_name -> mews.v1.Issued
-	25, // 29: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
-	26, // 30: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
-	34, // 31: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
-	29, // 32: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
-	3,  // 33: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
-	34, // 34: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
-	38, // 35: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
-	25, // 36: mews.v1.Interest.reads:type_name -> mews.v1.Observation
-	26, // 37: mews.v1.Interest.changes:type_name -> mews.v1.Change
-	44, // 38: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
-	44, // 39: mews.v1.LogResponse.commits:type_name -> mews.v1.Commit
-	55, // 40: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
-	47, // 41: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
-	4,  // 42: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
-	5,  // 43: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
-	5,  // 44: mews.v1.Change.Put.content:type_name -> mews.v1.Content
-	0,  // 45: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
-	0,  // 46: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
-	7,  // 47: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
-	10, // 48: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
-	12, // 49: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
-	15, // 50: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
-	18, // 51: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
-	20, // 52: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
-	22, // 53: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
-	30, // 54: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
-	32, // 55: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
-	35, // 56: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
-	37, // 57: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
-	40, // 58: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
-	42, // 59: mews.v1.Mews.Log:input_type -> mews.v1.LogRequest
-	45, // 60: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
-	8,  // 61: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
-	11, // 62: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
-	13, // 63: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
-	16, // 64: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
-	19, // 65: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
-	21, // 66: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
-	23, // 67: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
-	31, // 68: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
-	33, // 69: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
-	36, // 70: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
-	39, // 71: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
-	41, // 72: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
-	43, // 73: mews.v1.Mews.Log:output_type -> mews.v1.LogResponse
-	46, // 74: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
-	61, // [61:75] is the sub-list for method output_type
-	47, // [47:61] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	9,  // 27: mews.v1.CheckRequest.issued:type_name -> mews.v1.Issued
+	29, // 28: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
+	9,  // 29: mews.v1.CheckResponse.issued:type_name -> mews.v1.Issued
+	25, // 30: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
+	26, // 31: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
+	9,  // 32: mews.v1.CommitRequest.issued:type_name -> mews.v1.Issued
+	34, // 33: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
+	29, // 34: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
+	3,  // 35: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
+	34, // 36: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
+	38, // 37: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
+	25, // 38: mews.v1.Interest.reads:type_name -> mews.v1.Observation
+	26, // 39: mews.v1.Interest.changes:type_name -> mews.v1.Change
+	44, // 40: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
+	44, // 41: mews.v1.LogResponse.commits:type_name -> mews.v1.Commit
+	55, // 42: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
+	47, // 43: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
+	4,  // 44: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
+	5,  // 45: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
+	5,  // 46: mews.v1.Change.Put.content:type_name -> mews.v1.Content
+	0,  // 47: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
+	0,  // 48: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
+	7,  // 49: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
+	10, // 50: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
+	12, // 51: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
+	15, // 52: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
+	18, // 53: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
+	20, // 54: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
+	22, // 55: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
+	30, // 56: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
+	32, // 57: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
+	35, // 58: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
+	35, // 59: mews.v1.Mews.PeekOutcome:input_type -> mews.v1.OutcomeRequest
+	37, // 60: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
+	40, // 61: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
+	42, // 62: mews.v1.Mews.Log:input_type -> mews.v1.LogRequest
+	45, // 63: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
+	8,  // 64: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
+	11, // 65: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
+	13, // 66: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
+	16, // 67: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
+	19, // 68: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
+	21, // 69: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
+	23, // 70: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
+	31, // 71: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
+	33, // 72: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
+	36, // 73: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
+	36, // 74: mews.v1.Mews.PeekOutcome:output_type -> mews.v1.OutcomeResponse
+	39, // 75: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
+	41, // 76: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
+	43, // 77: mews.v1.Mews.Log:output_type -> mews.v1.LogResponse
+	46, // 78: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
+	64, // [64:79] is the sub-list for method output_type
+	49, // [49:64] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_api_mews_proto_init() }

@@ -427,6 +427,45 @@ func local_request_Mews_Outcome_0(ctx context.Context, marshaler runtime.Marshal
 	return msg, metadata, err
 }
 
+func request_Mews_PeekOutcome_0(ctx context.Context, marshaler runtime.Marshaler, client MewsClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
+	var (
+		protoReq OutcomeRequest
+		metadata runtime.ServerMetadata
+	)
+	dec := marshaler.NewDecoder(req.Body)
+	if err := dec.Decode(&protoReq); err != nil && !errors.Is(err, io.EOF) {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if td, ok := dec.(interface{ Token() (json.Token, error) }); ok {
+		if _, err := td.Token(); !errors.Is(err, io.EOF) {
+			return nil, metadata, status.Error(codes.InvalidArgument, "unexpected data after request body")
+		}
+	}
+	if req.Body != nil {
+		_, _ = io.Copy(io.Discard, req.Body)
+	}
+	msg, err := client.PeekOutcome(ctx, &protoReq, grpc.Header(&metadata.HeaderMD), grpc.Trailer(&metadata.TrailerMD))
+	return msg, metadata, err
+}
+
+func local_request_Mews_PeekOutcome_0(ctx context.Context, marshaler runtime.Marshaler, server MewsServer, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
+	var (
+		protoReq OutcomeRequest
+		metadata runtime.ServerMetadata
+	)
+	dec := marshaler.NewDecoder(req.Body)
+	if err := dec.Decode(&protoReq); err != nil && !errors.Is(err, io.EOF) {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if td, ok := dec.(interface{ Token() (json.Token, error) }); ok {
+		if _, err := td.Token(); !errors.Is(err, io.EOF) {
+			return nil, metadata, status.Error(codes.InvalidArgument, "unexpected data after request body")
+		}
+	}
+	msg, err := server.PeekOutcome(ctx, &protoReq)
+	return msg, metadata, err
+}
+
 func request_Mews_Watch_0(ctx context.Context, marshaler runtime.Marshaler, client MewsClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
 	var (
 		protoReq WatchRequest
@@ -750,6 +789,26 @@ func RegisterMewsHandlerServer(ctx context.Context, mux *runtime.ServeMux, serve
 		}
 		forward_Mews_Outcome_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
 	})
+	mux.Handle(http.MethodPost, pattern_Mews_PeekOutcome_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		var stream runtime.ServerTransportStream
+		ctx = grpc.NewContextWithServerTransportStream(ctx, &stream)
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateIncomingContext(ctx, mux, req, "/mews.v1.Mews/PeekOutcome", runtime.WithHTTPPathPattern("/v1/peek-outcome"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := local_request_Mews_PeekOutcome_0(annotatedContext, inboundMarshaler, server, req, pathParams)
+		md.HeaderMD, md.TrailerMD = metadata.Join(md.HeaderMD, stream.Header()), metadata.Join(md.TrailerMD, stream.Trailer())
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_Mews_PeekOutcome_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
+	})
 	mux.Handle(http.MethodPost, pattern_Mews_Watch_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
 		ctx, cancel := context.WithCancel(req.Context())
 		defer cancel()
@@ -1020,6 +1079,23 @@ func RegisterMewsHandlerClient(ctx context.Context, mux *runtime.ServeMux, clien
 		}
 		forward_Mews_Outcome_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
 	})
+	mux.Handle(http.MethodPost, pattern_Mews_PeekOutcome_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateContext(ctx, mux, req, "/mews.v1.Mews/PeekOutcome", runtime.WithHTTPPathPattern("/v1/peek-outcome"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := request_Mews_PeekOutcome_0(annotatedContext, inboundMarshaler, client, req, pathParams)
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_Mews_PeekOutcome_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
+	})
 	mux.Handle(http.MethodPost, pattern_Mews_Watch_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
 		ctx, cancel := context.WithCancel(req.Context())
 		defer cancel()
@@ -1075,33 +1151,35 @@ func RegisterMewsHandlerClient(ctx context.Context, mux *runtime.ServeMux, clien
 }
 
 var (
-	pattern_Mews_Begin_0      = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "begin"}, ""))
-	pattern_Mews_Read_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "read"}, ""))
-	pattern_Mews_List_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "list"}, ""))
-	pattern_Mews_Search_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "search"}, ""))
-	pattern_Mews_PutChunk_0   = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "put-chunk"}, ""))
-	pattern_Mews_KeepChunks_0 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "keep-chunks"}, ""))
-	pattern_Mews_GetChunk_0   = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "get-chunk"}, ""))
-	pattern_Mews_Check_0      = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "check"}, ""))
-	pattern_Mews_Commit_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "commit"}, ""))
-	pattern_Mews_Outcome_0    = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "outcome"}, ""))
-	pattern_Mews_Watch_0      = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "watch"}, ""))
-	pattern_Mews_Log_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "log"}, ""))
-	pattern_Mews_Hot_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "hot"}, ""))
+	pattern_Mews_Begin_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "begin"}, ""))
+	pattern_Mews_Read_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "read"}, ""))
+	pattern_Mews_List_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "list"}, ""))
+	pattern_Mews_Search_0      = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "search"}, ""))
+	pattern_Mews_PutChunk_0    = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "put-chunk"}, ""))
+	pattern_Mews_KeepChunks_0  = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "keep-chunks"}, ""))
+	pattern_Mews_GetChunk_0    = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "get-chunk"}, ""))
+	pattern_Mews_Check_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "check"}, ""))
+	pattern_Mews_Commit_0      = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "commit"}, ""))
+	pattern_Mews_Outcome_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "outcome"}, ""))
+	pattern_Mews_PeekOutcome_0 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "peek-outcome"}, ""))
+	pattern_Mews_Watch_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "watch"}, ""))
+	pattern_Mews_Log_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "log"}, ""))
+	pattern_Mews_Hot_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "hot"}, ""))
 )
 
 var (
-	forward_Mews_Begin_0      = runtime.ForwardResponseMessage
-	forward_Mews_Read_0       = runtime.ForwardResponseMessage
-	forward_Mews_List_0       = runtime.ForwardResponseMessage
-	forward_Mews_Search_0     = runtime.ForwardResponseMessage
-	forward_Mews_PutChunk_0   = runtime.ForwardResponseMessage
-	forward_Mews_KeepChunks_0 = runtime.ForwardResponseMessage
-	forward_Mews_GetChunk_0   = runtime.ForwardResponseMessage
-	forward_Mews_Check_0      = runtime.ForwardResponseMessage
-	forward_Mews_Commit_0     = runtime.ForwardResponseMessage
-	forward_Mews_Outcome_0    = runtime.ForwardResponseMessage
-	forward_Mews_Watch_0      = runtime.ForwardResponseMessage
-	forward_Mews_Log_0        = runtime.ForwardResponseMessage
-	forward_Mews_Hot_0        = runtime.ForwardResponseMessage
+	forward_Mews_Begin_0       = runtime.ForwardResponseMessage
+	forward_Mews_Read_0        = runtime.ForwardResponseMessage
+	forward_Mews_List_0        = runtime.ForwardResponseMessage
+	forward_Mews_Search_0      = runtime.ForwardResponseMessage
+	forward_Mews_PutChunk_0    = runtime.ForwardResponseMessage
+	forward_Mews_KeepChunks_0  = runtime.ForwardResponseMessage
+	forward_Mews_GetChunk_0    = runtime.ForwardResponseMessage
+	forward_Mews_Check_0       = runtime.ForwardResponseMessage
+	forward_Mews_Commit_0      = runtime.ForwardResponseMessage
+	forward_Mews_Outcome_0     = runtime.ForwardResponseMessage
+	forward_Mews_PeekOutcome_0 = runtime.ForwardResponseMessage
+	forward_Mews_Watch_0       = runtime.ForwardResponseMessage
+	forward_Mews_Log_0         = runtime.ForwardResponseMessage
+	forward_Mews_Hot_0         = runtime.ForwardResponseMessage
 )

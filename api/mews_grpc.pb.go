@@ -1,6 +1,9 @@
 // The public API of mews. Every node serves all of it, as gRPC and as JSON over
 // HTTP (POST /v1/begin, /v1/read and so on; see http.yaml).
 //
+// Over HTTP, a reply's content is the whole file in data, unless the request sets
+// chunks. POST /v1/cat takes a ReadRequest, and streams the bytes of a file of any size.
+//
 // The servers keep nothing for an open transaction. Begin returns an ID and a
 // snapshot; the caller reads at that snapshot, remembers what it read, and hands
 // its reads and changes to Commit. Each call may go to a different node.
@@ -31,20 +34,21 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Mews_Begin_FullMethodName      = "/mews.v1.Mews/Begin"
-	Mews_Read_FullMethodName       = "/mews.v1.Mews/Read"
-	Mews_List_FullMethodName       = "/mews.v1.Mews/List"
-	Mews_Search_FullMethodName     = "/mews.v1.Mews/Search"
-	Mews_PutChunk_FullMethodName   = "/mews.v1.Mews/PutChunk"
-	Mews_KeepChunks_FullMethodName = "/mews.v1.Mews/KeepChunks"
-	Mews_GetChunk_FullMethodName   = "/mews.v1.Mews/GetChunk"
-	Mews_Check_FullMethodName      = "/mews.v1.Mews/Check"
-	Mews_Commit_FullMethodName     = "/mews.v1.Mews/Commit"
-	Mews_Outcome_FullMethodName    = "/mews.v1.Mews/Outcome"
-	Mews_Listen_FullMethodName     = "/mews.v1.Mews/Listen"
-	Mews_Watch_FullMethodName      = "/mews.v1.Mews/Watch"
-	Mews_Log_FullMethodName        = "/mews.v1.Mews/Log"
-	Mews_Hot_FullMethodName        = "/mews.v1.Mews/Hot"
+	Mews_Begin_FullMethodName       = "/mews.v1.Mews/Begin"
+	Mews_Read_FullMethodName        = "/mews.v1.Mews/Read"
+	Mews_List_FullMethodName        = "/mews.v1.Mews/List"
+	Mews_Search_FullMethodName      = "/mews.v1.Mews/Search"
+	Mews_PutChunk_FullMethodName    = "/mews.v1.Mews/PutChunk"
+	Mews_KeepChunks_FullMethodName  = "/mews.v1.Mews/KeepChunks"
+	Mews_GetChunk_FullMethodName    = "/mews.v1.Mews/GetChunk"
+	Mews_Check_FullMethodName       = "/mews.v1.Mews/Check"
+	Mews_Commit_FullMethodName      = "/mews.v1.Mews/Commit"
+	Mews_Outcome_FullMethodName     = "/mews.v1.Mews/Outcome"
+	Mews_PeekOutcome_FullMethodName = "/mews.v1.Mews/PeekOutcome"
+	Mews_Listen_FullMethodName      = "/mews.v1.Mews/Listen"
+	Mews_Watch_FullMethodName       = "/mews.v1.Mews/Watch"
+	Mews_Log_FullMethodName         = "/mews.v1.Mews/Log"
+	Mews_Hot_FullMethodName         = "/mews.v1.Mews/Hot"
 )
 
 // MewsClient is the client API for Mews service.
@@ -71,6 +75,9 @@ type MewsClient interface {
 	Commit(ctx context.Context, in *CommitRequest, opts ...grpc.CallOption) (*CommitResponse, error)
 	// Outcome says how a transaction ended. If it had not, this aborts it for good.
 	Outcome(ctx context.Context, in *OutcomeRequest, opts ...grpc.CallOption) (*OutcomeResponse, error)
+	// PeekOutcome aborts nothing. COMMITTED and ABORTED are final. UNDECIDED was true at some
+	// moment during the call, so a commit that is on its way may still land.
+	PeekOutcome(ctx context.Context, in *OutcomeRequest, opts ...grpc.CallOption) (*OutcomeResponse, error)
 	// Listen is told what open transactions rely on, and says when one of them should
 	// call Check. It also holds their reservations. It may miss things, and Commit never does.
 	Listen(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ListenRequest, ListenResponse], error)
@@ -190,6 +197,16 @@ func (c *mewsClient) Outcome(ctx context.Context, in *OutcomeRequest, opts ...gr
 	return out, nil
 }
 
+func (c *mewsClient) PeekOutcome(ctx context.Context, in *OutcomeRequest, opts ...grpc.CallOption) (*OutcomeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OutcomeResponse)
+	err := c.cc.Invoke(ctx, Mews_PeekOutcome_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *mewsClient) Listen(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ListenRequest, ListenResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Mews_ServiceDesc.Streams[0], Mews_Listen_FullMethodName, cOpts...)
@@ -257,6 +274,9 @@ type MewsServer interface {
 	Commit(context.Context, *CommitRequest) (*CommitResponse, error)
 	// Outcome says how a transaction ended. If it had not, this aborts it for good.
 	Outcome(context.Context, *OutcomeRequest) (*OutcomeResponse, error)
+	// PeekOutcome aborts nothing. COMMITTED and ABORTED are final. UNDECIDED was true at some
+	// moment during the call, so a commit that is on its way may still land.
+	PeekOutcome(context.Context, *OutcomeRequest) (*OutcomeResponse, error)
 	// Listen is told what open transactions rely on, and says when one of them should
 	// call Check. It also holds their reservations. It may miss things, and Commit never does.
 	Listen(grpc.BidiStreamingServer[ListenRequest, ListenResponse]) error
@@ -304,6 +324,9 @@ func (UnimplementedMewsServer) Commit(context.Context, *CommitRequest) (*CommitR
 }
 func (UnimplementedMewsServer) Outcome(context.Context, *OutcomeRequest) (*OutcomeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Outcome not implemented")
+}
+func (UnimplementedMewsServer) PeekOutcome(context.Context, *OutcomeRequest) (*OutcomeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PeekOutcome not implemented")
 }
 func (UnimplementedMewsServer) Listen(grpc.BidiStreamingServer[ListenRequest, ListenResponse]) error {
 	return status.Error(codes.Unimplemented, "method Listen not implemented")
@@ -517,6 +540,24 @@ func _Mews_Outcome_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Mews_PeekOutcome_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OutcomeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MewsServer).PeekOutcome(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Mews_PeekOutcome_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MewsServer).PeekOutcome(ctx, req.(*OutcomeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Mews_Listen_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(MewsServer).Listen(&grpc.GenericServerStream[ListenRequest, ListenResponse]{ServerStream: stream})
 }
@@ -624,6 +665,10 @@ var Mews_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Outcome",
 			Handler:    _Mews_Outcome_Handler,
+		},
+		{
+			MethodName: "PeekOutcome",
+			Handler:    _Mews_PeekOutcome_Handler,
 		},
 		{
 			MethodName: "Watch",

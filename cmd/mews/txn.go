@@ -108,17 +108,35 @@ func abortCommand(a *app) *cobra.Command {
 }
 
 func outcomeCommand(a *app) *cobra.Command {
+	var peek bool
 	cmd := &cobra.Command{
-		Use:   "outcome ID",
+		Use:   "outcome [--peek] ID",
 		Short: "Say whether a transaction committed or aborted",
 		Long: `Outcome prints "committed" or "aborted" first, and its answer never changes.
-To keep it so, asking about a transaction that is still open aborts it.`,
+To keep it so, asking about a transaction that is still open aborts it.
+
+With --peek it aborts nothing, and prints "undecided" for such a transaction.
+That one may yet commit, so do not do its work again.`,
 	}
+	cmd.Flags().BoolVar(&peek, "peek", false, `leave an open transaction open, and say "undecided"`)
 	return withID(a, cmd, func(ctx context.Context, c *client.Client, id workspace.TxnID) error {
+		if peek {
+			return a.peekOutcome(ctx, c, id)
+		}
 		outcome, err := c.Outcome(ctx, id)
 		if err != nil {
 			return err
 		}
 		return a.reportVerdict(verdictOf(id, outcome))
 	})
+}
+
+func (a *app) peekOutcome(ctx context.Context, c *client.Client, id workspace.TxnID) error {
+	outcome, decided, err := c.PeekOutcome(ctx, id)
+	if err != nil {
+		return err
+	} else if !decided {
+		return a.reportVerdict(verdict{Txn: id, Outcome: "undecided"})
+	}
+	return a.reportVerdict(verdictOf(id, outcome))
 }

@@ -12,7 +12,7 @@ import (
 // A verdict is where a transaction stands: the result of every command that may end one.
 type verdict struct {
 	Txn       workspace.TxnID      `json:"txn"`
-	Outcome   string               `json:"outcome"` // committed, aborted, unknown, open or unchanged
+	Outcome   string               `json:"outcome"` // committed, aborted, undecided, unknown, open or unchanged
 	At        workspace.Timestamp  `json:"at,omitempty"`
 	Reason    workspace.ErrorKind  `json:"reason,omitempty"`
 	Conflicts []workspace.Conflict `json:"conflicts,omitempty"`

@@ -47,6 +47,7 @@ var calls = []struct {
 	{"Admin/Status", "status", &api.StatusRequest{}, &api.StatusResponse{}, `{}`},
 	{"Admin/DeclareLost", "declare-lost", &api.DeclareLostRequest{}, &api.DeclareLostResponse{}, `{"node": "nobody"}`},
 	{"Admin/Cut", "cut", &api.CutRequest{}, &api.CutResponse{}, `{"paths": ["a/a", "/"]}`},
+	{"Mews/PeekOutcome", "peek-outcome", &api.OutcomeRequest{}, &api.OutcomeResponse{}, `{"txn": "` + someTxn + `"}`},
 }
 
 func FuzzGRPC(f *testing.F) {

@@ -23,7 +23,7 @@ import (
 func (n *Node) httpHandler(loopback *grpc.ClientConn) http.Handler {
 	json := runtime.NewServeMux(
 		// An unknown field is refused: a misspelt "reads" must not commit unvalidated.
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}),
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, explicitJSON{&runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}}),
 		runtime.WithMetadata(func(_ context.Context, r *http.Request) metadata.MD {
 			return metadata.MD{api.ClientProtocol.Header: r.Header.Values(api.ClientProtocol.Header)}
 		}),
@@ -34,8 +34,10 @@ func (n *Node) httpHandler(loopback *grpc.ClientConn) http.Handler {
 			return nil
 		}),
 	)
-	// Registering a client cannot fail.
-	_ = api.RegisterMewsHandlerClient(n.ctx, json, api.NewMewsClient(loopback))
+	files := wholeFiles{api.NewMewsClient(loopback)}
+	// Registering cannot fail.
+	_ = api.RegisterMewsHandlerClient(n.ctx, json, files)
+	_ = json.HandlePath(http.MethodPost, "/v1/cat", files.cat(json))
 	_ = api.RegisterAdminHandlerClient(n.ctx, json, api.NewAdminClient(loopback))
 
 	mux := http.NewServeMux()
@@ -80,10 +82,10 @@ func (n *Node) withToken(check func(context.Context) error, next http.Handler) h
 			next.ServeHTTP(w, r)
 			return
 		}
-		refusal := status.Convert(api.ToStatus(err))
-		body, _ := protojson.MarshalOptions{UseProtoNames: true}.Marshal(refusal.Proto()) // it has just been made
+		refused := status.Convert(api.ToStatus(err))
+		body, _ := protojson.MarshalOptions{UseProtoNames: true}.Marshal(refused.Proto()) // it has just been made
 		w.Header().Set("Content-Type", "application/json")
-		w.WriteHeader(runtime.HTTPStatusFromCode(refusal.Code()))
+		w.WriteHeader(runtime.HTTPStatusFromCode(refused.Code()))
 		_, _ = w.Write(body)
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-works/mews/internal/service/replica"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -35,8 +36,22 @@ func (g *Gateway) Begin(ctx context.Context, _ *api.BeginRequest) (*api.BeginRes
 	if err != nil {
 		return nil, err
 	}
-	cluster, _ := g.Router.Directory.Self()
-	return &api.BeginResponse{Txn: guard.CallerOf(ctx).NewTxnID(now).String(), Snapshot: uint64(now), Issued: g.Guard.Attest(now), Cluster: fmt.Sprintf("%016x", cluster)}, nil
+	return &api.BeginResponse{Txn: guard.CallerOf(ctx).NewTxnID(now).String(), Snapshot: uint64(now), Issued: g.Guard.Attest(now), Cluster: g.cluster()}, nil
+}
+
+func (g *Gateway) cluster() string {
+	id, _ := g.Router.Directory.Self()
+	return fmt.Sprintf("%016x", id)
+}
+
+// checkOrigin takes what a request has passed on from Begin. Another cluster's snapshot
+// is a valid timestamp here too, so the reads would be validated against the wrong tree.
+func (g *Gateway) checkOrigin(cluster string, issued *api.Issued) error {
+	if cluster != "" && cluster != g.cluster() {
+		return workspace.Errorf(workspace.Invalid, "the transaction began on cluster %.40q, and this is %q; send it to the cluster that began it", cluster, g.cluster())
+	}
+	g.Guard.Believe(issued)
+	return nil
 }
 
 // locate checks the path and the snapshot of a read.
@@ -166,6 +181,9 @@ func (g *Gateway) GetChunk(ctx context.Context, r *api.GetChunkRequest) (*api.Ge
 
 // Check implements api.MewsServer.
 func (g *Gateway) Check(ctx context.Context, r *api.CheckRequest) (*api.CheckResponse, error) {
+	if err := g.checkOrigin(r.Cluster, r.Issued); err != nil {
+		return nil, err
+	}
 	if r.Snapshot == 0 || r.Until != 0 && r.Until < r.Snapshot {
 		return nil, workspace.Errorf(workspace.Invalid, "give the snapshot that begin returned, and no until that is lower")
 	}
@@ -194,6 +212,9 @@ func (g *Gateway) Hot(ctx context.Context, r *api.HotRequest) (*api.HotResponse,
 
 // Commit implements api.MewsServer.
 func (g *Gateway) Commit(ctx context.Context, r *api.CommitRequest) (*api.CommitResponse, error) {
+	if err := g.checkOrigin(r.Cluster, r.Issued); err != nil {
+		return nil, err
+	}
 	if _, err := g.transaction(ctx, r.Txn); err != nil {
 		return nil, err
 	}
@@ -219,6 +240,22 @@ func (g *Gateway) Outcome(ctx context.Context, r *api.OutcomeRequest) (*api.Outc
 	}
 	outcome, err := g.Coordinator.Outcome(ctx, id)
 	return &api.OutcomeResponse{Outcome: api.FromOutcome(outcome)}, err
+}
+
+// PeekOutcome implements api.MewsServer. An amendment that changes nothing still goes through the
+// shard's log, so the answer is never a stale replica's, and an ID that is too old is still "forgotten".
+func (g *Gateway) PeekOutcome(ctx context.Context, r *api.OutcomeRequest) (*api.OutcomeResponse, error) {
+	id, err := g.transaction(ctx, r.Txn)
+	if err != nil {
+		return nil, err
+	}
+	record, err := g.Router.Amend(ctx, &statepb.Amend{Txn: id[:]})
+	if err != nil {
+		return nil, err
+	} else if !record.Decided() {
+		return &api.OutcomeResponse{Outcome: &api.Outcome{State: api.Outcome_UNDECIDED}}, nil
+	}
+	return &api.OutcomeResponse{Outcome: api.FromOutcome(record.Public())}, nil
 }
 
 // transaction checks an ID. One from the future would be remembered for too long.

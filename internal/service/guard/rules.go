@@ -48,7 +48,7 @@ func (c *Caller) may(request any) error {
 		return cmp.Or(c.owns(r.Txn), c.mayWork(r.Reads, r.Changes))
 	case *api.CommitRequest:
 		return cmp.Or(c.owns(r.Txn), c.mayWork(r.Reads, r.Changes), c.mayName(r.Changes))
-	case *api.OutcomeRequest: // which aborts it, if it is open
+	case *api.OutcomeRequest: // for Outcome, which aborts it if it is open, and PeekOutcome
 		if c.grant.Admin {
 			return nil
 		}

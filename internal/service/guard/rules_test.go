@@ -159,7 +159,7 @@ func TestOneAgentCannotEndAnothersTransaction(t *testing.T) {
 	must(0, tx.WriteFile("a", []byte("alice"), 0o644))(t)
 	mallory := r.wire(1, r.token(&api.Grant{Identity: "mallory", Write: everything}))
 	for name, request := range map[string]string{
-		"Outcome": `{"txn": "TXN"}`, "Commit": `{"txn": "TXN", "snapshot": 1}`, "Check": `{"txn": "TXN", "snapshot": 1}`,
+		"Outcome": `{"txn": "TXN"}`, "PeekOutcome": `{"txn": "TXN"}`, "Commit": `{"txn": "TXN", "snapshot": 1}`, "Check": `{"txn": "TXN", "snapshot": 1}`,
 		"Listen": `{"interests": [{"txn": "TXN", "forget": true}]}`,
 	} {
 		_, err := mallory.call(t, method(name), strings.ReplaceAll(request, "TXN", tx.ID().String()))

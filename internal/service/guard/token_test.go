@@ -98,7 +98,8 @@ func TestEveryMethodRefusesANarrowerToken(t *testing.T) {
 		"PutChunk": `{"data": "eA=="}`, "GetChunk": `{"hash": "HASH"}`, "Watch": `{"path": "theirs"}`, "Log": `{"path": "theirs"}`,
 		"Check":   `{"snapshot": AT, "reads": [{"path": "theirs/big"}]}`,
 		"Commit":  `{"snapshot": AT, "txn": "MINE", "changes": [{"path": "mine/a", "remove": {}}]}`,
-		"Outcome": `{"txn": "THEIRS"}`, "Listen": `{"interests": [{"txn": "MINE", "reads": [{"path": "theirs/big"}]}]}`,
+		"Outcome": `{"txn": "THEIRS"}`, "PeekOutcome": `{"txn": "THEIRS"}`,
+		"Listen": `{"interests": [{"txn": "MINE", "reads": [{"path": "theirs/big"}]}]}`,
 	}
 	w := r.wire(0, token)
 	for _, m := range methods("mews.v1.") {

@@ -42,7 +42,7 @@ export async function poll(step, element = document.body) {
 
 // read returns the entry at a path, if any, and no more than limit of its bytes, one to a character.
 export async function read(path, snapshot, limit) {
-  const { entry, content = {} } = await call('read', { path, snapshot });
+  const { entry, content = {} } = await call('read', { path, snapshot, chunks: true });
   let bytes = '';
   for (const { hash, seal } of content.chunks ?? []) {
     if (bytes.length >= limit) break;
