@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,52 +80,66 @@ func (a *app) noteLeftOut(p workspace.Path, why error) {
 }
 
 func exportCommand(a *app) *cobra.Command {
-	var git, follow bool
+	var git, follow, unsafeLinks bool
 	var branch string
 	cmd := &cobra.Command{
 		Use:   "export DIR [PATH]",
 		Short: "Copy what is under PATH into a new local directory, or its commits into git",
 		Long: `Export copies one snapshot into a directory that is new or empty, and writes nothing outside
-it. If the tree has anything called .git, it names that, exports the rest and exits with 1.
+it. Without --unsafe-links, it leaves out what could lead a program outside: a link that is
+absolute, climbs out or has ".." after a name, anything called .git, and the HEAD of a bare
+repository. It names each, exports the rest and exits with 1.
 
 With --git, DIR is a git repository, made if need be, and each commit since the last export
 becomes a git commit. The first export, or one after the cluster has dropped those commits,
 makes one commit of a snapshot, unless the branch has that tree already. A checked-out branch
 takes its work tree along. It refuses to overwrite uncommitted work, or to add to a branch
-that someone else has moved. After a crash, run it again.`,
+that someone else has moved. After a crash, run it again. Unless the repository is bare,
+the same things are left out of its commits, and .git always is.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			from, err := pathArg(args, 1)
+			opts := transfer.Options{UnsafeLinks: unsafeLinks, Progress: a.stderr, LeftOut: a.noteLeftOut}
 			switch {
 			case err != nil:
 				return err
 			case git && a.at != "":
 				return usagef("--git exports up to the present, and does not go with --at")
 			case git:
-				return a.exportGit(cmd.Context(), from, args[0], branch, follow)
+				return a.exportGit(cmd.Context(), from, args[0], branch, follow, opts)
 			case follow || branch != "":
 				return usagef("--branch and --follow go with --git")
 			}
 			return a.view(cmd.Context(), func(c *client.Client, tx *client.Txn) error {
 				start := time.Now()
-				sum, err := transfer.Export(cmd.Context(), c, tx, from, args[0], transfer.Options{Progress: a.stderr, LeftOut: a.noteLeftOut})
+				sum, err := transfer.Export(cmd.Context(), c, tx, from, args[0], opts)
 				if err != nil {
 					return err
 				}
-				if err := a.report(sum, "exported %s", moved(sum, start)); err != nil || sum.LeftOut == 0 {
-					return err
-				}
-				return fmt.Errorf("left out %s, named above; all else is exported", count(sum.LeftOut, "path"))
+				return cmp.Or(a.report(sum, "exported %s", moved(sum, start)), incomplete(sum.LeftOut, opts))
 			})
 		},
 	}
 	cmd.Flags().BoolVar(&git, "git", false, "add new commits to the git repository in DIR")
 	cmd.Flags().StringVar(&branch, "branch", "", "the `branch` to add to (default: that of HEAD)")
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep exporting commits as they land, until interrupted")
+	cmd.Flags().BoolVar(&unsafeLinks, "unsafe-links", false, "also write links that lead out of DIR, and git repositories; only for a tree that you trust")
 	return inThePast(a, cmd)
 }
 
-func (a *app) exportGit(ctx context.Context, from workspace.Path, dir, branch string, follow bool) error {
+// incomplete is the error that an export ends with if it has left anything out.
+func incomplete(leftOut int64, opts transfer.Options) error {
+	if leftOut == 0 {
+		return nil
+	}
+	remedy := ""
+	if !opts.UnsafeLinks {
+		remedy = " (if you trust the tree, see --unsafe-links)"
+	}
+	return fmt.Errorf("left out %s, named above; all else is exported%s", count(leftOut, "path"), remedy)
+}
+
+func (a *app) exportGit(ctx context.Context, from workspace.Path, dir, branch string, follow bool, opts transfer.Options) error {
 	if a.txn != "" {
 		return usagef("git gets only what has been committed; unset MEWS_TXN and --txn")
 	}
@@ -132,18 +147,19 @@ func (a *app) exportGit(ctx context.Context, from workspace.Path, dir, branch st
 	if err != nil {
 		return err
 	}
-	mirror, err := transfer.OpenMirror(c, from, dir, branch, transfer.Options{Progress: a.stderr, LeftOut: a.noteLeftOut})
+	mirror, err := transfer.OpenMirror(c, from, dir, branch, opts)
 	if err != nil {
 		return err
 	}
 	defer mirror.Close()
+	var leftOut int64
 	for first := true; ; first = false {
 		sum, err := mirror.Export(ctx)
-		for follow && a.outwait(ctx, err) {
+		for leftOut += sum.LeftOut; follow && a.outwait(ctx, err); leftOut += sum.LeftOut {
 			sum, err = mirror.Export(ctx)
 		}
 		if follow && ctx.Err() != nil {
-			return nil
+			return incomplete(leftOut, opts)
 		}
 		if err == nil && sum.Snapshot != "" {
 			a.notef("took a snapshot of the whole tree, because %s", sum.Snapshot)
@@ -152,7 +168,7 @@ func (a *app) exportGit(ctx context.Context, from workspace.Path, dir, branch st
 			err = a.report(sum, "added %s to %s, which is at %.12s", count(sum.Commits, "commit"), sum.Branch, sum.Head)
 		}
 		if err != nil || !follow {
-			return err
+			return cmp.Or(err, incomplete(leftOut, opts))
 		}
 		mirror.Await(ctx, sum.Through)
 	}

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/go-git/go-git/v5/plumbing"
+	"github.com/go-git/go-git/v5/plumbing/filemode"
 	"github.com/go-git/go-git/v5/plumbing/object"
 )
 
@@ -53,6 +55,20 @@ func (r *Repo) Entries(tree Hash) ([]object.TreeEntry, error) {
 	var t object.Tree
 	err := r.read(plumbing.TreeObject, tree, t.Decode)
 	return t.Entries, err
+}
+
+// Holds reports whether a tree has exactly this entry at path.
+func (r *Repo) Holds(tree Hash, path string, mode filemode.FileMode, blob Hash) (bool, error) {
+	entries, err := r.Entries(tree)
+	name, rest, deeper := strings.Cut(path, "/")
+	for _, e := range entries {
+		if e.Name == name && deeper && e.Mode == filemode.Dir {
+			return r.Holds(e.Hash, rest, mode, blob)
+		} else if e.Name == name {
+			return !deeper && e.Mode == mode && e.Hash == blob, nil
+		}
+	}
+	return false, err
 }
 
 // Size returns the length of a blob.

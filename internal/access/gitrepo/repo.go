@@ -78,6 +78,9 @@ func OpenOrCreate(dir string) (*Repo, error) {
 	return r, r.checkFormat()
 }
 
+// HasWorkTree reports whether the repository was opened by way of a work tree.
+func (r *Repo) HasWorkTree() bool { return r.workTree != "" }
+
 // checkFormat refuses a repository whose objects or branches are kept in a way that go-git does not know.
 func (r *Repo) checkFormat() error {
 	config, err := r.newStore().Config()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,8 +21,8 @@ const exportWorkers = 16
 
 // Export writes what tx sees under the directory from into the local directory dir.
 // That must be empty or missing, so that it ends up holding the snapshot and nothing
-// else. Whatever the tree holds or a server says, nothing is written outside dir. It leaves
-// out what is called .git, whose settings and hooks the next git command there would run.
+// else. Whatever the tree holds or a server says, nothing is written outside dir. Unless
+// [Options.UnsafeLinks] is set, it leaves out whatever could lead the next program there outside.
 func Export(ctx context.Context, c *client.Client, tx *client.Txn, from workspace.Path, dir string, opts Options) (Summary, error) {
 	total, err := measure(tx, from)
 	if err != nil {
@@ -40,11 +41,16 @@ func Export(ctx context.Context, c *client.Client, tx *client.Txn, from workspac
 	group.Go(func() error {
 		return tx.Scan(from.String(), true, func(path string, e *api.Entry, content *api.Content) error {
 			name, err := nameUnder(from, workspace.Path(path))
-			switch {
-			case err != nil:
+			if err != nil {
 				return err
-			case gitrepo.InDotGit(name):
-				total.leaveOut(workspace.Path(path), e, opts)
+			}
+			switch why := hazard(name, e.Kind, content); {
+			case why != nil && !opts.UnsafeLinks:
+				total.count(e, -1)
+				if !gitrepo.InDotGit(filepath.Dir(name)) { // a .git is named once, and not for each thing in it
+					total.LeftOut++
+					opts.leaveOut(workspace.Path(path), why)
+				}
 				return nil
 			case e.Kind == api.Kind_DIR:
 				return root.Mkdir(name, 0o777) // now, because its entries come next
@@ -65,16 +71,6 @@ func nameUnder(from, p workspace.Path) (string, error) {
 		return "", workspace.Errorf(workspace.Corrupt, "the server named %.300q, which is not a path under %q", string(p), from)
 	}
 	return string(p.Rebase(from, workspace.Root)), nil
-}
-
-// leaveOut takes back what measure counted for an entry of a .git.
-func (s *Summary) leaveOut(p workspace.Path, e *api.Entry, opts Options) {
-	s.count(e, -1)
-	if gitrepo.InDotGit(p.Name()) { // and not for each thing in it
-		if s.LeftOut++; opts.LeftOut != nil {
-			opts.LeftOut(p, errors.New("git would take it for a repository, and run what it says"))
-		}
-	}
 }
 
 func (s *Summary) count(e *api.Entry, sign int64) {
@@ -125,7 +121,7 @@ type exporter struct {
 func (x exporter) write(ctx context.Context, name string, e *api.Entry, content *api.Content) error {
 	defer x.meter.files.Add(1)
 	if e.Kind == api.Kind_SYMLINK {
-		return x.root.Symlink(string(content.GetData()), name)
+		return x.link(name, string(content.GetData()))
 	}
 	perm := fs.FileMode(0o666)
 	if e.Executable {
@@ -139,4 +135,17 @@ func (x exporter) write(ctx context.Context, name string, e *api.Entry, content 
 		return fmt.Errorf("export %s: %w", name, err)
 	}
 	return nil
+}
+
+// link makes sure that the link's parents are real directories, as [checkLink] took them to be.
+// Only a server that lies would list an entry under a link.
+func (x exporter) link(name, target string) error {
+	for dir := filepath.Dir(name); dir != "."; dir = filepath.Dir(dir) {
+		if info, err := x.root.Lstat(dir); err != nil {
+			return err
+		} else if !info.IsDir() {
+			return workspace.Errorf(workspace.Corrupt, "the server named %.300q, which is not in a directory", name)
+		}
+	}
+	return x.root.Symlink(target, name)
 }

@@ -42,6 +42,8 @@ type note struct {
 	Path    string `json:"path"`
 	// Places maps a commit's hash to its snapshot. It has several only while the branch is moving.
 	Places map[string]workspace.Timestamp `json:"places"`
+	// Withheld says that a hazard has been left out, which only a snapshot can bring in.
+	Withheld bool `json:"withheld,omitempty"`
 }
 
 // A GitSummary says what one [Mirror.Export] did.
@@ -134,6 +136,7 @@ func (r *replay) resume() error {
 		r.summary.Snapshot = "the last export was from another cluster"
 	default:
 		r.saved.through, r.head.through, r.summary.Snapshot = through, through, ""
+		r.withheld = n.Withheld
 		r.noted = n.Places // a git that outlived the last export may yet move the branch to one of them
 	}
 	return nil
@@ -176,7 +179,7 @@ func (r *replay) save() error {
 }
 
 func (r *replay) writeNote(places ...place) error {
-	n := note{r.cluster, api.Escape(r.from), map[string]workspace.Timestamp{}}
+	n := note{r.cluster, api.Escape(r.from), map[string]workspace.Timestamp{}, r.withheld}
 	maps.Copy(n.Places, r.noted)
 	for _, p := range places {
 		n.Places[p.commit.String()] = p.through

@@ -33,6 +33,9 @@ type replay struct {
 	headTree    gitrepo.Hash
 	noted       map[string]workspace.Timestamp // the places that the last export left
 
+	baseTree gitrepo.Hash // that of the branch before this export
+	withheld bool         // the branch lacks something that was left out as a hazard
+
 	mu   sync.Mutex    // for files that arrive together
 	tree *gitrepo.Tree // that of the head, on its way to the next commit's
 }
@@ -41,9 +44,11 @@ func (r *replay) run(ctx context.Context) (err error) {
 	if r.headTree, err = r.repo.TreeOf(r.head.commit); err != nil {
 		return err
 	}
-	if r.summary.Snapshot == "" {
+	if r.baseTree = r.headTree; r.summary.Snapshot == "" {
 		if err = r.commits(ctx); errors.Is(err, workspace.Expired) {
 			r.summary.Snapshot = "the cluster no longer keeps the commits since the last export"
+		} else if err == nil && r.withheld && !r.guarded() {
+			r.summary.Snapshot = "an earlier export left out unsafe links"
 		}
 	}
 	if r.summary.Snapshot != "" {
@@ -52,8 +57,16 @@ func (r *replay) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return r.save()
+	if err := r.save(); err != nil || !r.withheld || r.guarded() {
+		return err
+	}
+	r.withheld = false // only now that the branch has it all
+	return r.writeNote(r.head)
 }
+
+// guarded reports whether hazards are kept out of the commits. Git puts on
+// disk whatever a commit has, now or when its branch is next checked out.
+func (m *Mirror) guarded() bool { return !m.opts.UnsafeLinks && m.repo.HasWorkTree() }
 
 // snapshot makes one commit of the present.
 func (r *replay) snapshot(ctx context.Context) error {
@@ -166,11 +179,17 @@ func (r *replay) admit(p workspace.Path, kind workspace.Kind) (string, bool) {
 	}
 	err := gitrepo.CheckPath(name, kind == workspace.Symlink)
 	if err != nil {
-		if r.summary.LeftOut++; r.opts.LeftOut != nil {
-			r.opts.LeftOut(p, err)
-		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.leaveOut(name, err)
 	}
 	return name, err == nil
+}
+
+// leaveOut needs r.mu held.
+func (r *replay) leaveOut(name string, why error) {
+	r.summary.LeftOut++
+	r.opts.leaveOut(workspace.Path(name).Rebase(workspace.Root, r.from), why)
 }
 
 // put sets a file or a link in the tree, and shows its bytes to progress.
@@ -193,7 +212,23 @@ func (r *replay) put(ctx context.Context, name string, e *api.Entry, content *ap
 	} else if e.Executable {
 		mode = filemode.Executable
 	}
-	return r.edit(func() error { return r.tree.Set(name, mode, blob) })
+	why := checkoutHazard(name, e.Kind, content)
+	if why == nil || !r.guarded() {
+		return r.edit(func() error { return r.tree.Set(name, mode, blob) })
+	}
+	// One that the branch has already is its owner's own, and an export must not commit its removal.
+	own, err := r.repo.Holds(r.baseTree, name, mode, blob)
+	if err != nil {
+		return err
+	}
+	return r.edit(func() error {
+		if own {
+			return r.tree.Set(name, mode, blob)
+		}
+		r.withheld = true
+		r.leaveOut(name, why)
+		return r.tree.Remove(name)
+	})
 }
 
 func (r *replay) edit(fn func() error) error {

@@ -41,11 +41,19 @@ type Source = iter.Seq2[Entry, error]
 type Options struct {
 	// NoIgnore makes [Import] take what ignore files name.
 	NoIgnore bool
+	// UnsafeLinks makes an export write links that lead out of its directory, and git repositories.
+	UnsafeLinks bool
 	// Progress gets a bar if it is a terminal, and otherwise a line now and then.
 	Progress io.Writer
 	// LeftOut hears, one call at a time, of each path that a transfer cannot take and
 	// carries on without. If it is nil, the first such path ends a load.
 	LeftOut func(workspace.Path, error)
+}
+
+func (o Options) leaveOut(p workspace.Path, why error) {
+	if o.LeftOut != nil {
+		o.LeftOut(p, why)
+	}
 }
 
 // A Summary counts what a transfer did.
