@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -19,15 +20,16 @@ import (
 
 // mountFlags are those that run and mount share.
 type mountFlags struct {
-	follow bool
-	ignore []string
-	cache  int64
+	follow, unsafeLinks bool
+	ignore              []string
+	cache               int64
 }
 
 func (f *mountFlags) add(cmd *cobra.Command) {
 	f.cache = 4 << 30
 	cmd.Flags().BoolVar(&f.follow, "follow", false, followUsage)
 	cmd.Flags().StringArrayVar(&f.ignore, "ignore", nil, "keep new files that match this `pattern` local, as a line of .gitignore does")
+	cmd.Flags().BoolVar(&f.unsafeLinks, "unsafe-links", false, "let committed links lead out of the tree, and show a committed .git")
 	cmd.Flags().Var((*byteSize)(&f.cache), "cache", "disk for the content that all mounts under $MEWS_HOME share")
 }
 
@@ -75,16 +77,29 @@ func (b *berth) tryLock() (free bool, err error) {
 func (b *berth) tree() string { return filepath.Join(b.dir, "tree") }
 
 func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f mountFlags) (*mount.Mount, error) {
-	var warned sync.Map
+	home := filepath.Dir(filepath.Dir(b.dir))
 	return mount.New(ctx, a.conn, tx, dir, mount.Options{
-		Scratch: filepath.Join(b.dir, "scratch"), Ignore: f.ignore,
-		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache},
-		Warn: func(err error) {
-			if _, again := warned.LoadOrStore(workspace.KindOf(err), true); !again {
-				a.notef("mews: %v", err)
-			}
-		},
+		Scratch: filepath.Join(b.dir, "scratch"), Markers: markersIn(home), Ignore: f.ignore, UnsafeLinks: f.unsafeLinks,
+		Cache: &mount.Cache{Dir: filepath.Join(home, "cache"), Bytes: f.cache}, Warn: a.warner(),
 	})
+}
+
+// markersIn is where mounts note the files that are being written.
+func markersIn(home string) string { return filepath.Join(home, "writing") }
+
+// warner prints each warning once, and only the first few of each kind: in an outage, every request has one.
+func (a *app) warner() func(error) {
+	const mostOfAKind = 5
+	var mu sync.Mutex
+	said := map[workspace.ErrorKind][]string{}
+	return func(err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if kind := workspace.KindOf(err); len(said[kind]) < mostOfAKind && !slices.Contains(said[kind], err.Error()) {
+			said[kind] = append(said[kind], err.Error())
+			a.notef("mews: %v", err)
+		}
+	}
 }
 
 // beginKept starts a transaction that outlasts ctx, so that its work can still be staged after an interrupt.

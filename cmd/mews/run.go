@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -25,6 +26,7 @@ type runner struct {
 	retries      uint
 	message, dir string
 	command      []string
+	input        input
 }
 
 func runCommand(a *app) *cobra.Command {
@@ -37,7 +39,8 @@ If CMD exits with 0, what it changed is committed. If not, that is discarded, an
 exits as CMD did. After a conflict (exit 75) the work is kept, for "mews retry".
 
 CMD has MEWS_TXN set, so "mews grep", "swap" and "check" join its transaction.
-New files that a .gitignore or .mewsignore matches stay local, and go when it ends.`,
+New files that a .gitignore or .mewsignore matches stay local, and go when it ends.
+With --retries, each run of CMD gets the same standard input, unless that is a terminal.`,
 		Example: "  mews run -C repo -- sh -c 'gofmt -w . && go test ./...'",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -61,6 +64,10 @@ New files that a .gitignore or .mewsignore matches stay local, and go when it en
 }
 
 func (r *runner) run(ctx context.Context) error {
+	var err error
+	if r.input, err = r.openInput(); err != nil {
+		return err
+	}
 	tx, err := r.beginKept(ctx, r.follow)
 	for left := r.retries; err == nil; left-- {
 		err = r.attempt(ctx, tx)
@@ -87,7 +94,8 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) error {
 	}
 	tx.Doomed() // for its reservations
 	err = cmp.Or(r.execute(ctx, tx, b), ctx.Err())
-	switch failure, closeErr := m.Failure(), m.Close(); {
+	closeErr := m.Close()
+	switch failure := m.Failure(); {
 	case err != nil && errors.Is(failure, workspace.Unauthenticated): // through no fault of the work's
 		return errors.Join(fmt.Errorf("nothing was committed: %w", failure), closeErr)
 	case err != nil:
@@ -159,15 +167,23 @@ func (r *runner) execute(ctx context.Context, tx *client.Txn, b *berth) error {
 	// meanwhile, and could not answer the kernel's questions about the mount.
 	dir := filepath.Join(b.tree(), r.dir)
 	cmd := exec.CommandContext(ctx, "/bin/sh", append([]string{"-c", `cd "$1" && shift && exec "$@"`, "mews run", dir}, r.command...)...)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = r.stdin, r.stdout, r.stderr
+	stdin, finish, err := r.input()
+	if err != nil {
+		return err
+	}
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, r.stdout, r.stderr
 	cmd.ExtraFiles = append(make([]*os.File, 60), b.lock) // as descriptor 63, out of the way of those that scripts use
 	cmd.Env = append(os.Environ(), "MEWS_TXN="+tx.ID().String(), "MEWS_ROOT="+b.tree(), "MEWS_ADDR="+r.addr, "MEWS_AUTHOR="+r.who(),
 		"MEWS_HOME="+filepath.Dir(filepath.Dir(b.dir)))
 	if r.token != "" {
 		cmd.Env = append(cmd.Env, "MEWS_TOKEN="+r.token)
 	}
+	if !r.unsafeLinks {
+		cmd.Env = append(cmd.Env, refuseBareRepositories()...)
+	}
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, 10*time.Second
-	err := cmd.Run()
+	err = cmd.Run()
+	err = cmp.Or(finish(), err)
 	exit, ok := errors.AsType[*exec.ExitError](err)
 	if !ok {
 		return err
@@ -176,4 +192,20 @@ func (r *runner) execute(ctx context.Context, tx *client.Txn, b *berth) error {
 		return passedExit(128 + int(status.Signal()))
 	}
 	return passedExit(exit.ExitCode())
+}
+
+// refuseBareRepositories is the environment that keeps git from taking a directory of the tree for a repository
+// because it holds HEAD, objects and refs, and obeying its config. It adds to the user's own entries, which win.
+func refuseBareRepositories() []string {
+	const key = "safe.bareRepository"
+	n, err := strconv.Atoi(cmp.Or(strings.TrimSpace(os.Getenv("GIT_CONFIG_COUNT")), "0"))
+	if err != nil || n < 0 {
+		return nil // git will refuse to run at all
+	}
+	for i := range n {
+		if name, ok := os.LookupEnv(fmt.Sprint("GIT_CONFIG_KEY_", i)); !ok || strings.EqualFold(name, key) {
+			return nil
+		}
+	}
+	return []string{fmt.Sprint("GIT_CONFIG_COUNT=", n+1), fmt.Sprintf("GIT_CONFIG_KEY_%d=%s", n, key), fmt.Sprintf("GIT_CONFIG_VALUE_%d=explicit", n)}
 }

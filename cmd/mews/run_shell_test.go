@@ -72,9 +72,10 @@ func (c *runCluster) newShell(t *testing.T) *shell {
 	return s
 }
 
-// prelude gives each script "holds FILE LINE...", and "meanwhile SCRIPT", which commits another run.
+// prelude gives each script "holds FILE LINE...", "refused COMMAND...", and "meanwhile SCRIPT", which commits another run.
 const prelude = `set -e
 holds() { file=$1; shift; printf '%s\n' "$@" | cmp -s - "$file" || { echo "$file does not hold $*, but:"; od -c "$file"; exit 9; } >&2; }
+refused() { if "$@"; then echo "$* was let through"; exit 9; fi >&2; }
 meanwhile() { (cd /; unset MEWS_TXN; mews run -C "$D" -- sh -c "$PRELUDE$1" >&2); }
 `
 
@@ -94,9 +95,9 @@ func (s *shell) run(t *testing.T, script string, flags ...string) ran {
 	return s.start(t, "mews", append(append([]string{"run", "--json", "-C", s.dir}, flags...), "--", "sh", "-c", prelude+script)...)
 }
 
-func (s *shell) must(t *testing.T, script string) {
+func (s *shell) must(t *testing.T, script string, flags ...string) {
 	t.Helper()
-	if got := s.run(t, script); got.code != exitDone {
+	if got := s.run(t, script, flags...); got.code != exitDone {
 		t.Fatalf("%s: %s", script, got)
 	}
 }

@@ -86,6 +86,8 @@ var conflictTable = map[string][]clash{
 		{mine: "mkdir -p n/o; echo mine > n/o/h", theirs: "mkdir -p n/o; echo 2 > n/o/i", then: "holds n/o/h mine; holds n/o/i 2"},
 		{mine: "mkdir -p n/o", theirs: "echo 2 > n", conflict: "n"},
 		{mine: "test -d n || mkdir -p n", theirs: "mkdir -p n", conflict: "n"},
+		{mine: "mkdir -p -v n", theirs: "mkdir -p n", conflict: "n"}, // which says whether it made it
+		{mine: `echo 'mkdir "n"' > $T/lock.pl; bash -c 'exec -a mkdir perl -p $T/lock.pl f'`, theirs: "mkdir -p n", conflict: "n"},
 		{mine: "mkdir -p n; ls n", theirs: "mkdir -p n; echo 2 > n/h", conflict: "n/h"},
 		{mine: "mkdir -p d/sub", theirs: "rm -r d/sub", conflict: "d/sub"},
 	},
@@ -104,8 +106,9 @@ var conflictTable = map[string][]clash{
 		{mine: ": >> log", theirs: "rm log", conflict: "log"},
 		{mine: "echo mine >> log", theirs: "echo 2 > log", then: "holds log 2 mine"},
 		{mine: "echo a >> log; echo b >> log", theirs: "echo 2 >> log", then: "holds log 1 2 a b"},
-		{mine: "cat f >> log; env printf 'a\\n' >> log; echo b | tee -a log; bash -c 'echo c >> log'", theirs: "echo 2 >> log", then: "holds log 1 2 1 a b c"},
-		{mine: "exec 3>> log; echo a >&3; echo b >&3", theirs: "echo 2 >> log", then: "holds log 1 2 a b"},
+		{mine: "for i in 1 2 3 4 5; do printf $i >> log; done; echo >> log", theirs: "echo 2 >> log", then: "holds log 1 2 12345"},
+		{mine: "exec 3>> log; echo a >&3; echo b >&3; exec 3>&-", theirs: "echo 2 >> log", then: "holds log 1 2 a b"},
+		{mine: "cat f | mews append $D/log", theirs: "echo 2 >> log", then: "holds log 1 2 1"},
 		{mine: "echo a >> h; echo b >> h", theirs: "echo 2 >> h", then: "holds h 2 a b"},
 		{mine: "mkdir -p n; echo mine >> n/h", theirs: "mkdir -p n; echo 2 >> n/h", then: "holds n/h 2 mine"},
 	},
@@ -119,6 +122,16 @@ var conflictTable = map[string][]clash{
 		{mine: "exec 3>> log; stat log; echo mine >> log", theirs: "echo 2 >> log", conflict: "log"},
 		{mine: "exec 3>> log; cat /dev/fd/3", theirs: "echo 2 >> log", conflict: "log"},
 		{mine: "exec 3>> h; test -s /dev/fd/3 || echo heading >&3", theirs: "echo heading >> h", conflict: "h"},
+	},
+	// Whoever has the descriptor can ask for its size or its offset, and the mount does not hear of the second.
+	"append from a program": {
+		{mine: `perl -e 'print -s STDOUT' >> log`, theirs: "echo 2 >> log", conflict: "log"},
+		{mine: `perl -e 'syswrite STDOUT, "a"; warn sysseek STDOUT, 0, 1' >> log`, theirs: "echo 2 >> log", conflict: "log"},
+		{mine: `perl -e 'use Fcntl; sysopen F, "log", O_WRONLY|O_APPEND; syswrite F, "a"; warn sysseek F, 0, 1'`, theirs: "echo 2 >> log", conflict: "log"},
+		{mine: `{ echo a; sh -c 'grep pos /proc/self/fdinfo/3 >&2' 3>&1 > /dev/null; } >> log`, theirs: "echo 2 >> log", conflict: "log"},
+		{mine: `{ echo a; read -r offset < /proc/self/fdinfo/1; } >> log`, theirs: "echo 2 >> log", conflict: "log"},
+		{mine: `{ echo a; exec grep pos /proc/self/fdinfo/3 3>&1 > /dev/null; } >> log`, theirs: "echo 2 >> log", conflict: "log"},
+		{mine: "echo mine | tee -a h", theirs: "echo 2 >> h", conflict: "h"},
 	},
 	"swap": {
 		{mine: "mews swap $D/board one mine", theirs: "sed -i s/one/2/ board", conflict: "board"},

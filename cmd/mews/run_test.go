@@ -8,6 +8,7 @@ import (
 
 // A runCase is a script for "mews run", and what must come of it.
 type runCase struct {
+	given         string // a run that sets the tree up
 	flags, script string
 	code          int
 	says          string // on stdout or stderr
@@ -33,8 +34,11 @@ var runCases = map[string]runCase{
 	},
 	"following shows no size from before an append": {
 		flags:  "--follow",
-		script: "exec 3>> log; echo a >&3; meanwhile 'echo 2 >> log; echo new > news'; holds news new; holds log 1 2 a; echo b >&3; holds log 1 2 a b",
+		script: "echo a >> log; meanwhile 'echo 2 >> log; echo new > news'; holds news new; holds log 1 2 a; echo b >> log; holds log 1 2 a b",
 		then:   "holds log 1 2 a b",
+	},
+	"following does not move the end of a file that is open for appending": {
+		flags: "--follow", script: "exec 3>> log; echo a >&3; meanwhile 'echo 2 >> log; echo new > news'; holds news old; holds log 1 a", code: exitConflict,
 	},
 	"following shows another's files in a shared directory": {
 		flags: "--follow", script: "mkdir -p n; : > n/h; meanwhile 'mkdir -p n; : > n/i'; ls n > list; holds list h i",
@@ -74,6 +78,22 @@ var runCases = map[string]runCase{
 		else echo > $T/go; read _ < $T/done; fi; echo 2 > g`,
 		then: "holds g 2; test ! -e h",
 	},
+	"a file that a background program is still writing is not committed": {
+		script: "mkfifo $T/ready; (exec > f; echo half; echo > $T/ready; exec tail --pid $PPID -f /dev/null) 2> /dev/null & read _ < $T/ready",
+		code:   exitError, says: "half written", then: "holds f 1",
+	},
+	"a listing is taken again after a rewind": {
+		script: `perl -e 'opendir D, "empty"; @old = readdir D; mkdir "empty/mine"; rewinddir D; print readdir D'`, says: "mine",
+	},
+	"two files never share an inode number": {
+		script: "mv f h; echo 2 | mews put $D/f; test ! f -ef h",
+	},
+	"a descriptor that reads and appends keeps a command's append": {
+		script: `perl -e 'open F, "+>>log"; system "echo a | mews append $ENV{D}/log"; syswrite F, "b\n"'`, then: "holds log 1 a b",
+	},
+	"one that stops appending writes where it is told": {
+		script: `perl -e 'use Fcntl; fcntl STDOUT, F_SETFL, 0; sysseek STDOUT, 0, 0; syswrite STDOUT, "2"' >> log`, then: "holds log 2",
+	},
 	"many programs at once": {
 		flags: "--follow",
 		script: `for i in 1 2 3 4 5 6; do (for j in 1 2 3 4 5; do
@@ -84,20 +104,27 @@ var runCases = map[string]runCase{
 	},
 }
 
-func TestRun(t *testing.T) {
-	cluster := startForRuns(t)
-	for name, c := range runCases {
+func checkRuns(t *testing.T, cluster *runCluster, cases map[string]runCase) {
+	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			shell := cluster.newShell(t)
+			if c.given != "" {
+				shell.must(t, c.given, "--unsafe-links")
+			}
 			if got := shell.run(t, c.script, strings.Fields(c.flags)...); got.code != c.code || !strings.Contains(got.stdout+got.stderr, c.says) {
 				t.Fatalf("want exit code %d and %q, got %s", c.code, c.says, got)
 			}
 			if c.then != "" {
-				shell.must(t, c.then)
+				shell.must(t, c.then, "--unsafe-links")
 			}
 		})
 	}
+}
+
+func TestRun(t *testing.T) {
+	cluster := startForRuns(t)
+	checkRuns(t, cluster, runCases)
 	t.Run("a second mount takes back no read of the first", func(t *testing.T) {
 		t.Parallel()
 		got := cluster.newShell(t).start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews begin); mkfifo ready

@@ -57,6 +57,9 @@ func (a *app) inTxn(ctx context.Context, fn func(*client.Client, *client.Txn) er
 		return err
 	}
 	defer tx.Close()
+	if err := mount.Recover(tx, markersIn(filepath.Dir(dir))); err != nil {
+		return err
+	}
 	return fn(c, tx)
 }
 

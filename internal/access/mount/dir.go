@@ -1,11 +1,12 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"hash/fnv"
 	"os"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 
 var _ interface {
 	fs.NodeLookuper
-	fs.NodeReaddirer
+	fs.NodeOpendirHandler
 	fs.NodeCreater
 	fs.NodeMkdirer
 	fs.NodeSymlinker
@@ -31,10 +32,11 @@ func (n *node) child(name string) *node {
 	return n.children[name]
 }
 
-// inoOf numbers what the snapshot has, so that a listing and a stat agree, and so do two mounts.
+// inoOf numbers what the transaction has, so that a listing and a stat agree, and so do two mounts. An entry
+// keeps its number when it is renamed, so the next at that name needs another, or diff would take the two for one.
 func (n *node) inoOf(name string) uint64 {
 	h := fnv.New64a()
-	_, _ = h.Write(append(strconv.AppendUint(nil, n.ino, 16), "/"+name...))
+	_, _ = fmt.Fprintf(h, "%x/%s/%d", n.ino, name, n.vacated[name])
 	return h.Sum64()>>2 | 1<<61
 }
 
@@ -59,40 +61,65 @@ func (n *node) changed() {
 	n.listing, n.mtime = nil, time.Now()
 }
 
+// shown returns the child of that name if it is a node already, or an error if the transaction need not be asked.
+func (n *node) shown(name string) (*node, error) {
+	switch child := n.child(name); {
+	case len(name) > workspace.MaxNameBytes || len(n.path().Join(name)) > workspace.MaxPathBytes:
+		return nil, syscall.ENAMETOOLONG
+	case child == nil && (!n.tracked() || n.m.hides(name)):
+		return nil, syscall.ENOENT
+	default:
+		return child, nil
+	}
+}
+
+// fetch reads a child from the transaction.
+func (n *node) fetch(ctx context.Context, name string) (*node, error) {
+	n.readAhead()
+	e, err := n.m.tx.Glimpse(n.path().Join(name).String())
+	if err != nil {
+		return nil, err
+	}
+	child := &node{name: name, ino: n.inoOf(name)}
+	child.learn(e)
+	return n.adopt(ctx, child), nil
+}
+
+// find is a lookup of the mount's own.
+func (n *node) find(ctx context.Context, name string) (*node, error) {
+	if child, err := n.shown(name); child != nil || err != nil {
+		return child, err
+	}
+	n.m.tentative.confirm(n.path().Join(name))
+	return n.fetch(ctx, name)
+}
+
 func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
-	p, child := n.path().Join(name), n.child(name)
-	switch {
-	case len(name) > workspace.MaxNameBytes || len(p) > workspace.MaxPathBytes:
-		return nil, syscall.ENAMETOOLONG
-	case child == nil && !n.tracked():
-		return nil, syscall.ENOENT
+	p := n.path().Join(name)
+	child, err := n.shown(name)
+	if err != nil {
+		return nil, n.m.errno(p, err)
 	}
 	if inode, err := n.lookupUnread(ctx, name, out); inode != nil || err != nil {
-		return inode, n.m.errno(err)
+		return inode, n.m.errno(p, err)
 	}
-	cacheable := child != nil && !child.tracked() || n.m.looks.note(p, glimpsed)
+	cacheable := child != nil && !child.tracked() || n.m.tentative.lookedUp(p)
 	if child == nil {
 		if !cacheable {
 			out.SetEntryTimeout(time.Nanosecond) // with none, go-fuse would have its absence cached
 		}
-		n.readAhead()
-		e, err := n.m.tx.Glimpse(p.String())
-		if err != nil {
-			return nil, n.m.errno(err)
+		if child, err = n.fetch(ctx, name); err != nil {
+			return nil, n.m.errno(p, err)
 		}
-		child = &node{name: name, ino: n.inoOf(name)}
-		child.learn(e)
-		child = n.adopt(ctx, child)
 	}
 	child.mu.Lock()
 	defer child.mu.Unlock()
-	cacheable = cacheable || child.kind() != syscall.S_IFREG
 	if err := child.refresh(); err != nil {
-		return nil, n.m.errno(err)
+		return nil, n.m.errno(p, err)
 	}
-	return child.entry(out, cacheable), 0
+	return child.entry(out, cacheable || child.kind() != syscall.S_IFREG), 0
 }
 
 func (n *node) entry(out *fuse.EntryOut, cacheable bool) *fs.Inode {
@@ -114,57 +141,17 @@ func (n *node) readAhead() {
 	}
 }
 
-func (n *node) Readdir(context.Context) (fs.DirStream, syscall.Errno) {
-	defer n.lock()()
-	if n.listing == nil {
-		listing, err := n.list()
-		if err != nil {
-			return nil, n.m.errno(err)
-		}
-		n.listing, n.misses = listing, n.misses+1
-	}
-	return fs.NewListDirStream(n.listing), 0
-}
-
-func (n *node) list() ([]fuse.DirEntry, error) {
-	listing := []fuse.DirEntry{{Name: ".", Mode: syscall.S_IFDIR, Ino: n.ino}, {Name: "..", Mode: syscall.S_IFDIR, Ino: n.ino}}
-	if n.parent != nil {
-		listing[1].Ino = n.parent.ino
-	}
-	for name, child := range n.children {
-		if child.local {
-			listing = append(listing, fuse.DirEntry{Name: name, Mode: child.kind(), Ino: child.ino})
-		}
-	}
-	if !n.tracked() {
-		return listing, nil
-	}
-	entries, err := n.m.tx.ReadDir(n.path().String())
-	for _, e := range entries {
-		entry := fuse.DirEntry{Name: e.Name(), Mode: syscall.S_IFREG, Ino: n.inoOf(e.Name())}
-		if e.IsDir() {
-			entry.Mode = syscall.S_IFDIR
-		} else if e.Type() == os.ModeSymlink {
-			entry.Mode = syscall.S_IFLNK
-		}
-		if child := n.children[e.Name()]; child != nil && child.local {
-			continue
-		} else if child != nil {
-			entry.Ino = child.ino
-		}
-		listing = append(listing, entry)
-	}
-	return listing, err
-}
-
 // add makes a new name, which the kernel has found to be free. Unless that is local, it calls stage.
 func (n *node) add(ctx context.Context, name string, mode uint32, stage func(p workspace.Path) error) (*node, error) {
 	p, kind := n.path().Join(name), mode&syscall.S_IFMT
 	local, err := true, error(nil)
-	if n.gone {
+	switch {
+	case n.gone:
 		return nil, syscall.ENOENT
-	} else if n.tracked() && (kind == syscall.S_IFREG || kind == syscall.S_IFDIR || kind == syscall.S_IFLNK) {
-		local, err = n.m.ignored(p, kind == syscall.S_IFDIR)
+	case n.m.closed:
+		return nil, syscall.EROFS
+	case storable(kind):
+		local, err = n.keepsLocal(name, kind)
 	}
 	if err == nil && !local {
 		err = stage(p)
@@ -173,42 +160,45 @@ func (n *node) add(ctx context.Context, name string, mode uint32, stage func(p w
 		return nil, err
 	}
 	n.changed()
-	return n.adopt(ctx, &node{name: name, ino: 1 + n.m.serial.Add(1), local: local, known: true, mode: mode, mtime: time.Now()}), nil
+	return n.adopt(ctx, &node{name: name, ino: 1 + n.m.serial.Add(1), local: local, madeHere: true, known: true, mode: mode, mtime: time.Now()}), nil
 }
 
 func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
-	h := &handle{appends: atEnd(flags)}
+	h := &handle{flags: flags, opener: callerOf(ctx)}
 	child, err := n.add(ctx, name, syscall.S_IFREG|mode&0o7777, func(p workspace.Path) error {
-		if h.blind = onlyAppends(flags) && mode&0o111 == 0 && n.m.takeBack(p); h.blind {
+		if h.blind = n.m.claimAppend(ctx, p, flags); h.blind != nil {
 			return n.m.tx.Append(p.String(), nil)
 		}
 		return n.m.tx.WriteFile(p.String(), nil, os.FileMode(mode&0o777))
 	})
 	if err != nil {
-		return nil, nil, 0, n.m.errno(err)
+		return nil, nil, 0, n.m.errno(n.path().Join(name), err)
 	}
 	child.mu.Lock()
 	defer child.mu.Unlock()
-	if h.blind {
-		child.known = false
-		child.noteOpen()
-		return child.entry(out, false), h, fuse.FOPEN_DIRECT_IO, 0
+	pages := uint32(fuse.FOPEN_DIRECT_IO)
+	if err = cmp.Or(child.attach(h), child.beginChange()); err == nil && h.blind == nil {
+		pages, err = fuse.FOPEN_KEEP_CACHE, child.copyUp(nil, 0)
 	}
-	if err := child.copyUp(nil, 0); err != nil {
-		return nil, nil, 0, n.m.errno(err)
+	if err != nil {
+		return nil, nil, 0, child.errno(cmp.Or(err, child.detach(h)))
 	}
-	child.noteOpen()
-	return child.entry(out, true), n.m.noteMappable(child, h, flags), fuse.FOPEN_KEEP_CACHE, 0
+	return child.entry(out, h.blind == nil), h, pages, 0
 }
 
 func (n *node) Mkdir(ctx context.Context, name string, mode uint32, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	return n.make(ctx, name, syscall.S_IFDIR|mode&0o7777, "", out, func(p workspace.Path) error {
-		if onlyEnsures(ctx) && n.m.takeBack(p) {
-			return n.m.tx.MkdirAll(p.String())
+		if !callerOf(ctx).isMkdirP() || !n.m.tentative.claim(p) {
+			return n.m.tx.Mkdir(p.String())
 		}
-		return n.m.tx.Mkdir(p.String())
+		// Staged first, so that the snapshot cannot advance to a file at p in between.
+		err := n.m.tx.MkdirAll(p.String())
+		if err == nil {
+			n.m.withdraw(p)
+		}
+		return err
 	})
 }
 
@@ -229,14 +219,14 @@ func (n *node) make(ctx context.Context, name string, mode uint32, target string
 	defer n.m.names.RUnlock()
 	child, err := n.add(ctx, name, mode, stage)
 	if err != nil {
-		return nil, n.m.errno(err)
+		return nil, n.m.errno(n.path().Join(name), err)
 	}
 	child.mu.Lock()
 	defer child.mu.Unlock()
 	if child.target, child.size = target, int64(len(target)); child.kind() == syscall.S_IFREG {
 		err = errors.Join(child.copyUp(nil, 0), child.release())
 	}
-	return child.entry(out, true), n.m.errno(err)
+	return child.entry(out, true), child.errno(err)
 }
 
 // Link fails as it does on other file systems that have no hard links, which programs know to work around.

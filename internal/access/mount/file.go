@@ -27,66 +27,56 @@ var _ interface {
 	fs.NodeReleaser
 } = (*node)(nil)
 
-// A handle is one open of a file. The content is the node's, so that all see each other's writes.
-type handle struct {
-	// blind: it appends, and the program has not seen what is there.
-	blind bool
-	// appends: it writes at the end, which is not where the kernel thinks if another process has just moved it.
-	appends bool
-}
-
-func atEnd(flags uint32) bool {
-	return flags&(syscall.O_ACCMODE|syscall.O_APPEND) == syscall.O_WRONLY|syscall.O_APPEND
-}
-
-func onlyAppends(flags uint32) bool {
-	return atEnd(flags) && flags&(syscall.O_TRUNC|syscall.O_EXCL) == 0
-}
-
 func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
 	defer n.lock()()
-	if flags&syscall.O_ACCMODE != syscall.O_RDONLY {
+	h, first := &handle{flags: flags, opener: callerOf(ctx)}, !n.opened
+	if h.writes() {
 		if err := cmp.Or(n.mayWrite(), n.checkRead()); err != nil {
-			return nil, 0, n.m.errno(err)
+			return nil, 0, n.errno(err)
 		}
 	}
-	if onlyAppends(flags) && n.tracked() && !n.copied && n.m.takeBack(n.path()) {
-		n.known = false // since nothing relies on it, a snapshot may advance past a change
-		// Even if it writes nothing, the program counts on there being a file.
-		if err := n.m.tx.Append(n.path().String(), nil); err != nil {
-			return nil, 0, n.m.errno(err)
-		}
-		n.noteOpen()
-		return &handle{blind: true, appends: true}, fuse.FOPEN_DIRECT_IO, 0
+	if n.tracked() && n.known && !n.copied {
+		h.blind = n.m.claimAppend(ctx, n.path(), flags)
 	}
-	err := n.rely()
-	if err == nil && flags&syscall.O_TRUNC != 0 {
-		err = n.truncate(0)
-	} else if err == nil {
-		_, err = n.content() // now, because the file may be removed while it is open
+	if err := cmp.Or(n.attach(h), n.prepare(h)); err != nil {
+		h.blind = nil // the shell has learned something, so the read stands
+		return nil, 0, n.errno(cmp.Or(err, n.detach(h)))
+	} else if h.blind != nil {
+		return h, fuse.FOPEN_DIRECT_IO, 0
 	}
-	if err != nil {
-		return nil, 0, n.m.errno(err)
-	}
-	first, pages := !n.opened, uint32(fuse.FOPEN_KEEP_CACHE)
+	pages := uint32(fuse.FOPEN_KEEP_CACHE)
 	if n.passed {
 		n.passed, pages = false, 0
 	}
-	if n.noteOpen(); flags&syscall.O_ACCMODE != syscall.O_RDONLY {
-		return n.m.noteMappable(n, &handle{appends: atEnd(flags)}, flags), pages, 0
+	if h.writes() {
+		return h, pages, 0
 	}
 	if first && n.tracked() {
 		n.preload()
-		n.m.looks.opened(ctx, n.path())
+		n.m.noteSearch(ctx, n.path())
 	}
-	return &handle{}, pages | fuse.FOPEN_NOFLUSH, 0
+	return h, pages | fuse.FOPEN_NOFLUSH, 0
 }
 
-func (n *node) noteOpen() { n.opens, n.opened = n.opens+1, true }
+// prepare does what an open has to before the first read or write.
+func (n *node) prepare(h *handle) error {
+	if h.blind != nil {
+		// Even if it writes nothing, the shell counts on there being a file.
+		return cmp.Or(n.beginChange(), n.m.tx.Append(n.path().String(), nil))
+	} else if err := n.rely(); err != nil {
+		return err
+	} else if h.flags&syscall.O_TRUNC != 0 {
+		return n.truncate(0)
+	}
+	_, err := n.content() // now, because the file may be removed while it is open
+	return err
+}
 
-// mayWrite refuses at once what the token would not let be staged later.
+// mayWrite refuses at once what could not be staged later.
 func (n *node) mayWrite() error {
-	if !n.tracked() {
+	if n.m.closed {
+		return syscall.EROFS
+	} else if !n.tracked() {
 		return nil
 	}
 	return n.m.client.MayWrite(n.path().String())
@@ -110,6 +100,9 @@ func (n *node) scratchPath() string {
 
 // content is what the file holds.
 func (n *node) content() (_ io.ReaderAt, err error) {
+	if n.hash == nil && n.size > 0 && !n.copied && n.source == nil {
+		n.known = false // it has been appended to
+	}
 	switch err = n.refresh(); {
 	case err != nil:
 	case n.copied && n.copy == nil:
@@ -126,18 +119,28 @@ func (n *node) content() (_ io.ReaderAt, err error) {
 	return n.source, err
 }
 
-// writable gives the file a copy in scratch, with up to keep bytes of its content.
-func (n *node) writable(keep int64) (err error) {
+// writable comes before a change that keeps up to keep bytes of the content.
+func (n *node) writable(keep int64) error {
+	if err := n.checkNotTaken(); err != nil {
+		return err
+	} else if err := n.beginChange(); err != nil {
+		return err
+	} else if err := n.ensureCopy(keep); err != nil {
+		return err
+	}
+	n.dirty, n.mtime = true, time.Now()
+	n.m.markUnstaged(n, true)
+	return nil
+}
+
+// ensureCopy gives the file a copy in scratch, with up to keep bytes of its content.
+func (n *node) ensureCopy(keep int64) (err error) {
 	var from io.ReaderAt
 	if keep = min(keep, n.size); keep > 0 || n.copied {
 		from, err = n.content()
 	}
 	if err == nil && !n.copied {
 		err = n.copyUp(from, keep)
-	}
-	if err == nil {
-		n.dirty, n.mtime = true, time.Now()
-		n.m.markUnstaged(n, true)
 	}
 	return err
 }
@@ -151,7 +154,7 @@ func (n *node) copyUp(from io.ReaderAt, size int64) error {
 		return errors.Join(err, file.Close())
 	}
 	n.closeFiles()
-	n.copied, n.copy, n.size = true, file, size
+	n.copied, n.copy, n.size, n.pending = true, file, size, nil
 	return nil
 }
 
@@ -190,20 +193,20 @@ func (n *node) Read(_ context.Context, _ fs.FileHandle, dest []byte, off int64) 
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
-	return fuse.ReadResultData(dest[:got]), n.m.errno(err)
+	return fuse.ReadResultData(dest[:got]), n.errno(err)
 }
 
-func (n *node) Write(_ context.Context, h fs.FileHandle, data []byte, off int64) (uint32, syscall.Errno) {
+func (n *node) Write(ctx context.Context, fh fs.FileHandle, data []byte, off int64) (uint32, syscall.Errno) {
 	defer n.lock()()
-	if err := n.checkNotTaken(); err != nil {
-		return 0, n.m.errno(err)
+	h := fh.(*handle)
+	// The kernel works out the offset of an append, from the size that it last saw.
+	misplaced := n.resized && h.flags&syscall.O_APPEND != 0 && callerOf(ctx) != 0
+	n.passed = n.passed || misplaced || h.blind != nil
+	if h.blind != nil && !n.copied && n.source == nil && (misplaced || off == n.size) {
+		return uint32(len(data)), n.errno(n.appendBlind(data))
 	}
-	blind := h.(*handle).blind
-	if n.passed = n.passed || blind; blind && !n.copied && n.source == nil {
-		return uint32(len(data)), n.m.errno(n.appendBlind(data))
-	}
-	err := n.refresh()
-	if h.(*handle).appends {
+	err := n.rely()
+	if misplaced {
 		off = n.size
 	}
 	if off+int64(len(data)) > workspace.MaxFileBytes {
@@ -216,16 +219,19 @@ func (n *node) Write(_ context.Context, h fs.FileHandle, data []byte, off int64)
 		written, err = n.copy.WriteAt(data, off)
 		n.size = max(n.size, off+int64(written))
 	}
-	return uint32(written), n.m.errno(err)
+	return uint32(written), n.errno(err)
 }
 
 func (n *node) appendBlind(data []byte) error {
+	if err := cmp.Or(n.checkNotTaken(), n.beginChange()); err != nil {
+		return err
+	}
 	if len(n.pending) >= 1<<20 {
 		if err := n.stage(); err != nil {
 			return err
 		}
 	}
-	n.pending, n.known, n.size, n.mtime = append(n.pending, data...), false, n.size+int64(len(data)), time.Now()
+	n.pending, n.hash, n.size, n.mtime = append(n.pending, data...), nil, n.size+int64(len(data)), time.Now()
 	n.m.markUnstaged(n, true)
 	return nil
 }
@@ -242,7 +248,7 @@ func (n *node) Allocate(_ context.Context, _ fs.FileHandle, off, size uint64, mo
 	if end := int64(off + size); err == nil && end > n.size {
 		err = n.truncate(end)
 	}
-	return n.m.errno(err)
+	return n.errno(err)
 }
 
 // stage hands the transaction what has been written to n.
@@ -275,29 +281,32 @@ func (m *Mount) put(name string, data io.Reader, mode uint32) error {
 	return m.tx.WriteContent(name, content, os.FileMode(mode&0o777))
 }
 
-func (n *node) Flush(context.Context, fs.FileHandle) syscall.Errno {
+func (n *node) Flush(ctx context.Context, fh fs.FileHandle) syscall.Errno {
 	defer n.lock()()
-	return n.m.errno(n.stage())
+	h := fh.(*handle)
+	if h.blind != nil {
+		n.m.checkBlind(ctx, h.blind)
+	}
+	if err := n.stage(); err != nil {
+		return n.errno(err)
+	}
+	return n.errno(n.closedBy(ctx, h))
 }
 
 func (n *node) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
 	defer n.lock()()
 	if err := n.stage(); err != nil || !n.tracked() {
-		return n.m.errno(err)
+		return n.errno(err)
 	}
-	return n.m.errno(n.m.tx.Sync())
+	return n.errno(n.m.tx.Sync())
 }
 
 func (n *node) Release(_ context.Context, h fs.FileHandle) syscall.Errno {
 	defer n.lock()()
-	n.m.forgetMappable(h.(*handle))
-	if n.opens--; n.opens > 0 {
-		return 0
-	}
-	return n.m.errno(n.release())
+	return n.errno(n.detach(h.(*handle)))
 }
 
-// release is for a file that nobody has open. A mapping may have written to it since its last close.
+// release is for a file that nobody has open.
 func (n *node) release() error {
 	defer n.closeFiles()
 	return n.stage()

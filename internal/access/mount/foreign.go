@@ -36,7 +36,7 @@ func Poke(txn workspace.TxnID) error {
 	}
 	defer conn.Close()
 	if failure, _ := io.ReadAll(conn); len(failure) > 0 {
-		return fmt.Errorf("a file that was written in the mount is not staged: %s", failure)
+		return fmt.Errorf("something that was written in the mount is not staged: %s", failure)
 	}
 	return nil
 }
@@ -92,10 +92,12 @@ func (m *Mount) takeInForeign() {
 func (m *Mount) outdate(c client.Change) (dir, n *node) {
 	m.names.Lock()
 	defer m.names.Unlock()
-	m.ignores.changed(c.Path.Name())
+	if m.ignores.changed(c.Path.Name()); c.Op != client.Put && c.Op != client.Patch {
+		m.ignores.forget() // it may be a directory, with ignore files in it
+	}
 	n = m.root
 	for name := range strings.SplitSeq(string(c.Path), "/") {
-		if dir = n; dir == nil {
+		if dir = n; dir == nil || m.hides(name) {
 			return nil, nil
 		}
 		n = dir.children[name]
@@ -104,12 +106,13 @@ func (m *Mount) outdate(c client.Change) (dir, n *node) {
 	case n == nil:
 		dir.changed()
 	case c.Op == client.Mkdir && c.Was == workspace.None && n.kind() == syscall.S_IFDIR:
+		n.local, n.listing = false, nil // what was local in it stays so
 		return dir, nil
 	case (c.Op == client.Put || c.Op == client.Patch) && n.kind() == syscall.S_IFREG && n.tracked():
 		if !n.dirty { // or else it is being written here, and that comes later
 			n.closeFiles()
 			_ = os.Remove(n.scratchPath())
-			n.known, n.copied, n.mtime = false, false, time.Now()
+			n.known, n.copied, n.resized, n.mtime = false, false, true, time.Now()
 		}
 	default:
 		n.orphan()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-works/mews/internal/access/ignore"
 	"github.com/kestrel-works/mews/workspace"
@@ -16,12 +17,15 @@ var ignoreFiles = []string{".gitignore", ".mewsignore"}
 type ignores struct {
 	mu    sync.Mutex
 	byDir map[workspace.Path]*ignore.Rules
+	// outdated says that an ignore file has changed, so what is local may no longer be ignored.
+	outdated atomic.Bool
 }
 
 // changed is told the name of each file that is written or removed.
 func (i *ignores) changed(name string) {
 	if slices.Contains(ignoreFiles, name) {
 		i.forget()
+		i.outdated.Store(true)
 	}
 }
 
@@ -31,7 +35,7 @@ func (i *ignores) forget() {
 	i.byDir = nil
 }
 
-// ignored reports whether a new name is to be local. The transaction reads the ignore files, since what it commits rests on them.
+// ignored reports whether a rule matches p. The transaction reads the ignore files, since what it commits rests on them.
 func (m *Mount) ignored(p workspace.Path, isDir bool) (bool, error) {
 	m.ignores.mu.Lock()
 	defer m.ignores.mu.Unlock()
@@ -48,8 +52,8 @@ func (m *Mount) rules(dir workspace.Path) (*ignore.Rules, error) {
 	}
 	var texts [2]string
 	for i, name := range ignoreFiles {
-		text, err := m.tx.ReadFile(dir.Join(name).String())
-		if err != nil && !errors.Is(err, workspace.NotExist) && !errors.Is(err, workspace.IsDir) && !errors.Is(err, workspace.Denied) {
+		text, err := m.readRules(dir.Join(name))
+		if err != nil && !errors.Is(err, workspace.NotExist) && !errors.Is(err, workspace.Denied) {
 			return nil, err
 		}
 		texts[i] = string(text)
@@ -64,4 +68,12 @@ func (m *Mount) rules(dir workspace.Path) (*ignore.Rules, error) {
 		m.ignores.byDir[dir] = above.Below(dir.Name(), files)
 	}
 	return m.ignores.byDir[dir], nil
+}
+
+// readRules does not follow a link, and nor does git.
+func (m *Mount) readRules(p workspace.Path) ([]byte, error) {
+	if info, err := m.tx.Lstat(p.String()); err != nil || !info.Mode().IsRegular() {
+		return nil, err
+	}
+	return m.tx.ReadFile(p.String())
 }

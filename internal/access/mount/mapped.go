@@ -3,31 +3,14 @@ package mount
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 )
 
 // What a program has written to a shared mapping, the kernel sends in the background, and
 // may still be sending when the program has gone. The file's release comes after the last of it.
-
-func (m *Mount) noteMappable(n *node, h *handle, flags uint32) *handle {
-	if flags&syscall.O_ACCMODE == syscall.O_RDWR {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.mappable[h] = n
-	}
-	return h
-}
-
-func (m *Mount) forgetMappable(h *handle) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	delete(m.mappable, h)
-}
 
 // drainMappings waits for those writes, by syncing each file that could have any. It goes through the kernel, so it must hold no lock.
 func (m *Mount) drainMappings() error {
@@ -46,12 +29,9 @@ func (m *Mount) drainMappings() error {
 
 // mappableNames leaves out a file that another process has changed. The kernel has dropped its pages, and to open it would read it.
 func (m *Mount) mappableNames() (names []string) {
-	m.mu.Lock()
-	nodes := slices.Collect(maps.Values(m.mappable))
-	m.mu.Unlock()
-	for _, n := range nodes {
+	for h, n := range m.openWriters() {
 		unlock := n.lock()
-		if n.tracked() && n.known {
+		if h.mappable() && n.tracked() && n.known {
 			names = append(names, filepath.Join(m.dir, n.path().String()))
 		}
 		unlock()

@@ -2,7 +2,7 @@
 //
 // Its job is to learn from the kernel's requests what a program relies on, and no more:
 //
-//	lookup       a read of that name, found or not; but see looks.go for ">>" and "mkdir -p"
+//	lookup       a read of that name, found or not; but see tentative.go for ">>" and "mkdir -p"
 //	readdir      a listing. It carries no attributes, so it reads no file
 //	open, stat   nothing new: the lookup has read the file
 //	close        stages what was written, which until then is in a scratch file
@@ -11,7 +11,8 @@
 // that is unchanged. So its caches are always right, unless another process stages
 // something in the same transaction: see foreign.go.
 //
-// A new name that an ignore file matches is local. It is kept in scratch, and never staged.
+// A path that an ignore rule matches and the snapshot lacks is never staged: see local.go. Nor may
+// the tree lead a program out of it (links.go), or a half-written file be committed (writers.go).
 package mount
 
 import (
@@ -24,6 +25,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,9 +42,13 @@ import (
 type Options struct {
 	// Scratch is a directory for files being written, and local ones. The mount empties it.
 	Scratch string
+	// Markers is a directory that outlives the mount, for [Recover]. Without one, a crash goes unnoticed.
+	Markers string
 	Cache   *Cache
 	// Ignore is patterns besides those of the tree's ignore files.
 	Ignore []string
+	// UnsafeLinks lets the tree's links lead out of it, and shows a committed .git.
+	UnsafeLinks bool
 	// Warn is told why a request failed, since the program gets only an errno.
 	Warn func(error)
 }
@@ -50,36 +56,49 @@ type Options struct {
 // A Mount is one transaction, at one directory.
 type Mount struct {
 	Options
-	ctx    context.Context
-	client *client.Client
-	tx     *client.Txn
-	dir    string
-	root   *node
-	server *fuse.Server
-	pokes  net.Listener
+	ctx     context.Context
+	client  *client.Client
+	tx      *client.Txn
+	dir     string
+	root    *node
+	server  *fuse.Server
+	pokes   net.Listener
+	markers *os.File
 
 	// names is held for reading by every request that uses a node's path, and for writing by those that change one.
-	names    sync.RWMutex
-	looks    looks
-	ignores  ignores
-	serial   atomic.Uint64
-	takingIn sync.Mutex // so that a poke waits for a poll that got there first
+	names     sync.RWMutex
+	closed    bool // and takes no more changes; guarded by names
+	tentative tentativeReads
+	ignores   ignores
+	serial    atomic.Uint64
+	takingIn  sync.Mutex    // so that a poke waits for a poll that got there first
+	released  chan struct{} // signalled when one of writers goes
 
-	mu       sync.Mutex
-	unstaged map[*node]bool
-	mappable map[*handle]*node
-	failure  error
+	mu                 sync.Mutex
+	unstaged           map[*node]bool
+	writers            map[*handle]*node
+	failure            error
+	untold             map[workspace.Path]error // taints that are not in the journal yet
+	searched, appended map[workspace.Path]bool  // for Advise
 }
 
 // New mounts tx at dir, which must be empty.
 func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Options) (_ *Mount, err error) {
-	m := &Mount{Options: o, ctx: ctx, client: c, tx: tx, dir: dir, unstaged: map[*node]bool{}, mappable: map[*handle]*node{}}
+	m := &Mount{
+		Options: o, ctx: ctx, client: c, tx: tx, dir: dir, released: make(chan struct{}, 1),
+		tentative: tentativeReads{byPath: map[workspace.Path]tentativeRead{}},
+		unstaged:  map[*node]bool{}, writers: map[*handle]*node{}, untold: map[workspace.Path]error{},
+		searched: map[workspace.Path]bool{}, appended: map[workspace.Path]bool{},
+	}
 	m.root = &node{m: m, ino: 1, mode: syscall.S_IFDIR | 0o755, mtime: dirTime, known: true}
-	if err := cmp.Or(os.RemoveAll(o.Scratch), os.MkdirAll(o.Scratch, 0o700)); err != nil {
-		return nil, err
+	if m.Warn == nil {
+		m.Warn = func(error) {}
 	}
 	if m.pokes, err = listenForPokes(tx.ID()); err != nil {
 		return nil, err
+	}
+	if err := m.prepareDirs(); err != nil {
+		return nil, errors.Join(err, m.pokes.Close())
 	}
 	tx.SyncLazily()
 	tx.Foreign() // from now on
@@ -91,11 +110,21 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 		UID: uint32(os.Getuid()), GID: uint32(os.Getgid()), NullPermissions: true, NegativeTimeout: new(forever), RootStableAttr: &fs.StableAttr{Ino: 1},
 	})
 	if err != nil {
-		return nil, errors.Join(withoutFUSE(err), m.pokes.Close())
+		return nil, errors.Join(withoutFUSE(err), m.pokes.Close(), os.Remove(m.markers.Name()), m.markers.Close())
 	}
 	go m.servePokes()
 	go m.pollForeign()
 	return m, nil
+}
+
+func (m *Mount) prepareDirs() (err error) {
+	m.Markers = cmp.Or(m.Markers, m.Scratch)
+	markers := filepath.Join(m.Markers, m.tx.ID().String())
+	if err := cmp.Or(os.RemoveAll(m.Scratch), os.MkdirAll(m.Scratch, 0o700), os.MkdirAll(markers, 0o700), Recover(m.tx, m.Markers)); err != nil {
+		return err
+	}
+	m.markers, err = lockMarkers(markers, syscall.LOCK_EX)
+	return err
 }
 
 // withoutFUSE says what is missing, and what needs no mount.
@@ -113,10 +142,19 @@ Without it, work through "mews begin", "cat", "put", "grep" and "commit", or "me
 // Flush stages all that has been written. Until it has succeeded, a commit would be of part of the work.
 func (m *Mount) Flush() error {
 	lost := m.drainMappings()
-	return cmp.Or(m.stageAll(), lost)
+	return cmp.Or(m.stageAll(), lost, m.retryTaints())
 }
 
-func (m *Mount) stageAll() (err error) {
+func (m *Mount) stageAll() error {
+	if err := m.stageFiles(); err != nil {
+		return err
+	}
+	m.names.Lock()
+	defer m.names.Unlock()
+	return m.applyNewRules()
+}
+
+func (m *Mount) stageFiles() (err error) {
 	m.names.RLock()
 	defer m.names.RUnlock()
 	m.mu.Lock()
@@ -130,31 +168,43 @@ func (m *Mount) stageAll() (err error) {
 	return err
 }
 
-// Failure is the first reason for which a request got no answer. Many programs take any error to mean
-// that a file is missing or empty, and go on. So after one, their success says nothing of their work.
-func (m *Mount) Failure() error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.failure
-}
-
 // Wait returns once the directory has been unmounted, by anyone.
 func (m *Mount) Wait() { m.server.Wait() }
 
-// Close flushes and unmounts, even if programs are still in the directory. It leaves the transaction open.
+// Close flushes and unmounts, even if programs are still in the directory, where they can change nothing more.
+// It leaves the transaction open. If it returns nil, that holds all that the programs left.
 func (m *Mount) Close() error {
-	_ = m.pokes.Close()
+	defer m.markers.Close()
+	defer m.pokes.Close()
 	lost := m.drainMappings()
+	m.awaitWriters()
+	m.names.Lock()
+	m.closed = true
+	m.names.Unlock()
 	Detach(m.dir)
 	if err := cmp.Or(m.stageAll(), lost); err != nil {
-		saved := m.Scratch + "." + m.tx.ID().String() // or the next mount would empty it
-		if os.Rename(m.Scratch, saved) != nil {
-			saved = m.Scratch
-		}
-		return fmt.Errorf("%w; what was not staged is in %s", err, saved)
+		return m.saveScratch(err)
 	}
-	_ = os.RemoveAll(m.Scratch) // or the next mount will
-	return nil
+	m.names.Lock()
+	defer m.names.Unlock()
+	err := cmp.Or(m.checkWriters(), m.checkPipes(), m.retryTaints())
+	_, _ = os.RemoveAll(m.Scratch), os.RemoveAll(m.markers.Name()) // or the next mount will
+	return err
+}
+
+// saveScratch is for a mount that ends with work that it could not stage.
+func (m *Mount) saveScratch(cause error) error {
+	saved := m.Scratch + "." + m.tx.ID().String() // or the next mount would empty it
+	if os.Rename(m.Scratch, saved) != nil {
+		saved = m.Scratch
+	}
+	cause = fmt.Errorf("%w; what was not staged is in %s", cause, saved)
+	p := workspace.Root
+	if e, ok := errors.AsType[*workspace.Error](cause); ok {
+		p = e.Path
+	}
+	m.taint(p, cause)
+	return cause
 }
 
 // Detach unmounts dir if it is mounted, also after a crash.
@@ -163,36 +213,4 @@ func Detach(dir string) {
 	if errors.Is(syscall.Unmount(dir, lazily), syscall.EPERM) && exec.Command("fusermount3", "-uqz", dir).Run() != nil {
 		_ = exec.Command("fusermount", "-uqz", dir).Run()
 	}
-}
-
-var errnoOf = map[workspace.ErrorKind]syscall.Errno{
-	workspace.NotExist: syscall.ENOENT, workspace.Exist: syscall.EEXIST, workspace.NotDir: syscall.ENOTDIR,
-	workspace.IsDir: syscall.EISDIR, workspace.NotEmpty: syscall.ENOTEMPTY, workspace.Denied: syscall.EACCES,
-}
-
-func (m *Mount) errno(err error) syscall.Errno {
-	if err == nil {
-		return 0
-	} else if errno, ok := err.(syscall.Errno); ok { //nolint:errorlint // a bare one is the answer, and a wrapped one is our own trouble
-		return errno
-	} else if errno, ok := errnoOf[workspace.KindOf(err)]; ok {
-		return errno
-	}
-	if !errors.Is(err, workspace.NoMatch) { // which is an answer, and is relied on
-		m.mu.Lock()
-		m.failure = cmp.Or(m.failure, err)
-		m.mu.Unlock()
-	}
-	if m.Warn != nil {
-		m.Warn(err)
-	}
-	switch {
-	case errors.Is(err, syscall.ENOSPC):
-		return syscall.ENOSPC
-	case errors.Is(err, workspace.Expired):
-		return syscall.ESTALE
-	case errors.Is(err, workspace.TooLarge):
-		return syscall.EFBIG
-	}
-	return syscall.EIO
 }

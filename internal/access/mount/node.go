@@ -28,6 +28,8 @@ type node struct {
 	local  bool
 	gone   bool // it has no name any more, but may still be open
 	taken  bool // it is gone, by another process's doing
+	// vacated counts, for a directory, how often each name has lost its entry.
+	vacated map[string]int
 
 	mu sync.Mutex
 	// known says that these are as the transaction has them, or newer. Of the mode only
@@ -37,9 +39,11 @@ type node struct {
 	size  int64
 	mtime time.Time
 	atime time.Time
-	hash  []byte
+	hash  []byte // nil after an append
 
-	target string // of a link, once read
+	// Of a link.
+	target   string // once read
+	madeHere bool   // by a program in this mount, which may point it anywhere
 
 	// Of a file.
 	opens   int
@@ -50,6 +54,13 @@ type node struct {
 	dirty   bool        // ...and has yet to be staged
 	pending []byte      // appended, and yet to be staged
 	passed  bool        // an append has passed by the kernel's pages, which Linux before 6.6 keeps all the same
+	resized bool        // another process has changed it, so the kernel may be wrong about where it ends
+
+	// Of a file that is open for writing.
+	writers    int
+	written    bool // through those that are open now
+	unfinished bool
+	marker     workspace.Path // what its marker says, if it has one
 
 	// Of a directory.
 	children map[string]*node
@@ -146,21 +157,12 @@ func (n *node) fill(a *fuse.Attr) {
 	a.SetTimes(&atime, &n.mtime, &n.mtime)
 }
 
-// appending reports that n is open, and nobody has looked at it: so it is open only to be appended to.
-func (n *node) appending() bool {
-	return n.opens > 0 && !n.copied && n.tracked() && n.m.looks.at(n.path()) == unseen
-}
-
-// Getattr is a read, except of an output that is only being appended to: most programs ask about theirs,
-// to choose a buffer. One that opens a file itself may be asking whether it is empty, and needs a heading.
-func (n *node) Getattr(ctx context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
 	defer n.lock()()
-	if !n.appending() || !isOutput(ctx, n.path()) {
-		if err := n.rely(); err != nil {
-			return n.m.errno(err)
-		}
-		out.SetTimeout(forever)
+	if err := n.rely(); err != nil {
+		return n.errno(err)
 	}
+	out.SetTimeout(forever)
 	n.fill(&out.Attr)
 	return 0
 }
@@ -168,7 +170,7 @@ func (n *node) Getattr(ctx context.Context, _ fs.FileHandle, out *fuse.AttrOut) 
 // rely makes sure that n is known, and that the transaction goes on relying on it.
 func (n *node) rely() error {
 	if n.tracked() {
-		n.m.looks.note(n.path(), firm)
+		n.m.tentative.confirm(n.path())
 	}
 	return n.refresh()
 }
@@ -176,7 +178,7 @@ func (n *node) rely() error {
 func (n *node) Setattr(_ context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
 	defer n.lock()()
 	if err := n.checkRead(); err != nil {
-		return n.m.errno(err)
+		return n.errno(err)
 	}
 	err := n.rely()
 	if size, ok := in.GetSize(); ok && err == nil {
@@ -195,32 +197,20 @@ func (n *node) Setattr(_ context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, o
 		n.atime = atime
 	}
 	n.fill(&out.Attr)
-	return n.m.errno(err)
+	return n.errno(err)
 }
 
 func (n *node) chmod(perm uint32) error {
 	if flips := (n.mode&0o111 == 0) != (perm&0o111 == 0); flips && n.kind() == syscall.S_IFREG && n.tracked() && !n.dirty {
+		if err := n.mayWrite(); err != nil {
+			return err
+		}
 		if err := n.m.tx.Chmod(n.path().String(), os.FileMode(perm&0o777)); err != nil {
 			return err
 		}
 	}
 	n.mode = n.mode&syscall.S_IFMT | perm&0o7777
 	return nil
-}
-
-func (n *node) Readlink(context.Context) ([]byte, syscall.Errno) {
-	defer n.lock()()
-	err := n.loadTarget()
-	return []byte(n.target), n.m.errno(err)
-}
-
-func (n *node) loadTarget() (err error) {
-	if n.target == "" && !n.tracked() {
-		return syscall.ENOENT
-	} else if n.target == "" {
-		n.target, err = n.m.tx.ReadLink(n.path().String())
-	}
-	return err
 }
 
 // Statfs tells of the room for what is written.

@@ -3,9 +3,8 @@ package mount
 import (
 	"cmp"
 	"context"
-	"maps"
+	"fmt"
 	"os"
-	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fs"
@@ -23,7 +22,7 @@ var _ interface {
 func (n *node) Unlink(_ context.Context, name string) syscall.Errno {
 	n.m.names.Lock()
 	defer n.m.names.Unlock()
-	return n.m.errno(n.children[name].remove())
+	return n.m.errno(n.path().Join(name), n.children[name].remove())
 }
 
 func (n *node) Rmdir(ctx context.Context, name string) syscall.Errno { return n.Unlink(ctx, name) }
@@ -31,6 +30,8 @@ func (n *node) Rmdir(ctx context.Context, name string) syscall.Errno { return n.
 func (n *node) remove() error {
 	if n == nil {
 		return syscall.ENOENT
+	} else if n.m.closed {
+		return syscall.EROFS
 	} else if len(n.children) > 0 {
 		return syscall.ENOTEMPTY
 	}
@@ -43,14 +44,26 @@ func (n *node) remove() error {
 	return nil
 }
 
+// leave takes n out of its directory.
+func (n *node) leave() {
+	dir := n.parent
+	if delete(dir.children, n.name); n.ino == dir.inoOf(n.name) {
+		if dir.vacated == nil {
+			dir.vacated = map[string]int{}
+		}
+		dir.vacated[n.name]++
+	}
+	dir.changed()
+	n.m.ignores.changed(n.name)
+}
+
 // orphan takes n's name away.
 func (n *node) orphan() {
-	delete(n.parent.children, n.name)
-	n.parent.changed()
-	n.m.ignores.changed(n.name)
+	n.leave()
 	if n.gone = true; n.opens == 0 {
 		_ = n.release() // it has nothing to stage
 	}
+	_ = n.mark(false) // which cannot fail
 }
 
 // OnForget is when a removed file's content can go. Until then, an open that had found its name may still come.
@@ -63,74 +76,85 @@ func (n *node) OnForget() {
 	}
 }
 
-func (n *node) Rename(_ context.Context, name string, newParent fs.InodeEmbedder, newName string, flags uint32) syscall.Errno {
+func (n *node) Rename(ctx context.Context, name string, newParent fs.InodeEmbedder, newName string, flags uint32) syscall.Errno {
 	const noReplace = 1 // which the kernel has checked
 	if flags&^noReplace != 0 {
 		return syscall.EINVAL
 	}
 	n.m.names.Lock()
 	defer n.m.names.Unlock()
-	return n.m.errno(n.children[name].move(newParent.(*node), newName))
+	return n.m.errno(n.path().Join(name), n.children[name].move(ctx, newParent.(*node), newName))
 }
 
-func (n *node) move(dir *node, name string) error {
+func (n *node) move(ctx context.Context, dir *node, name string) error {
 	if n == nil || dir.gone {
 		return syscall.ENOENT
 	}
-	old, isDir := dir.children[name], n.kind() == syscall.S_IFDIR
-	local, err := dir.keepsLocal(name, n)
-	if err == nil && !local {
-		err = n.m.client.MayWrite(dir.path().Join(name).String())
-	}
-	if err == nil && old != nil {
-		err = old.checkRead() // or to read it later would undo this rename, behind the kernel's back
-	}
-	switch err = cmp.Or(err, n.mayWrite()); {
-	case err != nil:
-		return err
-	case old == n:
+	old := dir.children[name]
+	if old == n {
 		return nil
-	case local && n.tracked() && isDir:
-		return syscall.EXDEV // so that mv copies it
-	case old != nil && (isDir || local || !n.tracked() && old.kind() != n.kind() || n.kind() == syscall.S_IFLNK && !n.tracked()):
+	}
+	local, err := n.checkMove(dir, name)
+	if err != nil {
+		return err
+	}
+	// Only a rename of a file or a link in the transaction, or a write of a file over a file, replaces its target by itself.
+	replaces := old != nil && !local && n.kind() != syscall.S_IFDIR && (n.tracked() || n.kind() == syscall.S_IFREG && old.kind() == n.kind())
+	if old != nil && !replaces {
 		if err := old.remove(); err != nil {
 			return err
 		}
-		old = nil
 	}
 	if n.tracked() && local {
-		err = n.untrack()
+		err = n.untrack(ctx)
 	} else if n.tracked() {
 		err = n.m.tx.Rename(n.path().String(), dir.path().Join(name).String())
 	}
 	if err != nil {
 		return err
 	}
-	if old != nil {
+	if replaces {
 		old.orphan()
 	}
 	n.reparent(dir, name)
-	if n.local && !local {
-		return n.track()
-	}
-	return n.trackUnder()
+	return n.finishMove(local)
 }
 
-// keepsLocal reports whether child would be local under this name. What is in the tree stays there, ignored or not.
-func (n *node) keepsLocal(name string, child *node) (bool, error) {
-	kind := child.kind()
-	if !n.tracked() || kind != syscall.S_IFREG && kind != syscall.S_IFDIR && kind != syscall.S_IFLNK {
-		return true, nil
-	} else if old := n.children[name]; old != nil && old.tracked() {
-		return false, nil
+// checkMove reports whether n will be local under its new name. What replaces an entry of the transaction is not.
+func (n *node) checkMove(dir *node, name string) (local bool, err error) {
+	old := dir.children[name]
+	if err := n.mayWrite(); err != nil {
+		return false, err
+	} else if old != nil {
+		if err := old.checkRead(); err != nil {
+			return false, err
+		}
 	}
-	return n.m.ignored(n.path().Join(name), kind == syscall.S_IFDIR)
+	if local = !storable(n.kind()); !local && (old == nil || !old.tracked()) {
+		local, err = dir.keepsLocal(name, n.kind())
+	}
+	if err == nil && !local {
+		err = n.m.client.MayWrite(dir.path().Join(name).String())
+	}
+	return local, err
+}
+
+// finishMove stages what may not be local at its new path. It is too late to refuse, so any error here taints.
+func (n *node) finishMove(local bool) (err error) {
+	if n.local && !local {
+		err = n.track()
+	} else if !local {
+		err = n.trackUnder()
+	}
+	if err = cmp.Or(err, n.m.moveMarkers()); err != nil {
+		n.m.ignores.outdated.Store(true)
+		n.m.taint(n.path(), fmt.Errorf("%s was renamed, but not all of it could be staged: %w", n.path(), err))
+	}
+	return err
 }
 
 func (n *node) reparent(dir *node, name string) {
-	delete(n.parent.children, n.name)
-	n.parent.changed()
-	n.m.ignores.changed(n.name)
+	n.leave()
 	if n.m.ignores.changed(name); n.kind() == syscall.S_IFDIR {
 		n.m.ignores.forget()
 	}
@@ -139,57 +163,4 @@ func (n *node) reparent(dir *node, name string) {
 	}
 	n.parent, n.name, n.listing, dir.children[name] = dir, name, nil, n
 	dir.changed()
-}
-
-// untrack takes a file or a link out of the transaction, and keeps its content.
-func (n *node) untrack() error {
-	err := n.rely()
-	if mtime := n.mtime; err == nil && n.kind() == syscall.S_IFLNK {
-		err = n.loadTarget()
-	} else if err == nil {
-		err, n.mtime = n.writable(n.size), mtime
-	}
-	if err == nil {
-		err = n.m.tx.Remove(n.path().String())
-	}
-	if n.local = err == nil; n.local && n.opens == 0 {
-		return n.release()
-	}
-	return err
-}
-
-// track stages what was local, and whatever under it is not ignored.
-func (n *node) track() error {
-	name := n.path().String()
-	n.local = false
-	switch n.kind() {
-	case syscall.S_IFLNK:
-		return n.m.tx.Symlink(n.target, name)
-	case syscall.S_IFREG:
-		n.dirty = true
-		if n.m.markUnstaged(n, true); n.opens == 0 {
-			return n.release()
-		}
-		return n.stage()
-	}
-	if err := n.m.tx.Mkdir(name); err != nil {
-		return err
-	}
-	return n.trackUnder()
-}
-
-// trackUnder stages what is local under a directory that has moved, and is not ignored where it is now.
-func (n *node) trackUnder() (err error) {
-	for _, name := range slices.Sorted(maps.Keys(n.children)) {
-		var local bool
-		if child := n.children[name]; !child.local {
-			err = child.trackUnder()
-		} else if local, err = n.keepsLocal(name, child); err == nil && !local {
-			err = child.track()
-		}
-		if err != nil {
-			break
-		}
-	}
-	return err
 }

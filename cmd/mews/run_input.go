@@ -1,0 +1,118 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/term"
+)
+
+// An input gives one run of the command its standard input. Call finish once that run has
+// ended. If it fails, the command may have taken a part of the input for the whole.
+type input func() (stdin io.Reader, finish func() error, err error)
+
+// openInput sees to it that a rerun reads what the first run did. It reads nothing itself.
+func (r *runner) openInput() (input, error) {
+	file, _ := r.stdin.(*os.File)
+	info, err := file.Stat()
+	if r.retries == 0 || err == nil && (term.IsTerminal(int(file.Fd())) || isNull(info)) {
+		return r.inputAsItIs, nil
+	}
+	if start, seekErr := file.Seek(0, io.SeekCurrent); err == nil && seekErr == nil && info.Mode().IsRegular() {
+		return func() (io.Reader, func() error, error) {
+			if _, err := file.Seek(start, io.SeekStart); err != nil {
+				return nil, nil, err
+			}
+			return r.inputAsItIs()
+		}, nil
+	}
+	dir, err := r.stateDir()
+	if err != nil {
+		return nil, err
+	}
+	s, err := newSpool(r.stdin, dir)
+	return s.replay, err
+}
+
+func (r *runner) inputAsItIs() (io.Reader, func() error, error) {
+	return r.stdin, func() error { return nil }, nil
+}
+
+func isNull(info os.FileInfo) bool {
+	null, err := os.Stat(os.DevNull)
+	return err == nil && os.SameFile(info, null)
+}
+
+// A spool keeps what has come down a pipe. It reads only a little ahead of the command, since the pipe may never end.
+type spool struct {
+	file    *os.File
+	size    atomic.Int64
+	failure atomic.Pointer[error]
+
+	mu     sync.Mutex // held while waiting for the source, perhaps for a run that has since ended
+	source io.Reader
+	ended  bool
+}
+
+func newSpool(source io.Reader, dir string) (*spool, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(dir, "stdin")
+	if err != nil {
+		return nil, err
+	}
+	return &spool{file: file, source: source}, os.Remove(file.Name())
+}
+
+func (s *spool) replay() (io.Reader, func() error, error) {
+	r, w, err := os.Pipe()
+	if err != nil {
+		return nil, nil, err
+	}
+	go s.feed(w)
+	return r, func() error {
+		_, _ = r.Close(), w.Close() // feed may have closed it already
+		if err := s.failure.Load(); err != nil {
+			return fmt.Errorf("nothing was committed, because the standard input could not be kept for --retries: %w", *err)
+		}
+		return nil
+	}, nil
+}
+
+func (s *spool) feed(w io.WriteCloser) {
+	defer w.Close()
+	buf := make([]byte, 32<<10)
+	for sent := int64(0); sent < s.size.Load() || s.extend(sent, buf); {
+		n, err := s.file.ReadAt(buf[:min(int64(len(buf)), s.size.Load()-sent)], sent)
+		if err != nil {
+			s.failure.Store(&err)
+			return
+		}
+		if _, err := w.Write(buf[:n]); err != nil {
+			return // the run has ended
+		}
+		sent += int64(n)
+	}
+}
+
+// extend waits until the spool holds more than have bytes, and reports whether it ever will.
+func (s *spool) extend(have int64, buf []byte) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.size.Load() == have && !s.ended {
+		n, readErr := s.source.Read(buf)
+		n, writeErr := s.file.Write(buf[:n])
+		s.size.Add(int64(n))
+		err := cmp.Or(writeErr, readErr)
+		if s.ended = err != nil; s.ended && !errors.Is(err, io.EOF) {
+			s.failure.Store(&err)
+		}
+	}
+	return s.size.Load() > have
+}

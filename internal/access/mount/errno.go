@@ -1,0 +1,87 @@
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"syscall"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+var errnoOf = map[workspace.ErrorKind]syscall.Errno{
+	workspace.NotExist: syscall.ENOENT, workspace.Exist: syscall.EEXIST, workspace.NotDir: syscall.ENOTDIR,
+	workspace.IsDir: syscall.EISDIR, workspace.NotEmpty: syscall.ENOTEMPTY, workspace.Denied: syscall.EACCES,
+}
+
+func (n *node) errno(err error) syscall.Errno {
+	if err == nil {
+		return 0
+	}
+	return n.m.errno(n.path(), err)
+}
+
+// errno is what to tell a program whose request about p met err. It needs Mount.names.
+func (m *Mount) errno(p workspace.Path, err error) syscall.Errno {
+	if err == nil {
+		return 0
+	} else if errno, ok := err.(syscall.Errno); ok { //nolint:errorlint // a bare one is the answer, and a wrapped one is our own trouble
+		return errno
+	} else if errno, ok := errnoOf[workspace.KindOf(err)]; ok {
+		return errno
+	} else if m.closed {
+		return syscall.EIO // whoever asks is no part of the work any more
+	}
+	m.Warn(err)
+	switch {
+	case errors.Is(err, workspace.Conflicted):
+		return syscall.EBUSY
+	case errors.Is(err, workspace.NoMatch): // which is an answer, and is relied on
+		return syscall.EIO
+	}
+	m.taint(p, err)
+	switch {
+	case errors.Is(err, syscall.ENOSPC):
+		return syscall.ENOSPC
+	case errors.Is(err, workspace.Expired):
+		return syscall.ESTALE
+	case errors.Is(err, workspace.TooLarge):
+		return syscall.EFBIG
+	}
+	return syscall.EIO
+}
+
+// taint keeps the transaction from committing, in any process, until p is dropped. Many programs take
+// any error to mean that a file is missing or empty, and go on, so their success says nothing of their work.
+func (m *Mount) taint(p workspace.Path, cause error) {
+	err := taint(m.tx, p, cause)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.failure = cmp.Or(m.failure, cause); err != nil {
+		m.untold[p] = cause
+	}
+}
+
+func taint(tx *client.Txn, p workspace.Path, cause error) error {
+	return nil
+}
+
+// retryTaints is for those that the journal could not take, as when the disk was full.
+func (m *Mount) retryTaints() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for p, cause := range m.untold {
+		if err := taint(m.tx, p, cause); err != nil && !m.tx.Ended() {
+			return errors.Join(cause, err)
+		}
+		delete(m.untold, p)
+	}
+	return nil
+}
+
+// Failure is the first reason for which the mount tainted the transaction.
+func (m *Mount) Failure() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.failure
+}

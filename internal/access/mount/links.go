@@ -1,0 +1,92 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Whoever commits a link or a .git chooses what it says, and programs here act on that with this
+// user's rights. So unless Options.UnsafeLinks is set, neither may lead them out of the tree.
+
+// hides reports whether the tree's entry of that name is not shown. Git would obey its config and
+// its hooks. It stays in the tree untouched, and a program that makes that name gets a local one.
+func (m *Mount) hides(name string) bool { return name == ".git" && !m.UnsafeLinks }
+
+// Readlink is asked each time that the kernel follows a link, so the link is judged where it is now.
+// A program that only wants the text asks in the same way, and is refused too.
+func (n *node) Readlink(ctx context.Context) ([]byte, syscall.Errno) {
+	n.m.names.RLock()
+	defer n.m.names.RUnlock()
+	target, err := n.linkTarget()
+	out := false
+	if err == nil && !n.madeHere && !n.m.UnsafeLinks {
+		out, err = n.parent.leadsOut(ctx, target)
+	}
+	if out {
+		n.m.Warn(fmt.Errorf("%s is a link to %q, which leads out of the tree; if you trust it, mount with --unsafe-links", n.path(), target))
+		return nil, syscall.EACCES
+	}
+	return []byte(target), n.errno(err)
+}
+
+func (n *node) linkTarget() (_ string, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.target == "" && !n.tracked() {
+		err = syscall.ENOENT
+	} else if n.target == "" {
+		n.target, err = n.m.tx.ReadLink(n.path().String())
+	}
+	return n.target, err
+}
+
+// maxHops is more links than the kernel follows for one path.
+const maxHops = 64
+
+// leadsOut walks a link's target from the directory n, as the kernel is about to.
+//
+// The names on the way are reads, or a snapshot could advance to a link between the two walks. The last
+// is not: if the tree has a link there, that will be judged in its turn, and one made here is a node already.
+func (n *node) leadsOut(ctx context.Context, target string) (bool, error) {
+	dir, rest := n, strings.Split(target, "/")
+	for hops := 0; len(rest) > 0 && hops < maxHops && !path.IsAbs(target); {
+		name := rest[0]
+		if rest = rest[1:]; name == "" || name == "." {
+			continue
+		} else if name == ".." {
+			if dir = dir.parent; dir == nil {
+				return true, nil
+			}
+			continue
+		}
+		next, err := dir.child(name), error(nil)
+		if len(rest) > 0 {
+			next, err = dir.find(ctx, name)
+		}
+		switch {
+		case err != nil && !isDeadEnd(err):
+			return false, err
+		case next == nil || next.kind() != syscall.S_IFDIR && next.kind() != syscall.S_IFLNK:
+			return slices.Contains(rest, ".."), nil // or a mkdir between the two walks could open the way
+		case next.kind() == syscall.S_IFDIR:
+			dir = next
+		case len(rest) > 0 || next.madeHere:
+			if target, err = next.linkTarget(); err != nil {
+				return false, err
+			}
+			rest, hops = append(strings.Split(target, "/"), rest...), hops+1
+		}
+	}
+	return path.IsAbs(target), nil
+}
+
+func isDeadEnd(err error) bool {
+	return errors.Is(err, workspace.NotExist) || errors.Is(err, workspace.Denied) || errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENAMETOOLONG)
+}

@@ -1,0 +1,168 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"syscall"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A local entry lives in the mount alone, and is never staged. An entry is local only while an ignore
+// rule matches its path and the snapshot lacks that path. That is decided in one place, keepsLocal,
+// and asked again whenever either could have changed: after a rename, and after the rules do.
+//
+// Pipes and sockets are local too, since the tree cannot hold them. One that is left behind at any other path is an error.
+
+func storable(kind uint32) bool {
+	return kind == syscall.S_IFREG || kind == syscall.S_IFDIR || kind == syscall.S_IFLNK
+}
+
+// keepsLocal reports whether an entry of the directory n is to stay out of the tree.
+func (n *node) keepsLocal(name string, kind uint32) (bool, error) {
+	if !n.tracked() || n.m.hides(name) {
+		return true, nil
+	}
+	p := n.path().Join(name)
+	if ignored, err := n.m.ignored(p, kind == syscall.S_IFDIR); err != nil || !ignored {
+		return false, err
+	}
+	// This goes beneath the staged changes, and need not be recorded. Either the kernel's lookup
+	// has read p, or the transaction has changed p or something above it, which conflicts with more.
+	_, err := n.m.client.At(n.m.ctx, n.m.tx.Snapshot()).Lstat(p.String())
+	if errors.Is(err, workspace.NotExist) {
+		return true, nil
+	}
+	return false, err
+}
+
+// The rest needs Mount.names for writing.
+
+// untrack takes n out of the transaction, with all that is under it, and keeps the content.
+func (n *node) untrack(ctx context.Context) error {
+	nodes, err := n.fetchAll(ctx)
+	if err == nil {
+		err = n.m.tx.RemoveAll(n.path().String())
+	}
+	if err != nil {
+		return err
+	}
+	for _, n := range nodes {
+		n.local, n.listing = true, nil
+	}
+	return nil
+}
+
+// fetchAll gives n and all that is under it what they need to do without the transaction, and returns them.
+func (n *node) fetchAll(ctx context.Context) ([]*node, error) {
+	nodes := []*node{n}
+	if err := n.rely(); err != nil {
+		return nil, err
+	}
+	switch n.kind() {
+	case syscall.S_IFLNK:
+		_, err := n.linkTarget()
+		return nodes, err
+	case syscall.S_IFREG:
+		err := n.ensureCopy(n.size)
+		if n.opens == 0 {
+			n.closeFiles()
+		}
+		return nodes, err
+	}
+	entries, err := n.m.tx.ReadDir(n.path().String())
+	for _, e := range entries {
+		if n.m.hides(e.Name()) {
+			return nil, syscall.EXDEV // so that mv copies the rest, and then says that it cannot remove the directory
+		}
+		child, err := n.find(ctx, e.Name())
+		if err != nil {
+			return nil, err
+		}
+		under, err := child.fetchAll(ctx)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, under...)
+	}
+	return nodes, err
+}
+
+// track stages what was local, and whatever under it may not stay so.
+func (n *node) track() error {
+	name := n.path().String()
+	var err error
+	switch n.kind() {
+	case syscall.S_IFREG:
+		n.local, n.dirty = false, true
+		if n.m.markUnstaged(n, true); n.opens == 0 {
+			return n.release()
+		}
+		return n.stage()
+	case syscall.S_IFLNK:
+		err = n.m.tx.Symlink(n.target, name)
+	default:
+		err = n.m.tx.Mkdir(name)
+	}
+	if err != nil {
+		return err
+	}
+	n.local, n.listing = false, nil
+	return n.trackUnder()
+}
+
+// trackUnder stages what is local under n, and may no longer be.
+func (n *node) trackUnder() error {
+	return n.eachLocal(func(child *node) error {
+		if !storable(child.kind()) {
+			return nil
+		} else if local, err := child.parent.keepsLocal(child.name, child.kind()); err != nil || local {
+			return err
+		}
+		return child.track()
+	})
+}
+
+// eachLocal visits the local entries of the tracked directories at and under n.
+func (n *node) eachLocal(visit func(*node) error) (err error) {
+	for _, name := range slices.Sorted(maps.Keys(n.children)) {
+		if child := n.children[name]; child.local {
+			err = visit(child)
+		} else {
+			err = child.eachLocal(visit)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// applyNewRules stages what is no longer ignored. That may include more ignore files.
+func (m *Mount) applyNewRules() error {
+	for m.ignores.outdated.Swap(false) {
+		if err := cmp.Or(m.root.trackUnder(), m.moveMarkers()); err != nil {
+			m.ignores.outdated.Store(true)
+			return err
+		}
+	}
+	return nil
+}
+
+// checkPipes is for a mount that has closed.
+func (m *Mount) checkPipes() error {
+	return m.root.eachLocal(func(n *node) error {
+		if storable(n.kind()) || m.tx.Ended() {
+			return nil
+		} else if local, err := n.parent.keepsLocal(n.name, n.kind()); err != nil || local {
+			return err
+		}
+		cause := fmt.Errorf("%s is a pipe or a socket, which the tree cannot hold; remove it when done, or ignore it", n.path())
+		m.taint(n.path(), cause)
+		return cause
+	})
+}

@@ -1,0 +1,192 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A file that is still open for writing when the mount ends may be half written, and must not be
+// committed as if it were whole. Close sees that for itself. In case the mount is killed instead, each
+// such file has a marker on disk, which the next command in the transaction finds: see Recover.
+
+// A handle is one open of a file. The content is the node's, so that all see each other's writes.
+type handle struct {
+	flags  uint32
+	opener process
+	blind  *blindAppend
+}
+
+func (h *handle) writes() bool   { return h.flags&syscall.O_ACCMODE != syscall.O_RDONLY }
+func (h *handle) mappable() bool { return h.flags&syscall.O_ACCMODE == syscall.O_RDWR }
+
+func onlyAppends(flags uint32) bool {
+	return flags&(syscall.O_ACCMODE|syscall.O_APPEND|syscall.O_TRUNC|syscall.O_EXCL) == syscall.O_WRONLY|syscall.O_APPEND
+}
+
+// attach counts an open. Even if it fails, it is detach that undoes it.
+func (n *node) attach(h *handle) error {
+	if n.opens, n.opened = n.opens+1, true; !h.writes() {
+		return nil
+	}
+	n.writers++
+	n.m.mu.Lock()
+	if n.m.writers[h] = n; onlyAppends(h.flags) {
+		n.m.appended[n.path()] = true
+	}
+	n.m.mu.Unlock()
+	return n.mark(n.unfinished || h.mappable()) // the kernel does not tell of a write to a mapping until later
+}
+
+// detach counts a release. A mapping may have written to the file since its last close.
+func (n *node) detach(h *handle) (err error) {
+	if n.opens--; n.opens == 0 {
+		err = n.release()
+	} else if h.writes() {
+		err = n.stage()
+	}
+	if h.blind != nil {
+		n.endBlind(h.blind)
+	}
+	if !h.writes() {
+		return err
+	}
+	if n.writers--; n.writers == 0 && err == nil {
+		n.written, err = false, n.mark(false)
+	}
+	n.m.mu.Lock()
+	defer n.m.mu.Unlock()
+	delete(n.m.writers, h)
+	select {
+	case n.m.released <- struct{}{}:
+	default:
+	}
+	return err
+}
+
+// beginChange comes before each change to a file's content.
+func (n *node) beginChange() error {
+	if n.m.closed {
+		return syscall.EROFS
+	}
+	n.written = n.writers > 0
+	return n.mark(n.written)
+}
+
+// closedBy is told of a flush that succeeded. The release is what shows that a file is finished, but the
+// program does not wait for that. So the marker goes at once if the only writer has closed its last descriptor.
+func (n *node) closedBy(ctx context.Context, h *handle) error {
+	if n.marker == "" || n.writers != 1 || !h.writes() || h.mappable() || callerOf(ctx) != h.opener || h.opener.mayHold(n.name) {
+		return nil
+	}
+	return n.mark(false)
+}
+
+// mark makes the marker agree with whether n is unfinished, and with where it is now.
+func (n *node) mark(unfinished bool) error {
+	var p workspace.Path
+	if n.unfinished = unfinished; unfinished && n.tracked() {
+		p = n.path()
+	}
+	if p == n.marker {
+		return nil
+	}
+	file := filepath.Join(n.m.markers.Name(), fmt.Sprint(n.StableAttr().Gen))
+	if p == "" {
+		_ = os.Remove(file) // at worst, a crash is taken for worse than it was
+	} else if err := os.WriteFile(file, []byte(p), 0o600); err != nil {
+		return err
+	}
+	n.marker = p
+	return nil
+}
+
+// moveMarkers follows a change of names.
+func (m *Mount) moveMarkers() (err error) {
+	for _, n := range m.openWriters() {
+		err = cmp.Or(err, n.mark(n.unfinished))
+	}
+	return err
+}
+
+func (m *Mount) openWriters() map[*handle]*node {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return maps.Clone(m.writers)
+}
+
+// writerGrace is how long Close waits for the kernel's releases, and for programs that are about to finish.
+const writerGrace = 3 * time.Second
+
+func (m *Mount) awaitWriters() {
+	busy := func(n *node) bool {
+		defer n.lock()()
+		return n.written && n.tracked()
+	}
+	for timeout := time.After(writerGrace); !m.tx.Ended() && slices.ContainsFunc(slices.Collect(maps.Values(m.openWriters())), busy); {
+		select {
+		case <-m.released:
+		case <-timeout:
+			return
+		}
+	}
+}
+
+// checkWriters is for a mount that has closed. It needs Mount.names for writing.
+func (m *Mount) checkWriters() (err error) {
+	for _, n := range m.openWriters() {
+		if n.written && n.tracked() && !m.tx.Ended() {
+			cause := fmt.Errorf("%s may be half written: a program that was left running still had it open; wait for that program, or ignore the file", n.path())
+			m.taint(n.path(), cause)
+			err = cmp.Or(err, cause)
+		}
+	}
+	return err
+}
+
+// lockMarkers opens a transaction's directory of markers. A mount holds the lock for as long as it lives.
+func lockMarkers(dir string, how int) (*os.File, error) {
+	file, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), how); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// Recover taints the files that were being written when a mount of tx was killed. Markers is as in [Options].
+func Recover(tx *client.Txn, markers string) error {
+	dir, err := lockMarkers(filepath.Join(markers, tx.ID().String()), syscall.LOCK_SH|syscall.LOCK_NB)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer dir.Close()
+	names, err := dir.Readdirnames(0)
+	for _, name := range names {
+		file := filepath.Join(dir.Name(), name)
+		p, err := os.ReadFile(file)
+		if len(p) > 0 { // or else the mount died before it made the change
+			err = taint(tx, workspace.Path(p), errors.New("it may be half written: the mount was killed while it was open"))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // another command has just dealt with it
+			return err
+		}
+		_ = os.Remove(file) // at worst, the path is tainted again
+	}
+	return err
+}
