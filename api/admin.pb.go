@@ -32,8 +32,10 @@ type Settings struct {
 	RepairAfterMs uint64 `protobuf:"varint,3,opt,name=repair_after_ms,json=repairAfterMs,proto3" json:"repair_after_ms,omitempty"`
 	// How long outcomes are kept: 30 days.
 	OutcomeRetentionMs uint64 `protobuf:"varint,4,opt,name=outcome_retention_ms,json=outcomeRetentionMs,proto3" json:"outcome_retention_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The cluster is one node for good. It refuses joins, and so needs nobody's word to serve after a reboot.
+	Single        bool `protobuf:"varint,5,opt,name=single,proto3" json:"single,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -92,6 +94,13 @@ func (x *Settings) GetOutcomeRetentionMs() uint64 {
 		return x.OutcomeRetentionMs
 	}
 	return 0
+}
+
+func (x *Settings) GetSingle() bool {
+	if x != nil {
+		return x.Single
+	}
+	return false
 }
 
 type InitRequest struct {
@@ -322,7 +331,9 @@ type NodeStatus struct {
 	Load        float64 `protobuf:"fixed64,12,opt,name=load,proto3" json:"load,omitempty"`
 	MemoryBytes uint64  `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// Since it started, it has caught up with every shard of which it is a voter.
-	Ready         bool `protobuf:"varint,14,opt,name=ready,proto3" json:"ready,omitempty"`
+	Ready bool `protobuf:"varint,14,opt,name=ready,proto3" json:"ready,omitempty"`
+	// It serves nothing, because its disk may be an old copy and names no other voter for some shard.
+	Unconfirmed   bool `protobuf:"varint,15,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +462,13 @@ func (x *NodeStatus) GetMemoryBytes() uint64 {
 func (x *NodeStatus) GetReady() bool {
 	if x != nil {
 		return x.Ready
+	}
+	return false
+}
+
+func (x *NodeStatus) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
 	}
 	return false
 }
@@ -717,6 +735,86 @@ func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
+type ConfirmDiskRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmDiskRequest) Reset() {
+	*x = ConfirmDiskRequest{}
+	mi := &file_api_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmDiskRequest) ProtoMessage() {}
+
+func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmDiskRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmDiskRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ConfirmDiskRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type ConfirmDiskResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmDiskResponse) Reset() {
+	*x = ConfirmDiskResponse{}
+	mi := &file_api_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmDiskResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmDiskResponse) ProtoMessage() {}
+
+func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmDiskResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmDiskResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
+}
+
 type DrainRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -727,7 +825,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +837,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +850,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrainRequest) GetNode() string {
@@ -777,7 +875,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +887,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +900,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type RemoveRequest struct {
@@ -814,7 +912,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +924,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +937,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveRequest) GetNode() string {
@@ -857,7 +955,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +967,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,19 +980,20 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\amews.v1\x1a\x0fapi/pulse.proto\x1a\x0fapi/token.proto\"\xa3\x01\n" +
+	"\x0fapi/admin.proto\x12\amews.v1\x1a\x0fapi/pulse.proto\x1a\x0fapi/token.proto\"\xbb\x01\n" +
 	"\bSettings\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x12&\n" +
 	"\x0frepair_after_ms\x18\x03 \x01(\x04R\rrepairAfterMs\x120\n" +
-	"\x14outcome_retention_ms\x18\x04 \x01(\x04R\x12outcomeRetentionMs\"R\n" +
+	"\x14outcome_retention_ms\x18\x04 \x01(\x04R\x12outcomeRetentionMs\x12\x16\n" +
+	"\x06single\x18\x05 \x01(\bR\x06single\"R\n" +
 	"\vInitRequest\x12\x14\n" +
 	"\x05addrs\x18\x01 \x03(\tR\x05addrs\x12-\n" +
 	"\bsettings\x18\x02 \x01(\v2\x11.mews.v1.SettingsR\bsettings\"(\n" +
@@ -906,7 +1005,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bsettings\x18\x02 \x01(\v2\x11.mews.v1.SettingsR\bsettings\x12)\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x13.mews.v1.NodeStatusR\x05nodes\x12,\n" +
 	"\x06shards\x18\x04 \x03(\v2\x14.mews.v1.ShardStatusR\x06shards\x12\x16\n" +
-	"\x06advice\x18\x05 \x03(\tR\x06advice\"\xe1\x02\n" +
+	"\x06advice\x18\x05 \x03(\tR\x06advice\"\x83\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -925,7 +1024,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05bytes\x18\v \x01(\x04R\x05bytes\x12\x12\n" +
 	"\x04load\x18\f \x01(\x01R\x04load\x12!\n" +
 	"\fmemory_bytes\x18\r \x01(\x04R\vmemoryBytes\x12\x14\n" +
-	"\x05ready\x18\x0e \x01(\bR\x05ready\"\xde\x01\n" +
+	"\x05ready\x18\x0e \x01(\bR\x05ready\x12 \n" +
+	"\vunconfirmed\x18\x0f \x01(\bR\vunconfirmed\"\xde\x01\n" +
 	"\vShardStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\tR\x05start\x12\x1a\n" +
@@ -941,20 +1041,24 @@ const file_api_admin_proto_rawDesc = "" +
 	"\vCutResponse\"(\n" +
 	"\x12DeclareLostRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x15\n" +
-	"\x13DeclareLostResponse\":\n" +
+	"\x13DeclareLostResponse\"(\n" +
+	"\x12ConfirmDiskRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\x15\n" +
+	"\x13ConfirmDiskResponse\":\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x0f\n" +
 	"\rDrainResponse\"#\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x10\n" +
-	"\x0eRemoveResponse2\xed\x04\n" +
+	"\x0eRemoveResponse2\xb7\x05\n" +
 	"\x05Admin\x123\n" +
 	"\x04Init\x12\x14.mews.v1.InitRequest\x1a\x15.mews.v1.InitResponse\x129\n" +
 	"\x06Status\x12\x16.mews.v1.StatusRequest\x1a\x17.mews.v1.StatusResponse\x126\n" +
 	"\x05Pulse\x12\x15.mews.v1.PulseRequest\x1a\x16.mews.v1.PulseResponse\x120\n" +
 	"\x03Cut\x12\x13.mews.v1.CutRequest\x1a\x14.mews.v1.CutResponse\x12H\n" +
-	"\vDeclareLost\x12\x1b.mews.v1.DeclareLostRequest\x1a\x1c.mews.v1.DeclareLostResponse\x126\n" +
+	"\vDeclareLost\x12\x1b.mews.v1.DeclareLostRequest\x1a\x1c.mews.v1.DeclareLostResponse\x12H\n" +
+	"\vConfirmDisk\x12\x1b.mews.v1.ConfirmDiskRequest\x1a\x1c.mews.v1.ConfirmDiskResponse\x126\n" +
 	"\x05Drain\x12\x15.mews.v1.DrainRequest\x1a\x16.mews.v1.DrainResponse\x129\n" +
 	"\x06Remove\x12\x16.mews.v1.RemoveRequest\x1a\x17.mews.v1.RemoveResponse\x12H\n" +
 	"\vCreateToken\x12\x1b.mews.v1.CreateTokenRequest\x1a\x1c.mews.v1.CreateTokenResponse\x12H\n" +
@@ -973,7 +1077,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_admin_proto_goTypes = []any{
 	(*Settings)(nil),            // 0: mews.v1.Settings
 	(*InitRequest)(nil),         // 1: mews.v1.InitRequest
@@ -986,18 +1090,20 @@ var file_api_admin_proto_goTypes = []any{
 	(*CutResponse)(nil),         // 8: mews.v1.CutResponse
 	(*DeclareLostRequest)(nil),  // 9: mews.v1.DeclareLostRequest
 	(*DeclareLostResponse)(nil), // 10: mews.v1.DeclareLostResponse
-	(*DrainRequest)(nil),        // 11: mews.v1.DrainRequest
-	(*DrainResponse)(nil),       // 12: mews.v1.DrainResponse
-	(*RemoveRequest)(nil),       // 13: mews.v1.RemoveRequest
-	(*RemoveResponse)(nil),      // 14: mews.v1.RemoveResponse
-	(*PulseRequest)(nil),        // 15: mews.v1.PulseRequest
-	(*CreateTokenRequest)(nil),  // 16: mews.v1.CreateTokenRequest
-	(*RevokeTokenRequest)(nil),  // 17: mews.v1.RevokeTokenRequest
-	(*EnlistRequest)(nil),       // 18: mews.v1.EnlistRequest
-	(*PulseResponse)(nil),       // 19: mews.v1.PulseResponse
-	(*CreateTokenResponse)(nil), // 20: mews.v1.CreateTokenResponse
-	(*RevokeTokenResponse)(nil), // 21: mews.v1.RevokeTokenResponse
-	(*EnlistResponse)(nil),      // 22: mews.v1.EnlistResponse
+	(*ConfirmDiskRequest)(nil),  // 11: mews.v1.ConfirmDiskRequest
+	(*ConfirmDiskResponse)(nil), // 12: mews.v1.ConfirmDiskResponse
+	(*DrainRequest)(nil),        // 13: mews.v1.DrainRequest
+	(*DrainResponse)(nil),       // 14: mews.v1.DrainResponse
+	(*RemoveRequest)(nil),       // 15: mews.v1.RemoveRequest
+	(*RemoveResponse)(nil),      // 16: mews.v1.RemoveResponse
+	(*PulseRequest)(nil),        // 17: mews.v1.PulseRequest
+	(*CreateTokenRequest)(nil),  // 18: mews.v1.CreateTokenRequest
+	(*RevokeTokenRequest)(nil),  // 19: mews.v1.RevokeTokenRequest
+	(*EnlistRequest)(nil),       // 20: mews.v1.EnlistRequest
+	(*PulseResponse)(nil),       // 21: mews.v1.PulseResponse
+	(*CreateTokenResponse)(nil), // 22: mews.v1.CreateTokenResponse
+	(*RevokeTokenResponse)(nil), // 23: mews.v1.RevokeTokenResponse
+	(*EnlistResponse)(nil),      // 24: mews.v1.EnlistResponse
 }
 var file_api_admin_proto_depIdxs = []int32{
 	0,  // 0: mews.v1.InitRequest.settings:type_name -> mews.v1.Settings
@@ -1006,26 +1112,28 @@ var file_api_admin_proto_depIdxs = []int32{
 	6,  // 3: mews.v1.StatusResponse.shards:type_name -> mews.v1.ShardStatus
 	1,  // 4: mews.v1.Admin.Init:input_type -> mews.v1.InitRequest
 	3,  // 5: mews.v1.Admin.Status:input_type -> mews.v1.StatusRequest
-	15, // 6: mews.v1.Admin.Pulse:input_type -> mews.v1.PulseRequest
+	17, // 6: mews.v1.Admin.Pulse:input_type -> mews.v1.PulseRequest
 	7,  // 7: mews.v1.Admin.Cut:input_type -> mews.v1.CutRequest
 	9,  // 8: mews.v1.Admin.DeclareLost:input_type -> mews.v1.DeclareLostRequest
-	11, // 9: mews.v1.Admin.Drain:input_type -> mews.v1.DrainRequest
-	13, // 10: mews.v1.Admin.Remove:input_type -> mews.v1.RemoveRequest
-	16, // 11: mews.v1.Admin.CreateToken:input_type -> mews.v1.CreateTokenRequest
-	17, // 12: mews.v1.Admin.RevokeToken:input_type -> mews.v1.RevokeTokenRequest
-	18, // 13: mews.v1.Admin.Enlist:input_type -> mews.v1.EnlistRequest
-	2,  // 14: mews.v1.Admin.Init:output_type -> mews.v1.InitResponse
-	4,  // 15: mews.v1.Admin.Status:output_type -> mews.v1.StatusResponse
-	19, // 16: mews.v1.Admin.Pulse:output_type -> mews.v1.PulseResponse
-	8,  // 17: mews.v1.Admin.Cut:output_type -> mews.v1.CutResponse
-	10, // 18: mews.v1.Admin.DeclareLost:output_type -> mews.v1.DeclareLostResponse
-	12, // 19: mews.v1.Admin.Drain:output_type -> mews.v1.DrainResponse
-	14, // 20: mews.v1.Admin.Remove:output_type -> mews.v1.RemoveResponse
-	20, // 21: mews.v1.Admin.CreateToken:output_type -> mews.v1.CreateTokenResponse
-	21, // 22: mews.v1.Admin.RevokeToken:output_type -> mews.v1.RevokeTokenResponse
-	22, // 23: mews.v1.Admin.Enlist:output_type -> mews.v1.EnlistResponse
-	14, // [14:24] is the sub-list for method output_type
-	4,  // [4:14] is the sub-list for method input_type
+	11, // 9: mews.v1.Admin.ConfirmDisk:input_type -> mews.v1.ConfirmDiskRequest
+	13, // 10: mews.v1.Admin.Drain:input_type -> mews.v1.DrainRequest
+	15, // 11: mews.v1.Admin.Remove:input_type -> mews.v1.RemoveRequest
+	18, // 12: mews.v1.Admin.CreateToken:input_type -> mews.v1.CreateTokenRequest
+	19, // 13: mews.v1.Admin.RevokeToken:input_type -> mews.v1.RevokeTokenRequest
+	20, // 14: mews.v1.Admin.Enlist:input_type -> mews.v1.EnlistRequest
+	2,  // 15: mews.v1.Admin.Init:output_type -> mews.v1.InitResponse
+	4,  // 16: mews.v1.Admin.Status:output_type -> mews.v1.StatusResponse
+	21, // 17: mews.v1.Admin.Pulse:output_type -> mews.v1.PulseResponse
+	8,  // 18: mews.v1.Admin.Cut:output_type -> mews.v1.CutResponse
+	10, // 19: mews.v1.Admin.DeclareLost:output_type -> mews.v1.DeclareLostResponse
+	12, // 20: mews.v1.Admin.ConfirmDisk:output_type -> mews.v1.ConfirmDiskResponse
+	14, // 21: mews.v1.Admin.Drain:output_type -> mews.v1.DrainResponse
+	16, // 22: mews.v1.Admin.Remove:output_type -> mews.v1.RemoveResponse
+	22, // 23: mews.v1.Admin.CreateToken:output_type -> mews.v1.CreateTokenResponse
+	23, // 24: mews.v1.Admin.RevokeToken:output_type -> mews.v1.RevokeTokenResponse
+	24, // 25: mews.v1.Admin.Enlist:output_type -> mews.v1.EnlistResponse
+	15, // [15:26] is the sub-list for method output_type
+	4,  // [4:15] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1044,7 +1152,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	Admin_Pulse_FullMethodName       = "/mews.v1.Admin/Pulse"
 	Admin_Cut_FullMethodName         = "/mews.v1.Admin/Cut"
 	Admin_DeclareLost_FullMethodName = "/mews.v1.Admin/DeclareLost"
+	Admin_ConfirmDisk_FullMethodName = "/mews.v1.Admin/ConfirmDisk"
 	Admin_Drain_FullMethodName       = "/mews.v1.Admin/Drain"
 	Admin_Remove_FullMethodName      = "/mews.v1.Admin/Remove"
 	Admin_CreateToken_FullMethodName = "/mews.v1.Admin/CreateToken"
@@ -49,6 +50,8 @@ type AdminClient interface {
 	// DeclareLost tells every node that one member's disk is gone for good, so
 	// that restarted replicas stop waiting to hear from it.
 	DeclareLost(ctx context.Context, in *DeclareLostRequest, opts ...grpc.CallOption) (*DeclareLostResponse, error)
+	// ConfirmDisk tells an unconfirmed node that its disk is the newest, so that it serves.
+	ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*ConfirmDiskResponse, error)
 	// Drain starts, or stops, moving every replica off a node. Status shows how far it has got.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error)
 	// Remove takes a node that holds no replica out of the cluster. It then exits.
@@ -112,6 +115,16 @@ func (c *adminClient) DeclareLost(ctx context.Context, in *DeclareLostRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DeclareLostResponse)
 	err := c.cc.Invoke(ctx, Admin_DeclareLost_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*ConfirmDiskResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConfirmDiskResponse)
+	err := c.cc.Invoke(ctx, Admin_ConfirmDisk_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -186,6 +199,8 @@ type AdminServer interface {
 	// DeclareLost tells every node that one member's disk is gone for good, so
 	// that restarted replicas stop waiting to hear from it.
 	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
+	// ConfirmDisk tells an unconfirmed node that its disk is the newest, so that it serves.
+	ConfirmDisk(context.Context, *ConfirmDiskRequest) (*ConfirmDiskResponse, error)
 	// Drain starts, or stops, moving every replica off a node. Status shows how far it has got.
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
 	// Remove takes a node that holds no replica out of the cluster. It then exits.
@@ -218,6 +233,9 @@ func (UnimplementedAdminServer) Cut(context.Context, *CutRequest) (*CutResponse,
 }
 func (UnimplementedAdminServer) DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeclareLost not implemented")
+}
+func (UnimplementedAdminServer) ConfirmDisk(context.Context, *ConfirmDiskRequest) (*ConfirmDiskResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmDisk not implemented")
 }
 func (UnimplementedAdminServer) Drain(context.Context, *DrainRequest) (*DrainResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Drain not implemented")
@@ -344,6 +362,24 @@ func _Admin_DeclareLost_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ConfirmDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ConfirmDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ConfirmDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ConfirmDisk(ctx, req.(*ConfirmDiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Drain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DrainRequest)
 	if err := dec(in); err != nil {
@@ -460,6 +496,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeclareLost",
 			Handler:    _Admin_DeclareLost_Handler,
+		},
+		{
+			MethodName: "ConfirmDisk",
+			Handler:    _Admin_ConfirmDisk_Handler,
 		},
 		{
 			MethodName: "Drain",

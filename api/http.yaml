@@ -22,6 +22,7 @@ http:
     - {selector: mews.v1.Admin.Pulse, post: /v1/pulse, body: "*"}
     - {selector: mews.v1.Admin.Cut, post: /v1/cut, body: "*"}
     - {selector: mews.v1.Admin.DeclareLost, post: /v1/declare-lost, body: "*"}
+    - {selector: mews.v1.Admin.ConfirmDisk, post: /v1/confirm-disk, body: "*"}
     - {selector: mews.v1.Admin.Drain, post: /v1/drain, body: "*"}
     - {selector: mews.v1.Admin.Remove, post: /v1/remove, body: "*"}
     - {selector: mews.v1.Admin.CreateToken, post: /v1/create-token, body: "*"}

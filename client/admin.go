@@ -62,6 +62,14 @@ func (c *Client) DeclareLost(ctx context.Context, name string) error {
 	})
 }
 
+// ConfirmDisk tells the named node, which [Client.Status] shows as unconfirmed, that its disk is not an old copy.
+func (c *Client) ConfirmDisk(ctx context.Context, name string) error {
+	return c.administer(ctx, "confirm", survey, func(ctx context.Context, n *node) error {
+		_, err := n.admin.ConfirmDisk(ctx, &api.ConfirmDiskRequest{Node: name})
+		return err
+	})
+}
+
 // Drain starts moving every replica off the named node, or with false, lets it have them again.
 func (c *Client) Drain(ctx context.Context, name string, drain bool) error {
 	return c.administer(ctx, "drain", survey, func(ctx context.Context, n *node) error {

@@ -25,10 +25,9 @@ except [while the voters change](a-move-cut-short.md). It covers a minority of o
   wiped voter, so a test wiped the next node, and the shard was stuck.
 
 **A sole voter has nobody to ask.** It used to conclude at once. Review restored a founder's directory from before the cluster
-grew: with its peers paused it served the old tree and took writes, and with them up it crashed. Now its node first asks every
-member for all the shards that it knows or holds, since one may have left the node altogether. If the disk knows no member, there
-are only `--join` and whoever calls. To wait for ever without those would stop every one-node cluster at its first reboot, so it
-waits 5 s, and that case stays a stated limit. Knowing better was not enough, either: such a replica's own vote is a majority, and
+grew: with its peers paused it served the old tree and took writes, and with them up it crashed. Its node then asked every member, and with none to ask
+waited 5 s for a caller, which was still wrong: see [the founder](founder.md) for what it does now.
+Knowing better was not enough, either: such a replica's own vote is a majority, and
 never passed the check on what may be sent. The first fix for that still let it win, in the tick in which it began to doubt again.
 A further review found that a lost member counted as company, and that a member at a new address was awaited for ever.
 

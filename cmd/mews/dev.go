@@ -18,7 +18,8 @@ func devCommand(a *app) *cobra.Command {
 		Short: "Run a local cluster, one process a node, over three zones",
 		Long: `Dev runs a cluster on this machine until it is interrupted. It keeps its data in DIR,
 and resumes from there. It does not restart a node that dies. The nodes share the
-machine's cores, and at most 4 GiB of cache.
+machine's cores, and at most 4 GiB of cache. With --nodes 1 the cluster is founded as by
+"mews init --single".
 
 Once the cluster serves, DIR/cluster.json has each node's name, zone, address,
 process ID and data directory, and the command that starts it again.`,
@@ -32,6 +33,8 @@ process ID and data directory, and the command that starts it again.`,
 				return usagef("--dir must name a directory for the cluster's data")
 			case cmd.Flags().Changed("nodes") && opts.Nodes < 1:
 				return usagef("--nodes must be at least 1")
+			case opts.Nodes == 1 && f.replicas != 0:
+				return usagef("--nodes 1 holds one replica of each shard; leave out --replicas")
 			}
 			opts.Cuts = f.cuts
 			return a.runDev(cmd.Context(), opts)
@@ -50,6 +53,8 @@ func (a *app) runDev(ctx context.Context, opts local.Options) error {
 	opts.Exited = func(n local.Node, end *os.ProcessState) {
 		a.notef("node %s ended (%s); see %s. To start it again:\n  %s", n.Name, end, n.Log, strings.Join(n.Command, " "))
 	}
+	shaped := opts.Settings.SizeVT() > 0
+	opts.Settings.Single = opts.Nodes == 1
 	cluster, err := local.Start(ctx, opts)
 	if err != nil {
 		return err
@@ -59,7 +64,7 @@ func (a *app) runDev(ctx context.Context, opts local.Options) error {
 	for _, n := range cluster.Nodes() {
 		a.notef("node %s in zone %s serves on %s (pid %d)", n.Name, n.Zone, n.Addr, n.PID)
 	}
-	if cluster.Resumed() && opts.Settings.SizeVT() > 0 {
+	if cluster.Resumed() && shaped {
 		a.notef("the cluster resumed, and keeps the settings that it was founded with")
 	}
 	a.notef("the console is at http://%s/", cluster.Addrs()[0])

@@ -21,7 +21,7 @@ import (
 func initCommand(a *app) *cobra.Command {
 	var f founding
 	var dir string
-	var insecure bool
+	var insecure, single bool
 	cmd := &cobra.Command{
 		Use:   "init --dir DIR",
 		Short: "Found a cluster, once, on the nodes in MEWS_ADDR",
@@ -32,16 +32,22 @@ node's --dir, prints a join token, and waits for every node to be started with i
 Once the cluster serves, it prints an admin's token.
 
 Without --dir it founds an open cluster, on nodes that are running: those on loopback,
-or with --insecure, any.`,
+or with --insecure, any.
+
+Give --single for a cluster that is to stay one node. It refuses joins, and serves at once
+after a reboot. Without it, a rebooted node that is still alone waits for "mews node confirm".`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			settings, err := f.settings()
 			if err != nil {
 				return err
 			}
+			settings.Single = single
 			addrs, err := a.addrs()
 			switch {
 			case err != nil:
+			case single && (len(addrs) > 1 || f.replicas != 0):
+				err = usagef("--single founds a cluster of one node; give one address, and no --replicas")
 			case dir != "" && insecure:
 				err = usagef("--dir is for a secured cluster, and --insecure for an open one; give one of them")
 			case dir != "":
@@ -54,7 +60,11 @@ or with --insecure, any.`,
 			}
 			if err := a.found(cmd.Context(), addrs, settings, f.cuts); err != nil {
 				return err
-			} else if dir == "" {
+			}
+			if len(addrs) == 1 && !single {
+				a.notef(`Until other nodes have joined, this one will wait for "mews node confirm" after each reboot. One founded with --single does not.`)
+			}
+			if dir == "" {
 				return a.report(object{"addrs": addrs}, "founded a cluster of %s", count(len(addrs), "node"))
 			}
 			a.notef("Founded a cluster of %s. This is its admin's token, good for 90 days:", count(len(addrs), "node"))
@@ -63,6 +73,7 @@ or with --insecure, any.`,
 	}
 	f.addFlags(cmd.Flags())
 	cmd.Flags().StringVar(&dir, "dir", "", "the first node's data `directory`, on this machine")
+	cmd.Flags().BoolVar(&single, "single", false, "found a cluster that stays one node, and refuses joins")
 	cmd.Flags().BoolVar(&insecure, "insecure", false, "found an open cluster, on nodes that were started with --insecure")
 	return cmd
 }
@@ -133,7 +144,7 @@ func (f *founding) addFlags(flags *pflag.FlagSet) {
 // settings checks every flag first, because a cluster can be founded only once.
 func (f *founding) settings() (*api.Settings, error) {
 	if f.replicas != 0 && f.replicas != 3 && f.replicas != 5 {
-		return nil, usagef("--replicas must be 3 or 5")
+		return nil, usagef("--replicas must be 3 or 5; for one node, use mews init --single or mews dev --nodes 1")
 	}
 	for _, d := range []time.Duration{f.retention, f.repairAfter} {
 		if d != 0 && d < time.Millisecond {

@@ -83,6 +83,21 @@ Use it only if that node's disk will never come back: "mews status" says when it
 	}
 }
 
+func confirmCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "confirm NAME",
+		Short: "Tell a rebooted node that it really is the only one",
+		Long: `After a reboot, a node that holds a shard's only replica cannot tell whether its disk
+is a copy from before the cluster grew, so it serves nothing. Confirm says that the disk
+is the newest. Use it only if no node has joined, or the disk is certainly not an old copy:
+"mews status" says when it is needed. A cluster founded with "mews init --single" never needs it.`,
+		Args: cobra.ExactArgs(1),
+		RunE: a.onNode("confirmed node %s", func(ctx context.Context, c *client.Client, name string) error {
+			return c.ConfirmDisk(ctx, name)
+		}),
+	}
+}
+
 func (a *app) drain(ctx context.Context, c *client.Client, name string) error {
 	if err := c.Drain(ctx, name, true); err != nil {
 		return err

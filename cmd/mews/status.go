@@ -53,6 +53,7 @@ func statusCommand(a *app) *cobra.Command {
 type health struct {
 	Cluster         string        `json:"cluster"`
 	Replicas        uint32        `json:"replicas"`
+	Single          bool          `json:"single"`
 	Retention       string        `json:"retention"`
 	RepairAfter     string        `json:"repair_after"`
 	Nodes           []nodeHealth  `json:"nodes"`
@@ -69,6 +70,7 @@ type nodeHealth struct {
 	Addr        string  `json:"addr"`
 	Up          bool    `json:"up"`
 	Ready       bool    `json:"ready"`
+	Unconfirmed bool    `json:"unconfirmed"`
 	Lost        bool    `json:"lost"`
 	Draining    bool    `json:"draining"`
 	Replicas    uint32  `json:"replicas"`
@@ -95,11 +97,13 @@ func healthOf(status *api.StatusResponse, withShards bool) health {
 	settings := status.GetSettings()
 	h := health{
 		Cluster: status.Cluster, Shards: len(status.Shards), Nodes: []nodeHealth{}, Advice: append([]string{}, status.Advice...),
-		Replicas: settings.GetReplicas(), Retention: duration(settings.GetRetentionMs()), RepairAfter: duration(settings.GetRepairAfterMs()),
+		Replicas: settings.GetReplicas(), Single: settings.GetSingle(),
+		Retention: duration(settings.GetRetentionMs()), RepairAfter: duration(settings.GetRepairAfterMs()),
 	}
 	for _, n := range status.Nodes {
 		h.Nodes = append(h.Nodes, nodeHealth{
-			n.Name, n.Zone, n.Addr, n.Up, n.Ready, n.Lost, n.Draining, n.Replicas, n.Leaders, n.CpuSeconds, n.DiskBytes, n.MemoryBytes, n.Bytes, n.Load,
+			n.Name, n.Zone, n.Addr, n.Up, n.Ready, n.Unconfirmed, n.Lost, n.Draining,
+			n.Replicas, n.Leaders, n.CpuSeconds, n.DiskBytes, n.MemoryBytes, n.Bytes, n.Load,
 		})
 	}
 	slices.SortFunc(h.Nodes, func(a, b nodeHealth) int { return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Name, b.Name)) })
@@ -127,6 +131,8 @@ func (h health) print(out io.Writer) error {
 	for _, n := range h.Nodes {
 		state := "down"
 		switch {
+		case n.Unconfirmed:
+			state = "unconfirmed"
 		case n.Up && n.Draining:
 			state = "draining"
 		case n.Up && !n.Ready:

@@ -46,7 +46,9 @@ func unsound(status *api.StatusResponse) error {
 		}
 	}
 	for _, n := range status.Nodes {
-		if n.Up && !n.Ready {
+		if n.Unconfirmed {
+			return fmt.Errorf("node %s is unconfirmed; see mews status", n.Name)
+		} else if n.Up && !n.Ready {
 			return fmt.Errorf("node %s is catching up", n.Name)
 		}
 	}

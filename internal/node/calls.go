@@ -111,6 +111,8 @@ func (n *Node) shield(method string, call func() error) (err error) {
 		return api.ToStatus(n.errBlank())
 	} else if n.turnsAway(method) {
 		return api.ToStatus(n.errStopping())
+	} else if err := n.membership.Unconfirmed(); err != nil && public(method) && !unconfirmedCalls[method] {
+		return api.ToStatus(err)
 	}
 	defer func() {
 		if p := recover(); p != nil {
@@ -128,6 +130,12 @@ func (n *Node) shield(method string, call func() error) (err error) {
 var foundingCalls = map[string]bool{
 	api.Admin_Init_FullMethodName: true, api.Admin_Enlist_FullMethodName: true,
 	peerpb.Members_Reserve_FullMethodName: true, peerpb.Members_Found_FullMethodName: true, peerpb.Members_Describe_FullMethodName: true,
+}
+
+// unconfirmedCalls are those that clients may still make of an unconfirmed node. The rest would only time out, with no word of why.
+var unconfirmedCalls = map[string]bool{
+	api.Admin_Status_FullMethodName: true, api.Admin_Pulse_FullMethodName: true, api.Admin_ConfirmDisk_FullMethodName: true,
+	api.Admin_Init_FullMethodName: true, // which says that there is a cluster already
 }
 
 func (n *Node) errBlank() error {

@@ -2,7 +2,9 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/node"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // outgrow founds a cluster on n1 alone, writes "past", copies n1's directory, and adds two nodes.
@@ -34,6 +37,21 @@ func outgrow(t *testing.T, secure bool) (c *nodetest.Cluster, restore func()) {
 	}
 }
 
+// copyDisk restarts a node, and copies its directory meanwhile. The function that it returns gives the stopped node that copy.
+func copyDisk(t *testing.T, c *nodetest.Cluster, i int) (restore func()) {
+	c.Stop(i)
+	old := t.TempDir()
+	must(t, os.CopyFS(old, os.DirFS(c.Config(i).Dir)))
+	c.Restart(i)
+	return func() { c.Config(i).Dir = old }
+}
+
+// reboot stops a node, and clears its machine's memory.
+func reboot(c *nodetest.Cluster, i int) {
+	c.Stop(i)
+	c.Config(i).World.Memory = vfs.NewMem()
+}
+
 func everyShardHas(replicas int) func([]*api.ShardStatus) bool {
 	return func(shards []*api.ShardStatus) bool {
 		for _, s := range shards {
@@ -45,7 +63,28 @@ func everyShardHas(replicas int) func([]*api.ShardStatus) bool {
 	}
 }
 
-// expectSilence outlasts the time for which a node waits for callers.
+// expectUnconfirmed checks that n1 tells both operators and agents what to do.
+func expectUnconfirmed(t *testing.T, c *nodetest.Cluster) {
+	t.Helper()
+	const remedy = "mews node confirm n1"
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for admin, poll := c.Client(0), time.Tick(50*time.Millisecond); ; <-poll {
+		status, err := admin.Status(ctx)
+		must(t, err)
+		if status.Nodes[0].Unconfirmed && strings.Contains(strings.Join(status.Advice, "\n"), remedy) {
+			break
+		}
+	}
+	agent, err := client.Dial(c.Addrs()[:1], client.WithToken(c.Token), client.WithTimeout(2*time.Second))
+	must(t, err)
+	defer agent.Close()
+	if _, err := agent.Begin(ctx); !errors.Is(err, workspace.Unavailable) || !strings.Contains(err.Error(), remedy) {
+		t.Fatalf("got %v, want a refusal that names the remedy", err)
+	}
+}
+
+// expectSilence outlasts several rounds of calls between nodes.
 func expectSilence(t *testing.T, c *client.Client) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 7*time.Second)
@@ -141,29 +180,156 @@ func TestALostMemberIsNoCompanyForAnOldDisk(t *testing.T) {
 	expectSilence(t, c.Client(0))
 }
 
-func TestASoleVoterHearsFromAMemberAtANewAddress(t *testing.T) {
+// A member that knows nothing new proves nothing: the shards may have gone to nodes that joined while it was away.
+func TestASoleVoterIsNotConfirmedByAMemberThatWasAway(t *testing.T) {
 	t.Parallel()
 	c := withUnreachable(t)
 	c.Stop(1)
-	c.Config(0).World.Memory = vfs.NewMem()
+	restore := copyDisk(t, c, 0)
+	later := []int{c.Grow(), c.Grow(), c.Grow()} // the last is in the zone of the one that is away
+	awaitShards(t, c.Client(0), func(shards []*api.ShardStatus) bool {
+		return !slices.ContainsFunc(shards, func(s *api.ShardStatus) bool { return len(s.Replicas) < 3 })
+	})
+	put(t, c.Client(0), "present")
+	for _, i := range later {
+		c.Stop(i)
+	}
+	reboot(c, 0)
+	restore()
+	c.Config(1).Addr = c.Config(1).Listen
+	c.Restart(1)
+	c.Restart(0)
+	expectSilence(t, c.Client(0, 1))
+
+	for _, i := range later {
+		c.Restart(i)
+	}
+	expect(t, c.Client(0), "past", "present")
+}
+
+func TestASoleVoterIsConfirmedThroughAMemberAtANewAddress(t *testing.T) {
+	t.Parallel()
+	c := withUnreachable(t)
+	reboot(c, 0)
 	c.Restart(0)
 	c.Config(1).Addr = c.Config(1).Listen
 	c.Restart(1)
+	expectUnconfirmed(t, c)
+	must(t, c.Client(1).ConfirmDisk(t.Context(), "n1"))
 	expect(t, c.Client(0), "past")
 }
 
-func TestALoneNodeServesAfterAReboot(t *testing.T) {
+// The second node has missed the last commit, so the two of them are a majority that knows nothing of it.
+func TestADiskFromWhenThereWereTwoNodesWaitsForTheThird(t *testing.T) {
 	t.Parallel()
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1})
+	put(t, c.Client(), "past")
+	c.Grow()
+	awaitShards(t, c.Client(0), everyShardHas(2))
+	restore := copyDisk(t, c, 0)
+	c.Grow()
+	awaitShards(t, c.Client(0), everyShardHas(3))
+	c.Stop(1)
+	put(t, c.Client(0), "present")
+	c.Stop(2)
+	reboot(c, 0)
+	restore()
+	c.Restart(0)
+	c.Restart(1)
+	expectSilence(t, c.Client(0, 1))
+
+	c.Restart(2)
+	expect(t, c.Client(0), "past", "present")
+}
+
+func TestAFoundersOldDiskWaitsHoweverLongNobodyAnswers(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(*testing.T, *nodetest.Cluster, vfs.FS){
+		"after a reboot":   func(*testing.T, *nodetest.Cluster, vfs.FS) {},
+		"without a reboot": func(_ *testing.T, c *nodetest.Cluster, memory vfs.FS) { c.Config(0).World.Memory = memory },
+		"with a seed in another cluster": func(t *testing.T, c *nodetest.Cluster, _ vfs.FS) {
+			c.Config(0).Join = nodetest.Start(t, nodetest.Options{Nodes: 1}).Addrs()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, restore := outgrow(t, false)
+			put(t, c.Client(), "present")
+			c.Stop(1)
+			c.Stop(2)
+			memory := c.Config(0).World.Memory
+			restore()
+			prepare(t, c, memory)
+			c.Restart(0)
+			c.Restart(0) // which the machine can vouch for, though not for what came before
+			expectSilence(t, c.Client(0))
+			expectUnconfirmed(t, c)
+
+			c.Restart(1)
+			c.Restart(2)
+			expect(t, c.Client(0), "past", "present")
+			awaitWhole(t, c.Client(0))
+		})
+	}
+}
+
+func TestAnOldDiskThatCanReachItsClusterCannotBeConfirmed(t *testing.T) {
+	t.Parallel()
+	c, restore := outgrow(t, false)
+	put(t, c.Client(), "present")
+	restore()
+	c.Restart(0)
+	if err := c.Client(1).ConfirmDisk(t.Context(), "n1"); !errors.Is(err, workspace.Invalid) {
+		t.Fatalf("got %v, want a refusal", err)
+	}
+	expect(t, c.Client(0), "past", "present")
+}
+
+func TestALoneNodeNeedsConfirmingAfterEachRebootOnly(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Secure: true})
+	put(t, c.Client(), "past")
+	for range 2 {
+		reboot(c, 0)
+		c.Restart(0)
+		expectUnconfirmed(t, c)
+		must(t, c.Client().ConfirmDisk(t.Context(), "n1"))
+		expect(t, c.Client(), "past")
+		c.Restart(0)
+		expect(t, c.Client(), "past")
+	}
+}
+
+func startSingle(t *testing.T) *nodetest.Cluster {
+	return nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{Single: true}})
+}
+
+func TestASingleNodeServesAfterAReboot(t *testing.T) {
+	t.Parallel()
+	c := startSingle(t)
 	put(t, c.Client(), "f")
-	c.Config(0).World.Memory = vfs.NewMem()
+	reboot(c, 0)
 	c.Restart(0)
 	expect(t, c.Client(), "f")
 }
 
-func TestALoneNodeGoesBackToACopyOnlyWhenTold(t *testing.T) {
+func TestASingleNodeRefusesJoins(t *testing.T) {
 	t.Parallel()
-	c := nodetest.Start(t, nodetest.Options{Nodes: 1})
+	c := startSingle(t)
+	for _, name := range []string{"n2", "n1"} {
+		joiner := *c.Config(0)
+		joiner.Name, joiner.Dir, joiner.Addr, joiner.Listen = name, t.TempDir(), "127.0.0.1:1", "127.0.0.1:0"
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := node.Run(ctx, joiner); err == nil || !strings.Contains(err.Error(), "founded with --single") {
+			t.Errorf("%s got %v, want a refusal that says why", name, err)
+		}
+	}
+}
+
+func TestASingleNodeGoesBackToACopyOnlyWhenTold(t *testing.T) {
+	t.Parallel()
+	c := startSingle(t)
 	put(t, c.Client(), "past")
 	c.Stop(0)
 	config, old := c.Config(0), t.TempDir()

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -207,18 +206,17 @@ func (n *Node) open() (err error) {
 	return err
 }
 
-// refuseOldCopy stops a node that knows its disk to be old, and has nobody to ask what it has missed.
+// refuseOldCopy stops a single node that knows its disk to be old. Any other node asks its peers, or waits to be confirmed.
 func (n *Node) refuseOldCopy() error {
-	c := n.config
-	if !n.directory.Solitary() || slices.ContainsFunc(c.Join, func(addr string) bool { return addr != c.Addr }) {
+	if !n.directory.Settings().GetSingle() {
 		return nil
 	}
 	witness, err := n.host.Contradicted()
 	if witness == "" {
 		return err
 	}
-	return workspace.Errorf(workspace.Invalid, "%s is older than what this node last wrote. If the cluster has other nodes, name them with --join; "+
-		"if this is its only one, and you mean to go back to this copy, remove %s", c.Dir, witness)
+	return workspace.Errorf(workspace.Invalid, "%s is older than what this node last wrote. Put its newest data back; "+
+		"or if you mean to give up every commit since this copy, remove %s", n.config.Dir, witness)
 }
 
 // wire connects the parts, from the bottom up.
@@ -243,7 +241,8 @@ func (n *Node) wire() {
 	}
 	n.membership = &membership.Service{
 		Self: &statepb.Member{Name: c.Name, Zone: c.Zone, Addr: c.Addr}, Seeds: c.Join,
-		DB: db, Directory: n.directory, Router: routes, Replicas: n.replicas, Meter: n.meter, Wall: c.World.Wall, Log: c.Log, Serve: n.serve,
+		DB: db, Directory: n.directory, Router: routes, Host: n.host, Replicas: n.replicas,
+		Meter: n.meter, Wall: c.World.Wall, Log: c.Log, Serve: n.serve,
 	}
 	n.steward = &steward.Steward{Router: routes, Clock: clock, InOffice: n.replicas.LeadsSystem, Survey: n.membership.Survey, Log: c.Log}
 	n.admission, n.workers = admission.New(), newWorkers(n.ctx, &n.tasks)

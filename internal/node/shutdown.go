@@ -44,11 +44,13 @@ func (n *Node) errStopping() error {
 
 // unready is why the node should not be counted on yet, or any longer.
 func (n *Node) unready() error {
-	switch {
+	switch unconfirmed := n.membership.Unconfirmed(); {
 	case !n.serving.Load():
 		return n.errBlank()
 	case n.stopping.Load():
 		return n.errStopping()
+	case unconfirmed != nil:
+		return unconfirmed
 	case !n.replicas.Ready():
 		return workspace.Errorf(workspace.Unavailable, "node %s has replicas that have not caught up; see mews status", n.config.Name)
 	}

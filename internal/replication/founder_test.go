@@ -22,14 +22,14 @@ func TestASoleVotersOldDiskDoesNotElectItself(t *testing.T) {
 
 				a.stop()
 				a.disk = old
-				r.unvetted.Store(true)
+				r.unconfirmed.Store(true)
 				b.muted.Store(true) // they answer questions, and send no log
 				c.muted.Store(true)
 				a.start()
 				r.refuses("a", a)
 
 				r.published.Store(newest)
-				r.unvetted.Store(false)
+				r.unconfirmed.Store(false)
 				r.refuses("a", a)
 
 				b.muted.Store(false)

@@ -56,9 +56,9 @@ type rig struct {
 	alarms   atomic.Int64 // frames that carried one
 	dialled  atomic.Int64 // wires
 
-	published atomic.Pointer[statepb.Descriptor]
-	unvetted  atomic.Bool
-	losing    atomic.Pointer[loss]
+	published   atomic.Pointer[statepb.Descriptor]
+	unconfirmed atomic.Bool
+	losing      atomic.Pointer[loss]
 
 	mu   sync.Mutex
 	lost map[statepb.NodeID]bool
@@ -113,7 +113,7 @@ func (m *machine) Self() (uint64, statepb.NodeID) { return 1, m.id }
 func (m *machine) Zone(id statepb.NodeID) string  { return fmt.Sprint(id % 3) }
 
 func (m *machine) Newest(keys.Key) *statepb.Descriptor { return m.published.Load() }
-func (m *machine) Vetted() bool                        { return !m.unvetted.Load() }
+func (m *machine) Confirmed() bool                     { return !m.unconfirmed.Load() }
 
 func (m *machine) Lost(id statepb.NodeID) bool {
 	m.rig.mu.Lock()

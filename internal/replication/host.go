@@ -56,9 +56,8 @@ type Peers interface {
 	Zone(statepb.NodeID) string
 	// Newest is the latest known descriptor of the shard that has a key, or nil.
 	Newest(keys.Key) *statepb.Descriptor
-	// Vetted reports whether Newest has taken in all that the other nodes know, and so does
-	// not rest on this node's disk. The vetting goes on only while somebody keeps asking.
-	Vetted() bool
+	// Confirmed reports whether a shard is known not to have gained voters that neither this node's disk nor Newest names.
+	Confirmed() bool
 	// Lost reports whether the operator has declared the node's disk gone for good.
 	Lost(statepb.NodeID) bool
 }

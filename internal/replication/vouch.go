@@ -73,14 +73,30 @@ func (g *Group) concludeIfHeard() {
 	// A sole voter has nobody to ask, but its disk may be from before the shard grew.
 	alone := func() bool { return slices.Equal(g.inquiry.newest.Electors(), []statepb.ReplicaID{g.self}) }
 	if alone() {
-		if !g.host.Peers.Vetted() {
+		if !g.host.Peers.Confirmed() {
 			return
 		}
-		g.inquiry.consider(g.host.Peers.Newest(g.start)) // any earlier look may have been before the vetting
+		g.inquiry.consider(g.host.Peers.Newest(g.start)) // any earlier look may have been before the confirmation
 	}
 	if alone() || g.seconded() && len(g.awaited()) == 0 {
 		g.conclude()
 	}
+}
+
+// AwaitsConfirmation reports whether the replica may be an old copy, and knows of no other voter to ask.
+func (g *Group) AwaitsConfirmation() (awaits bool) {
+	g.do(func() {
+		if !g.vouching.Doubted || g.frozen {
+			return
+		}
+		known := inquiry{newest: g.Descriptor()}
+		if g.inquiry != nil {
+			known.newest = g.inquiry.newest
+		}
+		known.consider(g.host.Peers.Newest(g.start))
+		awaits = slices.Equal(known.newest.Electors(), []statepb.ReplicaID{g.self})
+	})
+	return awaits
 }
 
 func (g *Group) ask(id statepb.ReplicaID, round uint64) {

@@ -33,9 +33,8 @@ type Directory struct {
 	Doubts chan struct{}
 	// Stranger is set when someone has wanted to reach a node that the map lacks.
 	Stranger atomic.Bool
-	// Unvetted is signalled when a replica is waiting for MarkVetted.
-	Unvetted chan struct{}
-	vetted   atomic.Bool
+	// confirmed is set by Confirm.
+	confirmed atomic.Bool
 
 	// updating orders updates. It is held across a sync, and virtual time stands
 	// still while anyone waits for a mutex, so it is a channel with room for one.
@@ -60,7 +59,7 @@ var identityKey = keys.Node("identity")
 
 // Open recalls what the node knew when it last ran.
 func Open(db *pebble.DB, pool *Pool) (*Directory, error) {
-	d := &Directory{Pool: pool, db: db, Doubts: make(chan struct{}, 1), Unvetted: make(chan struct{}, 1), updating: make(chan struct{}, 1)}
+	d := &Directory{Pool: pool, db: db, Doubts: make(chan struct{}, 1), updating: make(chan struct{}, 1)}
 	identity := new(peerpb.Identity)
 	if _, err := statepb.Load(db, identityKey, identity); err != nil {
 		return nil, err
@@ -171,23 +170,11 @@ func (d *Directory) Doubt() {
 	}
 }
 
-// Vetted implements replication.Peers.
-func (d *Directory) Vetted() bool {
-	select {
-	case d.Unvetted <- struct{}{}:
-	default:
-	}
-	return d.vetted.Load()
-}
+// Confirmed implements replication.Peers.
+func (d *Directory) Confirmed() bool { return d.confirmed.Load() || d.Settings().GetSingle() }
 
-// Solitary reports whether the map has no other member that could be asked anything.
-func (d *Directory) Solitary() bool {
-	_, self := d.Self()
-	return !slices.ContainsFunc(d.Members(), func(m *statepb.Member) bool { return m.Id != self && !m.Lost })
-}
-
-// MarkVetted says that the map has taken in all that the other members know.
-func (d *Directory) MarkVetted() { d.vetted.Store(true) }
+// Confirm records, until the process ends, that the node's disk is not an old copy.
+func (d *Directory) Confirm() { d.confirmed.Store(true) }
 
 // Version is the version of the system shard's map up to which this one is complete.
 func (d *Directory) Version() uint64 { return d.known.Load().version }

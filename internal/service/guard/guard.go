@@ -108,7 +108,7 @@ func (g *Guard) Confirm(ctx context.Context, request any) error {
 			return r.(interface{ GetSnapshot() uint64 }).GetSnapshot() <= uint64(last.now.Add(lease)) && last.now != 0
 		case *api.GetChunkRequest:
 			return last.now != 0
-		case nil, *api.InitRequest, *api.StatusRequest, *api.PulseRequest, *api.DeclareLostRequest, *api.EnlistRequest:
+		case nil, *api.InitRequest, *api.StatusRequest, *api.PulseRequest, *api.DeclareLostRequest, *api.ConfirmDiskRequest, *api.EnlistRequest:
 			return true
 		}
 		return false
@@ -117,7 +117,7 @@ func (g *Guard) Confirm(ctx context.Context, request any) error {
 		return workspace.Errorf(workspace.Unavailable, "the token cannot be checked: a majority of the system shard cannot be reached; see mews status")
 	}
 	switch request.(type) {
-	case *api.DeclareLostRequest, *api.EnlistRequest:
+	case *api.DeclareLostRequest, *api.ConfirmDiskRequest, *api.EnlistRequest:
 		if time.Since(list.asked) >= lease && !c.offline() {
 			return workspace.Errorf(workspace.Unavailable,
 				"the token cannot be checked without a majority of the system shard; make one on a node's machine, with mews token create --dir")

@@ -32,6 +32,9 @@ func (s *Service) Init(ctx context.Context, r *api.InitRequest) (*api.InitRespon
 	if !s.blank() {
 		return nil, s.errFounded()
 	}
+	if settings.Single && len(r.Addrs) > 1 {
+		return nil, workspace.Errorf(workspace.Invalid, "a single-node cluster cannot be founded on %d nodes; give one address", len(r.Addrs))
+	}
 	founding := &peerpb.Founding{Cluster: rand.Uint64() | 1, Born: uint64(s.Wall().UnixMicro())}
 	members, err := s.reserveAll(ctx, r.Addrs, founding)
 	if err != nil {
@@ -63,9 +66,15 @@ func withDefaults(asked *api.Settings) (*api.Settings, error) {
 		RetentionMs:        cmp.Or(asked.GetRetentionMs(), ms(30*time.Minute)),
 		RepairAfterMs:      cmp.Or(asked.GetRepairAfterMs(), ms(5*time.Minute)),
 		OutcomeRetentionMs: cmp.Or(asked.GetOutcomeRetentionMs(), ms(30*24*time.Hour)),
+		Single:             asked.GetSingle(),
+	}
+	if s.Single {
+		s.Replicas = 1
 	}
 	switch {
-	case s.Replicas != 3 && s.Replicas != 5:
+	case s.Single && asked.Replicas > 1:
+		return nil, workspace.Errorf(workspace.Invalid, "a single node holds one replica of each shard, not %d", asked.Replicas)
+	case !s.Single && s.Replicas != 3 && s.Replicas != 5:
 		return nil, workspace.Errorf(workspace.Invalid, "a shard has 3 or 5 replicas, not %d", s.Replicas)
 	case s.OutcomeRetentionMs < s.RetentionMs:
 		return nil, workspace.Errorf(workspace.Invalid, "outcomes must be kept at least as long as snapshots")

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/replication"
 	"github.com/kestrel-works/mews/internal/service/directory"
 	"github.com/kestrel-works/mews/internal/service/meter"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
@@ -33,11 +34,12 @@ import (
 type Service struct {
 	// Self is the node as it was configured: its name, zone and address.
 	Self *statepb.Member
-	// Seeds are the addresses through which a blank node asks to join, and an old disk finds its cluster (vet.go).
+	// Seeds are the addresses through which a blank node asks to join, and an old disk finds its cluster (confirm.go).
 	Seeds     []string
 	DB        *pebble.DB
 	Directory *directory.Directory
 	Router    *router.Router
+	Host      *replication.Host
 	Replicas  *replica.Server
 	Meter     *meter.Meter
 	Wall      func() time.Time
@@ -51,6 +53,9 @@ type Service struct {
 	reservedAt  time.Time
 	// caller is the address of a member that has been looking for this node.
 	caller atomic.Pointer[string]
+	// unconfirmed is described in confirm.go. reviewing orders those who set it.
+	unconfirmed atomic.Bool
+	reviewing   sync.Mutex
 }
 
 // ErrRemoved stops a node that is no longer a member.
@@ -73,7 +78,7 @@ func (s *Service) become(identity *peerpb.Identity, batch *pebble.Batch) error {
 	if err := s.Directory.Become(identity, batch); err != nil {
 		return err
 	}
-	s.Directory.MarkVetted() // a blank disk has no past to be wrong about
+	s.Directory.Confirm() // a blank disk has no past to be wrong about
 	return s.Serve()
 }
 
@@ -89,7 +94,7 @@ func (s *Service) Run(ctx context.Context) error {
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.vet(ctx) })
+	group.Go(func() error { return s.seekCluster(ctx) })
 	group.Go(func() error { return s.keepUp(ctx) })
 	return group.Wait()
 }
@@ -146,6 +151,10 @@ func (s *Service) Join(ctx context.Context, r *peerpb.JoinRequest) (*peerpb.Iden
 	if s.blank() || r.Member == nil {
 		return nil, workspace.Errorf(workspace.Unavailable, "this node is not in a cluster yet")
 	}
+	if s.Directory.Settings().GetSingle() {
+		return nil, workspace.Errorf(workspace.Exist, "the cluster at %s was founded with --single, so no node can join it; "+
+			"to have more, found another cluster without --single, and restore a backup into it", s.Self.Addr)
+	}
 	if member := s.Directory.Named(r.Member.Name); member != nil && member.Draining {
 		s.refresh(ctx) // it may have been removed by now
 	}
@@ -175,7 +184,7 @@ func (s *Service) checkSelf(ctx context.Context) error {
 	_, id := s.Directory.Self()
 	known := s.Directory.Member(id)
 	if known.Addr != s.Self.Addr || known.Zone != s.Self.Zone {
-		s.describeAll(ctx, s.Directory.Members(), &peerpb.DescribeRequest{}) // the system shard may be waiting to hear from this node (vet.go)
+		s.describeAll(ctx, s.Directory.Members(), &peerpb.DescribeRequest{}) // the system shard may be waiting to hear from this node (confirm.go)
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		moved := known.Edit()

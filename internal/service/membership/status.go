@@ -19,7 +19,7 @@ import (
 )
 
 // Describe implements peerpb.MembersServer.
-func (s *Service) Describe(_ context.Context, r *peerpb.DescribeRequest) (*peerpb.Description, error) {
+func (s *Service) Describe(ctx context.Context, r *peerpb.DescribeRequest) (*peerpb.Description, error) {
 	cluster, self := s.Directory.Self()
 	ours := cluster != 0 && r.Cluster == cluster
 	if (cluster == 0 || ours) && r.Name == s.Self.Name && r.Caller != s.Self.Addr {
@@ -27,11 +27,13 @@ func (s *Service) Describe(_ context.Context, r *peerpb.DescribeRequest) (*peerp
 	}
 	switch {
 	case r.Everything && ours:
-		return &peerpb.Description{Map: s.everything(), Status: &api.NodeStatus{Name: s.Self.Name}}, nil
+		return &peerpb.Description{Map: s.everything()}, nil
 	case r.Everything:
 		return &peerpb.Description{}, nil
 	case !ours || r.Node != self:
 		return nil, workspace.Errorf(workspace.Unavailable, "this is not that node")
+	case r.Confirm:
+		return &peerpb.Description{}, s.confirm(ctx)
 	}
 	if m := s.Directory.Member(r.Lost); m != nil {
 		if err := s.Directory.Learn(&statepb.Map{Members: []*statepb.Member{lost(m)}}); err != nil {
@@ -50,7 +52,10 @@ func (s *Service) Describe(_ context.Context, r *peerpb.DescribeRequest) (*peerp
 	}
 	cpu, memory := usage()
 	return &peerpb.Description{
-		Status:   &api.NodeStatus{Up: true, Ready: s.Replicas.Ready(), CpuSeconds: cpu.Seconds(), MemoryBytes: memory, DiskBytes: shard.DiskBytes(s.DB.Metrics())},
+		Status: &api.NodeStatus{
+			Up: true, Ready: s.Replicas.Ready(), Unconfirmed: s.unconfirmed.Load(),
+			CpuSeconds: cpu.Seconds(), MemoryBytes: memory, DiskBytes: shard.DiskBytes(s.DB.Metrics()),
+		},
 		Replicas: s.Replicas.Describe(), Duty: float32(s.Replicas.Duty()),
 	}, nil
 }
@@ -73,12 +78,17 @@ func (s *Service) describe(ctx context.Context, m *statepb.Member, r *peerpb.Des
 	if err != nil {
 		return nil, err
 	}
+	return peer.Describe(ctx, s.addressed(m, r))
+}
+
+// addressed is a copy of r that says who is asking whom.
+func (s *Service) addressed(m *statepb.Member, r *peerpb.DescribeRequest) *peerpb.DescribeRequest {
 	cluster, _ := s.Directory.Self()
-	return peer.Describe(ctx, &peerpb.DescribeRequest{
+	return &peerpb.DescribeRequest{
 		Cluster: cmp.Or(r.Cluster, cluster), Node: m.Id, Name: m.Name, Caller: s.Self.Addr,
-		Lost: r.Lost, Replicas: r.Replicas, Map: r.Map, Pulse: r.Pulse, Everything: r.Everything,
+		Lost: r.Lost, Replicas: r.Replicas, Map: r.Map, Pulse: r.Pulse, Everything: r.Everything, Confirm: r.Confirm,
 		Digest: s.Directory.Digest(), Version: s.Directory.Version(),
-	})
+	}
 }
 
 // describeAll has nil for each member that did not answer.

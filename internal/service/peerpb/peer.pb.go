@@ -1827,7 +1827,9 @@ type DescribeRequest struct {
 	Version uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
 	// Asks whichever node is at the address for every member and shard that it
 	// knows of. One that is blank, or in another cluster, answers without a map.
-	Everything    bool `protobuf:"varint,11,opt,name=everything,proto3" json:"everything,omitempty"`
+	Everything bool `protobuf:"varint,11,opt,name=everything,proto3" json:"everything,omitempty"`
+	// The operator has confirmed that the node's disk is the newest.
+	Confirm       bool `protobuf:"varint,12,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1935,6 +1937,13 @@ func (x *DescribeRequest) GetVersion() uint64 {
 func (x *DescribeRequest) GetEverything() bool {
 	if x != nil {
 		return x.Everything
+	}
+	return false
+}
+
+func (x *DescribeRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
 	}
 	return false
 }
@@ -2260,7 +2269,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12!\n" +
-	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"\x95\x02\n" +
+	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"\xaf\x02\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x12\n" +
@@ -2275,7 +2284,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	" \x01(\x04R\aversion\x12\x1e\n" +
 	"\n" +
 	"everything\x18\v \x01(\bR\n" +
-	"everything\"\xd1\x01\n" +
+	"everything\x12\x18\n" +
+	"\aconfirm\x18\f \x01(\bR\aconfirm\"\xd1\x01\n" +
 	"\vDescription\x12!\n" +
 	"\x03map\x18\x01 \x01(\v2\x0f.mews.state.MapR\x03map\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.mews.v1.NodeStatusR\x06status\x124\n" +

@@ -23,6 +23,7 @@ type Cluster struct {
 	Nodes    []*Node
 	Shards   []*Shard
 	replicas int
+	single   bool           // it was founded to stay one node
 	zones    map[string]int // how many nodes each has that are not leaving, up or not
 }
 
@@ -66,7 +67,7 @@ type Shard struct {
 
 // Survey puts together what each of members has said, which is nil if it did not answer.
 func Survey(settings *api.Settings, members []*statepb.Member, said []*peerpb.Description, routes []*directory.Route) *Cluster {
-	c := &Cluster{replicas: int(settings.GetReplicas())}
+	c := &Cluster{replicas: int(settings.GetReplicas()), single: settings.GetSingle()}
 	nodes, shards := map[statepb.NodeID]*Node{}, map[uint64]*Shard{}
 	for i, m := range members {
 		n := &Node{Member: m, Up: said[i] != nil, Status: cmp.Or(said[i].GetStatus(), new(api.NodeStatus))}
@@ -224,6 +225,8 @@ func (c *Cluster) Advice() (advice []string) {
 	for _, n := range c.Nodes {
 		switch {
 		case n.Lost:
+		case n.Status.GetUnconfirmed():
+			advice = append(advice, AdviseUnconfirmed(n.Name))
 		case n.awaited > 0 && !n.Up:
 			advice = append(advice, fmt.Sprintf(
 				"%d restarted replicas cannot take part until they hear from %[2]s. Bring it back, or if its disk is gone for good: mews node lost %[2]s",
@@ -233,8 +236,15 @@ func (c *Cluster) Advice() (advice []string) {
 				"%s is down, and its replicas cannot be rebuilt, because no node in zone %s is up. Bring it back, or start another there.", n.Name, n.Zone))
 		}
 	}
-	if len(c.zones) < 3 {
+	if len(c.zones) < 3 && !c.single {
 		advice = append(advice, fmt.Sprintf("The nodes are in %d zones, so the loss of one can stop the cluster. Start nodes in three.", len(c.zones)))
 	}
 	return advice
+}
+
+// AdviseUnconfirmed is what to do about a node that cannot tell whether its shards have gained other voters.
+func AdviseUnconfirmed(name string) string {
+	return fmt.Sprintf("node %[1]s serves nothing, because its disk may be a copy from before the cluster grew. "+
+		"If there are other nodes, let it reach them, and name them in its --join. "+
+		"If it really is the only node, or its disk is certainly not an old copy: mews node confirm %[1]s", name)
 }

@@ -135,14 +135,17 @@ func Run(ctx context.Context, opts Options) (*Report, error) {
 }
 
 // hasty makes a cluster collect all the time, and start repairs in the course of ordinary faults.
-var hasty = &api.Settings{RetentionMs: 8_000, OutcomeRetentionMs: 35_000, RepairAfterMs: 3_000}
+// One node is founded as single, or it would wait for an operator after each reboot.
+func hasty(nodes int) *api.Settings {
+	return &api.Settings{RetentionMs: 8_000, OutcomeRetentionMs: 35_000, RepairAfterMs: 3_000, Single: nodes == 1}
+}
 
 var errDone = errors.New("done")
 
 func (r *run) execute(ctx context.Context, fail func(error)) (err error) {
 	addrs, longest := r.Addrs, r.Duration // a gap in the load might hide somebody else's fault
 	if len(addrs) == 0 {
-		if r.cluster, err = startCluster(ctx, local.Options{Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes, Settings: hasty, Secure: r.Secure}, fail); err != nil {
+		if r.cluster, err = startCluster(ctx, local.Options{Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes, Settings: hasty(r.Nodes), Secure: r.Secure}, fail); err != nil {
 			return err
 		}
 		defer r.close()

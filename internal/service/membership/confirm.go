@@ -1,0 +1,136 @@
+package membership
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/replication"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/placement"
+	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A replica whose disk may be an old copy asks its shard's other voters what it has forgotten.
+// If the disk names no other voter, the shard may have gained some since, and moved on without it.
+//
+// Another node can show that this has happened, but none can show that it has not: those that
+// know may be cut off, and those that answer may have been away at the time. So the node is
+// unconfirmed, and serves nothing, until each such replica has learnt of other voters, or
+// an operator confirms that the disk is the newest. A cluster that was founded as a
+// single node cannot grow, and so never waits.
+
+// Unconfirmed is the error for clients while the node is unconfirmed, and otherwise nil.
+func (s *Service) Unconfirmed() error {
+	if !s.unconfirmed.Load() {
+		return nil
+	}
+	return workspace.Errorf(workspace.Unavailable, "%s", placement.AdviseUnconfirmed(s.Self.Name))
+}
+
+// stillUnconfirmed asks the replicas, and keeps the answer for Unconfirmed.
+func (s *Service) stillUnconfirmed() bool {
+	s.reviewing.Lock()
+	defer s.reviewing.Unlock()
+	waiting := !s.Directory.Confirmed() && slices.ContainsFunc(s.Host.Groups(), (*replication.Group).AwaitsConfirmation)
+	s.unconfirmed.Store(waiting)
+	return waiting
+}
+
+// seekCluster looks for other voters whenever the node is unconfirmed, until ctx ends.
+// A replica may start to wait at any time, because an old log can hold a split.
+func (s *Service) seekCluster(ctx context.Context) error {
+	const logInterval = time.Minute
+	for began, logged := time.Now(), (time.Time{}); ; {
+		if s.stillUnconfirmed() {
+			if err := s.askEveryone(ctx); err != nil {
+				return err
+			}
+			if s.stillUnconfirmed() && time.Since(logged) > logInterval {
+				logged = time.Now()
+				s.Log.Warn(placement.AdviseUnconfirmed(s.Self.Name))
+			}
+		}
+		if !PauseToJoin(ctx, began) {
+			return nil
+		}
+	}
+}
+
+// askEveryone learns the members and shards that are known at every address that this node has.
+func (s *Service) askEveryone(ctx context.Context) error {
+	addrs := slices.Clone(s.leads())
+	for _, m := range s.Directory.Members() {
+		if !m.Lost {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	slices.Sort(addrs)
+	var asked []*statepb.Member
+	for _, addr := range slices.Compact(addrs) {
+		if addr != s.Self.Addr {
+			asked = append(asked, &statepb.Member{Addr: addr})
+		}
+	}
+	for _, answer := range s.describeAll(ctx, asked, &peerpb.DescribeRequest{Everything: true}) {
+		if err := s.Directory.Learn(answer.GetMap()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// everything has the node's own replicas as well as its routes, which a restart forgets.
+func (s *Service) everything() *statepb.Map {
+	m := &statepb.Map{Members: s.Directory.Members()}
+	for _, route := range s.Directory.Routes() {
+		m.Shards = append(m.Shards, route.Shard)
+	}
+	for _, r := range s.Replicas.Describe() {
+		m.Shards = append(m.Shards, r.Shard)
+	}
+	return m
+}
+
+// ConfirmDisk implements api.AdminServer.
+func (s *Service) ConfirmDisk(ctx context.Context, r *api.ConfirmDiskRequest) (*api.ConfirmDiskResponse, error) {
+	m := s.Directory.Named(r.Node) // there may be no system shard to fetch a newer map from
+	if m == nil {
+		return nil, workspace.Errorf(workspace.NotExist, "no node is named %q; see mews status", r.Node)
+	}
+	if m.Name == s.Self.Name {
+		return &api.ConfirmDiskResponse{}, s.confirm(ctx)
+	}
+	peer, err := s.call(m.Addr)
+	if err == nil {
+		_, err = peer.Describe(ctx, s.addressed(m, &peerpb.DescribeRequest{Confirm: true}))
+	}
+	return &api.ConfirmDiskResponse{}, api.FromStatus(err)
+}
+
+// confirm takes the operator's word, unless another node can show that it is mistaken.
+// The word holds only for this process, since the next may be given another disk.
+func (s *Service) confirm(ctx context.Context) error {
+	if !s.Directory.Confirmed() {
+		if err := s.askEveryone(ctx); err != nil {
+			return err
+		} else if ctx.Err() != nil {
+			return ctx.Err() // the others were not given their time to answer
+		} else if !s.stillUnconfirmed() {
+			return workspace.Errorf(workspace.Invalid,
+				"node %s is not waiting to be confirmed: it can tell for itself whether its disk is up to date; see mews status", s.Self.Name)
+		}
+		s.Directory.Confirm()
+		s.Log.Info("an operator has confirmed that this disk is the newest")
+	}
+	for round := 0; slices.ContainsFunc(s.Host.Groups(), (*replication.Group).AwaitsConfirmation); round++ {
+		if err := router.Pause(ctx, round); err != nil {
+			return err
+		}
+	}
+	s.stillUnconfirmed()
+	return nil
+}
