@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -46,10 +47,10 @@ func copyDisk(t *testing.T, c *nodetest.Cluster, i int) (restore func()) {
 	return func() { c.Config(i).Dir = old }
 }
 
-// reboot stops a node, and clears its machine's memory.
-func reboot(c *nodetest.Cluster, i int) {
-	c.Stop(i)
-	c.Config(i).World.Memory = vfs.NewMem()
+// rebootFounder stops n1, and clears its machine's memory.
+func rebootFounder(c *nodetest.Cluster) {
+	c.Stop(0)
+	c.Config(0).World.Memory = vfs.NewMem()
 }
 
 func everyShardHas(replicas int) func([]*api.ShardStatus) bool {
@@ -194,7 +195,7 @@ func TestASoleVoterIsNotConfirmedByAMemberThatWasAway(t *testing.T) {
 	for _, i := range later {
 		c.Stop(i)
 	}
-	reboot(c, 0)
+	rebootFounder(c)
 	restore()
 	c.Config(1).Addr = c.Config(1).Listen
 	c.Restart(1)
@@ -210,7 +211,7 @@ func TestASoleVoterIsNotConfirmedByAMemberThatWasAway(t *testing.T) {
 func TestASoleVoterIsConfirmedThroughAMemberAtANewAddress(t *testing.T) {
 	t.Parallel()
 	c := withUnreachable(t)
-	reboot(c, 0)
+	rebootFounder(c)
 	c.Restart(0)
 	c.Config(1).Addr = c.Config(1).Listen
 	c.Restart(1)
@@ -232,7 +233,7 @@ func TestADiskFromWhenThereWereTwoNodesWaitsForTheThird(t *testing.T) {
 	c.Stop(1)
 	put(t, c.Client(0), "present")
 	c.Stop(2)
-	reboot(c, 0)
+	rebootFounder(c)
 	restore()
 	c.Restart(0)
 	c.Restart(1)
@@ -290,7 +291,7 @@ func TestALoneNodeNeedsConfirmingAfterEachRebootOnly(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Secure: true})
 	put(t, c.Client(), "past")
 	for range 2 {
-		reboot(c, 0)
+		rebootFounder(c)
 		c.Restart(0)
 		expectUnconfirmed(t, c)
 		must(t, c.Client().ConfirmDisk(t.Context(), "n1"))
@@ -308,7 +309,7 @@ func TestASingleNodeServesAfterAReboot(t *testing.T) {
 	t.Parallel()
 	c := startSingle(t)
 	put(t, c.Client(), "f")
-	reboot(c, 0)
+	rebootFounder(c)
 	c.Restart(0)
 	expect(t, c.Client(), "f")
 }
@@ -323,6 +324,33 @@ func TestASingleNodeRefusesJoins(t *testing.T) {
 		defer cancel()
 		if err := node.Run(ctx, joiner); err == nil || !strings.Contains(err.Error(), "founded with --single") {
 			t.Errorf("%s got %v, want a refusal that says why", name, err)
+		}
+	}
+}
+
+// A node's --join often names the node itself, and its request may arrive just after it has been founded.
+func TestASingleNodeIsNotStoppedByRefusingItself(t *testing.T) {
+	t.Parallel()
+	founded := make(chan struct{})
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{Single: true}, Configure: func(_ int, config *node.Config) {
+		const slowAlias = "127.0.0.1:1"
+		self := config.Addr
+		config.Join = []string{slowAlias}
+		config.World.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == slowAlias {
+				select {
+				case <-founded:
+				case <-ctx.Done():
+				}
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", self)
+		}
+	}})
+	close(founded)
+	for admin, poll := c.Client(), time.Tick(50*time.Millisecond); ; <-poll {
+		status, err := admin.Status(t.Context())
+		if must(t, err); status.Nodes[0].Ready { // which it is only once it has stopped trying to join
+			return
 		}
 	}
 }

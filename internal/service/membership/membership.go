@@ -134,9 +134,11 @@ func (s *Service) join(ctx context.Context) error {
 	identity, err := seed.Join(ctx, &peerpb.JoinRequest{Member: s.Self})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err = api.FromStatus(err); errors.Is(err, workspace.Exist) {
+	if !s.blank() || s.reserved() { // founded meanwhile, so even a refusal is of no account
+		return nil
+	} else if err = api.FromStatus(err); errors.Is(err, workspace.Exist) {
 		return err
-	} else if err != nil || !s.blank() || s.reserved() {
+	} else if err != nil {
 		return nil
 	}
 	batch := s.DB.NewBatch()
