@@ -5,15 +5,18 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/kestrel-works/mews/api"
@@ -171,5 +174,52 @@ func TestPeekingAtAnOutcomeAbortsNothing(t *testing.T) {
 
 	if _, _, err := c.cluster.Client().PeekOutcome(t.Context(), workspace.NewTxnID(1)); workspace.KindOf(err) != workspace.Forgotten {
 		t.Errorf("for an ID older than the outcomes that are kept: %v", err)
+	}
+}
+
+// Peeks race with each commit through another node, while a third stops and starts.
+func TestPeeksAgreeWithCommitsWhileANodeFails(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{})
+	writer, peeker := cluster.Client(0), cluster.Client(1)
+	race := func(name string) error {
+		tx, err := writer.Begin(t.Context())
+		if err != nil {
+			return err
+		}
+		var at workspace.Timestamp
+		var acknowledged atomic.Bool
+		committed := make(chan error, 1)
+		go func() {
+			err := tx.WriteFile(name, nil, 0o644)
+			if err == nil {
+				at, err = tx.Commit("")
+			}
+			acknowledged.Store(true)
+			committed <- err
+		}()
+		for wasDecided := false; ; {
+			late := acknowledged.Load()
+			outcome, decided, err := peeker.PeekOutcome(t.Context(), tx.ID())
+			if err != nil || decided && !outcome.Committed || !decided && (late || wasDecided) {
+				return errors.Join(<-committed, err, fmt.Errorf("a peek said %+v, decided %v", outcome, decided))
+			} else if wasDecided = decided; late && outcome.At != at {
+				return fmt.Errorf("a peek said %d of a commit at %d", outcome.At, at)
+			} else if late {
+				return <-committed
+			}
+		}
+	}
+	for round := range 4 {
+		var group errgroup.Group
+		group.SetLimit(8)
+		for i := range 40 {
+			group.Go(func() error { return race(fmt.Sprint("f", i)) })
+			if i == 20 && round%2 == 0 {
+				cluster.Stop(2)
+			} else if i == 20 {
+				cluster.Restart(2)
+			}
+		}
+		must(t, group.Wait())
 	}
 }
