@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -19,16 +20,16 @@ func (t *Txn) Advance() ([]workspace.Conflict, error) {
 // advance does nothing if from is set, and the snapshot has already moved on from there.
 func (t *Txn) advance(from workspace.Timestamp) (conflicts []workspace.Conflict, err error) {
 	err = t.revalidate(func() (*api.CheckRequest, error) {
-		if from != 0 && t.draft.snapshot != from {
+		if from != 0 && t.draft.Snapshot != from {
 			return nil, nil
 		}
 		return &api.CheckRequest{Advancing: true}, t.checkUnsent()
 	}, func(now workspace.Timestamp, found []workspace.Conflict) error {
-		if conflicts = merged(found, t.draft.conflicts()); len(conflicts) > 0 {
-			t.stuck = len(found) > 0 && !t.draft.disputed()
+		if conflicts = txn.Merge(found, t.draft.Conflicts()); len(conflicts) > 0 {
+			t.stuck = len(found) > 0 && !t.draft.InConflict()
 			return nil
 		}
-		return t.record(edit{advance: now})
+		return t.record(txn.Edit{Advance: now})
 	})
 	return conflicts, err
 }
@@ -66,12 +67,14 @@ func (t *Txn) revalidateOnce(before func() (*api.CheckRequest, error), then func
 	}
 	var check *api.CheckRequest
 	var work *api.CommitRequest
+	var setAside *api.CheckRequest
+	var changes []Change
 	var edits int
 	if err := inside(func() (err error) {
 		if check, err = before(); err == nil && check != nil {
 			work, err = t.request("")
 		}
-		edits = t.draft.edits
+		edits, setAside, changes = t.draft.Edits, t.draft.SetAsideCheck(), t.draft.Changes()
 		return err
 	}); err != nil || check == nil {
 		return err
@@ -80,20 +83,29 @@ func (t *Txn) revalidateOnce(before func() (*api.CheckRequest, error), then func
 	if err != nil {
 		return err
 	}
-	t.keepChunks(work.Changes)
+	found := api.ToConflicts(resp.Conflicts)
+	if setAside != nil && !check.Advancing {
+		more, err := t.ask(t.ctx, &api.CommitRequest{Snapshot: setAside.Snapshot, Reads: setAside.Reads, Changes: setAside.Changes},
+			&api.CheckRequest{Until: resp.At, Advancing: true})
+		if err != nil {
+			return err
+		}
+		found = append(found, txn.SetAsideConflicts(api.ToConflicts(more.Conflicts))...)
+	}
+	t.keepChunks(changes)
 	return inside(func() error {
-		if t.draft.edits != edits {
+		if t.draft.Edits != edits {
 			return errOvertaken
 		}
-		return then(workspace.Timestamp(resp.At), api.ToConflicts(resp.Conflicts))
+		return then(workspace.Timestamp(resp.At), found)
 	})
 }
 
 // keepChunks makes staged uploads last as long as a new snapshot does. If it fails, Commit may find one missing.
-func (t *Txn) keepChunks(changes []*api.Change) {
+func (t *Txn) keepChunks(changes []Change) {
 	var chunks []*api.Chunk
 	for _, c := range changes {
-		chunks = append(chunks, c.GetPut().GetContent().GetChunks()...)
+		chunks = append(chunks, c.Content.GetChunks()...)
 	}
 	for some := range slices.Chunk(chunks, workspace.MaxFileChunks) {
 		_ = t.call(long, func(ctx context.Context, n *node) error {
@@ -120,7 +132,7 @@ func (t *Txn) consult(ask func(workspace.Timestamp) (outdated bool, err error), 
 			return err
 		}
 		if err = t.locked(func() error {
-			if t.draft.snapshot != at {
+			if t.draft.Snapshot != at {
 				return errOvertaken
 			}
 			if outdated {
@@ -136,7 +148,7 @@ func (t *Txn) consult(ask func(workspace.Timestamp) (outdated bool, err error), 
 func (t *Txn) follows() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.draft.task.Follow && !t.stuck && !t.draft.disputed() && t.draft.sends == 0
+	return t.draft.Task.Follow && !t.stuck && !t.draft.InConflict() && t.draft.Sends == 0
 }
 
 func (t *Txn) tryAdvance(from workspace.Timestamp) bool {

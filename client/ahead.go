@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -22,15 +23,16 @@ const previewLife = 2 * time.Second
 // ReadAhead fetches a directory's entries in one request, so that for a moment a stat
 // there needs none. The transaction relies on no more than before, and if it fails nothing is lost.
 // It does nothing in a transaction that follows, which has to ask each time whether there is something newer.
-func (t *Txn) ReadAhead(name string) {
+func (x Proxy) ReadAhead(name string) {
+	t := x.tx
 	p, err := parseName("list", name)
-	var dir place
+	var dir txn.Place
 	var follows bool
-	if err != nil || t.locked(func() error { dir, follows = t.draft.find(p), t.draft.task.Follow; return nil }) != nil || !dir.shows || follows {
+	if err != nil || t.locked(func() error { dir, follows = t.draft.Find(p), t.draft.Task.Follow; return nil }) != nil || !dir.Shows || follows {
 		return
 	}
 	at := t.Snapshot()
-	page, err := t.page(dir.source, listing{detail: api.ListRequest_ENTRIES}, at, nil)
+	page, err := t.page(dir.Source, listing{detail: api.ListRequest_ENTRIES}, at, nil)
 	if err != nil {
 		return
 	}
@@ -40,17 +42,19 @@ func (t *Txn) ReadAhead(name string) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.facts.ahead) >= 256 {
-		maps.DeleteFunc(t.facts.ahead, func(_ workspace.Path, v *preview) bool { return time.Since(v.fetched) > previewLife })
+	if t.previews == nil {
+		t.previews = map[workspace.Path]*preview{}
+	} else if len(t.previews) >= 256 {
+		maps.DeleteFunc(t.previews, func(_ workspace.Path, v *preview) bool { return time.Since(v.fetched) > previewLife })
 	}
-	t.facts.ahead[dir.source] = v
+	t.previews[dir.Source] = v
 }
 
 // previewed is what a stat of p in a snapshot would answer, or nil if that is not known.
 func (t *Txn) previewed(p workspace.Path, at workspace.Timestamp) *api.ReadResponse {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	v := t.facts.ahead[p.Parent()]
+	v := t.previews[p.Parent()]
 	if v == nil || p == workspace.Root || v.at != at || time.Since(v.fetched) > previewLife || v.entries[p] == nil && !v.complete {
 		return nil
 	}

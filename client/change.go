@@ -4,120 +4,33 @@ import (
 	"slices"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// An Op is the way in which a change sets its path.
-type Op string
+// A Change says what one path will be after the commit. A transaction's changes are
+// its net result, and not a log: a path has one however often it was written.
+type Change = txn.Change
+
+// An Op is the way in which a [Change] sets its path.
+type Op = txn.Op
 
 // The operations.
 const (
-	Put     Op = "put"
-	Symlink Op = "symlink"
-	Mkdir   Op = "mkdir"
-	Remove  Op = "remove"
-	Move    Op = "move"
-	Patch   Op = "patch" // appends and swaps
+	Put     = txn.Put
+	Symlink = txn.Symlink
+	Mkdir   = txn.Mkdir
+	Remove  = txn.Remove
+	Move    = txn.Move
+	Patch   = txn.Patch // appends and swaps
 )
-
-// A Change says what one path will be after the commit. A transaction's changes
-// are its net result, and not a log: a path has one however often it was written.
-// A change under a directory applies on top of that directory's own.
-type Change struct {
-	Path workspace.Path
-	Op   Op
-	Was  workspace.Kind // what the change covers up: None if the name is new
-	Kind workspace.Kind // what it leaves there: None after a Remove
-
-	Content    *api.Content   // of a Put, or the target of a Symlink; not to be modified
-	Executable bool           // of a Put
-	From       workspace.Path // of a Move: the source in the snapshot, which has a change of its own
-	Patches    *api.Patches   // of a Patch; not to be modified
-
-	// Undone says that a retry found it in conflict, and its path has since been read
-	// again. It is only shown, until the path is written again or dropped.
-	Undone bool
-
-	shared  bool                // a Mkdir that others may make too
-	vacated bool                // what was at the path has been renamed, whatever became of it then
-	at      workspace.Timestamp // the snapshot that it rests on
-}
-
-func (c *Change) restingOn(snapshot workspace.Timestamp) *Change {
-	moved := *c
-	moved.at = snapshot
-	return &moved
-}
-
-// Since is the snapshot that the change rests on. After a retry, that of one in conflict is an earlier one.
-func (c *Change) Since() workspace.Timestamp { return c.at }
-
-// showsThrough reports whether the change is made on top of what the snapshot has, and not in its place.
-func (c *Change) showsThrough() bool { return c.shared || c.Op == Patch }
-
-// onlySwaps reports whether the change says nothing about what is at its path.
-func (c *Change) onlySwaps() bool { return c.Op == Patch && !c.Patches.Appends() }
-
-// entry is what stat shows for a change other than a Move or a Patch.
-func (c *Change) entry() *api.Entry {
-	switch c.Op {
-	case Remove:
-		return nil
-	case Mkdir:
-		return &api.Entry{Kind: api.Kind_DIR}
-	}
-	hash := c.Content.Hash()
-	return &api.Entry{Kind: api.Kind(c.Kind), Executable: c.Executable, Size: c.Content.Len(), Hash: hash[:]}
-}
-
-func (c *Change) encode() *api.Change {
-	out := &api.Change{
-		Path:    api.Escape(c.Path),
-		Replace: !c.showsThrough() && (c.Was == workspace.Dir || c.Was != workspace.None && c.Op == Mkdir),
-		At:      uint64(c.at),
-		Vacated: c.vacated,
-	}
-	switch c.Op {
-	case Put:
-		out.Op = &api.Change_Put_{Put: &api.Change_Put{Content: c.Content, Executable: c.Executable}}
-	case Symlink:
-		out.Op = &api.Change_Symlink_{Symlink: &api.Change_Symlink{Target: api.Escape(string(c.Content.Data))}}
-	case Mkdir:
-		out.Op = &api.Change_Mkdir_{Mkdir: &api.Change_Mkdir{Shared: c.shared}}
-	case Remove:
-		out.Op = &api.Change_Remove_{Remove: &api.Change_Remove{}}
-	case Move:
-		out.Op = &api.Change_Move_{Move: &api.Change_Move{From: api.Escape(c.From)}}
-	case Patch:
-		out.Op = &api.Change_Patches{Patches: c.Patches}
-	}
-	return out
-}
 
 // outline is c without the content, which plays no part in conflicts.
 func outline(c *api.Change) *api.Change {
 	if c.GetPut() == nil {
 		return c
 	}
-	return &api.Change{Path: c.Path, Replace: c.Replace, At: c.At, Op: &api.Change_Put_{Put: &api.Change_Put{}}}
-}
-
-// decodeChange is the inverse of encode, given the two kinds that it leaves out.
-func decodeChange(in *api.Change, was, kind workspace.Kind) *Change {
-	c := &Change{Path: decodePath(in.Path), Op: Remove, Was: was, Kind: kind, vacated: in.Vacated, at: workspace.Timestamp(in.At)}
-	switch op := in.Op.(type) {
-	case *api.Change_Put_:
-		c.Op, c.Content, c.Executable = Put, op.Put.GetContent(), op.Put.GetExecutable()
-	case *api.Change_Symlink_:
-		c.Op, c.Content = Symlink, &api.Content{Data: []byte(api.Unescape(op.Symlink.GetTarget()))}
-	case *api.Change_Mkdir_:
-		c.Op, c.shared = Mkdir, op.Mkdir.GetShared()
-	case *api.Change_Move_:
-		c.Op, c.From = Move, decodePath(op.Move.GetFrom())
-	case *api.Change_Patches:
-		c.Op, c.Patches = Patch, op.Patches
-	}
-	return c
+	return &api.Change{Path: c.Path, Replace: c.Replace, Op: &api.Change_Put_{Put: &api.Change_Put{}}}
 }
 
 // decodePath is for paths that were checked when they were first written.
@@ -126,4 +39,11 @@ func decodePath(s string) workspace.Path { return workspace.Path(api.Unescape(s)
 // cloneContent shares the chunks themselves, which nobody modifies.
 func cloneContent(c *api.Content) *api.Content {
 	return &api.Content{Chunks: slices.Clone(c.GetChunks()), Data: slices.Clone(c.GetData())}
+}
+
+func mapped[A, B any](as []A, fn func(A) B) (bs []B) {
+	for _, a := range as {
+		bs = append(bs, fn(a))
+	}
+	return bs
 }

@@ -16,10 +16,10 @@
 //
 // The package has three layers:
 //
-//   - draft, overlay, facts, plan and dispute decide what a transaction sees and stages. They do no I/O.
-//   - read, list, write, patch, advance, retry and commit drive them, and journal keeps a draft on disk.
+//   - internal/txn decides what a transaction sees and stages, with no I/O, and internal/journal keeps that on disk.
+//   - read, list, search, write, patch, advance, retry and commit drive them.
 //   - call, node and health get an answer out of a cluster in which some nodes are down, and
-//     doom and listener keep an ear open for conflicts.
+//     doom and listener hear of conflicts early.
 package client
 
 import (

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -17,22 +18,22 @@ const lastWord = 2 * time.Second
 // Check returns the conflicts that [Txn.Commit] would meet now. It changes nothing.
 func (t *Txn) Check() (conflicts []workspace.Conflict, err error) {
 	var req *api.CommitRequest
-	var disputed []workspace.Conflict
+	var carried []workspace.Conflict
 	err = t.locked(func() (err error) {
 		req, err = t.request("")
-		disputed = t.draft.conflicts()
+		carried = t.draft.Conflicts()
 		return err
 	})
 	if err == nil {
 		conflicts, err = t.check(t.ctx, req)
 	}
-	return merged(conflicts, disputed), failed("check", workspace.Root, err)
+	return txn.Merge(conflicts, carried), failed("check", workspace.Root, err)
 }
 
 // request needs the lock.
 func (t *Txn) request(message string) (_ *api.CommitRequest, err error) {
-	req := &api.CommitRequest{Txn: t.id.String(), Snapshot: uint64(t.draft.snapshot), Message: message, Author: t.client.author, Age: uint64(t.draft.task.Age)}
-	req.Reads, req.Changes, err = t.draft.encode()
+	req := &api.CommitRequest{Txn: t.id.String(), Snapshot: uint64(t.draft.Snapshot), Message: message, Author: t.client.author, Age: uint64(t.draft.Task.Age)}
+	req.Reads, req.Changes, err = t.draft.Request()
 	return req, err
 }
 
@@ -67,7 +68,7 @@ func (t *Txn) Commit(message string) (workspace.Timestamp, error) {
 	resp, inDoubt, err := t.send(req)
 	if err != nil && !inDoubt && !again {
 		// If this fails the transaction stays frozen, which is safe.
-		_ = t.locked(func() error { return t.record(edit{sends: -1}) })
+		_ = t.locked(func() error { return t.record(txn.Edit{Sends: -1}) })
 		return t.turnedAway(err)
 	}
 	if err != nil {
@@ -88,13 +89,16 @@ func (t *Txn) freeze(message string) (req *api.CommitRequest, again bool, err er
 		if req, err = t.request(strings.ToValidUTF8(message, "\uFFFD")); err != nil {
 			return err
 		}
-		req.Reads = append(req.Reads, t.draft.objections()...)
+		if err := t.draft.CheckUntainted(); err != nil && t.draft.Sends == 0 {
+			return err
+		}
+		req.Reads = append(req.Reads, t.draft.Objections()...)
 		if size := req.SizeVT(); size > workspace.MaxRequestBytes {
 			return workspace.Errorf(workspace.TooLarge,
 				"a commit of %d bytes is over the limit of %d; commit the work in parts", size, workspace.MaxRequestBytes)
 		}
-		again = t.draft.sends > 0
-		return t.record(edit{sends: 1})
+		again = t.draft.Sends > 0
+		return t.record(txn.Edit{Sends: 1})
 	})
 	return req, again, err
 }
@@ -105,9 +109,9 @@ func (t *Txn) turnedAway(err error) (workspace.Timestamp, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch {
-	case t.draft.landed != 0:
-		return t.draft.landed, nil
-	case t.draft.sends > 0:
+	case t.draft.Landed != 0:
+		return t.draft.Landed, nil
+	case t.draft.Sends > 0:
 		return 0, t.unknown(err)
 	}
 	return 0, failed("commit", workspace.Root, err)
@@ -218,8 +222,8 @@ func (t *Txn) conclude(req *api.CommitRequest, resp *api.CommitResponse) (worksp
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.ear.close()
-		if t.aborted = true; len(abort.Conflicts) > 0 { // or the disputes alone would pass for the whole list
-			abort.Conflicts = t.draft.rename(abort.Conflicts)
+		if t.aborted = true; len(abort.Conflicts) > 0 { // or the carried ones alone would pass for the whole list
+			abort.Conflicts = t.draft.Explain(abort.Conflicts)
 		}
 		return 0, abort
 	}

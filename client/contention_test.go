@@ -366,7 +366,7 @@ func TestPruningIsNotReadingAgain(t *testing.T) {
 	tx, _, err = tx.Retry()
 	check(t, err)
 	check(t, tx.WriteFile("f", []byte("1+mine"), 0o644))
-	_, err = tx.Prune()
+	_, err = tx.Proxy().Prune()
 	check(t, err)
 	if _, err := tx.Commit(""); !errors.Is(err, workspace.Conflicted) {
 		t.Errorf("a write over what was never read: got %v, want a conflict", err)

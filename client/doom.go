@@ -2,18 +2,18 @@ package client
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
 // Doomed returns a channel that is closed soon after another commit has made it certain that
 // this transaction cannot land as it stands. [Txn.Check] then says why. It still can if it gives up the change that has
-// lost, as [Txn.Drop] allows, or takes back a [Txn.Glimpse]; or if the text of a swap comes back.
+// lost, as [Txn.Drop] allows, or withdraws a [Proxy.Lookup]; or if the text of a swap comes back.
 // Conflicts that are [Txn.Clearable] do not count. A notice can be lost, so an open channel proves nothing: only Commit is sure.
 //
 // The first call starts listening, until the transaction or its context ends. Meanwhile a task
@@ -24,9 +24,9 @@ func (t *Txn) Doomed() <-chan struct{} {
 	if t.ear == nil {
 		t.ear = &ear{doomed: make(chan struct{}), suspicion: make(chan struct{}, 1)}
 		t.ear.open, t.ear.cancel = context.WithCancel(t.ctx)
-		if t.draft.ended || t.aborted {
+		if t.draft.Ended || t.aborted {
 			t.ear.close()
-		} else if len(t.draft.reads)+t.draft.len() > 0 {
+		} else if !t.draft.IsEmpty() {
 			t.ear.suspect()
 		}
 		go t.listen(t.ear)
@@ -60,26 +60,32 @@ type ear struct {
 	conflicts []workspace.Conflict // set before doomed is closed
 
 	// unsaid is what the stream numbered said has yet to be told.
-	unsaid edit
+	unsaid interest
 	said   int
+}
+
+// An interest is some of what a transaction relies on.
+type interest struct {
+	reads []txn.Subject
+	set   []*Change
 }
 
 // mostSaid is how many reads and changes a node is told of at once. It has room for fewer, and then has us poll.
 const mostSaid = 1 << 17
 
 // note is told each edit, before the draft is.
-func (e *ear) note(next edit, d *draft) {
+func (e *ear) note(next txn.Edit, d *txn.Draft) {
 	switch {
 	case e == nil || e.open.Err() != nil:
-	case next.end:
+	case next.End:
 		e.close()
 	case len(e.unsaid.reads)+len(e.unsaid.set) < mostSaid:
-		for _, o := range next.reads {
-			if !d.reads[o] {
-				e.unsaid.reads = append(e.unsaid.reads, o)
+		for _, o := range next.Reads {
+			if !d.ReliesOn(o.Subject) {
+				e.unsaid.reads = append(e.unsaid.reads, o.Subject)
 			}
 		}
-		e.unsaid.set = append(e.unsaid.set, next.set...)
+		e.unsaid.set = append(e.unsaid.set, next.Stage...)
 	}
 }
 
@@ -136,7 +142,7 @@ func (t *Txn) newConflicts(ctx context.Context) ([]workspace.Conflict, error) {
 	var req *api.CommitRequest
 	var retractions int
 	if err := t.locked(func() (err error) {
-		if retractions = t.draft.retractions; t.draft.sends == 0 {
+		if retractions = t.draft.Retractions; t.draft.Sends == 0 {
 			req, err = t.request("")
 		}
 		return err
@@ -146,12 +152,12 @@ func (t *Txn) newConflicts(ctx context.Context) ([]workspace.Conflict, error) {
 	found, err := t.check(ctx, req)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.draft.retractions != retractions { // what conflicts may be what has just been taken back
+	if t.draft.Retractions != retractions { // what conflicts may be what has just been taken back
 		t.ear.suspect()
 		return nil, err
 	}
 	return slices.DeleteFunc(found, func(c workspace.Conflict) bool {
-		return c.By == t.id || t.draft.clearable(c, workspace.Timestamp(req.Snapshot))
+		return c.By == t.id || t.draft.Clearable(c, workspace.Timestamp(req.Snapshot))
 	}), err
 }
 
@@ -160,30 +166,25 @@ func (t *Txn) newConflicts(ctx context.Context) ([]workspace.Conflict, error) {
 func (t *Txn) Clearable(c workspace.Conflict) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.draft.clearable(c, t.draft.snapshot)
-}
-
-// clearable is for a conflict that was found by a check from this snapshot.
-func (d *draft) clearable(c workspace.Conflict, snapshot workspace.Timestamp) bool {
-	return c.At <= snapshot || d.inDispute(c)
+	return t.draft.Clearable(c, t.draft.Snapshot)
 }
 
 // interest is what a stream has yet to be told of the transaction, or nil.
 func (t *Txn) interest(stream int) *api.Interest {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	in := &api.Interest{Txn: t.id.String(), Snapshot: uint64(t.draft.snapshot)}
+	in := &api.Interest{Txn: t.id.String(), Snapshot: uint64(t.draft.Snapshot)}
 	unsaid, first := t.ear.unsaid, t.ear.said != stream
 	if first {
-		unsaid = edit{reads: slices.Collect(maps.Keys(t.draft.reads)), set: slices.Collect(t.draft.under(workspace.Root))}
+		unsaid = interest{reads: slices.Collect(t.draft.Subjects()), set: slices.Collect(t.draft.Under(workspace.Root))}
 	} else if len(unsaid.reads)+len(unsaid.set) == 0 {
 		return nil
 	}
-	if first && t.draft.task.reserves() {
-		in.ReserveAge, in.Tentative = uint64(t.draft.task.Age), t.draft.task.tentative()
+	if first && t.draft.Task.Reserves() {
+		in.ReserveAge, in.Tentative = uint64(t.draft.Task.Age), t.draft.Task.Tentative()
 	}
-	t.ear.unsaid, t.ear.said = edit{}, stream
-	in.Reads = mapped(unsaid.reads[:min(len(unsaid.reads), mostSaid)], observation.encode)
-	in.Changes = mapped(unsaid.set[:min(len(unsaid.set), mostSaid)], func(c *Change) *api.Change { return outline(c.encode()) })
+	t.ear.unsaid, t.ear.said = interest{}, stream
+	in.Reads = mapped(unsaid.reads[:min(len(unsaid.reads), mostSaid)], txn.Subject.Encode)
+	in.Changes = mapped(unsaid.set[:min(len(unsaid.set), mostSaid)], func(c *Change) *api.Change { return outline(txn.EncodeChange(c)) })
 	return in
 }

@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/journal"
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -20,20 +22,20 @@ func earOnly(tx *Txn) *Txn {
 // A mount looks at the journal more often than the listener does, and must not keep the news to itself.
 func TestAnotherProcessesReadIsSuspectWhoeverFindsIt(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "txn")
-	theirs, err := createJournal(path, 1)
+	theirs, err := journal.Create(path, 1)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer theirs.close()
+	defer theirs.Close()
 	tx := earOnly(new(Client).newTxn(t.Context(), workspace.TxnID{}, 1, 0))
-	if tx.journal, _, err = openJournal(path); err != nil {
+	if tx.journal, _, err = journal.Open(path); err != nil {
 		t.Fatal(err)
 	}
-	defer tx.journal.close()
-	if err := theirs.append(edit{reads: []observation{{path: "f"}}}); err != nil {
+	defer tx.journal.Close()
+	if err := theirs.Append(txn.Edit{Reads: []txn.Read{txn.ReadOf("f", txn.Whole)}}); err != nil {
 		t.Fatal(err)
 	}
-	if tx.Foreign(); len(tx.ear.suspicion) == 0 {
+	if tx.Proxy().Foreign(); len(tx.ear.suspicion) == 0 {
 		t.Error("the read raised no suspicion")
 	}
 }
@@ -61,10 +63,10 @@ func TestNoNoticeComesForWhatWasTakenBackDuringItsCheck(t *testing.T) {
 	defer c.Close()
 	for _, takeBack := range []bool{false, true} {
 		tx := earOnly(c.newTxn(t.Context(), workspace.TxnID{}, 1, 0))
-		tx.apply(edit{reads: []observation{{path: "f", glimpse: true}}})
+		tx.apply(txn.Edit{Reads: []txn.Read{txn.ReadOf("f", txn.Tentative)}})
 		c.nodes[0].mews = slowChecker{meanwhile: func() {
 			if takeBack {
-				_ = tx.Unglimpse("f")
+				_ = tx.Proxy().Withdraw("f")
 			}
 		}}
 		conflicts, err := tx.newConflicts(t.Context())

@@ -41,11 +41,4 @@ type causedError struct {
 
 func (e causedError) Unwrap() []error { return []error{e.error, e.cause} }
 
-var (
-	errNotExist = workspace.Errorf(workspace.NotExist, "no such file or directory")
-	errExist    = workspace.Errorf(workspace.Exist, "it already exists")
-	errIsDir    = workspace.Errorf(workspace.IsDir, "it is a directory")
-	errNotDir   = workspace.Errorf(workspace.NotDir, "it is not a directory")
-	errNotEmpty = workspace.Errorf(workspace.NotEmpty, "the directory is not empty")
-	errRoot     = workspace.Errorf(workspace.Invalid, "the root cannot be removed, renamed or replaced")
-)
+var errNotDir = workspace.Errorf(workspace.NotDir, "it is not a directory")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -48,7 +49,7 @@ func typeOf(kind workspace.Kind) fs.FileMode {
 }
 
 type dirEntry struct {
-	txn  *Txn
+	tx   *Txn
 	path workspace.Path
 	kind workspace.Kind
 }
@@ -56,12 +57,12 @@ type dirEntry struct {
 func (e *dirEntry) Name() string               { return e.path.Name() }
 func (e *dirEntry) IsDir() bool                { return e.kind == workspace.Dir }
 func (e *dirEntry) Type() fs.FileMode          { return typeOf(e.kind) }
-func (e *dirEntry) Info() (fs.FileInfo, error) { return e.txn.Lstat(string(e.path)) }
+func (e *dirEntry) Info() (fs.FileInfo, error) { return e.tx.Lstat(string(e.path)) }
 func (e *dirEntry) String() string             { return fs.FormatDirEntry(e) }
 
 // An openDir lists on the first ReadDir, because opening a directory is not listing it.
 type openDir struct {
-	txn    *Txn
+	tx     *Txn
 	info   fileInfo
 	target workspace.Path // after links
 	listed bool
@@ -69,12 +70,12 @@ type openDir struct {
 }
 
 func (d *openDir) Stat() (fs.FileInfo, error) { return d.info, nil }
-func (d *openDir) Read([]byte) (int, error)   { return 0, failed("read", d.info.path, errIsDir) }
+func (d *openDir) Read([]byte) (int, error)   { return 0, failed("read", d.info.path, txn.ErrIsDir) }
 func (d *openDir) Close() error               { return nil }
 
 func (d *openDir) ReadDir(n int) (entries []fs.DirEntry, err error) {
 	if !d.listed {
-		if d.rest, err = d.txn.readDir(d.target); err != nil {
+		if d.rest, err = d.tx.readDir(d.target); err != nil {
 			return nil, failed("list", d.info.path, err)
 		}
 		d.listed = true
@@ -95,7 +96,7 @@ type openFile struct {
 }
 
 func newOpenFile(t *Txn, info fileInfo, content *api.Content) openFile {
-	r := &contentReader{txn: t, info: info, content: content, starts: []int64{0}}
+	r := &contentReader{tx: t, info: info, content: content, starts: []int64{0}}
 	for i, chunk := range content.GetChunks() {
 		r.starts = append(r.starts, r.starts[i]+int64(chunk.Size))
 	}
@@ -111,7 +112,7 @@ func (f openFile) WriteTo(w io.Writer) (int64, error) {
 		return io.Copy(w, f.SectionReader)
 	}
 	counted := &countingWriter{w: w}
-	err := f.source.txn.client.download(f.source.txn.ctx, f.source.content, counted)
+	err := f.source.tx.client.download(f.source.tx.ctx, f.source.content, counted)
 	_, _ = f.Seek(counted.n, io.SeekStart) // fails only below zero
 	return counted.n, failed("read", f.source.info.path, err)
 }
@@ -129,7 +130,7 @@ func (c *countingWriter) Write(p []byte) (int, error) {
 
 // A contentReader fetches only the chunks that are asked for, and holds the latest.
 type contentReader struct {
-	txn     *Txn
+	tx      *Txn
 	info    fileInfo
 	content *api.Content
 	starts  []int64 // of each chunk, and then of the inline data
@@ -163,7 +164,7 @@ func (r *contentReader) piece(i int) ([]byte, error) {
 	if data != nil && index == i {
 		return data, nil
 	}
-	data, err := r.txn.client.getChunk(r.txn.ctx, r.content.Chunks[i])
+	data, err := r.tx.client.getChunk(r.tx.ctx, r.content.Chunks[i])
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.held, r.heldIndex = data, i

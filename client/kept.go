@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/kestrel-works/mews/client/internal/journal"
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -16,7 +18,7 @@ import (
 func (c *Client) BeginIn(ctx context.Context, stateDir string, opts ...TxnOption) (*Txn, error) {
 	t, err := c.Begin(ctx, opts...)
 	if err == nil {
-		err = failed("begin", workspace.Root, t.keep(stateDir, edit{}))
+		err = failed("begin", workspace.Root, t.keep(stateDir, txn.Edit{}))
 	}
 	if err != nil {
 		return nil, err
@@ -25,14 +27,14 @@ func (c *Client) BeginIn(ctx context.Context, stateDir string, opts ...TxnOption
 }
 
 // keep gives a transaction that nobody else has yet a journal, which starts with first.
-func (t *Txn) keep(stateDir string, first edit) (err error) {
-	if t.journal, err = createJournal(journalPath(stateDir, t.id), t.draft.snapshot); err != nil {
+func (t *Txn) keep(stateDir string, first txn.Edit) (err error) {
+	if t.journal, err = journal.Create(journalPath(stateDir, t.id), t.draft.Snapshot); err != nil {
 		return err
 	}
-	task := t.draft.task
-	first.task = &task
+	task := t.draft.Task
+	first.Task = &task
 	if err = t.locked(func() error { return t.record(first) }); err != nil {
-		return errors.Join(err, t.journal.remove())
+		return errors.Join(err, t.journal.Remove())
 	}
 	return nil
 }
@@ -40,7 +42,7 @@ func (t *Txn) keep(stateDir string, first edit) (err error) {
 // Resume joins a transaction that [Client.BeginIn] started in stateDir. Any number
 // of processes may work in it at once, and each sees what the others have staged.
 func (c *Client) Resume(ctx context.Context, stateDir string, id workspace.TxnID) (*Txn, error) {
-	j, snapshot, err := openJournal(journalPath(stateDir, id))
+	j, snapshot, err := journal.Open(journalPath(stateDir, id))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = workspace.Errorf(workspace.NotExist,
 			"no transaction %s is open in %s; it has ended or began elsewhere, so ask for its outcome or begin a new one", id, stateDir)
@@ -64,7 +66,7 @@ func (t *Txn) Close() error {
 	if t.ear.close(); t.journal == nil {
 		return nil
 	}
-	return failed("close", workspace.Root, t.journal.close())
+	return failed("close", workspace.Root, t.journal.Close())
 }
 
 func journalPath(stateDir string, id workspace.TxnID) string {

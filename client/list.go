@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -86,12 +87,8 @@ type listing struct {
 // snapshot, then what is staged. Changes made while it runs do not disturb it.
 func (t *Txn) list(dir workspace.Path, how listing) iter.Seq2[item, error] {
 	return func(yield func(item, error) bool) {
-		l := lister{txn: t, listing: how, yield: yield}
-		err := t.locked(func() error {
-			err := t.revisit(dir)
-			l.staged = t.draft.clone()
-			return err
-		})
+		l := lister{tx: t, listing: how, yield: yield}
+		err := t.locked(func() error { l.staged = t.draft.Clone(); return nil })
 		if err == nil {
 			err = l.run(dir)
 		}
@@ -103,8 +100,8 @@ func (t *Txn) list(dir workspace.Path, how listing) iter.Seq2[item, error] {
 
 type lister struct {
 	listing
-	txn    *Txn
-	staged *overlay
+	tx     *Txn
+	staged *txn.Overlay
 	yield  func(item, error) bool
 }
 
@@ -116,29 +113,23 @@ func (l *lister) emit(it item) error {
 }
 
 func (l *lister) run(dir workspace.Path) error {
-	switch at := l.staged.find(dir); {
-	case at.staged != nil && at.staged.onlySwaps():
-		if err := l.snapshot(dir, place{shows: true, source: dir}); err != nil {
+	switch at := l.staged.Find(dir); {
+	case at.Staged != nil && at.Staged.OnlySwaps():
+		if err := l.snapshot(dir, txn.Place{Shows: true, Source: dir}); err != nil {
 			return err
 		}
-	case at.staged != nil && at.staged.Kind != workspace.Dir:
-		// An append makes it a file either way, but only the snapshot's answer counts as listing it again.
-		if at.shows && l.txn.inDispute(at.source) {
-			if err := l.snapshot(dir, place{shows: true, source: at.source}); err != nil && !errors.Is(err, workspace.NotExist) {
-				return err
-			}
-		}
+	case at.Staged != nil && at.Staged.Kind != workspace.Dir:
 		return errNotDir
-	case at.staged == nil && !at.shows:
-		return errNotExist
-	case at.shows:
+	case at.Staged == nil && !at.Shows:
+		return txn.ErrNotExist
+	case at.Shows:
 		if err := l.snapshot(dir, at); err != nil {
 			return err
 		}
 	}
-	changes := l.staged.children(dir)
+	changes := l.staged.Children(dir)
 	if l.recursive {
-		changes = l.staged.under(dir)
+		changes = l.staged.Under(dir)
 	}
 	for c := range changes {
 		if err := l.change(c); err != nil {
@@ -152,35 +143,35 @@ func (l *lister) change(c *Change) (err error) {
 	withContent := l.detail == api.ListRequest_CONTENT
 	var it item
 	switch {
-	case c.Op == Remove || c.onlySwaps():
+	case c.Op == Remove || c.OnlySwaps():
 		return nil
 	case l.detail == api.ListRequest_NAMES:
 		it.entry = &api.Entry{Kind: api.Kind(c.Kind)}
 	case c.Op == Move:
-		if it, err = l.txn.readSnapshot(c.From, withContent); err != nil {
+		if it, err = l.tx.readSnapshot(c.From, withContent); err != nil {
 			return err
 		}
 	case c.Op == Patch:
-		if it, err = l.txn.readPatched(c, withContent); err != nil {
+		if it, err = l.tx.readPatched(c, withContent); err != nil {
 			return err
 		}
 	default:
-		it = c.item(withContent)
+		it = itemOf(c, withContent)
 	}
 	it.path = c.Path
 	if err := l.emit(it); err != nil || !l.recursive || c.Op != Move || c.Kind != workspace.Dir {
 		return err
 	}
-	return l.snapshot(c.Path, place{shows: true, source: c.From})
+	return l.snapshot(c.Path, txn.Place{Shows: true, Source: c.From})
 }
 
 // snapshot emits what dir gets from its source, but for what is staged over that.
-func (l *lister) snapshot(dir workspace.Path, at place) error {
+func (l *lister) snapshot(dir workspace.Path, at txn.Place) error {
 	for after, more := []byte(nil), true; more; more = len(after) > 0 {
 		var page *api.ListResponse
 		var items []item
-		err := l.txn.consult(func(snapshot workspace.Timestamp) (_ bool, err error) {
-			page, err = l.txn.page(at.source, l.listing, snapshot, after)
+		err := l.tx.consult(func(snapshot workspace.Timestamp) (_ bool, err error) {
+			page, err = l.tx.page(at.Source, l.listing, snapshot, after)
 			return page.GetOutdated(), err
 		}, func() (err error) {
 			if after == nil {
@@ -192,8 +183,8 @@ func (l *lister) snapshot(dir workspace.Path, at place) error {
 			return err
 		})
 		for _, it := range items {
-			if c := l.staged.get(it.path); c != nil && l.detail != api.ListRequest_NAMES && err == nil {
-				it, err = l.txn.readPatched(c, l.detail == api.ListRequest_CONTENT) // only a swap lets its entry show
+			if c := l.staged.Get(it.path); c != nil && l.detail != api.ListRequest_NAMES && err == nil {
+				it, err = l.tx.readPatched(c, l.detail == api.ListRequest_CONTENT) // only a swap lets its entry show
 			}
 			if err == nil {
 				err = l.emit(it)
@@ -208,45 +199,42 @@ func (l *lister) snapshot(dir workspace.Path, at place) error {
 }
 
 // observeItems returns the items of a page that show through. It needs the lock.
-func (l *lister) observeItems(dir workspace.Path, at place, page *api.ListResponse) (items []item, _ error) {
-	var reads []observation
+func (l *lister) observeItems(dir workspace.Path, at txn.Place, page *api.ListResponse) (items []item, _ error) {
+	var reads []txn.Read
 	for _, it := range page.Items {
 		source := decodePath(it.Path)
 		p := source
-		if dir != at.source {
-			p = source.Rebase(at.source, dir)
+		if dir != at.Source {
+			p = source.Rebase(at.Source, dir)
 		}
-		if l.staged.hides(dir, p) {
+		if l.staged.Hides(dir, p) {
 			continue
 		}
 		items = append(items, item{p, it.Entry, it.Content})
 		if l.detail != api.ListRequest_NAMES && kindOf(it.Entry) != workspace.Dir {
-			reads = append(reads, observation{path: source, how: api.Observation_READ})
+			reads = append(reads, readOf(source, l.detail == api.ListRequest_CONTENT))
 		}
 	}
-	return items, l.txn.observe(reads...)
+	return items, l.tx.observe(reads...)
 }
 
 // observeDir records the listing; or, if there is no directory to list, just what is there. It needs the lock.
-func (l *lister) observeDir(at place, kind workspace.Kind) error {
-	seen, refusal := observation{path: at.source, how: api.Observation_READ}, error(nil)
+func (l *lister) observeDir(at txn.Place, kind workspace.Kind) error {
+	seen, refusal := txn.ReadOf(at.Source, txn.Whole), error(nil)
 	switch {
-	case kind == workspace.None && at.staged == nil:
-		refusal = errNotExist
-	case kind != workspace.Dir && at.staged == nil:
+	case kind == workspace.None && at.Staged == nil:
+		refusal = txn.ErrNotExist
+	case kind != workspace.Dir && at.Staged == nil:
 		refusal = errNotDir
-	}
-	switch {
-	case refusal != nil && len(l.txn.draft.open[at.source]) == 0: // after a retry, finding it gone is listing it again
 	case l.recursive:
-		seen.how = api.Observation_WALK
+		seen.How = api.Observation_WALK
 	default:
-		seen.how = api.Observation_LIST
+		seen.How = api.Observation_LIST
 	}
 	if kind != workspace.File { // whose executable bit a listing does not tell
-		l.txn.facts.learn(at.source, &api.Entry{Kind: api.Kind(kind)})
+		l.tx.facts.Learn(at.Source, &api.Entry{Kind: api.Kind(kind)})
 	}
-	return cmp.Or(l.txn.observe(seen), refusal)
+	return cmp.Or(l.tx.observe(seen), refusal)
 }
 
 // page asks for part of a listing of a snapshot, and records nothing.

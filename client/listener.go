@@ -159,8 +159,8 @@ func (l *listener) hear(resp *api.ListenResponse, missed bool) {
 	const spread = 3 * time.Second // a node has just failed, and the others need no stampede
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, txn := range resp.Txns {
-		id, _ := workspace.ParseTxnID(txn) // a server wrote it
+	for _, text := range resp.Txns {
+		id, _ := workspace.ParseTxnID(text) // a server wrote it
 		for _, t := range l.txns[id] {
 			t.ear.suspect()
 		}

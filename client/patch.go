@@ -2,11 +2,11 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -32,9 +32,9 @@ func (t *Txn) patch(op, name string, patch *api.Patch) error {
 	if err != nil {
 		return err
 	} else if p == workspace.Root {
-		return failed(op, p, errIsDir)
+		return failed(op, p, txn.ErrIsDir)
 	}
-	if err = t.stage(func(pl *plan) error { return pl.patch(p, patch) }); errors.Is(err, errOwnContent) {
+	if err = t.stage(func(pl *txn.Plan) error { return pl.Patch(p, patch) }); errors.Is(err, txn.ErrOwnContent) {
 		err = t.rewrite(p, func(it *item) (bool, error) { return true, t.applyTo(it, &api.Patches{List: []*api.Patch{patch}}) })
 	}
 	return failed(op, p, err)
@@ -42,10 +42,10 @@ func (t *Txn) patch(op, name string, patch *api.Patch) error {
 
 // readPatched is an ordinary read of the snapshot, with the patches applied.
 func (t *Txn) readPatched(c *Change, withContent bool) (item, error) {
-	return t.readPatchedAs(observation{path: c.Path}, c, withContent)
+	return t.readPatchedAs(readOf(c.Path, withContent), c, withContent)
 }
 
-func (t *Txn) readPatchedAs(o observation, c *Change, withContent bool) (item, error) {
+func (t *Txn) readPatchedAs(o txn.Read, c *Change, withContent bool) (item, error) {
 	it, err := t.readAs(o, true)
 	if err == nil || errors.Is(err, workspace.NotExist) {
 		err = t.applyTo(&it, c.Patches)
@@ -58,7 +58,7 @@ func (t *Txn) readPatchedAs(o observation, c *Change, withContent bool) (item, e
 
 // applyTo patches an item that was read with its content, or found absent.
 func (t *Txn) applyTo(it *item, patches *api.Patches) error {
-	if err := checkPatchable(kindOf(it.entry)); err != nil {
+	if err := txn.CheckPatchable(kindOf(it.entry)); err != nil {
 		return err
 	}
 	if tooLarge := it.content.CheckSwappable(); patches.Swaps() && tooLarge != nil {
@@ -73,7 +73,7 @@ func (t *Txn) applyTo(it *item, patches *api.Patches) error {
 	} else if content.Len() > workspace.MaxFileBytes {
 		return errFileTooLarge
 	}
-	*it = (&Change{Path: it.path, Op: Put, Kind: workspace.File, Content: content, Executable: it.entry.GetExecutable()}).item(true)
+	*it = itemOf(&Change{Path: it.path, Op: Put, Kind: workspace.File, Content: content, Executable: it.entry.GetExecutable()}, true)
 	return nil
 }
 
@@ -87,34 +87,5 @@ func (c *Client) Peek(ctx context.Context, name string) ([]byte, error) {
 	return data, failed("peek", workspace.Root, err)
 }
 
-// Peek is [Client.Peek], which shows neither the snapshot nor the staged changes and can cause
-// no conflict, followed by [Txn.Peeked].
-func (t *Txn) Peek(name string) ([]byte, error) {
-	data, err := t.client.Peek(t.ctx, name)
-	if CountsAsPeek(err) {
-		err = cmp.Or(t.Peeked(name), err)
-	}
-	return data, err
-}
-
-// CountsAsPeek reports whether a read of the newest commit that ended with err calls for [Txn.Peeked].
-func CountsAsPeek(err error) bool {
-	return err == nil || errors.Is(err, workspace.NotExist) || errors.Is(err, workspace.IsDir)
-}
-
-// Peeked says that the caller has seen what a file now holds, or that it is no longer a file.
-// After a [Txn.Retry], that is reading it again, if it was in conflict only over swaps.
-func (t *Txn) Peeked(name string) error {
-	p, err := parseName("peek", name)
-	if err != nil {
-		return err
-	}
-	return failed("peek", p, t.locked(func() error {
-		if !t.draft.onlyOverSwaps(p) || t.draft.sends > 0 {
-			return nil
-		}
-		e := t.draft.undoAt(p)
-		e.lift = []workspace.Path{p}
-		return t.record(e)
-	}))
-}
+// Peek is [Client.Peek]. It shows neither the snapshot nor the staged changes, and can cause no conflict.
+func (t *Txn) Peek(name string) ([]byte, error) { return t.client.Peek(t.ctx, name) }

@@ -14,17 +14,17 @@ import (
 )
 
 // TestAnyRetryCanBeFinished has one transaction patch, advance and retry at random while others
-// commit. However tangled that gets, no conflict goes away unseen, each can be cleared as the
+// commit. However tangled that gets, no conflict goes away unless it is given or dropped, each can be cleared as the
 // guide says, and what then lands is the tree that the transaction showed.
 func TestAnyRetryCanBeFinished(t *testing.T) {
 	t.Parallel()
 	_, c := start(t)
 	rapid.Check(t, func(t *rapid.T) {
 		plant(t, c, "a/a=[1]", "a/sub/b=[1]", "b/b=[1]", "sub=[1]")
-		r := retrier{T: t, tx: begin(t, c), owed: map[workspace.Conflict][]workspace.Path{}}
+		r := retrier{T: t, tx: begin(t, c)}
 		for range rapid.IntRange(1, 3).Draw(t, "rounds") {
 			for range rapid.IntRange(1, 5).Draw(t, "steps") {
-				r.step("me", r.tx, changing+" read stat ls walk advance drop")
+				r.step("me", r.tx, changing+" read stat ls walk advance drop see")
 			}
 			other := begin(t, c)
 			for range rapid.IntRange(1, 3).Draw(t, "others") {
@@ -60,10 +60,7 @@ const changing = "mv mv put put rm-r mkdir mkdir-p append swap chmod+x"
 
 type retrier struct {
 	*rapid.T
-	tx       *client.Txn
-	disputed bool // since the last retry
-	// owed has the conflicts whose paths have been read again, and the changes that this undid.
-	owed map[workspace.Conflict][]workspace.Path
+	tx *client.Txn
 }
 
 func (r *retrier) step(who string, tx *client.Txn, verbs string) {
@@ -79,64 +76,15 @@ func (r *retrier) step(who string, tx *client.Txn, verbs string) {
 	case "swap":
 		step += " [1] " + who
 	}
-	take := func() {
-		result, err := perform(tx, step)
-		r.Logf("%s %s: %s %v", who, step, result, err)
+	if verb == "see" {
+		step = "given diff " + name
 	}
-	switch {
-	case tx != r.tx || !r.disputed || verb == "advance" || verb == "drop":
-		take()
-	case slices.Contains(strings.Fields(changing), verb):
-		r.change(take)
-	default:
-		r.look(workspace.Path(name), take)
+	before := tx.Ungiven()
+	result, err := perform(tx, step)
+	r.Logf("%s %s: %s %v", who, step, result, err)
+	if after := tx.Ungiven(); verb != "drop" && verb != "see" && !slices.Equal(before, after) {
+		r.Fatalf("of these conflicts:%s\nonly these are left:%s", listed(before), listed(after))
 	}
-}
-
-// look takes a step that reads p, and notes what has to be written again because of it.
-func (r *retrier) look(p workspace.Path, take func()) {
-	before := r.undone()
-	take()
-	undid := slices.DeleteFunc(r.undone(), func(u workspace.Path) bool { return slices.Contains(before, u) })
-	for _, c := range r.overSeen() {
-		if c.Via == p && len(undid) > 0 {
-			r.owed[c] = undid
-		}
-	}
-}
-
-// change takes a step that shows nothing. It may end a conflict over what was seen only if
-// the path has been read again, and the step writes again all that this has left undone.
-func (r *retrier) change(take func()) {
-	before, undone := r.overSeen(), r.undone()
-	take()
-	after := r.conflicts()
-	for _, c := range before {
-		due := slices.DeleteFunc(slices.Clone(r.owed[c]), func(p workspace.Path) bool { return !slices.Contains(undone, p) })
-		repaid := len(due) > 0 && len(slices.DeleteFunc(due, r.staged)) == 0
-		if !repaid && !slices.Contains(after, c) {
-			r.Fatalf("without a read, this has gone: %v", c)
-		}
-	}
-}
-
-func (r *retrier) staged(p workspace.Path) bool {
-	return slices.ContainsFunc(r.tx.Changes(), func(c client.Change) bool { return c.Path == p && !c.Undone })
-}
-
-func (r *retrier) overSeen() []workspace.Conflict {
-	return slices.DeleteFunc(r.conflicts(), func(c workspace.Conflict) bool {
-		return !slices.Contains([]workspace.Dependency{workspace.Read, workspace.Absent, workspace.Listed, workspace.Walked}, c.Why)
-	})
-}
-
-func (r *retrier) undone() (paths []workspace.Path) {
-	for _, c := range r.tx.Changes() {
-		if c.Undone {
-			paths = append(paths, c.Path)
-		}
-	}
-	return paths
 }
 
 func (r *retrier) conflicts() []workspace.Conflict {
@@ -152,16 +100,19 @@ func (r *retrier) conflicts() []workspace.Conflict {
 }
 
 func (r *retrier) retry() {
-	before := conflictPaths(r.conflicts())
+	before := r.conflicts()
 	next, conflicts, err := r.tx.Retry()
 	check(r, err)
 	r.Logf("me retry:%s", listed(conflicts))
-	if r.tx, r.disputed = next, len(conflicts) > 0; conflictPaths(conflicts) != before || conflictPaths(r.conflicts()) != before {
-		r.Fatalf("before the retry %q was in conflict, and after it:%s", before, listed(r.conflicts()))
+	r.tx = next
+	for _, c := range before {
+		if !slices.ContainsFunc(r.conflicts(), func(d workspace.Conflict) bool { return c.Compare(d) == 0 }) {
+			r.Fatalf("the retry has lost this conflict: %v", c)
+		}
 	}
 }
 
-// clear drops each conflict, or reads it again and drops only what that has undone.
+// clear drops each conflict, or is given it and drops only what has been set aside.
 func (r *retrier) clear() {
 	rereads := rapid.Bool().Draw(r.T, "rereads")
 	for range 40 {
@@ -169,14 +120,15 @@ func (r *retrier) clear() {
 		if len(conflicts) == 0 {
 			return
 		}
-		c := conflicts[0]
-		step := fmt.Sprint("drop ", c.Path)
-		if i := slices.IndexFunc(r.tx.Changes(), func(c client.Change) bool { return c.Undone }); i >= 0 {
-			step = fmt.Sprint("drop ", r.tx.Changes()[i].Path)
-		} else if rereads {
-			step = map[workspace.Dependency]string{workspace.Listed: "ls ", workspace.Walked: "walk "}[c.Why] + c.Via.String()
-			if c.Why != workspace.Listed && c.Why != workspace.Walked {
-				step = fmt.Sprint("stat ", c.Path)
+		step := fmt.Sprint("drop ", conflicts[0].Path)
+		if ungiven := r.tx.Ungiven(); rereads && len(ungiven) > 0 {
+			switch c := ungiven[0]; c.Why {
+			case workspace.Listed:
+				step = fmt.Sprint("given listing ", c.Via)
+			case workspace.Walked:
+				step = fmt.Sprint("given subtree ", c.Via)
+			default:
+				step = fmt.Sprint("given content ", c.Path)
 			}
 		}
 		result, err := perform(r.tx, step)

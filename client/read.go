@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -29,9 +30,9 @@ type item struct {
 	content *api.Content
 }
 
-// item copies the inline content, since callers get to keep it.
-func (c *Change) item(withContent bool) item {
-	it := item{path: c.Path, entry: c.entry()}
+// itemOf copies the inline content, since callers get to keep it.
+func itemOf(c *Change, withContent bool) item {
+	it := item{path: c.Path, entry: c.Entry()}
 	if withContent && c.Content != nil {
 		it.content = cloneContent(c.Content)
 	}
@@ -51,7 +52,7 @@ func (t *Txn) Open(name string) (fs.File, error) {
 	}
 	info := fileInfo{p, it.entry}
 	if info.IsDir() {
-		return &openDir{txn: t, info: info, target: it.path}, nil
+		return &openDir{tx: t, info: info, target: it.path}, nil
 	}
 	return newOpenFile(t, info, it.content), nil
 }
@@ -67,7 +68,7 @@ func (t *Txn) ReadFile(name string) ([]byte, error) {
 	case err != nil:
 		return nil, failed("read", p, err)
 	case kindOf(it.entry) == workspace.Dir:
-		return nil, failed("read", p, errIsDir)
+		return nil, failed("read", p, txn.ErrIsDir)
 	case len(it.content.GetChunks()) == 0:
 		return it.content.GetData(), nil
 	}
@@ -89,7 +90,7 @@ func (t *Txn) Content(name string) (*api.Entry, *api.Content, error) {
 	return it.entry, it.content, failed("read", p, err)
 }
 
-// Stat describes a file, and counts as reading it. The result's Sys is an [*api.Entry].
+// Stat describes a file, and any change to it is then a conflict. The result's Sys is an [*api.Entry].
 func (t *Txn) Stat(name string) (fs.FileInfo, error) { return t.stat("stat", name, t.follow) }
 
 // Lstat is like [Txn.Stat], but describes a symbolic link itself.
@@ -121,6 +122,29 @@ func (t *Txn) ReadLink(name string) (string, error) {
 		return "", failed("readlink", p, err)
 	}
 	return string(it.content.GetData()), nil
+}
+
+// Resolve returns the path that a read of name ends at, which differs if name is a symbolic link. Nothing need be there.
+// After a read or a listing of name, it relies on nothing new.
+func (t *Txn) Resolve(name string) (workspace.Path, error) {
+	p, err := parseName("resolve", name)
+	if err != nil {
+		return p, err
+	}
+	var known bool
+	if err := t.locked(func() error {
+		at := t.draft.Find(p)
+		relied := t.draft.ReliesOn(txn.Subject{Path: at.Source}) || t.draft.ReliesOn(txn.Subject{Path: at.Source, How: api.Observation_LIST})
+		known = at.Shows && relied && t.facts.IsNoLink(at.Source)
+		return nil
+	}); err != nil || known {
+		return p, failed("resolve", p, err)
+	}
+	it, err := t.follow(p, false)
+	if errors.Is(err, workspace.NotExist) && it.path != workspace.Root {
+		err = nil
+	}
+	return it.path, failed("resolve", p, err)
 }
 
 // follow reads p, and on through symbolic links. Every hop is a read.
@@ -180,56 +204,52 @@ func (t *Txn) read(p workspace.Path, withContent bool) (item, error) {
 	return it, err
 }
 
-// find is for a caller that is about to read p.
-func (t *Txn) find(p workspace.Path) (at place, err error) {
-	err = t.locked(func() error {
-		err := t.revisit(p)
-		at = t.draft.find(p)
-		return err
-	})
+func (t *Txn) find(p workspace.Path) (at txn.Place, err error) {
+	err = t.locked(func() error { at = t.draft.Find(p); return nil })
 	return at, err
 }
 
-func (t *Txn) readAt(at place, withContent bool) (item, error) {
+func (t *Txn) readAt(at txn.Place, withContent bool) (item, error) {
 	switch {
-	case at.staged != nil && at.staged.Op == Patch:
-		return t.readPatched(at.staged, withContent)
-	case at.staged != nil && at.staged.shared && t.inDispute(at.source):
-		// It is a directory either way, but only the snapshot's answer counts as reading it again.
-		if _, err := t.readSnapshot(at.source, false); err != nil && !errors.Is(err, workspace.NotExist) {
-			return item{}, err
-		}
-		fallthrough
-	case at.staged != nil:
-		return at.staged.item(withContent), nil
-	case at.shows:
-		return t.readSnapshot(at.source, withContent)
+	case at.Staged != nil && at.Staged.Op == Patch:
+		return t.readPatched(at.Staged, withContent)
+	case at.Staged != nil:
+		return itemOf(at.Staged, withContent), nil
+	case at.Shows:
+		return t.readSnapshot(at.Source, withContent)
 	}
-	return item{}, errNotExist
+	return item{}, txn.ErrNotExist
 }
 
 func (t *Txn) readSnapshot(p workspace.Path, withContent bool) (item, error) {
-	return t.readAs(observation{path: p}, withContent)
+	return t.readAs(readOf(p, withContent), withContent)
 }
 
-func (t *Txn) readAs(o observation, withContent bool) (item, error) {
+func readOf(p workspace.Path, withContent bool) txn.Read {
+	if withContent {
+		return txn.ReadOf(p, txn.Whole)
+	}
+	return txn.ReadOf(p, txn.StatOnly)
+}
+
+func (t *Txn) readAs(o txn.Read, withContent bool) (item, error) {
 	var resp *api.ReadResponse
 	err := t.consult(func(at workspace.Timestamp) (_ bool, err error) {
-		if resp = t.previewed(o.path, at); resp == nil || withContent && resp.Entry != nil {
-			resp, err = t.fetch(&api.ReadRequest{Snapshot: uint64(at), Path: api.Escape(o.path), StatOnly: !withContent})
+		if resp = t.previewed(o.Path, at); resp == nil || withContent && resp.Entry != nil {
+			resp, err = t.fetch(&api.ReadRequest{Snapshot: uint64(at), Path: api.Escape(o.Path), StatOnly: !withContent})
 		}
 		return resp.GetOutdated(), err
 	}, func() error {
-		if o.path == workspace.Root {
+		if o.Path == workspace.Root {
 			return nil // it never changes
 		}
-		t.facts.learn(o.path, resp.Entry)
+		t.facts.Learn(o.Path, resp.Entry)
 		return t.observe(o)
 	})
 	if err == nil && kindOf(resp.Entry) == workspace.None {
-		err = errNotExist
+		err = txn.ErrNotExist
 	}
-	return item{o.path, resp.GetEntry(), resp.GetContent()}, err
+	return item{o.Path, resp.GetEntry(), resp.GetContent()}, err
 }
 
 // fetch asks for an entry of a snapshot, and records nothing.

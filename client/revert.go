@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -28,9 +29,6 @@ func (t *Txn) Revert(commit Commit) ([]workspace.Conflict, error) {
 	} else if t.Snapshot() < commit.At {
 		return nil, workspace.Errorf(workspace.Invalid, "this transaction began before %s committed; advance it first", commit.Txn).During("revert")
 	}
-	if err := t.locked(t.checkSeen); err != nil {
-		return nil, failed("revert", workspace.Root, err)
-	}
 	r := newReversal(t, commit)
 	if err := r.survey(); err != nil {
 		return nil, err
@@ -43,7 +41,7 @@ func (t *Txn) Revert(commit Commit) ([]workspace.Conflict, error) {
 
 // A reversal is one call of Revert.
 type reversal struct {
-	txn    *Txn
+	tx     *Txn
 	commit Commit
 	undos  []*undo // each after those above it
 	byPath map[workspace.Path]*undo
@@ -59,7 +57,7 @@ type undo struct {
 }
 
 func newReversal(t *Txn, commit Commit) *reversal {
-	r := &reversal{txn: t, commit: commit, byPath: map[workspace.Path]*undo{}}
+	r := &reversal{tx: t, commit: commit, byPath: map[workspace.Path]*undo{}}
 	for _, change := range commit.Changes {
 		u := &undo{Changed: change}
 		r.undos, r.byPath[u.Path] = append(r.undos, u), u
@@ -71,9 +69,9 @@ func newReversal(t *Txn, commit Commit) *reversal {
 // survey does all the reading.
 func (r *reversal) survey() error {
 	const atOnce = 16
-	group, ctx := errgroup.WithContext(r.txn.ctx)
+	group, ctx := errgroup.WithContext(r.tx.ctx)
 	group.SetLimit(atOnce)
-	before, after := r.txn.client.At(ctx, r.commit.At-1), r.txn.client.At(ctx, r.commit.At)
+	before, after := r.tx.client.At(ctx, r.commit.At-1), r.tx.client.At(ctx, r.commit.At)
 	for _, u := range r.undos {
 		group.Go(func() (err error) {
 			if u.before, err = before.readIfAny(u.Path, true); err == nil {
@@ -90,16 +88,16 @@ func (r *reversal) survey() error {
 
 // lookAround reads what the transaction now has at u's path, in it and above it.
 func (r *reversal) lookAround(u *undo) (err error) {
-	if u.now, err = r.txn.readIfAny(u.Path, false); err != nil {
+	if u.now, err = r.tx.readIfAny(u.Path, false); err != nil {
 		return err
 	}
 	switch now := kindOf(u.now.entry); {
 	case now == workspace.None && r.byPath[u.Path.Parent()] == nil:
-		parent, err := r.txn.readIfAny(u.Path.Parent(), false)
+		parent, err := r.tx.readIfAny(u.Path.Parent(), false)
 		u.orphaned = kindOf(parent.entry) != workspace.Dir
 		return err
 	case now == workspace.Dir && u.Kind == workspace.Dir:
-		entries, err := r.txn.ReadDir(u.Path.String())
+		entries, err := r.tx.ReadDir(u.Path.String())
 		u.inside = mapped(entries, func(e fs.DirEntry) workspace.Path { return u.Path.Join(e.Name()) })
 		return err
 	}
@@ -162,9 +160,9 @@ func (r *reversal) altered() (paths []workspace.Path) {
 
 // blame asks what a transaction that had read the paths just after the commit would conflict with.
 func (r *reversal) blame(paths []workspace.Path) ([]workspace.Conflict, error) {
-	reads := mapped(paths, func(p workspace.Path) *api.Observation { return observation{path: p}.encode() })
-	resp, err := r.txn.ask(r.txn.ctx, &api.CommitRequest{Snapshot: uint64(r.commit.At), Reads: reads},
-		&api.CheckRequest{Until: uint64(r.txn.Snapshot()), Advancing: true})
+	reads := mapped(paths, func(p workspace.Path) *api.Observation { return txn.Subject{Path: p}.Encode() })
+	resp, err := r.tx.ask(r.tx.ctx, &api.CommitRequest{Snapshot: uint64(r.commit.At), Reads: reads},
+		&api.CheckRequest{Until: uint64(r.tx.Snapshot()), Advancing: true})
 	conflicts := api.ToConflicts(resp.GetConflicts())
 	for i := range conflicts {
 		conflicts[i].Why = workspace.Reverted
@@ -177,12 +175,12 @@ func (r *reversal) stage() (err error) {
 	undos := slices.DeleteFunc(r.undos, func(u *undo) bool { return len(u.gained) > 0 || u.now.same(u.before) })
 	for _, u := range slices.Backward(undos) {
 		if err == nil && u.Kind != workspace.None {
-			err = r.txn.replace(u.now, u.before)
+			err = r.tx.replace(u.now, u.before)
 		}
 	}
 	for _, u := range undos {
 		if err == nil && u.Kind == workspace.None {
-			err = r.txn.replace(u.now, u.before)
+			err = r.tx.replace(u.now, u.before)
 		}
 	}
 	return err

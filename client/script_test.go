@@ -144,6 +144,13 @@ func perform(tx *client.Txn, step string) (string, error) {
 		return map[bool]string{true: "ok", false: "stuck"}[len(conflicts) == 0] + listed(conflicts), err
 	case "drop":
 		return "", tx.Drop(name)
+	case "given":
+		kinds := map[string]client.ViewKind{"attributes": client.Attributes, "content": client.Content, "listing": client.Listing,
+			"subtree": client.Subtree, "matches": client.Matches, "newest": client.Newest, "diff": client.Diff}
+		p, err := workspace.ParsePath(arg)
+		return "", cmp.Or(err, tx.Given(client.View{Kind: kinds[name], Path: p, Query: client.Query{Pattern: args[3]}}))
+	case "taint":
+		return "", tx.Proxy().Taint(name, errors.New("no answer"))
 	case "chmod+x":
 		return "", tx.Chmod(name, 0o755)
 	case "ln":

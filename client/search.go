@@ -7,25 +7,13 @@ import (
 	"strings"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
 // A Query says what [Txn.Grep] looks for. Whatever it asks to be shown, the transaction relies on.
-type Query struct {
-	Pattern     string `json:"pattern,omitempty"` // a regular expression, as in package regexp, that is tried on each line
-	Fixed       bool   `json:"fixed,omitempty"`   // the pattern is plain text
-	IgnoreCase  bool   `json:"ignore_case,omitempty"`
-	LineNumbers bool   `json:"line_numbers,omitempty"`
-	FilesOnly   bool   `json:"files_only,omitempty"` // one Match for each file, with no text
-	Glob        string `json:"glob,omitempty"`       // only files whose whole paths match, as in [Txn.Glob]
-}
-
-func (q Query) encode() *api.Query {
-	if q == (Query{}) {
-		return nil
-	}
-	return &api.Query{Pattern: q.Pattern, Fixed: q.Fixed, IgnoreCase: q.IgnoreCase, LineNumbers: q.LineNumbers, FilesOnly: q.FilesOnly, Glob: q.Glob}
-}
+// Its Glob is as for [Txn.Glob].
+type Query = txn.Query
 
 // A Match is a line that was found. Text has no newline, and is cut short after 4 KiB.
 type Match struct {
@@ -63,8 +51,8 @@ func (t *Txn) Glob(pattern string, fn func(path string, kind workspace.Kind) err
 
 // A searcher finds first what shows through of the snapshot, and then what is staged.
 type searcher struct {
-	txn     *Txn
-	staged  *overlay
+	tx      *Txn
+	staged  *txn.Overlay
 	query   Query
 	matcher *api.Matcher
 	found   func(*api.Match) error
@@ -72,14 +60,14 @@ type searcher struct {
 }
 
 func (t *Txn) search(op string, p workspace.Path, q Query, found func(*api.Match) error) (err error) {
-	s := &searcher{txn: t, query: q, found: found}
-	if s.matcher, err = q.encode().Compile(); err != nil {
+	s := &searcher{tx: t, query: q, found: found}
+	if s.matcher, err = txn.EncodeQuery(q).Compile(); err != nil {
 		return failed(op, workspace.Root, err)
 	}
 	if t.follows() { // something under a large directory has always changed, so it does not wait to be told
 		t.tryAdvance(t.Snapshot())
 	}
-	if err = t.locked(func() error { s.staged = t.draft.clone(); return nil }); err == nil {
+	if err = t.locked(func() error { s.staged = t.draft.Clone(); return nil }); err == nil {
 		err = s.run(p)
 	}
 	if s.stopped != nil {
@@ -91,18 +79,18 @@ func (t *Txn) search(op string, p workspace.Path, q Query, found func(*api.Match
 }
 
 func (s *searcher) run(p workspace.Path) error {
-	at := s.staged.find(p)
-	if at.shows {
-		if err := s.snapshot(p, at.source); err != nil && (at.staged == nil || !errors.Is(err, workspace.NotExist)) {
+	at := s.staged.Find(p)
+	if at.Shows {
+		if err := s.snapshot(p, at.Source); err != nil && (at.Staged == nil || !errors.Is(err, workspace.NotExist)) {
 			return err
 		}
-	} else if at.staged == nil {
-		return errNotExist
+	} else if at.Staged == nil {
+		return txn.ErrNotExist
 	}
-	if at.staged != nil && at.staged.Kind == workspace.File && s.matcher.Greps() {
-		return s.change(at.staged)
+	if at.Staged != nil && at.Staged.Kind == workspace.File && s.matcher.Greps() {
+		return s.change(at.Staged)
 	}
-	for c := range s.staged.under(p) {
+	for c := range s.staged.Under(p) {
 		if err := s.change(c); err != nil {
 			return err
 		}
@@ -123,7 +111,7 @@ func (s *searcher) change(c *Change) error {
 	switch {
 	case c.Op == Patch && s.matcher.Greps():
 		return s.patched(c)
-	case c.Op == Remove || c.onlySwaps():
+	case c.Op == Remove || c.OnlySwaps():
 		return nil
 	case c.Op != Move || !s.matcher.Greps():
 		matches, err := s.matches(c.Path, api.Kind(c.Kind), c.Content)
@@ -141,7 +129,7 @@ func (s *searcher) matches(p workspace.Path, kind api.Kind, content *api.Content
 	if !s.matcher.Wants(p, kind) {
 		return nil, nil
 	}
-	return s.matcher.Matches(s.txn.ctx, p, kind, content, func(c *api.Chunk) ([]byte, error) { return s.txn.client.getChunk(s.txn.ctx, c) })
+	return s.matcher.Matches(s.tx.ctx, p, kind, content, func(c *api.Chunk) ([]byte, error) { return s.tx.client.getChunk(s.tx.ctx, c) })
 }
 
 // patched relies on the matches in a file with the patches on top. Neither part will do alone:
@@ -152,20 +140,20 @@ func (s *searcher) patched(c *Change) error {
 	}
 	var matches []*api.Match
 	var refusal error
-	if err := s.txn.consult(func(at workspace.Timestamp) (bool, error) {
-		resp, err := s.txn.fetch(&api.ReadRequest{Snapshot: uint64(at), Path: api.Escape(c.Path)})
+	if err := s.tx.consult(func(at workspace.Timestamp) (bool, error) {
+		resp, err := s.tx.fetch(&api.ReadRequest{Snapshot: uint64(at), Path: api.Escape(c.Path)})
 		if err != nil {
 			return false, err
 		}
 		it := item{c.Path, resp.Entry, resp.Content}
-		if refusal = s.txn.applyTo(&it, c.Patches); refusal == nil {
+		if refusal = s.tx.applyTo(&it, c.Patches); refusal == nil {
 			matches, err = s.matches(c.Path, api.Kind_FILE, it.content)
 		} else if kind := workspace.KindOf(refusal); kind != workspace.NoMatch && kind != workspace.IsDir {
 			err = refusal
 		}
 		return false, err
 	}, func() error {
-		return s.txn.observe(observation{path: c.Path, how: api.Observation_SEARCH, query: s.query, patches: encodePatches(c.Patches)})
+		return s.tx.observe(txn.Read{Subject: txn.Subject{Path: c.Path, How: api.Observation_SEARCH, Query: s.query, Patches: encodePatches(c.Patches)}})
 	}); err != nil || refusal != nil {
 		return cmp.Or(err, refusal)
 	}
@@ -192,8 +180,8 @@ func (s *searcher) snapshot(p, source workspace.Path) error {
 		}
 		for _, m := range page.Matches {
 			at := decodePath(m.Path).Rebase(source, p)
-			c := s.staged.get(at)
-			if at == p && !s.matcher.Greps() || s.staged.hides(p, at) || c != nil && c.Op == Patch && s.matcher.Greps() || !s.matcher.Wants(at, m.Kind) {
+			c := s.staged.Get(at)
+			if at == p && !s.matcher.Greps() || s.staged.Hides(p, at) || c != nil && c.Op == Patch && s.matcher.Greps() || !s.matcher.Wants(at, m.Kind) {
 				continue
 			}
 			if m.Path = api.Escape(at); s.emit(m) != nil {
@@ -206,47 +194,30 @@ func (s *searcher) snapshot(p, source workspace.Path) error {
 }
 
 func (s *searcher) page(p workspace.Path, moved bool, q Query, after []byte) (page *api.SearchResponse, err error) {
-	err = s.txn.consult(func(at workspace.Timestamp) (bool, error) {
-		return false, s.txn.call(long, func(ctx context.Context, n *node) (err error) {
-			page, err = n.mews.Search(ctx, &api.SearchRequest{Snapshot: uint64(at), Path: api.Escape(p), Query: q.encode(), After: after})
+	err = s.tx.consult(func(at workspace.Timestamp) (bool, error) {
+		return false, s.tx.call(long, func(ctx context.Context, n *node) (err error) {
+			page, err = n.mews.Search(ctx, &api.SearchRequest{Snapshot: uint64(at), Path: api.Escape(p), Query: txn.EncodeQuery(q), After: after})
 			return err
 		})
 	}, func() error {
 		if after != nil {
 			return nil
-		} else if moved && page.Kind == api.Kind_FILE && !s.txn.draft.disputed() {
+		} else if moved && page.Kind == api.Kind_FILE {
 			// Its rename minds every change anyway, and a search for each would soon pass the limit.
-			return s.txn.observe(observation{path: p})
+			return s.tx.observe(txn.ReadOf(p, txn.Whole))
 		}
-		seen := []observation{{path: p, how: api.Observation_SEARCH, query: q}}
-		if err := s.txn.draft.admitsSearch(seen[0]); err != nil {
+		seen := []txn.Read{{Subject: txn.Subject{Path: p, How: api.Observation_SEARCH, Query: q}}}
+		if err := s.tx.draft.AdmitsSearch(seen[0].Subject); err != nil {
 			return err
 		}
-		if page.Kind == api.Kind_NONE && q.Pattern != "" && s.staged.find(p).staged == nil {
-			seen = append(seen, observation{path: p})
+		if page.Kind == api.Kind_NONE && q.Pattern != "" && s.staged.Find(p).Staged == nil {
+			seen = append(seen, txn.ReadOf(p, txn.Whole))
 		}
-		defer s.txn.ear.suspect()
-		return s.txn.observe(seen...)
+		defer s.tx.ear.suspect()
+		return s.tx.observe(seen...)
 	})
 	if err == nil && after == nil && page.Kind == api.Kind_NONE {
-		err = errNotExist
+		err = txn.ErrNotExist
 	}
 	return page, err
-}
-
-// admitsSearch refuses the search that would leave the transaction unable to commit.
-func (d *draft) admitsSearch(o observation) error {
-	if d.reads[o] {
-		return nil
-	}
-	searches := 0
-	for o := range d.reads {
-		if o.how == api.Observation_SEARCH && o.patches == "" {
-			searches++
-		}
-	}
-	if searches >= workspace.MaxSearches {
-		return workspace.Errorf(workspace.TooLarge, "a transaction can rely on %d different searches; commit the work in parts", workspace.MaxSearches)
-	}
-	return nil
 }

@@ -36,16 +36,8 @@ func (c *Client) Scope() (read, write []string) {
 	return mapped(c.grant.GetRead(), api.Unescape), mapped(c.grant.GetWrite(), api.Unescape)
 }
 
-// MayWrite fails if the token does not allow a change to name. The cluster has the last word, but only
-// at the commit, where one such change would keep all the rest from landing. So none is ever staged.
-func (c *Client) MayWrite(name string) error {
-	p, err := parseName("write", name)
-	if err != nil {
-		return err
-	}
-	return failed("write", p, c.mayStage(&Change{Path: p}))
-}
-
+// mayStage fails if the token does not allow a change. The cluster has the last word, but only at
+// the commit, where one such change would keep all the rest from landing. So none is ever staged.
 func (c *Client) mayStage(changes ...*Change) error {
 	if c.grant == nil || c.grant.Admin {
 		return nil
@@ -53,7 +45,7 @@ func (c *Client) mayStage(changes ...*Change) error {
 	for _, change := range changes {
 		if !slices.ContainsFunc(c.grant.Write, func(text string) bool {
 			prefix, _ := api.ParsePath(text) // the cluster has checked it
-			return prefix.Contains(change.Path) || change.shared && change.Path.Contains(prefix)
+			return prefix.Contains(change.Path) || change.IsMissingParent() && change.Path.Contains(prefix)
 		}) {
 			return workspace.Errorf(workspace.Denied, "%s may not write %q; the token writes %.300v", c.grant.Identity, change.Path, c.grant.Write)
 		}

@@ -34,7 +34,7 @@ func (c *Client) Transact(ctx context.Context, fn func(ctx context.Context, tx *
 func (t *Txn) attempt(fn func(context.Context, *Txn) error) error {
 	defer func() { _ = t.Discard() }() // only a kept transaction can fail to end
 	ctx, cancel := t.ctx, context.CancelFunc(func() {})
-	if !t.draft.task.Plain {
+	if !t.draft.Task.Plain {
 		ctx, cancel = t.UntilDoomed()
 	}
 	defer cancel()
@@ -44,10 +44,10 @@ func (t *Txn) attempt(fn func(context.Context, *Txn) error) error {
 		return err
 	}
 	t.mu.Lock()
-	changed := t.draft.len() > 0
+	changed := t.draft.Len() > 0
 	t.mu.Unlock()
 	for changed {
-		if _, err := t.Commit(""); !errors.Is(err, workspace.Reserved) || t.ctx.Err() != nil || t.draft.task.Plain {
+		if _, err := t.Commit(""); !errors.Is(err, workspace.Reserved) || t.ctx.Err() != nil || t.draft.Task.Plain {
 			return err
 		}
 	}

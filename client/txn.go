@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/journal"
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -30,10 +31,11 @@ type Txn struct {
 	home   atomic.Int32 // the node that last answered, and so has caught up with the snapshot
 	waited atomic.Int64 // for reservations, as a time.Duration
 
-	mu      sync.Mutex // never held across a request
-	draft   draft
-	facts   facts
-	journal *journal // nil unless the transaction is kept on disk
+	mu       sync.Mutex // never held across a request
+	draft    *txn.Draft
+	facts    txn.Facts
+	previews map[workspace.Path]*preview // by directory
+	journal  *journal.Journal            // nil unless the transaction is kept on disk
 	// validating, while set, holds off all other use of the draft. It is closed when done.
 	validating chan struct{}
 	// stuck says that the snapshot cannot advance, and aborted that the cluster has said so.
@@ -45,7 +47,7 @@ type Txn struct {
 // Begin starts a transaction that sees every commit acknowledged so far.
 // The context governs all of its later calls.
 func (c *Client) Begin(ctx context.Context, opts ...TxnOption) (*Txn, error) {
-	task := newTask()
+	task := txn.Task{ReserveFrom: 2}
 	for _, opt := range opts {
 		opt(&task)
 	}
@@ -57,7 +59,7 @@ func (c *Client) At(ctx context.Context, snapshot workspace.Timestamp) *Txn {
 	return c.newTxn(ctx, workspace.TxnID{}, snapshot, c.anyNode())
 }
 
-func (c *Client) begin(ctx context.Context, task task) (*Txn, error) {
+func (c *Client) begin(ctx context.Context, task txn.Task) (*Txn, error) {
 	var resp *api.BeginResponse
 	home, err := c.call(ctx, c.anyNode(), quick, func(ctx context.Context, n *node) (err error) {
 		resp, err = n.mews.Begin(ctx, &api.BeginRequest{})
@@ -73,12 +75,13 @@ func (c *Client) begin(ctx context.Context, task task) (*Txn, error) {
 	c.witness(resp.Issued)
 	t := c.newTxn(ctx, id, workspace.Timestamp(resp.Snapshot), home)
 	task.Age, task.Attempt = cmp.Or(task.Age, id.Birth()), task.Attempt+1
-	t.draft.task, t.began = task, time.Now()
+	t.draft.Apply(txn.Edit{Task: &task})
+	t.began = time.Now()
 	return t, nil
 }
 
 func (c *Client) newTxn(ctx context.Context, id workspace.TxnID, snapshot workspace.Timestamp, home int) *Txn {
-	t := &Txn{client: c, ctx: ctx, id: id, draft: newDraft(snapshot), facts: newFacts()}
+	t := &Txn{client: c, ctx: ctx, id: id, draft: txn.New(snapshot), facts: txn.NewFacts()}
 	t.home.Store(int32(home))
 	return t
 }
@@ -90,7 +93,7 @@ func (t *Txn) ID() workspace.TxnID { return t.id }
 func (t *Txn) Snapshot() workspace.Timestamp {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.draft.snapshot
+	return t.draft.Snapshot
 }
 
 // Ended reports whether the transaction has been committed, discarded or retried, by any process.
@@ -98,24 +101,15 @@ func (t *Txn) Ended() bool {
 	t.catchUp()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.draft.ended
+	return t.draft.Ended
 }
 
-// Changes returns what is staged, sorted by path. An abort leaves it as it was.
+// Changes returns what is staged, and what a retry has set aside, sorted by path. An abort leaves it as it was.
 func (t *Txn) Changes() []Change {
 	t.catchUp()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	changes := make([]Change, 0, t.draft.len())
-	for c := range t.draft.under(workspace.Root) {
-		changes = append(changes, *c)
-	}
-	for _, d := range t.draft.owed {
-		changes = append(changes, *d.change)
-		changes[len(changes)-1].Undone = true
-	}
-	slices.SortFunc(changes, func(a, b Change) int { return strings.Compare(string(a.Path), string(b.Path)) })
-	return changes
+	return t.draft.Changes()
 }
 
 // Discard ends the transaction, and drops its changes and its state on disk. It
@@ -126,12 +120,12 @@ func (t *Txn) Discard() error {
 		if err := t.end(0); err != nil {
 			return err
 		}
-		t.draft.overlay, t.draft.disputes = newOverlay(), disputes{}
+		t.draft.Forget()
 		return nil
 	})
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.draft.ended {
+	if t.draft.Ended {
 		return nil
 	}
 	return failed("discard", workspace.Root, err)
@@ -156,22 +150,22 @@ func (t *Txn) catchUp() { _ = t.locked(func() error { return nil }) }
 
 // synced is locked, for a caller that has t.mu and need not wait for a validation.
 func (t *Txn) synced(fn func() error) error {
-	if t.journal != nil && !t.draft.ended {
-		if err := t.journal.lock(t.applyForeign); err != nil {
+	if t.journal != nil && !t.draft.Ended {
+		if err := t.journal.Lock(t.applyForeign); err != nil {
 			return err
 		}
-		defer t.journal.unlock()
+		defer t.journal.Unlock()
 	}
-	if t.draft.ended {
+	if t.draft.Ended {
 		return workspace.Errorf(workspace.Invalid, "transaction %s has ended; begin a new one", t.id)
 	}
 	return fn()
 }
 
 // record applies e, once it is on disk if the transaction is kept. It needs the lock.
-func (t *Txn) record(e edit) error {
+func (t *Txn) record(e txn.Edit) error {
 	if t.journal != nil {
-		if err := t.journal.append(e); err != nil {
+		if err := t.journal.Append(e); err != nil {
 			return err
 		}
 	}
@@ -179,38 +173,33 @@ func (t *Txn) record(e edit) error {
 	return nil
 }
 
-func (t *Txn) apply(e edit) {
-	t.ear.note(e, &t.draft)
-	disputed := len(t.draft.open)
-	if t.draft.apply(e); len(t.draft.open) < disputed {
+func (t *Txn) apply(e txn.Edit) {
+	t.ear.note(e, t.draft)
+	if t.draft.Apply(e); len(e.Close) > 0 {
 		t.ear.suspect() // a conflict there may have been passed over, while it could still be dropped
 	}
-	if t.ear != nil && len(e.reads) > 0 && t.draft.task.reserves() {
+	if t.ear != nil && len(e.Reads) > 0 && t.draft.Task.Reserves() {
 		t.client.listener.hurry(t)
 	}
-	if e.advance != 0 {
-		// Only what was read is known to hold there too.
-		t.facts = t.facts.only(func(p workspace.Path) bool { return t.draft.reads[observation{path: p, how: api.Observation_READ}] })
+	if e.Advance != 0 {
+		t.facts = t.facts.Validated(t.draft)
 	}
 }
 
 // observe adds to the reads. It needs the lock, and comes before the caller is shown anything.
-func (t *Txn) observe(reads ...observation) error {
-	if t.journal != nil {
-		// Spare the disk what the draft would not keep.
-		if reads = slices.DeleteFunc(reads, t.draft.has); len(reads) == 0 || t.draft.overflowed {
-			return nil
-		}
+func (t *Txn) observe(reads ...txn.Read) error {
+	if reads = slices.DeleteFunc(reads, t.draft.Has); len(reads) == 0 {
+		return nil
 	}
-	return t.record(edit{reads: reads})
+	return t.record(txn.Edit{Reads: reads})
 }
 
 // end is for a transaction that has landed, or with zero, is discarded. It needs the lock.
 func (t *Txn) end(landed workspace.Timestamp) error {
-	if err := t.record(edit{end: true, landed: landed}); err != nil || t.journal == nil {
+	if err := t.record(txn.Edit{End: true, Landed: landed}); err != nil || t.journal == nil {
 		return err
 	}
-	return t.journal.remove()
+	return t.journal.Remove()
 }
 
 // call asks the transaction's home node, and moves home if another has to answer.

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
-	"slices"
 	"strings"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -46,7 +46,7 @@ func (t *Txn) put(p workspace.Path, content *api.Content, perm fs.FileMode, keep
 	if err != nil {
 		return err
 	}
-	return t.stage(func(pl *plan) error { return pl.put(c, keepMode) })
+	return t.stage(func(pl *txn.Plan) error { return pl.Put(c, keepMode) })
 }
 
 // newPut uploads inline content for which the commit or the budget has no room.
@@ -56,7 +56,7 @@ func (t *Txn) newPut(p workspace.Path, content *api.Content, perm fs.FileMode) (
 		return Change{}, err
 	}
 	t.mu.Lock()
-	full := t.draft.inline+len(content.Data) > inlineBudget
+	full := t.draft.InlineBytes()+len(content.Data) > inlineBudget
 	t.mu.Unlock()
 	if full && len(content.Data) > 0 {
 		chunk, err := t.client.putChunk(t.ctx, content.Data)
@@ -80,7 +80,7 @@ func (t *Txn) Chmod(name string, perm fs.FileMode) error {
 	return failed("chmod", p, t.rewrite(p, func(it *item) (changed bool, err error) {
 		switch kindOf(it.entry) {
 		case workspace.None:
-			return false, errNotExist
+			return false, txn.ErrNotExist
 		case workspace.Symlink:
 			return false, workspace.Errorf(workspace.Invalid, "a symbolic link has no mode; name its target")
 		case workspace.Dir:
@@ -103,7 +103,7 @@ func (t *Txn) rewrite(p workspace.Path, fn func(*item) (changed bool, err error)
 }
 
 func (t *Txn) rewriteOnce(p workspace.Path, fn func(*item) (bool, error)) error {
-	at, err := t.findUnseen(p)
+	at, err := t.find(p)
 	if err != nil {
 		return err
 	}
@@ -119,42 +119,42 @@ func (t *Txn) rewriteOnce(p workspace.Path, fn func(*item) (bool, error)) error 
 		return err
 	}
 	c.Executable = it.entry.GetExecutable()
-	return t.stage(func(pl *plan) error {
-		if pl.staged.find(p) != at {
+	return t.stage(func(pl *txn.Plan) error {
+		if t.draft.Find(p) != at {
 			return errOvertaken
 		}
-		return pl.put(c, false)
+		return pl.Put(c, false)
 	})
 }
 
 // Symlink makes name a symbolic link to target, and makes its missing parents.
 func (t *Txn) Symlink(target, name string) error {
-	return t.change("symlink", name, func(pl *plan, p workspace.Path) error {
+	return t.change("symlink", name, func(pl *txn.Plan, p workspace.Path) error {
 		if target == "" || strings.IndexByte(target, 0) >= 0 {
 			return workspace.Errorf(workspace.Invalid, "a link's target cannot be empty or contain a NUL byte")
 		}
 		if err := workspace.Path(target).CheckLength(); err != nil {
 			return err
 		}
-		return pl.put(Change{Path: p, Op: Symlink, Kind: workspace.Symlink, Content: &api.Content{Data: []byte(target)}}, false)
+		return pl.Put(Change{Path: p, Op: Symlink, Kind: workspace.Symlink, Content: &api.Content{Data: []byte(target)}}, false)
 	})
 }
 
 // Mkdir makes a directory that must be new, and its missing parents.
 // Of two transactions that make the same one, the second to commit aborts.
-func (t *Txn) Mkdir(name string) error { return t.change("mkdir", name, (*plan).mkdir) }
+func (t *Txn) Mkdir(name string) error { return t.change("mkdir", name, (*txn.Plan).Mkdir) }
 
 // MkdirAll sees to it that a directory exists. Others may do the same without conflict.
-func (t *Txn) MkdirAll(name string) error { return t.change("mkdir", name, (*plan).makeDirs) }
+func (t *Txn) MkdirAll(name string) error { return t.change("mkdir", name, (*txn.Plan).MkdirAll) }
 
 // Remove removes a file, a symbolic link or an empty directory.
 func (t *Txn) Remove(name string) error {
-	return t.change("remove", name, func(pl *plan, p workspace.Path) error { return pl.remove(p, false) })
+	return t.change("remove", name, func(pl *txn.Plan, p workspace.Path) error { return pl.Remove(p, false) })
 }
 
 // RemoveAll removes name and all that is under it. If nothing is there, it only notes that.
 func (t *Txn) RemoveAll(name string) error {
-	return t.change("remove", name, func(pl *plan, p workspace.Path) error { return pl.remove(p, true) })
+	return t.change("remove", name, func(pl *txn.Plan, p workspace.Path) error { return pl.Remove(p, true) })
 }
 
 // Rename moves a file or a whole directory, and makes the target's missing parents.
@@ -164,22 +164,22 @@ func (t *Txn) Rename(from, to string) error {
 	if err != nil {
 		return err
 	}
-	return t.change("rename", from, func(pl *plan, p workspace.Path) error { return pl.rename(p, target) })
+	return t.change("rename", from, func(pl *txn.Plan, p workspace.Path) error { return pl.Rename(p, target) })
 }
 
-func (t *Txn) change(op, name string, work func(*plan, workspace.Path) error) error {
+func (t *Txn) change(op, name string, work func(*txn.Plan, workspace.Path) error) error {
 	p, err := parseName(op, name)
 	if err != nil {
 		return err
 	}
-	return failed(op, p, t.stage(func(pl *plan) error { return work(pl, p) }))
+	return failed(op, p, t.stage(func(pl *txn.Plan) error { return work(pl, p) }))
 }
 
 // stage runs a plan, fetching what it needs outside the lock, until it has an answer.
-func (t *Txn) stage(work func(*plan) error) error {
+func (t *Txn) stage(work func(*txn.Plan) error) error {
 	for {
 		err := t.locked(func() error { return t.carryOut(work) })
-		missing, ok := errors.AsType[*need](err)
+		missing, ok := errors.AsType[*txn.Need](err)
 		if !ok {
 			return err
 		}
@@ -189,49 +189,41 @@ func (t *Txn) stage(work func(*plan) error) error {
 	}
 }
 
-func (t *Txn) carryOut(work func(*plan) error) error {
+func (t *Txn) carryOut(work func(*txn.Plan) error) error {
 	if err := t.checkUnsent(); err != nil {
 		return err
 	}
-	pl := plan{staged: &t.draft.overlay, facts: &t.facts, edit: edit{at: t.draft.snapshot}}
-	err := work(&pl)
-	if _, ok := errors.AsType[*need](err); ok {
+	e, err := t.draft.Plan(&t.facts, func(pl *txn.Plan) error {
+		if err := work(pl); err != nil {
+			return err
+		}
+		return t.client.mayStage(pl.Staging()...)
+	})
+	if len(e.Reads)+len(e.Stage) == 0 {
 		return err
 	}
-	if err == nil {
-		err = cmp.Or(t.client.mayStage(pl.edit.set...), t.draft.admits(pl.edit), t.draft.untangled(pl.edit))
-	}
-	e := pl.edit
-	if err != nil || len(e.set) == 0 {
-		e = edit{reads: pl.saw}
-	}
-	e.reads = slices.DeleteFunc(e.reads, func(o observation) bool { return t.draft.reads[o] })
-	if len(e.reads)+len(e.set) == 0 {
-		return err
-	}
-	e.unseen = len(e.reads) > 0 // to look at a path on the way is not to read it again
 	return cmp.Or(t.record(e), err)
 }
 
 func (t *Txn) checkUnsent() error {
-	if t.draft.sends > 0 {
+	if t.draft.Sends > 0 {
 		return workspace.Errorf(workspace.Invalid, "transaction %s has been sent to commit and takes no more changes; retry it, or begin a new one", t.id)
 	}
 	return nil
 }
 
-func (t *Txn) learn(missing *need) error {
+func (t *Txn) learn(missing *txn.Need) error {
 	switch {
-	case missing.patched:
-		return t.rewrite(missing.path, func(*item) (bool, error) { return true, nil })
-	case missing.names:
-		return t.learnNames(missing.path)
+	case missing.Patched:
+		return t.rewrite(missing.Path, func(*item) (bool, error) { return true, nil })
+	case missing.Names:
+		return t.learnNames(missing.Path)
 	}
 	var resp *api.ReadResponse
 	return t.consult(func(at workspace.Timestamp) (_ bool, err error) {
-		resp, err = t.fetch(&api.ReadRequest{Snapshot: uint64(at), Path: api.Escape(missing.path), KindOnly: true})
-		return resp.GetOutdated() && !missing.behind, err
-	}, func() error { t.facts.learn(missing.path, resp.Entry); return nil })
+		resp, err = t.fetch(&api.ReadRequest{Snapshot: uint64(at), Path: api.Escape(missing.Path), KindOnly: true})
+		return resp.GetOutdated() && !missing.Behind, err
+	}, func() error { t.facts.Learn(missing.Path, resp.Entry); return nil })
 }
 
 func (t *Txn) learnNames(dir workspace.Path) error {
@@ -247,5 +239,5 @@ func (t *Txn) learnNames(dir workspace.Path) error {
 				return outdated, err
 			}
 		}
-	}, func() error { t.facts.names[dir] = names; return nil })
+	}, func() error { t.facts.LearnNames(dir, names); return nil })
 }

@@ -9,7 +9,7 @@ import (
 // A Writer streams a file of any size in bounded memory. Nothing is staged before
 // Close, so dropping a Writer leaves the transaction as it was.
 type Writer struct {
-	txn    *Txn
+	tx     *Txn
 	path   workspace.Path
 	perm   fs.FileMode
 	upload uploader
@@ -25,7 +25,7 @@ func (t *Txn) create(name string, perm fs.FileMode) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Writer{txn: t, path: p, perm: perm, upload: uploader{client: t.client, ctx: t.ctx}}, nil
+	return &Writer{tx: t, path: p, perm: perm, upload: uploader{client: t.client, ctx: t.ctx}}, nil
 }
 
 // Write implements [io.Writer].
@@ -44,7 +44,7 @@ func (w *Writer) Close() error {
 	if !w.closed && w.err == nil {
 		content, err := w.upload.finish()
 		if w.err = err; err == nil {
-			w.err = w.txn.put(w.path, content, w.perm, true)
+			w.err = w.tx.put(w.path, content, w.perm, true)
 		}
 	}
 	w.closed = true

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -88,15 +90,18 @@ func advanceCommand(a *app) *cobra.Command {
 }
 
 func retryCommand(a *app) *cobra.Command {
-	return &cobra.Command{
-		Use:   "retry",
+	var show bool
+	cmd := &cobra.Command{
+		Use:   "retry [--show]",
 		Short: "Carry the work to a new transaction, and print its ID",
 		Long: `Retry keeps the staged changes and the reads of a transaction that has aborted, or is
-going to, and moves them to the present. It shows on stderr what conflicts, and the diffs.
+going to, and moves them to the present. It prints on stderr what conflicts, and the diffs.
 
-Each such path goes on conflicting until you have read it again and, if you had
-changed it, written it again; or until you "mews drop" it.`,
-		Example: "  mews commit || export MEWS_TXN=$(mews retry)",
+Each such path now shows the other's version, and goes on conflicting until you have seen
+what changed: by --show, or by running "mews cat", "ls" or "grep" on it again. If you had
+changed it too, your change is set aside ("mews diff" and "mews cat --mine" show it), and
+you must then write the path again. Or give it up, with "mews drop".`,
+		Example: "  mews commit || export MEWS_TXN=$(mews retry --show)",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return a.inTxn(cmd.Context(), func(c *client.Client, tx *client.Txn) error {
@@ -105,11 +110,16 @@ changed it, written it again; or until you "mews drop" it.`,
 					return err
 				}
 				defer next.Close()
-				explained := a.explainConflicts(cmd.Context(), c, conflicts, next.Snapshot())
-				return a.report(object{"txn": next.ID(), "snapshot": next.Snapshot(), "conflicts": explained}, "%s", next.ID())
+				shown, err := a.reportRetry(cmd.Context(), c, next, conflicts, show)
+				if err != nil || !show {
+					return err
+				}
+				return next.Given(shown...)
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&show, "show", false, "you will read the diffs, so they clear the conflicts that they show in full")
+	return cmd
 }
 
 type explainedConflict struct {
@@ -117,26 +127,47 @@ type explainedConflict struct {
 	Diff string `json:"diff,omitempty"`
 }
 
-// explainConflicts adds the diffs of the first few, and unless the result is JSON, shows them.
-func (a *app) explainConflicts(ctx context.Context, c *client.Client, conflicts []workspace.Conflict, now workspace.Timestamp) []explainedConflict {
-	const mostDiffs = 50
-	explained := make([]explainedConflict, len(conflicts))
-	for i, escaped := range escapeConflicts(conflicts) {
+// reportRetry prints the new ID, the conflicts, and the diffs of the first few paths, or
+// with all, of as many as a reader could use. It returns those that it has printed in full.
+func (a *app) reportRetry(ctx context.Context, c *client.Client, tx *client.Txn, conflicts []workspace.Conflict, all bool) (shown []client.View, err error) {
+	diffs, room := 50, 16<<20
+	if all {
+		diffs = 5000
+	}
+	if !a.json { // first, since whatever happens next, the work is now under this ID
+		_, err = fmt.Fprintln(a.stdout, tx.ID())
+	}
+	explained := []explainedConflict{}
+	for account := range diff.Accounts(conflicts) {
 		var text string
-		if i < mostDiffs && (i == 0 || conflicts[i].Path != conflicts[i-1].Path) {
-			text = diff.Conflict(ctx, c, conflicts[i], now)
+		var complete bool
+		if diffs--; diffs >= 0 && room > 0 {
+			text, complete = account.Diff(ctx, c, tx.Snapshot())
 		}
-		if explained[i] = (explainedConflict{escaped, api.Escape(text)}); !a.json {
-			a.notef("%s", trimNewline(conflicts[i].String()+"\n"+text))
+		if room -= len(text); complete {
+			shown = append(shown, account.View())
+		}
+		if !a.json {
+			_, printErr := fmt.Fprintf(a.stderr, "%s\n%s", conflictLines(account.Conflicts), text)
+			err = cmp.Or(err, printErr)
+			continue
+		}
+		for _, conflict := range escapeConflicts(account.Conflicts) {
+			explained, text = append(explained, explainedConflict{conflict, api.Escape(text)}), ""
 		}
 	}
-	return explained
+	if a.json {
+		err = a.printJSON(object{"txn": tx.ID(), "snapshot": tx.Snapshot(), "conflicts": explained})
+	} else if left := len(tx.Ungiven(shown...)); all && left > 0 {
+		a.notef(`mews: not shown in full: %s; read those paths, or run "mews retry --show" again for more`, count(left, "conflict"))
+	}
+	return shown, err
 }
 
 func dropCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "drop PATH",
-		Short: "After a retry, give up a conflicted path: the change to it, and the reliance on it",
+		Short: "Give up a path that keeps a commit from landing: the change to it, and the reliance on it",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			path, err := pathArg(args, 0)

@@ -21,8 +21,8 @@ func diffCommand(a *app) *cobra.Command {
 					if change.Op == client.Move {
 						item["from"] = api.Escape(change.From)
 					}
-					if change.Undone {
-						item["undone"] = true
+					if change.SetAside {
+						item["set_aside"] = true
 					}
 					return out.add(item, trimNewline(headline+"\n"+text))
 				}); err != nil {

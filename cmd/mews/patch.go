@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"io"
+	"math"
 
 	"github.com/spf13/cobra"
 
@@ -20,32 +21,29 @@ func peekCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			err = a.printNewest(cmd.Context(), path)
-			if a.txn != "" && client.CountsAsPeek(err) {
-				// The transaction wants to know only if the file is one whose swap it is retrying.
-				_ = a.inTxn(cmd.Context(), func(_ *client.Client, tx *client.Txn) error { return tx.Peeked(path.String()) })
+			path, err = a.printNewest(cmd.Context(), path)
+			if a.txn != "" && err == nil { // a peek is outside the transaction, so it does not fail for that having ended
+				_ = a.inTxn(cmd.Context(), func(_ *client.Client, tx *client.Txn) error {
+					return tx.Given(client.View{Kind: client.Newest, Path: path})
+				})
 			}
 			return err
 		},
 	}
 }
 
-func (a *app) printNewest(ctx context.Context, path workspace.Path) error {
+// printNewest returns the path of what it has printed, which differs if path is a link.
+func (a *app) printNewest(ctx context.Context, path workspace.Path) (workspace.Path, error) {
 	c, err := a.client()
 	if err != nil {
-		return err
+		return path, err
 	}
 	now, err := c.Begin(ctx)
 	if err != nil {
-		return err
+		return path, err
 	}
-	f, err := now.Open(path.String())
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	_, err = io.Copy(a.stdout, f)
-	return err
+	path, _, err = a.printFile(now, path, 0, math.MaxInt64)
+	return path, err
 }
 
 func appendCommand(a *app) *cobra.Command {

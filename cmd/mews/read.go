@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -17,40 +18,71 @@ import (
 )
 
 // reader makes a command that looks at the path in its first argument.
-func reader(a *app, cmd *cobra.Command, look func(*client.Txn, workspace.Path) error) *cobra.Command {
+func reader(a *app, cmd *cobra.Command, look func(*client.Txn, workspace.Path) (client.View, error)) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		path, err := pathArg(args, 0)
 		if err != nil {
 			return err
 		}
-		return a.view(cmd.Context(), func(_ *client.Client, tx *client.Txn) error { return look(tx, path) })
+		return a.show(cmd.Context(), func(tx *client.Txn) (client.View, error) { return look(tx, path) })
 	}
 	return inThePast(a, cmd)
 }
 
 func catCommand(a *app) *cobra.Command {
 	var offset, length uint64
+	var mine bool
 	cmd := &cobra.Command{Use: "cat PATH", Short: "Print a file", Args: cobra.ExactArgs(1)}
 	cmd.Flags().Uint64Var(&offset, "offset", 0, "skip this many `bytes`")
 	cmd.Flags().Uint64Var(&length, "length", 0, "print at most this many `bytes` (default: all)")
-	return reader(a, cmd, func(tx *client.Txn, path workspace.Path) error {
-		f, err := tx.Open(path.String())
-		if err != nil {
-			return err
+	cmd.Flags().BoolVar(&mine, "mine", false, "print what the transaction wrote there, even if a retry has set that aside")
+	cmd.MarkFlagsMutuallyExclusive("mine", "offset")
+	cmd.MarkFlagsMutuallyExclusive("mine", "length")
+	return reader(a, cmd, func(tx *client.Txn, path workspace.Path) (client.View, error) {
+		if mine {
+			return client.View{}, a.printMine(cmd.Context(), tx, path)
+		} else if !cmd.Flags().Changed("length") {
+			length = math.MaxInt64
 		}
-		defer f.Close()
-		var r io.Reader = f
-		if file, ok := f.(io.Seeker); ok && offset > 0 {
-			if _, err := file.Seek(int64(min(offset, math.MaxInt64)), io.SeekStart); err != nil {
-				return err
-			}
+		path, whole, err := a.printFile(tx, path, int64(min(offset, math.MaxInt64)), int64(min(length, math.MaxInt64)))
+		if !whole {
+			return client.View{}, err
 		}
-		if cmd.Flags().Changed("length") {
-			r = io.LimitReader(f, int64(min(length, math.MaxInt64)))
-		}
-		_, err = io.Copy(a.stdout, r)
-		return err
+		return client.View{Kind: client.Content, Path: path}, err
 	})
+}
+
+// printFile prints a range of a file. It returns the file's own path, which differs
+// if path is a link, and whether the range was all of it.
+func (a *app) printFile(tx *client.Txn, path workspace.Path, offset, length int64) (_ workspace.Path, whole bool, err error) {
+	f, err := tx.Open(path.String())
+	if err != nil {
+		return path, false, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err == nil {
+		path, err = tx.Resolve(path.String())
+	}
+	if err != nil {
+		return path, false, err
+	}
+	var r io.Reader = f // which fetches ahead, if all of it is copied
+	whole = offset == 0 && length > 0 && length >= info.Size()
+	if file, ok := f.(io.ReaderAt); ok && !whole {
+		r = io.NewSectionReader(file, offset, length)
+	}
+	_, err = io.Copy(a.stdout, r)
+	return path, whole, err
+}
+
+func (a *app) printMine(ctx context.Context, tx *client.Txn, path workspace.Path) error {
+	for _, c := range tx.Changes() {
+		if c.Path == path && c.Op == client.Put {
+			return a.conn.Download(ctx, c.Content, a.stdout)
+		}
+	}
+	return workspace.Errorf(workspace.NotExist, `the transaction has written no file there; "mews diff" shows what it has changed`).At(path)
 }
 
 // entry is the result of stat.
@@ -67,10 +99,10 @@ type entry struct {
 
 func statCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{Use: "stat PATH", Short: "Show what is at a path, and who wrote it", Args: cobra.ExactArgs(1)}
-	return reader(a, cmd, func(tx *client.Txn, path workspace.Path) error {
+	return reader(a, cmd, func(tx *client.Txn, path workspace.Path) (client.View, error) {
 		info, err := tx.Lstat(path.String())
 		if err != nil {
-			return err
+			return client.View{}, err
 		}
 		found := info.Sys().(*api.Entry)
 		e := entry{
@@ -79,14 +111,18 @@ func statCommand(a *app) *cobra.Command {
 		}
 		if e.Kind == workspace.Symlink {
 			if e.Target, err = tx.ReadLink(path.String()); err != nil {
-				return err
+				return client.View{}, err
 			}
+		}
+		shown := client.View{Kind: client.Content, Path: path} // there is no more to a directory or a link
+		if e.Kind == workspace.File {
+			shown.Kind = client.Attributes
 		}
 		if a.json {
 			e.Path, e.Target = api.Escape(e.Path), api.Escape(e.Target)
-			return a.printJSON(e)
+			return shown, a.printJSON(e)
 		}
-		return e.print(a.stdout)
+		return shown, e.print(a.stdout)
 	})
 }
 
@@ -112,7 +148,7 @@ func lsCommand(a *app) *cobra.Command {
 	var recursive bool
 	cmd := &cobra.Command{Use: "ls [-R] [PATH]", Short: "List a directory, one name a line", Args: cobra.MaximumNArgs(1)}
 	cmd.Flags().BoolVarP(&recursive, "recursive", "R", false, "list everything under it, as paths from the root")
-	return reader(a, cmd, func(tx *client.Txn, dir workspace.Path) error {
+	return reader(a, cmd, func(tx *client.Txn, dir workspace.Path) (client.View, error) {
 		out := a.startList()
 		show := func(path workspace.Path, kind workspace.Kind) error {
 			line := path.Name()
@@ -121,34 +157,34 @@ func lsCommand(a *app) *cobra.Command {
 			}
 			return out.add(object{"name": api.Escape(path.Name()), "path": api.Escape(path), "kind": kind}, line)
 		}
-		err := list(tx, dir, recursive, show)
+		shown, err := list(tx, dir, recursive, show)
 		if errors.Is(err, workspace.NotDir) { // like ls, show a file as itself
 			if info, statErr := tx.Lstat(dir.String()); statErr == nil {
-				err = show(dir, kindOf(info.Mode()))
+				shown, err = client.View{}, show(dir, kindOf(info.Mode()))
 			}
 		}
 		if err != nil {
-			return err
+			return client.View{}, err
 		}
-		return out.end()
+		return shown, out.end()
 	})
 }
 
 // list asks only for names and kinds, so that edits to the files do not conflict.
-func list(tx *client.Txn, dir workspace.Path, recursive bool, show func(workspace.Path, workspace.Kind) error) error {
+func list(tx *client.Txn, dir workspace.Path, recursive bool, show func(workspace.Path, workspace.Kind) error) (client.View, error) {
 	if recursive {
-		return tx.Walk(dir.String(), func(path string, kind workspace.Kind) error { return show(workspace.Path(path), kind) })
+		return client.View{Kind: client.Subtree, Path: dir},
+			tx.Walk(dir.String(), func(path string, kind workspace.Kind) error { return show(workspace.Path(path), kind) })
 	}
 	entries, err := tx.ReadDir(dir.String())
 	if err != nil {
-		return err
+		return client.View{}, err
 	}
-	for _, e := range entries {
-		if err := show(dir.Join(e.Name()), kindOf(e.Type())); err != nil {
-			return err
-		}
+	target, err := tx.Resolve(dir.String())
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = show(dir.Join(entries[i].Name()), kindOf(entries[i].Type()))
 	}
-	return nil
+	return client.View{Kind: client.Listing, Path: target}, err
 }
 
 func kindOf(mode fs.FileMode) workspace.Kind {

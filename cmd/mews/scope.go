@@ -84,6 +84,18 @@ func (a *app) view(ctx context.Context, fn func(*client.Client, *client.Txn) err
 	return fn(c, tx)
 }
 
+// show is view for a command that prints something of the tree. If all of that has been
+// written out, the user has been given it, which is what clears a conflict after a retry.
+func (a *app) show(ctx context.Context, print func(*client.Txn) (client.View, error)) error {
+	return a.view(ctx, func(_ *client.Client, tx *client.Txn) error {
+		shown, err := print(tx)
+		if err != nil || shown == (client.View{}) {
+			return err
+		}
+		return tx.Given(shown)
+	})
+}
+
 // update stages what fn does. In a transaction of its own it commits too, and calls
 // fn again after a conflict: the user has seen nothing of the first try, so that is
 // the same as running the command a moment later.

@@ -28,7 +28,7 @@ was printed, so with -n it also minds lines that move.`,
 			if q.Pattern = args[0]; q.Glob != "" && !strings.Contains(q.Glob, "/") {
 				q.Glob = "**/" + q.Glob
 			}
-			return a.streamed(cmd, func(tx *client.Txn, out *listing) error {
+			return a.streamed(cmd, client.View{Kind: client.Matches, Path: path, Query: q}, func(tx *client.Txn, out *listing) error {
 				return tx.Grep(path.String(), q, func(m client.Match) error { return addMatch(out, q, m) })
 			})
 		},
@@ -60,7 +60,7 @@ func globCommand(a *app) *cobra.Command {
 		Example: "  mews glob 'src/**/*_test.go'",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.streamed(cmd, func(tx *client.Txn, out *listing) error {
+			return a.streamed(cmd, client.View{Kind: client.Matches, Query: client.Query{Glob: args[0]}}, func(tx *client.Txn, out *listing) error {
 				return tx.Glob(args[0], func(path string, kind workspace.Kind) error {
 					return out.add(object{"path": api.Escape(path), "kind": kind}, path)
 				})
@@ -69,12 +69,12 @@ func globCommand(a *app) *cobra.Command {
 	})
 }
 
-func (a *app) streamed(cmd *cobra.Command, look func(*client.Txn, *listing) error) error {
-	return a.view(cmd.Context(), func(_ *client.Client, tx *client.Txn) error {
+func (a *app) streamed(cmd *cobra.Command, result client.View, look func(*client.Txn, *listing) error) error {
+	return a.show(cmd.Context(), func(tx *client.Txn) (client.View, error) {
 		out := a.startList()
 		if err := look(tx, out); err != nil {
-			return err
+			return client.View{}, err
 		}
-		return out.end()
+		return result, out.end()
 	})
 }

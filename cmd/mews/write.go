@@ -98,11 +98,8 @@ func rmCommand(a *app) *cobra.Command {
 		if !recursive {
 			return tx.Remove(names[0])
 		}
-		// RemoveAll would pass over a mistyped path. One in conflict is not that, and this look would pass for the user's.
-		if !tx.MustReadAgain(workspace.Path(names[0])) {
-			if _, err := tx.Lstat(names[0]); err != nil {
-				return err
-			}
+		if _, err := tx.Lstat(names[0]); err != nil { // RemoveAll would pass over a mistyped path
+			return err
 		}
 		return tx.RemoveAll(names[0])
 	})
@@ -112,9 +109,6 @@ func mvCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{Use: "mv FROM TO", Short: "Rename a file or a whole directory, making the target's parents", Args: cobra.ExactArgs(2)}
 	return writer(a, cmd, func(tx *client.Txn, names []string) error {
 		if strings.HasSuffix(cmd.Flags().Arg(1), "/") {
-			if tx.MustReadAgain(workspace.Path(names[0])) { // this look would pass for the user's
-				return workspace.Errorf(workspace.Invalid, "%s has been in conflict since the retry; read it again first, or drop it", names[0])
-			}
 			info, err := tx.Lstat(names[0])
 			if err != nil {
 				return err

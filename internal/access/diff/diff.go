@@ -24,6 +24,7 @@ const maxBytes = 4 << 20
 type side struct {
 	path       workspace.Path
 	content    *api.Content
+	kind       workspace.Kind
 	executable bool
 }
 
@@ -37,49 +38,28 @@ func (s side) label(prefix string) string {
 func sideAt(ctx context.Context, c *client.Client, p workspace.Path, at workspace.Timestamp) (side, error) {
 	entry, content, err := c.At(ctx, at).Content(p.String())
 	if errors.Is(err, workspace.NotExist) || entry.GetKind() == api.Kind_DIR {
-		return side{path: p}, nil
+		return side{path: p, kind: workspace.Kind(entry.GetKind())}, nil
 	}
-	return side{p, cmp.Or(content, new(api.Content)), entry.GetExecutable()}, err
+	return side{p, cmp.Or(content, new(api.Content)), workspace.Kind(entry.GetKind()), entry.GetExecutable()}, err
 }
 
-// Between is a unified diff of what p holds at two snapshots.
-func Between(ctx context.Context, c *client.Client, p workspace.Path, from, to workspace.Timestamp) (string, error) {
-	before, err := sideAt(ctx, c, p, from)
-	if err != nil {
-		return "", err
-	}
-	after, err := sideAt(ctx, c, p, to)
-	if err != nil {
-		return "", err
-	}
-	return unified(ctx, c, before, after)
-}
-
-// Conflict is what others have done to the conflict's path, from just before the first of them up to a snapshot.
-func Conflict(ctx context.Context, c *client.Client, conflict workspace.Conflict, now workspace.Timestamp) string {
-	text, err := Between(ctx, c, conflict.Path, conflict.At-1, max(now, conflict.At))
-	if err != nil {
-		return fmt.Sprintf("No diff: %v\n", err)
-	}
-	return text
-}
-
-func unified(ctx context.Context, c *client.Client, before, after side) (string, error) {
+// unified is complete unless the content is too large or too binary to compare line by line.
+func unified(ctx context.Context, c *client.Client, before, after side) (text string, complete bool, _ error) {
 	oldLabel, newLabel := before.label("a/"), after.label("b/")
 	if before.content.Hash() == after.content.Hash() {
-		return "", nil
+		return "", true, nil
 	}
 	if max(before.content.Len(), after.content.Len()) > maxBytes {
-		return fmt.Sprintf("Large files %s and %s differ\n", oldLabel, newLabel), nil
+		return fmt.Sprintf("Large files %s and %s differ\n", oldLabel, newLabel), false, nil
 	}
 	var a, b bytes.Buffer
 	if err := errors.Join(c.Download(ctx, before.content, &a), c.Download(ctx, after.content, &b)); err != nil {
-		return "", err
+		return "", false, err
 	}
 	if isBinary(a.Bytes()) || isBinary(b.Bytes()) {
-		return fmt.Sprintf("Binary files %s and %s differ\n", oldLabel, newLabel), nil
+		return fmt.Sprintf("Binary files %s and %s differ\n", oldLabel, newLabel), false, nil
 	}
-	return udiff.Unified(oldLabel, newLabel, a.String(), b.String()), nil
+	return udiff.Unified(oldLabel, newLabel, a.String(), b.String()), true, nil
 }
 
 func isBinary(data []byte) bool { return slices.Contains(data, 0) || !utf8.Valid(data) }

@@ -67,7 +67,7 @@ func (l *Landing) describe(ctx context.Context, c *client.Client, at workspace.T
 	case before.executable && !after.executable && l.Kind == workspace.File:
 		l.Headline += ", no longer executable"
 	}
-	l.Diff, err = unified(ctx, c, before, after)
+	l.Diff, _, err = unified(ctx, c, before, after)
 	return err
 }
 

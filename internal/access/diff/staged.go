@@ -28,14 +28,14 @@ func Staged(ctx context.Context, c *client.Client, tx *client.Txn, fn func(chang
 		}
 		text, err := ofChange(ctx, c, change, source)
 		if errors.Is(err, workspace.Expired) {
-			text, err = "The snapshot has expired; reading the file still shows what is staged.\n", nil
+			text, err = "The snapshot has expired; \"mews cat --mine\" still shows what you wrote.\n", nil
 		}
 		if err != nil {
 			return err
 		}
 		line := headline(change)
-		if change.Undone {
-			line = "in conflict, to be done again or dropped: " + line
+		if change.SetAside {
+			line = "set aside for a conflict, to be done again or dropped: " + line
 		}
 		if err := fn(change, line, text); err != nil {
 			return err
@@ -88,11 +88,12 @@ func ofChange(ctx context.Context, c *client.Client, change client.Change, sourc
 	}
 	before := side{path: source}
 	if change.Was == workspace.File || change.Was == workspace.Symlink {
-		if before, err = sideAt(ctx, c, source, change.Since()); err != nil {
+		if before, err = sideAt(ctx, c, source, change.Since); err != nil {
 			return "", err
 		}
 	}
-	return unified(ctx, c, before, side{change.Path, change.Content, change.Executable})
+	text, _, err := unified(ctx, c, before, side{change.Path, change.Content, change.Kind, change.Executable})
+	return text, err
 }
 
 // ofPatches has no line numbers, since nobody knows yet what the file will hold.

@@ -28,6 +28,8 @@ func (s *session) edit(tx *client.Txn, args editArgs) (*reply, error) {
 		return nil, err
 	} else if info != nil && info.Size() > most {
 		return nil, workspace.Errorf(workspace.TooLarge, "%s is over the limit of %d MiB for an edit", args.Path, most>>20)
+	} else if refusal := s.stale(p, info, false); refusal != nil {
+		return refusal, nil
 	}
 	data, err := tx.ReadFile(p.String())
 	if err != nil {
@@ -42,10 +44,15 @@ func (s *session) edit(tx *client.Txn, args editArgs) (*reply, error) {
 	if after == before {
 		return say("The edits leave %s as it is.", args.Path), nil
 	}
-	if !args.DryRun {
-		err = tx.WriteFile(p.String(), []byte(after), 0o644)
+	r := say("%s", udiff.Unified("a/"+p.String(), "b/"+p.String(), before, after))
+	if args.DryRun {
+		return r, nil
 	}
-	return say("%s", udiff.Unified("a/"+p.String(), "b/"+p.String(), before, after)), err
+	err = tx.WriteFile(p.String(), []byte(after), 0o644)
+	if k, seen := s.known[p]; seen && err == nil {
+		r.sightings, err = sight(tx, p, k.whole == hashOf(info))
+	}
+	return r, err
 }
 
 // apply forgives what models often get wrong, line endings and indentation, but never guesses between two places.

@@ -30,12 +30,19 @@ func (s *session) allowed(context.Context, struct{}) (*reply, error) {
 	return say("Allowed directories:\n%s", cmp.Or(strings.Join(dirs, "\n"), string(s.root))), nil
 }
 
-func (s *session) readDir(tx *client.Txn, name string) ([]fs.DirEntry, error) {
+// readDir also returns an empty reply, which is to show the listing.
+func (s *session) readDir(tx *client.Txn, name string) ([]fs.DirEntry, *reply, error) {
 	p, err := s.root.parse(name)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return tx.ReadDir(p.String())
+	entries, err := tx.ReadDir(p.String())
+	if err == nil {
+		p, err = tx.Resolve(p.String())
+	}
+	r := new(reply)
+	r.shows(client.Listing, p)
+	return entries, r, err
 }
 
 func label(e fs.DirEntry) string {
@@ -46,8 +53,7 @@ func label(e fs.DirEntry) string {
 }
 
 func (s *session) list(tx *client.Txn, args pathArgs) (*reply, error) {
-	entries, err := s.readDir(tx, args.Path)
-	r := new(reply)
+	entries, r, err := s.readDir(tx, args.Path)
 	for i := 0; i < len(entries) && err == nil; i++ {
 		err = r.line("%s", label(entries[i]))
 	}
@@ -63,7 +69,7 @@ type sizesArgs struct {
 
 func (s *session) listSizes(tx *client.Txn, args sizesArgs) (*reply, error) {
 	const most, atOnce = 1000, 16
-	entries, err := s.readDir(tx, args.Path)
+	entries, r, err := s.readDir(tx, args.Path)
 	if err != nil {
 		return nil, err
 	} else if len(entries) > most {
@@ -90,7 +96,6 @@ func (s *session) listSizes(tx *client.Txn, args sizesArgs) (*reply, error) {
 	if err = stats.Wait(); args.SortBy == "size" {
 		slices.SortStableFunc(rows, func(a, b row) int { return cmp.Compare(b.size, a.size) })
 	}
-	r := new(reply)
 	for i := 0; i < len(rows) && err == nil; i++ {
 		if rows[i].IsDir() {
 			err = r.line("%s", label(rows[i]))

@@ -15,7 +15,7 @@ import (
 // A model hears nothing between its calls. So whatever stands in the way of its commit is added to each result.
 
 const (
-	callRetry = "Next: call retry. It keeps your work, and says what is left to do."
+	callRetry = "Next: call retry, with show set. It keeps your work, and says what is left to do."
 	inDoubt   = "OUTCOME UNKNOWN: the commit may have landed, so do not do the work again. Call commit again, which is safe, until it says how it ended."
 	expired   = "The transaction's snapshot has expired, so it can be neither committed nor retried. Read any staged files that you want to keep, then call abort and begin."
 )
@@ -30,10 +30,9 @@ type txn struct {
 	checking chan struct{} // full while a glance is under way
 
 	inDoubt  bool                 // a commit has been sent, and not answered
-	current  bool                 // the last check was answered; if not, the next three may be out of date
+	current  bool                 // the last check was answered; if not, the next two may be out of date
 	expired  bool                 // the snapshot is too old to check
 	fresh    []workspace.Conflict // these doom it
-	carried  []workspace.Conflict // these came with a retry, and can be cleared
 	reported bool                 // the model has been shown the diffs of its doom
 }
 
@@ -42,14 +41,12 @@ func (t *txn) learn(conflicts []workspace.Conflict, err error) {
 	if t.current, t.expired = err == nil, errors.Is(err, workspace.Expired); err != nil {
 		return
 	}
-	t.fresh, t.carried = nil, nil
+	t.fresh = nil
 	for _, c := range conflicts {
 		switch {
 		case c.By == t.ID(): // it has landed, and whoever sent it has not heard
 			t.inDoubt = true
-		case t.Clearable(c):
-			t.carried = append(t.carried, c)
-		default:
+		case !t.Clearable(c):
 			t.fresh = append(t.fresh, c)
 		}
 	}
@@ -111,13 +108,16 @@ func (s *session) news(ctx context.Context) string {
 		return expired
 	case len(t.fresh) > 0 && !t.reported:
 		t.reported = true
-		return fmt.Sprintf("%s.\n%s\n%s", doomed, s.explain(ctx, t.fresh), callRetry)
+		return fmt.Sprintf("%s.\n%s\n%s", doomed, s.explain(ctx, t.fresh, 0).text, callRetry)
 	case len(t.fresh) > 0:
 		return fmt.Sprintf("%s, such as %s. %s", doomed, t.fresh[0].Path, callRetry)
 	case !t.current && isClosed(t.doomed):
 		return fmt.Sprintf("%s. %s", doomed, callRetry)
 	}
-	return s.txn.chores()
+	if s.sending != nil {
+		return s.txn.chores(s.sending.views)
+	}
+	return s.txn.chores(nil)
 }
 
 func isClosed(c <-chan struct{}) bool {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"mime"
 	"net/http"
 	"net/url"
@@ -31,46 +32,59 @@ type readArgs struct {
 	Tail int    `json:"tail,omitempty" jsonschema:"only this many lines from the end; with head, the last so many of those"`
 }
 
-// openFile returns a file and its size.
-func (s *session) openFile(tx *client.Txn, name string) (io.ReadSeekCloser, int64, error) {
+// readFile has show make a reply of a file, and notes what that gives the client.
+func (s *session) readFile(tx *client.Txn, name string, show func(f io.ReadSeeker, size int64) (_ *reply, whole bool, _ error)) (*reply, error) {
 	p, err := s.root.parse(name)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	f, err := tx.Open(p.String())
-	if err != nil {
-		return nil, 0, err
+	if err == nil {
+		defer f.Close()
+		p, err = tx.Resolve(p.String())
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		r := failure("Error: %v", err)
+		r.sightings = []sighting{{path: p, whole: true}}
+		return r, nil
+	} else if err != nil {
+		return nil, err
 	}
 	info, err := f.Stat()
-	if file, ok := f.(io.ReadSeekCloser); ok && err == nil && !info.IsDir() {
-		return file, info.Size(), nil
+	file, ok := f.(io.ReadSeeker)
+	if err != nil || !ok {
+		return nil, cmp.Or[error](err, workspace.Errorf(workspace.IsDir, "%s is a directory; use list_directory", name))
 	}
-	f.Close()
-	return nil, 0, cmp.Or[error](err, workspace.Errorf(workspace.IsDir, "%s is a directory; use list_directory", name))
+	r, whole, err := show(file, info.Size())
+	if err != nil {
+		return nil, err
+	}
+	if r.sightings = []sighting{{p, hashOf(info), whole}}; whole {
+		r.shows(client.Content, p)
+	}
+	return r, nil
 }
 
 func (s *session) readText(tx *client.Txn, args readArgs) (*reply, error) {
 	if args.Head < 0 || args.Tail < 0 {
 		return nil, workspace.Errorf(workspace.Invalid, "head and tail count lines, and cannot be negative")
 	}
-	f, size, err := s.openFile(tx, args.Path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	var r *reply
-	switch {
-	case args.Tail == 0:
-		r, err = readLines(f, 0, args.Head)
-	case args.Head > 0:
-		r, err = readLines(f, max(args.Head-args.Tail, 0), min(args.Head, args.Tail))
-	default:
-		r, err = readTail(f, size, args.Tail)
-	}
-	if err == nil && !utf8.ValidString(r.body.String()) {
-		r.note("%s is not all UTF-8, so this text is not exact. Do not write it back whole; read_media_file gives its bytes.", args.Path)
-	}
-	return r, err
+	return s.readFile(tx, args.Path, func(f io.ReadSeeker, size int64) (r *reply, whole bool, err error) {
+		switch {
+		case args.Tail == 0:
+			r, err = readLines(f, 0, args.Head)
+		case args.Head > 0:
+			r, err = readLines(f, max(args.Head-args.Tail, 0), min(args.Head, args.Tail))
+		default:
+			r, err = readTail(f, size, args.Tail)
+		}
+		if err != nil {
+			return nil, false, err
+		} else if !utf8.ValidString(r.body.String()) {
+			r.note("%s is not all UTF-8, so this text is not exact. Do not write it back whole; read_media_file gives its bytes.", args.Path)
+		}
+		return r, len(r.notes) == 0 && int64(r.body.Len()) == size, nil
+	})
 }
 
 // readLines skips some lines, and returns the next so many, or with zero, all that fit.
@@ -138,13 +152,17 @@ func (s *session) readMany(tx *client.Txn, args readManyArgs) (*reply, error) {
 	r := new(reply)
 	for i, name := range args.Paths {
 		var text string
-		if one, err := s.readText(tx, readArgs{Path: name}); errors.Is(err, workspace.Unavailable) {
+		one, err := s.readText(tx, readArgs{Path: name})
+		switch {
+		case errors.Is(err, workspace.Unavailable):
 			return nil, err // each of the rest would wait as long
-		} else if err != nil {
-			text = fmt.Sprintf("%s: Error - %v", name, err)
-		} else if len(one.notes) > 0 {
-			text = name + ": Error - it is too long, or is not UTF-8; use read_text_file"
-		} else {
+		case err != nil:
+			one, text = new(reply), fmt.Sprintf("%s: Error - %v", name, err)
+		case one.failed:
+			text = name + ": " + strings.Replace(one.body.String(), "Error:", "Error -", 1)
+		case len(one.notes) > 0:
+			one, text = new(reply), name+": Error - it is too long, or is not UTF-8; use read_text_file"
+		default:
 			text = name + ":\n" + one.body.String()
 		}
 		if i > 0 {
@@ -153,33 +171,32 @@ func (s *session) readMany(tx *client.Txn, args readManyArgs) (*reply, error) {
 		if err := r.line("%s", text); err != nil {
 			return r.finish(err, "", fmt.Sprintf("Not shown: %.300s, and the %d paths after it. Use read_text_file for that one, and ask again for the rest.", name, len(args.Paths)-i-1))
 		}
+		r.views, r.sightings = append(r.views, one.views...), append(r.sightings, one.sightings...)
 	}
 	return r, nil
 }
 
 func (s *session) peek(ctx context.Context, args readArgs) (*reply, error) {
-	p, err := s.root.parse(args.Path)
-	if err != nil {
-		return nil, err
-	}
 	now, err := s.client.Begin(ctx)
 	if err != nil {
 		return nil, err
 	}
 	r, err := s.readText(now, args)
-	if s.txn != nil && !s.txn.Ended() && client.CountsAsPeek(err) {
-		err = cmp.Or(s.txn.Peeked(p.String()), err)
+	for i := 0; err == nil && i < len(r.views); i++ {
+		r.views[i].Kind = client.Newest
 	}
 	return r, err
 }
 
 func (s *session) readMedia(tx *client.Txn, args pathArgs) (*reply, error) {
+	return s.readFile(tx, args.Path, func(f io.ReadSeeker, size int64) (*reply, bool, error) {
+		r, err := media(f, size, args)
+		return r, true, err
+	})
+}
+
+func media(f io.Reader, size int64, args pathArgs) (*reply, error) {
 	const most = 3 << 20
-	f, size, err := s.openFile(tx, args.Path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
 	if size > most {
 		return nil, workspace.Errorf(workspace.TooLarge, "%s has %d bytes, which is over the limit of %d MiB for a reply", args.Path, size, most>>20)
 	}
@@ -206,6 +223,9 @@ func (s *session) fileInfo(tx *client.Txn, args pathArgs) (*reply, error) {
 		return nil, err
 	}
 	info, err := tx.Stat(p.String())
+	if err == nil {
+		p, err = tx.Resolve(p.String())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -213,5 +233,9 @@ func (s *session) fileInfo(tx *client.Txn, args pathArgs) (*reply, error) {
 	if t := info.ModTime(); !t.IsZero() {
 		modified = "modified: " + t.UTC().Format(time.RFC3339) + "\n"
 	}
-	return say("size: %d\n%sisDirectory: %t\nisFile: %t\npermissions: %o", info.Size(), modified, info.IsDir(), !info.IsDir(), info.Mode().Perm()), nil
+	r := say("size: %d\n%sisDirectory: %t\nisFile: %t\npermissions: %o", info.Size(), modified, info.IsDir(), !info.IsDir(), info.Mode().Perm())
+	if r.shows(client.Attributes, p); info.IsDir() { // then there is no more to it
+		r.shows(client.Content, p)
+	}
+	return r, nil
 }

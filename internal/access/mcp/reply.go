@@ -7,6 +7,9 @@ import (
 	"unicode/utf8"
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // mostBytes bounds the text of one reply, at some 16,000 tokens.
@@ -21,6 +24,10 @@ type reply struct {
 	media  sdk.Content // in place of the body
 	notes  []string
 	failed bool
+
+	// What the client has once this has reached it.
+	views     []client.View // these clear conflicts, so only what is shown whole
+	sightings []sighting
 }
 
 func say(format string, args ...any) *reply {
@@ -48,6 +55,11 @@ func (r *reply) line(format string, args ...any) error {
 	return nil
 }
 
+// shows notes that the body is the whole of a view.
+func (r *reply) shows(kind client.ViewKind, p workspace.Path) {
+	r.views = append(r.views, client.View{Kind: kind, Path: p})
+}
+
 func (r *reply) note(format string, args ...any) {
 	r.notes = append(r.notes, fmt.Sprintf(format, args...))
 }
@@ -56,6 +68,7 @@ func (r *reply) note(format string, args ...any) {
 func (r *reply) finish(err error, ifEmpty, ifCut string) (*reply, error) {
 	switch {
 	case errors.Is(err, errFull):
+		r.views = nil
 		r.note("CUT SHORT: there is more than one reply holds. %s", ifCut)
 	case err != nil:
 		return nil, err

@@ -19,15 +19,18 @@ var (
 	changes = &sdk.ToolAnnotations{DestructiveHint: new(true), OpenWorldHint: new(false)}
 )
 
-func add[A any](server *sdk.Server, name string, hints *sdk.ToolAnnotations, handle handler[A], description string) {
+func add[A any](s *session, name string, hints *sdk.ToolAnnotations, handle handler[A], description string) {
 	tool := &sdk.Tool{Name: name, Description: description, Annotations: hints, InputSchema: schemaOf[A]()}
-	sdk.AddTool(server, tool, func(ctx context.Context, _ *sdk.CallToolRequest, args A) (*sdk.CallToolResult, any, error) {
+	sdk.AddTool(s.server, tool, func(ctx context.Context, _ *sdk.CallToolRequest, args A) (*sdk.CallToolResult, any, error) {
 		if err := ctx.Err(); err != nil {
 			return nil, nil, err
 		}
 		r, err := handle(ctx, args)
 		if err != nil {
 			r = failure("Error: %v", err)
+		}
+		if ctx.Err() == nil { // or else the client has cancelled the call, and will not look at the reply
+			s.sending = r
 		}
 		return r.result(), nil, nil
 	})

@@ -24,9 +24,13 @@ func (s *session) searchFiles(tx *client.Txn, args searchArgs) (*reply, error) {
 	if err = cmp.Or(err, args.Exclude.check()); err != nil {
 		return nil, err
 	}
-	r := new(reply)
-	err = tx.Glob(globIn(dir, cmp.Or(args.Pattern, "**")), func(name string, _ workspace.Kind) error {
-		if p := workspace.Path(name); p == dir || !dir.Contains(p) || args.Exclude.hide(dir, p) {
+	q := client.Query{Glob: globIn(dir, cmp.Or(args.Pattern, "**"))}
+	r := &reply{views: []client.View{{Kind: client.Matches, Query: q}}}
+	err = tx.Glob(q.Glob, func(name string, _ workspace.Kind) error {
+		if p := workspace.Path(name); p == dir {
+			return nil
+		} else if !dir.Contains(p) || args.Exclude.hide(dir, p) {
+			r.views = nil
 			return nil
 		}
 		return r.line("%s", s.root.show(name))
@@ -59,11 +63,11 @@ func (s *session) grep(tx *client.Txn, args grepArgs) (*reply, error) {
 	} else if args.Glob != "" {
 		q.Glob = "**/" + args.Glob
 	}
-	r := new(reply)
+	r := &reply{views: []client.View{{Kind: client.Matches, Path: p, Query: q}}}
 	return r.finish(tx.Grep(p.String(), q, func(m client.Match) error {
 		name, text := s.root.show(m.Path), m.Text
 		if len(text) > mostOfLine {
-			text = prefix(text, mostOfLine) + " [cut]"
+			text, r.views = prefix(text, mostOfLine)+" [cut]", nil
 		}
 		switch {
 		case q.FilesOnly:

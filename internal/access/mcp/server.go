@@ -33,7 +33,7 @@ func Serve(ctx context.Context, c *client.Client, config Config, transport sdk.T
 	if !path.IsAbs(config.Root) {
 		return workspace.Errorf(workspace.Invalid, "the root must be an absolute path, and %q is not", config.Root)
 	}
-	s := &session{ctx: ctx, client: c, root: root(path.Clean(config.Root)), stateDir: config.StateDir}
+	s := &session{ctx: ctx, client: c, root: root(path.Clean(config.Root)), stateDir: config.StateDir, known: map[workspace.Path]known{}}
 	if config.Join != (workspace.TxnID{}) {
 		if err := s.join(config.Join); err != nil {
 			return err
@@ -46,12 +46,12 @@ func Serve(ctx context.Context, c *client.Client, config Config, transport sdk.T
 		s.leave()
 	}()
 
-	server := sdk.NewServer(&sdk.Implementation{Name: "mews", Version: "1"}, &sdk.ServerOptions{Instructions: instructions})
-	s.addReferenceTools(server)
-	s.addSharingTools(server)
-	s.addTransactionTools(server)
-	server.AddReceivingMiddleware(s.withNews)
-	if err := server.Run(ctx, inOrder{transport}); ctx.Err() == nil {
+	s.server = sdk.NewServer(&sdk.Implementation{Name: "mews", Version: "1"}, &sdk.ServerOptions{Instructions: instructions})
+	s.addReferenceTools()
+	s.addSharingTools()
+	s.addTransactionTools()
+	s.server.AddReceivingMiddleware(s.withNews)
+	if err := s.server.Run(ctx, inOrder{transport, s.answered}); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -62,13 +62,14 @@ const instructions = `These files are shared with other agents, who change them 
 Call begin before you read anything for a task, and commit when it is done. In between you see one
 consistent state of the tree, and nobody sees your changes. They land together, and only if nothing that you
 looked at has changed, so look at no more than you need. If something has changed, a tool result says so:
-call retry, which keeps your work, deal with each path that it names, and commit again.
+call retry with show set, which keeps your work, deal with each path that it names, and commit again.
 
-Outside a transaction each change lands at once, and nothing checks that what you read earlier still holds.`
+Outside a transaction each change lands at once, and is refused only if that same file has changed since you read it.`
 
 // A session is the state of one client. Its calls come one at a time: see inOrder.
 type session struct {
 	ctx      context.Context // a transaction outlasts the call that began it
+	server   *sdk.Server
 	client   *client.Client
 	root     root
 	stateDir string
@@ -76,6 +77,21 @@ type session struct {
 	txn    *txn            // nil while each call is a transaction of its own
 	landed workspace.TxnID // the last transaction, if it committed
 	wanted bool            // begin has failed, and what follows it must not land singly
+
+	known   map[workspace.Path]known
+	sending *reply // to the call that is under way
+}
+
+// answered is the one place where a reply counts as having been given to the model: after it has been sent.
+func (s *session) answered(delivered bool) {
+	r := s.sending
+	if s.sending = nil; r == nil || !delivered {
+		return
+	}
+	s.remember(r.sightings)
+	if s.txn != nil && len(r.views) > 0 {
+		_ = s.txn.Given(r.views...) // if that fails, the next reply asks for them again
+	}
 }
 
 // A fileTool may be run again after a conflict, so it has no effects outside tx.

@@ -1,6 +1,7 @@
 package mcp
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,9 +13,9 @@ import (
 
 const alone = "Until you call begin, each change lands at once."
 
-func (s *session) enter(tx *client.Txn, carried []workspace.Conflict) {
+func (s *session) enter(tx *client.Txn) {
 	s.leave()
-	s.txn = &txn{Txn: tx, doomed: tx.Doomed(), carried: carried, checking: make(chan struct{}, 1)}
+	s.txn = &txn{Txn: tx, doomed: tx.Doomed(), checking: make(chan struct{}, 1)}
 	s.landed, s.wanted = workspace.TxnID{}, false
 }
 
@@ -30,8 +31,7 @@ func (s *session) join(id workspace.TxnID) error {
 	if err != nil {
 		return err
 	}
-	s.enter(tx, nil)
-	s.txn.glance(s.ctx) // for what an earlier retry has left to do
+	s.enter(tx)
 	return nil
 }
 
@@ -76,7 +76,7 @@ func (s *session) begin(_ context.Context, args beginArgs) (*reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.enter(tx, nil)
+	s.enter(tx)
 	return say("Began transaction %s. Nothing lands until you call commit.", tx.ID()), nil
 }
 
@@ -113,7 +113,7 @@ func (s *session) commit(ctx context.Context, args commitArgs) (*reply, error) {
 		return failure("NOT COMMITTED. %s", expired), nil
 	case aborted:
 		t.reported = true
-		return failure("NOT COMMITTED (%s). Your staged changes are kept.\n%s\n%s", abort.Reason, s.explain(ctx, abort.Conflicts), callRetry), nil
+		return failure("NOT COMMITTED (%s). Your staged changes are kept.\n%s\n%s", abort.Reason, s.explain(ctx, abort.Conflicts, 0).text, callRetry), nil
 	case errors.Is(err, workspace.NoMatch):
 		return failure("NOT COMMITTED: %v\nThe transaction is still open. Call drop on that file, peek at it, and do your swaps and appends to it again.", err), nil
 	}
@@ -130,7 +130,11 @@ func (s *session) land() workspace.TxnID {
 	return s.landed
 }
 
-func (s *session) retry(ctx context.Context, _ struct{}) (*reply, error) {
+type retryArgs struct {
+	Show bool `json:"show,omitempty" jsonschema:"you will read the diffs in the reply, so those paths need not be read again"`
+}
+
+func (s *session) retry(ctx context.Context, args retryArgs) (*reply, error) {
 	t, err := s.open()
 	if err != nil {
 		return nil, err
@@ -141,12 +145,18 @@ func (s *session) retry(ctx context.Context, _ struct{}) (*reply, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	s.enter(next, conflicts)
+	s.enter(next)
 	text := fmt.Sprintf("Your work is now in transaction %s.", next.ID())
 	if len(conflicts) == 0 {
 		return say("%s Nothing conflicts, so carry on, or commit.", text), nil
 	}
-	return say("%s Others have changed this:\n%s\n%s", text, s.explain(ctx, conflicts), s.txn.chores()), nil
+	e := s.explain(ctx, conflicts, next.Snapshot())
+	if !args.Show {
+		e.views = nil
+	}
+	r := say("%s Others have changed this:\n%s\n%s", text, e.text, cmp.Or(s.txn.chores(e.views), "Mend whatever rested on that, and commit."))
+	r.views = e.views
+	return r, nil
 }
 
 func (s *session) drop(_ context.Context, args pathArgs) (*reply, error) {

@@ -15,11 +15,17 @@ type writeArgs struct {
 }
 
 func (s *session) write(tx *client.Txn, args writeArgs) (*reply, error) {
-	p, _, err := s.target(tx, args.Path)
-	if err == nil {
-		err = tx.WriteFile(p.String(), []byte(args.Content), 0o644)
+	p, info, err := s.target(tx, args.Path)
+	if err != nil {
+		return nil, err
+	} else if refusal := s.stale(p, info, true); refusal != nil {
+		return refusal, nil
+	} else if err := tx.WriteFile(p.String(), []byte(args.Content), 0o644); err != nil {
+		return nil, err
 	}
-	return say("Wrote %s.", args.Path), err
+	r := say("Wrote %s.", args.Path)
+	r.sightings, err = sight(tx, p, true)
+	return r, err
 }
 
 // target looks at a path that is about to be changed, which relies on no more than the
@@ -28,10 +34,6 @@ func (s *session) target(tx *client.Txn, name string) (workspace.Path, fs.FileIn
 	p, err := s.root.parse(name)
 	if err != nil {
 		return "", nil, err
-	}
-	// This look would pass for the model's own, and so undo its change unbeknown to it.
-	if s.txn != nil && s.txn.MustReadAgain(p) {
-		return "", nil, workspace.Errorf(workspace.Invalid, "%s has been in conflict since the retry; read it again first, or drop it", name)
 	}
 	info, err := tx.Lstat(p.String())
 	switch {
@@ -68,7 +70,12 @@ func (s *session) move(tx *client.Txn, args moveArgs) (*reply, error) {
 	} else if taken != nil {
 		return nil, workspace.Errorf(workspace.Exist, "%s already exists; give the whole new path, which must be free", args.Destination)
 	}
-	return say("Moved %s to %s.", args.Source, args.Destination), tx.Rename(from.String(), to.String())
+	if err := tx.Rename(from.String(), to.String()); err != nil {
+		return nil, err
+	}
+	r := say("Moved %s to %s.", args.Source, args.Destination)
+	r.sightings = s.moved(from, to)
+	return r, nil
 }
 
 func (s *session) append(tx *client.Txn, args writeArgs) (*reply, error) {

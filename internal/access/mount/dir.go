@@ -76,7 +76,7 @@ func (n *node) shown(name string) (*node, error) {
 // fetch reads a child from the transaction.
 func (n *node) fetch(ctx context.Context, name string) (*node, error) {
 	n.readAhead()
-	e, err := n.m.tx.Glimpse(n.path().Join(name).String())
+	e, err := n.m.tx.Proxy().Lookup(n.path().Join(name).String())
 	if err != nil {
 		return nil, err
 	}
@@ -101,9 +101,6 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	child, err := n.shown(name)
 	if err != nil {
 		return nil, n.m.errno(p, err)
-	}
-	if inode, err := n.lookupUnread(ctx, name, out); inode != nil || err != nil {
-		return inode, n.m.errno(p, err)
 	}
 	cacheable := child != nil && !child.tracked() || n.m.tentative.lookedUp(p)
 	if child == nil {
@@ -136,7 +133,7 @@ func (n *node) readAhead() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.misses++; n.misses >= 3 && time.Since(n.readAt) > 2*time.Second {
-		n.m.tx.ReadAhead(n.path().String())
+		n.m.tx.Proxy().ReadAhead(n.path().String())
 		n.misses, n.readAt = 0, time.Now()
 	}
 }

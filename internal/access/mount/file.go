@@ -31,7 +31,7 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 	defer n.lock()()
 	h, first := &handle{flags: flags, opener: callerOf(ctx)}, !n.opened
 	if h.writes() {
-		if err := cmp.Or(n.mayWrite(), n.checkRead()); err != nil {
+		if err := n.mayWrite(); err != nil {
 			return nil, 0, n.errno(err)
 		}
 	}
@@ -79,7 +79,7 @@ func (n *node) mayWrite() error {
 	} else if !n.tracked() {
 		return nil
 	}
-	return n.m.client.MayWrite(n.path().String())
+	return n.m.tx.Proxy().MayWrite(n.path().String())
 }
 
 // preload hands the kernel a small file, which saves it a read, and the getattr that follows every read.
@@ -298,7 +298,7 @@ func (n *node) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
 	if err := n.stage(); err != nil || !n.tracked() {
 		return n.errno(err)
 	}
-	return n.errno(n.m.tx.Sync())
+	return n.errno(n.m.tx.Proxy().Sync())
 }
 
 func (n *node) Release(_ context.Context, h fs.FileHandle) syscall.Errno {

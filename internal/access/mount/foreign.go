@@ -75,7 +75,7 @@ func (m *Mount) pollForeign() {
 func (m *Mount) takeInForeign() {
 	m.takingIn.Lock()
 	defer m.takingIn.Unlock()
-	for _, c := range m.tx.Foreign() {
+	for _, c := range m.tx.Proxy().Foreign() {
 		dir, n := m.outdate(c)
 		// Outside our locks, because the kernel may first have to finish a request. It fails for what it has not cached.
 		if n != nil {

@@ -100,8 +100,8 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 	if err := m.prepareDirs(); err != nil {
 		return nil, errors.Join(err, m.pokes.Close())
 	}
-	tx.SyncLazily()
-	tx.Foreign() // from now on
+	tx.Proxy().SyncLazily()
+	tx.Proxy().Foreign() // from now on
 	m.server, err = fs.Mount(dir, m.root, &fs.Options{
 		MountOptions: fuse.MountOptions{
 			FsName: "mews", Name: "mews", DirectMount: true, MaxWrite: 1 << 20, MaxBackground: 64, Logger: log.New(os.Stderr, "mews: ", 0),

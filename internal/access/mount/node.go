@@ -138,7 +138,7 @@ func (n *node) refresh() error {
 	if err := n.stage(); err != nil {
 		return err
 	}
-	e, err := n.m.tx.Glimpse(n.path().String())
+	e, err := n.m.tx.Proxy().Lookup(n.path().String())
 	if err == nil {
 		n.learn(e)
 	}
@@ -177,9 +177,6 @@ func (n *node) rely() error {
 
 func (n *node) Setattr(_ context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
 	defer n.lock()()
-	if err := n.checkRead(); err != nil {
-		return n.errno(err)
-	}
 	err := n.rely()
 	if size, ok := in.GetSize(); ok && err == nil {
 		err = n.truncate(int64(min(size, math.MaxInt64)))

@@ -125,16 +125,12 @@ func (n *node) checkMove(dir *node, name string) (local bool, err error) {
 	old := dir.children[name]
 	if err := n.mayWrite(); err != nil {
 		return false, err
-	} else if old != nil {
-		if err := old.checkRead(); err != nil {
-			return false, err
-		}
 	}
 	if local = !storable(n.kind()); !local && (old == nil || !old.tracked()) {
 		local, err = dir.keepsLocal(name, n.kind())
 	}
 	if err == nil && !local {
-		err = n.m.client.MayWrite(dir.path().Join(name).String())
+		err = n.m.tx.Proxy().MayWrite(dir.path().Join(name).String())
 	}
 	return local, err
 }

@@ -59,7 +59,7 @@ func (t *tentativeReads) claim(p workspace.Path) (ok bool) {
 func (m *Mount) withdraw(p workspace.Path) (withdrawn bool) {
 	m.tentative.update(p, func(r *tentativeRead) {
 		r.claims--
-		withdrawn = *r == tentativeRead{} && m.tx.Unglimpse(p.String()) == nil
+		withdrawn = *r == tentativeRead{} && m.tx.Proxy().Withdraw(p.String()) == nil
 	})
 	return withdrawn
 }

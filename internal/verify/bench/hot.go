@@ -42,7 +42,7 @@ func (a *attempt) Claim(p workspace.Path, row int64) error {
 // If the task has itself replaced or moved the file, it is just what the task sees.
 func (a *attempt) board(p workspace.Path) (data []byte, err error) {
 	name, changes := a.root.Join(string(p)), a.tx.Changes()
-	if slices.ContainsFunc(changes, func(c client.Change) bool { return c.Op != client.Patch && !c.Undone && c.Path.Contains(name) }) {
+	if slices.ContainsFunc(changes, func(c client.Change) bool { return c.Op != client.Patch && !c.SetAside && c.Path.Contains(name) }) {
 		data, _, err = a.read(p)
 		return data, err
 	}
@@ -51,7 +51,7 @@ func (a *attempt) board(p workspace.Path) (data []byte, err error) {
 	}
 	for _, c := range a.tx.Changes() { // after a retry, the peek has dropped swaps that had lost
 		for _, own := range c.Patches.GetList() {
-			if c.Path == name && !c.Undone && own.IsSwap() {
+			if c.Path == name && !c.SetAside && own.IsSwap() {
 				data = bytes.Replace(data, own.Old, own.New, 1)
 			}
 		}

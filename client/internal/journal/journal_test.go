@@ -1,4 +1,4 @@
-package client
+package journal
 
 import (
 	"errors"
@@ -16,10 +16,10 @@ func TestAJournalOfAnUnknownFormatIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	j := newJournal(file)
-	if err := errors.Join(j.write([]byte("mews transaction 9\nsnapshot"), false), j.close()); err != nil {
+	if err := errors.Join(j.write([]byte("mews transaction 9\nsnapshot"), false), j.Close()); err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := openJournal(file.Name()); !errors.Is(err, workspace.Invalid) || !strings.Contains(err.Error(), `format "mews transaction 9"`) {
+	if _, _, err := Open(file.Name()); !errors.Is(err, workspace.Invalid) || !strings.Contains(err.Error(), `format "mews transaction 9"`) {
 		t.Errorf("opening it: %v", err)
 	}
 }

@@ -12,7 +12,7 @@ func BenchmarkStage(b *testing.B) {
 	for _, staged := range []int{100, 90_000} {
 		b.Run(fmt.Sprint(staged), func(b *testing.B) {
 			tx := new(Client).newTxn(b.Context(), workspace.TxnID{}, 1, 0)
-			tx.facts.learn("src", nil) // so nothing needs a cluster
+			tx.facts.Learn("src", nil) // so nothing needs a cluster
 			names := make([]string, staged)
 			write := func(name string) {
 				if err := tx.WriteFile(name, []byte("package p"), 0o644); err != nil {

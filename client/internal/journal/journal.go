@@ -1,4 +1,5 @@
-package client
+// Package journal keeps a transaction in a file, so that it outlives a process and several can work in it at once.
+package journal
 
 import (
 	"bytes"
@@ -13,30 +14,32 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// A journal is the file that holds a kept transaction: a preamble with the
+// A Journal is the file that holds a kept transaction: a preamble with the
 // snapshot, then its edits in order, each in a checksummed frame.
 //
 // Processes take turns under a file lock, and each first applies the frames that it
 // has not seen. An append is synced before the lock is let go, so only the last
 // frame can be torn, and nobody was told that that one had been kept.
-type journal struct {
+type Journal struct {
 	file  *os.File // nil once closed
 	flock *flock.Flock
 	end   int64 // of the frames applied so far
-	// lazy leaves the sync to a later append that starts a commit, or to Sync.
-	lazy bool
+	// Lazy leaves the sync to a later append that starts a commit, or to Sync.
+	Lazy bool
 }
 
 const (
-	journalMagic = "mews transaction 2\n"
+	magic = "mews transaction 3\n"
 	// A frame starts with its payload's length and checksum, and a checksum of those.
 	frameHeaderBytes = 12
 )
 
-func createJournal(path string, snapshot workspace.Timestamp) (*journal, error) {
+// Create starts a journal, which must be new.
+func Create(path string, snapshot workspace.Timestamp) (*Journal, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
@@ -45,62 +48,64 @@ func createJournal(path string, snapshot workspace.Timestamp) (*journal, error) 
 		return nil, err
 	}
 	j := newJournal(file)
-	err = j.write(binary.BigEndian.AppendUint64([]byte(journalMagic), uint64(snapshot)), true)
+	err = j.write(binary.BigEndian.AppendUint64([]byte(magic), uint64(snapshot)), true)
 	if err = cmp.Or(err, syncDir(filepath.Dir(path))); err != nil {
-		return nil, errors.Join(err, j.remove())
+		return nil, errors.Join(err, j.Remove())
 	}
 	return j, nil
 }
 
-func openJournal(path string) (*journal, workspace.Timestamp, error) {
+// Open returns a journal and its snapshot. The edits come with the first Lock.
+func Open(path string) (*Journal, workspace.Timestamp, error) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, 0, err
 	}
 	j := newJournal(file)
-	frame := make([]byte, frameHeaderBytes+len(journalMagic)+8)
+	frame := make([]byte, frameHeaderBytes+len(magic)+8)
 	if _, err := file.ReadAt(frame, 0); err != nil && !errors.Is(err, io.EOF) {
-		return nil, 0, errors.Join(err, j.close())
+		return nil, 0, errors.Join(err, j.Close())
 	}
 	preamble, _ := unframe(frame)
-	snapshot, ok := bytes.CutPrefix(preamble, []byte(journalMagic))
+	snapshot, ok := bytes.CutPrefix(preamble, []byte(magic))
 	if line, _, _ := bytes.Cut(preamble, []byte("\n")); !ok && preamble != nil {
 		err := workspace.Errorf(workspace.Invalid, "%s is in the format %q, which this mews does not read; finish the transaction with the version that began it", path, line)
-		return nil, 0, errors.Join(err, j.close())
+		return nil, 0, errors.Join(err, j.Close())
 	}
 	if !ok || len(snapshot) != 8 {
-		return nil, 0, errors.Join(j.damaged(), j.close())
+		return nil, 0, errors.Join(j.damaged(), j.Close())
 	}
 	j.end = int64(len(frame))
 	return j, workspace.Timestamp(binary.BigEndian.Uint64(snapshot)), nil
 }
 
-func newJournal(file *os.File) *journal {
+func newJournal(file *os.File) *Journal {
 	// Without O_CREATE, so that locking never brings back a journal that was removed.
-	return &journal{file: file, flock: flock.New(file.Name(), flock.SetFlag(os.O_RDWR))}
+	return &Journal{file: file, flock: flock.New(file.Name(), flock.SetFlag(os.O_RDWR))}
 }
 
-// lock waits for this process's turn, and applies the edits that others have made.
-func (j *journal) lock(apply func(edit)) error {
+// Lock waits for this process's turn, and applies the edits that others have made.
+func (j *Journal) Lock(apply func(txn.Edit)) error {
 	if j.file == nil {
 		return workspace.Errorf(workspace.Invalid, "the transaction was closed; resume it")
 	}
 	if err := j.flock.Lock(); errors.Is(err, fs.ErrNotExist) {
 		// It has ended, and the file that we still have open says how.
-		defer apply(edit{end: true})
+		defer apply(txn.Edit{End: true})
 	} else if err != nil {
 		return err
 	}
 	if err := j.catchUp(apply); err != nil {
-		j.unlock()
+		j.Unlock()
 		return err
 	}
 	return nil
 }
 
-func (j *journal) unlock() { _ = j.flock.Close() } // at worst, the lock goes with the process
+// Unlock lets the next process have its turn.
+func (j *Journal) Unlock() { _ = j.flock.Close() } // at worst, the lock goes with the process
 
-func (j *journal) catchUp(apply func(edit)) error {
+func (j *Journal) catchUp(apply func(txn.Edit)) error {
 	info, err := j.file.Stat()
 	if err != nil {
 		return err
@@ -117,7 +122,7 @@ func (j *journal) catchUp(apply func(edit)) error {
 		if !ok {
 			return j.dropTornTail(rest)
 		}
-		e, err := decodeEdit(payload)
+		e, err := txn.UnmarshalEdit(payload)
 		if err != nil {
 			return j.damaged()
 		}
@@ -130,7 +135,7 @@ func (j *journal) catchUp(apply func(edit)) error {
 
 // dropTornTail cuts off a bad frame, unless a good one follows. Then it is damage
 // and not a torn write, and going on without it could hide a conflict.
-func (j *journal) dropTornTail(tail []byte) error {
+func (j *Journal) dropTornTail(tail []byte) error {
 	from := 1
 	if size, ok := frameSize(tail); ok {
 		from = min(size, len(tail)) // its payload is the user's, and may look like anything
@@ -143,16 +148,16 @@ func (j *journal) dropTornTail(tail []byte) error {
 	return j.file.Truncate(j.end)
 }
 
-// append needs the lock.
-func (j *journal) append(e edit) error {
-	payload, err := encodeEdit(e)
+// Append adds an edit. It needs the lock.
+func (j *Journal) Append(e txn.Edit) error {
+	payload, err := e.Marshal()
 	if err != nil {
 		return err
 	}
-	return j.write(payload, !j.lazy || e.sends > 0)
+	return j.write(payload, !j.Lazy || e.Sends > 0)
 }
 
-func (j *journal) write(payload []byte, sync bool) error {
+func (j *Journal) write(payload []byte, sync bool) error {
 	frame := binary.BigEndian.AppendUint32(nil, uint32(len(payload)))
 	frame = binary.BigEndian.AppendUint32(frame, crc32.ChecksumIEEE(payload))
 	frame = binary.BigEndian.AppendUint32(frame, crc32.ChecksumIEEE(frame))
@@ -185,13 +190,21 @@ func unframe(b []byte) ([]byte, bool) {
 	return b[frameHeaderBytes:size], true
 }
 
-func (j *journal) damaged() error {
+func (j *Journal) damaged() error {
 	return workspace.Errorf(workspace.Corrupt, "%s is damaged, or is from another version of mews; begin a new transaction", j.flock.Path())
 }
 
-func (j *journal) remove() error { return errors.Join(j.close(), os.Remove(j.flock.Path())) }
+// Dir is the directory that holds the journal.
+func (j *Journal) Dir() string { return filepath.Dir(j.flock.Path()) }
 
-func (j *journal) close() error {
+// Sync puts all the edits on disk. It needs the lock.
+func (j *Journal) Sync() error { return j.file.Sync() }
+
+// Remove closes the journal and deletes its file.
+func (j *Journal) Remove() error { return errors.Join(j.Close(), os.Remove(j.flock.Path())) }
+
+// Close leaves the file as it is.
+func (j *Journal) Close() error {
 	file := j.file
 	if j.file = nil; file == nil {
 		return nil

@@ -1,0 +1,162 @@
+package txn
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// openConflicts are those that a retry has carried over, and whose change the agent has not been given.
+type openConflicts struct {
+	byPath map[workspace.Path][]workspace.Conflict // by the path that changed
+	// within counts them at or under each path, and via by what the transaction had relied on.
+	within, via map[workspace.Path]int
+}
+
+func (o *openConflicts) add(c workspace.Conflict) {
+	if o.byPath == nil {
+		*o = openConflicts{map[workspace.Path][]workspace.Conflict{}, map[workspace.Path]int{}, map[workspace.Path]int{}}
+	}
+	o.byPath[c.Path] = append(o.byPath[c.Path], c)
+	o.count(c, +1)
+}
+
+func (o *openConflicts) remove(c workspace.Conflict) {
+	i := slices.IndexFunc(o.byPath[c.Path], func(open workspace.Conflict) bool { return open.Compare(c) == 0 })
+	if i < 0 {
+		return
+	}
+	if o.byPath[c.Path] = slices.Delete(o.byPath[c.Path], i, i+1); len(o.byPath[c.Path]) == 0 {
+		delete(o.byPath, c.Path)
+	}
+	o.count(c, -1)
+}
+
+func (o *openConflicts) count(c workspace.Conflict, n int) {
+	o.via[c.Via] += n
+	o.within[c.Path] += n
+	for dir := range c.Path.Ancestors() {
+		o.within[dir] += n
+	}
+}
+
+func (o *openConflicts) all() []workspace.Conflict {
+	return slices.Concat(slices.Collect(maps.Values(o.byPath))...)
+}
+
+// A SetAside is a change that a retry took out of the overlay, and the conflict for which it did.
+// It keeps the transaction from landing until its path has been changed again, or dropped.
+type SetAside struct {
+	Change   *Change
+	Conflict workspace.Conflict
+}
+
+func (d *Draft) applyToConflicts(e Edit) {
+	for _, c := range e.Open {
+		d.open.add(c)
+	}
+	for _, c := range e.Close {
+		d.open.remove(c)
+	}
+	for _, s := range e.SetAside {
+		if d.setAside == nil {
+			d.setAside = map[workspace.Path]SetAside{}
+		}
+		d.setAside[s.Change.Path] = s
+	}
+	for _, p := range e.Abandon {
+		delete(d.setAside, p)
+	}
+}
+
+// InConflict reports whether anything from a retry is left to deal with. Until nothing is, no commit lands.
+func (d *Draft) InConflict() bool { return len(d.open.byPath)+len(d.setAside) > 0 }
+
+// Conflicts returns those that are open, and those for which a change is still set aside.
+func (d *Draft) Conflicts() []workspace.Conflict {
+	all := d.open.all()
+	for _, p := range slices.Sorted(maps.Keys(d.setAside)) {
+		all = append(all, d.setAside[p].Conflict)
+	}
+	return Merge(all)
+}
+
+// Merge sorts conflicts, and keeps the first of those that are alike in path and dependency.
+func Merge(lists ...[]workspace.Conflict) []workspace.Conflict {
+	all := slices.Concat(lists...)
+	slices.SortStableFunc(all, workspace.Conflict.Compare)
+	return slices.CompactFunc(all, func(c, d workspace.Conflict) bool { return c.Compare(d) == 0 })
+}
+
+// Clearable reports whether a conflict that a check from this snapshot has found can go without another retry.
+func (d *Draft) Clearable(c workspace.Conflict, snapshot workspace.Timestamp) bool {
+	return c.At <= snapshot || d.open.via[c.Via] > 0
+}
+
+// Objections are reads that make the cluster abort a commit for each conflict: of the path that changed, just before it did.
+func (d *Draft) Objections() (reads []*api.Observation) {
+	for _, c := range d.Conflicts() {
+		reads = append(reads, &api.Observation{Path: api.Escape(c.Path), At: uint64(c.At) - 1})
+	}
+	return reads
+}
+
+// Explain puts the conflicts in the place of what the cluster made of their objections.
+func (d *Draft) Explain(found []workspace.Conflict) []workspace.Conflict {
+	carried, objected := d.Conflicts(), map[workspace.Path]bool{}
+	for _, c := range carried {
+		objected[c.Path] = true
+	}
+	return Merge(slices.DeleteFunc(found, func(c workspace.Conflict) bool { return objected[c.Path] && overRead(c) }), carried)
+}
+
+func overRead(c workspace.Conflict) bool { return c.Why == workspace.Read || c.Why == workspace.Absent }
+
+func overPatch(c workspace.Conflict) bool {
+	return c.Why == workspace.Swapped || c.Why == workspace.Appended
+}
+
+// overChange reports whether c is with staged changes at or under its Via, and not with something that was seen.
+func overChange(c workspace.Conflict) bool {
+	return !overRead(c) && c.Why != workspace.Listed && c.Why != workspace.Walked && c.Why != workspace.Searched
+}
+
+// MayChange refuses a change at p if that would cover another's change which the agent has not been given.
+func (d *Draft) MayChange(p workspace.Path) error {
+	if d.open.within[p] == 0 {
+		return nil
+	}
+	open := d.open.byPath[p]
+	if len(open) == 0 {
+		open = slices.DeleteFunc(d.Ungiven(), func(c workspace.Conflict) bool { return !p.Contains(c.Path) })
+	}
+	return workspace.Errorf(workspace.Conflicted,
+		`%s. You have not seen that change since the retry; look at it again, as with "mews cat" or "mews retry --show", or drop it`, open[0])
+}
+
+// Drop is the edit that gives up the conflicts at or via p, the changes that were set aside for them, and
+// what was read at p before the retry. Failing that, it lifts the taints at or under p, or takes back p's patches.
+func (d *Draft) Drop(p workspace.Path) (e Edit, _ error) {
+	concerns := func(c workspace.Conflict) bool { return c.Via == p || c.Path == p }
+	e.Close = slices.DeleteFunc(d.open.all(), func(c workspace.Conflict) bool { return !concerns(c) })
+	for path, s := range d.setAside {
+		if path == p || concerns(s.Conflict) {
+			e.Abandon = append(e.Abandon, path)
+		}
+	}
+	if d.open.via[p] > 0 {
+		e.Unread = []workspace.Path{p}
+	}
+	if len(e.Close)+len(e.Abandon) > 0 {
+		return e, nil
+	}
+	if e.Untaint = d.taintedUnder(p); len(e.Untaint) > 0 {
+		return e, nil
+	}
+	if c := d.Get(p); c != nil && c.Op == Patch { // the only way to take back a swap that does not apply
+		return Edit{Unstage: []workspace.Path{p}}, nil
+	}
+	return Edit{}, workspace.Errorf(workspace.Invalid, "it is not in conflict; only a path that retry or commit has named, or one with appends or swaps, can be dropped")
+}

@@ -1,0 +1,159 @@
+// Package txn is the bookkeeping of one transaction: what it has read, what it has staged, and which
+// conflicts it has yet to deal with. It has no connection, file, lock or clock.
+//
+// A [Draft] changes only by [Draft.Apply]. Every other method either answers a question or returns the
+// [Edit] that an operation would make. The caller may write that edit to a journal before it applies it,
+// so processes that apply the same edits hold the same draft, and any prefix of the edits is a valid draft.
+//
+// Say that the transaction has read lib.go and rewritten main.go, and another commit changes both:
+//
+//	Retry          the new draft has two open conflicts, and main.go shows the other's version: ours is set aside
+//	read lib.go    adds a read, and nothing else. No read clears a conflict
+//	put main.go    is refused, because it would cover what the agent has not seen
+//	Given lib.go   closes its conflict
+//	Given main.go  closes its conflict, but the change that was set aside still keeps a commit from landing
+//	put main.go    takes the place of that change, and now the commit can land
+//
+// So a path with an open conflict always shows what the snapshot has, and the only ways past a conflict
+// are [Draft.Given] and [Draft.Drop]. A caller that forgets to call them gets an abort, and overwrites nothing.
+package txn
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Draft is everything about a transaction that must not be lost. Only Apply writes its fields.
+type Draft struct {
+	Overlay
+	Task Task
+	// Every read and every staged change holds at the snapshot.
+	Snapshot workspace.Timestamp
+	// Edits counts those applied, to tell whether anything has happened meanwhile.
+	Edits int
+	// Retractions counts the edits after which the draft may rely on less than before.
+	Retractions int
+	// Sends counts the commits that were started and not refused outright. While
+	// there is one, the changes are frozen: they may be what has landed.
+	Sends  int
+	Ended  bool                // committed or discarded
+	Landed workspace.Timestamp // if committed
+
+	reads    readSet
+	open     openConflicts
+	setAside map[workspace.Path]SetAside
+	taints   map[workspace.Path]string
+}
+
+// A Task is what carries over from one transaction to the next attempt at the same work.
+type Task struct {
+	// Age is when the first attempt began. Of two tasks, the older goes first.
+	Age     workspace.Timestamp `json:"age"`
+	Attempt int                 `json:"attempt"`
+
+	Follow      bool `json:"follow,omitempty"`
+	Plain       bool `json:"plain,omitempty"`
+	ReserveFrom int  `json:"reserve_from,omitempty"`
+}
+
+// Reserves reports whether this attempt holds what it relies on against younger tasks.
+func (t Task) Reserves() bool { return t.ReserveFrom > 0 && t.Attempt >= t.ReserveFrom }
+
+// Tentative is true after one loss, which may be bad luck. Writers then wait only so long: see journal/reservations.md.
+func (t Task) Tentative() bool { return t.Attempt == 2 }
+
+// An Edit is one step of a draft, taken whole or not at all. Its fields take effect in this order.
+type Edit struct {
+	Task *Task
+	// Advance is a new snapshot, up to which everything has been validated.
+	Advance workspace.Timestamp
+
+	Reads    []Read
+	Withdraw []workspace.Path // the tentative reads of these
+	Unread   []workspace.Path // the reads and listings of these that a retry carried over
+
+	Unstage []workspace.Path
+	Stage   []*Change
+
+	Open, Close []workspace.Conflict
+	SetAside    []SetAside
+	Abandon     []workspace.Path // changes that were set aside
+	Taints      []Taint
+	Untaint     []workspace.Path
+
+	Sends  int
+	End    bool
+	Landed workspace.Timestamp
+}
+
+// New returns an empty draft.
+func New(snapshot workspace.Timestamp) *Draft {
+	return &Draft{Overlay: newOverlay(), Snapshot: snapshot}
+}
+
+// Apply is the only way in which a draft changes.
+func (d *Draft) Apply(e Edit) {
+	if d.Edits++; d.retracts(e) {
+		d.Retractions++
+	}
+	if e.Task != nil {
+		d.Task = *e.Task
+	}
+	d.Snapshot = cmp.Or(e.Advance, d.Snapshot)
+	d.reads.apply(e)
+	for _, p := range e.Unstage {
+		d.drop(p)
+	}
+	for _, c := range e.Stage {
+		if d.set(c); !c.shared && !c.isEmptyAppend() {
+			delete(d.setAside, c.Path) // it has been written again
+		}
+	}
+	d.applyToConflicts(e)
+	d.applyToTaints(e)
+	d.Sends += e.Sends
+	d.Ended, d.Landed = d.Ended || e.End, max(d.Landed, e.Landed)
+}
+
+func (d *Draft) retracts(e Edit) bool {
+	replacesPatch := func(c *Change) bool { return c.Op != Patch && d.Get(c.Path) != nil && d.Get(c.Path).Op == Patch }
+	return len(e.Withdraw)+len(e.Unread)+len(e.Unstage) > 0 || slices.ContainsFunc(e.Stage, replacesPatch)
+}
+
+// Forget lets go of the changes of a draft that has ended.
+func (d *Draft) Forget() { d.Overlay, d.open, d.setAside = newOverlay(), openConflicts{}, nil }
+
+// Changes returns what is staged and what is set aside, sorted by path.
+func (d *Draft) Changes() []Change {
+	changes := make([]Change, 0, d.Len()+len(d.setAside))
+	for c := range d.Under(workspace.Root) {
+		changes = append(changes, *c)
+		changes[len(changes)-1].Since = d.Snapshot
+	}
+	for _, s := range d.setAside {
+		changes = append(changes, *s.Change)
+	}
+	slices.SortStableFunc(changes, func(a, b Change) int { return cmp.Compare(a.Path, b.Path) })
+	return changes
+}
+
+// Request returns the reads and the changes as the cluster takes them, always in the same order.
+func (d *Draft) Request() ([]*api.Observation, []*api.Change, error) {
+	if d.reads.overflowed {
+		return nil, nil, workspace.Errorf(workspace.TooLarge,
+			"the transaction has read more than the limit of %d paths; split the work", workspace.MaxReads)
+	}
+	reads := make([]*api.Observation, 0, len(d.reads.marks))
+	for _, s := range slices.SortedFunc(maps.Keys(d.reads.marks), Subject.compare) {
+		reads = append(reads, s.Encode())
+	}
+	changes := make([]*api.Change, 0, d.Len())
+	for c := range d.Under(workspace.Root) {
+		changes = append(changes, EncodeChange(c))
+	}
+	return reads, changes, nil
+}

@@ -1,0 +1,120 @@
+package txn
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A storedEdit is an edit as a journal holds it. Paths are escaped as in the API.
+type storedEdit struct {
+	Task     *Task               `json:"task,omitempty"`
+	Advance  workspace.Timestamp `json:"advance,omitempty"`
+	Reads    []storedRead        `json:"reads,omitempty"`
+	Withdraw []string            `json:"withdraw,omitempty"`
+	Unread   []string            `json:"unread,omitempty"`
+	Unstage  []string            `json:"unstage,omitempty"`
+	Stage    []storedChange      `json:"stage,omitempty"`
+	Open     []*api.Conflict     `json:"open,omitempty"`
+	Close    []*api.Conflict     `json:"close,omitempty"`
+	SetAside []storedSetAside    `json:"set_aside,omitempty"`
+	Abandon  []string            `json:"abandon,omitempty"`
+	Taints   [][2]string         `json:"taints,omitempty"`
+	Untaint  []string            `json:"untaint,omitempty"`
+	Sends    int                 `json:"sends,omitempty"`
+	End      bool                `json:"end,omitempty"`
+	Landed   workspace.Timestamp `json:"landed,omitempty"`
+}
+
+type storedRead struct {
+	Path    string              `json:"path"`
+	How     api.Observation_How `json:"how,omitempty"`
+	Query   Query               `json:"query,omitzero"`
+	Patches []byte              `json:"patches,omitempty"`
+	Extent  Extent              `json:"extent,omitempty"`
+	Carried bool                `json:"carried,omitempty"`
+}
+
+type storedChange struct {
+	Was    api.Kind `json:"was,omitempty"`
+	Kind   api.Kind `json:"kind,omitempty"`
+	Change []byte   `json:"change"` // an api.Change
+}
+
+type storedSetAside struct {
+	Change   storedChange        `json:"change"`
+	Since    workspace.Timestamp `json:"since"`
+	Conflict *api.Conflict       `json:"conflict"`
+}
+
+// Marshal returns e as a journal holds it.
+func (e Edit) Marshal() ([]byte, error) {
+	return json.Marshal(storedEdit{
+		Task: e.Task, Advance: e.Advance, Sends: e.Sends, End: e.End, Landed: e.Landed,
+		Reads: mapped(e.Reads, func(r Read) storedRead {
+			return storedRead{api.Escape(r.Path), r.How, r.Query, []byte(r.Patches), r.Extent, r.Carried}
+		}),
+		Withdraw: mapped(e.Withdraw, api.Escape), Unread: mapped(e.Unread, api.Escape),
+		Unstage: mapped(e.Unstage, api.Escape), Stage: mapped(e.Stage, storeChange),
+		Open: api.FromConflicts(e.Open), Close: api.FromConflicts(e.Close),
+		SetAside: mapped(e.SetAside, func(s SetAside) storedSetAside {
+			return storedSetAside{storeChange(s.Change), s.Change.Since, api.FromConflicts([]workspace.Conflict{s.Conflict})[0]}
+		}),
+		Abandon: mapped(e.Abandon, api.Escape), Untaint: mapped(e.Untaint, api.Escape),
+		Taints: mapped(e.Taints, func(t Taint) [2]string { return [2]string{api.Escape(t.Path), t.Cause} }),
+	})
+}
+
+func storeChange(c *Change) storedChange {
+	change, _ := EncodeChange(c).MarshalVT() // it cannot fail
+	return storedChange{api.Kind(c.Was), api.Kind(c.Kind), change}
+}
+
+// UnmarshalEdit is the inverse of [Edit.Marshal].
+func UnmarshalEdit(payload []byte) (e Edit, err error) {
+	var in storedEdit
+	if err := json.Unmarshal(payload, &in); err != nil {
+		return Edit{}, err
+	}
+	if slices.Contains(in.Open, nil) || slices.Contains(in.Close, nil) ||
+		slices.ContainsFunc(in.SetAside, func(s storedSetAside) bool { return s.Conflict == nil }) {
+		return Edit{}, workspace.Corrupt
+	}
+	loadChange := func(c storedChange) *Change {
+		var change api.Change
+		if err = cmp.Or(err, change.UnmarshalVT(c.Change)); change.GetPatches() != nil && change.GetPatches().Check() != nil {
+			err = workspace.Corrupt
+		}
+		return decodeChange(&change, workspace.Kind(c.Was), workspace.Kind(c.Kind))
+	}
+	e = Edit{
+		Task: in.Task, Advance: in.Advance, Sends: in.Sends, End: in.End, Landed: in.Landed,
+		Reads: mapped(in.Reads, func(r storedRead) Read {
+			return Read{Subject{decodePath(r.Path), r.How, r.Query, string(r.Patches)}, r.Extent, r.Carried}
+		}),
+		Withdraw: mapped(in.Withdraw, decodePath), Unread: mapped(in.Unread, decodePath),
+		Unstage: mapped(in.Unstage, decodePath), Stage: mapped(in.Stage, loadChange),
+		Open: api.ToConflicts(in.Open), Close: api.ToConflicts(in.Close),
+		SetAside: mapped(in.SetAside, func(s storedSetAside) SetAside {
+			c := loadChange(s.Change)
+			c.SetAside, c.Since = true, s.Since
+			return SetAside{c, api.ToConflicts([]*api.Conflict{s.Conflict})[0]}
+		}),
+		Abandon: mapped(in.Abandon, decodePath), Untaint: mapped(in.Untaint, decodePath),
+		Taints: mapped(in.Taints, func(t [2]string) Taint { return Taint{decodePath(t[0]), t[1]} }),
+	}
+	return e, err
+}
+
+// decodePath is for paths that were checked when they were first written.
+func decodePath(s string) workspace.Path { return workspace.Path(api.Unescape(s)) }
+
+func mapped[A, B any](as []A, fn func(A) B) (bs []B) {
+	for _, a := range as {
+		bs = append(bs, fn(a))
+	}
+	return bs
+}

@@ -1,0 +1,175 @@
+package txn
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Retry is the first edit of the draft that takes over from d at a later snapshot, up to which d has met
+// these conflicts. It carries everything over, but sets aside the changes that are in conflict.
+func (d *Draft) Retry(found []workspace.Conflict) Edit {
+	e := Edit{Reads: d.reads.carried(), Open: Merge(d.open.all(), found)}
+	for p, cause := range d.taints {
+		e.Taints = append(e.Taints, Taint{p, cause})
+	}
+	r := retry{from: d, staged: d.Clone(), setAside: map[workspace.Path]SetAside{}}
+	maps.Copy(r.setAside, d.setAside)
+	for c := range d.Under(workspace.Root) {
+		if c.Op == Move {
+			r.moves = append(r.moves, c)
+		}
+	}
+	for _, c := range e.Open {
+		r.open.add(c)
+	}
+	done := map[workspace.Conflict]bool{}
+	for _, c := range Merge(found) {
+		// All that has changed under one directory is in conflict with the same changes.
+		if dependency := (workspace.Conflict{Why: c.Why, Via: c.Via}); overChange(c) && !done[dependency] {
+			done[dependency] = true
+			r.takeOut(c)
+		}
+	}
+	for _, c := range r.returned {
+		r.staged.set(c)
+	}
+	e.Stage, e.SetAside = slices.Collect(r.staged.Under(workspace.Root)), slices.Collect(maps.Values(r.setAside))
+	return e
+}
+
+// A retry is one call of [Draft.Retry].
+type retry struct {
+	from  *Draft
+	moves []*Change // all that from has
+	open  openConflicts
+
+	staged   *Overlay // what is left of from's
+	returned []*Change
+	setAside map[workspace.Path]SetAside
+}
+
+// takeOut removes from the overlay the changes that a conflict is over. Edits under a renamed directory
+// return with it to its old name, so that renaming it again brings them along, unless they too conflict.
+func (r *retry) takeOut(conflict workspace.Conflict) {
+	group := r.entangled(conflict)
+	move := onlyMove(group)
+	for p, c := range group {
+		if r.staged.Get(p) == nil {
+			continue // it has gone for an earlier conflict
+		}
+		r.staged.drop(p)
+		if back := r.underOldName(c, move); back != nil {
+			r.returned = append(r.returned, back)
+		} else if _, older := r.setAside[p]; !c.shared && !older {
+			aside := *c
+			aside.SetAside, aside.Since = true, r.from.Snapshot
+			r.setAside[p] = SetAside{&aside, conflict}
+		}
+	}
+}
+
+// entangled is the changes that a conflict is over, and all that cannot stand without them, or they without it.
+func (r *retry) entangled(conflict workspace.Conflict) map[workspace.Path]*Change {
+	group := map[workspace.Path]*Change{}
+	for todo, seen := []workspace.Path{conflict.Via}, map[workspace.Path]bool{}; len(todo) > 0; todo = todo[1:] {
+		at := todo[0]
+		if seen[at] {
+			continue
+		}
+		seen[at] = true
+		c := r.from.Get(at)
+		for _, move := range r.moves {
+			if move.From == at || c != nil && at.Contains(move.From) {
+				todo = append(todo, move.Path)
+			}
+		}
+		if c != nil {
+			group[at] = c
+		}
+		if c != nil && c.Op == Move {
+			todo = append(append(todo, c.From), r.formerSites(c.From)...)
+		}
+		if c != nil || at == conflict.Via && conflict.Why == workspace.MadeIn {
+			for below := range r.from.Under(at) {
+				todo = append(todo, below.Path)
+			}
+		}
+	}
+	return group
+}
+
+// formerSites is where else the snapshot's p has been: under a directory that has been moved or removed.
+func (r *retry) formerSites(p workspace.Path) (sites []workspace.Path) {
+	for dir := range p.Ancestors() {
+		if c := r.from.Get(dir); c != nil && !c.shared {
+			sites = append(sites, dir)
+		}
+	}
+	for _, move := range r.moves {
+		if move.From != p && move.From.Contains(p) {
+			sites = append(sites, p.Rebase(move.From, move.Path))
+		}
+	}
+	return sites
+}
+
+// onlyMove is the plain case, if it is that: one rename, and nothing else done at its source.
+func onlyMove(group map[workspace.Path]*Change) *Change {
+	moves := slices.DeleteFunc(slices.Collect(maps.Values(group)), func(c *Change) bool { return c.Op != Move })
+	if len(moves) != 1 || group[moves[0].From] == nil || group[moves[0].From].Op != Remove {
+		return nil
+	}
+	return moves[0]
+}
+
+// underOldName is c under the old name of a renamed directory, or nil if it is not under that or cannot return.
+func (r *retry) underOldName(c, move *Change) *Change {
+	if move == nil || c == move || !move.Path.Contains(c.Path) {
+		return nil
+	}
+	back := *c
+	back.Path = c.Path.Rebase(move.Path, move.From)
+	top := back.Path // it returns only together with the changes above it
+	for dir := range c.Path.Ancestors() {
+		if dir != move.Path && move.Path.Contains(dir) && r.from.Get(dir) != nil {
+			top = dir.Rebase(move.Path, move.From)
+		}
+	}
+	inConflict := func(p workspace.Path) bool { return len(r.open.byPath[p]) > 0 }
+	if r.open.within[top] > 0 || slices.ContainsFunc(slices.Collect(top.Ancestors()), inConflict) {
+		return nil
+	}
+	return &back
+}
+
+// SetAsideCheck is a check that finds what others have done, since the snapshot, to the paths of the changes
+// that are set aside. Those are no longer staged, but to make them again would overwrite that. It is nil if there are none.
+func (d *Draft) SetAsideCheck() *api.CheckRequest {
+	check := &api.CheckRequest{Snapshot: uint64(d.Snapshot)}
+	for _, p := range slices.Sorted(maps.Keys(d.setAside)) {
+		switch c := d.setAside[p].Change; {
+		case c.Op == Patch:
+		case c.Was == workspace.Dir:
+			check.Changes = append(check.Changes, EncodeChange(&Change{Path: p, Op: Remove, Was: workspace.Dir}))
+		default:
+			check.Reads = append(check.Reads, Subject{Path: p}.Encode())
+		}
+	}
+	if len(check.Reads)+len(check.Changes) == 0 {
+		return nil
+	}
+	return check
+}
+
+// SetAsideConflicts words the answer to a [Draft.SetAsideCheck] as the transaction would have met it.
+func SetAsideConflicts(found []workspace.Conflict) []workspace.Conflict {
+	for i, c := range found {
+		if overRead(c) {
+			found[i].Why = workspace.Wrote
+		}
+	}
+	return found
+}

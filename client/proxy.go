@@ -1,0 +1,174 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/txn"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Proxy is a transaction as a program needs it that stands between it and tools which know nothing of it,
+// as a mount does. Other callers have no use for one.
+type Proxy struct{ tx *Txn }
+
+// Proxy returns t's.
+func (t *Txn) Proxy() Proxy { return Proxy{t} }
+
+// Lookup is [Txn.Lstat] for a caller that cannot yet tell what will be made of the answer. It counts as
+// reading the content too, unless [Proxy.Withdraw] takes it back. A second one is for good, because
+// whoever made the first, perhaps in a process that has since ended, has not taken that back.
+func (x Proxy) Lookup(name string) (*api.Entry, error) {
+	t := x.tx
+	p, err := parseName("lstat", name)
+	if err != nil {
+		return nil, err
+	}
+	var at txn.Place
+	var read txn.Read
+	err = t.locked(func() error {
+		at = t.draft.Find(p)
+		if read = txn.ReadOf(at.Source, txn.Tentative); at.Source != p || t.draft.Has(read) {
+			read.Extent = txn.Whole
+		}
+		return nil
+	})
+	var it item
+	switch {
+	case err != nil:
+	case at.Staged != nil && at.Staged.Op == Patch:
+		read.Path = p
+		it, err = t.readPatchedAs(read, at.Staged, false)
+	case at.Staged == nil && at.Shows:
+		it, err = t.readAs(read, false)
+	default:
+		it, err = t.readAt(at, false)
+	}
+	return it.entry, failed("lstat", p, err)
+}
+
+// Withdraw says that nobody has acted on the Lookup of name. Its other reads stand.
+func (x Proxy) Withdraw(name string) error {
+	t := x.tx
+	p, err := parseName("lstat", name)
+	if err != nil {
+		return err
+	}
+	return failed("lstat", p, t.locked(func() error {
+		if at := t.draft.Find(p); !at.Shows || at.Source != p || t.draft.Sends > 0 {
+			return nil
+		}
+		t.stuck = false // it may have been what was in the way
+		return t.record(txn.Edit{Withdraw: []workspace.Path{p}})
+	}))
+}
+
+// MayWrite fails if a change to name would be refused: by the token, or because of a conflict that is still open.
+func (x Proxy) MayWrite(name string) error {
+	t := x.tx
+	p, err := parseName("write", name)
+	if err != nil {
+		return err
+	}
+	return failed("write", p, cmp.Or(t.client.mayStage(&Change{Path: p}), t.locked(func() error { return t.draft.MayChange(p) })))
+}
+
+// Taint records that a tool asked about name and got an error, which it may have taken for an answer.
+// From then on no commit is sent, by any process or after any retry, until [Txn.Drop] accepts the risk.
+func (x Proxy) Taint(name string, cause error) error {
+	t := x.tx
+	p, err := workspace.ParsePath(name)
+	if err != nil {
+		p = workspace.Root
+	}
+	return failed("taint", p, t.locked(func() error {
+		e, isNew := t.draft.Taint(p, cause.Error())
+		if !isNew {
+			return nil
+		}
+		err := t.record(e)
+		if err != nil {
+			t.apply(e) // at least this process must not commit
+		}
+		return err
+	}))
+}
+
+// Foreign returns what other processes have staged in a kept transaction since it was last called.
+// A change that they took back has no Op.
+func (x Proxy) Foreign() []Change {
+	t := x.tx
+	t.catchUp()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	changes := t.foreign
+	t.foreign = []Change{}
+	return changes
+}
+
+// applyForeign is where every edit by another process comes in, whichever call has found it.
+func (t *Txn) applyForeign(e txn.Edit) {
+	t.ear.suspect() // what it read may have been outdated already
+	if t.apply(e); t.foreign != nil {
+		t.foreign = append(t.foreign, mapped(e.Unstage, func(p workspace.Path) Change { return Change{Path: p} })...)
+		t.foreign = append(t.foreign, mapped(e.Stage, func(c *Change) Change { return *c })...)
+	}
+}
+
+// SyncLazily makes this handle on a kept transaction many times quicker. What it does still
+// outlives the process, but outlives the machine only up to the last [Proxy.Sync] or Commit.
+func (x Proxy) SyncLazily() {
+	x.tx.mu.Lock()
+	defer x.tx.mu.Unlock()
+	if x.tx.journal != nil {
+		x.tx.journal.Lazy = true
+	}
+}
+
+// Sync puts a kept transaction safely on disk.
+func (x Proxy) Sync() error {
+	return failed("sync", workspace.Root, x.tx.locked(func() error {
+		if x.tx.journal == nil {
+			return nil
+		}
+		return x.tx.journal.Sync()
+	}))
+}
+
+// Prune turns into mere reads the changes that leave things as the snapshot has them, so that they doom nobody.
+// It reports whether a commit is needed. A file that was written back as it was needs one, which checks
+// that the tree still holds those bytes. One that was made and removed again does not.
+func (x Proxy) Prune() (needsCommit bool, err error) {
+	t := x.tx
+	var candidates []*Change
+	if err := t.locked(func() error {
+		candidates, needsCommit = t.draft.Prunable(), t.draft.InConflict() || t.draft.CheckUntainted() != nil
+		return t.checkUnsent()
+	}); err != nil {
+		return true, failed("prune", workspace.Root, err)
+	}
+	for _, c := range candidates {
+		if err := t.prune(c); err != nil {
+			return true, failed("prune", c.Path, err)
+		}
+		needsCommit = needsCommit || c.Op == Put
+	}
+	return needsCommit || len(t.Changes()) > 0, nil
+}
+
+func (t *Txn) prune(c *Change) error {
+	it, err := t.readAs(txn.ReadOf(c.Path, txn.Whole), false)
+	if err != nil && !errors.Is(err, workspace.NotExist) {
+		return err
+	}
+	if !it.same(itemOf(c, false)) {
+		return nil
+	}
+	return t.locked(func() error {
+		if t.draft.Get(c.Path) != c {
+			return nil
+		}
+		return t.record(txn.Edit{Unstage: []workspace.Path{c.Path}})
+	})
+}

@@ -1,0 +1,77 @@
+package mcp
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Without begin, each call is a transaction of its own, and the cluster cannot check a write against a read that
+// an earlier call made. So the server remembers which content of each file its client knows, and checks that itself.
+
+// A sighting is the content that a path had when the client read it or wrote it.
+type sighting struct {
+	path  workspace.Path
+	hash  string // empty if there was no file
+	whole bool   // the client knows all of it
+}
+
+// known is the hashes of what the client has last seen of a path: all of it, and any part of it.
+// If it has only ever seen parts, then whole is the first of them.
+type known struct{ whole, part string }
+
+func hashOf(info fs.FileInfo) string {
+	if info == nil {
+		return ""
+	}
+	return string(info.Sys().(*api.Entry).Hash)
+}
+
+// sight looks at p as a read would, through a link.
+func sight(tx *client.Txn, p workspace.Path, whole bool) ([]sighting, error) {
+	target, err := tx.Resolve(p.String())
+	if err != nil {
+		return nil, err
+	}
+	info, err := tx.Lstat(target.String())
+	if errors.Is(err, fs.ErrNotExist) {
+		return []sighting{{path: target, whole: true}}, nil
+	}
+	return []sighting{{target, hashOf(info), whole}}, err
+}
+
+func (s *session) remember(sightings []sighting) {
+	for _, seen := range sightings {
+		k, before := s.known[seen.path]
+		if k.part = seen.hash; seen.whole || !before {
+			k.whole = seen.hash
+		}
+		s.known[seen.path] = k
+	}
+}
+
+// stale is the refusal of a change to a file that is no longer as the client knows it, or nil.
+// To replace a file the client must know all of it. An edit names its own place, so a part will do.
+func (s *session) stale(p workspace.Path, info fs.FileInfo, replaces bool) *reply {
+	k, seen := s.known[p]
+	if now := hashOf(info); s.txn != nil || !seen || now == k.whole || !replaces && now == k.part {
+		return nil
+	}
+	return failure("CONFLICT: nothing was changed, because %s has changed since you last saw it. "+
+		"Read it again, and make your change on top of what it holds now. If it is too long to read whole, use edit_file.", s.root.show(string(p)))
+}
+
+// moved is what the client knows once it has moved from to to: the same content, under other names.
+func (s *session) moved(from, to workspace.Path) (sightings []sighting) {
+	maps.DeleteFunc(s.known, func(p workspace.Path, _ known) bool { return to.Contains(p) }) // nothing was there
+	for p, k := range s.known {
+		if from.Contains(p) {
+			sightings = append(sightings, sighting{p, "", true}, sighting{p.Rebase(from, to), k.whole, true})
+		}
+	}
+	return sightings
+}
