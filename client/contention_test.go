@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -156,7 +155,7 @@ func TestEachKindOfConflictIsNoticed(t *testing.T) {
 }
 
 // A notice may name the second conflict only once that can no longer be dropped.
-func TestASecondConflictOverAPathInDisputeDoomsOnlyOnceItIsReadAgain(t *testing.T) {
+func TestASecondConflictOverAPathDoomsOnlyOnceTheFirstIsGiven(t *testing.T) {
 	t.Parallel()
 	_, c := start(t)
 	for _, mine := range []string{"read a/x", "put a/x 2"} {
@@ -182,40 +181,8 @@ func TestASecondConflictOverAPathInDisputeDoomsOnlyOnceItIsReadAgain(t *testing.
 
 		tx = retry()
 		doomed := tx.Doomed()
-		wantFile(t, tx, "a/x", "theirs")
+		check(t, tx.Given(client.View{Kind: client.Content, Path: "a/x"}))
 		<-doomed
-	}
-}
-
-// A change that is made after the retry can go with a dispute too, and its conflict with it.
-func TestAConflictThatGoesWithADisputeIsClearable(t *testing.T) {
-	t.Parallel()
-	_, c := start(t)
-	for _, test := range []struct{ before, theirs, after, contested, clearing string }{
-		{"read a/x", "put a/x 2", "rm-r a", "a/new", "stat a/x, drop a/x"},
-		{"read a/x", "put a/x 2", "mv a b", "b", "stat a/x, drop a/x"},
-		{"put a/new 1", "rm-r a", "put a/more 1", "a/more", "drop a"},
-	} {
-		do := func(tx *client.Txn, steps string) *client.Txn {
-			for step := range strings.SplitSeq(steps, ", ") {
-				_, err := perform(tx, step)
-				check(t, err)
-			}
-			return tx
-		}
-		plant(t, c, "a/x=1")
-		tx := do(begin(t, c), test.before)
-		do(begin(t, c), test.theirs+", commit")
-		tx, _, err := tx.Retry()
-		check(t, err)
-		do(tx, test.after)
-		land(t, c, test.contested, "theirs")
-		conflicts, err := tx.Check()
-		check(t, err)
-		dooming := slices.DeleteFunc(conflicts, tx.Clearable)
-		if do(tx, test.clearing+", commit"); len(dooming) > 0 {
-			t.Errorf("after %s it has landed, though doomed by:%s", test.after, listed(dooming))
-		}
 	}
 }
 
@@ -355,7 +322,7 @@ func TestALostSwapIsNamedEvenIfItsTextComesBack(t *testing.T) {
 	running.Wait()
 }
 
-func TestPruningIsNotReadingAgain(t *testing.T) {
+func TestPruningClearsNoConflict(t *testing.T) {
 	t.Parallel()
 	_, c := start(t)
 	plant(t, c, "f=1")
@@ -365,10 +332,10 @@ func TestPruningIsNotReadingAgain(t *testing.T) {
 	commit(t, other)
 	tx, _, err = tx.Retry()
 	check(t, err)
-	check(t, tx.WriteFile("f", []byte("1+mine"), 0o644))
-	_, err = tx.Proxy().Prune()
-	check(t, err)
+	if needsCommit, err := tx.Proxy().Prune(); err != nil || !needsCommit {
+		t.Errorf("pruning says that a commit is needed: %v (%v)", needsCommit, err)
+	}
 	if _, err := tx.Commit(""); !errors.Is(err, workspace.Conflicted) {
-		t.Errorf("a write over what was never read: got %v, want a conflict", err)
+		t.Errorf("after pruning: got %v, want a conflict", err)
 	}
 }

@@ -177,7 +177,13 @@ func dropCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.update(cmd.Context(), func(tx *client.Txn) error { return tx.Drop(path.String()) })
+			return a.update(cmd.Context(), func(tx *client.Txn) error {
+				discarded, err := diff.Drop(tx, path)
+				for _, line := range discarded {
+					a.notef("mews: %s", line)
+				}
+				return err
+			})
 		},
 	}
 }

@@ -44,6 +44,29 @@ func Staged(ctx context.Context, c *client.Client, tx *client.Txn, fn func(chang
 	return nil
 }
 
+// Drop is [client.Txn.Drop], and returns a line for each change that it has thrown away. Those
+// may be at other paths than the one dropped, if they could not stand without a change to that.
+func Drop(tx *client.Txn, p workspace.Path) (discarded []string, _ error) {
+	before := tx.Changes()
+	if err := tx.Drop(p.String()); err != nil {
+		return nil, err
+	}
+	type key struct {
+		path     workspace.Path
+		setAside bool
+	}
+	kept := map[key]bool{}
+	for _, c := range tx.Changes() {
+		kept[key{c.Path, c.SetAside}] = true
+	}
+	for _, c := range before {
+		if !kept[key{c.Path, c.SetAside}] {
+			discarded = append(discarded, "threw away your change: "+headline(c))
+		}
+	}
+	return discarded, nil
+}
+
 // renames has the old path of each thing renamed, by its new one.
 type renames map[workspace.Path]workspace.Path
 

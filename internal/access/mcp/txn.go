@@ -165,10 +165,11 @@ func (s *session) drop(_ context.Context, args pathArgs) (*reply, error) {
 		return nil, err
 	}
 	p, err := s.root.parse(args.Path)
-	if err == nil {
-		err = t.Drop(p.String())
+	if err != nil {
+		return nil, err
 	}
-	return say("Dropped %s.", args.Path), err
+	discarded, err := diff.Drop(t.Txn, p)
+	return say("Dropped %s.\n%s", args.Path, bulleted(discarded)), err
 }
 
 // abort asks the cluster first, since an earlier commit, perhaps another process's, may be on its way.

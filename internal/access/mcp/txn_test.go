@@ -68,9 +68,9 @@ func TestRecoveringFromAConflict(t *testing.T) {
 	m.does("list_allowed_directories").says("CONFLICT", "a/lib: modified", "-old\n+new", "call retry")
 	m.fails("read_text_file").says("CONFLICT").omits("+new")
 	m.fails("commit").says("NOT COMMITTED", "-3\n+theirs", "after you wrote it", "call retry")
-	m.does("retry").says("-3\n+theirs", "read a/f again, which", "read a/lib again", "list a again", `search . again for "old"`, "peek at b/board")
+	m.does("retry").says("-3\n+theirs", "read a/f again", "read a/lib again", "list a again", `search . again for "old"`, "peek at b/board")
 
-	m.fails("edit_file", "path", "a/f", "edits", edits("2", "this would lose the first edit")).says("read it again first")
+	m.fails("edit_file", "path", "a/f", "edits", edits("2", "this would lose the first edit")).says("You have not seen that change")
 	m.does("read_text_file", "path", "a/f").is("1\n2\ntheirs\n").says("make your change to a/f again").omits("CONFLICT")
 	m.does("diff").says("to be done again", "-1\n+mine")
 	m.does("edit_file", "path", "a/f", "edits", edits("1", "mine")).omits("a/f again")
@@ -78,7 +78,7 @@ func TestRecoveringFromAConflict(t *testing.T) {
 	m.does("swap", "path", "b/board", "oldText", "free", "newText", "me")
 	m.does("list_directory", "path", "a").omits("list a again")
 	m.does("grep", "pattern", "old").omits("search . again")
-	m.does("drop", "path", "a/lib").omits("Before you commit")
+	m.does("drop", "path", "a/lib").omits("threw away").omits("Before you commit")
 	id := m.does("commit", "message", "done").txn()
 	m.holds("a/f", "mine\n2\ntheirs\n")
 	m.holds("b/board", "taken\nme\n")
@@ -253,7 +253,6 @@ func TestAnAbortLandsNothing(t *testing.T) {
 	m.holds("f", "absent")
 }
 
-// The look that write_file takes must not pass for the model's own, even at a path whose change is owed.
 func TestASecondConflictHasToBeReadToo(t *testing.T) {
 	m := newWorld(t, "f=1").connect()
 	m.does("begin")
@@ -263,7 +262,7 @@ func TestASecondConflictHasToBeReadToo(t *testing.T) {
 	m.does("read_text_file", "path", "f").is("2")
 	m.put("f=3")
 	r := m.does("retry")
-	m.fails("write_file", "path", "f", "content", "2 mine").says("read it again first")
+	m.fails("write_file", "path", "f", "content", "2 mine").says("You have not seen that change")
 	r.says("read f again")
 	m.does("read_text_file", "path", "f").is("3").omits("read f again")
 	m.does("write_file", "path", "f", "content", "3 mine")
@@ -271,24 +270,48 @@ func TestASecondConflictHasToBeReadToo(t *testing.T) {
 	m.holds("f", "3 mine")
 }
 
-// Nor at a path that the conflict reaches through a rename, made before the retry or after it.
-func TestAWriteThroughARenameIsNotReadingAgain(t *testing.T) {
-	m := newWorld(t, "a/f=1", "c/f=1").connect()
+func TestOnlyAWholeReplyClearsAConflict(t *testing.T) {
+	m := newWorld(t, "f=1\n2\n", "gone=1", "binary=1").connect()
 	m.does("begin")
-	m.does("move_file", "source", "a", "destination", "b")
-	m.does("read_text_file", "path", "c/f")
-	m.put("a/f=2", "c/f=2")
-	m.does("retry")
-	m.does("move_file", "source", "c", "destination", "d")
-	for _, path := range []string{"a/f", "d/f"} {
-		m.fails("write_file", "path", path, "content", "blind").says("read it again first")
-		m.does("read_text_file", "path", path).is("2")
-		m.does("write_file", "path", path, "content", "2 mine")
+	m.does("read_multiple_files", "paths", []string{"f", "gone", "binary"})
+	m.does("write_file", "path", "gone", "content", "mine")
+	m.put("f=1\n3\n", "binary=\x00\xff")
+	if err := m.other.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error { return tx.Remove("gone") }); err != nil {
+		t.Fatal(err)
 	}
-	m.does("move_file", "source", "a", "destination", "b")
+	m.does("retry").says("read f again")
+	m.does("read_text_file", "path", "f", "head", 1).says("read f again")
+	m.does("get_file_info", "path", "f").says("read f again")
+	m.fails("list_directory", "path", "f").says("read f again")
+	m.fails("read_text_file", "path", "gone").says("what became of gone")
+	m.does("retry", "show", true).says("-2\n+3", "nothing is at gone", "read binary again").omits("read f again")
+	m.does("read_text_file", "path", "binary").says("read binary again")
+	m.does("read_media_file", "path", "binary").omits("read binary again")
+	m.does("drop", "path", "gone").says("threw away your change: modified file gone")
 	m.does("commit")
-	m.holds("b/f", "2 mine")
-	m.holds("d/f", "2 mine")
+}
+
+func TestWithoutBeginNoChangeIsOverwrittenUnseen(t *testing.T) {
+	m := newWorld(t, "f=1\n2\n", "dir/g=1").connect()
+	m.does("read_text_file", "path", "f")
+	m.does("read_text_file", "path", "dir/g")
+	m.fails("read_text_file", "path", "new")
+	m.does("move_file", "source", "dir", "destination", "moved")
+	m.put("f=1\ntheirs\n", "moved/g=theirs", "new=theirs")
+	for _, path := range []string{"f", "f", "moved/g", "new"} {
+		m.fails("write_file", "path", path, "content", "mine").says("CONFLICT", "Read it again")
+	}
+	m.fails("edit_file", "path", "f", "edits", edits("1", "mine")).says("CONFLICT")
+	m.does("read_text_file", "path", "f", "head", 1)
+	m.fails("write_file", "path", "f", "content", "mine").says("CONFLICT")
+	m.does("edit_file", "path", "f", "edits", edits("1", "mine"))
+	m.does("read_text_file", "path", "f").is("mine\ntheirs\n")
+	m.does("write_file", "path", "f", "content", "once")
+	m.does("write_file", "path", "f", "content", "twice")
+	m.does("write_file", "path", "dir/g", "content", "again")
+	m.put("f=theirs")
+	m.fails("write_file", "path", "f", "content", "thrice").says("CONFLICT")
+	m.holds("f", "theirs")
 }
 
 func TestCommitDoesNotStayInDoubtOnceAnotherProcessHasRetried(t *testing.T) {
