@@ -1,6 +1,7 @@
 package mcp
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"maps"
@@ -40,8 +41,10 @@ func sight(tx *client.Txn, p workspace.Path, whole bool) ([]sighting, error) {
 	info, err := tx.Lstat(target.String())
 	if errors.Is(err, fs.ErrNotExist) {
 		return []sighting{{path: target, whole: true}}, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return []sighting{{target, hashOf(info), whole}}, err
+	return []sighting{{target, hashOf(info), whole}}, nil
 }
 
 func (s *session) remember(sightings []sighting) {
@@ -74,4 +77,23 @@ func (s *session) moved(from, to workspace.Path) (sightings []sighting) {
 		}
 	}
 	return sightings
+}
+
+// patched is what the client knows once its append or swap has landed: the result, if it knew what that
+// was applied to. This looks at the past, since to read the file in the same transaction would rely on it.
+func (s *session) patched(ctx context.Context, id workspace.TxnID, c client.Change) []sighting {
+	k, seen := s.known[c.Path]
+	if c.Op != client.Patch || !seen {
+		return nil
+	}
+	at, err := s.client.Landed(ctx, id)
+	if err != nil {
+		return nil // so it will be asked to read the file again
+	}
+	before, err := sight(s.client.At(ctx, at-1), c.Path, false)
+	if err != nil || before[0].hash != k.part {
+		return nil
+	}
+	after, _ := sight(s.client.At(ctx, at), c.Path, k.whole == k.part)
+	return after
 }

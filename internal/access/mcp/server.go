@@ -109,16 +109,17 @@ func inTxn[A any](s *session, tool fileTool[A]) handler[A] {
 			return failure("Nothing was done, because begin failed and no transaction is open; call begin again."), nil
 		}
 		var id workspace.TxnID
-		var changed bool
+		var changes []client.Change
 		err = s.client.Transact(ctx, func(_ context.Context, tx *client.Txn) (err error) {
 			r, err = tool(tx, args)
-			id, changed = tx.ID(), len(tx.Changes()) > 0
+			id, changes = tx.ID(), tx.Changes()
 			return err
 		}, client.Plain())
 		switch {
 		case workspace.KindOf(err) == workspace.Unknown:
 			return failure("OUTCOME UNKNOWN: this change may have landed, so do not make it again yet. Call outcome with txn %s.\n%v", id, err), nil
-		case err == nil && changed:
+		case err == nil && len(changes) > 0:
+			r.sightings = append(r.sightings, s.patched(ctx, id, changes[len(changes)-1])...)
 			r.note("No transaction is open, so this was committed at once.")
 		}
 		return r, err
