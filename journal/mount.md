@@ -9,7 +9,7 @@ and too many is a needless abort. Each request also costs a round trip through t
   those caches stay true. Only another process in the same transaction makes the mount invalidate them.
 - **No READDIRPLUS.** It would hand out attributes, and so make every listing a read of every file. Instead, a few lookups in
   one directory fetch its entries in one request, and each is recorded only when it is asked for.
-- **A name's first lookup is not cached.** It may be for `>>`, which is no read, and is then taken back. That costs a second lookup of most files.
+- **A name's first lookup is not cached.** It may be for a shell's `>>`, which [is no read](mount-relies.md), and is then withdrawn. That costs a second lookup of most files.
 - **A file is staged when it is closed**, in the transaction's journal, which is synced only at `fsync` and commit.
 - **A run takes the lowest free directory**, and not a new one, because Go's build cache goes by path.
 - **The cache has no index and no locks.** A file is checked against its hash when it is read. Each process trims by chance,

@@ -77,15 +77,15 @@ func (b *berth) tryLock() (free bool, err error) {
 func (b *berth) tree() string { return filepath.Join(b.dir, "tree") }
 
 func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f mountFlags) (*mount.Mount, error) {
-	home := filepath.Dir(filepath.Dir(b.dir))
+	stateDir, err := a.stateDir()
+	if err != nil {
+		return nil, err
+	}
 	return mount.New(ctx, a.conn, tx, dir, mount.Options{
-		Scratch: filepath.Join(b.dir, "scratch"), Markers: markersIn(home), Ignore: f.ignore, UnsafeLinks: f.unsafeLinks,
-		Cache: &mount.Cache{Dir: filepath.Join(home, "cache"), Bytes: f.cache}, Warn: a.warner(),
+		Scratch: filepath.Join(b.dir, "scratch"), Markers: mount.MarkersBeside(stateDir), Ignore: f.ignore, UnsafeLinks: f.unsafeLinks,
+		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache}, Warn: a.warner(),
 	})
 }
-
-// markersIn is where mounts note the files that are being written.
-func markersIn(home string) string { return filepath.Join(home, "writing") }
 
 // warner prints each warning once, and only the first few of each kind: in an outage, every request has one.
 func (a *app) warner() func(error) {

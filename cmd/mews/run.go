@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -93,8 +94,13 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) error {
 		return errors.Join(err, tx.Discard())
 	}
 	tx.Doomed() // for its reservations
-	err = cmp.Or(r.execute(ctx, tx, b), ctx.Err())
+	stdin, finish, err := r.input()
+	if err != nil {
+		return errors.Join(err, m.Close(), tx.Discard())
+	}
+	err = cmp.Or(r.execute(ctx, tx, b, stdin), ctx.Err())
 	closeErr := m.Close()
+	err = cmp.Or(finish(), err) // only now, or a program left running would see the input end, and finish its file
 	switch failure := m.Failure(); {
 	case err != nil && errors.Is(failure, workspace.Unauthenticated): // through no fault of the work's
 		return errors.Join(fmt.Errorf("nothing was committed: %w", failure), closeErr)
@@ -162,15 +168,11 @@ type passedExit int
 
 func (passedExit) Error() string { return "the command failed" }
 
-func (r *runner) execute(ctx context.Context, tx *client.Txn, b *berth) error {
+func (r *runner) execute(ctx context.Context, tx *client.Txn, b *berth, stdin io.Reader) error {
 	// The shell changes directory for us. If Go did, it would be suspended
 	// meanwhile, and could not answer the kernel's questions about the mount.
 	dir := filepath.Join(b.tree(), r.dir)
 	cmd := exec.CommandContext(ctx, "/bin/sh", append([]string{"-c", `cd "$1" && shift && exec "$@"`, "mews run", dir}, r.command...)...)
-	stdin, finish, err := r.input()
-	if err != nil {
-		return err
-	}
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, r.stdout, r.stderr
 	cmd.ExtraFiles = append(make([]*os.File, 60), b.lock) // as descriptor 63, out of the way of those that scripts use
 	cmd.Env = append(os.Environ(), "MEWS_TXN="+tx.ID().String(), "MEWS_ROOT="+b.tree(), "MEWS_ADDR="+r.addr, "MEWS_AUTHOR="+r.who(),
@@ -182,8 +184,7 @@ func (r *runner) execute(ctx context.Context, tx *client.Txn, b *berth) error {
 		cmd.Env = append(cmd.Env, refuseBareRepositories()...)
 	}
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, 10*time.Second
-	err = cmd.Run()
-	err = cmp.Or(finish(), err)
+	err := cmd.Run()
 	exit, ok := errors.AsType[*exec.ExitError](err)
 	if !ok {
 		return err

@@ -18,8 +18,12 @@ func TestARerunGetsTheSameInput(t *testing.T) {
 		"an endless pipe":             {"seq 1 inf | " + twice("head -n 1", "head -n 2"), "holds h 1 2"},
 		"a pipe that stays open":      {"mkfifo p; exec 3<> p; echo a >&3; " + twice("head -n 1", "echo b > $T/p; head -n 2") + " < p", "holds h a b"},
 		"one that stays empty":        {"mkfifo p; exec 3<> p; " + twice("echo a", "echo b") + " < p", "holds h b"},
-		"the rest of a file":          {"seq 3 > in; { read _; " + twice("cat", "cat") + "; } < in", "holds h 2 3"},
-		"a terminal":                  {"SHELL=/bin/sh script -qec " + quote(twice("tty", "tty")) + " /dev/null", "grep -q ^/dev/ h"},
+		"a pipe that outlasts the command": {
+			`mkfifo p ready; exec 3<> p; echo a >&3; refused mews run --retries 1 -C $D -- sh -c 'exec 4<&0; { head -n 1; echo > $T/ready; cat; } <&4 > h & read _ < $T/ready' < p`,
+			"test ! -e h",
+		},
+		"the rest of a file": {"seq 3 > in; { read _; " + twice("cat", "cat") + "; } < in", "holds h 2 3"},
+		"a terminal":         {"SHELL=/bin/sh script -qec " + quote(twice("tty", "tty")) + " /dev/null", "grep -q ^/dev/ h"},
 		"without retries, what is not read is left": {
 			"seq 2 | { mews run -- sh -c 'read _'; mews put $D/h; }", "holds h 2",
 		},

@@ -40,7 +40,14 @@ var localCases = map[string]runCase{
 		given: ignoredButCommitted, script: "mkdir build; echo 2 | tee b.lock build/x build/x.bak; ln -s f l.lock; echo '*.bak' > .gitignore",
 		then: "holds b.lock 2; holds build/x 2; test -L l.lock; test ! -e build/x.bak",
 	},
-	"or when the command commits": {
+	"but not while the rules are being rewritten": {
+		given: ignoredButCommitted, script: "echo 2 > b.lock; echo '*.lock' | mews put $D/rules; mews cat $D/rules > .gitignore", then: "test ! -e b.lock",
+	},
+	"a directory in place of a committed file": {
+		given: ignoredButCommitted, script: "rm a.lock; mkdir a.lock; : > a.lock/x", then: "test -d a.lock; test ! -e a.lock/x",
+	},
+	"a pipe stands in the way of the command's commit": {script: "mkfifo p; echo 2 > f; refused mews commit; rm p", says: "is a pipe", then: "holds f 2"},
+	"what is no longer ignored when the command commits": {
 		given: ignoredButCommitted, script: "echo 2 > b.lock; mews rm $D/.gitignore; mews commit", then: "holds b.lock 2",
 	},
 	"a command writes into a local directory": {

@@ -16,12 +16,13 @@ type runCase struct {
 }
 
 var runCases = map[string]runCase{
-	"a failure discards the work":      {script: "echo 2 > f; exit 3", code: 3, then: "holds f 1"},
-	"so does a signal to the command":  {script: "echo 2 > f; kill -9 $$", code: 137, then: "holds f 1"},
-	"and one to mews, however it ends": {script: "trap 'exit 0' TERM; echo 2 > f; kill $PPID; while :; do cat g > /dev/null; done", code: exitError, then: "holds f 1"},
-	"a reader cannot abort":            {script: "cat f; meanwhile 'echo 2 > f; echo 2 > g'; holds g 1", says: "unchanged"},
-	"no net change is no commit":       {script: "echo 2 > f; echo 1 > f; : > h; rm h; mkdir n; rmdir n; : >> log", says: "unchanged"},
-	"a file put back is not its move":  {script: "mv f h; echo 1 > f", then: "holds f 1; holds h 1"},
+	"a failure discards the work":                              {script: "echo 2 > f; exit 3", code: 3, then: "holds f 1"},
+	"so does a signal to the command":                          {script: "echo 2 > f; kill -9 $$", code: 137, then: "holds f 1"},
+	"and one to mews, however it ends":                         {script: "trap 'exit 0' TERM; echo 2 > f; kill $PPID; while :; do cat g > /dev/null; done", code: exitError, then: "holds f 1"},
+	"a reader cannot abort":                                    {script: "cat f; meanwhile 'echo 2 > f; echo 2 > g'; holds g 1", says: "unchanged"},
+	"no net change is no commit":                               {script: ": > h; rm h; mkdir n; rmdir n", says: "unchanged"},
+	"a file that is written as it was is checked all the same": {script: "echo 1 > f; meanwhile 'echo 2 > f'", code: exitConflict, then: "holds f 2"},
+	"a file put back is not its move":                          {script: "mv f h; echo 1 > f", then: "holds f 1; holds h 1"},
 	"a retry starts afresh": {
 		flags: "--retries 1", script: `n=$(cat f); echo $n >> log; [ $n = 2 ] || meanwhile 'echo 2 > f'`, then: "holds log 1 2",
 	},
@@ -47,6 +48,7 @@ var runCases = map[string]runCase{
 	"a file that is open for appending can be read": {
 		script: "exec 3>> log; holds log 1; echo a >&3; holds log 1 a; exec 4< log; echo b >&3; rm log; cat <&4 > h", then: "holds h 1 a b",
 	},
+	"even once it has been removed": {script: "exec 3>> log; echo a >&3; rm log; echo b >&3; cat /dev/fd/3 > h", then: "holds h 1 a b"},
 	"appends from inside and outside the mount keep their order": {
 		script: "holds log 1; exec 3>> log; echo a >&3; echo b | mews append $D/log; echo c >&3; holds log 1 a b c", then: "holds log 1 a b c",
 	},
@@ -89,7 +91,7 @@ var runCases = map[string]runCase{
 		script: "mv f h; echo 2 | mews put $D/f; test ! f -ef h",
 	},
 	"a descriptor that reads and appends keeps a command's append": {
-		script: `perl -e 'open F, "+>>log"; system "echo a | mews append $ENV{D}/log"; syswrite F, "b\n"'`, then: "holds log 1 a b",
+		script: `perl -e 'open F, "+>>log"; system "echo a | mews append $ENV{D}/log"; syswrite F, "b\n"; sysseek(F, 0, 1) == 6 or die'`, then: "holds log 1 a b",
 	},
 	"one that stops appending writes where it is told": {
 		script: `perl -e 'use Fcntl; fcntl STDOUT, F_SETFL, 0; sysseek STDOUT, 0, 0; syswrite STDOUT, "2"' >> log`, then: "holds log 2",
@@ -136,7 +138,7 @@ func TestRun(t *testing.T) {
 			t.Fatalf("want a conflict, got %s", got)
 		}
 	})
-	t.Run("after a retry, to open a file for writing is not to read it again", func(t *testing.T) {
+	t.Run("after a retry, the mount clears no conflict, and refuses to write over one", func(t *testing.T) {
 		t.Parallel()
 		shell := cluster.newShell(t)
 		got := shell.start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews begin); mkfifo ready
@@ -144,14 +146,16 @@ func TestRun(t *testing.T) {
 			meanwhile 'for f in f g log d/a; do echo theirs > $f; done'; MEWS_TXN=$(mews retry)
 			mews mount m > ready & read _ < ready; trap 'kill $! || true; wait' EXIT
 			for f in f g log d/a; do
-				for blind in '>' '>>'; do sh -c "echo blind $blind m/$D/$f" && exit 8; done
-				echo blind > m/$D/tmp; perl -e 'exit rename($ARGV[0], $ARGV[1])' m/$D/tmp m/$D/$f; rm m/$D/tmp
-				mews check | grep -q "^$D/$f:"
+				holds m/$D/$f theirs; echo blind > m/$D/tmp
+				for change in 'echo blind >' 'echo blind >>' 'rm' 'chmod +x' 'truncate -s 0' "mv m/$D/tmp"; do
+					sh -c "$change m/$D/$f" 2>&1 | grep -q 'busy' || { echo "$change $f was not refused" >&2; exit 9; }
+				done
+				rm m/$D/tmp; mews check | grep -q "^$D/$f:"
 			done
-			test -s m/$D/log
-			for f in f g d/a; do holds m/$D/$f theirs; echo mine >> m/$D/$f; done
+			mews cat $D/log
+			for f in f g d/a; do mews cat $D/$f; echo mine >> m/$D/$f; done
 			mv m/$D/d m/$D/e; mews commit`)
-		if got.code != exitDone || !strings.Contains(got.stderr, "read it again") {
+		if got.code != exitDone {
 			t.Fatalf("got %s", got)
 		}
 		shell.must(t, "for f in f g e/a; do holds $f theirs mine; done; holds log theirs")

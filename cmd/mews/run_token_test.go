@@ -50,7 +50,8 @@ func TestRunWithANarrowToken(t *testing.T) {
 		t.Fatalf("want the work kept, got %s", got)
 	}
 	renew()
-	if got = s.start(t, "mews", "commit", "--txn", strings.Fields(kept)[0]); got.code != exitDone {
+	// The request that was refused has tainted it.
+	if got = s.start(t, "sh", "-c", prelude+"export MEWS_TXN="+strings.Fields(kept)[0]+"; refused mews commit; mews drop $D/d/sub; mews commit"); got.code != exitDone {
 		t.Fatalf("with a new token: %s", got)
 	}
 	s.must(t, "holds d/a 3")

@@ -57,7 +57,7 @@ func (a *app) inTxn(ctx context.Context, fn func(*client.Client, *client.Txn) er
 		return err
 	}
 	defer tx.Close()
-	if err := mount.Recover(tx, markersIn(filepath.Dir(dir))); err != nil {
+	if err := mount.Recover(tx, mount.MarkersBeside(dir)); err != nil {
 		return err
 	}
 	return fn(c, tx)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/diff"
+	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -100,6 +101,11 @@ func (s *session) commit(ctx context.Context, args commitArgs) (*reply, error) {
 	if t == nil {
 		_, err := s.open()
 		return nil, err
+	}
+	if !t.Ended() { // it may be mounted too, or have been
+		if err := cmp.Or(mount.PokeToCommit(t.ID()), mount.Recover(t.Txn, mount.MarkersBeside(s.stateDir))); err != nil {
+			return nil, err
+		}
 	}
 	_, err := t.Commit(args.Message) // even one that has ended knows if it landed
 	t.inDoubt = errors.Is(err, workspace.Unknown)

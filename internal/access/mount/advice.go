@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"fmt"
-	"path"
 	"slices"
 
 	"github.com/kestrel-works/mews/workspace"
@@ -13,7 +12,7 @@ var searchPrograms = []string{"grep", "egrep", "fgrep", "rg", "ag", "ack", "ugre
 
 // noteSearch goes by the program's name. That is a guess, and decides only the wording of advice.
 func (m *Mount) noteSearch(ctx context.Context, p workspace.Path) {
-	if args := callerOf(ctx).args(); args != nil && slices.Contains(searchPrograms, path.Base(args[0])) {
+	if slices.Contains(searchPrograms, callerOf(ctx).name()) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.searched[p] = true

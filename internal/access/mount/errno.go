@@ -5,7 +5,6 @@ import (
 	"errors"
 	"syscall"
 
-	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -54,7 +53,7 @@ func (m *Mount) errno(p workspace.Path, err error) syscall.Errno {
 // taint keeps the transaction from committing, in any process, until p is dropped. Many programs take
 // any error to mean that a file is missing or empty, and go on, so their success says nothing of their work.
 func (m *Mount) taint(p workspace.Path, cause error) {
-	err := taint(m.tx, p, cause)
+	err := m.tx.Proxy().Taint(p.String(), cause)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.failure = cmp.Or(m.failure, cause); err != nil {
@@ -62,8 +61,12 @@ func (m *Mount) taint(p workspace.Path, cause error) {
 	}
 }
 
-func taint(tx *client.Txn, p workspace.Path, cause error) error {
-	return nil
+// pathOf is the path that an error names, or else the root.
+func pathOf(err error) workspace.Path {
+	if e, ok := errors.AsType[*workspace.Error](err); ok {
+		return e.Path
+	}
+	return workspace.Root
 }
 
 // retryTaints is for those that the journal could not take, as when the disk was full.
@@ -71,7 +74,7 @@ func (m *Mount) retryTaints() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for p, cause := range m.untold {
-		if err := taint(m.tx, p, cause); err != nil && !m.tx.Ended() {
+		if err := m.tx.Proxy().Taint(p.String(), cause); err != nil && !m.tx.Ended() {
 			return errors.Join(cause, err)
 		}
 		delete(m.untold, p)

@@ -1,11 +1,13 @@
 package mount
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -29,12 +31,19 @@ func listenForPokes(txn workspace.TxnID) (net.Listener, error) {
 
 // Poke returns once a transaction's mount, if it has one, has staged all that
 // has been written there, and shows all that has been staged elsewhere.
-func Poke(txn workspace.TxnID) error {
+func Poke(txn workspace.TxnID) error { return poke(txn, false) }
+
+// PokeToCommit is Poke for a caller that is about to commit. The mount also stages what is
+// no longer ignored, which it would be wrong to do while an ignore file is being rewritten.
+func PokeToCommit(txn workspace.TxnID) error { return poke(txn, true) }
+
+func poke(txn workspace.TxnID, toCommit bool) error {
 	conn, err := net.Dial("unix", pokeAddr(txn))
 	if err != nil {
 		return nil
 	}
 	defer conn.Close()
+	_ = binary.Write(conn, binary.BigEndian, toCommit) // if the mount has just died, that is for Recover
 	if failure, _ := io.ReadAll(conn); len(failure) > 0 {
 		return fmt.Errorf("something that was written in the mount is not staged: %s", failure)
 	}
@@ -47,12 +56,21 @@ func (m *Mount) servePokes() {
 			time.Sleep(pollInterval) // out of descriptors, most likely
 			continue
 		}
-		if m.takeInForeign(); !m.tx.Ended() {
-			if err := m.Flush(); err != nil {
-				_, _ = io.WriteString(conn, err.Error())
-			}
+		go m.answerPoke(conn)
+	}
+}
+
+func (m *Mount) answerPoke(conn net.Conn) {
+	defer conn.Close()
+	var toCommit bool
+	err := binary.Read(conn, binary.BigEndian, &toCommit)
+	if m.takeInForeign(); err == nil && !m.tx.Ended() {
+		if err = m.Flush(); err == nil && toCommit {
+			err = m.settleLocal()
 		}
-		_ = conn.Close()
+	}
+	if err != nil {
+		_, _ = io.WriteString(conn, err.Error())
 	}
 }
 
@@ -75,16 +93,30 @@ func (m *Mount) pollForeign() {
 func (m *Mount) takeInForeign() {
 	m.takingIn.Lock()
 	defer m.takingIn.Unlock()
+	var resized []*node
+	defer func() { m.tellAppenders(resized) }()
 	for _, c := range m.tx.Proxy().Foreign() {
 		dir, n := m.outdate(c)
 		// Outside our locks, because the kernel may first have to finish a request. It fails for what it has not cached.
 		if n != nil {
-			_ = n.NotifyContent(0, 0)
+			_, resized = n.NotifyContent(0, 0), append(resized, n)
 		}
 		if dir != nil {
 			_ = dir.NotifyEntry(c.Path.Name()) // or its absence
 			_ = dir.NotifyContent(-1, 0)
 		}
+	}
+}
+
+// tellAppenders has the kernel look up again those of the files that are open for appending.
+// It takes the offset of an append from the size that it last saw, however out of date.
+func (m *Mount) tellAppenders(files []*node) {
+	if len(files) == 0 {
+		return
+	}
+	names := m.openNames(func(h *handle, n *node) bool { return h.flags&syscall.O_APPEND != 0 && slices.Contains(files, n) })
+	if len(names) > 0 && !m.tx.Ended() {
+		_ = syncFiles(names) // a request that fails has tainted the transaction, if it should
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"syscall"
@@ -14,7 +13,7 @@ import (
 
 // A local entry lives in the mount alone, and is never staged. An entry is local only while an ignore
 // rule matches its path and the snapshot lacks that path. That is decided in one place, keepsLocal,
-// and asked again whenever either could have changed: after a rename, and after the rules do.
+// and asked again whenever either could have changed: after a rename, and before a commit if the rules have.
 //
 // Pipes and sockets are local too, since the tree cannot hold them. One that is left behind at any other path is an error.
 
@@ -34,13 +33,13 @@ func (n *node) keepsLocal(name string, kind uint32) (bool, error) {
 	// This goes beneath the staged changes, and need not be recorded. Either the kernel's lookup
 	// has read p, or the transaction has changed p or something above it, which conflicts with more.
 	_, err := n.m.client.At(n.m.ctx, n.m.tx.Snapshot()).Lstat(p.String())
-	if errors.Is(err, workspace.NotExist) {
+	if errors.Is(err, workspace.NotExist) || errors.Is(err, workspace.NotDir) {
 		return true, nil
 	}
 	return false, err
 }
 
-// The rest needs Mount.names for writing.
+// From here on, each function needs or takes Mount.names for writing.
 
 // untrack takes n out of the transaction, with all that is under it, and keeps the content.
 func (n *node) untrack(ctx context.Context) error {
@@ -142,7 +141,14 @@ func (n *node) eachLocal(visit func(*node) error) (err error) {
 	return err
 }
 
-// applyNewRules stages what is no longer ignored. That may include more ignore files.
+// settleLocal comes before a commit. It fails if anything is local that may not be.
+func (m *Mount) settleLocal() error {
+	m.names.Lock()
+	defer m.names.Unlock()
+	return cmp.Or(m.applyNewRules(), m.root.eachLocal((*node).checkPipe))
+}
+
+// applyNewRules stages what is no longer ignored, which may include more ignore files.
 func (m *Mount) applyNewRules() error {
 	for m.ignores.outdated.Swap(false) {
 		if err := cmp.Or(m.root.trackUnder(), m.moveMarkers()); err != nil {
@@ -153,16 +159,11 @@ func (m *Mount) applyNewRules() error {
 	return nil
 }
 
-// checkPipes is for a mount that has closed.
-func (m *Mount) checkPipes() error {
-	return m.root.eachLocal(func(n *node) error {
-		if storable(n.kind()) || m.tx.Ended() {
-			return nil
-		} else if local, err := n.parent.keepsLocal(n.name, n.kind()); err != nil || local {
-			return err
-		}
-		cause := fmt.Errorf("%s is a pipe or a socket, which the tree cannot hold; remove it when done, or ignore it", n.path())
-		m.taint(n.path(), cause)
-		return cause
-	})
+func (n *node) checkPipe() error {
+	if storable(n.kind()) {
+		return nil
+	} else if local, err := n.parent.keepsLocal(n.name, n.kind()); err != nil || local {
+		return err
+	}
+	return workspace.Errorf(workspace.Invalid, "it is a pipe or a socket, which the tree cannot hold; remove it when done, or ignore it").At(n.path())
 }

@@ -14,9 +14,11 @@ import (
 
 // drainMappings waits for those writes, by syncing each file that could have any. It goes through the kernel, so it must hold no lock.
 func (m *Mount) drainMappings() error {
+	// The kernel has dropped the pages of a file that another process has changed, and to open it would read it.
+	mappable := func(h *handle, n *node) bool { return h.mappable() && n.known }
 	var synced []string
 	for range 3 { // a program that still runs may rename one meanwhile
-		names := slices.DeleteFunc(m.mappableNames(), func(name string) bool { return slices.Contains(synced, name) })
+		names := slices.DeleteFunc(m.openNames(mappable), func(name string) bool { return slices.Contains(synced, name) })
 		if len(names) == 0 || m.tx.Ended() {
 			break
 		} else if err := syncFiles(names); err != nil {
@@ -27,11 +29,11 @@ func (m *Mount) drainMappings() error {
 	return nil
 }
 
-// mappableNames leaves out a file that another process has changed. The kernel has dropped its pages, and to open it would read it.
-func (m *Mount) mappableNames() (names []string) {
+// openNames is where the kernel has those files of the transaction that are open for writing, and wanted.
+func (m *Mount) openNames(wanted func(*handle, *node) bool) (names []string) {
 	for h, n := range m.openWriters() {
 		unlock := n.lock()
-		if h.mappable() && n.tracked() && n.known {
+		if n.tracked() && wanted(h, n) {
 			names = append(names, filepath.Join(m.dir, n.path().String()))
 		}
 		unlock()

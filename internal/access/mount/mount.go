@@ -145,16 +145,7 @@ func (m *Mount) Flush() error {
 	return cmp.Or(m.stageAll(), lost, m.retryTaints())
 }
 
-func (m *Mount) stageAll() error {
-	if err := m.stageFiles(); err != nil {
-		return err
-	}
-	m.names.Lock()
-	defer m.names.Unlock()
-	return m.applyNewRules()
-}
-
-func (m *Mount) stageFiles() (err error) {
+func (m *Mount) stageAll() (err error) {
 	m.names.RLock()
 	defer m.names.RUnlock()
 	m.mu.Lock()
@@ -182,13 +173,32 @@ func (m *Mount) Close() error {
 	m.closed = true
 	m.names.Unlock()
 	Detach(m.dir)
-	if err := cmp.Or(m.stageAll(), lost); err != nil {
-		return m.saveScratch(err)
-	}
+	err := cmp.Or(m.stageAll(), lost)
 	m.names.Lock()
 	defer m.names.Unlock()
-	err := cmp.Or(m.checkWriters(), m.checkPipes(), m.retryTaints())
-	_, _ = os.RemoveAll(m.Scratch), os.RemoveAll(m.markers.Name()) // or the next mount will
+	if err == nil && !m.tx.Ended() {
+		err = m.applyNewRules()
+	}
+	if err != nil {
+		m.taint(pathOf(err), err)
+		return m.saveScratch(err)
+	}
+	if !m.tx.Ended() {
+		err = cmp.Or(m.checkWriters(), m.checkPipes())
+	}
+	if untold := m.retryTaints(); untold != nil {
+		return errors.Join(err, untold)
+	}
+	_, _ = os.RemoveAll(m.markers.Name()), os.RemoveAll(m.Scratch) // or the next mount will
+	return err
+}
+
+// checkPipes is for a mount that has closed.
+func (m *Mount) checkPipes() error {
+	err := m.root.eachLocal((*node).checkPipe)
+	if err != nil {
+		m.taint(pathOf(err), err)
+	}
 	return err
 }
 
@@ -198,13 +208,7 @@ func (m *Mount) saveScratch(cause error) error {
 	if os.Rename(m.Scratch, saved) != nil {
 		saved = m.Scratch
 	}
-	cause = fmt.Errorf("%w; what was not staged is in %s", cause, saved)
-	p := workspace.Root
-	if e, ok := errors.AsType[*workspace.Error](cause); ok {
-		p = e.Path
-	}
-	m.taint(p, cause)
-	return cause
+	return fmt.Errorf("%w; what was not staged is in %s", cause, saved)
 }
 
 // Detach unmounts dir if it is mounted, also after a crash.

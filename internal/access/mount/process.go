@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -26,22 +27,36 @@ func callerOf(ctx context.Context) process {
 
 func (p process) file(name string) string { return fmt.Sprintf("/proc/%d/%s", p, name) }
 
-// args is nil for a process that is exiting, or in the middle of an exec. Ask this first: an exec
-// that waits for us to flush a file holds a lock, and other files in /proc wait for that lock.
-func (p process) args() []string {
-	line, _ := os.ReadFile(p.file("cmdline"))
-	if len(line) == 0 {
-		return nil
-	}
-	return strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00")
+// Much of /proc takes locks that a process may hold while it waits for the mount, so the order of the questions matters.
+
+// running is false for a process that is exiting, or in the middle of an exec, when it has no code.
+// An exec flushes files while it holds a lock that /proc needs to show the executable or the descriptors.
+func (p process) running() bool {
+	sizes, _ := os.ReadFile(p.file("statm"))
+	fields := strings.Fields(string(sizes))
+	return len(fields) > 3 && fields[3] != "0"
 }
 
-// runs reports whether p is one of the system's own programs, whatever it calls itself.
+// name is what p calls itself.
+func (p process) name() string {
+	name, _ := os.ReadFile(p.file("comm"))
+	return strings.TrimSpace(string(name))
+}
+
+// runs reports whether p is one of the system's own programs. It compares
+// the paths before the files, since to stat a program in the mount would be to wait for ourselves.
 func (p process) runs(programs ...string) bool {
-	exe, err := os.Stat(p.file("exe"))
-	return err == nil && slices.ContainsFunc(programs, func(program string) bool {
-		system, err := os.Stat(program)
-		return err == nil && os.SameFile(exe, system)
+	if !p.running() {
+		return false
+	}
+	exe, _ := os.Readlink(p.file("exe"))
+	return slices.ContainsFunc(programs, func(program string) bool {
+		if system, err := filepath.EvalSymlinks(program); err != nil || system != exe {
+			return false
+		}
+		ours, _ := os.Stat(exe)
+		theirs, _ := os.Stat(p.file("exe")) // another file, if p has another root
+		return os.SameFile(ours, theirs)
 	})
 }
 
@@ -55,7 +70,7 @@ type shellState struct {
 var readCalls = regexp.MustCompile(`syscr: \d+`)
 
 func (p process) asShell() (_ shellState, ok bool) {
-	if p.args() == nil || !p.runs("/bin/dash", "/bin/bash") {
+	if !p.runs("/bin/dash", "/bin/bash") {
 		return shellState{}, false
 	}
 	counts, _ := os.ReadFile(p.file("io"))
@@ -66,15 +81,18 @@ func (p process) asShell() (_ shellState, ok bool) {
 // isMkdirP reports a plain "mkdir -p", which does and says the same whether or not the directory was there.
 // Any other program might be using the directory as a lock.
 func (p process) isMkdirP() bool {
-	args := p.args()
+	if !p.runs("/bin/mkdir") {
+		return false
+	}
+	line, _ := os.ReadFile(p.file("cmdline"))
+	args := strings.Split(string(line), "\x00")
 	return len(args) > 2 && path.Base(args[0]) == "mkdir" && (args[1] == "-p" || args[1] == "--parents") &&
-		!slices.ContainsFunc(args[2:], func(arg string) bool { return strings.HasPrefix(arg, "-") && arg != "--" }) &&
-		p.runs("/bin/mkdir")
+		!slices.ContainsFunc(args[2:], func(arg string) bool { return strings.HasPrefix(arg, "-") && arg != "--" })
 }
 
 // mayHold reports whether p may have a descriptor for a file of that name.
 func (p process) mayHold(name string) bool {
-	if p.args() == nil {
+	if !p.running() {
 		return true
 	}
 	fds, err := os.ReadDir(p.file("fd"))

@@ -36,12 +36,22 @@ func (n *node) remove() error {
 		return syscall.ENOTEMPTY
 	}
 	if n.tracked() {
-		if err := n.m.tx.Remove(n.path().String()); err != nil {
+		if err := n.keepContent(); err != nil {
+			return err
+		} else if err := n.m.tx.Remove(n.path().String()); err != nil {
 			return err
 		}
 	}
 	n.orphan()
 	return nil
+}
+
+// keepContent comes before a file loses its name. One that a shell has opened to append to has not been fetched, and may yet be read.
+func (n *node) keepContent() (err error) {
+	if n.writers > 0 && n.tracked() {
+		_, err = n.content()
+	}
+	return err
 }
 
 // leave takes n out of its directory.
@@ -100,10 +110,13 @@ func (n *node) move(ctx context.Context, dir *node, name string) error {
 	}
 	// Only a rename of a file or a link in the transaction, or a write of a file over a file, replaces its target by itself.
 	replaces := old != nil && !local && n.kind() != syscall.S_IFDIR && (n.tracked() || n.kind() == syscall.S_IFREG && old.kind() == n.kind())
-	if old != nil && !replaces {
-		if err := old.remove(); err != nil {
-			return err
-		}
+	if replaces {
+		err = old.keepContent()
+	} else if old != nil {
+		err = old.remove()
+	}
+	if err != nil {
+		return err
 	}
 	if n.tracked() && local {
 		err = n.untrack(ctx)

@@ -146,7 +146,7 @@ func (m *Mount) awaitWriters() {
 // checkWriters is for a mount that has closed. It needs Mount.names for writing.
 func (m *Mount) checkWriters() (err error) {
 	for _, n := range m.openWriters() {
-		if n.written && n.tracked() && !m.tx.Ended() {
+		if n.written && n.tracked() {
 			cause := fmt.Errorf("%s may be half written: a program that was left running still had it open; wait for that program, or ignore the file", n.path())
 			m.taint(n.path(), cause)
 			err = cmp.Or(err, cause)
@@ -154,6 +154,9 @@ func (m *Mount) checkWriters() (err error) {
 	}
 	return err
 }
+
+// MarkersBeside is the directory of markers for the transactions that are kept in stateDir.
+func MarkersBeside(stateDir string) string { return filepath.Join(filepath.Dir(stateDir), "writing") }
 
 // lockMarkers opens a transaction's directory of markers. A mount holds the lock for as long as it lives.
 func lockMarkers(dir string, how int) (*os.File, error) {
@@ -181,7 +184,7 @@ func Recover(tx *client.Txn, markers string) error {
 		file := filepath.Join(dir.Name(), name)
 		p, err := os.ReadFile(file)
 		if len(p) > 0 { // or else the mount died before it made the change
-			err = taint(tx, workspace.Path(p), errors.New("it may be half written: the mount was killed while it was open"))
+			err = tx.Proxy().Taint(string(p), errors.New("it may be half written: the mount was killed while it was open"))
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) { // another command has just dealt with it
 			return err
