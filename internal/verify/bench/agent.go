@@ -101,6 +101,7 @@ type attempt struct {
 	tx          *client.Txn
 	record      *ledger.Attempt
 	calls       []madeCall
+	retried     bool
 	owed, slept time.Duration
 }
 

@@ -118,12 +118,16 @@ func (a *attempt) called(c ledger.Call, err error) error {
 	if errors.Is(err, workspace.NoMatch) {
 		return workspace.Errorf(workspace.Conflicted, "it read a file that has changed, after claiming a row of it")
 	}
-	if err == nil {
-		a.record.Advanced(a.tx.Snapshot())
-		a.record.Called(c)
-		a.calls = append(a.calls, madeCall{c, a.step})
+	if err != nil {
+		return err
 	}
-	return err
+	a.record.Advanced(a.tx.Snapshot())
+	a.record.Called(c)
+	a.calls = append(a.calls, madeCall{c, a.step})
+	if kind, shown := viewOf(c); shown {
+		return a.give(kind, c.Path)
+	}
+	return nil
 }
 
 // failure is err, unless that is an answer to a read.

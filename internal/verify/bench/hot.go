@@ -49,7 +49,7 @@ func (a *attempt) board(p workspace.Path) (data []byte, err error) {
 	if data, err = a.peek(p); err != nil {
 		return nil, err
 	}
-	for _, c := range a.tx.Changes() { // after a retry, the peek has dropped swaps that had lost
+	for _, c := range changes {
 		for _, own := range c.Patches.GetList() {
 			if c.Path == name && !c.SetAside && own.IsSwap() {
 				data = bytes.Replace(data, own.Old, own.New, 1)
@@ -64,10 +64,11 @@ func (a *attempt) peek(p workspace.Path) ([]byte, error) {
 	data, err := a.tx.Peek(a.name(p))
 	a.meter.time(peeks, start, failure(err))
 	answer, err := answerOf(data, err)
-	if err == nil {
-		answered(answer)
+	if err != nil {
+		return nil, err
 	}
-	return data, err
+	answered(answer)
+	return data, a.give(client.Newest, p)
 }
 
 func (a *attempt) patch(p workspace.Path, old []byte, size int64) *ledger.Patch {

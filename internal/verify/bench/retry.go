@@ -1,12 +1,13 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/bench/ledger"
 	"github.com/kestrel-works/mews/internal/verify/bench/trace"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -51,7 +52,7 @@ func spoiled(steps []trace.Step, conflicts []workspace.Conflict) (again []int) {
 			return nil
 		}
 	}
-	return listingsLast(steps, again)
+	return listingsFirst(steps, again)
 }
 
 // covers reports whether s may change a file that another step takes for a directory.
@@ -60,8 +61,8 @@ func covers(s trace.Step, steps []trace.Step) bool {
 	return changes(s) && slices.ContainsFunc(steps, func(t trace.Step) bool { return t.Path != s.Path && s.Path.Contains(t.Path) })
 }
 
-// listingsLast keeps a listing from showing a change that is still in conflict, and may yet be given up.
-func listingsLast(steps []trace.Step, again []int) []int {
+// listingsFirst puts the listings before the changes, since a file cannot be changed while a listing is in conflict over it.
+func listingsFirst(steps []trace.Step, again []int) []int {
 	var listings, others []int
 	for _, i := range again {
 		if op := steps[i].Op; op == trace.List || op == trace.Walk {
@@ -70,7 +71,7 @@ func listingsLast(steps []trace.Step, again []int) []int {
 			others = append(others, i)
 		}
 	}
-	return append(others, listings...)
+	return append(listings, others...)
 }
 
 func overlaps(s trace.Step, p workspace.Path) bool {
@@ -94,6 +95,7 @@ func (a *attempt) retry(ctx context.Context) (err error) {
 		return err
 	}
 	a.began(next)
+	a.retried = true
 	again := spoiled(a.task.Steps, a.inTrace(conflicts))
 	if again == nil {
 		return errSpoiled
@@ -107,18 +109,33 @@ func (a *attempt) retry(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	for _, i := range again { // a step that now finds its path gone has not written it again
-		p := a.task.Steps[i].Path
-		if a.claimed(p) {
-			continue // Drop would take back the new claim
-		}
-		// Dropping it also ends the reliance on its being gone, so nothing sound is left to commit.
-		if err := a.tx.Drop(a.name(p)); !errors.Is(err, workspace.Invalid) {
-			return cmp.Or(err, errSpoiled)
-		}
+	// A step that now finds its path gone has not written it again, so nothing sound is left to commit.
+	if slices.ContainsFunc(a.tx.Changes(), func(c client.Change) bool { return c.SetAside }) {
+		return errSpoiled
 	}
 	a.meter.retry(a.task.Class)
 	return a.commit(ctx)
+}
+
+// give tells a retry that the agent has the answer to a step which it has taken again.
+func (a *attempt) give(kind client.ViewKind, p workspace.Path) error {
+	if !a.retried {
+		return nil
+	}
+	return a.tx.Given(client.View{Kind: kind, Path: a.root.Join(string(p))})
+}
+
+// viewOf is what a call has shown, if anything. A stat that finds no file has shown all that there is.
+func viewOf(c ledger.Call) (_ client.ViewKind, shown bool) {
+	switch {
+	case c.Op == ledger.Stat && c.Answer.Kind == workspace.File:
+		return client.Attributes, true
+	case c.Op == ledger.List:
+		return client.Listing, true
+	case c.Op == ledger.Walk:
+		return client.Subtree, true
+	}
+	return client.Content, c.Op == ledger.Read || c.Op == ledger.Stat
 }
 
 var errSpoiled = errors.New("more has changed since the abort")

@@ -25,7 +25,7 @@ func TestOnlyStepsAfterTheLastThoughtAreTakenAgain(t *testing.T) {
 		{"edit a, read a/b", "a", nil},
 		{"edit a/b, edit a", "a a/b", nil},
 		{"stat a, edit a/b", "a a/b", []int{0, 1}},
-		{"walk d, edit d/b", "d d/b", []int{1, 0}},
+		{"edit d/b, walk d", "d d/b", []int{1, 0}},
 	} {
 		var conflicts []workspace.Conflict
 		for p := range strings.FieldsSeq(c.conflicts) {

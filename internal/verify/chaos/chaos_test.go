@@ -28,7 +28,7 @@ func TestShortRun(t *testing.T) {
 	if min(report.Commits, report.Faults, report.Splits, report.Moves, report.Expired, report.Forgotten) == 0 {
 		t.Errorf("the run proves nothing: %+v", report)
 	}
-	for _, remedy := range []string{"append", "swap", "peek", "moved", "retry", "watch", "grep", "glob"} {
+	for _, remedy := range []string{"append", "swap", "peek", "moved", "retry", "given", "watch", "grep", "glob"} {
 		if report.Remedies[remedy] == 0 {
 			t.Errorf("the run proves nothing about %q: %v", remedy, report.Remedies)
 		}

@@ -57,7 +57,7 @@ func (c *checker) checkVerdict(t *txn) {
 	}
 	// The reply was lost, or the snapshot expired before the paths could be named, or a swap's text
 	// has come back since. So only the reason can be checked.
-	if len(t.disputes[first]) == 0 && !c.swapWasBroken(t, first) && c.firstBreak(t, first, may, endOfTime, func(ch *change) bool { return !t.told[0].before(ch.by.commits[0]) }) == nil {
+	if len(t.conflicts[first]) == 0 && !c.swapWasBroken(t, first) && c.firstBreak(t, first, may, endOfTime, func(ch *change) bool { return !t.told[0].before(ch.by.commits[0]) }) == nil {
 		c.violate(FalseConflict, t, "it aborted for a conflict, but nothing that it relied on had changed")
 	}
 }
@@ -109,7 +109,7 @@ func (c *checker) flawIn(t *txn, e *Event, conflict workspace.Conflict) string {
 		return "that commit had not yet been sent"
 	case conflict.Effect != ch.effect() && (conflict.Effect != workspace.Moved || !ch.moved):
 		return "the path was " + string(ch.effect())
-	case t.disputes[e].cover(conflict):
+	case t.conflicts[e].cover(conflict):
 	case conflict.Why == workspace.Swapped:
 		return t.flawInSwap(e, ch)
 	case ch.at <= t.snapshot():

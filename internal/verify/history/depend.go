@@ -78,7 +78,7 @@ func (ds dependencies) note(e *Event, snapshot tree, v *view) {
 	}
 }
 
-// noteVoid allows for a call in dispute, of which a client may still be keeping track.
+// noteVoid allows for a call that was set aside or dropped, of which a client may still be keeping track.
 func (ds dependencies) noteVoid(e *Event) {
 	whys := []workspace.Dependency{workspace.Read, workspace.Absent}
 	if e.Op == List {

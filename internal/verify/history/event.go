@@ -56,6 +56,7 @@ const (
 	Advance Op = "advance" // Conflicts, if it is stuck
 	Notice  Op = "notice"  // Conflicts: the transaction has heard that it is doomed
 	Retry   Op = "retry"   // Next, its Snapshot, Conflicts
+	Given   Op = "given"   // View, and the Query of a search: the caller says that the agent has been handed that
 	Drop    Op = "drop"
 	Watch   Op = "watch" // After, Until, Seen, even if it then failed; Txn is the one whose snapshot it started from
 
@@ -109,6 +110,7 @@ type Event struct {
 	Follows  bool            `json:"follows,omitempty"`
 	Reserves bool            `json:"reserves,omitempty"`
 	Next     workspace.TxnID `json:"next,omitzero"`
+	View     View            `json:"view,omitempty"`
 
 	After workspace.Timestamp `json:"after,omitempty"`
 	Until workspace.Timestamp `json:"until,omitempty"` // if it ran to its end
@@ -126,8 +128,10 @@ type Event struct {
 	Err     workspace.ErrorKind `json:"err,omitempty"`
 	Message string              `json:"message,omitempty"`
 
-	// void is the checker's mark on a call that a retry has put in dispute. It has no effect, and its answer need not hold.
-	void bool
+	// These are the checker's marks on its copies of the calls around a retry.
+	void     bool // it was set aside or dropped, so it has no effect, and its answer need not hold
+	outdated bool // its answer need not hold, but what it looked at is still relied on
+	relies   bool // it is a Given that counts as a read of its path
 }
 
 // A Kind is the name of a [workspace.Kind], or empty where there is nothing.
@@ -172,6 +176,9 @@ func (e *Event) Answered() bool {
 	return false
 }
 
+// Blocked reports whether the call is a change that was refused because of an open conflict. It has staged nothing.
+func (e *Event) Blocked() bool { return e.Op.mutates() && e.Err == workspace.Conflicted }
+
 // before reports whether e is known to have returned before f was sent.
 func (e *Event) before(f *Event) bool { return e.Clock == f.Clock && e.Done < f.Sent }
 
@@ -190,8 +197,8 @@ func (e Entry) String() string {
 }
 
 func (e *Event) String() string {
-	call := strings.Join(strings.Fields(fmt.Sprintf("%s %s %s", e.Op, string(e.Path), string(e.To))), " ")
-	if e.Op.searches() {
+	call := strings.Join(strings.Fields(fmt.Sprintf("%s %s %s %s", e.Op, e.View, string(e.Path), string(e.To))), " ")
+	if e.Query.Words != "" {
 		call += " for " + e.Query.Words
 	}
 	if e.Op == Swap {

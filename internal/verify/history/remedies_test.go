@@ -15,7 +15,7 @@ const (
 	// a has read d/f, and written d/g and e/x. Its retry is r.
 	both    = ` d/f,modified,b@30,read,d/f d/g,modified,b@30,wrote,d/g;`
 	retried = `a begin 20; a read d/f f0; a write d/g g2; a write e/x x1;` + edited + `a commit conflict` + both + `a retry r@35` + both
-	mended  = `r read d/f f1; r read d/g g1; r write d/g g3;`
+	mended  = `r read d/f f1; r given d/f content; r read d/g g1; r given d/g content; r write d/g g3;`
 	// b moves d/f away and puts another there, after a has appended to it.
 	rotated = `a begin 20; a append d/f +; b begin 21; b rename d/f e/f; b write d/f f1; b commit 30;`
 	watched = `a begin 20;` + edited + `c begin 31; c rename d/f e/f; c commit 40; a watch d 20 `
@@ -42,7 +42,7 @@ func TestSoundRemediesPass(t *testing.T) {
 		"retry and repair":                  retried + mended + `r commit 40; z begin 41; z read e/x x1; z read d/g g3`,
 		"retry and drop":                    retried + `r drop d/f; r drop d/g; r commit 40; z begin 41; z read e/x x1; z read d/g g1`,
 		"retry and lose again":              retried + `r commit conflict` + both + `r retry q@36` + both + `q drop d/f; q drop d/g; q commit 40`,
-		"a peek mends a swap":               claimed + `a retry r@35` + lostRow + `r peek d/b [b][2]; r swap d/b [2] [r]; r commit 40`,
+		"a peek mends a swap":               claimed + `a retry r@35` + lostRow + `r peek d/b [b][2]; r given d/b newest; r swap d/b [2] [r]; r commit 40`,
 		"a reservation holds":               `o begin 19 reserves; a begin 20; a write d/f f1; a commit !reserved; a outcome fenced`,
 		"a watch":                           watched + edits + `d/f,moved,c@40 >45`,
 		"a watch that stops":                watched + edits + `; a watch d 30 d/f,moved,c@40 !unavailable`,
@@ -107,10 +107,10 @@ func TestEachBreachOfARemedyIsCaught(t *testing.T) {
 		"retry forgets the reads":   {`a begin 20; a read d/f f0; a retry r@20;` + edited + `r commit 40`, breaches{MissedConflict, NotSerializable}},
 		"retry loses work":          {retried + mended + `r commit 40; z begin 41; z read e/x !not-exist`, breaches{WrongRead}},
 		"commit without repair":     {retried + `r commit 40`, breaches{Laundered}},
-		"written, but not read":     {retried + `r read d/f f1; r write d/g g3; r commit 40`, breaches{Laundered}},
-		"read, but not written":     {retried + `r read d/f f1; r read d/g g1; r commit 40`, breaches{Laundered}},
-		"written over what it saw":  {retried + `r drop d/g; r write d/f f2; r read d/f f1; r commit 40`, breaches{Laundered}},
-		"a peek mends no read":      {retried + `r drop d/g; r peek d/f f1; r commit 40`, breaches{Laundered}},
+		"written, but not given":    {retried + `r given d/f content; r write d/g g3; r commit 40`, breaches{Laundered, Laundered}},
+		"given, but not written":    {retried + `r given d/f content; r given d/g content; r commit 40`, breaches{Laundered}},
+		"written over what it saw":  {retried + `r drop d/g; r write d/f f2; r given d/f content; r commit 40`, breaches{Laundered}},
+		"a peek mends no read":      {retried + `r drop d/g; r peek d/f f1; r given d/f newest; r commit 40`, breaches{Laundered}},
 		"drop forgets a fresh read": {retried + `r drop d/f; r read d/g g1; r drop d/g; c begin 36; c write d/g g4; c commit 37; r commit 40`, breaches{MissedConflict, NotSerializable}},
 		"a second retry forgets":    {retried + `r retry q@36`, breaches{Laundered}},
 		"advance forgets":           {retried + `r advance >36`, breaches{Laundered}},

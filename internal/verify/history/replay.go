@@ -37,18 +37,22 @@ func (c *checker) replay() {
 // replaySnapshot checks t's answers, and works out what it depends on.
 func (c *checker) replaySnapshot(t *txn, snapshot tree) {
 	v := newView(snapshot.clone())
-	if t.untouched() {
-		return
-	}
-	if len(t.commits) > 0 || t.left != nil || slices.ContainsFunc(t.calls, func(e *Event) bool { return e.Op.judges() }) {
+	if !t.opaque && (len(t.commits) > 0 || t.left != nil || slices.ContainsFunc(t.calls, func(e *Event) bool { return e.Op.judges() })) {
 		t.deps, t.patches = dependencies{}, map[*Event]patches{}
 		for _, e := range append(slices.Clip(t.commits), t.left) {
 			t.patches[e] = v.patches // as they will end up
 		}
 	}
 	for i, e := range t.calls {
-		if e.Op.judges() {
+		switch {
+		case t.deps != nil && e.Op.judges():
 			t.patches[e] = maps.Clone(v.patches)
+		case t.deps != nil && e.relies && e.void:
+			t.deps.noteVoid(e)
+		case t.deps != nil && e.relies:
+			t.deps.look(e, must, snapshot, e.Path)
+		case e.Op.mutates() && i >= t.carried:
+			c.checkBlocking(t, e, v)
 		}
 		if !e.Op.onTree() {
 			continue
@@ -99,7 +103,7 @@ func (c *checker) replayCommit(t *txn, present tree) {
 
 // compareVersion checks that a stat names the commit that wrote the file.
 func (c *checker) compareVersion(t *txn, e *Event, v *view) *mismatch {
-	if _, touched := v.was[e.Path]; touched || e.void || e.Op != Stat || e.Err != "" || e.Entry.Kind == Dir {
+	if _, touched := v.was[e.Path]; touched || e.void || e.outdated || e.Op != Stat || e.Err != "" || e.Entry.Kind == Dir {
 		return nil
 	}
 	last, named := c.changes.last(e.Path, t.snapshot()), c.changes.find(e.Path, e.Version.At)

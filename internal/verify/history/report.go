@@ -24,7 +24,7 @@ const (
 	WrongPeek       Breach = "wrong-peek"       // a peek that shows what the file did not hold during the call
 	WrongSwap       Breach = "wrong-swap"       // a swap that landed without its text, or was refused with it
 	WrongWatch      Breach = "wrong-watch"      // a watch that skips, repeats, reorders or invents a change
-	Laundered       Breach = "laundered"        // a conflict that was let go after a retry, without being dealt with
+	Laundered       Breach = "laundered"        // a conflict that was let go or written over after a retry, without being dealt with
 	WrongOrder      Breach = "wrong-order"      // timestamps that tie, or go against real time
 	NotSerializable Breach = "not-serializable" // a commit that would have had other answers, run alone in its place
 	MissedConflict  Breach = "missed-conflict"  // a commit that should have aborted
@@ -54,7 +54,7 @@ type Report struct {
 }
 
 // Remedies counts the uses of each remedy for contention, and the searches, that were checked: the calls that
-// succeeded, by their Op; the snapshots that "moved"; and the commits "repaired" after a retry.
+// succeeded, by their Op; the snapshots that "moved"; and, after a retry, the changes "blocked" and the commits "repaired".
 type Remedies map[string]int
 
 // Add counts those of another record too.

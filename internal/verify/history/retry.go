@@ -7,73 +7,13 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// disputes are the conflicts that a retry has carried over, and that are yet to be dealt with.
+// A transaction that a retry made is checked as if it had itself made all the calls of the old one.
+// So what was carried must hold at the new snapshot, must be validated again, and must land.
+// There are two exceptions. A change that is in conflict is set aside, so its call is void. A read
+// that is in conflict is outdated: its answer need not hold, but the path is still relied on.
 //
-// The new transaction is checked as if it had itself made all the calls of the old one,
-// but for those in dispute, which are void. So what was carried must hold at the new snapshot,
-// must be validated again, and must land. The model follows a repair only for plain
-// files, listings and searches: how a rename is taken apart is the client's own business.
-type disputes []dispute
-
-// A dispute is owed once its path has been read again, and has yet to be written again.
-type dispute struct {
-	workspace.Conflict
-	owed bool
-}
-
-func (d dispute) overChange() bool {
-	return !d.owed && d.Why != workspace.Read && d.Why != workspace.Absent && d.Why != workspace.Listed && d.Why != workspace.Walked && d.Why != workspace.Searched
-}
-
-// cover reports whether a conflict is over something that is in dispute anyway.
-func (ds disputes) cover(c workspace.Conflict) bool {
-	return slices.ContainsFunc(ds, func(d dispute) bool { return d.Via == c.Via })
-}
-
-// unseen reports whether p is in dispute, and has yet to be read again.
-func (ds disputes) unseen(p workspace.Path) bool {
-	return slices.ContainsFunc(ds, func(d dispute) bool { return d.Via == p && !d.owed })
-}
-
-// void reports whether the call e is on a path whose change is in dispute, or lists such a one.
-func (ds disputes) void(e *Event) bool {
-	return slices.ContainsFunc(ds, func(d dispute) bool {
-		return d.overChange() && (d.Via == e.Path || e.Op == List && d.Via.Parent() == e.Path)
-	})
-}
-
-// overwritten reports whether e reads a path again that, while in dispute, the calls before it have written blindly.
-func (ds disputes) overwritten(e *Event, before []*Event) bool {
-	return e.Op.observes() && ds.unseen(e.Path) &&
-		slices.ContainsFunc(before, func(f *Event) bool {
-			return f.Path == e.Path && !f.void && f.Err == "" && (f.Op == Write || f.Op == Remove)
-		})
-}
-
-// after is what is left once the call e has been made. With undone, e has taken back a blind write.
-func (ds disputes) after(e *Event, undone bool) (left disputes) {
-	reads := e.Op.observes()
-	if e.Op == Peek { // a swap is made on the strength of a peek, and is made good by one
-		reads = !slices.ContainsFunc(ds, func(d dispute) bool { return d.Via == e.Path && !d.owed && d.Why != workspace.Swapped })
-	}
-	for _, d := range ds {
-		switch {
-		case !e.Answered():
-		case e.Op == Drop && e.Err == "" && (d.Via == e.Path || d.Path == e.Path):
-			continue
-		case d.Via != e.Path, d.Search != e.Query.Words: // only the same search answers a search, and it answers nothing else
-		case d.owed && e.Op.mutates() && e.Err == "":
-			continue
-		case d.owed || !reads || d.Why == workspace.Listed && d.Path != d.Via && e.Op != List:
-		case d.overChange() || undone:
-			d.owed = true
-		default:
-			continue
-		}
-		left = append(left, d)
-	}
-	return left
-}
+// The model follows a repair only for plain files, listings and searches.
+// Which changes go with a rename or a directory is the client's own business.
 
 // linkRetries gives each transaction that a retry made its prior.
 func (c *checker) linkRetries() {
@@ -91,7 +31,7 @@ func (c *checker) carryOver() {
 	bySent := func(a, b *txn) int { return cmp.Compare(a.begin.Sent, b.begin.Sent) }
 	for _, t := range slices.SortedStableFunc(slices.Values(c.txns), bySent) {
 		if t.prior != nil {
-			c.followDisputes(t, c.inherit(t))
+			c.followConflicts(t, c.inherit(t))
 		}
 	}
 	for _, t := range c.txns {
@@ -99,94 +39,109 @@ func (c *checker) carryOver() {
 	}
 }
 
-// inherit puts the calls of t's prior before its own, and returns the disputes that it starts with.
-func (c *checker) inherit(t *txn) disputes {
-	old := t.prior.disputes[t.begin]
-	ds := slices.Clone(old)
-	for _, conflict := range t.begin.Conflicts {
-		if !slices.ContainsFunc(old, func(d dispute) bool { return d.Compare(conflict) == 0 && d.By == conflict.By }) {
-			ds = append(ds, dispute{Conflict: conflict})
+// inherit puts the calls of t's prior before its own, and returns the conflicts that it starts with.
+func (c *checker) inherit(t *txn) carriedConflicts {
+	cs := t.prior.conflicts[t.begin].with(t.begin.Conflicts)
+	if t.opaque = len(cs) > 0 && (len(t.calls) == 0 || !t.plain()); t.opaque {
+		if slices.ContainsFunc(t.calls, func(e *Event) bool { return !cs.probedBy(e) }) {
+			c.violate(BadRecord, t, "the checker follows a repair only for plain files and listings")
 		}
+		return cs
 	}
 	var carried []*Event
 	for _, e := range t.prior.calls {
-		if !e.Op.onTree() {
+		if !e.Op.onTree() && !e.relies {
 			continue
 		}
 		kept := *e
 		kept.Txn, kept.Snapshot = t.id, 0
-		kept.void = e.void || ds.void(e) || e.looks() && ds.unseen(e.Path)
+		kept.void = e.void || cs.setsAside(e)
+		kept.outdated = e.outdated || cs.outdates(e)
 		if carried = append(carried, &kept); e.Op == Write && !kept.void {
 			c.writers[e.Entry.Digest] = t
 		}
 	}
 	t.calls, t.carried = append(carried, t.calls...), len(carried)
-	return ds
+	return cs
 }
 
-// followDisputes goes through t's own calls, and checks that each verdict keeps up the disputes that are left.
-func (c *checker) followDisputes(t *txn, ds disputes) {
-	if len(ds) > 0 && !t.untouched() && !t.plain() {
-		c.violate(BadRecord, t, "the checker follows a repair only for plain files and listings")
-	}
-	t.disputes = map[*Event]disputes{}
+// followConflicts goes through t's own calls, and checks that each verdict names the conflicts that are left.
+func (c *checker) followConflicts(t *txn, cs carriedConflicts) {
+	t.conflicts = map[*Event]carriedConflicts{}
 	for i := t.carried; i < len(t.calls); i++ {
 		e := t.calls[i]
-		t.disputes[e] = ds
-		if len(ds) > 0 && (e.moves() || e.Op.judges() && e.Op != Notice && e.Err == "") {
-			c.checkKeptUp(t, e, ds)
+		t.conflicts[e] = cs
+		if e.moves() || e.Op.judges() && e.Op != Notice && e.Err == "" {
+			c.checkStillNamed(t, e, cs)
 		}
-		undone := ds.overwritten(e, t.calls[:i])
-		if undone {
-			strike(t.calls[:i], func(f *Event) bool { return f.Path == e.Path || f.Op == List && f.Path == e.Path.Parent() })
-		} else if e.Op == Drop && e.Err == "" && ds.unseen(e.Path) {
-			strike(t.calls[:i], func(f *Event) bool { return f.Path == e.Path && f.looks() })
+		switch {
+		case e.Err != "":
+		case e.Op == Given:
+			var relies bool
+			if cs, relies = cs.given(e, t.calls[:i], t.carried); relies {
+				marked := *e // the record stays as it is
+				marked.relies, t.calls[i] = true, &marked
+			}
+		case e.Op == Drop:
+			for _, earlier := range t.calls[:t.carried] {
+				earlier.void = earlier.void || earlier.Path == e.Path && earlier.looks()
+			}
+			cs = cs.dropped(e.Path)
+		case e.Op.mutates():
+			cs = cs.rewritten(e)
 		}
-		ds = ds.after(e, undone)
-		strike(t.calls[i:i+1], ds.void)
 	}
 	for _, e := range t.commits {
-		if t.disputes[e] = ds; len(e.Conflicts) > 0 {
-			c.checkKeptUp(t, e, ds)
+		if t.conflicts[e] = cs; len(e.Conflicts) > 0 {
+			c.checkStillNamed(t, e, cs)
 		}
 	}
-	if committed := t.outcome().Committed; committed && len(ds) > 0 {
-		c.violate(Laundered, t, "it committed, and had not dealt with %q", ds[0].Conflict).showPath(t, ds[0].Via)
-	} else if committed && len(t.begin.Conflicts) > 0 {
+	if left := cs.certain(); t.outcome().Committed && len(left) > 0 {
+		c.violate(Laundered, t, "it committed, and had not dealt with %q", left[0].Conflict).showPath(t, left[0].Via)
+	} else if t.outcome().Committed && len(t.begin.Conflicts) > 0 {
 		c.report.Remedies["repaired"]++
 	}
 }
 
 // looks reports whether e only learned something.
-func (e *Event) looks() bool { return e.Op.observes() || e.Err != "" }
+func (e *Event) looks() bool { return !e.Op.mutates() || e.Err != "" }
 
-// strike makes some calls void, and leaves the record as it is.
-func strike(calls []*Event, which func(*Event) bool) {
-	for i, e := range calls {
-		if e.Op.onTree() && which(e) {
-			void := *e
-			void.void, calls[i] = true, &void
-		}
-	}
-}
-
-func (c *checker) checkKeptUp(t *txn, e *Event, ds disputes) {
-	for _, d := range ds {
-		if !slices.ContainsFunc(e.Conflicts, func(named workspace.Conflict) bool { return named.Path == d.Path }) {
-			c.violate(Laundered, t, "its %s let go of %q, which it had not dealt with", e.Op, d.Conflict).show(t, e).showPath(t, d.Via)
+func (c *checker) checkStillNamed(t *txn, e *Event, cs carriedConflicts) {
+	for _, left := range cs.certain() {
+		if !slices.ContainsFunc(e.Conflicts, func(named workspace.Conflict) bool { return named.Path == left.Path }) {
+			c.violate(Laundered, t, "its %s let go of %q, which it had not dealt with", e.Op, left.Conflict).show(t, e).showPath(t, left.Via)
 			return
 		}
 	}
 }
 
-// untouched reports whether t was born in dispute, and did nothing but ask to commit. All that can be asked of it is that it did not.
-func (t *txn) untouched() bool {
-	return t.prior != nil && len(t.begin.Conflicts) > 0 && len(t.calls) == t.carried && t.advanced == nil && t.left == nil
+// checkBlocking checks that the change e, about to be made in v, is refused if and only if an open conflict is in its way.
+func (c *checker) checkBlocking(t *txn, e *Event, v *view) {
+	inTheWay := func(open carriedConflict) bool {
+		reaches := func(p workspace.Path) bool {
+			return p.Contains(open.Path) || open.Path.Contains(p) && v.get(open.Path).Kind == "" // as a missing parent
+		}
+		return !open.given && (reaches(e.Path) || e.Op == Rename && reaches(e.To))
+	}
+	certain := t.conflicts[e].certain()
+	switch i := slices.IndexFunc(certain, inTheWay); {
+	case e.Err == "" && i >= 0:
+		c.violate(Laundered, t, "its %s was accepted, though it had not been given %q", e.Op, certain[i].Conflict).show(t, e).showPath(t, certain[i].Via)
+	case e.Blocked() && !slices.ContainsFunc(t.conflicts[e], inTheWay):
+		c.violate(FalseConflict, t, "its %s was refused for a conflict, but none was open there", e.Op).show(t, e).showPath(t, e.Path)
+	case e.Blocked():
+		c.report.Remedies["blocked"]++
+	}
 }
 
+// plain reports whether the model can follow a repair of t and of all that it retries.
 func (t *txn) plain() bool {
 	return !slices.ContainsFunc(t.begin.Conflicts, func(c workspace.Conflict) bool { return c.Why == workspace.MadeIn || c.Why == workspace.TookTree }) &&
-		!slices.ContainsFunc(t.calls, func(e *Event) bool {
-			return e.Op.onTree() && !slices.Contains([]Op{Read, Stat, List, Write, Remove, Append, Swap, Grep, Glob}, e.Op)
-		})
+		!slices.ContainsFunc(slices.Concat(t.prior.calls, t.calls), func(e *Event) bool { return !e.Op.Plain() })
+}
+
+// Plain reports whether the checker can follow the repair of a transaction that has made this call.
+// After any other, a retry that is in conflict may only read the conflicted paths, try to change them, and try to commit.
+func (op Op) Plain() bool {
+	return !op.onTree() || slices.Contains([]Op{Read, Stat, List, Write, Remove, Append, Swap, Grep, Glob}, op)
 }

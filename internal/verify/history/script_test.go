@@ -23,6 +23,7 @@ import (
 //	a grep d ^f f=f0              the pattern, then each match; and: glob d d/* f sub/
 //	a advance >30                 any call may move the snapshot
 //	a retry r@30 CONFLICTS        its successor is r
+//	r given d/f content           a view; for a search: given d matches PATTERN
 //	a watch d 20 d/f,modified,b@25 >30
 //
 // Each call is sent after the one before it returned. One that starts with
@@ -44,7 +45,7 @@ func script(t testing.TB, text string) []*Event {
 			e.Clock, words = "there", words[1:]
 		}
 		e.Txn, e.Op, words = id(words[0]), Op(words[1]), words[2:]
-		if e.Op.onTree() || e.Op == Peek || e.Op == Drop || e.Op == Watch {
+		if e.Op.onTree() || e.Op == Peek || e.Op == Given || e.Op == Drop || e.Op == Watch {
 			e.Path, words = workspace.Path(words[0]), words[1:]
 		}
 		if n := len(words) - 1; n >= 0 && words[n][0] == '!' {
@@ -84,6 +85,8 @@ func fill(t testing.TB, e *Event, words []string) {
 	case Retry:
 		next := version(t, words[0])
 		e.Next, e.Snapshot, e.Conflicts = next.By, next.At, conflicts(t, words[1:])
+	case Given:
+		e.View, e.Query.Words = View(words[0]), strings.Join(words[1:], "")
 	case Watch:
 		e.After, e.Until, e.Snapshot, e.Seen = stamp(t, words[0]), e.Snapshot, 0, sightings(t, words[1:])
 	case Read, Peek:

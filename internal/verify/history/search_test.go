@@ -35,6 +35,9 @@ func TestASearchConflictsOnlyOverItsResult(t *testing.T) {
 
 func TestOnlyTheSameSearchRepairsASearch(t *testing.T) {
 	const retried = `a begin 20; a grep d f f=f0; b begin 21; b write d/g f1; b commit 25; a retry r@26 d/g,modified,b@25,searched,d,f;`
-	expect(t, retried+`r grep d f f=f0 g=f1; r commit 30`)
-	expect(t, retried+`r grep d x; r list d f g sub/; r commit 30`, Laundered)
+	expect(t, retried+`r grep d f f=f0 g=f1; r given d matches f; r commit 30`)
+	expect(t, retried+`r grep d f f=f0 g=f1; r commit 30`, Laundered)
+	expect(t, retried+`r grep d x; r given d matches x; r list d f g sub/; r given d subtree; r commit 30`, Laundered)
+	expect(t, retried+`r given d/g matches f; r given d/g content; r commit 30`, Laundered)
+	expect(t, retried+`r given d/g diff; c begin 27; c write d/new f2; c commit 28; r commit 30`, MissedConflict)
 }

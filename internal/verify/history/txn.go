@@ -16,9 +16,12 @@ type txn struct {
 	told    []*Event // every reply that gave an outcome, in the order received
 
 	leg
-	// prior is the transaction that it retries, and disputes what stood in its way at each call for a verdict.
-	prior    *txn
-	disputes map[*Event]disputes
+	// prior is the transaction that it retries, and conflicts what was left of the carried ones at each call.
+	prior     *txn
+	conflicts map[*Event]carriedConflicts
+	// opaque is set for a retry in conflict whose carried calls the model leaves out. It is
+	// held only to showing the new snapshot at conflicted paths, refusing changes there, and not landing.
+	opaque bool
 
 	patches map[*Event]patches // once replayed: what it had staged at each call for a verdict
 	deps    dependencies       // once replayed, if it asked for a verdict on them
@@ -77,7 +80,7 @@ func (c *checker) gather(events []*Event) {
 			continue
 		}
 		t := c.txnOf(e.Txn)
-		if e.Err == "" && slices.Contains([]Op{Append, Swap, Peek, Advance, Notice, Retry, Drop, Watch, Grep, Glob}, e.Op) {
+		if e.Err == "" && slices.Contains([]Op{Append, Swap, Peek, Advance, Notice, Retry, Given, Drop, Watch, Grep, Glob}, e.Op) {
 			c.report.Remedies[string(e.Op)]++
 		}
 		if e.Op == Retry && e.Err == "" {
@@ -88,7 +91,7 @@ func (c *checker) gather(events []*Event) {
 			c.noteBegin(t, e)
 		case e.Op == Commit:
 			t.commits = append(t.commits, e)
-		case e.Op.onTree(), e.Op.judges(), e.Op == Peek, e.Op == Drop, e.Op == Watch:
+		case e.Op.onTree(), e.Op.judges(), e.Op == Peek, e.Op == Given, e.Op == Drop, e.Op == Watch:
 			t.calls = append(t.calls, e)
 		case e.Op != Ask:
 			c.violate(BadRecord, t, "the checker does not know the call %q", e.Op).show(t, e)
@@ -124,7 +127,7 @@ func (c *checker) complete(t *txn) bool {
 // checkFailure allows the failures that a fault explains, and the refusals that replay will check.
 func (c *checker) checkFailure(t *txn, e *Event) {
 	switch {
-	case (e.Op.onTree() || e.Op == Peek) && e.Answered(), e.Op == Commit && e.Err == workspace.NoMatch:
+	case (e.Op.onTree() || e.Op == Peek) && e.Answered(), e.Blocked(), e.Op == Commit && e.Err == workspace.NoMatch:
 	case e.Op == Commit && e.Err == workspace.Reserved && slices.ContainsFunc(c.txns, func(u *txn) bool { return u.mayHoldUp(t, e) }):
 		c.report.Unanswered++
 	case e.Err == workspace.Unavailable, e.Err == workspace.Overloaded, e.Err == workspace.Unknown && e.Op == Commit:

@@ -84,7 +84,7 @@ type mismatch struct {
 
 // run makes the call e, and returns how its recorded answer differs, if it does.
 func (v *view) run(e *Event) *mismatch {
-	if !e.Answered() || e.void {
+	if !e.Answered() || e.void || e.outdated {
 		return nil
 	}
 	refusals := v.refusals(e)

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -34,9 +35,28 @@ func (a *agent) wander(ctx context.Context) {
 		doomed = s.think(pick(a, 20*time.Millisecond, 150*time.Millisecond))
 	}
 	if a.oneIn(4) || !s.commit() && s.conflicted() {
-		s.retry()
+		if conflicts := s.retry(); len(conflicts) > 0 && s.intricate {
+			s.trespass(pick(a, conflicts...).Path)
+		}
 		s.commit()
 	}
+}
+
+// trespass tries to change a path that is in conflict, and looks at it. That must show the new snapshot, and clear nothing.
+func (s *session) trespass(p workspace.Path) {
+	switch s.rng.IntN(8) {
+	case 0:
+		s.write(p, 0)
+	case 1:
+		s.change(pick(s.agent, history.Remove, history.Mkdir), p)
+	case 2:
+		s.rename(p, p.Parent().Join("moved"))
+	case 3:
+		s.link(p)
+	case 4:
+		s.append(p, s.line())
+	}
+	pick(s.agent, s.read, func(p workspace.Path) { s.stat(p) })(p)
 }
 
 // persevere works on the desks until it lands, or nearly, by retrying or by starting again.
@@ -95,49 +115,69 @@ func (s *session) deskWork() {
 	}
 }
 
-// repairAll deals once with each thing that the transaction did, so it drops only what is still in conflict.
+// repairAll drops some of the conflicts, is given the others, and only then makes its changes
+// again, since any open conflict blocks a change to its path. It drops only what is still in conflict.
 func (s *session) repairAll(conflicts []workspace.Conflict) {
-	handled, dropped := map[workspace.Path]bool{}, map[workspace.Path]bool{}
-	for _, c := range slices.Backward(conflicts) { // for each path, a change comes last
-		switch {
-		case handled[c.Via] || dropped[c.Via] || dropped[c.Path]:
-		case s.oneIn(7):
-			p := pick(s.agent, c.Path, c.Via)
-			s.drop(p)
-			dropped[p] = true
-		default:
-			s.repair(c)
-			handled[c.Via] = true
+	if len(conflicts) > 0 && s.oneIn(5) {
+		c := pick(s.agent, conflicts...)
+		p := pick(s.agent, c.Path, c.Via)
+		s.drop(p)
+		conflicts = slices.DeleteFunc(slices.Clone(conflicts), func(c workspace.Conflict) bool { return c.Path == p || c.Via == p })
+	}
+	changes := map[workspace.Path]workspace.Dependency{}
+	for _, c := range conflicts {
+		if s.review(c); c.Why == workspace.Wrote || c.Why == workspace.Appended || c.Why == workspace.Swapped {
+			changes[c.Path] = c.Why
 		}
+	}
+	for _, p := range slices.Sorted(maps.Keys(changes)) {
+		s.redo(p, changes[p])
+	}
+	if len(conflicts) > 0 && s.oneIn(4) { // which is refused if a corner has been cut there
+		p := pick(s.agent, conflicts...).Path
+		pick(s.agent, func() { s.putText(p, s.line()) }, func() { s.append(p, s.line()) }, func() { s.change(history.Remove, p) })()
+		s.read(p)
 	}
 }
 
-// repair mostly deals with a conflict as it should. But now and then it cuts a corner, and must not get away with that.
-func (s *session) repair(c workspace.Conflict) {
-	look, rewrite := s.read, func(p workspace.Path) { s.putText(p, s.line()) }
-	switch c.Why {
-	case workspace.Listed:
-		look, rewrite = s.list, func(workspace.Path) {}
-	case workspace.Read, workspace.Absent:
-		rewrite = func(workspace.Path) {}
-	case workspace.Appended:
-		rewrite = func(p workspace.Path) { s.append(p, s.line()) }
-	case workspace.Swapped:
-		look, rewrite = func(p workspace.Path) { s.peek(p) }, s.swapRow
+// review mostly looks at what has changed and is given that. But now and then it cuts a corner, and must not get away with that.
+func (s *session) review(c workspace.Conflict) {
+	look, view := s.read, history.Content
+	switch {
+	case c.Why == workspace.Listed:
+		look, view = s.list, history.Listing
+	case c.Why == workspace.Swapped:
+		look, view = func(p workspace.Path) { s.peek(p) }, history.Newest
+	case s.oneIn(6): // enough only if it had done no more than that
+		look, view = func(p workspace.Path) { s.stat(p) }, history.Attributes
 	}
-	switch s.rng.IntN(17) {
+	switch s.rng.IntN(20) {
 	case 0: // nothing
-	case 1:
-		rewrite(c.Via)
-	case 2:
+	case 1, 2:
 		look(c.Via)
 	case 3:
-		s.peek(c.Path)
-		rewrite(c.Via)
-	case 4:
-		s.append(c.Path, s.line())
+		s.give(pick(s.agent, history.Attributes, history.Content, history.Listing, history.Subtree, history.Newest), pick(s.agent, c.Path, c.Via))
+	case 4, 5:
+		s.give(history.Diff, c.Path)
 	default:
 		look(c.Via)
-		rewrite(c.Via)
+		s.give(view, c.Via)
+	}
+}
+
+// redo mostly makes again a change that was set aside.
+func (s *session) redo(p workspace.Path, why workspace.Dependency) {
+	switch roll := s.rng.IntN(20); {
+	case roll < 1: // nothing
+	case roll < 2:
+		s.append(p, "")
+	case roll < 4:
+		s.drop(p)
+	case why == workspace.Appended:
+		s.append(p, s.line())
+	case why == workspace.Swapped:
+		s.swapRow(p)
+	default:
+		s.putText(p, s.line())
 	}
 }

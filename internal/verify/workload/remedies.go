@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/verify/history"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -48,6 +49,29 @@ func (s *session) advance() {
 
 func (s *session) drop(p workspace.Path) {
 	s.call(history.Event{Op: history.Drop, Path: p}, func(_ *history.Event, name string) error { return s.tx.Drop(name) })
+}
+
+var viewKinds = map[history.View]client.ViewKind{
+	history.Attributes: client.Attributes, history.Content: client.Content, history.Listing: client.Listing, history.Subtree: client.Subtree,
+	history.Matches: client.Matches, history.Newest: client.Newest, history.Diff: client.Diff,
+}
+
+// give says that the agent has been handed a view of p.
+func (s *session) give(view history.View, p workspace.Path) { s.giveFor(view, p, history.Query{}) }
+
+// giveMatches is give for the result of a search that was recorded as e. A glob is given at the root.
+func (s *session) giveMatches(e *history.Event) {
+	if e.Op == history.Glob {
+		s.giveFor(history.Matches, workspace.Root, e.Query)
+	} else {
+		s.giveFor(history.Matches, e.Path, e.Query)
+	}
+}
+
+func (s *session) giveFor(view history.View, p workspace.Path, q history.Query) {
+	s.call(history.Event{Op: history.Given, View: view, Path: p, Query: q}, func(*history.Event, string) error {
+		return s.tx.Given(client.View{Kind: viewKinds[view], Path: p, Query: queryOf(q)})
+	})
 }
 
 // listen asks for notice, and so also holds the task's reservations, if it has any.

@@ -62,7 +62,8 @@ func (a *agent) jot(ctx context.Context) {
 	s.commit()
 }
 
-// hunt searches until its result holds. Now and then it searches for something else instead, and must not get away with that.
+// hunt searches until its result holds. Now and then it searches for something else
+// instead, or is not given the result, and must not get away with that.
 func (a *agent) hunt(ctx context.Context) {
 	s := a.begin(ctx)
 	defer s.end()
@@ -77,11 +78,15 @@ func (a *agent) hunt(ctx context.Context) {
 		case slices.ContainsFunc(conflicts, func(c workspace.Conflict) bool { return c.Why != workspace.Searched }):
 			return
 		case a.oneIn(5):
-			s.search(p, a.query())
+			s.giveMatches(s.search(p, a.query()))
 		case len(conflicts) > 0 && a.oneIn(8):
 			s.drop(p)
-		default:
+		case len(conflicts) > 0 && a.oneIn(8):
+			s.give(pick(a, history.Diff, history.Diff, history.Content), pick(a, conflicts...).Path)
+		case a.oneIn(8):
 			s.search(p, q)
+		default:
+			s.giveMatches(s.search(p, q))
 		}
 	}
 }
@@ -107,7 +112,7 @@ func (a *agent) query() history.Query {
 	return q
 }
 
-func (s *session) search(p workspace.Path, q history.Query) {
+func (s *session) search(p workspace.Path, q history.Query) *history.Event {
 	if q.Glob != "" {
 		q.Glob = string(p.Join(q.Glob))
 	}
@@ -116,19 +121,21 @@ func (s *session) search(p workspace.Path, q history.Query) {
 	}
 	q.Words = (&api.Query{Pattern: q.Pattern, IgnoreCase: q.IgnoreCase, LineNumbers: q.LineNumbers, FilesOnly: q.FilesOnly, Glob: q.Glob}).Words()
 	if q.Pattern == "" {
-		s.call(history.Event{Op: history.Glob, Path: p, Query: q}, func(e *history.Event, _ string) error {
+		return s.call(history.Event{Op: history.Glob, Path: p, Query: q}, func(e *history.Event, _ string) error {
 			return s.tx.Glob(q.Glob, func(path string, kind workspace.Kind) error {
 				e.Matches = append(e.Matches, history.Match{Path: workspace.Path(path), Kind: nameOf(kind)})
 				return nil
 			})
 		})
-		return
 	}
-	s.call(history.Event{Op: history.Grep, Path: p, Query: q}, func(e *history.Event, name string) error {
-		query := client.Query{Pattern: q.Pattern, IgnoreCase: q.IgnoreCase, LineNumbers: q.LineNumbers, FilesOnly: q.FilesOnly, Glob: q.Glob}
-		return s.tx.Grep(name, query, func(m client.Match) error {
+	return s.call(history.Event{Op: history.Grep, Path: p, Query: q}, func(e *history.Event, name string) error {
+		return s.tx.Grep(name, queryOf(q), func(m client.Match) error {
 			e.Matches = append(e.Matches, history.Match{Path: workspace.Path(m.Path), Line: m.Line, Text: m.Text})
 			return nil
 		})
 	})
+}
+
+func queryOf(q history.Query) client.Query {
+	return client.Query{Pattern: q.Pattern, IgnoreCase: q.IgnoreCase, LineNumbers: q.LineNumbers, FilesOnly: q.FilesOnly, Glob: q.Glob}
 }

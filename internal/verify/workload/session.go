@@ -22,6 +22,8 @@ type session struct {
 	tx     *client.Txn
 	err    error // the first failure, other than a refusal by the tree
 	writes int
+	// intricate is set by a call after which the checker cannot follow a repair.
+	intricate bool
 	// doomed ends once a session that listens has had notice.
 	doomed context.Context
 	abort  *workspace.AbortError // if its commit was answered with one
@@ -82,7 +84,7 @@ func (s *session) call(e history.Event, do func(e *history.Event, name string) e
 		e.Err = workspace.KindOf(s.err)
 		return &e
 	}
-	e.Txn = s.tx.ID()
+	e.Txn, s.intricate = s.tx.ID(), s.intricate || !e.Op.Plain()
 	err := s.record(s.ctx, &e, func() error {
 		before := s.tx.Snapshot()
 		err := do(&e, string(e.Path))
@@ -91,7 +93,7 @@ func (s *session) call(e history.Event, do func(e *history.Event, name string) e
 		}
 		return err
 	})
-	if !e.Answered() {
+	if !e.Answered() && !e.Blocked() {
 		s.err = err
 	}
 	return &e
