@@ -30,6 +30,7 @@ func TestSoundRemediesPass(t *testing.T) {
 		"nor a rotation":                    rotated + `a commit conflict d/f,moved,b@30,appended,d/f`,
 		"own patches show":                  `a begin 20; a append d/f +; a swap d/f f0 x; a read d/f x+; a swap d/g zz x; a read d/g !no-match`,
 		"a rename to itself reads no patch": `a begin 20; a append d/f +; a rename d/f d/f;` + edited + `a commit 40`,
+		"a link takes no append":            `a begin 20; a link l t; a append l + !invalid`,
 		"two rows":                          claimed + `c begin 31; c swap d/b [2] [c]; & c commit 40; z begin 41; z read d/b [b][c]`,
 		"one row":                           claimed + `a check` + lostRow + `a notice` + lostRow + `a advance` + lostRow + `a commit conflict` + lostRow,
 		"a notice that is seen late":        claimed + `a write d/b mine; a notice` + lostRow,

@@ -45,6 +45,7 @@ func (v *view) refusals(e *Event) []workspace.ErrorKind {
 	switch e.Op {
 	case Write, Append:
 		refuse(kind == Dir, workspace.IsDir)
+		refuse(kind == Symlink && e.Op == Append, workspace.Invalid)
 	case Link, Mkdir:
 		refuse(kind != "", workspace.Exist)
 	case MkdirAll:
