@@ -29,3 +29,13 @@ by the sequence of calls, where a commit is their net result: a tree that a tran
 where it was or by where it went. The crash tests seldom reach such cases. They showed in denser runs, of pairs of
 long transactions racing on one or two small directories: some 300,000 commits sent in all, none of which missed a
 conflict or broke the serial order.
+
+## After `Given`
+
+When reads stopped clearing conflicts, the checker lost its model of which read takes back which change. It now follows
+what the caller says it was given, and can judge three things that it could not: that a change is refused exactly while
+a conflict is open in its way, that a conflicted path shows the new snapshot at once, even after a rename, and that a read
+in conflict is still relied on, though its answer is out of date. The last matters because a diff clears a conflict without a new read.
+
+We expected the checker to shrink. It grew by about 100 lines, because of those checks and the table of views.
+One case is left to the client: whether attributes are enough for a path that was only stat-ed, but was also named in a change.

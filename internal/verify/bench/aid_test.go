@@ -47,6 +47,22 @@ func TestAids(t *testing.T) {
 			t.Errorf("got %d retries:\n%s", report.Retries, report)
 		}
 	})
+
+	// If an answer were not given, the retry would name its old conflict again, and the ledger would find that false.
+	const churn = "think 0.05, create d/x; think 0.05, delete d/x"
+	for task, rival := range map[string]string{
+		"stat a, edit b": "think 0.05, edit a",
+		"list d, edit b": churn,
+		"walk d, edit b": churn,
+		"claim a 0":      "claim a 0",
+	} {
+		t.Run("a retry is given the answers to "+task, func(t *testing.T) {
+			report := until(t, Retry, func(p Progress) bool { return p.Aborts >= 8 }, often("think 0.03, "+task), often(rival))
+			if report.Retries == 0 {
+				t.Errorf("got no retries:\n%s", report)
+			}
+		})
+	}
 }
 
 func TestATaskThatCannotLoseThinkingDoesNotListen(t *testing.T) {
