@@ -106,6 +106,21 @@ func TestHistory(t *testing.T) {
 		made(t, c, "put a/x 3")
 		wantAbort(t, tx, "a/x")
 	})
+
+	t.Run("a revert that meets an open conflict stages nothing", func(t *testing.T) {
+		plant(t, c, "a/x=1")
+		tx := begin(t, c)
+		_, err := tx.Lstat("b")
+		wantError(t, err, workspace.NotExist)
+		theirs := made(t, c, "put b/new 1")
+		tx, _, err = tx.Retry()
+		check(t, err)
+		_, err = tx.Revert(theirs)
+		wantError(t, err, workspace.Conflicted)
+		if staged := tx.Changes(); len(staged) > 0 {
+			t.Errorf("it has staged %v", staged)
+		}
+	})
 }
 
 func TestHistoryEndsAtTheRetentionTime(t *testing.T) {

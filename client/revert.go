@@ -173,6 +173,9 @@ func (r *reversal) blame(paths []workspace.Path) ([]workspace.Conflict, error) {
 // stage undoes what is there from the leaves up, and then brings back what is gone from the root down.
 func (r *reversal) stage() (err error) {
 	undos := slices.DeleteFunc(r.undos, func(u *undo) bool { return len(u.gained) > 0 || u.now.same(u.before) })
+	if err := r.tx.locked(func() error { return r.mayChange(undos) }); err != nil {
+		return failed("revert", workspace.Root, err)
+	}
 	for _, u := range slices.Backward(undos) {
 		if err == nil && u.Kind != workspace.None {
 			err = r.tx.replace(u.now, u.before)
@@ -184,6 +187,16 @@ func (r *reversal) stage() (err error) {
 		}
 	}
 	return err
+}
+
+// mayChange refuses before anything is staged, or a conflict that is open since a retry would stop the revert halfway.
+func (r *reversal) mayChange(undos []*undo) error {
+	for _, u := range undos {
+		if err := r.tx.draft.MayChange(u.Path); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (t *Txn) replace(old, it item) error {
