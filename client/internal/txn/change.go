@@ -31,7 +31,7 @@ type Change struct {
 
 	Content    *api.Content   // of a Put, or the target of a Symlink; not to be modified
 	Executable bool           // of a Put
-	From       workspace.Path // of a Move: the source in the snapshot, which has a change of its own
+	From       workspace.Path // of a Move, or a Put over one: the source in the snapshot, which has a change of its own
 	Patches    *api.Patches   // of a Patch; not to be modified
 
 	// SetAside says that a retry found it in conflict. It is no longer staged, and is
@@ -46,6 +46,9 @@ type Change struct {
 
 // IsMissingParent reports whether the change only sees to it that a directory exists.
 func (c *Change) IsMissingParent() bool { return c.shared }
+
+// isRenamed reports whether the change is the target of a rename, even one that has been written since.
+func (c *Change) isRenamed() bool { return c.From != workspace.Root }
 
 // isEmptyAppend reports whether the change only sees to it that a file exists.
 func (c *Change) isEmptyAppend() bool {

@@ -41,7 +41,8 @@ type storedRead struct {
 type storedChange struct {
 	Was    api.Kind `json:"was,omitempty"`
 	Kind   api.Kind `json:"kind,omitempty"`
-	Change []byte   `json:"change"` // an api.Change
+	Change []byte   `json:"change"`         // an api.Change
+	From   string   `json:"from,omitempty"` // of a Put, for which that has no place
 }
 
 type storedSetAside struct {
@@ -70,7 +71,11 @@ func (e Edit) Marshal() ([]byte, error) {
 
 func storeChange(c *Change) storedChange {
 	change, _ := EncodeChange(c).MarshalVT() // it cannot fail
-	return storedChange{api.Kind(c.Was), api.Kind(c.Kind), change}
+	stored := storedChange{Was: api.Kind(c.Was), Kind: api.Kind(c.Kind), Change: change}
+	if c.Op == Put {
+		stored.From = api.Escape(c.From)
+	}
+	return stored
 }
 
 // UnmarshalEdit is the inverse of [Edit.Marshal].
@@ -88,7 +93,11 @@ func UnmarshalEdit(payload []byte) (e Edit, err error) {
 		if err = cmp.Or(err, change.UnmarshalVT(c.Change)); change.GetPatches() != nil && change.GetPatches().Check() != nil {
 			err = workspace.Corrupt
 		}
-		return decodeChange(&change, workspace.Kind(c.Was), workspace.Kind(c.Kind))
+		loaded := decodeChange(&change, workspace.Kind(c.Was), workspace.Kind(c.Kind))
+		if loaded.Op == Put {
+			loaded.From = decodePath(c.From)
+		}
+		return loaded
 	}
 	e = Edit{
 		Task: in.Task, Advance: in.Advance, Sends: in.Sends, End: in.End, Landed: in.Landed,

@@ -322,6 +322,9 @@ func (pl *Plan) set(c Change, sees workspace.Kind) *Change {
 		if c.Was, c.vacated = old.Was, old.vacated; old.showsThrough() && !c.showsThrough() {
 			c.Was = pl.beneath(pl.staged.Find(c.Path)).kind
 		}
+		if c.Op == Put && !c.isRenamed() { // a retry that sets it aside must bring the source back
+			c.From = old.From
+		}
 	}
 	pl.edit.Stage = append(pl.edit.Stage, &c)
 	return &c

@@ -18,7 +18,7 @@ func (d *Draft) Retry(found []workspace.Conflict) Edit {
 	r := retry{from: d, staged: d.Clone(), setAside: map[workspace.Path]SetAside{}}
 	maps.Copy(r.setAside, d.setAside)
 	for c := range d.Under(workspace.Root) {
-		if c.Op == Move {
+		if c.isRenamed() {
 			r.moves = append(r.moves, c)
 		}
 	}
@@ -89,7 +89,7 @@ func (r *retry) entangled(conflict workspace.Conflict) map[workspace.Path]*Chang
 		if c != nil {
 			group[at] = c
 		}
-		if c != nil && c.Op == Move {
+		if c != nil && c.isRenamed() {
 			todo = append(append(todo, c.From), r.formerSites(c.From)...)
 		}
 		if c != nil || at == conflict.Via && conflict.Why == workspace.MadeIn {
@@ -118,7 +118,7 @@ func (r *retry) formerSites(p workspace.Path) (sites []workspace.Path) {
 
 // onlyMove is the plain case, if it is that: one rename, and nothing else done at its source.
 func onlyMove(group map[workspace.Path]*Change) *Change {
-	moves := slices.DeleteFunc(slices.Collect(maps.Values(group)), func(c *Change) bool { return c.Op != Move })
+	moves := slices.DeleteFunc(slices.Collect(maps.Values(group)), func(c *Change) bool { return !c.isRenamed() })
 	if len(moves) != 1 || group[moves[0].From] == nil || group[moves[0].From].Op != Remove {
 		return nil
 	}
