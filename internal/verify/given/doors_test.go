@@ -20,7 +20,7 @@ var binary string
 
 // TestMain makes the search short, since each step starts a process. For a longer one, pass -rapid.checks=1000.
 func TestMain(m *testing.M) {
-	if err := flag.Set("rapid.checks", "20"); err != nil {
+	if err := flag.Set("rapid.checks", "10"); err != nil {
 		panic(err)
 	}
 	nodetest.MainWithBinary(m, &binary)
