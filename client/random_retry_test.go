@@ -21,7 +21,7 @@ func TestAnyRetryCanBeFinished(t *testing.T) {
 	_, c := start(t)
 	rapid.Check(t, func(t *rapid.T) {
 		plant(t, c, "a/a=[1]", "a/sub/b=[1]", "b/b=[1]", "sub=[1]")
-		r := retrier{T: t, tx: begin(t, c)}
+		r := retrier{T: t, client: c, tx: begin(t, c)}
 		for range rapid.IntRange(1, 3).Draw(t, "rounds") {
 			for range rapid.IntRange(1, 5).Draw(t, "steps") {
 				r.step("me", r.tx, changing+" read stat ls walk advance drop see")
@@ -60,7 +60,8 @@ const changing = "mv mv put put rm-r mkdir mkdir-p append swap chmod+x"
 
 type retrier struct {
 	*rapid.T
-	tx *client.Txn
+	client *client.Client
+	tx     *client.Txn
 }
 
 func (r *retrier) step(who string, tx *client.Txn, verbs string) {
@@ -100,7 +101,7 @@ func (r *retrier) conflicts() []workspace.Conflict {
 }
 
 func (r *retrier) retry() {
-	before := r.conflicts()
+	before, changes, snapshot := r.conflicts(), r.tx.Changes(), r.tx.Snapshot()
 	next, conflicts, err := r.tx.Retry()
 	check(r, err)
 	r.Logf("me retry:%s", listed(conflicts))
@@ -108,6 +109,31 @@ func (r *retrier) retry() {
 	for _, c := range before {
 		if !slices.ContainsFunc(r.conflicts(), func(d workspace.Conflict) bool { return c.Compare(d) == 0 }) {
 			r.Fatalf("the retry has lost this conflict: %v", c)
+		}
+	}
+	if now := r.conflicts(); conflictPaths(conflicts) != conflictPaths(now) {
+		r.Fatalf("the retry names:%s\nbut a check after it:%s", listed(conflicts), listed(now))
+	}
+	for _, c := range conflicts {
+		known := slices.ContainsFunc(before, func(d workspace.Conflict) bool { return d.Path == c.Path })
+		if !known && !slices.ContainsFunc(changes, func(d client.Change) bool { return d.SetAside && d.Path.Contains(c.Path) }) {
+			r.Fatalf("the retry has made up this conflict: %v", c)
+		}
+	}
+	r.checkSetAside(snapshot)
+}
+
+// checkSetAside demands an open conflict for each file that has been written since the
+// snapshot and has a change set aside. Without one, to make that change again would overwrite it unseen.
+func (r *retrier) checkSetAside(since workspace.Timestamp) {
+	for _, c := range r.tx.Changes() {
+		if !c.SetAside || c.Op == client.Patch {
+			continue
+		}
+		entry, _, _ := r.client.At(r.Context(), r.tx.Snapshot()).Content(c.Path.String())
+		open := slices.ContainsFunc(r.tx.Ungiven(), func(d workspace.Conflict) bool { return d.Path == c.Path })
+		if workspace.Timestamp(entry.GetVersion()) > since && !open {
+			r.Fatalf("another has written %s, and no conflict says so", c.Path)
 		}
 	}
 }

@@ -31,7 +31,7 @@ type Change struct {
 
 	Content    *api.Content   // of a Put, or the target of a Symlink; not to be modified
 	Executable bool           // of a Put
-	From       workspace.Path // of a Move, or a Put over one: the source in the snapshot, which has a change of its own
+	From       workspace.Path // of a Move, or a Put that was renamed too: the source in the snapshot, which has a change of its own
 	Patches    *api.Patches   // of a Patch; not to be modified
 
 	// SetAside says that a retry found it in conflict. It is no longer staged, and is
@@ -53,6 +53,18 @@ func (c *Change) isRenamed() bool { return c.From != workspace.Root }
 // isEmptyAppend reports whether the change only sees to it that a file exists.
 func (c *Change) isEmptyAppend() bool {
 	return c.Op == Patch && !slices.ContainsFunc(c.Patches.List, func(p *api.Patch) bool { return p.IsSwap() || len(p.New) > 0 })
+}
+
+// redoes reports whether c can stand for a change to its path that was set aside. One that only sees to it
+// that something exists cannot stand for more than that, nor a bare rename for a rename with an edit.
+func (c *Change) redoes(aside *Change) bool {
+	switch {
+	case c.shared:
+		return aside.shared
+	case c.Op == Move:
+		return aside.Op != Put || !aside.isRenamed()
+	}
+	return !c.isEmptyAppend()
 }
 
 // showsThrough reports whether the change is made on top of what the snapshot has, and not in its place.

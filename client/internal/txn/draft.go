@@ -109,8 +109,9 @@ func (d *Draft) Apply(e Edit) {
 		d.drop(p)
 	}
 	for _, c := range e.Stage {
-		if d.set(c); !c.shared && !c.isEmptyAppend() {
-			delete(d.setAside, c.Path) // it has been written again
+		d.set(c)
+		if s, ok := d.setAside[c.Path]; ok && c.redoes(s.Change) {
+			delete(d.setAside, c.Path)
 		}
 	}
 	d.applyToConflicts(e)

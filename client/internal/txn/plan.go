@@ -284,6 +284,9 @@ func (pl *Plan) carry(from, to workspace.Path, kind, covers workspace.Kind) erro
 		return &Need{Path: from, Patched: true}
 	case pl.beneath(at).kind != workspace.Dir: // since advancing, the snapshot may have a shared directory too
 		top = *at.Staged
+		if parent := pl.staged.Find(from.Parent()); top.Op == Put && top.Was == workspace.File && !top.isRenamed() && parent.Shows {
+			top.From = parent.Source.Join(from.Name()) // it is a file of the snapshot, though edited
+		}
 	}
 	top.Path, top.shared = to, false
 	pl.set(top, covers)

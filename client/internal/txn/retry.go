@@ -63,12 +63,20 @@ func (r *retry) takeOut(conflict workspace.Conflict) {
 		r.staged.drop(p)
 		if back := r.underOldName(c, move); back != nil {
 			r.returned = append(r.returned, back)
-		} else if _, older := r.setAside[p]; !c.shared && !older {
+		} else if _, older := r.setAside[p]; !r.isImplied(c) && !older {
 			aside := *c
 			aside.SetAside, aside.Since = true, r.from.Snapshot
 			r.setAside[p] = SetAside{&aside, conflict}
 		}
 	}
+}
+
+// isImplied reports whether c is a missing parent that comes back with the changes under it. An empty one was asked for.
+func (r *retry) isImplied(c *Change) bool {
+	for range r.from.Children(c.Path) {
+		return c.shared
+	}
+	return false
 }
 
 // entangled is the changes that a conflict is over, and all that cannot stand without them, or they without it.
