@@ -13,6 +13,7 @@ import (
 
 // Without begin, each call is a transaction of its own, and the cluster cannot check a write against a read that
 // an earlier call made. So the server remembers which content of each file its client knows, and checks that itself.
+// The same goes for a write in a transaction, of a file that the client last read before it began.
 
 // A sighting is the content that a path had when the client read it or wrote it.
 type sighting struct {
@@ -23,7 +24,11 @@ type sighting struct {
 
 // known is the hashes of what the client has last seen of a path: all of it, and any part of it.
 // If it has only ever seen parts, then whole is the first of them.
-type known struct{ whole, part string }
+type known struct {
+	whole, part string
+	// during is the task in which whole was seen. The cluster checks only what the open one has seen.
+	during int
+}
 
 func hashOf(info fs.FileInfo) string {
 	if info == nil {
@@ -51,7 +56,7 @@ func (s *session) remember(sightings []sighting) {
 	for _, seen := range sightings {
 		k, before := s.known[seen.path]
 		if k.part = seen.hash; seen.whole || !before {
-			k.whole = seen.hash
+			k.whole, k.during = seen.hash, s.task
 		}
 		s.known[seen.path] = k
 	}
@@ -61,7 +66,7 @@ func (s *session) remember(sightings []sighting) {
 // To replace a file the client must know all of it. An edit names its own place, so a part will do.
 func (s *session) stale(p workspace.Path, info fs.FileInfo, replaces bool) *reply {
 	k, seen := s.known[p]
-	if now := hashOf(info); s.txn != nil || !seen || now == k.whole || !replaces && now == k.part {
+	if now := hashOf(info); !seen || s.txn != nil && k.during == s.task || now == k.whole || !replaces && now == k.part {
 		return nil
 	}
 	return failure("CONFLICT: nothing was changed, because %s has changed since you last saw it. "+

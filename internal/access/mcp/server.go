@@ -79,6 +79,7 @@ type session struct {
 	wanted bool            // begin has failed, and what follows it must not land singly
 
 	known   map[workspace.Path]known
+	task    int    // counts the calls of begin that opened a transaction; a retry stays in its task
 	sending *reply // to the call that is under way
 }
 

@@ -63,6 +63,7 @@ func (s *session) begin(_ context.Context, args beginArgs) (*reply, error) {
 		return r, nil
 	}
 	s.wanted = true
+	s.task++
 	if args.Txn != "" {
 		id, err := workspace.ParseTxnID(args.Txn)
 		if err == nil {
