@@ -29,4 +29,8 @@ the bytes go, so it clears nothing, and the agent runs `mews retry --show`.
 - Opening a file with `>>` stages an empty append, which counted as writing it again. It no longer does.
 - Dropping another's path can take with it our changes at other paths, which could not stand alone. The random test
   found that this was silent. `drop` now names each.
+- A file that was both renamed and edited is staged as a removal and a write, and only one of them was set aside. To drop the
+  write then deleted the file. The write now remembers its source. An empty directory from `mkdir -p` was not set aside at all.
+- `export MEWS_TXN=$(mews retry)` left the variable empty when the retry failed, and the next `put` landed at once. To refuse an
+  empty `MEWS_TXN` would break the usual way to step outside a transaction, so `retry` and `begin` print something even when they fail.
 - "No such file" is an error, and an error gives nothing. So the only ways past a deletion are `retry --show` and `drop`.

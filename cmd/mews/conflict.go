@@ -100,15 +100,24 @@ going to, and moves them to the present. It prints on stderr what conflicts, and
 Each such path now shows the other's version, and goes on conflicting until you have seen
 what changed: by --show, or by running "mews cat", "ls" or "grep" on it again. If you had
 changed it too, your change is set aside ("mews diff" and "mews cat --mine" show it), and
-you must then write the path again. Or give it up, with "mews drop".`,
+you must then write the path again. Or give it up, with "mews drop".
+
+If retry fails, it prints the old ID, which still has the work.`,
 		Example: "  mews commit || export MEWS_TXN=$(mews retry --show)",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			carried := false
+			defer func() {
+				if !carried {
+					a.keepMewsTxnSet(a.txn)
+				}
+			}()
 			return a.inTxn(cmd.Context(), func(c *client.Client, tx *client.Txn) error {
 				next, conflicts, err := tx.Retry()
 				if err != nil {
 					return err
 				}
+				carried = true
 				defer next.Close()
 				shown, err := a.reportRetry(cmd.Context(), c, next, conflicts, show)
 				if err != nil || !show {

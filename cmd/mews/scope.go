@@ -31,6 +31,9 @@ func (a *app) txnID() (workspace.TxnID, error) {
 	if a.txn == "" {
 		return workspace.TxnID{}, usagef("no transaction: start one with\n  export MEWS_TXN=$(mews begin)")
 	}
+	if a.txn == failedBegin {
+		return workspace.TxnID{}, workspace.Errorf(workspace.Invalid, `no transaction is open, because "mews begin" failed; begin again, or unset MEWS_TXN`)
+	}
 	return workspace.ParseTxnID(a.txn)
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +19,12 @@ func beginCommand(a *app) *cobra.Command {
 		Short:   "Start a transaction, and print its ID",
 		Example: "  export MEWS_TXN=$(mews begin)\n  mews cat a.txt | tr a-z A-Z | mews put b.txt\n  mews commit -m 'Shout'\n  unset MEWS_TXN",
 		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			defer func() {
+				if err != nil {
+					a.keepMewsTxnSet(failedBegin)
+				}
+			}()
 			dir, err := a.stateDir()
 			if err != nil {
 				return err
@@ -37,6 +43,18 @@ func beginCommand(a *app) *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&follow, "follow", false, followUsage)
 	return cmd
+}
+
+// failedBegin is what begin prints in place of an ID. Every command refuses it.
+const failedBegin = "begin-failed"
+
+// keepMewsTxnSet prints something for a command that has failed to make a transaction. The shell's
+// "export MEWS_TXN=$(mews ...)" hides the exit code, and with MEWS_TXN empty, each later change
+// would land at once, checked against nothing that had been read.
+func (a *app) keepMewsTxnSet(value string) {
+	if !a.json && value != "" {
+		fmt.Fprintln(a.stdout, value)
+	}
 }
 
 const followUsage = "advance the snapshot, where that is safe, before reading something that has changed"
