@@ -53,6 +53,9 @@ var (
 		`echo <word> > <file>`, `echo <word> > flag`, `echo <text> > <file>`, `printf '%.40s\n' "$v" > <file>`,
 		`echo <text> >> <file>`, `echo <text> >> log`, `cat <file> >> <file>`, `echo <text> | tee -a <file> <file>`, `: >> <file>`,
 		`{ echo <text>; wc -c < <file>; echo <text>; } >> <file>`,
+		`{ echo <text>; syscalls stdout tell 2>&3; } 3>&1 >> log`, `exec 3>> <file>; echo <text> >&3; sed -n 1p /proc/self/fdinfo/3`,
+		`exec 3>> <file>; echo <text> >&3; mv -T <same> <file>; echo <text> >&3`, `exec 3>> <file>; rm <same>; echo <text> >&3; cat /dev/fd/3`,
+		`exec 3< <file>; echo <text> >> <same>; cat <&3`, `echo same >> <file> & echo same >> <same>; wait`,
 		`cat > <file>`, `tee <file>`, `head -c 100000 /dev/zero | tr '\0' x >> <file>`,
 		`test -e <file> || echo <text> > <same>`, `set -C; echo <text> > <file>`,
 		`cp <file> <file>`, `cp -P --remove-destination <file> <file>`, `cat <file> > $T/copy && cat $T/copy > <same>`,
@@ -62,7 +65,7 @@ var (
 		`echo <text> > $T/new; install -m <mode> $T/new <file>`, `install -D -m <mode> <file> <file>`,
 		`tar cf $T/tar <file> && tar xf $T/tar --no-same-owner`,
 		`{ cat <file>; echo <text>; } > $T/new; diff -u -L a/<same> -L b/<same> <same> $T/new | git apply`,
-		`truncate -s <size> <file>`, `echo <text> | dd of=<file> bs=1 seek=<size> conv=notrunc`, `test -f <file> && chmod <mode> <same>`,
+		`fallocate -l 30 <file>`, `truncate -s <size> <file>`, `echo <text> | dd of=<file> bs=1 seek=<size> conv=notrunc`, `test -f <file> && chmod <mode> <same>`,
 		`echo <text> | joined append <top>`, `echo <word> | joined put <top>`, `joined rm <top>`,
 		`{ echo <text>; echo <text> | joined append flag; echo <text>; } >> flag`,
 		`ln -sfT <target> <file>`, `ln -sT <target> <file>`,
@@ -71,6 +74,7 @@ var (
 	ruleSteps = []string{
 		`echo '<rule>' >> <rules>`, `echo '<rule>' > <rules>`, `rm <rules>`, `sed -i 1d <rules>`,
 		`mv -T <dir> <dir>`, `mv -T <dir> <dir>`, `rm -r <dir>`,
+		`top=$PWD; cd -P <dir> && mv -T $top/<same> $top/<dir>; echo <text> > y.lock; echo <text> >> a; ls -A`,
 		`tar cf $T/tar --sort=name <dir> && rm -r <same> && tar xf $T/tar --no-same-owner`,
 		`rm -rf $T/dir; cp -RP <dir> $T/dir && rm -rf <dir> && cp -RP $T/dir <same>`,
 	}

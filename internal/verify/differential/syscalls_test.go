@@ -87,7 +87,7 @@ func (c *caller) open(path, mode string) (err error) {
 // onRegularFile makes the calls whose results for a directory differ from one file system to the next.
 // It tells a directory by an empty read, since a stat would make the mount rely on the file whatever came next.
 func (c *caller) onRegularFile(name, operand string) (_ any, err error) {
-	if _, err := unix.Pread(c.fd, nil, 0); err == unix.EISDIR { //nolint:errorlint // it is a bare errno
+	if _, err := unix.Pread(c.fd, nil, 0); err == unix.EISDIR {
 		return nil, err
 	}
 	switch name {
