@@ -1,0 +1,34 @@
+# Testing the mount against a plain directory
+
+**The problem.** The mount had about 90 hand-written pairs of scripts, and passed them all while it committed the
+deletion of an edited `Cargo.lock`. Staged cases find what their author thought of. A plain directory knows the
+right answer for any program.
+
+**One replay for each commit.** The obvious design keeps one directory and runs every program on it in order. Then one
+wrong commit makes all later ones look wrong, and the commits of other clients need a model of their own. Instead each
+program is replayed on the tree that mews says the previous commit left. If every step agrees, so does the whole order, and
+a failure is one program of a few lines, which needs no shrinking.
+
+**What it found in the mount as it was.** One run of two minutes under faults, with no staged case:
+
+| Bug | First found after | Times in 3,270 programs |
+|---|---|---|
+| A rerun had no stdin | 19 programs | 46 |
+| The size or offset of an appended file was not relied on | 20 | 43 |
+| A listing after `rewinddir` was stale | 47 | 55 |
+| A file that an ignore rule matched was deleted, or never committed | 92 | 31 |
+| A link had mode 755 (not known before) | 117 | 5 |
+| A new file was lost though the program had removed the rule that ignored it (not known before) | 122 | 12 |
+| A write of unchanged bytes was not validated | 331 | 3 |
+| `mews mount` landed work that had met EIO | 370 | 2 |
+
+In the mended mount it found that a file which a shell held open with `>>` lost its content once it was removed.
+
+**Wrong guesses.**
+
+- That faults alone would show a program an error. With a timeout of a second, 7,320 programs and four minutes of faults
+  landed none that had met one: an outage catches most programs before they start. Timeouts of 20 ms and 200 ms did it.
+- That the rules a program leaves say exactly what stays local. `cp -r` may copy a file before the `.gitignore` beside it.
+  So after a step that can change the rules, an ignored new path may be committed or not. One that no rule matches must be.
+- That a write of unchanged bytes shows in the output. It is serializable at its snapshot, so the replay looks at the files'
+  times to learn that the program wrote, and the program prints how far the cluster had got when it ended.
