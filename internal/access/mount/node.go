@@ -115,6 +115,8 @@ func (n *node) learn(e *api.Entry) {
 	mode := typeOf(workspace.Kind(e.Kind)) | 0o755
 	if e.Kind == api.Kind_FILE && !e.Executable {
 		mode &^= 0o111
+	} else if e.Kind == api.Kind_SYMLINK {
+		mode |= 0o777 // as on every Linux file system
 	}
 	if n.mode == 0 || (n.mode&0o111 == 0) != (mode&0o111 == 0) {
 		n.mode = mode
