@@ -26,8 +26,9 @@ type reply struct {
 	failed bool
 
 	// What the client has once this has reached it.
-	views     []client.View // these clear conflicts, so only what is shown whole
-	sightings []sighting
+	views      []client.View // these clear conflicts, so only what is shown whole
+	sightings  []sighting
+	onlyLooked bool // the sightings are not of the client's own changes
 }
 
 func say(format string, args ...any) *reply {

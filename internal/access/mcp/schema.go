@@ -30,7 +30,7 @@ func add[A any](s *session, name string, hints *sdk.ToolAnnotations, handle hand
 			r = failure("Error: %v", err)
 		}
 		if ctx.Err() == nil { // or else the client has cancelled the call, and will not look at the reply
-			s.sending = r
+			s.sending, r.onlyLooked = r, hints.ReadOnlyHint
 		}
 		return r.result(), nil, nil
 	})

@@ -52,14 +52,12 @@ func sight(tx *client.Txn, p workspace.Path, whole bool) ([]sighting, error) {
 	return []sighting{{target, hashOf(info), whole}}, nil
 }
 
-func (s *session) remember(sightings []sighting) {
-	for _, seen := range sightings {
-		k, before := s.known[seen.path]
-		if k.part = seen.hash; seen.whole || !before {
-			k.whole, k.during = seen.hash, s.task
-		}
-		s.known[seen.path] = k
+func (s *session) remember(seen sighting, task int) {
+	k, before := s.known[seen.path]
+	if k.part = seen.hash; seen.whole || !before {
+		k.whole, k.during = seen.hash, task
 	}
+	s.known[seen.path] = k
 }
 
 // stale is the refusal of a change to a file that is no longer as the client knows it, or nil.

@@ -84,14 +84,27 @@ type session struct {
 }
 
 // answered is the one place where a reply counts as having been given to the model: after it has been sent.
-func (s *session) answered(delivered bool) {
-	r := s.sending
+// Whatever would let a later write through waits for the function that it returns.
+func (s *session) answered(delivered bool) (given func()) {
+	r, t, task := s.sending, s.txn, s.task
 	if s.sending = nil; r == nil || !delivered {
-		return
+		return func() {}
 	}
-	s.remember(r.sightings)
-	if s.txn != nil && len(r.views) > 0 {
-		_ = s.txn.Given(r.views...) // if that fails, the next reply asks for them again
+	var news []sighting
+	for _, seen := range r.sightings {
+		if k, before := s.known[seen.path]; r.onlyLooked && before && k.whole != seen.hash {
+			news = append(news, seen)
+		} else {
+			s.remember(seen, task)
+		}
+	}
+	return func() {
+		for _, seen := range news {
+			s.remember(seen, task)
+		}
+		if t != nil && len(r.views) > 0 {
+			_ = t.Given(r.views...) // if that fails, the next reply asks for them again
+		}
 	}
 }
 
