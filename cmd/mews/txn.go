@@ -17,7 +17,7 @@ func beginCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "begin [--follow]",
 		Short:   "Start a transaction, and print its ID",
-		Example: "  export MEWS_TXN=$(mews begin)\n  mews cat a.txt | tr a-z A-Z | mews put b.txt\n  mews commit -m 'Shout'\n  unset MEWS_TXN",
+		Example: "  export MEWS_TXN=$(mews begin)\n  set -o pipefail\n  mews cat a.txt | tr a-z A-Z | mews put b.txt && mews commit -m 'Shout'\n  unset MEWS_TXN",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			defer func() {
