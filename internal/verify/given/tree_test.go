@@ -151,7 +151,7 @@ func (t *trial) stageTheirs(tx *client.Txn, how, p string) error {
 			t.must(tx.Remove(t.full(p)))
 		}
 		return write(p+"/"+t.mark("n"), t.newText())
-	case how == "replace" || text == "":
+	case how == "replace" || lineOf(text, "slot") == "":
 		return write(p, t.newText())
 	case how == "append":
 		return tx.Append(t.full(p), []byte("more "+t.mark("v")+"\n"))
