@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"runtime/debug"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/replication/replpb"
+	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/guard"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/workspace"
@@ -25,11 +27,12 @@ func public(method string) bool {
 
 // identify sees each call before any of its request has been read, so a stranger can make the node hold nothing.
 func (n *Node) identify(ctx context.Context, call *tap.Info) (_ context.Context, err error) {
-	if err := api.CheckVersions(call.Header); err != nil || n.authority == nil {
+	if err := api.CheckVersions(call.Header); err != nil {
 		return ctx, api.ToStatus(err)
 	}
 	from, _ := peer.FromContext(ctx)
 	switch trust, header := trustIn(from.Addr), call.Header["authorization"]; {
+	case n.authority == nil:
 	case !public(call.FullMethodName) && trust != fellow:
 		err = workspace.Errorf(workspace.Denied, "only the cluster's own nodes may call that")
 	case !public(call.FullMethodName):
@@ -38,7 +41,19 @@ func (n *Node) identify(ctx context.Context, call *tap.Info) (_ context.Context,
 	default:
 		ctx, err = n.guard.Identify(ctx, header[0])
 	}
+	if err == nil && public(call.FullMethodName) {
+		ctx = n.charge(ctx, from.Addr.String())
+	}
 	return ctx, api.ToStatus(err)
+}
+
+// charge names whom a client's call is charged to: the identity in its token, or on an open cluster its host.
+func (n *Node) charge(ctx context.Context, remoteAddr string) context.Context {
+	name := guard.CallerOf(ctx).Identity()
+	if name == "" {
+		name, _, _ = net.SplitHostPort(remoteAddr)
+	}
+	return account.With(ctx, cmp.Or(name, remoteAddr), n.meter.Limited)
 }
 
 // serveWires lets in those who could make a node's call.

@@ -67,7 +67,10 @@ func (l *line) greet(ctx context.Context, in *bufio.Reader) (_ context.Context, 
 		return nil, false
 	}
 	ctx, err = l.guard.Identify(ctx, hello.Authorization)
-	return ctx, err == nil && l.write(ctx, api.AppendFrame(nil, receipt))
+	if err != nil {
+		return nil, false
+	}
+	return l.charge(ctx, l.conn.RemoteAddr().String()), l.write(ctx, api.AppendFrame(nil, receipt))
 }
 
 var receipt = new(api.Answer)

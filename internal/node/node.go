@@ -230,7 +230,7 @@ func (n *Node) wire() {
 	clock := oracle.NewClock(n.ctx, routes)
 	n.replicas = replica.NewServer(n.ctx, n.host, routes, clock, c.World.Wall)
 	routes.Local = n.replicas
-	n.meter = meter.New(c.World.Wall(), clock.Known)
+	n.meter = meter.New(c.World.Wall(), clock.Known, c.Log)
 	n.meter.OnScrape(n.report)
 	n.replicas.Hub().Doomed = n.meter.Doomed
 	relay := notice.NewRelay(n.ctx, routes)

@@ -2,10 +2,11 @@
 //
 // A call that succeeds costs one map lookup and one histogram update. Whatever the
 // node knows anyway is not copied here as it changes, but read when somebody asks.
-// No label holds anything that a client chose.
+// No label holds anything that a client chose, and only a bounded number name an identity.
 package meter
 
 import (
+	"log/slog"
 	"path"
 	"time"
 
@@ -29,6 +30,7 @@ type Meter struct {
 	aborts       *prometheus.CounterVec
 	refusals     prometheus.Counter
 	landed, lost prometheus.Counter
+	limited      *limited
 }
 
 // A method of the public API has its busiest series looked up beforehand.
@@ -45,12 +47,13 @@ var abortReasons = []workspace.ErrorKind{workspace.Conflicted, workspace.Fenced,
 func Bounds() []float64 { return prometheus.ExponentialBuckets(125e-6, 2, 18) }
 
 // New returns a meter at zero. The function now gives a recent cluster time, without waiting.
-func New(started time.Time, now func() workspace.Timestamp) *Meter {
+func New(started time.Time, now func() workspace.Timestamp, log *slog.Logger) *Meter {
 	m := &Meter{registry: prometheus.NewRegistry(), started: started, began: time.Now(), now: now, methods: map[string]*method{}}
 	m.calls = m.counters("calls_total", "Calls from clients and operators, by outcome: ok, or the kind of error.", "method", "outcome")
 	m.commits = m.counters("commits_total", "Commits answered as committed.").WithLabelValues()
 	m.aborts = m.counters("aborts_total", "Transactions that could not commit.", "reason")
 	m.refusals = m.counters("refusals_total", "Calls refused for overload.").WithLabelValues()
+	m.limited = newLimited(m.counters("limited_total", "Times that a limit refused or slowed an identity.", "identity", "limit"), log)
 	agent := m.counters("agent_seconds_total", "How long transactions were open, by whether they landed or were lost.", "fate")
 	m.landed, m.lost = agent.WithLabelValues("landed"), agent.WithLabelValues("lost")
 	for _, reason := range abortReasons {

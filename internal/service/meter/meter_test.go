@@ -10,7 +10,7 @@ import (
 
 func TestPulse(t *testing.T) {
 	birth := workspace.Timestamp(1 << 60)
-	m := New(time.Now(), func() workspace.Timestamp { return birth.Add(7 * time.Second) })
+	m := New(time.Now(), func() workspace.Timestamp { return birth.Add(7 * time.Second) }, nil)
 	commit := func(took time.Duration, outcome *api.Outcome) {
 		m.Call(api.Mews_Commit_FullMethodName, took, &api.CommitRequest{Txn: workspace.NewTxnID(birth).String()}, &api.CommitResponse{Outcome: outcome}, nil)
 	}
@@ -30,7 +30,7 @@ func TestPulse(t *testing.T) {
 }
 
 func BenchmarkRead(b *testing.B) {
-	for m := New(time.Now(), nil); b.Loop(); {
+	for m := New(time.Now(), nil, nil); b.Loop(); {
 		m.Call(api.Mews_Read_FullMethodName, time.Since(time.Now()), nil, nil, nil)
 	}
 }
