@@ -103,8 +103,8 @@ func (s *session) commit(ctx context.Context, args commitArgs) (*reply, error) {
 		_, err := s.open()
 		return nil, err
 	}
-	if !t.Ended() { // it may be mounted too, or have been
-		if err := cmp.Or(mount.PokeToCommit(t.ID()), mount.Recover(t.Txn, mount.MarkersBeside(s.stateDir))); err != nil {
+	if !t.Ended() { // it may be mounted too
+		if err := mount.PokeToCommit(t.ID()); err != nil {
 			return nil, err
 		}
 	}
