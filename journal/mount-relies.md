@@ -36,3 +36,13 @@ Rewriting the text would have shown programs something untrue, which they might 
 The kernel releases a file in the background, after `close` has returned. A marker that lasted until then would outlive a mount
 that was killed just after a file was finished. A flush alone is too early, since a shell flushes after each `>&3`. So the marker goes at
 a flush only if the process that opened the file has no descriptor for it left, and otherwise at the release.
+
+## Programs left running
+
+A review found three more ways to land a part of the work with an exit of 0. `cp -r a b &` landed 84 of 5,632 entries, because the mount
+ended between two files. `mews commit` did not ask whether a file was being written. And the lock that a run passes to its programs had
+descriptor 63, which bash gives to `<(...)`, so `cp <(echo hi) f` committed an empty file.
+
+To refuse whenever any program is left running would be the simplest rule, but build tools leave daemons. So a run waits for them,
+and refuses if they go on making changes. It finds them by their environment. A pipe would miss those that Python starts, which closes
+descriptors, and to adopt orphans would mean reaping them for as long as the command runs.

@@ -28,6 +28,7 @@ type runner struct {
 	message, dir string
 	command      []string
 	input        input
+	inherited    map[int]*os.File
 }
 
 func runCommand(a *app) *cobra.Command {
@@ -41,7 +42,8 @@ exits as CMD did. After a conflict (exit 75) the work is kept, for "mews retry".
 
 CMD has MEWS_TXN set, so "mews grep", "swap" and "check" join its transaction.
 New files that a .gitignore or .mewsignore matches stay local, and go when it ends.
-With --retries, each run of CMD gets the same standard input, unless that is a terminal.`,
+With --retries, each run of CMD gets the same standard input, unless that is a terminal,
+and no other descriptor, since it could not be read twice.`,
 		Example: "  mews run -C repo -- sh -c 'gofmt -w . && go test ./...'",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -65,6 +67,7 @@ With --retries, each run of CMD gets the same standard input, unless that is a t
 }
 
 func (r *runner) run(ctx context.Context) error {
+	r.inherited = inheritedFiles()
 	var err error
 	if r.input, err = r.openInput(); err != nil {
 		return err
@@ -99,7 +102,11 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) error {
 		return errors.Join(err, m.Close(), tx.Discard())
 	}
 	err = cmp.Or(r.execute(ctx, tx, b, stdin), ctx.Err())
-	closeErr := m.Close()
+	var busy error
+	if err == nil {
+		busy = awaitBackground(ctx, tx)
+	}
+	closeErr := cmp.Or(m.Close(), busy)
 	err = cmp.Or(finish(), err) // only now, or a program left running would see the input end, and finish its file
 	switch failure := m.Failure(); {
 	case err != nil && errors.Is(failure, workspace.Unauthenticated): // through no fault of the work's
@@ -174,7 +181,7 @@ func (r *runner) execute(ctx context.Context, tx *client.Txn, b *berth, stdin io
 	dir := filepath.Join(b.tree(), r.dir)
 	cmd := exec.CommandContext(ctx, "/bin/sh", append([]string{"-c", `cd "$1" && shift && exec "$@"`, "mews run", dir}, r.command...)...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, r.stdout, r.stderr
-	cmd.ExtraFiles = append(make([]*os.File, 60), b.lock) // as descriptor 63, out of the way of those that scripts use
+	cmd.ExtraFiles = r.extraFiles(b.lock)
 	cmd.Env = append(os.Environ(), "MEWS_TXN="+tx.ID().String(), "MEWS_ROOT="+b.tree(), "MEWS_ADDR="+r.addr, "MEWS_AUTHOR="+r.who(),
 		"MEWS_HOME="+filepath.Dir(filepath.Dir(b.dir)))
 	if r.token != "" {

@@ -5,10 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 )
 
@@ -115,4 +119,35 @@ func (s *spool) extend(have int64, buf []byte) bool {
 		}
 	}
 	return s.size.Load() > have
+}
+
+// inheritedFiles returns the descriptors past the standard three that this process was started with, as for "<(sort list)".
+func inheritedFiles() map[int]*os.File {
+	entries, _ := os.ReadDir("/proc/self/fd") // without it, no path leads to a descriptor
+	files := map[int]*os.File{}
+	for _, e := range entries {
+		fd, _ := strconv.Atoi(e.Name())
+		if flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFD, 0); fd > 2 && err == nil && flags&unix.FD_CLOEXEC == 0 {
+			files[fd] = os.NewFile(uintptr(fd), e.Name())
+		}
+	}
+	return files
+}
+
+// extraFiles is the command's descriptors from 3 on. It gets the inherited ones only if it will run once, since
+// a rerun would find a pipe empty. The lock never takes the number of one, or it would be read in its place.
+func (r *runner) extraFiles(lock *os.File) []*os.File {
+	const first = 3
+	lockAt := 63 // out of the way of those that scripts use
+	for r.inherited[lockAt] != nil {
+		lockAt++
+	}
+	last := slices.Max(append(slices.Collect(maps.Keys(r.inherited)), lockAt))
+	files := make([]*os.File, last-first+1) // a nil one is closed
+	if files[lockAt-first] = lock; r.retries == 0 {
+		for fd, file := range r.inherited {
+			files[fd-first] = file
+		}
+	}
+	return files
 }

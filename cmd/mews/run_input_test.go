@@ -22,8 +22,12 @@ func TestARerunGetsTheSameInput(t *testing.T) {
 			`mkfifo p ready; exec 3<> p; echo a >&3; refused mews run --retries 1 -C $D -- sh -c 'exec 4<&0; { head -n 1; echo > $T/ready; cat; } <&4 > h & read _ < $T/ready' < p`,
 			"test ! -e h",
 		},
-		"the rest of a file": {"seq 3 > in; { read _; " + twice("cat", "cat") + "; } < in", "holds h 2 3"},
-		"a terminal":         {"SHELL=/bin/sh script -qec " + quote(twice("tty", "tty")) + " /dev/null", "grep -q ^/dev/ h"},
+		"the rest of a file":              {"seq 3 > in; { read _; " + twice("cat", "cat") + "; } < in", "holds h 2 3"},
+		"a terminal":                      {"SHELL=/bin/sh script -qec " + quote(twice("tty", "tty")) + " /dev/null", "grep -q ^/dev/ h"},
+		"another descriptor is passed on": {`bash -c 'mews run -C $D -- cp <(echo a) h'`, "holds h a"},
+		"but not if it might be read twice": {
+			`refused bash -c 'mews run --retries 1 -C $D -- cp <(echo a) h'; refused bash -c 'mews run --retries 1 -C $D -- cp /dev/fd/70 h 70< <(echo a)'`, "test ! -e h",
+		},
 		"without retries, what is not read is left": {
 			"seq 2 | { mews run -- sh -c 'read _'; mews put $D/h; }", "holds h 2",
 		},

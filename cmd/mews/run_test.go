@@ -84,6 +84,17 @@ var runCases = map[string]runCase{
 		script: "mkfifo $T/ready; (exec > f; echo half; echo > $T/ready; exec tail --pid $PPID -f /dev/null) 2> /dev/null & read _ < $T/ready",
 		code:   exitError, says: "half written", then: "holds f 1",
 	},
+	"nor by a commit from another program": {
+		script: "exec 3> f; echo half >&3; refused mews commit; echo whole >&3; exec 3>&-; mews commit", says: "half written", then: "holds f half whole",
+	},
+	"nor if it gives up as soon as the mount refuses it": {
+		// The mount takes a while to stage g as it closes, and meanwhile f is released.
+		script: `mkfifo $T/ready; perl -e 'open G, "g"; truncate "g", 2e7; open F, ">f"; open R, ">$ENV{T}/ready"; close R; 1 while syswrite F, "x"; close F' > /dev/null 2>&1 & cat $T/ready`,
+		code:   exitError, says: "half written", then: "holds f 1",
+	},
+	"a background job that goes from file to file is not committed in part": {
+		script: "(i=0; while mkdir d/$((i += 1)); do :; done) > /dev/null 2>&1 &", code: exitError, says: "left running", then: "test ! -e d/1",
+	},
 	"a listing is taken again after a rewind": {
 		script: `perl -e 'opendir D, "empty"; @old = readdir D; mkdir "empty/mine"; rewinddir D; print readdir D'`, says: "mine",
 	},

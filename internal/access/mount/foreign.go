@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -33,8 +34,8 @@ func listenForPokes(txn workspace.TxnID) (net.Listener, error) {
 // has been written there, and shows all that has been staged elsewhere.
 func Poke(txn workspace.TxnID) error { return poke(txn, false) }
 
-// PokeToCommit is Poke for a caller that is about to commit. The mount also stages what is
-// no longer ignored, which it would be wrong to do while an ignore file is being rewritten.
+// PokeToCommit is Poke for a caller that is about to commit. It fails while a file is being written. The mount
+// also stages what is no longer ignored, which it would be wrong to do while an ignore file is being rewritten.
 func PokeToCommit(txn workspace.TxnID) error { return poke(txn, true) }
 
 func poke(txn workspace.TxnID, toCommit bool) error {
@@ -66,12 +67,24 @@ func (m *Mount) answerPoke(conn net.Conn) {
 	err := binary.Read(conn, binary.BigEndian, &toCommit)
 	if m.takeInForeign(); err == nil && !m.tx.Ended() {
 		if err = m.Flush(); err == nil && toCommit {
-			err = m.settleLocal()
+			err = m.settle()
 		}
 	}
 	if err != nil {
 		_, _ = io.WriteString(conn, err.Error())
 	}
+}
+
+// settle comes before a commit. It fails if anything is local that may not be, or if a file is still being written.
+func (m *Mount) settle() error {
+	m.awaitWriters()
+	m.names.Lock()
+	defer m.names.Unlock()
+	err := cmp.Or(m.applyNewRules(), m.root.eachLocal((*node).checkPipe))
+	for _, n := range m.beingWritten() {
+		err = cmp.Or(err, n.checkFinished())
+	}
+	return err
 }
 
 const pollInterval = 100 * time.Millisecond

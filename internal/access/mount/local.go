@@ -141,13 +141,6 @@ func (n *node) eachLocal(visit func(*node) error) (err error) {
 	return err
 }
 
-// settleLocal comes before a commit. It fails if anything is local that may not be.
-func (m *Mount) settleLocal() error {
-	m.names.Lock()
-	defer m.names.Unlock()
-	return cmp.Or(m.applyNewRules(), m.root.eachLocal((*node).checkPipe))
-}
-
 // applyNewRules stages what is no longer ignored, which may include more ignore files.
 func (m *Mount) applyNewRules() error {
 	for m.ignores.outdated.Swap(false) {

@@ -171,6 +171,7 @@ func (m *Mount) Close() error {
 	m.awaitWriters()
 	m.names.Lock()
 	m.closed = true
+	unfinished := m.beingWritten() // now, because a program whose next write is refused will close its file
 	m.names.Unlock()
 	Detach(m.dir)
 	err := cmp.Or(m.stageAll(), lost)
@@ -184,7 +185,7 @@ func (m *Mount) Close() error {
 		return m.saveScratch(err)
 	}
 	if !m.tx.Ended() {
-		err = cmp.Or(m.checkWriters(), m.checkPipes())
+		err = cmp.Or(m.taintUnfinished(unfinished), m.checkPipes())
 	}
 	if untold := m.retryTaints(); untold != nil {
 		return errors.Join(err, untold)

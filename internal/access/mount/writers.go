@@ -17,8 +17,8 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// A file that is still open for writing when the mount ends may be half written, and must not be
-// committed as if it were whole. Close sees that for itself. In case the mount is killed instead, each
+// A file that is still open for writing at a commit, or when the mount ends, may be half written, and must not be
+// committed as if it were whole. A mount that is alive sees that for itself. In case it is killed instead, each
 // such file has a marker on disk, which the next command in the transaction finds: see Recover.
 
 // A handle is one open of a file. The content is the node's, so that all see each other's writes.
@@ -126,7 +126,7 @@ func (m *Mount) openWriters() map[*handle]*node {
 	return maps.Clone(m.writers)
 }
 
-// writerGrace is how long Close waits for the kernel's releases, and for programs that are about to finish.
+// writerGrace is how long a commit waits for the kernel's releases, and for programs that are about to finish.
 const writerGrace = 3 * time.Second
 
 func (m *Mount) awaitWriters() {
@@ -143,11 +143,24 @@ func (m *Mount) awaitWriters() {
 	}
 }
 
-// checkWriters is for a mount that has closed. It needs Mount.names for writing.
-func (m *Mount) checkWriters() (err error) {
-	for _, n := range m.openWriters() {
-		if n.written && n.tracked() {
-			cause := fmt.Errorf("%s may be half written: a program that was left running still had it open; wait for that program, or ignore the file", n.path())
+// beingWritten returns the files that have been changed through descriptors that are still open.
+// It needs Mount.names for writing, and so does taintUnfinished.
+func (m *Mount) beingWritten() []*node {
+	return slices.DeleteFunc(slices.Collect(maps.Values(m.openWriters())), func(n *node) bool { return !n.written })
+}
+
+// checkFinished is for a file that is being written.
+func (n *node) checkFinished() error {
+	if !n.tracked() {
+		return nil
+	}
+	return fmt.Errorf("%s may be half written: a program still had it open; wait for that program, or ignore the file", n.path())
+}
+
+// taintUnfinished is for a mount that has closed, so that the files can never be finished.
+func (m *Mount) taintUnfinished(files []*node) (err error) {
+	for _, n := range files {
+		if cause := n.checkFinished(); cause != nil {
 			m.taint(n.path(), cause)
 			err = cmp.Or(err, cause)
 		}
