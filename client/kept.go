@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/kestrel-works/mews/client/internal/journal"
@@ -44,8 +45,7 @@ func (t *Txn) keep(stateDir string, first txn.Edit) (err error) {
 func (c *Client) Resume(ctx context.Context, stateDir string, id workspace.TxnID) (*Txn, error) {
 	j, snapshot, err := journal.Open(journalPath(stateDir, id))
 	if errors.Is(err, fs.ErrNotExist) {
-		err = workspace.Errorf(workspace.NotExist,
-			"no transaction %s is open in %s; it has ended or began elsewhere, so ask for its outcome or begin a new one", id, stateDir)
+		err = notOpen(stateDir, id)
 	}
 	if err != nil {
 		return nil, failed("resume", workspace.Root, err)
@@ -71,4 +71,27 @@ func (t *Txn) Close() error {
 
 func journalPath(stateDir string, id workspace.TxnID) string {
 	return filepath.Join(stateDir, id.String()+".txn")
+}
+
+// successorPath is a symbolic link whose target is the ID of the transaction that took over from id.
+func successorPath(stateDir string, id workspace.TxnID) string {
+	return filepath.Join(stateDir, id.String()+".next")
+}
+
+// notOpen says where the work of a transaction that has no journal went, if it went anywhere.
+func notOpen(stateDir string, id workspace.TxnID) error {
+	last := id
+	for {
+		target, _ := os.Readlink(successorPath(stateDir, last))
+		next, err := workspace.ParseTxnID(target)
+		if err != nil || next.Compare(last) <= 0 {
+			break
+		}
+		last = next
+	}
+	if last != id {
+		return workspace.Errorf(workspace.NotExist, "transaction %s has been retried; its work is now in %s, so carry on there", id, last)
+	}
+	return workspace.Errorf(workspace.NotExist,
+		"no transaction %s is open in %s; it has ended or began elsewhere, so ask for its outcome or begin a new one", id, stateDir)
 }

@@ -129,3 +129,23 @@ func TestKept(t *testing.T) {
 		}
 	})
 }
+
+func TestTheOldIDOfARetriedTransactionNamesTheNewOne(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	dir := t.TempDir()
+	tx, err := c.BeginIn(t.Context(), dir)
+	check(t, err)
+	first := tx.ID()
+	for range 2 {
+		tx, _, err = tx.Retry()
+		check(t, err)
+	}
+	if _, err := c.Resume(t.Context(), dir, first); err == nil || !strings.Contains(err.Error(), tx.ID().String()) {
+		t.Errorf("resuming the first: %v", err)
+	}
+	commit(t, tx)
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Errorf("after the commit, these are left: %v", left)
+	}
+}

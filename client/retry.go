@@ -1,7 +1,10 @@
 package client
 
 import (
+	"errors"
 	"math/rand/v2"
+	"os"
+	"slices"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
@@ -93,13 +96,22 @@ func (t *Txn) handOver(next *Txn, first txn.Edit) error {
 	}
 	if t.journal == nil {
 		next.apply(first)
-	} else if err := next.keep(t.journal.Dir(), first); err != nil {
+		return t.end(0)
+	}
+	dir := t.journal.Dir()
+	next.draft.Task.Earlier = append(slices.Clone(t.draft.Task.Earlier), t.id)
+	if err := next.keep(dir, first); err != nil {
 		return err
 	}
-	err := t.end(0)
-	if err != nil && !t.draft.Ended {
-		_ = next.Discard() // or the work could land twice
-		return err
+	// Whoever asked for the retry may die before it has told anyone the new ID.
+	_ = os.Remove(successorPath(dir, t.id)) // of an earlier try
+	err := os.Symlink(next.id.String(), successorPath(dir, t.id))
+	if err == nil {
+		err = t.record(txn.Edit{End: true})
 	}
+	if err != nil {
+		return errors.Join(err, next.journal.Remove()) // or the work could land twice
+	}
+	_ = t.journal.Remove() // one that is left behind says that it has ended
 	return nil
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -198,6 +199,9 @@ func (t *Txn) observe(reads ...txn.Read) error {
 func (t *Txn) end(landed workspace.Timestamp) error {
 	if err := t.record(txn.Edit{End: true, Landed: landed}); err != nil || t.journal == nil {
 		return err
+	}
+	for _, id := range t.draft.Task.Earlier {
+		_ = os.Remove(successorPath(t.journal.Dir(), id)) // it would only point at nothing
 	}
 	return t.journal.Remove()
 }

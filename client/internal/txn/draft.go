@@ -54,6 +54,8 @@ type Task struct {
 	// Age is when the first attempt began. Of two tasks, the older goes first.
 	Age     workspace.Timestamp `json:"age"`
 	Attempt int                 `json:"attempt"`
+	// Earlier is the kept transactions that have handed the task on, each of which has left a pointer to the next.
+	Earlier []workspace.TxnID `json:"earlier,omitempty"`
 
 	Follow      bool `json:"follow,omitempty"`
 	Plain       bool `json:"plain,omitempty"`
