@@ -111,6 +111,7 @@ func (t *Txn) rewriteOnce(p workspace.Path, fn func(*item) (bool, error)) error 
 	if err != nil && !errors.Is(err, workspace.NotExist) {
 		return err
 	}
+	wasExecutable := it.entry.GetExecutable()
 	if changed, err := fn(&it); err != nil || !changed {
 		return err
 	}
@@ -122,6 +123,8 @@ func (t *Txn) rewriteOnce(p workspace.Path, fn func(*item) (bool, error)) error 
 	return t.stage(func(pl *txn.Plan) error {
 		if t.draft.Find(p) != at {
 			return errOvertaken
+		} else if c.Executable != wasExecutable {
+			return pl.Chmod(c)
 		}
 		return pl.Put(c, false)
 	})

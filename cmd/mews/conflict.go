@@ -147,7 +147,7 @@ func (a *app) reportRetry(ctx context.Context, c *client.Client, tx *client.Txn,
 		_, err = fmt.Fprintln(a.stdout, tx.ID())
 	}
 	explained := []explainedConflict{}
-	for account := range diff.Accounts(conflicts) {
+	for _, account := range diff.Accounts(tx, conflicts) {
 		var text string
 		var complete bool
 		if diffs--; diffs >= 0 && room > 0 {

@@ -15,8 +15,9 @@ import (
 // derives the same dependencies from the changes, and more narrowly. If it fails,
 // the caller has learned something that no change records, so saw is kept.
 type Plan struct {
-	staged *Overlay
-	facts  *Facts
+	staged   *Overlay
+	facts    *Facts
+	setAside map[workspace.Path]SetAside
 
 	edit Edit
 	saw  []Read
@@ -46,7 +47,7 @@ var (
 // Plan returns the edit that op makes. It is to be applied even with an error, for what op has seen.
 // Every change passes through here, so this is where those that may not be staged are refused.
 func (d *Draft) Plan(facts *Facts, op func(*Plan) error) (Edit, error) {
-	pl := Plan{staged: &d.Overlay, facts: facts}
+	pl := Plan{staged: &d.Overlay, facts: facts, setAside: d.setAside}
 	err := op(&pl)
 	if _, ok := errors.AsType[*Need](err); ok {
 		return Edit{}, err
@@ -102,6 +103,15 @@ func (pl *Plan) Put(c Change, keepMode bool) error {
 	}
 	pl.set(c, old.kind)
 	return pl.MkdirAll(c.Path.Parent())
+}
+
+// Chmod is Put for a file of which only the mode is new. That makes a change
+// which was set aside again only if that change had set the same mode.
+func (pl *Plan) Chmod(c Change) error {
+	if s, ok := pl.setAside[c.Path]; ok && (s.Change.Op != Put || s.Change.Executable != c.Executable) {
+		pl.edit.SetAside = append(pl.edit.SetAside, s)
+	}
+	return pl.Put(c, false)
 }
 
 // ErrOwnContent says that a file cannot be patched on the server, because the transaction has replaced or moved it.

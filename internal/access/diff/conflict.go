@@ -1,10 +1,9 @@
 package diff
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"iter"
-	"slices"
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
@@ -14,22 +13,29 @@ import (
 type Account struct {
 	Path      workspace.Path
 	Conflicts []workspace.Conflict
+	since     workspace.Timestamp // the last snapshot at which the path is as the transaction knew it
 }
 
-// Accounts groups conflicts, which are sorted, by their paths.
-func Accounts(conflicts []workspace.Conflict) iter.Seq[Account] {
-	return func(yield func(Account) bool) {
-		for rest := conflicts; len(rest) > 0; {
-			n := slices.IndexFunc(rest, func(c workspace.Conflict) bool { return c.Path != rest[0].Path })
-			if n < 0 {
-				n = len(rest)
-			}
-			if !yield(Account{rest[0].Path, rest[:n]}) {
-				return
-			}
-			rest = rest[n:]
+// Accounts groups a transaction's conflicts, which are sorted, by their paths.
+func Accounts(tx *client.Txn, conflicts []workspace.Conflict) (accounts []Account) {
+	// A swap's conflict names the last commit that could have broken it, where any other names the first.
+	patchedAt := map[workspace.Path]workspace.Timestamp{}
+	for _, c := range tx.Changes() {
+		if c.Op == client.Patch {
+			patchedAt[c.Path] = min(c.Since, cmp.Or(patchedAt[c.Path], c.Since))
 		}
 	}
+	for i, c := range conflicts {
+		if i == 0 || c.Path != conflicts[i-1].Path {
+			accounts = append(accounts, Account{Path: c.Path, since: c.At - 1})
+		}
+		a := &accounts[len(accounts)-1]
+		a.Conflicts, a.since = append(a.Conflicts, c), min(a.since, c.At-1)
+		if at := patchedAt[c.Path]; c.Why == workspace.Swapped && at != 0 {
+			a.since = min(a.since, at)
+		}
+	}
+	return accounts
 }
 
 // View is what the agent has been given, once it has the account's conflicts and its complete diff.
@@ -38,19 +44,19 @@ func (a Account) View() client.View { return client.View{Kind: client.Diff, Path
 // Diff shows the changes, from just before the first of them up to a snapshot.
 // It is complete if it leaves out nothing that the transaction had relied on.
 func (a Account) Diff(ctx context.Context, c *client.Client, now workspace.Timestamp) (text string, complete bool) {
-	first, namesOnly := a.Conflicts[0].At, true
+	namesOnly := true
 	for _, conflict := range a.Conflicts {
-		first = min(first, conflict.At)
+		now = max(now, conflict.At)
 		namesOnly = namesOnly && (conflict.Why == workspace.Listed || conflict.Why == workspace.Walked)
 	}
-	after, err := sideAt(ctx, c, a.Path, max(now, first))
+	after, err := sideAt(ctx, c, a.Path, now)
 	if err != nil {
 		return fmt.Sprintf("No diff: %v\n", err), false
 	}
 	if namesOnly || after.content == nil {
 		return state(after), true
 	}
-	before, err := sideAt(ctx, c, a.Path, first-1)
+	before, err := sideAt(ctx, c, a.Path, a.since)
 	if err == nil {
 		text, complete, err = unified(ctx, c, before, after)
 	}

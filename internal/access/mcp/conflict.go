@@ -32,7 +32,7 @@ func (s *session) explain(ctx context.Context, conflicts []workspace.Conflict, n
 			now = tx.Snapshot()
 		}
 	}
-	accounts := slices.Collect(diff.Accounts(conflicts))
+	accounts := diff.Accounts(s.txn.Txn, conflicts)
 	var names, diffs []string
 	room := roomForDiffs
 	for i, a := range accounts {
