@@ -40,7 +40,7 @@ func abandonedChecks(ctx context.Context, a *abuser) (attack, error) {
 // A third of the way through each window its token is revoked, and it carries on.
 func revokedSearches(ctx context.Context, a *abuser) (attack, error) {
 	_, err := a.plantFile(ctx, home+"/prose", bytes.Repeat([]byte(strings.Repeat("some words to search ", 50)+"\n"), 30_000))
-	query := &api.Query{Pattern: `(\w+\s*){1,30}\d{9}[#%]`}
+	query := &api.Query{Pattern: `(\w+\s*){1,30}[^\s\w]{40}`} // no fixed text, with which a search could skip lines
 	return func(ctx context.Context) {
 		if err := a.connect(ctx); err != nil {
 			a.note(err)
