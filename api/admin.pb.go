@@ -243,7 +243,9 @@ type StatusResponse struct {
 	Nodes    []*NodeStatus          `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Shards   []*ShardStatus         `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	// What needs a person, each with the command to run.
-	Advice        []string `protobuf:"bytes,5,rep,name=advice,proto3" json:"advice,omitempty"`
+	Advice []string `protobuf:"bytes,5,rep,name=advice,proto3" json:"advice,omitempty"`
+	// The transactions with reservations that have held others up longest: 100 at most.
+	Holders       []*Holder `protobuf:"bytes,15,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +311,13 @@ func (x *StatusResponse) GetShards() []*ShardStatus {
 func (x *StatusResponse) GetAdvice() []string {
 	if x != nil {
 		return x.Advice
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetHolders() []*Holder {
+	if x != nil {
+		return x.Holders
 	}
 	return nil
 }
@@ -983,6 +992,192 @@ func (*RemoveResponse) Descriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
+// A Holder is a transaction that has reservations.
+type Holder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// On an open cluster, the client's host.
+	Identity string `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Txn      string `protobuf:"bytes,2,opt,name=txn,proto3" json:"txn,omitempty"`
+	Paths    uint32 `protobuf:"varint,3,opt,name=paths,proto3" json:"paths,omitempty"`
+	HeldMs   uint64 `protobuf:"varint,4,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
+	// How long commits have waited for it, in all.
+	WaitedMs      uint64 `protobuf:"varint,5,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holder) Reset() {
+	*x = Holder{}
+	mi := &file_api_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holder) ProtoMessage() {}
+
+func (x *Holder) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holder.ProtoReflect.Descriptor instead.
+func (*Holder) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Holder) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *Holder) GetTxn() string {
+	if x != nil {
+		return x.Txn
+	}
+	return ""
+}
+
+func (x *Holder) GetPaths() uint32 {
+	if x != nil {
+		return x.Paths
+	}
+	return 0
+}
+
+func (x *Holder) GetHeldMs() uint64 {
+	if x != nil {
+		return x.HeldMs
+	}
+	return 0
+}
+
+func (x *Holder) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
+}
+
+// Give either txn or identity. A released transaction cannot reserve again.
+type ReleaseRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Txn      string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	Identity string                 `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	// With identity: how long its other transactions cannot reserve either. This replaces any earlier period.
+	BarMs         uint64 `protobuf:"varint,3,opt,name=bar_ms,json=barMs,proto3" json:"bar_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseRequest) Reset() {
+	*x = ReleaseRequest{}
+	mi := &file_api_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseRequest) ProtoMessage() {}
+
+func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReleaseRequest) GetTxn() string {
+	if x != nil {
+		return x.Txn
+	}
+	return ""
+}
+
+func (x *ReleaseRequest) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *ReleaseRequest) GetBarMs() uint64 {
+	if x != nil {
+		return x.BarMs
+	}
+	return 0
+}
+
+type ReleaseResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many transactions had reservations.
+	Released      uint32 `protobuf:"varint,1,opt,name=released,proto3" json:"released,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseResponse) Reset() {
+	*x = ReleaseResponse{}
+	mi := &file_api_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseResponse) ProtoMessage() {}
+
+func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
+func (*ReleaseResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ReleaseResponse) GetReleased() uint32 {
+	if x != nil {
+		return x.Released
+	}
+	return 0
+}
+
 var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
@@ -999,13 +1194,14 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bsettings\x18\x02 \x01(\v2\x11.mews.v1.SettingsR\bsettings\"(\n" +
 	"\fInitResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\"\x0f\n" +
-	"\rStatusRequest\"\xca\x01\n" +
+	"\rStatusRequest\"\xf5\x01\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12-\n" +
 	"\bsettings\x18\x02 \x01(\v2\x11.mews.v1.SettingsR\bsettings\x12)\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x13.mews.v1.NodeStatusR\x05nodes\x12,\n" +
 	"\x06shards\x18\x04 \x03(\v2\x14.mews.v1.ShardStatusR\x06shards\x12\x16\n" +
-	"\x06advice\x18\x05 \x03(\tR\x06advice\"\x83\x03\n" +
+	"\x06advice\x18\x05 \x03(\tR\x06advice\x12)\n" +
+	"\aholders\x18\x0f \x03(\v2\x0f.mews.v1.HolderR\aholders\"\x83\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1051,7 +1247,19 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rDrainResponse\"#\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x10\n" +
-	"\x0eRemoveResponse2\xb7\x05\n" +
+	"\x0eRemoveResponse\"\x82\x01\n" +
+	"\x06Holder\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x10\n" +
+	"\x03txn\x18\x02 \x01(\tR\x03txn\x12\x14\n" +
+	"\x05paths\x18\x03 \x01(\rR\x05paths\x12\x17\n" +
+	"\aheld_ms\x18\x04 \x01(\x04R\x06heldMs\x12\x1b\n" +
+	"\twaited_ms\x18\x05 \x01(\x04R\bwaitedMs\"U\n" +
+	"\x0eReleaseRequest\x12\x10\n" +
+	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
+	"\bidentity\x18\x02 \x01(\tR\bidentity\x12\x15\n" +
+	"\x06bar_ms\x18\x03 \x01(\x04R\x05barMs\"-\n" +
+	"\x0fReleaseResponse\x12\x1a\n" +
+	"\breleased\x18\x01 \x01(\rR\breleased2\xf5\x05\n" +
 	"\x05Admin\x123\n" +
 	"\x04Init\x12\x14.mews.v1.InitRequest\x1a\x15.mews.v1.InitResponse\x129\n" +
 	"\x06Status\x12\x16.mews.v1.StatusRequest\x1a\x17.mews.v1.StatusResponse\x126\n" +
@@ -1060,7 +1268,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\vDeclareLost\x12\x1b.mews.v1.DeclareLostRequest\x1a\x1c.mews.v1.DeclareLostResponse\x12H\n" +
 	"\vConfirmDisk\x12\x1b.mews.v1.ConfirmDiskRequest\x1a\x1c.mews.v1.ConfirmDiskResponse\x126\n" +
 	"\x05Drain\x12\x15.mews.v1.DrainRequest\x1a\x16.mews.v1.DrainResponse\x129\n" +
-	"\x06Remove\x12\x16.mews.v1.RemoveRequest\x1a\x17.mews.v1.RemoveResponse\x12H\n" +
+	"\x06Remove\x12\x16.mews.v1.RemoveRequest\x1a\x17.mews.v1.RemoveResponse\x12<\n" +
+	"\aRelease\x12\x17.mews.v1.ReleaseRequest\x1a\x18.mews.v1.ReleaseResponse\x12H\n" +
 	"\vCreateToken\x12\x1b.mews.v1.CreateTokenRequest\x1a\x1c.mews.v1.CreateTokenResponse\x12H\n" +
 	"\vRevokeToken\x12\x1b.mews.v1.RevokeTokenRequest\x1a\x1c.mews.v1.RevokeTokenResponse\x129\n" +
 	"\x06Enlist\x12\x16.mews.v1.EnlistRequest\x1a\x17.mews.v1.EnlistResponseB#Z!github.com/kestrel-works/mews/apib\x06proto3"
@@ -1077,7 +1286,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_api_admin_proto_goTypes = []any{
 	(*Settings)(nil),            // 0: mews.v1.Settings
 	(*InitRequest)(nil),         // 1: mews.v1.InitRequest
@@ -1096,47 +1305,53 @@ var file_api_admin_proto_goTypes = []any{
 	(*DrainResponse)(nil),       // 14: mews.v1.DrainResponse
 	(*RemoveRequest)(nil),       // 15: mews.v1.RemoveRequest
 	(*RemoveResponse)(nil),      // 16: mews.v1.RemoveResponse
-	(*PulseRequest)(nil),        // 17: mews.v1.PulseRequest
-	(*CreateTokenRequest)(nil),  // 18: mews.v1.CreateTokenRequest
-	(*RevokeTokenRequest)(nil),  // 19: mews.v1.RevokeTokenRequest
-	(*EnlistRequest)(nil),       // 20: mews.v1.EnlistRequest
-	(*PulseResponse)(nil),       // 21: mews.v1.PulseResponse
-	(*CreateTokenResponse)(nil), // 22: mews.v1.CreateTokenResponse
-	(*RevokeTokenResponse)(nil), // 23: mews.v1.RevokeTokenResponse
-	(*EnlistResponse)(nil),      // 24: mews.v1.EnlistResponse
+	(*Holder)(nil),              // 17: mews.v1.Holder
+	(*ReleaseRequest)(nil),      // 18: mews.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),     // 19: mews.v1.ReleaseResponse
+	(*PulseRequest)(nil),        // 20: mews.v1.PulseRequest
+	(*CreateTokenRequest)(nil),  // 21: mews.v1.CreateTokenRequest
+	(*RevokeTokenRequest)(nil),  // 22: mews.v1.RevokeTokenRequest
+	(*EnlistRequest)(nil),       // 23: mews.v1.EnlistRequest
+	(*PulseResponse)(nil),       // 24: mews.v1.PulseResponse
+	(*CreateTokenResponse)(nil), // 25: mews.v1.CreateTokenResponse
+	(*RevokeTokenResponse)(nil), // 26: mews.v1.RevokeTokenResponse
+	(*EnlistResponse)(nil),      // 27: mews.v1.EnlistResponse
 }
 var file_api_admin_proto_depIdxs = []int32{
 	0,  // 0: mews.v1.InitRequest.settings:type_name -> mews.v1.Settings
 	0,  // 1: mews.v1.StatusResponse.settings:type_name -> mews.v1.Settings
 	5,  // 2: mews.v1.StatusResponse.nodes:type_name -> mews.v1.NodeStatus
 	6,  // 3: mews.v1.StatusResponse.shards:type_name -> mews.v1.ShardStatus
-	1,  // 4: mews.v1.Admin.Init:input_type -> mews.v1.InitRequest
-	3,  // 5: mews.v1.Admin.Status:input_type -> mews.v1.StatusRequest
-	17, // 6: mews.v1.Admin.Pulse:input_type -> mews.v1.PulseRequest
-	7,  // 7: mews.v1.Admin.Cut:input_type -> mews.v1.CutRequest
-	9,  // 8: mews.v1.Admin.DeclareLost:input_type -> mews.v1.DeclareLostRequest
-	11, // 9: mews.v1.Admin.ConfirmDisk:input_type -> mews.v1.ConfirmDiskRequest
-	13, // 10: mews.v1.Admin.Drain:input_type -> mews.v1.DrainRequest
-	15, // 11: mews.v1.Admin.Remove:input_type -> mews.v1.RemoveRequest
-	18, // 12: mews.v1.Admin.CreateToken:input_type -> mews.v1.CreateTokenRequest
-	19, // 13: mews.v1.Admin.RevokeToken:input_type -> mews.v1.RevokeTokenRequest
-	20, // 14: mews.v1.Admin.Enlist:input_type -> mews.v1.EnlistRequest
-	2,  // 15: mews.v1.Admin.Init:output_type -> mews.v1.InitResponse
-	4,  // 16: mews.v1.Admin.Status:output_type -> mews.v1.StatusResponse
-	21, // 17: mews.v1.Admin.Pulse:output_type -> mews.v1.PulseResponse
-	8,  // 18: mews.v1.Admin.Cut:output_type -> mews.v1.CutResponse
-	10, // 19: mews.v1.Admin.DeclareLost:output_type -> mews.v1.DeclareLostResponse
-	12, // 20: mews.v1.Admin.ConfirmDisk:output_type -> mews.v1.ConfirmDiskResponse
-	14, // 21: mews.v1.Admin.Drain:output_type -> mews.v1.DrainResponse
-	16, // 22: mews.v1.Admin.Remove:output_type -> mews.v1.RemoveResponse
-	22, // 23: mews.v1.Admin.CreateToken:output_type -> mews.v1.CreateTokenResponse
-	23, // 24: mews.v1.Admin.RevokeToken:output_type -> mews.v1.RevokeTokenResponse
-	24, // 25: mews.v1.Admin.Enlist:output_type -> mews.v1.EnlistResponse
-	15, // [15:26] is the sub-list for method output_type
-	4,  // [4:15] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	17, // 4: mews.v1.StatusResponse.holders:type_name -> mews.v1.Holder
+	1,  // 5: mews.v1.Admin.Init:input_type -> mews.v1.InitRequest
+	3,  // 6: mews.v1.Admin.Status:input_type -> mews.v1.StatusRequest
+	20, // 7: mews.v1.Admin.Pulse:input_type -> mews.v1.PulseRequest
+	7,  // 8: mews.v1.Admin.Cut:input_type -> mews.v1.CutRequest
+	9,  // 9: mews.v1.Admin.DeclareLost:input_type -> mews.v1.DeclareLostRequest
+	11, // 10: mews.v1.Admin.ConfirmDisk:input_type -> mews.v1.ConfirmDiskRequest
+	13, // 11: mews.v1.Admin.Drain:input_type -> mews.v1.DrainRequest
+	15, // 12: mews.v1.Admin.Remove:input_type -> mews.v1.RemoveRequest
+	18, // 13: mews.v1.Admin.Release:input_type -> mews.v1.ReleaseRequest
+	21, // 14: mews.v1.Admin.CreateToken:input_type -> mews.v1.CreateTokenRequest
+	22, // 15: mews.v1.Admin.RevokeToken:input_type -> mews.v1.RevokeTokenRequest
+	23, // 16: mews.v1.Admin.Enlist:input_type -> mews.v1.EnlistRequest
+	2,  // 17: mews.v1.Admin.Init:output_type -> mews.v1.InitResponse
+	4,  // 18: mews.v1.Admin.Status:output_type -> mews.v1.StatusResponse
+	24, // 19: mews.v1.Admin.Pulse:output_type -> mews.v1.PulseResponse
+	8,  // 20: mews.v1.Admin.Cut:output_type -> mews.v1.CutResponse
+	10, // 21: mews.v1.Admin.DeclareLost:output_type -> mews.v1.DeclareLostResponse
+	12, // 22: mews.v1.Admin.ConfirmDisk:output_type -> mews.v1.ConfirmDiskResponse
+	14, // 23: mews.v1.Admin.Drain:output_type -> mews.v1.DrainResponse
+	16, // 24: mews.v1.Admin.Remove:output_type -> mews.v1.RemoveResponse
+	19, // 25: mews.v1.Admin.Release:output_type -> mews.v1.ReleaseResponse
+	25, // 26: mews.v1.Admin.CreateToken:output_type -> mews.v1.CreateTokenResponse
+	26, // 27: mews.v1.Admin.RevokeToken:output_type -> mews.v1.RevokeTokenResponse
+	27, // 28: mews.v1.Admin.Enlist:output_type -> mews.v1.EnlistResponse
+	17, // [17:29] is the sub-list for method output_type
+	5,  // [5:17] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -1152,7 +1367,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

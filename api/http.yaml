@@ -25,5 +25,6 @@ http:
     - {selector: mews.v1.Admin.ConfirmDisk, post: /v1/confirm-disk, body: "*"}
     - {selector: mews.v1.Admin.Drain, post: /v1/drain, body: "*"}
     - {selector: mews.v1.Admin.Remove, post: /v1/remove, body: "*"}
+    - {selector: mews.v1.Admin.Release, post: /v1/release, body: "*"}
     - {selector: mews.v1.Admin.CreateToken, post: /v1/create-token, body: "*"}
     - {selector: mews.v1.Admin.RevokeToken, post: /v1/revoke-token, body: "*"}

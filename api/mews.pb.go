@@ -2070,6 +2070,7 @@ type CheckRequest struct {
 	// As in CommitRequest.
 	Cluster       string  `protobuf:"bytes,8,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Issued        *Issued `protobuf:"bytes,9,opt,name=issued,proto3" json:"issued,omitempty"`
+	FirstTxn      string  `protobuf:"bytes,15,opt,name=first_txn,json=firstTxn,proto3" json:"first_txn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2167,6 +2168,13 @@ func (x *CheckRequest) GetIssued() *Issued {
 	return nil
 }
 
+func (x *CheckRequest) GetFirstTxn() string {
+	if x != nil {
+		return x.FirstTxn
+	}
+	return ""
+}
+
 type CheckResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The snapshot as of which the conflicts are complete.
@@ -2249,8 +2257,11 @@ type CommitRequest struct {
 	// Who made it, in the client's own words: nothing checks them. At most 256 bytes.
 	Author string `protobuf:"bytes,7,opt,name=author,proto3" json:"author,omitempty"`
 	// Optional, from BeginResponse. Any other cluster refuses the request.
-	Cluster       string  `protobuf:"bytes,8,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Issued        *Issued `protobuf:"bytes,9,opt,name=issued,proto3" json:"issued,omitempty"`
+	Cluster string  `protobuf:"bytes,8,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Issued  *Issued `protobuf:"bytes,9,opt,name=issued,proto3" json:"issued,omitempty"`
+	// The ID of the task's first transaction, if this is not the first. It proves the age: on a
+	// secured cluster, a task whose age is not proved counts as no older than this transaction.
+	FirstTxn      string `protobuf:"bytes,15,opt,name=first_txn,json=firstTxn,proto3" json:"first_txn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2346,6 +2357,13 @@ func (x *CommitRequest) GetIssued() *Issued {
 		return x.Issued
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetFirstTxn() string {
+	if x != nil {
+		return x.FirstTxn
+	}
+	return ""
 }
 
 // Over HTTP, an abort has status 409.
@@ -2610,7 +2628,9 @@ type Interest struct {
 	// The reservations hold a younger task up only for half as long as that task had been going.
 	Tentative bool `protobuf:"varint,6,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	// The transaction has ended.
-	Forget        bool `protobuf:"varint,7,opt,name=forget,proto3" json:"forget,omitempty"`
+	Forget bool `protobuf:"varint,7,opt,name=forget,proto3" json:"forget,omitempty"`
+	// As in CommitRequest, to prove reserve_age.
+	FirstTxn      string `protobuf:"bytes,8,opt,name=first_txn,json=firstTxn,proto3" json:"first_txn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2692,6 +2712,13 @@ func (x *Interest) GetForget() bool {
 		return x.Forget
 	}
 	return false
+}
+
+func (x *Interest) GetFirstTxn() string {
+	if x != nil {
+		return x.FirstTxn
+	}
+	return ""
 }
 
 type ListenResponse struct {
@@ -3187,8 +3214,11 @@ type HotPath struct {
 	// In about the last minute.
 	Changes uint32 `protobuf:"varint,5,opt,name=changes,proto3" json:"changes,omitempty"`
 	// What the last of the doomed had done to it, as in Conflict.
-	Why           string `protobuf:"bytes,6,opt,name=why,proto3" json:"why,omitempty"`
-	Advice        string `protobuf:"bytes,7,opt,name=advice,proto3" json:"advice,omitempty"`
+	Why    string `protobuf:"bytes,6,opt,name=why,proto3" json:"why,omitempty"`
+	Advice string `protobuf:"bytes,7,opt,name=advice,proto3" json:"advice,omitempty"`
+	// The identity and the transaction whose reservation last made a commit wait here.
+	Holder        string `protobuf:"bytes,8,opt,name=holder,proto3" json:"holder,omitempty"`
+	HolderTxn     string `protobuf:"bytes,9,opt,name=holder_txn,json=holderTxn,proto3" json:"holder_txn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3268,6 +3298,20 @@ func (x *HotPath) GetWhy() string {
 func (x *HotPath) GetAdvice() string {
 	if x != nil {
 		return x.Advice
+	}
+	return ""
+}
+
+func (x *HotPath) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *HotPath) GetHolderTxn() string {
+	if x != nil {
+		return x.HolderTxn
 	}
 	return ""
 }
@@ -3870,7 +3914,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x03why\x18\x05 \x01(\tR\x03why\x12\x10\n" +
 	"\x03via\x18\x06 \x01(\tR\x03via\x12\x16\n" +
 	"\x06advice\x18\a \x01(\tR\x06advice\x12\x16\n" +
-	"\x06search\x18\b \x01(\tR\x06search\"\x9c\x02\n" +
+	"\x06search\x18\b \x01(\tR\x06search\"\xb9\x02\n" +
 	"\fCheckRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12*\n" +
 	"\x05reads\x18\x02 \x03(\v2\x14.mews.v1.ObservationR\x05reads\x12)\n" +
@@ -3880,12 +3924,13 @@ const file_api_mews_proto_rawDesc = "" +
 	"\tadvancing\x18\x06 \x01(\bR\tadvancing\x12\x10\n" +
 	"\x03age\x18\a \x01(\x04R\x03age\x12\x18\n" +
 	"\acluster\x18\b \x01(\tR\acluster\x12'\n" +
-	"\x06issued\x18\t \x01(\v2\x0f.mews.v1.IssuedR\x06issued\"\x95\x01\n" +
+	"\x06issued\x18\t \x01(\v2\x0f.mews.v1.IssuedR\x06issued\x12\x1b\n" +
+	"\tfirst_txn\x18\x0f \x01(\tR\bfirstTxn\"\x95\x01\n" +
 	"\rCheckResponse\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12/\n" +
 	"\tconflicts\x18\x02 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\x12\x1a\n" +
 	"\breserved\x18\x03 \x01(\bR\breserved\x12'\n" +
-	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\"\x9b\x02\n" +
+	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\"\xb8\x02\n" +
 	"\rCommitRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12*\n" +
@@ -3895,7 +3940,8 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x03age\x18\x06 \x01(\x04R\x03age\x12\x16\n" +
 	"\x06author\x18\a \x01(\tR\x06author\x12\x18\n" +
 	"\acluster\x18\b \x01(\tR\acluster\x12'\n" +
-	"\x06issued\x18\t \x01(\v2\x0f.mews.v1.IssuedR\x06issued\"m\n" +
+	"\x06issued\x18\t \x01(\v2\x0f.mews.v1.IssuedR\x06issued\x12\x1b\n" +
+	"\tfirst_txn\x18\x0f \x01(\tR\bfirstTxn\"m\n" +
 	"\x0eCommitResponse\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x10.mews.v1.OutcomeR\aoutcome\x12/\n" +
 	"\tconflicts\x18\x02 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\x9e\x01\n" +
@@ -3913,7 +3959,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x0fOutcomeResponse\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x10.mews.v1.OutcomeR\aoutcome\"@\n" +
 	"\rListenRequest\x12/\n" +
-	"\tinterests\x18\x01 \x03(\v2\x11.mews.v1.InterestR\tinterests\"\xe6\x01\n" +
+	"\tinterests\x18\x01 \x03(\v2\x11.mews.v1.InterestR\tinterests\"\x83\x02\n" +
 	"\bInterest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12*\n" +
@@ -3922,7 +3968,8 @@ const file_api_mews_proto_rawDesc = "" +
 	"\vreserve_age\x18\x05 \x01(\x04R\n" +
 	"reserveAge\x12\x1c\n" +
 	"\ttentative\x18\x06 \x01(\bR\ttentative\x12\x16\n" +
-	"\x06forget\x18\a \x01(\bR\x06forget\"$\n" +
+	"\x06forget\x18\a \x01(\bR\x06forget\x12\x1b\n" +
+	"\tfirst_txn\x18\b \x01(\tR\bfirstTxn\"$\n" +
 	"\x0eListenResponse\x12\x12\n" +
 	"\x04txns\x18\x01 \x03(\tR\x04txns\"N\n" +
 	"\fWatchRequest\x12\x12\n" +
@@ -3959,7 +4006,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"HotRequest\"R\n" +
 	"\vHotResponse\x12&\n" +
 	"\x05paths\x18\x01 \x03(\v2\x10.mews.v1.HotPathR\x05paths\x12\x1b\n" +
-	"\twindow_ms\x18\x02 \x01(\x04R\bwindowMs\"\xaf\x01\n" +
+	"\twindow_ms\x18\x02 \x01(\x04R\bwindowMs\"\xe6\x01\n" +
 	"\aHotPath\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06aborts\x18\x02 \x01(\x04R\x06aborts\x12\x17\n" +
@@ -3967,7 +4014,10 @@ const file_api_mews_proto_rawDesc = "" +
 	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\x12\x18\n" +
 	"\achanges\x18\x05 \x01(\rR\achanges\x12\x10\n" +
 	"\x03why\x18\x06 \x01(\tR\x03why\x12\x16\n" +
-	"\x06advice\x18\a \x01(\tR\x06advice\"\x7f\n" +
+	"\x06advice\x18\a \x01(\tR\x06advice\x12\x16\n" +
+	"\x06holder\x18\b \x01(\tR\x06holder\x12\x1d\n" +
+	"\n" +
+	"holder_txn\x18\t \x01(\tR\tholderTxn\"\x7f\n" +
 	"\x05Error\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +

@@ -86,6 +86,16 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 	})
 }
 
+// Release ends the reservations of a transaction or an identity, and returns how many transactions had any.
+func (c *Client) Release(ctx context.Context, req *api.ReleaseRequest) (released int, err error) {
+	err = c.administer(ctx, "release", survey, func(ctx context.Context, n *node) error {
+		resp, err := n.admin.Release(ctx, req)
+		released = int(resp.GetReleased())
+		return err
+	})
+	return released, err
+}
+
 func (c *Client) administer(ctx context.Context, op string, p pace, do request) error {
 	_, err := c.call(ctx, c.anyNode(), p, func(ctx context.Context, n *node) error {
 		// Operators call when nodes are down: spend no patience on one that does not even greet us.

@@ -33,6 +33,7 @@ func (t *Txn) Check() (conflicts []workspace.Conflict, err error) {
 // request needs the lock.
 func (t *Txn) request(message string) (_ *api.CommitRequest, err error) {
 	req := &api.CommitRequest{Txn: t.id.String(), Snapshot: uint64(t.draft.Snapshot), Message: message, Author: t.client.author, Age: uint64(t.draft.Task.Age)}
+	req.FirstTxn = t.firstTxn()
 	req.Reads, req.Changes, err = t.draft.Request()
 	return req, err
 }
@@ -45,6 +46,7 @@ func (t *Txn) check(ctx context.Context, commit *api.CommitRequest) ([]workspace
 // ask sends a Check of what commit holds, with the options that req has.
 func (t *Txn) ask(ctx context.Context, commit *api.CommitRequest, req *api.CheckRequest) (resp *api.CheckResponse, err error) {
 	req.Txn, req.Snapshot, req.Reads, req.Changes = commit.Txn, commit.Snapshot, commit.Reads, mapped(commit.Changes, outline)
+	req.FirstTxn = commit.FirstTxn
 	_, err = t.client.call(ctx, int(t.home.Load()), paceOf(commit), func(ctx context.Context, n *node) (err error) {
 		resp, err = n.mews.Check(ctx, req)
 		t.client.witness(resp.GetIssued())

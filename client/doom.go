@@ -181,7 +181,7 @@ func (t *Txn) interest(stream int) *api.Interest {
 		return nil
 	}
 	if first && t.draft.Task.Reserves() {
-		in.ReserveAge, in.Tentative = uint64(t.draft.Task.Age), t.draft.Task.Tentative()
+		in.ReserveAge, in.FirstTxn, in.Tentative = uint64(t.draft.Task.Age), t.firstTxn(), t.draft.Task.Tentative()
 	}
 	t.ear.unsaid, t.ear.said = interest{}, stream
 	in.Reads = mapped(unsaid.reads[:min(len(unsaid.reads), mostSaid)], txn.Subject.Encode)

@@ -19,3 +19,11 @@ func Plain() TxnOption {
 // Reserving says from which attempt a task holds what it relies on against younger
 // tasks, while it listens for [Txn.Doomed]. The default is the second, and zero is never.
 func Reserving(from int) TxnOption { return func(t *txn.Task) { t.ReserveFrom = from } }
+
+// firstTxn is the proof of the task's age, which its first transaction does not need. It needs the lock.
+func (t *Txn) firstTxn() string {
+	if first := t.draft.Task.First; first != t.id && first.Birth() != 0 {
+		return first.String()
+	}
+	return ""
+}

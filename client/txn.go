@@ -76,6 +76,7 @@ func (c *Client) begin(ctx context.Context, task txn.Task) (*Txn, error) {
 	c.witness(resp.Issued)
 	t := c.newTxn(ctx, id, workspace.Timestamp(resp.Snapshot), home)
 	task.Age, task.Attempt = cmp.Or(task.Age, id.Birth()), task.Attempt+1
+	task.First = cmp.Or(task.First, id)
 	t.draft.Apply(txn.Edit{Task: &task})
 	t.began = time.Now()
 	return t, nil

@@ -47,7 +47,7 @@ Exit codes: 0 done, 1 error, 2 usage, 75 conflict, 76 outcome unknown.`,
 		retryCommand(a), dropCommand(a), abortCommand(a), outcomeCommand(a))
 	addGroup(root, "History", logCommand(a), showCommand(a), revertCommand(a))
 	addGroup(root, "For unmodified tools", runCommand(a), mountCommand(a), mcpCommand(a))
-	addGroup(root, "Clusters", demoCommand(a), devCommand(a), nodeCommand(a), initCommand(a), statusCommand(a), tokenCommand(a))
+	addGroup(root, "Clusters", demoCommand(a), devCommand(a), nodeCommand(a), initCommand(a), statusCommand(a), releaseCommand(a), tokenCommand(a))
 	addGroup(root, "Backups", backupCommand(a), restoreCommand(a))
 	addGroup(root, "Measuring and testing", benchCommand(a), chaosCommand(a))
 	return root

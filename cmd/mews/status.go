@@ -61,6 +61,7 @@ type health struct {
 	UnderReplicated int           `json:"under_replicated"`
 	Unavailable     int           `json:"unavailable"`
 	ShardList       []shardHealth `json:"shard_list,omitempty"`
+	Holders         []holder      `json:"holders"`
 	Advice          []string      `json:"advice"`
 }
 
@@ -97,7 +98,7 @@ func healthOf(status *api.StatusResponse, withShards bool) health {
 	settings := status.GetSettings()
 	h := health{
 		Cluster: status.Cluster, Shards: len(status.Shards), Nodes: []nodeHealth{}, Advice: append([]string{}, status.Advice...),
-		Replicas: settings.GetReplicas(), Single: settings.GetSingle(),
+		Holders: holdersOf(status), Replicas: settings.GetReplicas(), Single: settings.GetSingle(),
 		Retention: duration(settings.GetRetentionMs()), RepairAfter: duration(settings.GetRepairAfterMs()),
 	}
 	for _, n := range status.Nodes {
@@ -151,6 +152,7 @@ func (h health) print(out io.Writer) error {
 	for _, s := range h.ShardList {
 		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%.0f/s\t%s\t%s\n", s.ID, s.Start, s.State, humanize.IBytes(s.Bytes), s.Load, s.Leader, strings.Join(s.Replicas, " "))
 	}
+	printHolders(w, h.Holders)
 	for _, advice := range h.Advice {
 		fmt.Fprintf(w, "\n%s\n", advice)
 	}

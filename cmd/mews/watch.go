@@ -94,14 +94,21 @@ func (a *app) printHot(paths []*api.HotPath, windowMs uint64) error {
 	if a.json || len(paths) == 0 {
 		rows := make([]object, len(paths))
 		for i, p := range paths {
-			rows[i] = object{"path": p.Path, "aborts": p.Aborts, "lost_ms": p.LostMs, "waited_ms": p.WaitedMs, "changes": p.Changes, "why": p.Why, "advice": p.Advice}
+			rows[i] = object{
+				"path": p.Path, "aborts": p.Aborts, "lost_ms": p.LostMs, "waited_ms": p.WaitedMs, "changes": p.Changes, "why": p.Why, "advice": p.Advice,
+				"holder": p.Holder, "holder_txn": p.HolderTxn,
+			}
 		}
 		return a.report(object{"paths": rows, "window_ms": windowMs}, "no conflicts in the last %v", took(windowMs))
 	}
 	w := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "PATH\tLOST\tABORTS\tWAITED\tCHANGES/MIN\tWHAT TO DO")
 	for _, p := range paths {
-		fmt.Fprintf(w, "%s\t%v\t%d\t%v\t%d\t%s\n", workspace.Path(api.Unescape(p.Path)), took(p.LostMs), p.Aborts, took(p.WaitedMs), p.Changes, p.Advice)
+		advice := p.Advice
+		if p.HolderTxn != "" {
+			advice += fmt.Sprintf(" (last reserved by %s of %s)", p.HolderTxn, p.Holder)
+		}
+		fmt.Fprintf(w, "%s\t%v\t%d\t%v\t%d\t%s\n", workspace.Path(api.Unescape(p.Path)), took(p.LostMs), p.Aborts, took(p.WaitedMs), p.Changes, advice)
 	}
 	return w.Flush()
 }

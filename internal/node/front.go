@@ -18,8 +18,6 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/replication/replpb"
 	"github.com/kestrel-works/mews/internal/service/directory"
-	"github.com/kestrel-works/mews/internal/service/guard"
-	"github.com/kestrel-works/mews/internal/service/membership"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -81,16 +79,10 @@ func (n *Node) grpcServer() *grpc.Server {
 		grpc.InTapHandle(n.identify), grpc.UnaryInterceptor(n.unary), grpc.StreamInterceptor(n.stream),
 	)
 	api.RegisterMewsServer(s, n.gateway)
-	api.RegisterAdminServer(s, admin{n.membership, n.guard})
+	api.RegisterAdminServer(s, admin{n.membership, n.guard, n.gateway.Relay})
 	peerpb.RegisterMembersServer(s, n.membership)
 	peerpb.RegisterShardsServer(s, n.replicas)
 	replpb.RegisterReplicationServer(s, n.host)
 	reflection.Register(s)
 	return s
-}
-
-// admin joins the two halves of api.AdminServer.
-type admin struct {
-	*membership.Service
-	*guard.Guard
 }

@@ -233,7 +233,10 @@ func (n *Node) wire() {
 	n.meter = meter.New(c.World.Wall(), clock.Known, c.Log)
 	n.meter.OnScrape(n.report)
 	n.replicas.Hub().Doomed = n.meter.Doomed
+	n.replicas.Hub().Limited = n.meter.Limited
 	relay := notice.NewRelay(n.ctx, routes)
+	relay.Key = n.authority.TopicKey()
+	n.replicas.Hub().Key = relay.Key
 	n.guard = guard.New(n.ctx, n.authority, routes, clock, c.World.Wall)
 	n.gateway = &gateway.Gateway{
 		Guard: n.guard, Router: routes, Replicas: n.replicas, Clock: clock, Relay: relay,

@@ -54,6 +54,8 @@ type Task struct {
 	// Age is when the first attempt began. Of two tasks, the older goes first.
 	Age     workspace.Timestamp `json:"age"`
 	Attempt int                 `json:"attempt"`
+	// First is the ID of the first attempt, which proves the age.
+	First workspace.TxnID `json:"first,omitzero"`
 	// Earlier is the kept transactions that have handed the task on, each of which has left a pointer to the next.
 	Earlier []workspace.TxnID `json:"earlier,omitempty"`
 

@@ -213,7 +213,7 @@ func (a *attempt) resolve(record *statepb.Outcome) {
 		}
 	}
 	if at != 0 {
-		a.Relay.Announce(at, a.edits())
+		a.Relay.Announce(at, a.first, a.edits())
 	}
 	_ = router.Scatter(ctx, a.Router, a.writes, (*write).span, func(ctx context.Context, span keys.Span, _ []*write) error {
 		_, err := a.Router.Command(ctx, span, &statepb.Command{Op: &statepb.Command_Resolve{

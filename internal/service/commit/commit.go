@@ -92,6 +92,7 @@ func (c *Coordinator) Outcome(ctx context.Context, id workspace.TxnID) (workspac
 	if err != nil {
 		return workspace.Outcome{}, err
 	}
+	c.Relay.Fenced(id)
 	return record.Public(), nil
 }
 
@@ -120,7 +121,7 @@ func (c *Coordinator) Check(ctx context.Context, t *Txn, until workspace.Timesta
 // lost counts what conflicts have cost, and returns them with any advice.
 func (c *Coordinator) lost(ctx context.Context, t *Txn, conflicts []workspace.Conflict) []workspace.Conflict {
 	if len(conflicts) > 0 && t.birth != 0 {
-		c.Relay.Report(ctx, t.id, c.Clock.Known().Time().Sub(t.birth.Time()), conflicts)
+		c.Relay.Report(ctx, t.id, cmp.Or(t.first, t.birth), c.Clock.Known().Time().Sub(t.birth.Time()), conflicts)
 	}
 	return conflicts
 }

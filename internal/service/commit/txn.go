@@ -21,6 +21,8 @@ type Txn struct {
 	digest           []byte
 	// age is when its task began, and birth when it did, if that is known.
 	age, birth workspace.Timestamp
+	// first is the birth of its task's first transaction, or zero if it names none.
+	first workspace.Timestamp
 
 	reads    []*statepb.Guard
 	searches int // not counting those of patched files
@@ -65,7 +67,7 @@ func Parse(r *api.CommitRequest, identity string) (*Txn, error) {
 	digest := blake3.Sum256(statepb.Encode(r))
 	t.message, t.author, t.identity, t.digest = r.Message, r.Author, identity, digest[:16]
 	t.id, t.birth, t.age = id, id.Birth(), cmp.Or(workspace.Timestamp(r.Age), id.Birth())
-	return t, nil
+	return t, t.parseFirst(r.FirstTxn)
 }
 
 // ParseCheck checks a check.
@@ -76,7 +78,16 @@ func ParseCheck(r *api.CheckRequest) (*Txn, error) {
 	}
 	t.id, err = workspace.ParseTxnID(r.Txn)
 	t.birth, t.age = t.id.Birth(), workspace.Timestamp(r.Age)
-	return t, err
+	return t, cmp.Or(err, t.parseFirst(r.FirstTxn))
+}
+
+func (t *Txn) parseFirst(txn string) error {
+	if txn == "" {
+		return nil
+	}
+	first, err := workspace.ParseTxnID(txn)
+	t.first = first.Birth()
+	return err
 }
 
 func parseWork(snapshot workspace.Timestamp, reads []*api.Observation, changes []*api.Change) (*Txn, error) {

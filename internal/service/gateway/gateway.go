@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/commit"
 	"github.com/kestrel-works/mews/internal/service/guard"
 	"github.com/kestrel-works/mews/internal/service/notice"
@@ -202,7 +203,10 @@ func (g *Gateway) Check(ctx context.Context, r *api.CheckRequest) (*api.CheckRes
 }
 
 // Listen implements api.MewsServer.
-func (g *Gateway) Listen(stream api.Mews_ListenServer) error { return g.Relay.Listen(stream) }
+func (g *Gateway) Listen(stream api.Mews_ListenServer) error {
+	c := guard.CallerOf(stream.Context())
+	return g.Relay.Listen(stream, notice.Client{Identity: account.Of(stream.Context()), Trusted: c.MayAdminister() == nil, MayRead: c.MayRead})
+}
 
 // Hot implements api.MewsServer.
 func (g *Gateway) Hot(ctx context.Context, r *api.HotRequest) (*api.HotResponse, error) {

@@ -46,7 +46,7 @@ func (g *Gateway) awaitCommits(ctx context.Context, p workspace.Path, c *peerpb.
 	if deadline, ok := ctx.Deadline(); ok {
 		patience = min(patience, time.Until(deadline)/2)
 	}
-	changed, stop, err := g.Relay.Await(p, workspace.Timestamp(c.After))
+	changed, stop, err := g.Relay.Await(ctx, p, workspace.Timestamp(c.After))
 	if err != nil {
 		return nil, err
 	}

@@ -121,6 +121,14 @@ func (a *Authority) prove(purpose, identity string, of []byte) []byte {
 	return mac.Sum(nil)[:api.ProofBytes]
 }
 
+// TopicKey is the secret with which the nodes hash paths for notices. Without an authority, it is zero.
+func (a *Authority) TopicKey() (key [16]byte) {
+	if a != nil {
+		copy(key[:], a.prove("topics", "", nil))
+	}
+	return key
+}
+
 // LongestTTL is the most that a token can last.
 const LongestTTL = 2 * 365 * 24 * time.Hour
 

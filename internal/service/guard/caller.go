@@ -75,6 +75,9 @@ func (c *Caller) owns(txn string) error {
 	return err
 }
 
+// MayRead reports whether the caller may read p, and all that is under it.
+func (c *Caller) MayRead(p workspace.Path) bool { return c == nil || c.read.cover(p) }
+
 // offline reports whether the token was made from a node's directory, and not by asking the cluster.
 func (c *Caller) offline() bool { return c.grant.Issued == 0 }
 

@@ -131,6 +131,7 @@ func (g *Guard) Allow(ctx context.Context, request any) error {
 	if err := g.Confirm(ctx, request); err != nil || g.authority == nil {
 		return err
 	}
+	CallerOf(ctx).checkAges(ctx, request)
 	return CallerOf(ctx).may(request)
 }
 

@@ -1,13 +1,13 @@
 package notice
 
 import (
-	"bytes"
 	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -20,56 +20,111 @@ const (
 // The audience is the transactions that listen on this node. The relay's lock guards it.
 type audience struct {
 	listeners map[*listener]bool
-	concerns  int // with all else that listeners keep here, counted in concerns of the same size
+	total     usage
+	shares    map[string]*usage // by identity
 	cursor    *peerpb.Cursor
 	// recent is for a concern that arrives just after the landing that it minds.
 	recent []*news
 }
 
+// A usage is what some listeners keep on a node.
+type usage struct {
+	listeners int
+	concerns  int // with all else that listeners keep here, counted in concerns of the same size
+	reserved  int // as mostPerIdentity counts it
+}
+
 type listener struct {
+	client   *Client
+	share    *usage // its identity's
+	charged  usage  // its own
 	txn      workspace.TxnID
 	tell     func(workspace.TxnID)
 	concerns []concern
-	charged  int // its part of the audience's concerns
 	// due, if set, is when to tell it to check, because it may have missed something.
 	due        time.Time
 	overflowed bool
 
 	age       uint64 // zero unless it reserves
 	tentative bool
+	barred    bool
 	holds     []topic
 	sent      int // of holds
 	renewed   time.Time
 }
 
-func (a *audience) mind(l *listener, concerns []concern) {
+// add returns false if the node has no room for the listener.
+func (a *audience) add(l *listener) bool {
+	l.share = cmp.Or(a.shares[l.client.Identity], new(usage))
+	if !fits(1, l.share.listeners, a.total.listeners, mostListeners) {
+		return false
+	}
+	a.listeners[l], a.shares[l.client.Identity] = true, l.share
+	a.charge(l, usage{listeners: 1})
+	return true
+}
+
+func (a *audience) remove(l *listener) {
+	delete(a.listeners, l)
+	a.charge(l, usage{-l.charged.listeners, -l.charged.concerns, -l.charged.reserved})
+	if l.share.listeners == 0 {
+		delete(a.shares, l.client.Identity)
+	}
+}
+
+func (a *audience) charge(l *listener, more usage) {
+	for _, u := range []*usage{&l.charged, l.share, &a.total} {
+		u.listeners, u.concerns, u.reserved = u.listeners+more.listeners, u.concerns+more.concerns, u.reserved+more.reserved
+	}
+}
+
+// mind returns false if it had no room for some of the concerns.
+func (a *audience) mind(l *listener, concerns []concern) bool {
 	if slices.ContainsFunc(a.recent, func(n *news) bool { return n.disturbs(concerns) }) {
 		l.tell(l.txn)
 	}
 	for _, c := range concerns {
-		if len(l.concerns) >= mostPerListener || a.concerns+c.weight() > mostConcerns {
+		if len(l.concerns) >= mostPerListener || !fits(c.weight(), l.share.concerns, a.total.concerns, mostConcerns) {
 			l.overflowed = true
-			return
+			return false
 		}
 		l.concerns = append(l.concerns, c)
-		a.charge(l, c.weight())
+		a.charge(l, usage{concerns: c.weight()})
 	}
+	return true
 }
 
-func (a *audience) charge(l *listener, n int) { l.charged, a.concerns = l.charged+n, a.concerns+n }
-
-func (a *audience) reserve(l *listener, concerns []concern) {
+// reserve returns false if a limit left some of the concerns unreserved. The hub applies
+// the identity's limit across all nodes; applying it here too spares the hub the excess.
+func (a *audience) reserve(l *listener, concerns []concern) bool {
 	for _, c := range concerns {
-		if c.reservable && l.age != 0 && len(l.holds) < mostPerHolder && a.concerns < mostConcerns {
-			l.holds = append(l.holds, c.topic)
-			a.charge(l, 1)
+		if !c.reservable || l.age == 0 || l.barred {
+			continue
+		}
+		more := usage{concerns: 1, reserved: 1}
+		if len(l.holds) == 0 {
+			more.reserved += holderWeight
+		}
+		if len(l.holds) >= mostPerHolder || !fits(1, l.share.concerns, a.total.concerns, mostConcerns) ||
+			!l.client.Trusted && l.share.reserved+more.reserved > mostPerIdentity {
+			return false
+		}
+		l.holds = append(l.holds, c.topic)
+		a.charge(l, more)
+	}
+	return true
+}
+
+// renew is what the hub has yet to be told of l's reservations. If they are barred it
+// goes on saying so, which keeps that in force even when another node becomes the hub.
+func (l *listener) renew(now time.Time) *peerpb.Hold {
+	hold := &peerpb.Hold{Txn: l.txn[:], Barred: true}
+	if !l.barred {
+		hold = &peerpb.Hold{
+			Txn: l.txn[:], Identity: l.client.Identity, Trusted: l.client.Trusted,
+			Age: l.age, Tentative: l.tentative, From: uint32(l.sent), Topics: l.holds[l.sent:],
 		}
 	}
-}
-
-// renew is what the hub has yet to be told of l's reservations.
-func (l *listener) renew(now time.Time) *peerpb.Hold {
-	hold := &peerpb.Hold{Txn: l.txn[:], Age: l.age, Tentative: l.tentative, From: uint32(l.sent), Topics: l.holds[l.sent:]}
 	l.sent, l.renewed = len(l.holds), now
 	return hold
 }
@@ -96,10 +151,12 @@ func (a *audience) hear(b *peerpb.Bulletin, now time.Time) {
 	if len(n.byTopic) > 0 {
 		a.recent = append(a.recent, n)
 	}
+	unknown, barred := txnSet(b.Unknown), txnSet(b.Barred)
 	for l := range a.listeners {
-		if l.sent > 0 && slices.ContainsFunc(b.Unknown, func(txn []byte) bool { return bytes.Equal(txn, l.txn[:]) }) {
+		if unknown[l.txn] {
 			l.sent = 0
 		}
+		l.barred = l.barred || barred[l.txn]
 		if l.due.IsZero() && (b.Gap || l.overflowed) {
 			l.due = now.Add(rand.N(pollInterval)) // not all at once: a new hub means that a node has just failed
 		}
@@ -108,6 +165,14 @@ func (a *audience) hear(b *peerpb.Bulletin, now time.Time) {
 			l.tell(l.txn)
 		}
 	}
+}
+
+func txnSet(txns [][]byte) map[workspace.TxnID]bool {
+	set := make(map[workspace.TxnID]bool, len(txns))
+	for _, txn := range txns {
+		set[statepb.TxnID(txn)] = true
+	}
+	return set
 }
 
 // news is some landings, by topic.

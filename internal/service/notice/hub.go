@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 )
 
@@ -19,6 +20,10 @@ const (
 // A Hub is where the relays meet. Every node has one, and only one at a time is called.
 type Hub struct {
 	id uint64
+	// Key is the relays' key.
+	Key Key
+	// Limited, if set, is told whenever a limit stops an identity.
+	Limited account.Recorder
 	// Doomed, if set, is told once of each transaction that has a conflict, and how long it had been open.
 	Doomed func(open time.Duration)
 
@@ -28,6 +33,8 @@ type Hub struct {
 	topicsKept   int
 	heat         heat
 	reservations reservations
+	limits       limits
+	tasks        tasks
 	tolls        tolls
 }
 
@@ -37,9 +44,17 @@ type keptLanding struct {
 }
 
 // NewHub returns a hub that knows nothing.
-func NewHub() *Hub { return &Hub{id: rand.Uint64() | 1, reservations: newReservations()} }
+func NewHub() *Hub {
+	h := &Hub{id: rand.Uint64() | 1, reservations: newReservations(), tasks: newTasks()}
+	h.limits = limits{quotas: map[string]*quota{}, record: func(identity, limit string) {
+		if h.Limited != nil {
+			h.Limited(identity, limit)
+		}
+	}}
+	return h
+}
 
-// Serve answers an Exchange, a Yield, a Loss or a Hot.
+// Serve answers an Exchange, a Yield, a Loss, a Release, a Holders or a Hot.
 func (h *Hub) Serve(request *peerpb.Request) *peerpb.Response {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -47,6 +62,7 @@ func (h *Hub) Serve(request *peerpb.Request) *peerpb.Response {
 	h.heat.age(now)
 	h.tolls.age(now)
 	h.reservations.expire(now)
+	h.limits.expire(now)
 	switch op := request.Op.(type) {
 	case *peerpb.Request_Exchange:
 		return &peerpb.Response{Bulletin: h.exchange(op.Exchange, now)}
@@ -54,6 +70,10 @@ func (h *Hub) Serve(request *peerpb.Request) *peerpb.Response {
 		return h.yield(op.Yield, now)
 	case *peerpb.Request_Loss:
 		return &peerpb.Response{Conflicts: h.loss(op.Loss)}
+	case *peerpb.Request_Release:
+		return &peerpb.Response{Release: h.release(op.Release, now)}
+	case *peerpb.Request_Holders:
+		return &peerpb.Response{Holders: h.holders(now)}
 	}
 	return &peerpb.Response{Hot: h.hot(now)}
 }
@@ -61,6 +81,7 @@ func (h *Hub) Serve(request *peerpb.Request) *peerpb.Response {
 func (h *Hub) exchange(e *peerpb.Exchange, now time.Time) *peerpb.Bulletin {
 	for _, l := range e.GetLandings() {
 		h.kept, h.topicsKept = append(h.kept, keptLanding{l, now}), h.topicsKept+len(l.GetTopics())
+		h.tasks.landed(l.GetAge())
 		for _, t := range l.GetTopics() {
 			h.heat.touch(t)
 		}
@@ -71,8 +92,8 @@ func (h *Hub) exchange(e *peerpb.Exchange, now time.Time) *peerpb.Bulletin {
 	}
 	b := &peerpb.Bulletin{Cursor: &peerpb.Cursor{Hub: h.id, Next: h.first + uint64(len(h.kept))}}
 	for _, hold := range e.GetHolds() {
-		if hold != nil && !h.reservations.hold(hold, now) {
-			b.Unknown = append(b.Unknown, hold.Txn)
+		if hold != nil {
+			h.hold(hold, b, now)
 		}
 	}
 	if c := e.GetCursor(); c != nil {

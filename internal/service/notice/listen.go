@@ -2,49 +2,69 @@ package notice
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/workspace"
 )
 
 const (
 	mostListeners  = 1 << 17
-	longestSilence = 3 // beats, after which a client is taken for dead
+	longestSilence = 4 * api.ListenBeat // after which a client is taken for dead
 )
+
+// A Client is whoever is at the other end of a stream.
+type Client struct {
+	Identity string
+	// Trusted is true of an admin, and of everyone on an open cluster. Their reservations are not limited by identity.
+	Trusted bool
+	MayRead func(workspace.Path) bool
+}
 
 // A session is one client's stream. The relay's lock guards it.
 type session struct {
 	*Relay
+	client    Client
+	limited   func(limit string)
 	listeners map[workspace.TxnID]*listener
 	untold    map[workspace.TxnID]bool
 	wake      chan struct{}
-	silent    atomic.Int32
 }
 
-func (r *Relay) newSession() *session {
-	return &session{Relay: r, listeners: map[workspace.TxnID]*listener{}, untold: map[workspace.TxnID]bool{}, wake: make(chan struct{}, 1)}
+func (r *Relay) newSession(ctx context.Context, c Client) *session {
+	return &session{
+		Relay: r, client: c, limited: func(limit string) { account.Limited(ctx, limit) },
+		listeners: map[workspace.TxnID]*listener{}, untold: map[workspace.TxnID]bool{}, wake: make(chan struct{}, 1),
+	}
 }
 
-// Listen serves a client's stream. When that breaks, its reservations are released.
-func (r *Relay) Listen(stream api.Mews_ListenServer) error {
-	s := r.newSession()
+// Listen serves a client's stream. When that breaks, falls silent or outlives its token, its reservations
+// are released. That does not wait for a Send, which a client can block for ever by not reading.
+func (r *Relay) Listen(stream api.Mews_ListenServer, c Client) error {
+	ctx, end := context.WithCancelCause(stream.Context())
+	defer end(nil)
+	s := r.newSession(ctx, c)
 	defer s.close()
-	failed := make(chan error, 1)
-	go func() { failed <- s.receive(stream) }()
+	context.AfterFunc(ctx, s.close)
+	silence := time.AfterFunc(longestSilence, func() {
+		end(workspace.Errorf(workspace.Unavailable, "the stream was silent; send an empty request every %v", api.ListenBeat))
+	})
+	defer silence.Stop()
+	go func() { end(s.receive(stream, silence)) }()
 	for beat := time.NewTicker(api.ListenBeat); ; {
 		select {
 		case <-s.wake:
 		case <-beat.C:
-			if s.silent.Add(1) > longestSilence {
-				return workspace.Errorf(workspace.Unavailable, "the stream was silent; send an empty request every %v", api.ListenBeat)
+		case <-ctx.Done():
+			if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
+				return err
 			}
-		case err := <-failed:
-			return err
+			return nil
 		}
 		if err := stream.Send(s.takeUntold()); err != nil {
 			return err
@@ -52,13 +72,10 @@ func (r *Relay) Listen(stream api.Mews_ListenServer) error {
 	}
 }
 
-func (s *session) receive(stream api.Mews_ListenServer) error {
+func (s *session) receive(stream api.Mews_ListenServer, silence *time.Timer) error {
 	for {
 		request, err := stream.Recv()
-		s.silent.Store(0)
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
+		silence.Reset(longestSilence)
 		for _, interest := range request.GetInterests() {
 			err = cmp.Or(err, s.note(interest))
 		}
@@ -74,11 +91,12 @@ func (s *session) note(in *api.Interest) error {
 		return err
 	}
 	var minded []concern
+	v := view{s.Key, s.client.MayRead}
 	for _, o := range enough(in.Reads) {
-		minded = append(minded, concernsOfRead(o, workspace.Timestamp(cmp.Or(o.GetAt(), in.Snapshot)))...)
+		minded = append(minded, v.ofRead(o, workspace.Timestamp(cmp.Or(o.GetAt(), in.Snapshot)))...)
 	}
 	for _, c := range enough(in.Changes) {
-		minded = append(minded, concernsOfChange(c, workspace.Timestamp(cmp.Or(c.GetAt(), in.Snapshot)))...)
+		minded = append(minded, v.ofChange(c, workspace.Timestamp(cmp.Or(c.GetAt(), in.Snapshot)))...)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -90,9 +108,13 @@ func (s *session) note(in *api.Interest) error {
 	if err != nil {
 		return err
 	}
-	s.audience.mind(l, minded)
+	if !s.audience.mind(l, minded) {
+		s.limited(limitListening)
+	}
 	l.tentative = l.tentative || in.Tentative
-	s.audience.reserve(l, minded)
+	if !s.audience.reserve(l, minded) {
+		s.limited(limitPaths)
+	}
 	if l.sent < len(l.holds) {
 		s.hurry(l)
 	}
@@ -105,11 +127,13 @@ func enough[T any](all []T) []T { return all[:min(len(all), mostPerListener+1)] 
 // listener finds or adds one.
 func (s *session) listener(txn workspace.TxnID, age uint64) (*listener, error) {
 	if s.listeners[txn] == nil {
-		if len(s.audience.listeners) >= mostListeners {
-			return nil, workspace.Errorf(workspace.Overloaded, "the node has too many listening; try another")
+		l := &listener{client: &s.client, txn: txn, tell: s.tell, age: age}
+		if !s.audience.add(l) {
+			s.limited(limitListening)
+			return nil, workspace.Errorf(workspace.Overloaded,
+				"%s is over its share of the %d transactions that can listen on one node; end some, or try another node", s.client.Identity, mostListeners)
 		}
-		l := &listener{txn: txn, tell: s.tell, age: age}
-		s.listeners[txn], s.audience.listeners[l] = l, true
+		s.listeners[txn] = l
 		s.keepCalling()
 	}
 	return s.listeners[txn], nil
@@ -139,10 +163,10 @@ func (s *session) forget(l *listener) {
 		return
 	}
 	delete(s.listeners, l.txn)
-	delete(s.audience.listeners, l)
+	s.audience.remove(l)
 	delete(s.hasty, l)
 	delete(s.untold, l.txn)
-	if s.audience.concerns -= l.charged; len(l.holds) > 0 {
+	if len(l.holds) > 0 {
 		s.releases = append(s.releases, &peerpb.Hold{Txn: l.txn[:], Release: true})
 	}
 }
@@ -157,13 +181,13 @@ func (s *session) close() {
 }
 
 // Await signals when a commit after a timestamp has changed something at or under p, until it is stopped.
-func (r *Relay) Await(p workspace.Path, after workspace.Timestamp) (changed <-chan struct{}, stop func(), err error) {
-	s := r.newSession()
+func (r *Relay) Await(ctx context.Context, p workspace.Path, after workspace.Timestamp) (changed <-chan struct{}, stop func(), err error) {
+	s := r.newSession(ctx, Client{Identity: account.Of(ctx)})
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	l, err := s.listener(workspace.TxnID{}, 0)
 	if err == nil {
-		r.audience.mind(l, []concern{{topic: entry.of(p), since: after}, {topic: allBelow.of(p), since: after}})
+		r.audience.mind(l, []concern{{topic: r.Key.topic(entry, p), since: after}, {topic: r.Key.topic(allBelow, p), since: after}})
 	}
 	return s.wake, s.close, err
 }

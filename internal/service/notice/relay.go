@@ -2,12 +2,11 @@ package notice
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -26,6 +25,9 @@ const (
 // A Relay is one node's way to the hub. While it has anything to say or anyone
 // listening, it calls a few times a second. Otherwise it is silent.
 type Relay struct {
+	// Key must be set before the first call, and be the same on every node.
+	Key Key
+
 	ctx    context.Context
 	router *router.Router
 
@@ -43,22 +45,20 @@ type Relay struct {
 // NewRelay returns a relay that works until ctx ends.
 func NewRelay(ctx context.Context, r *router.Router) *Relay {
 	return &Relay{
-		ctx: ctx, router: r, audience: audience{listeners: map[*listener]bool{}},
+		ctx: ctx, router: r, audience: audience{listeners: map[*listener]bool{}, shares: map[string]*usage{}},
 		hasty: map[*listener]bool{}, haste: make(chan struct{}, 1),
 	}
 }
 
-// Announce passes on that a commit has landed.
-func (r *Relay) Announce(at workspace.Timestamp, edits []Edit) {
-	landing := &peerpb.Landing{At: uint64(at), Patches: map[topic]*api.Patches{}}
-	touched := map[topic]bool{}
+// Announce passes on that a commit has landed. The age is that of its task, or zero if this was the task's first transaction.
+func (r *Relay) Announce(at, age workspace.Timestamp, edits []Edit) {
+	touched := r.Key.touched(edits)
+	landing := &peerpb.Landing{At: uint64(at), Age: uint64(age), Topics: touched, Patches: map[topic]*api.Patches{}}
 	for _, e := range edits {
-		e.touches(func(t topic) { touched[t] = true })
 		if e.Patches != nil && e.Patches.SizeVT() <= mostPatchBytes && len(landing.Patches) < 16 {
-			landing.Patches[entry.of(e.Path)] = e.Patches
+			landing.Patches[r.Key.topic(entry, e.Path)] = e.Patches
 		}
 	}
-	landing.Topics = slices.Collect(maps.Keys(touched))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(touched) > 0 && r.topics < mostUnsent {
@@ -72,7 +72,7 @@ func (r *Relay) Yield(ctx context.Context, txn workspace.TxnID, age workspace.Ti
 	if len(edits) == 0 {
 		return nil
 	}
-	y := &peerpb.Yield{Txn: txn[:], Age: uint64(age)}
+	y := &peerpb.Yield{Txn: txn[:], Age: uint64(age), Identity: account.Of(ctx)}
 	for _, e := range edits[:min(len(edits), mostYielded)] {
 		if e.Renames {
 			y.Renamed = append(y.Renamed, []byte(e.Path))
@@ -84,15 +84,15 @@ func (r *Relay) Yield(ctx context.Context, txn workspace.TxnID, age workspace.Ti
 	if response.GetHolder() == nil {
 		return nil
 	}
-	return workspace.Errorf(workspace.Reserved, "it is reserved by %s, an older task that has lost to others before; commit again once that has ended",
-		statepb.TxnID(response.Holder)).At(workspace.Path(response.Held))
+	return workspace.Errorf(workspace.Reserved, "it is reserved by %s, an older task of %s; commit again once that has ended, or ask an admin to run: mews release %[1]s",
+		statepb.TxnID(response.Holder), response.HolderIdentity).At(workspace.Path(response.Held))
 }
 
 // Report says what doomed a transaction, and adds the hub's advice to the conflicts.
-func (r *Relay) Report(ctx context.Context, txn workspace.TxnID, open time.Duration, conflicts []workspace.Conflict) {
+func (r *Relay) Report(ctx context.Context, txn workspace.TxnID, age workspace.Timestamp, open time.Duration, conflicts []workspace.Conflict) {
 	reported := conflicts[:min(len(conflicts), mostReported)]
 	response := r.ask(ctx, hubPatience, &peerpb.Request{Op: &peerpb.Request_Loss{
-		Loss: &peerpb.Loss{Txn: txn[:], OpenMs: uint64(max(open.Milliseconds(), 0)), Conflicts: api.FromConflicts(reported)},
+		Loss: &peerpb.Loss{Txn: txn[:], Age: uint64(age), OpenMs: uint64(max(open.Milliseconds(), 0)), Conflicts: api.FromConflicts(reported)},
 	}})
 	for i, advised := range response.GetConflicts() {
 		reported[i].Advice = advised.Advice
@@ -123,6 +123,7 @@ func (r *Relay) call() {
 		r.mu.Lock()
 		if b == nil && r.topics < mostUnsent {
 			r.unsent = append(e.Landings, r.unsent...)
+			r.retell(e.Holds)
 			for _, l := range e.Landings {
 				r.topics += len(l.Topics)
 			}

@@ -14,7 +14,7 @@ import (
 func waitsFor(hold *peerpb.Hold, lives, age time.Duration) time.Duration {
 	ago := func(d time.Duration) uint64 { return uint64(time.Now().Add(-d).UnixMicro()) }
 	hub, start, holder, writer := NewHub(), time.Now(), workspace.NewTxnID(1), workspace.NewTxnID(2)
-	hold.Txn, hold.Age, hold.Topics = holder[:], ago(time.Hour), []topic{entry.of("a")}
+	hold.Txn, hold.Age, hold.Topics = holder[:], ago(time.Hour), []topic{hub.Key.topic(entry, "a")}
 	yield := &peerpb.Yield{Txn: writer[:], Age: ago(age), Edited: [][]byte{[]byte("a")}}
 	for ; ; time.Sleep(time.Second) {
 		if time.Since(start) <= lives {

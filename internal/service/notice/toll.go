@@ -19,6 +19,8 @@ type toll struct {
 	aborts       int
 	lost, waited time.Duration
 	why          workspace.Dependency
+	// These are the last to have made a commit wait.
+	holder, holderTxn string
 }
 
 // tolls covers the last 30 to 60 minutes.
@@ -64,11 +66,12 @@ func (h *Hub) loss(l *peerpb.Loss) []*api.Conflict {
 	blamed := map[workspace.Path]workspace.Dependency{}
 	for i, c := range conflicts {
 		blamed[c.Via] = c.Why
-		if t := topicOf(c.Via, c.Why); h.heat.hot(t) && c.Why != workspace.Searched && c.Why != workspace.Swapped && c.Why != workspace.Appended {
+		if t := h.Key.topicOf(c.Via, c.Why); h.heat.hot(t) && c.Why != workspace.Searched && c.Why != workspace.Swapped && c.Why != workspace.Appended {
 			conflicts[i].Advice = advice(c.Why, true)
 		}
 	}
 	if counted, _ := h.tolls.counted.ContainsOrAdd(statepb.TxnID(l.GetTxn()), struct{}{}); !counted {
+		h.tasks.lost(l.GetAge())
 		if h.Doomed != nil {
 			h.Doomed(time.Duration(l.OpenMs) * time.Millisecond)
 		}
@@ -87,31 +90,35 @@ func (h *Hub) hot(now time.Time) *api.HotResponse {
 	for _, period := range []map[workspace.Path]*toll{h.tolls.before, h.tolls.now} {
 		for p, t := range period {
 			sum := cmp.Or(all[p], new(toll))
-			all[p] = &toll{sum.aborts + t.aborts, sum.lost + t.lost, sum.waited + t.waited, cmp.Or(t.why, sum.why)}
+			all[p] = &toll{
+				sum.aborts + t.aborts, sum.lost + t.lost, sum.waited + t.waited,
+				cmp.Or(t.why, sum.why), cmp.Or(t.holder, sum.holder), cmp.Or(t.holderTxn, sum.holderTxn),
+			}
 		}
 	}
 	response := &api.HotResponse{WindowMs: uint64(now.Sub(h.tolls.began).Milliseconds())}
 	for _, p := range costliest(all)[:min(len(all), shown)] {
 		t := all[p]
-		touched := topicOf(p, t.why)
+		touched := h.Key.topicOf(p, t.why)
 		response.Paths = append(response.Paths, &api.HotPath{
 			Path: api.Escape(p), Aborts: uint64(t.aborts), LostMs: uint64(t.lost.Milliseconds()), WaitedMs: uint64(t.waited.Milliseconds()),
 			Changes: uint32(h.heat.count(touched)), Why: string(t.why), Advice: advice(t.why, h.heat.hot(touched)),
+			Holder: t.holder, HolderTxn: t.holderTxn,
 		})
 	}
 	return response
 }
 
-func topicOf(p workspace.Path, why workspace.Dependency) topic {
+func (k Key) topicOf(p workspace.Path, why workspace.Dependency) topic {
 	switch why {
 	case workspace.Listed:
-		return children.of(p)
+		return k.topic(children, p)
 	case workspace.Walked:
-		return namesBelow.of(p)
+		return k.topic(namesBelow, p)
 	case workspace.TookTree:
-		return allBelow.of(p)
+		return k.topic(allBelow, p)
 	}
-	return entry.of(p)
+	return k.topic(entry, p)
 }
 
 func advice(why workspace.Dependency, hot bool) string {

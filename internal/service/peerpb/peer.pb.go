@@ -51,6 +51,8 @@ type Request struct {
 	//	*Request_Yield
 	//	*Request_Loss
 	//	*Request_Hot
+	//	*Request_Release
+	//	*Request_Holders
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -269,6 +271,24 @@ func (x *Request) GetHot() *api.HotRequest {
 	return nil
 }
 
+func (x *Request) GetRelease() *api.ReleaseRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Release); ok {
+			return x.Release
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetHolders() *api.StatusRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Holders); ok {
+			return x.Holders
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -348,6 +368,14 @@ type Request_Hot struct {
 	Hot *api.HotRequest `protobuf:"bytes,16,opt,name=hot,proto3,oneof"`
 }
 
+type Request_Release struct {
+	Release *api.ReleaseRequest `protobuf:"bytes,40,opt,name=release,proto3,oneof"`
+}
+
+type Request_Holders struct {
+	Holders *api.StatusRequest `protobuf:"bytes,41,opt,name=holders,proto3,oneof"`
+}
+
 func (*Request_Get) isRequest_Op() {}
 
 func (*Request_Scan) isRequest_Op() {}
@@ -383,6 +411,10 @@ func (*Request_Yield) isRequest_Op() {}
 func (*Request_Loss) isRequest_Op() {}
 
 func (*Request_Hot) isRequest_Op() {}
+
+func (*Request_Release) isRequest_Op() {}
+
+func (*Request_Holders) isRequest_Op() {}
 
 type Get struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -941,7 +973,9 @@ type Landing struct {
 	At     uint64                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
 	Topics []uint64               `protobuf:"fixed64,2,rep,packed,name=topics,proto3" json:"topics,omitempty"`
 	// By topic, for the files that were only patched.
-	Patches       map[uint64]*api.Patches `protobuf:"bytes,3,rep,name=patches,proto3" json:"patches,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Patches map[uint64]*api.Patches `protobuf:"bytes,3,rep,name=patches,proto3" json:"patches,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The age of its task, if that was older than the transaction.
+	Age           uint64 `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +1029,13 @@ func (x *Landing) GetPatches() map[uint64]*api.Patches {
 		return x.Patches
 	}
 	return nil
+}
+
+func (x *Landing) GetAge() uint64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
 }
 
 type Cursor struct {
@@ -1055,10 +1096,15 @@ type Hold struct {
 	Txn   []byte                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
 	Age   uint64                 `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
 	// The topics after the first so many, which were sent before.
-	From          uint32   `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
-	Topics        []uint64 `protobuf:"fixed64,4,rep,packed,name=topics,proto3" json:"topics,omitempty"`
-	Release       bool     `protobuf:"varint,5,opt,name=release,proto3" json:"release,omitempty"`
-	Tentative     bool     `protobuf:"varint,6,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	From      uint32   `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	Topics    []uint64 `protobuf:"fixed64,4,rep,packed,name=topics,proto3" json:"topics,omitempty"`
+	Release   bool     `protobuf:"varint,5,opt,name=release,proto3" json:"release,omitempty"`
+	Tentative bool     `protobuf:"varint,6,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	Identity  string   `protobuf:"bytes,7,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The identity is an admin, or the cluster is open.
+	Trusted bool `protobuf:"varint,8,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	// The transaction has been fenced, or released by an admin, and may not reserve again.
+	Barred        bool `protobuf:"varint,9,opt,name=barred,proto3" json:"barred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1135,6 +1181,27 @@ func (x *Hold) GetTentative() bool {
 	return false
 }
 
+func (x *Hold) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *Hold) GetTrusted() bool {
+	if x != nil {
+		return x.Trusted
+	}
+	return false
+}
+
+func (x *Hold) GetBarred() bool {
+	if x != nil {
+		return x.Barred
+	}
+	return false
+}
+
 type Bulletin struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Landings []*Landing             `protobuf:"bytes,1,rep,name=landings,proto3" json:"landings,omitempty"`
@@ -1142,7 +1209,9 @@ type Bulletin struct {
 	// Some landings since the caller's cursor are missing.
 	Gap bool `protobuf:"varint,3,opt,name=gap,proto3" json:"gap,omitempty"`
 	// The holds whose earlier topics the hub does not have.
-	Unknown       [][]byte `protobuf:"bytes,4,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	Unknown [][]byte `protobuf:"bytes,4,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	// The holds whose transactions may not reserve.
+	Barred        [][]byte `protobuf:"bytes,5,rep,name=barred,proto3" json:"barred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1205,6 +1274,13 @@ func (x *Bulletin) GetUnknown() [][]byte {
 	return nil
 }
 
+func (x *Bulletin) GetBarred() [][]byte {
+	if x != nil {
+		return x.Barred
+	}
+	return nil
+}
+
 // Yield asks if a commit should wait.
 type Yield struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1213,6 +1289,7 @@ type Yield struct {
 	// The paths that it would change: those whose names it adds or removes, and the rest.
 	Renamed       [][]byte `protobuf:"bytes,3,rep,name=renamed,proto3" json:"renamed,omitempty"`
 	Edited        [][]byte `protobuf:"bytes,4,rep,name=edited,proto3" json:"edited,omitempty"`
+	Identity      string   `protobuf:"bytes,5,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,12 +1352,21 @@ func (x *Yield) GetEdited() [][]byte {
 	return nil
 }
 
+func (x *Yield) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
 // A Loss reports a doomed transaction.
 type Loss struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Txn           []byte                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
-	OpenMs        uint64                 `protobuf:"varint,2,opt,name=open_ms,json=openMs,proto3" json:"open_ms,omitempty"`
-	Conflicts     []*api.Conflict        `protobuf:"bytes,3,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Txn       []byte                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	OpenMs    uint64                 `protobuf:"varint,2,opt,name=open_ms,json=openMs,proto3" json:"open_ms,omitempty"`
+	Conflicts []*api.Conflict        `protobuf:"bytes,3,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// The age of its task.
+	Age           uint64 `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1336,6 +1422,13 @@ func (x *Loss) GetConflicts() []*api.Conflict {
 	return nil
 }
 
+func (x *Loss) GetAge() uint64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, nothing else is, and the request should go elsewhere.
@@ -1361,9 +1454,12 @@ type Response struct {
 	Misfits  []*api.Error `protobuf:"bytes,13,rep,name=misfits,proto3" json:"misfits,omitempty"`
 	Bulletin *Bulletin    `protobuf:"bytes,14,opt,name=bulletin,proto3" json:"bulletin,omitempty"`
 	// For Yield: the transaction to wait for, if any, and the path that it holds.
-	Holder []byte           `protobuf:"bytes,15,opt,name=holder,proto3" json:"holder,omitempty"`
-	Held   []byte           `protobuf:"bytes,16,opt,name=held,proto3" json:"held,omitempty"`
-	Hot    *api.HotResponse `protobuf:"bytes,17,opt,name=hot,proto3" json:"hot,omitempty"`
+	Holder         []byte               `protobuf:"bytes,15,opt,name=holder,proto3" json:"holder,omitempty"`
+	Held           []byte               `protobuf:"bytes,16,opt,name=held,proto3" json:"held,omitempty"`
+	HolderIdentity string               `protobuf:"bytes,40,opt,name=holder_identity,json=holderIdentity,proto3" json:"holder_identity,omitempty"`
+	Holders        []*api.Holder        `protobuf:"bytes,41,rep,name=holders,proto3" json:"holders,omitempty"`
+	Release        *api.ReleaseResponse `protobuf:"bytes,42,opt,name=release,proto3" json:"release,omitempty"`
+	Hot            *api.HotResponse     `protobuf:"bytes,17,opt,name=hot,proto3" json:"hot,omitempty"`
 	// For Chronicle: the commits, without their messages, which are complete up to timestamp.
 	Commits []*api.Commit `protobuf:"bytes,18,rep,name=commits,proto3" json:"commits,omitempty"`
 	// For Recall, one for each.
@@ -1514,6 +1610,27 @@ func (x *Response) GetHolder() []byte {
 func (x *Response) GetHeld() []byte {
 	if x != nil {
 		return x.Held
+	}
+	return nil
+}
+
+func (x *Response) GetHolderIdentity() string {
+	if x != nil {
+		return x.HolderIdentity
+	}
+	return ""
+}
+
+func (x *Response) GetHolders() []*api.Holder {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *Response) GetRelease() *api.ReleaseResponse {
+	if x != nil {
+		return x.Release
 	}
 	return nil
 }
@@ -2142,7 +2259,7 @@ var File_internal_service_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\xda\x06\n" +
+	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\xc3\a\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\"\n" +
@@ -2166,7 +2283,9 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bexchange\x18\r \x01(\v2\x13.mews.peer.ExchangeH\x00R\bexchange\x12(\n" +
 	"\x05yield\x18\x0e \x01(\v2\x10.mews.peer.YieldH\x00R\x05yield\x12%\n" +
 	"\x04loss\x18\x0f \x01(\v2\x0f.mews.peer.LossH\x00R\x04loss\x12'\n" +
-	"\x03hot\x18\x10 \x01(\v2\x13.mews.v1.HotRequestH\x00R\x03hotB\x04\n" +
+	"\x03hot\x18\x10 \x01(\v2\x13.mews.v1.HotRequestH\x00R\x03hot\x123\n" +
+	"\arelease\x18( \x01(\v2\x17.mews.v1.ReleaseRequestH\x00R\arelease\x122\n" +
+	"\aholders\x18) \x01(\v2\x16.mews.v1.StatusRequestH\x00R\aholdersB\x04\n" +
 	"\x02op\"^\n" +
 	"\x03Get\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12\x12\n" +
@@ -2201,38 +2320,45 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bExchange\x12.\n" +
 	"\blandings\x18\x01 \x03(\v2\x12.mews.peer.LandingR\blandings\x12%\n" +
 	"\x05holds\x18\x02 \x03(\v2\x0f.mews.peer.HoldR\x05holds\x12)\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x11.mews.peer.CursorR\x06cursor\"\xba\x01\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x11.mews.peer.CursorR\x06cursor\"\xcc\x01\n" +
 	"\aLanding\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12\x16\n" +
 	"\x06topics\x18\x02 \x03(\x06R\x06topics\x129\n" +
-	"\apatches\x18\x03 \x03(\v2\x1f.mews.peer.Landing.PatchesEntryR\apatches\x1aL\n" +
+	"\apatches\x18\x03 \x03(\v2\x1f.mews.peer.Landing.PatchesEntryR\apatches\x12\x10\n" +
+	"\x03age\x18\x04 \x01(\x04R\x03age\x1aL\n" +
 	"\fPatchesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
 	"\x05value\x18\x02 \x01(\v2\x10.mews.v1.PatchesR\x05value:\x028\x01\".\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03hub\x18\x01 \x01(\x06R\x03hub\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\x8e\x01\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xdc\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x04R\x03age\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x16\n" +
 	"\x06topics\x18\x04 \x03(\x06R\x06topics\x12\x18\n" +
 	"\arelease\x18\x05 \x01(\bR\arelease\x12\x1c\n" +
-	"\ttentative\x18\x06 \x01(\bR\ttentative\"\x91\x01\n" +
+	"\ttentative\x18\x06 \x01(\bR\ttentative\x12\x1a\n" +
+	"\bidentity\x18\a \x01(\tR\bidentity\x12\x18\n" +
+	"\atrusted\x18\b \x01(\bR\atrusted\x12\x16\n" +
+	"\x06barred\x18\t \x01(\bR\x06barred\"\xa9\x01\n" +
 	"\bBulletin\x12.\n" +
 	"\blandings\x18\x01 \x03(\v2\x12.mews.peer.LandingR\blandings\x12)\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x11.mews.peer.CursorR\x06cursor\x12\x10\n" +
 	"\x03gap\x18\x03 \x01(\bR\x03gap\x12\x18\n" +
-	"\aunknown\x18\x04 \x03(\fR\aunknown\"]\n" +
+	"\aunknown\x18\x04 \x03(\fR\aunknown\x12\x16\n" +
+	"\x06barred\x18\x05 \x03(\fR\x06barred\"y\n" +
 	"\x05Yield\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x04R\x03age\x12\x18\n" +
 	"\arenamed\x18\x03 \x03(\fR\arenamed\x12\x16\n" +
-	"\x06edited\x18\x04 \x03(\fR\x06edited\"b\n" +
+	"\x06edited\x18\x04 \x03(\fR\x06edited\x12\x1a\n" +
+	"\bidentity\x18\x05 \x01(\tR\bidentity\"t\n" +
 	"\x04Loss\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x17\n" +
 	"\aopen_ms\x18\x02 \x01(\x04R\x06openMs\x12/\n" +
-	"\tconflicts\x18\x03 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\xa7\x06\n" +
+	"\tconflicts\x18\x03 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\x12\x10\n" +
+	"\x03age\x18\x04 \x01(\x04R\x03age\"\xaf\a\n" +
 	"\bResponse\x12/\n" +
 	"\bredirect\x18\x01 \x01(\v2\x13.mews.peer.RedirectR\bredirect\x120\n" +
 	"\x05items\x18\x02 \x03(\v2\x1a.mews.v1.ListResponse.ItemR\x05items\x12\x12\n" +
@@ -2250,7 +2376,10 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\amisfits\x18\r \x03(\v2\x0e.mews.v1.ErrorR\amisfits\x12/\n" +
 	"\bbulletin\x18\x0e \x01(\v2\x13.mews.peer.BulletinR\bbulletin\x12\x16\n" +
 	"\x06holder\x18\x0f \x01(\fR\x06holder\x12\x12\n" +
-	"\x04held\x18\x10 \x01(\fR\x04held\x12&\n" +
+	"\x04held\x18\x10 \x01(\fR\x04held\x12'\n" +
+	"\x0fholder_identity\x18( \x01(\tR\x0eholderIdentity\x12)\n" +
+	"\aholders\x18) \x03(\v2\x0f.mews.v1.HolderR\aholders\x122\n" +
+	"\arelease\x18* \x01(\v2\x18.mews.v1.ReleaseResponseR\arelease\x12&\n" +
 	"\x03hot\x18\x11 \x01(\v2\x14.mews.v1.HotResponseR\x03hot\x12)\n" +
 	"\acommits\x18\x12 \x03(\v2\x0f.mews.v1.CommitR\acommits\x12/\n" +
 	"\boutcomes\x18\x13 \x03(\v2\x13.mews.state.OutcomeR\boutcomes\x12(\n" +
@@ -2356,26 +2485,30 @@ var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*api.GetChunkRequest)(nil),   // 28: mews.v1.GetChunkRequest
 	(*statepb.Command)(nil),       // 29: mews.state.Command
 	(*api.HotRequest)(nil),        // 30: mews.v1.HotRequest
-	(api.ListRequest_Detail)(0),   // 31: mews.v1.ListRequest.Detail
-	(*api.Query)(nil),             // 32: mews.v1.Query
-	(*statepb.Guard)(nil),         // 33: mews.state.Guard
-	(*statepb.Attempt)(nil),       // 34: mews.state.Attempt
-	(*api.Conflict)(nil),          // 35: mews.v1.Conflict
-	(*api.ListResponse_Item)(nil), // 36: mews.v1.ListResponse.Item
-	(*api.GetChunkResponse)(nil),  // 37: mews.v1.GetChunkResponse
-	(*statepb.Map)(nil),           // 38: mews.state.Map
-	(*statepb.Result)(nil),        // 39: mews.state.Result
-	(*api.Error)(nil),             // 40: mews.v1.Error
-	(*api.HotResponse)(nil),       // 41: mews.v1.HotResponse
-	(*api.Commit)(nil),            // 42: mews.v1.Commit
-	(*statepb.Outcome)(nil),       // 43: mews.state.Outcome
-	(*api.Match)(nil),             // 44: mews.v1.Match
-	(*statepb.Revocations)(nil),   // 45: mews.state.Revocations
-	(*statepb.Descriptor)(nil),    // 46: mews.state.Descriptor
-	(*statepb.Member)(nil),        // 47: mews.state.Member
-	(*api.NodeStatus)(nil),        // 48: mews.v1.NodeStatus
-	(*api.NodePulse)(nil),         // 49: mews.v1.NodePulse
-	(*api.Patches)(nil),           // 50: mews.v1.Patches
+	(*api.ReleaseRequest)(nil),    // 31: mews.v1.ReleaseRequest
+	(*api.StatusRequest)(nil),     // 32: mews.v1.StatusRequest
+	(api.ListRequest_Detail)(0),   // 33: mews.v1.ListRequest.Detail
+	(*api.Query)(nil),             // 34: mews.v1.Query
+	(*statepb.Guard)(nil),         // 35: mews.state.Guard
+	(*statepb.Attempt)(nil),       // 36: mews.state.Attempt
+	(*api.Conflict)(nil),          // 37: mews.v1.Conflict
+	(*api.ListResponse_Item)(nil), // 38: mews.v1.ListResponse.Item
+	(*api.GetChunkResponse)(nil),  // 39: mews.v1.GetChunkResponse
+	(*statepb.Map)(nil),           // 40: mews.state.Map
+	(*statepb.Result)(nil),        // 41: mews.state.Result
+	(*api.Error)(nil),             // 42: mews.v1.Error
+	(*api.Holder)(nil),            // 43: mews.v1.Holder
+	(*api.ReleaseResponse)(nil),   // 44: mews.v1.ReleaseResponse
+	(*api.HotResponse)(nil),       // 45: mews.v1.HotResponse
+	(*api.Commit)(nil),            // 46: mews.v1.Commit
+	(*statepb.Outcome)(nil),       // 47: mews.state.Outcome
+	(*api.Match)(nil),             // 48: mews.v1.Match
+	(*statepb.Revocations)(nil),   // 49: mews.state.Revocations
+	(*statepb.Descriptor)(nil),    // 50: mews.state.Descriptor
+	(*statepb.Member)(nil),        // 51: mews.state.Member
+	(*api.NodeStatus)(nil),        // 52: mews.v1.NodeStatus
+	(*api.NodePulse)(nil),         // 53: mews.v1.NodePulse
+	(*api.Patches)(nil),           // 54: mews.v1.Patches
 }
 var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
 	27, // 0: mews.peer.Request.span:type_name -> mews.state.Span
@@ -2394,56 +2527,60 @@ var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
 	15, // 13: mews.peer.Request.yield:type_name -> mews.peer.Yield
 	16, // 14: mews.peer.Request.loss:type_name -> mews.peer.Loss
 	30, // 15: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
-	31, // 16: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
-	31, // 17: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
-	32, // 18: mews.peer.Search.query:type_name -> mews.v1.Query
-	33, // 19: mews.peer.Validate.guards:type_name -> mews.state.Guard
-	34, // 20: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
-	11, // 21: mews.peer.Exchange.landings:type_name -> mews.peer.Landing
-	13, // 22: mews.peer.Exchange.holds:type_name -> mews.peer.Hold
-	12, // 23: mews.peer.Exchange.cursor:type_name -> mews.peer.Cursor
-	26, // 24: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
-	11, // 25: mews.peer.Bulletin.landings:type_name -> mews.peer.Landing
-	12, // 26: mews.peer.Bulletin.cursor:type_name -> mews.peer.Cursor
-	35, // 27: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
-	18, // 28: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
-	36, // 29: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
-	35, // 30: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
-	37, // 31: mews.peer.Response.chunk:type_name -> mews.v1.GetChunkResponse
-	38, // 32: mews.peer.Response.map:type_name -> mews.state.Map
-	39, // 33: mews.peer.Response.result:type_name -> mews.state.Result
-	40, // 34: mews.peer.Response.misfits:type_name -> mews.v1.Error
-	14, // 35: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
-	41, // 36: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
-	42, // 37: mews.peer.Response.commits:type_name -> mews.v1.Commit
-	43, // 38: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
-	44, // 39: mews.peer.Response.matches:type_name -> mews.v1.Match
-	45, // 40: mews.peer.Response.revoked:type_name -> mews.state.Revocations
-	46, // 41: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
-	38, // 42: mews.peer.Founding.map:type_name -> mews.state.Map
-	47, // 43: mews.peer.JoinRequest.member:type_name -> mews.state.Member
-	38, // 44: mews.peer.Identity.map:type_name -> mews.state.Map
-	38, // 45: mews.peer.Description.map:type_name -> mews.state.Map
-	48, // 46: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
-	25, // 47: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
-	49, // 48: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
-	46, // 49: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
-	50, // 50: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
-	0,  // 51: mews.peer.Shards.Call:input_type -> mews.peer.Request
-	20, // 52: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
-	20, // 53: mews.peer.Members.Found:input_type -> mews.peer.Founding
-	21, // 54: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
-	23, // 55: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
-	17, // 56: mews.peer.Shards.Call:output_type -> mews.peer.Response
-	47, // 57: mews.peer.Members.Reserve:output_type -> mews.state.Member
-	19, // 58: mews.peer.Members.Found:output_type -> mews.peer.Done
-	22, // 59: mews.peer.Members.Join:output_type -> mews.peer.Identity
-	24, // 60: mews.peer.Members.Describe:output_type -> mews.peer.Description
-	56, // [56:61] is the sub-list for method output_type
-	51, // [51:56] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	31, // 16: mews.peer.Request.release:type_name -> mews.v1.ReleaseRequest
+	32, // 17: mews.peer.Request.holders:type_name -> mews.v1.StatusRequest
+	33, // 18: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
+	33, // 19: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
+	34, // 20: mews.peer.Search.query:type_name -> mews.v1.Query
+	35, // 21: mews.peer.Validate.guards:type_name -> mews.state.Guard
+	36, // 22: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
+	11, // 23: mews.peer.Exchange.landings:type_name -> mews.peer.Landing
+	13, // 24: mews.peer.Exchange.holds:type_name -> mews.peer.Hold
+	12, // 25: mews.peer.Exchange.cursor:type_name -> mews.peer.Cursor
+	26, // 26: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
+	11, // 27: mews.peer.Bulletin.landings:type_name -> mews.peer.Landing
+	12, // 28: mews.peer.Bulletin.cursor:type_name -> mews.peer.Cursor
+	37, // 29: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
+	18, // 30: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
+	38, // 31: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
+	37, // 32: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
+	39, // 33: mews.peer.Response.chunk:type_name -> mews.v1.GetChunkResponse
+	40, // 34: mews.peer.Response.map:type_name -> mews.state.Map
+	41, // 35: mews.peer.Response.result:type_name -> mews.state.Result
+	42, // 36: mews.peer.Response.misfits:type_name -> mews.v1.Error
+	14, // 37: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
+	43, // 38: mews.peer.Response.holders:type_name -> mews.v1.Holder
+	44, // 39: mews.peer.Response.release:type_name -> mews.v1.ReleaseResponse
+	45, // 40: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
+	46, // 41: mews.peer.Response.commits:type_name -> mews.v1.Commit
+	47, // 42: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
+	48, // 43: mews.peer.Response.matches:type_name -> mews.v1.Match
+	49, // 44: mews.peer.Response.revoked:type_name -> mews.state.Revocations
+	50, // 45: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
+	40, // 46: mews.peer.Founding.map:type_name -> mews.state.Map
+	51, // 47: mews.peer.JoinRequest.member:type_name -> mews.state.Member
+	40, // 48: mews.peer.Identity.map:type_name -> mews.state.Map
+	40, // 49: mews.peer.Description.map:type_name -> mews.state.Map
+	52, // 50: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
+	25, // 51: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
+	53, // 52: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
+	50, // 53: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
+	54, // 54: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
+	0,  // 55: mews.peer.Shards.Call:input_type -> mews.peer.Request
+	20, // 56: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
+	20, // 57: mews.peer.Members.Found:input_type -> mews.peer.Founding
+	21, // 58: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
+	23, // 59: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
+	17, // 60: mews.peer.Shards.Call:output_type -> mews.peer.Response
+	51, // 61: mews.peer.Members.Reserve:output_type -> mews.state.Member
+	19, // 62: mews.peer.Members.Found:output_type -> mews.peer.Done
+	22, // 63: mews.peer.Members.Join:output_type -> mews.peer.Identity
+	24, // 64: mews.peer.Members.Describe:output_type -> mews.peer.Description
+	60, // [60:65] is the sub-list for method output_type
+	55, // [55:60] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_peerpb_peer_proto_init() }
@@ -2470,6 +2607,8 @@ func file_internal_service_peerpb_peer_proto_init() {
 		(*Request_Yield)(nil),
 		(*Request_Loss)(nil),
 		(*Request_Hot)(nil),
+		(*Request_Release)(nil),
+		(*Request_Holders)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -179,7 +179,7 @@ func (s *Server) serve(ctx context.Context, r replica, span keys.Span, request *
 		return s.split(ctx, r, span.Start)
 	case *peerpb.Request_Move:
 		return s.move(ctx, r, op.Move.GetNodes())
-	case *peerpb.Request_Exchange, *peerpb.Request_Yield, *peerpb.Request_Loss, *peerpb.Request_Hot:
+	case *peerpb.Request_Exchange, *peerpb.Request_Yield, *peerpb.Request_Loss, *peerpb.Request_Hot, *peerpb.Request_Release, *peerpb.Request_Holders:
 		if !r.group.Leads() {
 			return nil, replication.ErrElsewhere
 		}
