@@ -38,5 +38,4 @@ Now a node just refuses, and the client asks two more.
 **A forbidden change is refused when it is staged.** Left to the commit, one stray write kept all the rest from landing.
 The client reads the grant in its own token. That is a courtesy; the guard still checks.
 
-**What is left open.** A token that writes anything can reserve what it only reads, with an age that nothing proves, and so
-hold up that path's writers until it is revoked. A node does not limit the connections of strangers.
+**What is left open.** A node does not limit the connections of strangers.

@@ -61,8 +61,8 @@ type health struct {
 	UnderReplicated int           `json:"under_replicated"`
 	Unavailable     int           `json:"unavailable"`
 	ShardList       []shardHealth `json:"shard_list,omitempty"`
-	Holders         []holder      `json:"holders"`
 	Advice          []string      `json:"advice"`
+	Holders         []holder      `json:"holders"`
 }
 
 type nodeHealth struct {
