@@ -42,7 +42,7 @@ func (t *Txn) advance(from workspace.Timestamp) (conflicts []workspace.Conflict,
 func (t *Txn) revalidate(before func() (*api.CheckRequest, error), then func(workspace.Timestamp, []workspace.Conflict) error) (err error) {
 	const tries = 10
 	done := make(chan struct{})
-	if err := t.locked(func() error { t.validating = done; return nil }); err != nil {
+	if err := t.inStep(func() error { t.validating = done; return nil }); err != nil {
 		return err
 	}
 	defer func() {

@@ -19,7 +19,7 @@ const lastWord = 2 * time.Second
 func (t *Txn) Check() (conflicts []workspace.Conflict, err error) {
 	var req *api.CommitRequest
 	var carried []workspace.Conflict
-	err = t.locked(func() (err error) {
+	err = t.inStep(func() (err error) {
 		req, err = t.request("")
 		carried = t.draft.Conflicts()
 		return err
@@ -86,6 +86,9 @@ func (t *Txn) Commit(message string) (workspace.Timestamp, error) {
 func (t *Txn) freeze(message string) (req *api.CommitRequest, again bool, err error) {
 	if len(message) > workspace.MaxMessageBytes {
 		return nil, false, workspace.Errorf(workspace.TooLarge, "a message of %d bytes is over the limit of %d", len(message), workspace.MaxMessageBytes)
+	}
+	if err := t.syncMount(true); err != nil {
+		return nil, false, err
 	}
 	err = t.locked(func() (err error) {
 		if req, err = t.request(strings.ToValidUTF8(message, "\uFFFD")); err != nil {

@@ -57,7 +57,8 @@ func (t *Txn) Drop(name string) error {
 	if err != nil {
 		return err
 	}
-	return failed("drop", p, t.locked(func() error {
+	defer t.syncMount(false) //nolint:errcheck // the next operation will hear of any failure
+	return failed("drop", p, t.inStep(func() error {
 		e, err := t.draft.Drop(p)
 		if err = cmp.Or(t.checkUnsent(), err); err != nil {
 			return err

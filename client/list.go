@@ -88,7 +88,7 @@ type listing struct {
 func (t *Txn) list(dir workspace.Path, how listing) iter.Seq2[item, error] {
 	return func(yield func(item, error) bool) {
 		l := lister{tx: t, listing: how, yield: yield}
-		err := t.locked(func() error { l.staged = t.draft.Clone(); return nil })
+		err := t.inStep(func() error { l.staged = t.draft.Clone(); return nil })
 		if err == nil {
 			err = l.run(dir)
 		}

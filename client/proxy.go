@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/attach"
 	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -15,6 +16,54 @@ type Proxy struct{ tx *Txn }
 
 // Proxy returns t's.
 func (t *Txn) Proxy() Proxy { return Proxy{t} }
+
+// An Attachment is a proxy's claim on a kept transaction.
+type Attachment = attach.Attachment
+
+// Attach makes this handle the one that every other keeps in step with, in whatever process: see package attach.
+// What it does from now on outlives the process, but outlives the machine only up to the last [Proxy.Sync] or Commit.
+func (x Proxy) Attach() (*Attachment, error) {
+	t := x.tx
+	if t.journal == nil {
+		return nil, workspace.Errorf(workspace.Invalid, "only a transaction that is kept on disk can be mounted; begin it with BeginIn")
+	}
+	a, err := attach.New(t.journal.Dir(), t.id, t.taintAbandoned)
+	if err != nil {
+		return nil, err
+	}
+	t.attached.Store(true)
+	x.Foreign() // from now on
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.journal.Lazy = true
+	return a, nil
+}
+
+// syncMount is for a kept transaction that another handle may have mounted. Every
+// operation calls it first, without the lock, and one that stages something calls it again.
+func (t *Txn) syncMount(toCommit bool) error {
+	if t.journal == nil || t.attached.Load() {
+		return nil
+	} else if err := attach.Sync(t.id, toCommit); err != nil {
+		return err
+	}
+	return attach.Abandoned(t.journal.Dir(), t.id, t.taintAbandoned)
+}
+
+func (t *Txn) taintAbandoned(name string) error {
+	if t.Ended() {
+		return nil
+	}
+	return t.Proxy().Taint(name, errors.New("it may be half written: the mount was killed while it was open"))
+}
+
+// inStep is [Txn.locked] for the first step of an operation.
+func (t *Txn) inStep(fn func() error) error {
+	if err := t.syncMount(false); err != nil {
+		return err
+	}
+	return t.locked(fn)
+}
 
 // Lookup is [Txn.Lstat] for a caller that cannot yet tell what will be made of the answer. It counts as
 // reading the content too, unless [Proxy.Withdraw] takes it back. A second one is for good, because
@@ -113,16 +162,6 @@ func (t *Txn) applyForeign(e txn.Edit) {
 	if t.apply(e); t.foreign != nil {
 		t.foreign = append(t.foreign, mapped(e.Unstage, func(p workspace.Path) Change { return Change{Path: p} })...)
 		t.foreign = append(t.foreign, mapped(e.Stage, func(c *Change) Change { return *c })...)
-	}
-}
-
-// SyncLazily makes this handle on a kept transaction many times quicker. What it does still
-// outlives the process, but outlives the machine only up to the last [Proxy.Sync] or Commit.
-func (x Proxy) SyncLazily() {
-	x.tx.mu.Lock()
-	defer x.tx.mu.Unlock()
-	if x.tx.journal != nil {
-		x.tx.journal.Lazy = true
 	}
 }
 

@@ -205,7 +205,7 @@ func (t *Txn) read(p workspace.Path, withContent bool) (item, error) {
 }
 
 func (t *Txn) find(p workspace.Path) (at txn.Place, err error) {
-	err = t.locked(func() error { at = t.draft.Find(p); return nil })
+	err = t.inStep(func() error { at = t.draft.Find(p); return nil })
 	return at, err
 }
 

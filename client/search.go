@@ -67,7 +67,7 @@ func (t *Txn) search(op string, p workspace.Path, q Query, found func(*api.Match
 	if t.follows() { // something under a large directory has always changed, so it does not wait to be told
 		t.tryAdvance(t.Snapshot())
 	}
-	if err = t.locked(func() error { s.staged = t.draft.Clone(); return nil }); err == nil {
+	if err = t.inStep(func() error { s.staged = t.draft.Clone(); return nil }); err == nil {
 		err = s.run(p)
 	}
 	if s.stopped != nil {

@@ -25,12 +25,13 @@ import (
 // An open Txn holds nothing on the servers, so one that only reads needs no ending,
 // unless it has been asked for [Txn.Doomed].
 type Txn struct {
-	client *Client
-	ctx    context.Context
-	id     workspace.TxnID
-	began  time.Time    // if it did in this process
-	home   atomic.Int32 // the node that last answered, and so has caught up with the snapshot
-	waited atomic.Int64 // for reservations, as a time.Duration
+	client   *Client
+	ctx      context.Context
+	id       workspace.TxnID
+	began    time.Time    // if it did in this process
+	home     atomic.Int32 // the node that last answered, and so has caught up with the snapshot
+	attached atomic.Bool  // a mount works through this handle
+	waited   atomic.Int64 // for reservations, as a time.Duration
 
 	mu       sync.Mutex // never held across a request
 	draft    *txn.Draft
@@ -108,6 +109,7 @@ func (t *Txn) Ended() bool {
 
 // Changes returns what is staged, and what a retry has set aside, sorted by path. An abort leaves it as it was.
 func (t *Txn) Changes() []Change {
+	_ = t.syncMount(false) // the commit will hear of any failure
 	t.catchUp()
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -180,8 +180,9 @@ func (t *Txn) change(op, name string, work func(*txn.Plan, workspace.Path) error
 
 // stage runs a plan, fetching what it needs outside the lock, until it has an answer.
 func (t *Txn) stage(work func(*txn.Plan) error) error {
+	defer t.syncMount(false) //nolint:errcheck // the next operation will hear of any failure
 	for {
-		err := t.locked(func() error { return t.carryOut(work) })
+		err := t.inStep(func() error { return t.carryOut(work) })
 		missing, ok := errors.AsType[*txn.Need](err)
 		if !ok {
 			return err

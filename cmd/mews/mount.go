@@ -77,12 +77,8 @@ func (b *berth) tryLock() (free bool, err error) {
 func (b *berth) tree() string { return filepath.Join(b.dir, "tree") }
 
 func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f mountFlags) (*mount.Mount, error) {
-	stateDir, err := a.stateDir()
-	if err != nil {
-		return nil, err
-	}
 	return mount.New(ctx, a.conn, tx, dir, mount.Options{
-		Scratch: filepath.Join(b.dir, "scratch"), Markers: mount.MarkersBeside(stateDir), Ignore: f.ignore, UnsafeLinks: f.unsafeLinks,
+		Scratch: filepath.Join(b.dir, "scratch"), Ignore: f.ignore, UnsafeLinks: f.unsafeLinks,
 		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache}, Warn: a.warner(),
 	})
 }

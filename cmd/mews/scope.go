@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 
 	"github.com/kestrel-works/mews/client"
-	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -51,18 +50,11 @@ func (a *app) inTxn(ctx context.Context, fn func(*client.Client, *client.Txn) er
 	if err != nil {
 		return err
 	}
-	if err := mount.Poke(id); err != nil {
-		return err
-	}
-	defer mount.Poke(id) //nolint:errcheck // this one is for the mount's sake, and the next command will hear of any failure
 	tx, err := c.Resume(ctx, dir, id)
 	if err != nil {
 		return err
 	}
 	defer tx.Close()
-	if err := mount.Recover(tx, mount.MarkersBeside(dir)); err != nil {
-		return err
-	}
 	return fn(c, tx)
 }
 

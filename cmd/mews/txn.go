@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-works/mews/client"
-	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -80,9 +79,6 @@ with, until "mews abort". If the outcome is unknown (exit 76), commit again or a
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			id, err := a.txnID()
 			if err != nil {
-				return err
-			}
-			if err := mount.PokeToCommit(id); err != nil {
 				return err
 			}
 			err = a.inTxn(cmd.Context(), func(_ *client.Client, tx *client.Txn) error {

@@ -50,7 +50,7 @@ func Serve(ctx context.Context, c *client.Client, config Config, transport sdk.T
 	s.addReferenceTools()
 	s.addSharingTools()
 	s.addTransactionTools()
-	s.server.AddReceivingMiddleware(s.withMount, s.withNews)
+	s.server.AddReceivingMiddleware(s.withNews)
 	if err := s.server.Run(ctx, inOrder{transport, s.answered}); ctx.Err() == nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/diff"
-	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -102,11 +101,6 @@ func (s *session) commit(ctx context.Context, args commitArgs) (*reply, error) {
 	if t == nil {
 		_, err := s.open()
 		return nil, err
-	}
-	if !t.Ended() { // it may be mounted too
-		if err := mount.PokeToCommit(t.ID()); err != nil {
-			return nil, err
-		}
 	}
 	_, err := t.Commit(args.Message) // even one that has ended knows if it landed
 	t.inDoubt = errors.Is(err, workspace.Unknown)

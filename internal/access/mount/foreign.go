@@ -2,11 +2,7 @@ package mount
 
 import (
 	"cmp"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
-	"net"
 	"os"
 	"slices"
 	"strings"
@@ -17,62 +13,16 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// A program in the mount may run "mews swap", and then read the file. So the command line
-// pokes the mount before and after each command, through a socket named for the transaction.
-
-func pokeAddr(txn workspace.TxnID) string { return "@mews-mount-" + txn.String() }
-
-func listenForPokes(txn workspace.TxnID) (net.Listener, error) {
-	l, err := net.Listen("unix", pokeAddr(txn))
-	if errors.Is(err, syscall.EADDRINUSE) {
-		err = workspace.Errorf(workspace.Exist, "transaction %s is already mounted; work there, or unset MEWS_TXN to begin another", txn)
-	}
-	return l, err
-}
-
-// Poke returns once a transaction's mount, if it has one, has staged all that
-// has been written there, and shows all that has been staged elsewhere.
-func Poke(txn workspace.TxnID) error { return poke(txn, false) }
-
-// PokeToCommit is Poke for a caller that is about to commit. It fails while a file is being written. The mount
-// also stages what is no longer ignored, which it would be wrong to do while an ignore file is being rewritten.
-func PokeToCommit(txn workspace.TxnID) error { return poke(txn, true) }
-
-func poke(txn workspace.TxnID, toCommit bool) error {
-	conn, err := net.Dial("unix", pokeAddr(txn))
-	if err != nil {
+// sync is called by any other process that works in the transaction, as for "mews swap" by a program in the mount.
+// It shows all that has been staged elsewhere, and stages all that has been written here. Only before a commit
+// does it stage what is no longer ignored, which would be wrong while an ignore file is being rewritten.
+func (m *Mount) sync(toCommit bool) error {
+	if m.takeInForeign(); m.tx.Ended() {
 		return nil
+	} else if err := m.Flush(); err != nil || !toCommit {
+		return err
 	}
-	defer conn.Close()
-	_ = binary.Write(conn, binary.BigEndian, toCommit) // if the mount has just died, that is for Recover
-	if failure, _ := io.ReadAll(conn); len(failure) > 0 {
-		return fmt.Errorf("something that was written in the mount is not staged: %s", failure)
-	}
-	return nil
-}
-
-func (m *Mount) servePokes() {
-	for conn, err := m.pokes.Accept(); !errors.Is(err, net.ErrClosed); conn, err = m.pokes.Accept() {
-		if err != nil {
-			time.Sleep(pollInterval) // out of descriptors, most likely
-			continue
-		}
-		go m.answerPoke(conn)
-	}
-}
-
-func (m *Mount) answerPoke(conn net.Conn) {
-	defer conn.Close()
-	var toCommit bool
-	err := binary.Read(conn, binary.BigEndian, &toCommit)
-	if m.takeInForeign(); err == nil && !m.tx.Ended() {
-		if err = m.Flush(); err == nil && toCommit {
-			err = m.settle()
-		}
-	}
-	if err != nil {
-		_, _ = io.WriteString(conn, err.Error())
-	}
+	return m.settle()
 }
 
 // settle comes before a commit. It fails if anything is local that may not be, or if a file is still being written.
@@ -89,7 +39,7 @@ func (m *Mount) settle() error {
 
 const pollInterval = 100 * time.Millisecond
 
-// pollForeign is for programs that resume the transaction through the SDK, and do not poke.
+// pollForeign is for a process that cannot reach the mount, as from another network namespace, or has died between a change and its sync.
 func (m *Mount) pollForeign() {
 	unmounted := make(chan struct{})
 	go func() { m.Wait(); close(unmounted) }()

@@ -22,10 +22,8 @@ import (
 	"fmt"
 	"log"
 	"maps"
-	"net"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,8 +40,6 @@ import (
 type Options struct {
 	// Scratch is a directory for files being written, and local ones. The mount empties it.
 	Scratch string
-	// Markers is a directory that outlives the mount, for [Recover]. Without one, a crash goes unnoticed.
-	Markers string
 	Cache   *Cache
 	// Ignore is patterns besides those of the tree's ignore files.
 	Ignore []string
@@ -56,14 +52,13 @@ type Options struct {
 // A Mount is one transaction, at one directory.
 type Mount struct {
 	Options
-	ctx     context.Context
-	client  *client.Client
-	tx      *client.Txn
-	dir     string
-	root    *node
-	server  *fuse.Server
-	pokes   net.Listener
-	markers *os.File
+	ctx        context.Context
+	client     *client.Client
+	tx         *client.Txn
+	dir        string
+	root       *node
+	server     *fuse.Server
+	attachment *client.Attachment
 
 	// names is held for reading by every request that uses a node's path, and for writing by those that change one.
 	names     sync.RWMutex
@@ -71,7 +66,7 @@ type Mount struct {
 	tentative tentativeReads
 	ignores   ignores
 	serial    atomic.Uint64
-	takingIn  sync.Mutex    // so that a poke waits for a poll that got there first
+	takingIn  sync.Mutex    // so that a sync waits for a poll that got there first
 	released  chan struct{} // signalled when one of writers goes
 
 	mu                 sync.Mutex
@@ -94,14 +89,13 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 	if m.Warn == nil {
 		m.Warn = func(error) {}
 	}
-	if m.pokes, err = listenForPokes(tx.ID()); err != nil {
+	if m.attachment, err = tx.Proxy().Attach(); err != nil {
 		return nil, err
 	}
-	if err := m.prepareDirs(); err != nil {
-		return nil, errors.Join(err, m.pokes.Close())
+	if err := cmp.Or(os.RemoveAll(m.Scratch), os.MkdirAll(m.Scratch, 0o700)); err != nil {
+		m.attachment.Close(true)
+		return nil, err
 	}
-	tx.Proxy().SyncLazily()
-	tx.Proxy().Foreign() // from now on
 	m.server, err = fs.Mount(dir, m.root, &fs.Options{
 		MountOptions: fuse.MountOptions{
 			FsName: "mews", Name: "mews", DirectMount: true, MaxWrite: 1 << 20, MaxBackground: 64, Logger: log.New(os.Stderr, "mews: ", 0),
@@ -110,21 +104,12 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 		UID: uint32(os.Getuid()), GID: uint32(os.Getgid()), NullPermissions: true, NegativeTimeout: new(forever), RootStableAttr: &fs.StableAttr{Ino: 1},
 	})
 	if err != nil {
-		return nil, errors.Join(withoutFUSE(err), m.pokes.Close(), os.Remove(m.markers.Name()), m.markers.Close())
+		m.attachment.Close(true)
+		return nil, withoutFUSE(err)
 	}
-	go m.servePokes()
+	go m.attachment.Serve(m.sync)
 	go m.pollForeign()
 	return m, nil
-}
-
-func (m *Mount) prepareDirs() (err error) {
-	m.Markers = cmp.Or(m.Markers, m.Scratch)
-	markers := filepath.Join(m.Markers, m.tx.ID().String())
-	if err := cmp.Or(os.RemoveAll(m.Scratch), os.MkdirAll(m.Scratch, 0o700), os.MkdirAll(markers, 0o700), Recover(m.tx, m.Markers)); err != nil {
-		return err
-	}
-	m.markers, err = lockMarkers(markers, syscall.LOCK_EX)
-	return err
 }
 
 // withoutFUSE says what is missing, and what needs no mount.
@@ -165,8 +150,8 @@ func (m *Mount) Wait() { m.server.Wait() }
 // Close flushes and unmounts, even if programs are still in the directory, where they can change nothing more.
 // It leaves the transaction open. If it returns nil, that holds all that the programs left.
 func (m *Mount) Close() error {
-	defer m.markers.Close()
-	defer m.pokes.Close()
+	told := false // of every file that is unfinished
+	defer func() { m.attachment.Close(told) }()
 	lost := m.drainMappings()
 	m.awaitWriters()
 	m.names.Lock()
@@ -190,7 +175,7 @@ func (m *Mount) Close() error {
 	if untold := m.retryTaints(); untold != nil {
 		return errors.Join(err, untold)
 	}
-	_, _ = os.RemoveAll(m.markers.Name()), os.RemoveAll(m.Scratch) // or the next mount will
+	told, _ = true, os.RemoveAll(m.Scratch) // or the next mount will
 	return err
 }
 

@@ -60,7 +60,7 @@ func TestPosix(t *testing.T) {
 			must(t, m.Close())
 			_, err = tx.Commit(name)
 			must(t, err)
-			after, err := c.Begin(t.Context())
+			after, err := c.BeginIn(t.Context(), filepath.Join(t.TempDir(), "txn"))
 			must(t, err)
 			if landed := describe(t, after, name); !maps.Equal(landed, shown) {
 				t.Errorf("the mount showed\n%.40q\nbut what landed is\n%.40q", shown, landed)

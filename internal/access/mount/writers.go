@@ -3,23 +3,18 @@ package mount
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
 
-	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
 
 // A file that is still open for writing at a commit, or when the mount ends, may be half written, and must not be
 // committed as if it were whole. A mount that is alive sees that for itself. In case it is killed instead, each
-// such file has a marker on disk, which the next command in the transaction finds: see Recover.
+// such file has a marker on disk, which the next command in the transaction finds.
 
 // A handle is one open of a file. The content is the node's, so that all see each other's writes.
 type handle struct {
@@ -102,10 +97,7 @@ func (n *node) mark(unfinished bool) error {
 	if p == n.marker {
 		return nil
 	}
-	file := filepath.Join(n.m.markers.Name(), fmt.Sprint(n.StableAttr().Gen))
-	if p == "" {
-		_ = os.Remove(file) // at worst, a crash is taken for worse than it was
-	} else if err := os.WriteFile(file, []byte(p), 0o600); err != nil {
+	if err := n.m.attachment.Mark(n.StableAttr().Gen, p); err != nil {
 		return err
 	}
 	n.marker = p
@@ -164,45 +156,6 @@ func (m *Mount) taintUnfinished(files []*node) (err error) {
 			m.taint(n.path(), cause)
 			err = cmp.Or(err, cause)
 		}
-	}
-	return err
-}
-
-// MarkersBeside is the directory of markers for the transactions that are kept in stateDir.
-func MarkersBeside(stateDir string) string { return filepath.Join(filepath.Dir(stateDir), "writing") }
-
-// lockMarkers opens a transaction's directory of markers. A mount holds the lock for as long as it lives.
-func lockMarkers(dir string, how int) (*os.File, error) {
-	file, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(file.Fd()), how); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
-// Recover taints the files that were being written when a mount of tx was killed. Markers is as in [Options].
-func Recover(tx *client.Txn, markers string) error {
-	dir, err := lockMarkers(filepath.Join(markers, tx.ID().String()), syscall.LOCK_SH|syscall.LOCK_NB)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EWOULDBLOCK) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer dir.Close()
-	names, err := dir.Readdirnames(0)
-	for _, name := range names {
-		file := filepath.Join(dir.Name(), name)
-		p, err := os.ReadFile(file)
-		if len(p) > 0 { // or else the mount died before it made the change
-			err = tx.Proxy().Taint(string(p), errors.New("it may be half written: the mount was killed while it was open"))
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) { // another command has just dealt with it
-			return err
-		}
-		_ = os.Remove(file) // at worst, the path is tainted again
 	}
 	return err
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"github.com/kestrel-works/mews/client"
-	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
@@ -154,7 +153,6 @@ func (t *trial) sdk(fn func(*client.Txn) (string, error)) result {
 	t.must(err)
 	defer tx.Close()
 	out, err := fn(tx)
-	_ = mount.Poke(t.txn) // the SDK does not tell a mount, which would otherwise hear only at its next poll
 	if err != nil {
 		return result{output: err.Error()}
 	}
