@@ -342,7 +342,13 @@ type NodeStatus struct {
 	// Since it started, it has caught up with every shard of which it is a voter.
 	Ready bool `protobuf:"varint,14,opt,name=ready,proto3" json:"ready,omitempty"`
 	// It serves nothing, because its disk may be an old copy and names no other voter for some shard.
-	Unconfirmed   bool `protobuf:"varint,15,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,15,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// What is free on its file system. No replica is moved to a disk that is low, and one that is full takes no new content.
+	DiskFreeBytes uint64 `protobuf:"varint,30,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	DiskLow       bool   `protobuf:"varint,31,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
+	DiskFull      bool   `protobuf:"varint,32,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// It has stopped replicating until its disk has room, and its shards go on without it.
+	StandingAside bool `protobuf:"varint,33,opt,name=standing_aside,json=standingAside,proto3" json:"standing_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +484,34 @@ func (x *NodeStatus) GetReady() bool {
 func (x *NodeStatus) GetUnconfirmed() bool {
 	if x != nil {
 		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *NodeStatus) GetDiskFreeBytes() uint64 {
+	if x != nil {
+		return x.DiskFreeBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskLow() bool {
+	if x != nil {
+		return x.DiskLow
+	}
+	return false
+}
+
+func (x *NodeStatus) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
+}
+
+func (x *NodeStatus) GetStandingAside() bool {
+	if x != nil {
+		return x.StandingAside
 	}
 	return false
 }
@@ -1201,7 +1235,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x13.mews.v1.NodeStatusR\x05nodes\x12,\n" +
 	"\x06shards\x18\x04 \x03(\v2\x14.mews.v1.ShardStatusR\x06shards\x12\x16\n" +
 	"\x06advice\x18\x05 \x03(\tR\x06advice\x12)\n" +
-	"\aholders\x18\x0f \x03(\v2\x0f.mews.v1.HolderR\aholders\"\x83\x03\n" +
+	"\aholders\x18\x0f \x03(\v2\x0f.mews.v1.HolderR\aholders\"\x8a\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1221,7 +1255,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04load\x18\f \x01(\x01R\x04load\x12!\n" +
 	"\fmemory_bytes\x18\r \x01(\x04R\vmemoryBytes\x12\x14\n" +
 	"\x05ready\x18\x0e \x01(\bR\x05ready\x12 \n" +
-	"\vunconfirmed\x18\x0f \x01(\bR\vunconfirmed\"\xde\x01\n" +
+	"\vunconfirmed\x18\x0f \x01(\bR\vunconfirmed\x12&\n" +
+	"\x0fdisk_free_bytes\x18\x1e \x01(\x04R\rdiskFreeBytes\x12\x19\n" +
+	"\bdisk_low\x18\x1f \x01(\bR\adiskLow\x12\x1b\n" +
+	"\tdisk_full\x18  \x01(\bR\bdiskFull\x12%\n" +
+	"\x0estanding_aside\x18! \x01(\bR\rstandingAside\"\xde\x01\n" +
 	"\vShardStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\tR\x05start\x12\x1a\n" +

@@ -15,6 +15,7 @@ import (
 var codeOf = map[workspace.ErrorKind]codes.Code{
 	workspace.Invalid:      codes.InvalidArgument,
 	workspace.TooLarge:     codes.InvalidArgument,
+	workspace.NoSpace:      codes.ResourceExhausted,
 	workspace.NotExist:     codes.NotFound,
 	workspace.Exist:        codes.AlreadyExists,
 	workspace.NotDir:       codes.FailedPrecondition,

@@ -165,7 +165,7 @@ func isRefusal(err error) bool {
 	switch workspace.KindOf(api.FromStatus(err)) {
 	case workspace.Invalid, workspace.TooLarge, workspace.NotExist, workspace.Exist, workspace.NotDir,
 		workspace.IsDir, workspace.NotEmpty, workspace.MissingChunk, workspace.Expired, workspace.Overloaded,
-		workspace.NoMatch, workspace.Reserved, workspace.Unauthenticated, workspace.Denied:
+		workspace.NoMatch, workspace.Reserved, workspace.Unauthenticated, workspace.Denied, workspace.NoSpace:
 		return isAnswer(err)
 	}
 	return false

@@ -47,12 +47,20 @@ groups:
           action: Bring them back, or take them out with mews node remove.
 
       - alert: MewsDiskAlmostFull
-        expr: mews_disk_free_bytes / mews_disk_size_bytes < 0.1
+        expr: mews_disk_free_bytes < 3 * mews_disk_reserve_bytes or mews_disk_free_bytes / mews_disk_size_bytes < 0.1
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left. A node whose disk is full exits."
+          summary: "{{ $labels.instance }} is running out of disk space."
           action: Make room, or add a node in its zone.
+
+      - alert: MewsDiskFull
+        expr: mews_disk_free_bytes < mews_disk_reserve_bytes or mews_standing_aside == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full. Its shards refuse new content, or go on with one replica fewer."
+          action: Make room, add a node in its zone, or delete files. It recovers by itself once there is room.
 
       - alert: MewsDiskSlow
         expr: histogram_quantile(0.99, rate(mews_sync_seconds_bucket[5m])) > 0.25

@@ -17,6 +17,7 @@ type ErrorKind string
 const (
 	Invalid      ErrorKind = "invalid"       // the request makes no sense; nothing changed
 	TooLarge     ErrorKind = "too-large"     // past a limit, which the message names; nothing changed
+	NoSpace      ErrorKind = "no-space"      // a disk is full, or the caller is over its disk quota; nothing changed
 	NotExist     ErrorKind = "not-exist"     // also matches fs.ErrNotExist
 	Exist        ErrorKind = "exist"         // also matches fs.ErrExist
 	NotDir       ErrorKind = "not-dir"       // a directory was needed

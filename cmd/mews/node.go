@@ -55,6 +55,8 @@ func nodeFlags(cmd *cobra.Command, c *node.Config) {
 	c.JoinToken = os.Getenv("MEWS_JOIN_TOKEN")
 	c.CacheBytes = node.DefaultCacheBytes
 	flags.Var((*byteSize)(&c.CacheBytes), "cache", "memory for the store's cache")
+	flags.Var((*byteSize)(&c.DiskReserve), "disk-reserve", "free space below which new content is refused; 0 suits it to the disk's size")
+	flags.Var((*byteSize)(&c.DiskQuota), "disk-quota", "what one identity may have stored on this node lately; 0 suits it to the free space")
 	for _, name := range []string{"name", "zone", "addr", "dir"} {
 		_ = cmd.MarkFlagRequired(name) // it has just been defined
 	}

@@ -78,6 +78,9 @@ type nodeHealth struct {
 	Leaders     uint32  `json:"leaders"`
 	CPUSeconds  float64 `json:"cpu_seconds"`
 	DiskBytes   uint64  `json:"disk_bytes"`
+	DiskFree    uint64  `json:"disk_free_bytes"`
+	DiskFull    bool    `json:"disk_full"`
+	Aside       bool    `json:"standing_aside"`
 	MemoryBytes uint64  `json:"memory_bytes"`
 	Bytes       uint64  `json:"bytes"`
 	Load        float64 `json:"load"`
@@ -104,7 +107,7 @@ func healthOf(status *api.StatusResponse, withShards bool) health {
 	for _, n := range status.Nodes {
 		h.Nodes = append(h.Nodes, nodeHealth{
 			n.Name, n.Zone, n.Addr, n.Up, n.Ready, n.Unconfirmed, n.Lost, n.Draining,
-			n.Replicas, n.Leaders, n.CpuSeconds, n.DiskBytes, n.MemoryBytes, n.Bytes, n.Load,
+			n.Replicas, n.Leaders, n.CpuSeconds, n.DiskBytes, n.DiskFreeBytes, n.DiskFull, n.StandingAside, n.MemoryBytes, n.Bytes, n.Load,
 		})
 	}
 	slices.SortFunc(h.Nodes, func(a, b nodeHealth) int { return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Name, b.Name)) })
@@ -134,6 +137,10 @@ func (h health) print(out io.Writer) error {
 		switch {
 		case n.Unconfirmed:
 			state = "unconfirmed"
+		case n.Aside:
+			state = "standing aside (disk full)"
+		case n.DiskFull:
+			state = "up (disk full)"
 		case n.Up && n.Draining:
 			state = "draining"
 		case n.Up && !n.Ready:

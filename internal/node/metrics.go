@@ -40,6 +40,12 @@ func (n *Node) reportStore(s meter.Scrape) {
 		s.Gauge("disk_size_bytes", "The size of the file system that holds the store.", float64(disk.TotalBytes))
 		s.Gauge("disk_free_bytes", "How much of that file system is free.", float64(disk.AvailBytes))
 	}
+	s.Gauge("disk_reserve_bytes", "With less than this free, the disk counts as full, and takes no new content.", float64(n.space.Room().GetReserve()))
+	aside := 0.0
+	if n.space.Aside() {
+		aside = 1
+	}
+	s.Gauge("standing_aside", "1 while the node has stopped replicating because its disk is full.", aside)
 }
 
 func (n *Node) reportReplicas(s meter.Scrape) {

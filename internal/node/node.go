@@ -27,6 +27,7 @@ import (
 	"github.com/kestrel-works/mews/internal/service/oracle"
 	"github.com/kestrel-works/mews/internal/service/replica"
 	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/service/space"
 	"github.com/kestrel-works/mews/internal/service/steward"
 	"github.com/kestrel-works/mews/internal/state/shard"
 	"github.com/kestrel-works/mews/internal/state/statepb"
@@ -45,11 +46,17 @@ type Config struct {
 	JoinToken  string
 	Insecure   bool
 	CacheBytes int64
-	Log        *slog.Logger
+	// DiskReserve is the free space below which new content is refused, and DiskQuota what one identity
+	// may have stored lately. Left at zero, they follow the disk's size and its free space.
+	DiskReserve, DiskQuota int64
+	Log                    *slog.Logger
 	// Console, if set, serves every HTTP path that is not the node's own. It needs no token.
 	Console http.Handler
 
 	World World
+
+	// lowOnSpace, if set, tells the store when to put up with less garbage.
+	lowOnSpace func() bool
 }
 
 // DefaultCacheBytes is the default for Config.CacheBytes.
@@ -81,6 +88,7 @@ type Node struct {
 	authority  *guard.Authority // nil on an open node
 	guard      *guard.Guard
 	store      *store
+	space      *space.Keeper
 	directory  *directory.Directory
 	host       *replication.Host
 	replicas   *replica.Server
@@ -186,7 +194,10 @@ func (n *Node) open() (err error) {
 	} else if asPeer != nil {
 		c.World.Dial = overTLS(c.World.Dial, asPeer)
 	}
-	if n.store, err = openStore(c, n.cancel); err != nil {
+	if err := makeDir(c.World.Disk, c.Dir); err != nil {
+		return fmt.Errorf("making the data directory: %w", err)
+	}
+	if n.store, err = openStore(n.keepSpace(c), n.cancel); err != nil {
 		return err
 	}
 	if n.directory, err = directory.Open(n.store.DB, directory.NewPool(c.World.Dial)); err != nil {
@@ -224,14 +235,16 @@ func (n *Node) wire() {
 	c, db := n.config, n.store.DB
 	n.host = replication.NewHost(replication.Config{
 		DB: db, DBOptions: n.store.options, Scratch: c.World.Disk.PathJoin(c.Dir, "incoming"), Witness: witness(c.World.Memory),
-		Peers: n.directory, Load: replica.Loader(db, shard.NewHeads(headBytes(c))), Fail: n.cancel, Log: c.Log,
+		Peers: n.directory, Load: replica.Loader(db, shard.NewHeads(headBytes(c)), n.space), Fail: n.cancel, Log: c.Log,
+		Aside: n.space.Aside, AdmitSnapshot: n.space.AdmitSnapshot,
 	})
-	routes := &router.Router{Directory: n.directory, Silent: n.host.Silent}
+	routes := &router.Router{Directory: n.directory, Silent: n.silent}
 	clock := oracle.NewClock(n.ctx, routes)
-	n.replicas = replica.NewServer(n.ctx, n.host, routes, clock, c.World.Wall)
+	n.replicas = replica.NewServer(n.ctx, n.host, routes, n.space, clock, c.World.Wall)
 	routes.Local = n.replicas
 	n.meter = meter.New(c.World.Wall(), clock.Known, c.Log)
 	n.meter.OnScrape(n.report)
+	n.wireSpace(routes)
 	n.replicas.Hub().Doomed = n.meter.Doomed
 	n.replicas.Hub().Limited = n.meter.Limited
 	relay := notice.NewRelay(n.ctx, routes)
@@ -245,7 +258,7 @@ func (n *Node) wire() {
 	n.membership = &membership.Service{
 		Self: &statepb.Member{Name: c.Name, Zone: c.Zone, Addr: c.Addr}, Seeds: c.Join,
 		DB: db, Directory: n.directory, Router: routes, Host: n.host, Replicas: n.replicas,
-		Meter: n.meter, Wall: c.World.Wall, Log: c.Log, Serve: n.serve,
+		Meter: n.meter, Space: n.space, Wall: c.World.Wall, Log: c.Log, Serve: n.serve,
 	}
 	n.steward = &steward.Steward{Router: routes, Clock: clock, InOffice: n.replicas.LeadsSystem, Survey: n.membership.Survey, Log: c.Log}
 	n.admission, n.workers = admission.New(), newWorkers(n.ctx, &n.tasks)
@@ -257,6 +270,7 @@ func (n *Node) serve() error {
 		n.cancel(err)
 		return err
 	}
+	n.tasks.Go(n.space.Run)
 	n.tasks.Go(func() { n.replicas.GetReady(n.ctx) })
 	n.tasks.Go(func() { n.replicas.Sweep(n.ctx) })
 	n.tasks.Go(func() { n.replicas.Tend(n.ctx) })

@@ -97,8 +97,7 @@ func storeOptions(c Config, fail func(error)) *pebble.Options {
 				fail(err)
 			}
 		}, BlobFileRewriteBegin: blobs.beginRewrite, BlobFileRewriteEnd: blobs.endRewrite},
-		// Memtables come out of the cache. Large ones let log entries be truncated before they are flushed.
-		MemTableSize: uint64(min(max(c.CacheBytes/8, 1<<20), 256<<20)), MemTableStopWritesThreshold: 4,
+		MemTableSize: uint64(memTableBytes(c)), MemTableStopWritesThreshold: 4,
 		FlushDelayDeleteRange: 10 * time.Second, // so that a replica that has moved away gives its space back
 		L0CompactionThreshold: 4, BytesPerSync: 4 << 20, L0StopWritesThreshold: 200,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
@@ -109,7 +108,11 @@ func storeOptions(c Config, fail func(error)) *pebble.Options {
 	// Content comes compressed. It is written to a file of its own when it leaves memory, and compactions move only its key.
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 200, RewriteMinimumAge: time.Second, TargetGarbageRatio: 0.4}
+		garbage := 0.4
+		if c.lowOnSpace != nil && c.lowOnSpace() {
+			garbage = 0.02
+		}
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 200, RewriteMinimumAge: time.Second, TargetGarbageRatio: garbage}
 	}
 	o.TargetFileSizes[0] = 8 << 20
 	o.EnsureDefaults()
@@ -161,7 +164,8 @@ func (l storeLogger) Fatalf(format string, args ...any) {
 	os.Exit(1)
 }
 
-// stopWhenFull says plainly what Pebble, at some of its writes, would say with an obscure panic.
+// stopWhenFull is for when no room could be made (space.go). It says plainly
+// what Pebble, at some of its writes, would say with an obscure panic.
 func stopWhenFull(c Config) vfs.FS {
 	return vfs.OnDiskFull(c.World.Disk, func() {
 		storeLogger{c.Log}.Fatalf("%s: %v; make room, and start the node again", c.Dir, syscall.ENOSPC)

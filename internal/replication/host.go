@@ -71,6 +71,10 @@ type Config struct {
 	Witness Witness
 	Peers   Peers
 	Load    func(keys.ShardID, keys.Span) (Machine, error)
+	// Aside, if set, makes the node fall silent for as long as it is true, so that its groups go on without it.
+	Aside func() bool
+	// AdmitSnapshot, if set, may refuse a snapshot for want of disk space.
+	AdmitSnapshot func(newReplica bool) error
 	// Fail is told of an error after which the node must stop.
 	Fail func(error)
 	Log  *slog.Logger
@@ -107,6 +111,12 @@ type roster struct {
 func NewHost(c Config) *Host {
 	const concurrentSnapshots = 2
 	h := &Host{Config: c, sending: make(chan struct{}, concurrentSnapshots), receiving: make(chan struct{}, concurrentSnapshots)}
+	if h.Aside == nil {
+		h.Aside = func() bool { return false }
+	}
+	if h.AdmitSnapshot == nil {
+		h.AdmitSnapshot = func(bool) error { return nil }
+	}
 	h.pace = rate.NewLimiter(snapshotBytesPerSecond, 4*pieceBytes)
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.writer = writer{host: h, wake: make(chan struct{}, 1)}

@@ -265,6 +265,8 @@ func (h *Host) Adopt(_ context.Context, r *replpb.AdoptRequest) (*replpb.Done, e
 	span := r.Shard.GetSpan().Keys()
 	if span.Empty() || statepb.NodeOf(r.Replica) != h.self {
 		return nil, errors.New("malformed request")
+	} else if err := h.AdmitSnapshot(true); err != nil {
+		return nil, err
 	}
 	if g := h.roster.Load().byID[r.Shard.Shard()]; g != nil && g.Outlived(r.Shard) {
 		if err := g.Destroy(r.Shard); err != nil {

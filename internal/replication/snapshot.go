@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -152,9 +153,15 @@ func (h *Host) Install(stream replpb.Replication_InstallServer) error {
 		return workspace.Errorf(workspace.Overloaded, "already receiving snapshots")
 	}
 
+	next := func() (*replpb.Piece, error) { // the disk may fill on the way
+		if err := h.AdmitSnapshot(g.Machine() == nil && !slices.Contains(first.Shard.Electors(), g.self)); err != nil {
+			return nil, err
+		}
+		return stream.Recv()
+	}
 	tables := h.newTables()
 	defer tables.discard()
-	if err := tables.fill(keys.Extents(g.id, held), keys.Extents(g.id, span), first, stream.Recv); err != nil {
+	if err := tables.fill(keys.Extents(g.id, held), keys.Extents(g.id, span), first, next); err != nil {
 		return err
 	}
 	if err := g.restore(m, first.Shard, held, tables); err != nil {

@@ -41,7 +41,7 @@ func (h *Host) tickForever() {
 		case <-h.ctx.Done():
 			return
 		}
-		disturbed := h.transport.tick(h.writer.tick())
+		disturbed := h.transport.tick(h.writer.tick() || h.Aside())
 		for _, g := range h.Groups() {
 			g.do(func() { g.tick(disturbed) })
 		}

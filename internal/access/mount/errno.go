@@ -40,7 +40,7 @@ func (m *Mount) errno(p workspace.Path, err error) syscall.Errno {
 	}
 	m.taint(p, err)
 	switch {
-	case errors.Is(err, syscall.ENOSPC):
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, workspace.NoSpace):
 		return syscall.ENOSPC
 	case errors.Is(err, workspace.Expired):
 		return syscall.ESTALE

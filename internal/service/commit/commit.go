@@ -70,6 +70,8 @@ func (c *Coordinator) Commit(ctx context.Context, t *Txn) (workspace.Outcome, []
 	record, err := j.run(ctx)
 	if errors.Is(err, workspace.Expired) {
 		record, err = c.abort(ctx, t.id, workspace.Expired)
+	} else if errors.Is(err, workspace.NoSpace) {
+		record, err = c.refuseUnlessDecided(ctx, t.id, err)
 	}
 	if err != nil {
 		return workspace.Outcome{}, nil, err
@@ -129,6 +131,15 @@ func (c *Coordinator) lost(ctx context.Context, t *Txn, conflicts []workspace.Co
 // abort may find that the transaction has committed: an abort, too, counts only once its write has won.
 func (c *Coordinator) abort(ctx context.Context, id workspace.TxnID, reason workspace.ErrorKind) (*statepb.Outcome, error) {
 	return c.Router.Amend(ctx, &statepb.Amend{Txn: id[:], Op: &statepb.Amend_Abort{Abort: string(reason)}})
+}
+
+// refuseUnlessDecided makes sure that a repeat of a commit which has landed is not told that nothing changed.
+func (c *Coordinator) refuseUnlessDecided(ctx context.Context, id workspace.TxnID, refusal error) (*statepb.Outcome, error) {
+	record, err := c.Router.Amend(ctx, &statepb.Amend{Txn: id[:]})
+	if err == nil && !record.Decided() {
+		return nil, refusal
+	}
+	return record, err
 }
 
 // A job is one transaction, across all this coordinator's attempts at it.

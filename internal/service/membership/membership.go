@@ -25,6 +25,7 @@ import (
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/replica"
 	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/service/space"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
@@ -42,6 +43,7 @@ type Service struct {
 	Host      *replication.Host
 	Replicas  *replica.Server
 	Meter     *meter.Meter
+	Space     *space.Keeper
 	Wall      func() time.Time
 	Log       *slog.Logger
 	// Serve starts the node's work, once it is a member.

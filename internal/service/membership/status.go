@@ -52,10 +52,10 @@ func (s *Service) Describe(ctx context.Context, r *peerpb.DescribeRequest) (*pee
 	}
 	cpu, memory := usage()
 	return &peerpb.Description{
-		Status: &api.NodeStatus{
+		Status: s.Space.Describe(&api.NodeStatus{
 			Up: true, Ready: s.Replicas.Ready(), Unconfirmed: s.unconfirmed.Load(),
 			CpuSeconds: cpu.Seconds(), MemoryBytes: memory, DiskBytes: shard.DiskBytes(s.DB.Metrics()),
-		},
+		}),
 		Replicas: s.Replicas.Describe(), Duty: float32(s.Replicas.Duty()),
 	}, nil
 }

@@ -53,6 +53,7 @@ type Request struct {
 	//	*Request_Hot
 	//	*Request_Release
 	//	*Request_Holders
+	//	*Request_Room
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -289,6 +290,15 @@ func (x *Request) GetHolders() *api.StatusRequest {
 	return nil
 }
 
+func (x *Request) GetRoom() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Room); ok {
+			return x.Room
+		}
+	}
+	return false
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -376,6 +386,11 @@ type Request_Holders struct {
 	Holders *api.StatusRequest `protobuf:"bytes,41,opt,name=holders,proto3,oneof"`
 }
 
+type Request_Room struct {
+	// This is for the node itself, and needs no span.
+	Room bool `protobuf:"varint,60,opt,name=room,proto3,oneof"`
+}
+
 func (*Request_Get) isRequest_Op() {}
 
 func (*Request_Scan) isRequest_Op() {}
@@ -415,6 +430,8 @@ func (*Request_Hot) isRequest_Op() {}
 func (*Request_Release) isRequest_Op() {}
 
 func (*Request_Holders) isRequest_Op() {}
+
+func (*Request_Room) isRequest_Op() {}
 
 type Get struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1464,6 +1481,8 @@ type Response struct {
 	Commits []*api.Commit `protobuf:"bytes,18,rep,name=commits,proto3" json:"commits,omitempty"`
 	// For Recall, one for each.
 	Outcomes []*statepb.Outcome `protobuf:"bytes,19,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// Unset if the node cannot measure its disk.
+	Room *Room `protobuf:"bytes,60,opt,name=room,proto3" json:"room,omitempty"`
 	// For Search, with next.
 	Matches []*api.Match `protobuf:"bytes,20,rep,name=matches,proto3" json:"matches,omitempty"`
 	// Unset if there is nothing new.
@@ -1656,6 +1675,13 @@ func (x *Response) GetOutcomes() []*statepb.Outcome {
 	return nil
 }
 
+func (x *Response) GetRoom() *Room {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
 func (x *Response) GetMatches() []*api.Match {
 	if x != nil {
 		return x.Matches
@@ -1666,6 +1692,77 @@ func (x *Response) GetMatches() []*api.Match {
 func (x *Response) GetRevoked() *statepb.Revocations {
 	if x != nil {
 		return x.Revoked
+	}
+	return nil
+}
+
+// Room is the state of a node's disk, in bytes.
+type Room struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Free    int64                  `protobuf:"varint,1,opt,name=free,proto3" json:"free,omitempty"`
+	Reserve int64                  `protobuf:"varint,2,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	// The node has stopped replicating, so it takes no content and holds up no writer.
+	Aside bool `protobuf:"varint,3,opt,name=aside,proto3" json:"aside,omitempty"`
+	// The shards that have had no leader for seconds, and so may need a node that is standing aside.
+	Leaderless    []uint64 `protobuf:"varint,4,rep,packed,name=leaderless,proto3" json:"leaderless,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Room) Reset() {
+	*x = Room{}
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Room) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Room) ProtoMessage() {}
+
+func (x *Room) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Room.ProtoReflect.Descriptor instead.
+func (*Room) Descriptor() ([]byte, []int) {
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Room) GetFree() int64 {
+	if x != nil {
+		return x.Free
+	}
+	return 0
+}
+
+func (x *Room) GetReserve() int64 {
+	if x != nil {
+		return x.Reserve
+	}
+	return 0
+}
+
+func (x *Room) GetAside() bool {
+	if x != nil {
+		return x.Aside
+	}
+	return false
+}
+
+func (x *Room) GetLeaderless() []uint64 {
+	if x != nil {
+		return x.Leaderless
 	}
 	return nil
 }
@@ -1681,7 +1778,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1790,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1803,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Redirect) GetShards() []*statepb.Descriptor {
@@ -1731,7 +1828,7 @@ type Done struct {
 
 func (x *Done) Reset() {
 	*x = Done{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1840,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1853,7 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 type Founding struct {
@@ -1770,7 +1867,7 @@ type Founding struct {
 
 func (x *Founding) Reset() {
 	*x = Founding{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1879,7 @@ func (x *Founding) String() string {
 func (*Founding) ProtoMessage() {}
 
 func (x *Founding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1892,7 @@ func (x *Founding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founding.ProtoReflect.Descriptor instead.
 func (*Founding) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Founding) GetCluster() uint64 {
@@ -1828,7 +1925,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1937,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1950,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *JoinRequest) GetMember() *statepb.Member {
@@ -1876,7 +1973,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1985,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1998,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Identity) GetCluster() uint64 {
@@ -1953,7 +2050,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2062,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2075,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DescribeRequest) GetCluster() uint64 {
@@ -2079,7 +2176,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2188,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2201,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Description) GetMap() *statepb.Map {
@@ -2164,7 +2261,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2273,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2286,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplicaStatus) GetShard() *statepb.Descriptor {
@@ -2259,7 +2356,7 @@ var File_internal_service_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\xc3\a\n" +
+	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\xd9\a\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\"\n" +
@@ -2285,7 +2382,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x04loss\x18\x0f \x01(\v2\x0f.mews.peer.LossH\x00R\x04loss\x12'\n" +
 	"\x03hot\x18\x10 \x01(\v2\x13.mews.v1.HotRequestH\x00R\x03hot\x123\n" +
 	"\arelease\x18( \x01(\v2\x17.mews.v1.ReleaseRequestH\x00R\arelease\x122\n" +
-	"\aholders\x18) \x01(\v2\x16.mews.v1.StatusRequestH\x00R\aholdersB\x04\n" +
+	"\aholders\x18) \x01(\v2\x16.mews.v1.StatusRequestH\x00R\aholders\x12\x14\n" +
+	"\x04room\x18< \x01(\bH\x00R\x04roomB\x04\n" +
 	"\x02op\"^\n" +
 	"\x03Get\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12\x12\n" +
@@ -2358,7 +2456,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x17\n" +
 	"\aopen_ms\x18\x02 \x01(\x04R\x06openMs\x12/\n" +
 	"\tconflicts\x18\x03 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\x12\x10\n" +
-	"\x03age\x18\x04 \x01(\x04R\x03age\"\xaf\a\n" +
+	"\x03age\x18\x04 \x01(\x04R\x03age\"\xd4\a\n" +
 	"\bResponse\x12/\n" +
 	"\bredirect\x18\x01 \x01(\v2\x13.mews.peer.RedirectR\bredirect\x120\n" +
 	"\x05items\x18\x02 \x03(\v2\x1a.mews.v1.ListResponse.ItemR\x05items\x12\x12\n" +
@@ -2382,9 +2480,17 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\arelease\x18* \x01(\v2\x18.mews.v1.ReleaseResponseR\arelease\x12&\n" +
 	"\x03hot\x18\x11 \x01(\v2\x14.mews.v1.HotResponseR\x03hot\x12)\n" +
 	"\acommits\x18\x12 \x03(\v2\x0f.mews.v1.CommitR\acommits\x12/\n" +
-	"\boutcomes\x18\x13 \x03(\v2\x13.mews.state.OutcomeR\boutcomes\x12(\n" +
+	"\boutcomes\x18\x13 \x03(\v2\x13.mews.state.OutcomeR\boutcomes\x12#\n" +
+	"\x04room\x18< \x01(\v2\x0f.mews.peer.RoomR\x04room\x12(\n" +
 	"\amatches\x18\x14 \x03(\v2\x0e.mews.v1.MatchR\amatches\x121\n" +
-	"\arevoked\x18\x19 \x01(\v2\x17.mews.state.RevocationsR\arevoked\"R\n" +
+	"\arevoked\x18\x19 \x01(\v2\x17.mews.state.RevocationsR\arevoked\"j\n" +
+	"\x04Room\x12\x12\n" +
+	"\x04free\x18\x01 \x01(\x03R\x04free\x12\x18\n" +
+	"\areserve\x18\x02 \x01(\x03R\areserve\x12\x14\n" +
+	"\x05aside\x18\x03 \x01(\bR\x05aside\x12\x1e\n" +
+	"\n" +
+	"leaderless\x18\x04 \x03(\x04R\n" +
+	"leaderless\"R\n" +
 	"\bRedirect\x12.\n" +
 	"\x06shards\x18\x01 \x03(\v2\x16.mews.state.DescriptorR\x06shards\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\"\x06\n" +
@@ -2452,7 +2558,7 @@ func file_internal_service_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_service_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_service_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_service_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*Request)(nil),               // 0: mews.peer.Request
 	(*Get)(nil),                   // 1: mews.peer.Get
@@ -2472,115 +2578,117 @@ var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*Yield)(nil),                 // 15: mews.peer.Yield
 	(*Loss)(nil),                  // 16: mews.peer.Loss
 	(*Response)(nil),              // 17: mews.peer.Response
-	(*Redirect)(nil),              // 18: mews.peer.Redirect
-	(*Done)(nil),                  // 19: mews.peer.Done
-	(*Founding)(nil),              // 20: mews.peer.Founding
-	(*JoinRequest)(nil),           // 21: mews.peer.JoinRequest
-	(*Identity)(nil),              // 22: mews.peer.Identity
-	(*DescribeRequest)(nil),       // 23: mews.peer.DescribeRequest
-	(*Description)(nil),           // 24: mews.peer.Description
-	(*ReplicaStatus)(nil),         // 25: mews.peer.ReplicaStatus
-	nil,                           // 26: mews.peer.Landing.PatchesEntry
-	(*statepb.Span)(nil),          // 27: mews.state.Span
-	(*api.GetChunkRequest)(nil),   // 28: mews.v1.GetChunkRequest
-	(*statepb.Command)(nil),       // 29: mews.state.Command
-	(*api.HotRequest)(nil),        // 30: mews.v1.HotRequest
-	(*api.ReleaseRequest)(nil),    // 31: mews.v1.ReleaseRequest
-	(*api.StatusRequest)(nil),     // 32: mews.v1.StatusRequest
-	(api.ListRequest_Detail)(0),   // 33: mews.v1.ListRequest.Detail
-	(*api.Query)(nil),             // 34: mews.v1.Query
-	(*statepb.Guard)(nil),         // 35: mews.state.Guard
-	(*statepb.Attempt)(nil),       // 36: mews.state.Attempt
-	(*api.Conflict)(nil),          // 37: mews.v1.Conflict
-	(*api.ListResponse_Item)(nil), // 38: mews.v1.ListResponse.Item
-	(*api.GetChunkResponse)(nil),  // 39: mews.v1.GetChunkResponse
-	(*statepb.Map)(nil),           // 40: mews.state.Map
-	(*statepb.Result)(nil),        // 41: mews.state.Result
-	(*api.Error)(nil),             // 42: mews.v1.Error
-	(*api.Holder)(nil),            // 43: mews.v1.Holder
-	(*api.ReleaseResponse)(nil),   // 44: mews.v1.ReleaseResponse
-	(*api.HotResponse)(nil),       // 45: mews.v1.HotResponse
-	(*api.Commit)(nil),            // 46: mews.v1.Commit
-	(*statepb.Outcome)(nil),       // 47: mews.state.Outcome
-	(*api.Match)(nil),             // 48: mews.v1.Match
-	(*statepb.Revocations)(nil),   // 49: mews.state.Revocations
-	(*statepb.Descriptor)(nil),    // 50: mews.state.Descriptor
-	(*statepb.Member)(nil),        // 51: mews.state.Member
-	(*api.NodeStatus)(nil),        // 52: mews.v1.NodeStatus
-	(*api.NodePulse)(nil),         // 53: mews.v1.NodePulse
-	(*api.Patches)(nil),           // 54: mews.v1.Patches
+	(*Room)(nil),                  // 18: mews.peer.Room
+	(*Redirect)(nil),              // 19: mews.peer.Redirect
+	(*Done)(nil),                  // 20: mews.peer.Done
+	(*Founding)(nil),              // 21: mews.peer.Founding
+	(*JoinRequest)(nil),           // 22: mews.peer.JoinRequest
+	(*Identity)(nil),              // 23: mews.peer.Identity
+	(*DescribeRequest)(nil),       // 24: mews.peer.DescribeRequest
+	(*Description)(nil),           // 25: mews.peer.Description
+	(*ReplicaStatus)(nil),         // 26: mews.peer.ReplicaStatus
+	nil,                           // 27: mews.peer.Landing.PatchesEntry
+	(*statepb.Span)(nil),          // 28: mews.state.Span
+	(*api.GetChunkRequest)(nil),   // 29: mews.v1.GetChunkRequest
+	(*statepb.Command)(nil),       // 30: mews.state.Command
+	(*api.HotRequest)(nil),        // 31: mews.v1.HotRequest
+	(*api.ReleaseRequest)(nil),    // 32: mews.v1.ReleaseRequest
+	(*api.StatusRequest)(nil),     // 33: mews.v1.StatusRequest
+	(api.ListRequest_Detail)(0),   // 34: mews.v1.ListRequest.Detail
+	(*api.Query)(nil),             // 35: mews.v1.Query
+	(*statepb.Guard)(nil),         // 36: mews.state.Guard
+	(*statepb.Attempt)(nil),       // 37: mews.state.Attempt
+	(*api.Conflict)(nil),          // 38: mews.v1.Conflict
+	(*api.ListResponse_Item)(nil), // 39: mews.v1.ListResponse.Item
+	(*api.GetChunkResponse)(nil),  // 40: mews.v1.GetChunkResponse
+	(*statepb.Map)(nil),           // 41: mews.state.Map
+	(*statepb.Result)(nil),        // 42: mews.state.Result
+	(*api.Error)(nil),             // 43: mews.v1.Error
+	(*api.Holder)(nil),            // 44: mews.v1.Holder
+	(*api.ReleaseResponse)(nil),   // 45: mews.v1.ReleaseResponse
+	(*api.HotResponse)(nil),       // 46: mews.v1.HotResponse
+	(*api.Commit)(nil),            // 47: mews.v1.Commit
+	(*statepb.Outcome)(nil),       // 48: mews.state.Outcome
+	(*api.Match)(nil),             // 49: mews.v1.Match
+	(*statepb.Revocations)(nil),   // 50: mews.state.Revocations
+	(*statepb.Descriptor)(nil),    // 51: mews.state.Descriptor
+	(*statepb.Member)(nil),        // 52: mews.state.Member
+	(*api.NodeStatus)(nil),        // 53: mews.v1.NodeStatus
+	(*api.NodePulse)(nil),         // 54: mews.v1.NodePulse
+	(*api.Patches)(nil),           // 55: mews.v1.Patches
 }
 var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
-	27, // 0: mews.peer.Request.span:type_name -> mews.state.Span
+	28, // 0: mews.peer.Request.span:type_name -> mews.state.Span
 	1,  // 1: mews.peer.Request.get:type_name -> mews.peer.Get
 	2,  // 2: mews.peer.Request.scan:type_name -> mews.peer.Scan
 	4,  // 3: mews.peer.Request.validate:type_name -> mews.peer.Validate
-	28, // 4: mews.peer.Request.get_chunk:type_name -> mews.v1.GetChunkRequest
+	29, // 4: mews.peer.Request.get_chunk:type_name -> mews.v1.GetChunkRequest
 	7,  // 5: mews.peer.Request.census:type_name -> mews.peer.Census
 	5,  // 6: mews.peer.Request.chronicle:type_name -> mews.peer.Chronicle
 	6,  // 7: mews.peer.Request.recall:type_name -> mews.peer.Recall
 	3,  // 8: mews.peer.Request.search:type_name -> mews.peer.Search
-	29, // 9: mews.peer.Request.command:type_name -> mews.state.Command
+	30, // 9: mews.peer.Request.command:type_name -> mews.state.Command
 	8,  // 10: mews.peer.Request.split:type_name -> mews.peer.Split
 	9,  // 11: mews.peer.Request.move:type_name -> mews.peer.Move
 	10, // 12: mews.peer.Request.exchange:type_name -> mews.peer.Exchange
 	15, // 13: mews.peer.Request.yield:type_name -> mews.peer.Yield
 	16, // 14: mews.peer.Request.loss:type_name -> mews.peer.Loss
-	30, // 15: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
-	31, // 16: mews.peer.Request.release:type_name -> mews.v1.ReleaseRequest
-	32, // 17: mews.peer.Request.holders:type_name -> mews.v1.StatusRequest
-	33, // 18: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
-	33, // 19: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
-	34, // 20: mews.peer.Search.query:type_name -> mews.v1.Query
-	35, // 21: mews.peer.Validate.guards:type_name -> mews.state.Guard
-	36, // 22: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
+	31, // 15: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
+	32, // 16: mews.peer.Request.release:type_name -> mews.v1.ReleaseRequest
+	33, // 17: mews.peer.Request.holders:type_name -> mews.v1.StatusRequest
+	34, // 18: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
+	34, // 19: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
+	35, // 20: mews.peer.Search.query:type_name -> mews.v1.Query
+	36, // 21: mews.peer.Validate.guards:type_name -> mews.state.Guard
+	37, // 22: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
 	11, // 23: mews.peer.Exchange.landings:type_name -> mews.peer.Landing
 	13, // 24: mews.peer.Exchange.holds:type_name -> mews.peer.Hold
 	12, // 25: mews.peer.Exchange.cursor:type_name -> mews.peer.Cursor
-	26, // 26: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
+	27, // 26: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
 	11, // 27: mews.peer.Bulletin.landings:type_name -> mews.peer.Landing
 	12, // 28: mews.peer.Bulletin.cursor:type_name -> mews.peer.Cursor
-	37, // 29: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
-	18, // 30: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
-	38, // 31: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
-	37, // 32: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
-	39, // 33: mews.peer.Response.chunk:type_name -> mews.v1.GetChunkResponse
-	40, // 34: mews.peer.Response.map:type_name -> mews.state.Map
-	41, // 35: mews.peer.Response.result:type_name -> mews.state.Result
-	42, // 36: mews.peer.Response.misfits:type_name -> mews.v1.Error
+	38, // 29: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
+	19, // 30: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
+	39, // 31: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
+	38, // 32: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
+	40, // 33: mews.peer.Response.chunk:type_name -> mews.v1.GetChunkResponse
+	41, // 34: mews.peer.Response.map:type_name -> mews.state.Map
+	42, // 35: mews.peer.Response.result:type_name -> mews.state.Result
+	43, // 36: mews.peer.Response.misfits:type_name -> mews.v1.Error
 	14, // 37: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
-	43, // 38: mews.peer.Response.holders:type_name -> mews.v1.Holder
-	44, // 39: mews.peer.Response.release:type_name -> mews.v1.ReleaseResponse
-	45, // 40: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
-	46, // 41: mews.peer.Response.commits:type_name -> mews.v1.Commit
-	47, // 42: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
-	48, // 43: mews.peer.Response.matches:type_name -> mews.v1.Match
-	49, // 44: mews.peer.Response.revoked:type_name -> mews.state.Revocations
-	50, // 45: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
-	40, // 46: mews.peer.Founding.map:type_name -> mews.state.Map
-	51, // 47: mews.peer.JoinRequest.member:type_name -> mews.state.Member
-	40, // 48: mews.peer.Identity.map:type_name -> mews.state.Map
-	40, // 49: mews.peer.Description.map:type_name -> mews.state.Map
-	52, // 50: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
-	25, // 51: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
-	53, // 52: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
-	50, // 53: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
-	54, // 54: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
-	0,  // 55: mews.peer.Shards.Call:input_type -> mews.peer.Request
-	20, // 56: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
-	20, // 57: mews.peer.Members.Found:input_type -> mews.peer.Founding
-	21, // 58: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
-	23, // 59: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
-	17, // 60: mews.peer.Shards.Call:output_type -> mews.peer.Response
-	51, // 61: mews.peer.Members.Reserve:output_type -> mews.state.Member
-	19, // 62: mews.peer.Members.Found:output_type -> mews.peer.Done
-	22, // 63: mews.peer.Members.Join:output_type -> mews.peer.Identity
-	24, // 64: mews.peer.Members.Describe:output_type -> mews.peer.Description
-	60, // [60:65] is the sub-list for method output_type
-	55, // [55:60] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	44, // 38: mews.peer.Response.holders:type_name -> mews.v1.Holder
+	45, // 39: mews.peer.Response.release:type_name -> mews.v1.ReleaseResponse
+	46, // 40: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
+	47, // 41: mews.peer.Response.commits:type_name -> mews.v1.Commit
+	48, // 42: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
+	18, // 43: mews.peer.Response.room:type_name -> mews.peer.Room
+	49, // 44: mews.peer.Response.matches:type_name -> mews.v1.Match
+	50, // 45: mews.peer.Response.revoked:type_name -> mews.state.Revocations
+	51, // 46: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
+	41, // 47: mews.peer.Founding.map:type_name -> mews.state.Map
+	52, // 48: mews.peer.JoinRequest.member:type_name -> mews.state.Member
+	41, // 49: mews.peer.Identity.map:type_name -> mews.state.Map
+	41, // 50: mews.peer.Description.map:type_name -> mews.state.Map
+	53, // 51: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
+	26, // 52: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
+	54, // 53: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
+	51, // 54: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
+	55, // 55: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
+	0,  // 56: mews.peer.Shards.Call:input_type -> mews.peer.Request
+	21, // 57: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
+	21, // 58: mews.peer.Members.Found:input_type -> mews.peer.Founding
+	22, // 59: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
+	24, // 60: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
+	17, // 61: mews.peer.Shards.Call:output_type -> mews.peer.Response
+	52, // 62: mews.peer.Members.Reserve:output_type -> mews.state.Member
+	20, // 63: mews.peer.Members.Found:output_type -> mews.peer.Done
+	23, // 64: mews.peer.Members.Join:output_type -> mews.peer.Identity
+	25, // 65: mews.peer.Members.Describe:output_type -> mews.peer.Description
+	61, // [61:66] is the sub-list for method output_type
+	56, // [56:61] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_peerpb_peer_proto_init() }
@@ -2609,6 +2717,7 @@ func file_internal_service_peerpb_peer_proto_init() {
 		(*Request_Hot)(nil),
 		(*Request_Release)(nil),
 		(*Request_Holders)(nil),
+		(*Request_Room)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2616,7 +2725,7 @@ func file_internal_service_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_peerpb_peer_proto_rawDesc), len(file_internal_service_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

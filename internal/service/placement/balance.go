@@ -96,7 +96,7 @@ func emptiest(fullestFirst []*Node) (targets []*Node) {
 	const perZone = 24
 	taken := map[string]int{}
 	for _, n := range slices.Backward(fullestFirst) {
-		if n.incoming < maxIncoming && taken[n.Zone] < perZone {
+		if n.incoming < maxIncoming && !n.Status.GetDiskLow() && taken[n.Zone] < perZone {
 			taken[n.Zone]++
 			targets = append(targets, n)
 		}

@@ -31,7 +31,8 @@ type Cluster struct {
 type Node struct {
 	*statepb.Member
 	Status *api.NodeStatus
-	Up     bool
+	// Up is false for a node that stands aside, since it is of no more use to its shards than one that is down.
+	Up bool
 	// Dead is for the caller to set, on a node that has been down for too long to wait for.
 	Dead   bool
 	Shards []*Shard
@@ -70,7 +71,7 @@ func Survey(settings *api.Settings, members []*statepb.Member, said []*peerpb.De
 	c := &Cluster{replicas: int(settings.GetReplicas()), single: settings.GetSingle()}
 	nodes, shards := map[statepb.NodeID]*Node{}, map[uint64]*Shard{}
 	for i, m := range members {
-		n := &Node{Member: m, Up: said[i] != nil, Status: cmp.Or(said[i].GetStatus(), new(api.NodeStatus))}
+		n := &Node{Member: m, Up: said[i] != nil && !said[i].GetStatus().GetStandingAside(), Status: cmp.Or(said[i].GetStatus(), new(api.NodeStatus))}
 		n.bear(float64(said[i].GetDuty()), c.replicas)
 		n.Status.Load = n.duty
 		n.Status.Name, n.Status.Zone, n.Status.Addr, n.Status.Lost, n.Status.Draining = m.Name, m.Zone, m.Addr, m.Lost, m.Draining
@@ -227,6 +228,12 @@ func (c *Cluster) Advice() (advice []string) {
 		case n.Lost:
 		case n.Status.GetUnconfirmed():
 			advice = append(advice, AdviseUnconfirmed(n.Name))
+		case n.Status.GetStandingAside():
+			advice = append(advice, fmt.Sprintf(
+				"The disk of %s is full, so it has stopped replicating and its shards go on without it. Free space on it, and it will catch up.", n.Name))
+		case n.Status.GetDiskFull():
+			advice = append(advice, fmt.Sprintf(
+				"The disk of %s is full, so its shards refuse new content. Free space on it, add a node in zone %s, or delete files.", n.Name, n.Zone))
 		case n.awaited > 0 && !n.Up:
 			advice = append(advice, fmt.Sprintf(
 				"%d restarted replicas cannot take part until they hear from %[2]s. Bring it back, or if its disk is gone for good: mews node lost %[2]s",

@@ -27,7 +27,7 @@ const (
 )
 
 // Assume changes the picture as if an order that is under way had been carried
-// out. It returns false if that is now unlikely: a node that it needs is down.
+// out. It returns false if that is now unlikely: a node that it needs is down, or full.
 func (c *Cluster) Assume(o Order) bool {
 	i := slices.IndexFunc(c.Shards, func(s *Shard) bool { return s.Id == o.Shard })
 	if i < 0 {
@@ -42,6 +42,8 @@ func (c *Cluster) Assume(o Order) bool {
 	for _, id := range o.Nodes {
 		n := c.Nodes[slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Id == id })]
 		if !n.Up && (!copying || id == o.Nodes[0] || !slices.Contains(s.Nodes, n)) {
+			return false
+		} else if n.Status.GetDiskFull() && !slices.Contains(s.Nodes, n) {
 			return false
 		}
 		nodes = append(nodes, n)
@@ -85,7 +87,7 @@ func (c *Cluster) fill(s *Shard, nodes []*Node, better func(a, b *Node) int) []*
 	replicas, perZone := c.wanted(s.Span)
 	for len(nodes) < replicas {
 		candidates := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool {
-			return !n.open() || slices.Contains(nodes, n) || inZone(nodes, n.Zone) >= perZone
+			return !n.open() || len(s.Nodes) > 0 && n.Status.GetDiskFull() || slices.Contains(nodes, n) || inZone(nodes, n.Zone) >= perZone
 		})
 		if len(candidates) == 0 {
 			break

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 )
@@ -56,4 +57,14 @@ func TestASystemShardThatCannotGrowIsStillRepaired(t *testing.T) {
 	c.Nodes[1].Up, c.Nodes[1].Dead = false, true
 	run(t, c)
 	expectOn(t, c, 1, 3, 5)
+}
+
+func TestAFullNodeIsGivenNoReplica(t *testing.T) {
+	c := newCluster(4, slices.Repeat([]usage{{bytes: 100 << 20}}, 12)...)
+	c.Nodes[3].Status = &api.NodeStatus{DiskLow: true, DiskFull: true}
+	run(t, c)
+	c.Nodes[0].Up, c.Nodes[0].Dead = false, true
+	if run(t, c); len(c.Nodes[3].Shards) > 0 {
+		t.Errorf("it was given %d", len(c.Nodes[3].Shards))
+	}
 }

@@ -37,8 +37,8 @@ type gauge struct {
 	bytesMiddle keys.Key
 
 	ticked time.Time
-	// The shard's counts of bytes when it was last measured, and last compacted.
-	written, freed, compacted int64
+	// The shard's counts of bytes when it was last measured, compacted, and compacted for want of space.
+	written, freed, compacted, reclaimed int64
 }
 
 func (g *gauge) size() int64 {

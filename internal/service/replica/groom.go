@@ -22,6 +22,7 @@ func (s *Server) Groom(ctx context.Context) {
 	chores.Go(func() { s.every(ctx, time.Second, s.measure) })
 	chores.Go(func() { s.every(ctx, min(max(retention/32, 250*time.Millisecond), 10*time.Second), s.collectAndNote) })
 	chores.Go(func() { s.every(ctx, 2*time.Second, s.compact) })
+	chores.Go(func() { s.reclaim(ctx) })
 	chores.Go(func() { s.watchBacklog(ctx) })
 	chores.Go(func() { s.watchDuty(ctx) })
 }
@@ -124,12 +125,37 @@ func (s *Server) compact(ctx context.Context, r replica) error {
 		return errNoneNeedIt
 	}
 	r.gauge.compacted = freed
-	for _, e := range keys.Extents(r.group.Descriptor().Shard(), span) {
+	return s.compactAll(ctx, keys.Extents(r.group.Descriptor().Shard(), span))
+}
+
+func (s *Server) compactAll(ctx context.Context, extents []keys.Extent) error {
+	for _, e := range extents {
 		if err := s.host.DB.Compact(ctx, e.Start, e.End, false); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// reclaim gives back all the space that it can while the disk is low, including that of truncated logs.
+// Writes may be refused by then, and so would never set off the compactions that do this at other times.
+func (s *Server) reclaim(ctx context.Context) {
+	const worthwhile = 256 << 10
+	s.every(ctx, time.Second, func(ctx context.Context, r replica) error {
+		if !s.space.Low() {
+			return errNoneNeedIt
+		}
+		changed := r.Freed.Load() + worthwhile // what was freed before a restart is unknown, so the first time always counts
+		if s.space.Full() {
+			changed += r.Written.Load()
+		}
+		if changed-r.gauge.reclaimed < worthwhile || r.View().Span.Empty() {
+			return nil
+		}
+		r.gauge.reclaimed = changed
+		id := r.group.Descriptor().Shard()
+		return s.compactAll(ctx, append(keys.Extents(id, r.View().Span), keys.Extent{Start: keys.Group(id, 0), End: keys.Group(id, 0xff)}))
+	})
 }
 
 func (s *Server) watchBacklog(ctx context.Context) {

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-works/mews/internal/service/oracle"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/service/space"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/shard"
 	"github.com/kestrel-works/mews/internal/state/statepb"
@@ -28,6 +29,7 @@ import (
 // A machine is a shard, with what this replica has learned about it.
 type machine struct {
 	*shard.Shard
+	space *space.Keeper
 	// Every commit stamped at or below safe has its versions, or its intents, here.
 	safe  oracle.Watermark
 	gauge gauge
@@ -37,11 +39,20 @@ type machine struct {
 }
 
 // Loader opens shards for replication.Config.
-func Loader(db *pebble.DB, heads *shard.Heads) func(keys.ShardID, keys.Span) (replication.Machine, error) {
+func Loader(db *pebble.DB, heads *shard.Heads, space *space.Keeper) func(keys.ShardID, keys.Span) (replication.Machine, error) {
 	return func(id keys.ShardID, span keys.Span) (replication.Machine, error) {
 		s, err := shard.Load(db, heads, id, span)
-		return &machine{Shard: s}, err
+		return &machine{Shard: s, space: space}, err
 	}
+}
+
+// Apply charges for a command on every replica, so each node knows who has taken its own disk, through whichever gateway.
+func (m *machine) Apply(batch *pebble.Batch, index uint64, command []byte) (any, error) {
+	result, err := m.Shard.Apply(batch, index, command)
+	if applied, _ := result.(shard.Applied); applied.Cost.Payer != "" {
+		m.space.Charge(applied.Cost.Payer, applied.Cost.Stored, applied.Cost.Kept)
+	}
+	return result, err
 }
 
 // A replica is a group, and the machine that it had when a request arrived.
@@ -59,6 +70,7 @@ func replicaOf(g *replication.Group) (replica, bool) {
 type Server struct {
 	host      *replication.Host
 	router    *router.Router
+	space     *space.Keeper
 	clock     *oracle.Clock
 	oracle    *oracle.Oracle
 	settler   *settler
@@ -83,8 +95,8 @@ type Server struct {
 const maxReads = 4096
 
 // NewServer returns a server whose background work ends with ctx.
-func NewServer(ctx context.Context, host *replication.Host, r *router.Router, clock *oracle.Clock, wall func() time.Time) *Server {
-	s := &Server{host: host, router: r, clock: clock, settler: newSettler(ctx, r), assembler: newAssembler(r), hub: notice.NewHub(), log: host.Log}
+func NewServer(ctx context.Context, host *replication.Host, r *router.Router, space *space.Keeper, clock *oracle.Clock, wall func() time.Time) *Server {
+	s := &Server{host: host, router: r, space: space, clock: clock, settler: newSettler(ctx, r), assembler: newAssembler(r), hub: notice.NewHub(), log: host.Log}
 	s.searching = make(chan struct{}, (3*runtime.GOMAXPROCS(0)+1)/4)
 	s.oracle = oracle.New(ctx, ceiling{s}, wall)
 	return s
@@ -102,6 +114,9 @@ func (s *Server) Call(ctx context.Context, request *peerpb.Request) (*peerpb.Res
 		return nil, workspace.Errorf(workspace.Unavailable, "the node is stopping, or belongs to another cluster")
 	}
 	defer s.open.RUnlock()
+	if request.GetRoom() {
+		return &peerpb.Response{Room: s.space.Room()}, nil
+	}
 	if request.Sheddable() {
 		defer s.reads.Add(-1)
 		if s.reads.Add(1) > maxReads {
@@ -209,6 +224,11 @@ func (s *Server) command(ctx context.Context, r replica, c *statepb.Command) (*s
 	r.gauge.command(c)
 	if err := s.yieldIfBulk(ctx, c); err != nil {
 		return nil, err
+	}
+	if r.group.Leads() && shard.AddsContent(c) {
+		if err := s.space.Admit(r.group.Descriptor(), c.Payer); err != nil {
+			return nil, err
+		}
 	}
 	if p := c.GetPrepare(); p.GetAttempt() != nil && r.group.Leads() {
 		defer s.tendChains(r, p)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/directory"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -36,6 +37,9 @@ type Router struct {
 // Command has the shard that owns span apply a command.
 func (r *Router) Command(ctx context.Context, span keys.Span, c *statepb.Command) (*statepb.Result, error) {
 	c.Span = statepb.FromSpan(span)
+	if c.GetPrepare() != nil || c.GetPutChunk() != nil || c.GetTouch() != nil {
+		c.Payer = account.Of(ctx)
+	}
 	response, err := r.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Command{Command: c}})
 	return response.GetResult(), err
 }

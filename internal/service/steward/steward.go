@@ -157,7 +157,7 @@ func (t *term) recall(c *placement.Cluster) {
 			n.Dead = now.Sub(since) >= repairAfter
 		} else {
 			t.downSince[n.Id] = now
-			if !n.Lost {
+			if !n.Lost && !n.Status.GetStandingAside() {
 				t.Log.Warn("a node does not answer", "peer", n.Name)
 			}
 		}

@@ -36,6 +36,7 @@ func (s *step) putChunk(p *statepb.PutChunk) (*statepb.Result, error) {
 		}
 		statepb.Store(s.batch, keys.Record(k), &statepb.ChunkRecord{Size: p.Size, Touched: p.At})
 		s.Written.Add(int64(p.Size))
+		s.cost.Stored = int64(p.SizeVT() + 2*len(k))
 	}
 	return result, err
 }
@@ -53,6 +54,7 @@ func (s *step) touch(t *statepb.Touch) (*statepb.Result, error) {
 			return nil, err
 		}
 		if found && record.Touched < t.At {
+			s.cost.Kept += float64(record.Size) * workspace.Timestamp(t.At).Time().Sub(workspace.Timestamp(record.Touched).Time()).Seconds()
 			record.Touched = t.At
 			statepb.Store(s.batch, stored, record)
 		}

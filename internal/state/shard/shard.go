@@ -12,6 +12,7 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -124,6 +125,7 @@ func (v *View) Admits(span keys.Span, oldest workspace.Timestamp) error {
 type Applied struct {
 	Result  *statepb.Result
 	Refusal error
+	Cost    Cost
 }
 
 // A step is one command being applied. It writes to the batch and to next.
@@ -135,6 +137,7 @@ type step struct {
 	next   View
 	dirty  bool // next differs from the published view
 	landed []landing
+	cost   Cost
 }
 
 // Apply carries out the command at a log index, and commits batch with its
@@ -145,7 +148,7 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, command []byte) (any, e
 	if _, refused := errors.AsType[*workspace.Error](err); err != nil && !refused && !errors.Is(err, ErrNotOwned) {
 		return nil, fmt.Errorf("shard %d, entry %d: %w", s.id, index, err)
 	}
-	return Applied{result, err}, st.commit()
+	return Applied{result, err, st.cost}, st.commit()
 }
 
 // run must write nothing if it refuses.
@@ -157,9 +160,14 @@ func (s *step) run(encoded []byte) (*statepb.Result, error) {
 	if s.span = command.Span.Keys(); s.span.Empty() || !s.next.Span.Covers(s.span) {
 		return nil, ErrNotOwned
 	}
+	s.cost.Payer = strings.Clone(command.Payer) // it outlives the entry
 	switch op := command.Op.(type) {
 	case *statepb.Command_Prepare:
-		return s.prepare(op.Prepare)
+		result, err := s.prepare(op.Prepare)
+		if err == nil && !result.GetBlocked() && len(result.GetConflicts()) == 0 && AddsContent(&command) {
+			s.cost.Stored = int64(len(encoded))
+		}
+		return result, err
 	case *statepb.Command_Resolve:
 		return s.resolve(op.Resolve)
 	case *statepb.Command_Fold:

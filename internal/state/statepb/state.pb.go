@@ -82,6 +82,8 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shard refuses the command unless it owns all of this.
 	Span *Span `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	// The identity that is charged for the disk space, if any.
+	Payer string `protobuf:"bytes,15,opt,name=payer,proto3" json:"payer,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Prepare
@@ -136,6 +138,13 @@ func (x *Command) GetSpan() *Span {
 		return x.Span
 	}
 	return nil
+}
+
+func (x *Command) GetPayer() string {
+	if x != nil {
+		return x.Payer
+	}
+	return ""
 }
 
 func (x *Command) GetOp() isCommand_Op {
@@ -2494,9 +2503,10 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"mews.state\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xfe\x04\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x94\x05\n" +
 	"\aCommand\x12$\n" +
-	"\x04span\x18\x01 \x01(\v2\x10.mews.state.SpanR\x04span\x12/\n" +
+	"\x04span\x18\x01 \x01(\v2\x10.mews.state.SpanR\x04span\x12\x14\n" +
+	"\x05payer\x18\x0f \x01(\tR\x05payer\x12/\n" +
 	"\aprepare\x18\x02 \x01(\v2\x13.mews.state.PrepareH\x00R\aprepare\x12/\n" +
 	"\aresolve\x18\x03 \x01(\v2\x13.mews.state.ResolveH\x00R\aresolve\x12)\n" +
 	"\x05amend\x18\x04 \x01(\v2\x11.mews.state.AmendH\x00R\x05amend\x123\n" +

@@ -1,0 +1,16 @@
+package router
+
+import (
+	"context"
+
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+// Room asks one node, once, about its disk.
+func (r *Router) Room(ctx context.Context, node statepb.NodeID) (*peerpb.Room, error) {
+	cluster, self := r.Directory.Self()
+	c := &call{Router: r, self: self}
+	response, err := c.invoke(ctx, node, &peerpb.Request{Cluster: cluster, Op: &peerpb.Request_Room{Room: true}})
+	return response.GetRoom(), err
+}
