@@ -1084,7 +1084,9 @@ type SearchResponse struct {
 	// In the order of a recursive List.
 	Matches []*Match `protobuf:"bytes,2,rep,name=matches,proto3" json:"matches,omitempty"`
 	// Empty on the last page.
-	Next          []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	Next []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	// The files of this page that could not be searched, each with its path and passed_over. They may hold matches.
+	PassedOver    []*Match `protobuf:"bytes,4,rep,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1140,13 +1142,22 @@ func (x *SearchResponse) GetNext() []byte {
 	return nil
 }
 
+func (x *SearchResponse) GetPassedOver() []*Match {
+	if x != nil {
+		return x.PassedOver
+	}
+	return nil
+}
+
 type Match struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Kind  Kind                   `protobuf:"varint,2,opt,name=kind,proto3,enum=mews.v1.Kind" json:"kind,omitempty"`
 	Line  uint64                 `protobuf:"varint,3,opt,name=line,proto3" json:"line,omitempty"`
 	// Without its newline, and cut short after 4 KiB.
-	Text          []byte `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
+	Text []byte `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
+	// Only in SearchResponse.passed_over: why the file could not be searched.
+	PassedOver    string `protobuf:"bytes,5,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,6 +1218,13 @@ func (x *Match) GetText() []byte {
 		return x.Text
 	}
 	return nil
+}
+
+func (x *Match) GetPassedOver() string {
+	if x != nil {
+		return x.PassedOver
+	}
+	return ""
 }
 
 type PutChunkRequest struct {
@@ -3832,16 +3850,20 @@ const file_api_mews_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12$\n" +
 	"\x05query\x18\x03 \x01(\v2\x0e.mews.v1.QueryR\x05query\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\fR\x05after\"q\n" +
+	"\x05after\x18\x04 \x01(\fR\x05after\"\xa2\x01\n" +
 	"\x0eSearchResponse\x12!\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\r.mews.v1.KindR\x04kind\x12(\n" +
 	"\amatches\x18\x02 \x03(\v2\x0e.mews.v1.MatchR\amatches\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\fR\x04next\"f\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\x12/\n" +
+	"\vpassed_over\x18\x04 \x03(\v2\x0e.mews.v1.MatchR\n" +
+	"passedOver\"\x87\x01\n" +
 	"\x05Match\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12!\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\r.mews.v1.KindR\x04kind\x12\x12\n" +
 	"\x04line\x18\x03 \x01(\x04R\x04line\x12\x12\n" +
-	"\x04text\x18\x04 \x01(\fR\x04text\"%\n" +
+	"\x04text\x18\x04 \x01(\fR\x04text\x12\x1f\n" +
+	"\vpassed_over\x18\x05 \x01(\tR\n" +
+	"passedOver\"%\n" +
 	"\x0fPutChunkRequest\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"[\n" +
 	"\x10PutChunkResponse\x12$\n" +
@@ -4131,79 +4153,80 @@ var file_api_mews_proto_depIdxs = []int32{
 	14, // 8: mews.v1.SearchRequest.query:type_name -> mews.v1.Query
 	0,  // 9: mews.v1.SearchResponse.kind:type_name -> mews.v1.Kind
 	17, // 10: mews.v1.SearchResponse.matches:type_name -> mews.v1.Match
-	0,  // 11: mews.v1.Match.kind:type_name -> mews.v1.Kind
-	6,  // 12: mews.v1.PutChunkResponse.chunk:type_name -> mews.v1.Chunk
-	24, // 13: mews.v1.PutChunkResponse.hint:type_name -> mews.v1.Hint
-	24, // 14: mews.v1.GetChunkResponse.hint:type_name -> mews.v1.Hint
-	2,  // 15: mews.v1.Observation.how:type_name -> mews.v1.Observation.How
-	14, // 16: mews.v1.Observation.query:type_name -> mews.v1.Query
-	27, // 17: mews.v1.Observation.patches:type_name -> mews.v1.Patches
-	50, // 18: mews.v1.Change.put:type_name -> mews.v1.Change.Put
-	51, // 19: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
-	52, // 20: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
-	53, // 21: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
-	54, // 22: mews.v1.Change.move:type_name -> mews.v1.Change.Move
-	27, // 23: mews.v1.Change.patches:type_name -> mews.v1.Patches
-	28, // 24: mews.v1.Patches.list:type_name -> mews.v1.Patch
-	25, // 25: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
-	26, // 26: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
-	9,  // 27: mews.v1.CheckRequest.issued:type_name -> mews.v1.Issued
-	29, // 28: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
-	9,  // 29: mews.v1.CheckResponse.issued:type_name -> mews.v1.Issued
-	25, // 30: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
-	26, // 31: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
-	9,  // 32: mews.v1.CommitRequest.issued:type_name -> mews.v1.Issued
-	34, // 33: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
-	29, // 34: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
-	3,  // 35: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
-	34, // 36: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
-	38, // 37: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
-	25, // 38: mews.v1.Interest.reads:type_name -> mews.v1.Observation
-	26, // 39: mews.v1.Interest.changes:type_name -> mews.v1.Change
-	44, // 40: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
-	44, // 41: mews.v1.LogResponse.commits:type_name -> mews.v1.Commit
-	55, // 42: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
-	47, // 43: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
-	4,  // 44: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
-	5,  // 45: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
-	5,  // 46: mews.v1.Change.Put.content:type_name -> mews.v1.Content
-	0,  // 47: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
-	0,  // 48: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
-	7,  // 49: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
-	10, // 50: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
-	12, // 51: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
-	15, // 52: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
-	18, // 53: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
-	20, // 54: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
-	22, // 55: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
-	30, // 56: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
-	32, // 57: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
-	35, // 58: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
-	35, // 59: mews.v1.Mews.PeekOutcome:input_type -> mews.v1.OutcomeRequest
-	37, // 60: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
-	40, // 61: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
-	42, // 62: mews.v1.Mews.Log:input_type -> mews.v1.LogRequest
-	45, // 63: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
-	8,  // 64: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
-	11, // 65: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
-	13, // 66: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
-	16, // 67: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
-	19, // 68: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
-	21, // 69: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
-	23, // 70: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
-	31, // 71: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
-	33, // 72: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
-	36, // 73: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
-	36, // 74: mews.v1.Mews.PeekOutcome:output_type -> mews.v1.OutcomeResponse
-	39, // 75: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
-	41, // 76: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
-	43, // 77: mews.v1.Mews.Log:output_type -> mews.v1.LogResponse
-	46, // 78: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
-	64, // [64:79] is the sub-list for method output_type
-	49, // [49:64] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	17, // 11: mews.v1.SearchResponse.passed_over:type_name -> mews.v1.Match
+	0,  // 12: mews.v1.Match.kind:type_name -> mews.v1.Kind
+	6,  // 13: mews.v1.PutChunkResponse.chunk:type_name -> mews.v1.Chunk
+	24, // 14: mews.v1.PutChunkResponse.hint:type_name -> mews.v1.Hint
+	24, // 15: mews.v1.GetChunkResponse.hint:type_name -> mews.v1.Hint
+	2,  // 16: mews.v1.Observation.how:type_name -> mews.v1.Observation.How
+	14, // 17: mews.v1.Observation.query:type_name -> mews.v1.Query
+	27, // 18: mews.v1.Observation.patches:type_name -> mews.v1.Patches
+	50, // 19: mews.v1.Change.put:type_name -> mews.v1.Change.Put
+	51, // 20: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
+	52, // 21: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
+	53, // 22: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
+	54, // 23: mews.v1.Change.move:type_name -> mews.v1.Change.Move
+	27, // 24: mews.v1.Change.patches:type_name -> mews.v1.Patches
+	28, // 25: mews.v1.Patches.list:type_name -> mews.v1.Patch
+	25, // 26: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
+	26, // 27: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
+	9,  // 28: mews.v1.CheckRequest.issued:type_name -> mews.v1.Issued
+	29, // 29: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
+	9,  // 30: mews.v1.CheckResponse.issued:type_name -> mews.v1.Issued
+	25, // 31: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
+	26, // 32: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
+	9,  // 33: mews.v1.CommitRequest.issued:type_name -> mews.v1.Issued
+	34, // 34: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
+	29, // 35: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
+	3,  // 36: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
+	34, // 37: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
+	38, // 38: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
+	25, // 39: mews.v1.Interest.reads:type_name -> mews.v1.Observation
+	26, // 40: mews.v1.Interest.changes:type_name -> mews.v1.Change
+	44, // 41: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
+	44, // 42: mews.v1.LogResponse.commits:type_name -> mews.v1.Commit
+	55, // 43: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
+	47, // 44: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
+	4,  // 45: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
+	5,  // 46: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
+	5,  // 47: mews.v1.Change.Put.content:type_name -> mews.v1.Content
+	0,  // 48: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
+	0,  // 49: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
+	7,  // 50: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
+	10, // 51: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
+	12, // 52: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
+	15, // 53: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
+	18, // 54: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
+	20, // 55: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
+	22, // 56: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
+	30, // 57: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
+	32, // 58: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
+	35, // 59: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
+	35, // 60: mews.v1.Mews.PeekOutcome:input_type -> mews.v1.OutcomeRequest
+	37, // 61: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
+	40, // 62: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
+	42, // 63: mews.v1.Mews.Log:input_type -> mews.v1.LogRequest
+	45, // 64: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
+	8,  // 65: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
+	11, // 66: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
+	13, // 67: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
+	16, // 68: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
+	19, // 69: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
+	21, // 70: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
+	23, // 71: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
+	31, // 72: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
+	33, // 73: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
+	36, // 74: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
+	36, // 75: mews.v1.Mews.PeekOutcome:output_type -> mews.v1.OutcomeResponse
+	39, // 76: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
+	41, // 77: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
+	43, // 78: mews.v1.Mews.Log:output_type -> mews.v1.LogResponse
+	46, // 79: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
+	65, // [65:80] is the sub-list for method output_type
+	50, // [50:65] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_api_mews_proto_init() }

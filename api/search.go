@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"regexp/syntax"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -117,16 +118,22 @@ func (m *Matcher) Wants(p workspace.Path, kind Kind) bool {
 
 const (
 	sniffBytes, shownBytes = 8 << 10, 4 << 10
-	mostResultBytes        = 32 << 20 // of one file, and so the longest line too
+	mostResultBytes        = 32 << 20 // of one file, and the longest line too
+	mostSearchedBytes      = 1 << 30  // a commit of a few kilobytes can make a larger file, by repeating one chunk
 )
 
 // Matches is the result for one entry that m wants. get fetches a chunk.
+//
+// For a file that is past a limit, it is one Match with PassedOver set. That is a result like any other, so
+// a commit validates it. It depends only on the file's bytes, and not on how they are cut into chunks.
 func (m *Matcher) Matches(ctx context.Context, p workspace.Path, kind Kind, c *Content, get func(*Chunk) ([]byte, error)) ([]*Match, error) {
 	if !m.Greps() {
 		return []*Match{{Path: Escape(p), Kind: kind}}, nil
 	}
 	g := grep{Matcher: m, path: p}
-	var rest []byte // the start of a line
+	if c.Len() > mostSearchedBytes {
+		g.passOver("it is over the limit of %d MiB", mostSearchedBytes>>20)
+	}
 	for i, seen := 0, 0; i <= len(c.GetChunks()) && (!g.done() || seen < sniffBytes); i++ {
 		piece, last := c.GetData(), i == len(c.GetChunks())
 		if !last {
@@ -138,18 +145,15 @@ func (m *Matcher) Matches(ctx context.Context, p workspace.Path, kind Kind, c *C
 		if bytes.IndexByte(piece[:min(len(piece), max(sniffBytes-seen, 0))], 0) >= 0 {
 			return nil, nil
 		}
-		if seen += len(piece); len(rest) > 0 {
-			piece = append(rest, piece...)
+		seen += len(piece)
+		for part := range slices.Chunk(piece, workspace.MaxChunkBytes) {
+			g.feed(ctx, part)
 		}
-		whole := len(piece)
-		if !last {
-			whole = bytes.LastIndexByte(piece, '\n') + 1
-			rest = bytes.Clone(piece[whole:])
+		if last {
+			g.lines(ctx, g.rest)
 		}
-		if g.lines(ctx, piece[:whole]); ctx.Err() != nil {
+		if ctx.Err() != nil {
 			return nil, ctx.Err()
-		} else if !g.done() && g.size+len(rest) > mostResultBytes {
-			return nil, workspace.Errorf(workspace.TooLarge, "its matches, or one of its lines, are over the limit of %d MiB; leave it out with a glob", mostResultBytes>>20).At(p)
 		}
 	}
 	return g.found, nil
@@ -162,11 +166,36 @@ type grep struct {
 	passed uint64 // lines
 	found  []*Match
 	size   int
+	rest   []byte // the start of a line
 }
 
 var haystacks = sync.Pool{New: func() any { return new([]byte) }}
 
-func (g *grep) done() bool { return g.FilesOnly && len(g.found) > 0 }
+func (g *grep) done() bool { return len(g.found) > 0 && (g.FilesOnly || g.found[0].PassedOver != "") }
+
+func (g *grep) passOver(why string, limit int) {
+	g.found = []*Match{{Path: Escape(g.path), Kind: Kind_FILE, PassedOver: fmt.Sprintf(why, limit)}}
+}
+
+// feed searches the lines that end in part. A part is shorter than the limit on a line, so only its first can be too long.
+func (g *grep) feed(ctx context.Context, part []byte) {
+	first, _, ends := bytes.Cut(part, newline)
+	switch {
+	case g.done():
+	case len(g.rest)+len(first) > mostResultBytes:
+		g.passOver("one of its lines is over the limit of %d MiB", mostResultBytes>>20)
+	case !ends:
+		g.rest = append(g.rest, part...)
+	default:
+		whole := bytes.LastIndexByte(part, '\n') + 1
+		text := part[:whole]
+		if len(g.rest) > 0 {
+			text = append(g.rest, text...)
+		}
+		g.lines(ctx, text)
+		g.rest = append(g.rest[:0], part[whole:]...)
+	}
+}
 
 func (g *grep) lines(ctx context.Context, text []byte) {
 	hay := text
@@ -177,7 +206,7 @@ func (g *grep) lines(ctx context.Context, text []byte) {
 		hay = *buf
 	}
 	at, find := 0, g.needles.finder(hay)
-	for at < len(text) && !g.done() && g.size <= mostResultBytes && ctx.Err() == nil {
+	for at < len(text) && !g.done() && ctx.Err() == nil {
 		hit := find(at)
 		if hit == len(text) {
 			break
@@ -228,7 +257,9 @@ func (g *grep) add(line []byte) {
 			match.Line = g.passed + 1
 		}
 	}
-	g.found, g.size = append(g.found, match), g.size+match.Weight()
+	if g.found, g.size = append(g.found, match), g.size+match.Weight(); g.size > mostResultBytes {
+		g.passOver("its matches are over the limit of %d MiB", mostResultBytes>>20)
+	}
 }
 
 // Weight is about how much memory m takes.
@@ -241,7 +272,7 @@ func (m *Match) Weight() int {
 func Digest(matches []*Match) string {
 	var b []byte
 	for _, m := range matches {
-		b = fmt.Appendf(b, "%d %d %d %s", m.Kind, m.Line, len(m.Text), m.Text)
+		b = fmt.Appendf(b, "%d %d %d %s%s", m.Kind, m.Line, len(m.Text), m.Text, m.PassedOver)
 	}
 	hash := workspace.HashOf(b)
 	return string(hash[:])

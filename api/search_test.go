@@ -88,8 +88,8 @@ func TestHostileQueriesAreBounded(t *testing.T) {
 	if _, err := run(t.Context(), &Query{Pattern: strings.Repeat(".{1000}", 1000)}, "f", ""); !errors.Is(err, workspace.TooLarge) {
 		t.Errorf("a million repeats: %v", err)
 	}
-	if _, err := run(t.Context(), &Query{Pattern: "^"}, "f", strings.Repeat("\n", 1<<20)); !errors.Is(err, workspace.TooLarge) {
-		t.Errorf("a million empty matches: %v", err)
+	if found, err := run(t.Context(), &Query{Pattern: "^"}, "f", strings.Repeat("\n", 1<<20)); len(found) != 1 || found[0].PassedOver == "" {
+		t.Errorf("a million empty matches: %d, %v", len(found), err)
 	}
 	slow := &Query{Pattern: strings.Repeat("[ab]{0,1000}", 8) + "[cd]"}
 	if _, err := run(&endsAfter{t.Context(), 100}, slow, "f", strings.Repeat("a", 16<<20)); !errors.Is(err, context.Canceled) {
@@ -108,4 +108,24 @@ func (c *endsAfter) Err() error {
 		return context.Canceled
 	}
 	return nil
+}
+
+func TestTheLongestLineIsTheSameInAnyChunks(t *testing.T) {
+	m, err := (&Query{Pattern: "needle"}).Compile()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, over := range []int{0, 1} {
+		text := []byte("needle\n" + strings.Repeat("x", mostResultBytes+over) + "\nneedle")
+		for _, chunks := range []int{0, 32} {
+			c := &Content{Data: text[chunks*1_000_000:]}
+			for i := range chunks {
+				c.Chunks = append(c.Chunks, &Chunk{Hash: []byte{byte(i)}, Size: 1_000_000})
+			}
+			found, err := m.Matches(t.Context(), "f", Kind_FILE, c, func(c *Chunk) ([]byte, error) { return text[int(c.Hash[0])*1_000_000:][:c.Size], nil })
+			if err != nil || len(found) != 2-over || (found[0].PassedOver != "") != (over == 1) {
+				t.Errorf("%d over the limit, in %d chunks: %v, %v", over, chunks, found, err)
+			}
+		}
+	}
 }

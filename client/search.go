@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/kestrel-works/mews/api"
@@ -22,9 +23,26 @@ type Match struct {
 	Text string
 }
 
+// A PassedOverError ends a search that has given every match but for those in files that it could not search,
+// such as one with a line of over 32 MiB. The transaction may go on. It matches [workspace.Incomplete].
+type PassedOverError struct{ Files []PassedOver }
+
+// PassedOver is a file that could not be searched.
+type PassedOver struct{ Path, Why string }
+
+func (e *PassedOverError) Error() string {
+	return fmt.Sprintf("grep passed over %.300q (%s) and %d more; all else is searched", e.Files[0].Path, e.Files[0].Why, len(e.Files)-1)
+}
+
+// Unwrap lets errors.Is match the kind.
+func (e *PassedOverError) Unwrap() error { return workspace.Incomplete }
+
 // Grep calls fn for each line that matches, in a file or under a directory, and stops at its first
 // error. Binary files are passed over. The servers do the work, and the transaction relies only on
 // the result: it conflicts with a change that adds, removes or alters a match, and with no other.
+//
+// If some files are past a limit, it searches the rest and returns a [*PassedOverError].
+// Which files those are is part of the result.
 func (t *Txn) Grep(name string, q Query, fn func(Match) error) error {
 	p, err := parseName("grep", name)
 	if err != nil {
@@ -32,7 +50,18 @@ func (t *Txn) Grep(name string, q Query, fn func(Match) error) error {
 	} else if q.Pattern == "" {
 		return workspace.Errorf(workspace.Invalid, "the pattern is empty; to match every line, use ^").During("grep")
 	}
-	return t.search("grep", p, q, func(m *api.Match) error { return fn(Match{api.Unescape(m.Path), int(m.Line), string(m.Text)}) })
+	var passed []PassedOver
+	err = t.search("grep", p, q, func(m *api.Match) error {
+		if m.PassedOver != "" {
+			passed = append(passed, PassedOver{api.Unescape(m.Path), m.PassedOver})
+			return nil
+		}
+		return fn(Match{api.Unescape(m.Path), int(m.Line), string(m.Text)})
+	})
+	if err == nil && passed != nil {
+		return &PassedOverError{passed}
+	}
+	return err
 }
 
 // Glob calls fn for each path that matches a pattern, which starts at the root and may have * ? [a-z]
@@ -178,7 +207,7 @@ func (s *searcher) snapshot(p, source workspace.Path) error {
 		if err != nil {
 			return err
 		}
-		for _, m := range page.Matches {
+		for _, m := range append(page.Matches, page.PassedOver...) {
 			at := decodePath(m.Path).Rebase(source, p)
 			c := s.staged.Get(at)
 			if at == p && !s.matcher.Greps() || s.staged.Hides(p, at) || c != nil && c.Op == Patch && s.matcher.Greps() || !s.matcher.Wants(at, m.Kind) {

@@ -99,3 +99,28 @@ func TestASearchMissesNoChangeToABusyFile(t *testing.T) {
 		}
 	}
 }
+
+func TestWhichFilesASearchPassedOverIsPartOfItsResult(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	// A long path weighs on each match, so a small file is enough to pass the limit.
+	name, poison := "/"+strings.Repeat(strings.Repeat("n", 250)+"/", 15)+"f", strings.Repeat("hit\n", 10_000)
+	for i, step := range []struct {
+		before, after string
+		conflicts     bool
+	}{{poison, poison + "more\n", false}, {poison, "hit\n", true}, {poison, "miss\n", true}, {"miss\n", poison, true}} {
+		dir := fmt.Sprint("d", i)
+		land(t, c, dir+name, step.before)
+		land(t, c, dir+"/z", "hit\n")
+		tx, last := begin(t, c), ""
+		err := tx.Grep(dir, client.Query{Pattern: "hit"}, func(m client.Match) error { last += m.Path; return nil })
+		if passed, ok := errors.AsType[*client.PassedOverError](err); ok != (step.before == poison) || ok && passed.Files[0].Path != dir+name || last != dir+"/z" {
+			t.Fatalf("step %d found %.100q: %v", i, last, err)
+		}
+		if land(t, c, dir+name, step.after); step.conflicts {
+			wantAbort(t, tx, dir+name)
+		} else {
+			commit(t, tx)
+		}
+	}
+}

@@ -27,6 +27,8 @@ const (
 	NoMatch      ErrorKind = "no-match"      // the old text of a swap is not there exactly once
 	Reserved     ErrorKind = "reserved"      // an older task holds a path that the commit would change; commit again later
 
+	Incomplete ErrorKind = "incomplete" // all was done, but for some files that were passed over and are named
+
 	Unauthenticated ErrorKind = "unauthenticated" // no token, or one that has expired or been revoked; nothing changed
 	Denied          ErrorKind = "denied"          // the token does not allow that; also matches fs.ErrPermission
 

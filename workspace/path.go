@@ -3,7 +3,9 @@
 package workspace
 
 import (
+	"fmt"
 	"iter"
+	"strconv"
 	"strings"
 )
 
@@ -98,4 +100,21 @@ func (p Path) String() string {
 		return "."
 	}
 	return string(p)
+}
+
+// Format prints p as [Path.String] does, but through [OneLine], so that no message need remember to.
+func (p Path) Format(f fmt.State, verb rune) {
+	text := p.String()
+	if verb == 's' || verb == 'v' {
+		text = OneLine(text)
+	}
+	fmt.Fprintf(f, fmt.FormatString(f, verb), text)
+}
+
+// OneLine quotes a name that has a line break in it, with which it could forge a line of output. Any other is unchanged.
+func OneLine(name string) string {
+	if strings.ContainsAny(name, "\n\r") {
+		return strconv.Quote(name)
+	}
+	return name
 }

@@ -122,7 +122,7 @@ func (c Conflict) Compare(d Conflict) int {
 func (c Conflict) String() string {
 	via := "it"
 	if c.Via != c.Path {
-		via = c.Via.String()
+		via = fmt.Sprint(c.Via)
 	}
 	did := string(c.Why) + " " + via
 	switch c.Why {
@@ -135,7 +135,7 @@ func (c Conflict) String() string {
 	case TookTree:
 		did = "removed or renamed " + via
 	case Searched:
-		did = "searched " + c.Via.String() + " for " + c.Search
+		did = fmt.Sprintf("searched %s for %s", c.Via, c.Search)
 	case Appended:
 		did = "appended to it"
 	case Swapped:

@@ -101,7 +101,7 @@ named .mews-restoring-NAME. If it is interrupted, run it again.`,
 				return err
 			}
 			start := time.Now()
-			b, err := backup.Restore(cmd.Context(), c, args[0], backupName(args), a.stderr)
+			b, err := backup.Restore(cmd.Context(), c, args[0], backupName(args), exact(a.stderr))
 			if err != nil {
 				return err
 			}

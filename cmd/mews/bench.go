@@ -111,7 +111,7 @@ func (f *benchFlags) run(cmd *cobra.Command, a *app) (err error) {
 		f.Timeline = file
 	}
 
-	f.Log, f.Progress = a.stderr, benchProgress(a)
+	f.Log, f.Progress = exact(a.stderr), benchProgress(a)
 	report, err := bench.Run(cmd.Context(), c, f.Options)
 	if err != nil {
 		return err

@@ -13,11 +13,12 @@ import (
 
 // The exit codes. Scripts rely on them.
 const (
-	exitDone     = 0
-	exitError    = 1
-	exitUsage    = 2
-	exitConflict = 75
-	exitUnknown  = 76
+	exitDone       = 0
+	exitError      = 1
+	exitUsage      = 2
+	exitIncomplete = 3
+	exitConflict   = 75
+	exitUnknown    = 76
 )
 
 // A usageError is a mistake in the command line itself.
@@ -46,6 +47,8 @@ func (a *app) execute(ctx context.Context, root *cobra.Command) int {
 		return exitUnknown
 	case errors.Is(err, workspace.Conflicted):
 		return exitConflict
+	case errors.Is(err, workspace.Incomplete):
+		return exitIncomplete
 	}
 	return exitError
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -64,19 +63,6 @@ func byline(c client.Commit) string {
 		return harmless(c.Author)
 	}
 	return harmless(fmt.Sprintf("%s (token of %s)", c.Author, c.Identity))
-}
-
-// harmless spells out control characters, with which a commit could forge a line of the log, or wipe the one that says who made it.
-func harmless(line string) string {
-	var b strings.Builder
-	for _, r := range line {
-		if unicode.IsControl(r) && r != '\t' {
-			fmt.Fprintf(&b, `\x%02x`, r)
-		} else {
-			b.WriteRune(r)
-		}
-	}
-	return b.String()
 }
 
 func someChanges(c client.Commit) string {

@@ -19,7 +19,7 @@ func run(args []string) int {
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
-	a := &app{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr}
+	a := &app{stdin: os.Stdin, stdout: forDisplay(os.Stdout), stderr: forDisplay(os.Stderr)}
 	defer a.close()
 	root := rootCommand(a)
 	root.SetArgs(args)
@@ -34,7 +34,8 @@ func rootCommand(a *app) *cobra.Command {
 		Long: `mews is a shared file system in which many agents work on one tree. Each reads one
 snapshot, and commits its changes all at once or not at all. Try "mews demo".
 
-Exit codes: 0 done, 1 error, 2 usage, 75 conflict, 76 outcome unknown.`,
+Exit codes: 0 done, 1 error, 2 usage, 3 done but for the files named, 75 conflict,
+76 outcome unknown.`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

@@ -72,14 +72,14 @@ func (a *app) printFile(tx *client.Txn, path workspace.Path, offset, length int6
 	if file, ok := f.(io.ReaderAt); ok && !whole {
 		r = io.NewSectionReader(file, offset, length)
 	}
-	_, err = io.Copy(a.stdout, r)
+	_, err = io.Copy(exact(a.stdout), r)
 	return path, whole, err
 }
 
 func (a *app) printMine(ctx context.Context, tx *client.Txn, path workspace.Path) error {
 	for _, c := range tx.Changes() {
 		if c.Path == path && c.Op == client.Put {
-			return a.conn.Download(ctx, c.Content, a.stdout)
+			return a.conn.Download(ctx, c.Content, exact(a.stdout))
 		}
 	}
 	return workspace.Errorf(workspace.NotExist, `the transaction has written no file there; "mews diff" shows what it has changed`).At(path)
@@ -133,9 +133,9 @@ func (e entry) print(out io.Writer) error {
 			fmt.Fprintf(w, "%-11s %v\n", name+":", value)
 		}
 	}
-	field("path", e.Path, true)
+	field("path", workspace.OneLine(e.Path), true)
 	field("kind", e.Kind, true)
-	field("target", e.Target, e.Kind == workspace.Symlink)
+	field("target", workspace.OneLine(e.Target), e.Kind == workspace.Symlink)
 	field("size", e.Size, e.Kind == workspace.File)
 	field("executable", e.Executable, e.Kind == workspace.File)
 	field("hash", e.Hash, e.Hash != "")
@@ -155,7 +155,7 @@ func lsCommand(a *app) *cobra.Command {
 			if recursive {
 				line = string(path)
 			}
-			return out.add(object{"name": api.Escape(path.Name()), "path": api.Escape(path), "kind": kind}, line)
+			return out.add(object{"name": api.Escape(path.Name()), "path": api.Escape(path), "kind": kind}, workspace.OneLine(line))
 		}
 		shown, err := list(tx, dir, recursive, show)
 		if errors.Is(err, workspace.NotDir) { // like ls, show a file as itself

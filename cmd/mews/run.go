@@ -180,7 +180,7 @@ func (r *runner) execute(ctx context.Context, tx *client.Txn, b *berth, stdin io
 	// meanwhile, and could not answer the kernel's questions about the mount.
 	dir := filepath.Join(b.tree(), r.dir)
 	cmd := exec.CommandContext(ctx, "/bin/sh", append([]string{"-c", `cd "$1" && shift && exec "$@"`, "mews run", dir}, r.command...)...)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, r.stdout, r.stderr
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, exact(r.stdout), exact(r.stderr)
 	cmd.ExtraFiles = r.extraFiles(b.lock)
 	cmd.Env = append(os.Environ(), "MEWS_TXN="+tx.ID().String(), "MEWS_ROOT="+b.tree(), "MEWS_ADDR="+r.addr, "MEWS_AUTHOR="+r.who(),
 		"MEWS_HOME="+filepath.Dir(filepath.Dir(b.dir)))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -18,7 +19,10 @@ func grepCommand(a *app) *cobra.Command {
 		Short: "Search files on the servers, relying only on what is found",
 		Long: `Grep prints PATH:TEXT for each line that matches a regular expression (Go's syntax).
 Finding nothing is not an error. A transaction conflicts only with a change to what
-was printed, so with -n it also minds lines that move.`,
+was printed, so with -n it also minds lines that move.
+
+A file that is past a limit, such as one with a line of over 32 MiB, is named on stderr.
+The rest are searched, and the exit code is then 3.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			path, err := pathArg(args, 1)
@@ -28,9 +32,7 @@ was printed, so with -n it also minds lines that move.`,
 			if q.Pattern = args[0]; q.Glob != "" && !strings.Contains(q.Glob, "/") {
 				q.Glob = "**/" + q.Glob
 			}
-			return a.streamed(cmd, client.View{Kind: client.Matches, Path: path, Query: q}, func(tx *client.Txn, out *listing) error {
-				return tx.Grep(path.String(), q, func(m client.Match) error { return addMatch(out, q, m) })
-			})
+			return a.grep(cmd, path, q)
 		},
 	}
 	flags := cmd.Flags()
@@ -42,8 +44,27 @@ was printed, so with -n it also minds lines that move.`,
 	return inThePast(a, cmd)
 }
 
+// grep has given its whole result once it has named the files that it passed over, so those do not keep a conflict open.
+func (a *app) grep(cmd *cobra.Command, path workspace.Path, q client.Query) error {
+	var passed *client.PassedOverError
+	err := a.streamed(cmd, client.View{Kind: client.Matches, Path: path, Query: q}, func(tx *client.Txn, out *listing) error {
+		err := tx.Grep(path.String(), q, func(m client.Match) error { return addMatch(out, q, m) })
+		if !errors.As(err, &passed) {
+			return err
+		}
+		for _, f := range passed.Files {
+			a.noteLeftOut(workspace.Path(f.Path), errors.New(f.Why))
+		}
+		return nil
+	})
+	if err != nil || passed == nil {
+		return err
+	}
+	return workspace.Errorf(workspace.Incomplete, "left out %s, named above; all else is searched", count(len(passed.Files), "file"))
+}
+
 func addMatch(out *listing, q client.Query, m client.Match) error {
-	item, line := object{"path": api.Escape(m.Path)}, m.Path
+	item, line := object{"path": api.Escape(m.Path)}, workspace.OneLine(m.Path)
 	if q.LineNumbers && !q.FilesOnly {
 		item["line"], line = m.Line, fmt.Sprintf("%s:%d", line, m.Line)
 	}
@@ -62,7 +83,7 @@ func globCommand(a *app) *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.streamed(cmd, client.View{Kind: client.Matches, Query: client.Query{Glob: args[0]}}, func(tx *client.Txn, out *listing) error {
 				return tx.Glob(args[0], func(path string, kind workspace.Kind) error {
-					return out.add(object{"path": api.Escape(path), "kind": kind}, path)
+					return out.add(object{"path": api.Escape(path), "kind": kind}, workspace.OneLine(path))
 				})
 			})
 		},

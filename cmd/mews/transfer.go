@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/transfer"
 	"github.com/kestrel-works/mews/workspace"
@@ -28,7 +30,7 @@ It passes over what .gitignore, .git/info/exclude and .mewsignore name, unless g
 it, and never takes .git itself. With --rev, DIR is a git repository, which may be bare.
 
 It is many commits, not one, and cannot be part of a transaction. If it has to leave
-anything out, such as a socket or a submodule, it names it, imports the rest and exits with 1.`,
+anything out, such as a socket or a submodule, it names it, imports the rest and exits with 3.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if a.txn != "" {
@@ -43,7 +45,7 @@ anything out, such as a socket or a submodule, it names it, imports the rest and
 				return err
 			}
 			start := time.Now()
-			opts := transfer.Options{NoIgnore: noIgnore, Progress: a.stderr, LeftOut: a.noteLeftOut}
+			opts := transfer.Options{NoIgnore: noIgnore, Progress: exact(a.stderr), LeftOut: a.noteLeftOut}
 			var sum transfer.Summary
 			if cmd.Flags().Changed("rev") {
 				sum, err = transfer.ImportRevision(cmd.Context(), c, args[0], rev, to, opts)
@@ -72,10 +74,14 @@ func (a *app) reportImport(sum transfer.Summary, start time.Time, err error) err
 	if err := a.report(sum, "imported %s; %d unchanged%s", moved(sum, start), sum.Unchanged, ignored); err != nil || sum.LeftOut == 0 {
 		return err
 	}
-	return fmt.Errorf("left out %s, named above; all else is imported", count(sum.LeftOut, "path"))
+	return workspace.Errorf(workspace.Incomplete, "left out %s, named above; all else is imported", count(sum.LeftOut, "path"))
 }
 
 func (a *app) noteLeftOut(p workspace.Path, why error) {
+	if a.json {
+		_ = json.NewEncoder(a.stderr).Encode(object{"left_out": api.Escape(p), "why": why.Error()}) // the exit code still tells
+		return
+	}
 	a.notef("left out %.300q: %v", string(p), why)
 }
 
@@ -88,7 +94,8 @@ func exportCommand(a *app) *cobra.Command {
 		Long: `Export copies one snapshot into a directory that is new or empty, and writes nothing outside
 it. Without --unsafe-links, it leaves out what could lead a program outside: a link that is
 absolute, climbs out or has ".." after a name, anything called .git, and the HEAD of a bare
-repository. It names each, exports the rest and exits with 1.
+repository. It also leaves out what this machine refuses, such as a link that is too long.
+It names each, exports the rest and exits with 3.
 
 With --git, DIR is a git repository, made if need be, and each commit since the last export
 becomes a git commit. The first export, or one after the cluster has dropped those commits,
@@ -99,7 +106,7 @@ the same things are left out of its commits, and .git always is.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			from, err := pathArg(args, 1)
-			opts := transfer.Options{UnsafeLinks: unsafeLinks, Progress: a.stderr, LeftOut: a.noteLeftOut}
+			opts := transfer.Options{UnsafeLinks: unsafeLinks, Progress: exact(a.stderr), LeftOut: a.noteLeftOut}
 			switch {
 			case err != nil:
 				return err
@@ -136,7 +143,7 @@ func incomplete(leftOut int64, opts transfer.Options) error {
 	if !opts.UnsafeLinks {
 		remedy = " (if you trust the tree, see --unsafe-links)"
 	}
-	return fmt.Errorf("left out %s, named above; all else is exported%s", count(leftOut, "path"), remedy)
+	return workspace.Errorf(workspace.Incomplete, "left out %s, named above; all else is exported%s", count(leftOut, "path"), remedy)
 }
 
 func (a *app) exportGit(ctx context.Context, from workspace.Path, dir, branch string, follow bool, opts transfer.Options) error {

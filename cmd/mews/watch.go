@@ -50,7 +50,7 @@ func watchCommand(a *app) *cobra.Command {
 
 func commitLines(c client.Commit) string {
 	subject, _, _ := strings.Cut(c.Message, "\n")
-	lines := []string{strings.TrimSpace(fmt.Sprintf("commit %s at %d %s", c.Txn, c.At, subject))}
+	lines := []string{strings.TrimSpace(fmt.Sprintf("commit %s at %d %s", c.Txn, c.At, harmless(subject)))}
 	for _, change := range c.Changes {
 		lines = append(lines, fmt.Sprintf("  %-8s %s", change.Effect, change.Path))
 	}

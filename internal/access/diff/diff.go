@@ -32,7 +32,7 @@ func (s side) label(prefix string) string {
 	if s.content == nil {
 		return "/dev/null"
 	}
-	return prefix + string(s.path)
+	return workspace.OneLine(prefix + string(s.path))
 }
 
 func sideAt(ctx context.Context, c *client.Client, p workspace.Path, at workspace.Timestamp) (side, error) {

@@ -132,3 +132,9 @@ func TestRepliesAreBounded(t *testing.T) {
 	m.does("read_text_file", "path", "long").says("CONFLICT", "more\n", "[cut: ")
 	m.does("retry").says("more")
 }
+
+func TestGrepNamesWhatItPassesOver(t *testing.T) {
+	m := newWorld(t, "many="+strings.Repeat("x\n", 300_000), "z\nforged=x").connect()
+	m.does("grep", "pattern", "x").is(`"/repo/z\nforged":x`).says("NOT SEARCHED: /repo/many")
+	m.does("list_directory", "path", ".").omits("\nforged")
+}

@@ -47,9 +47,9 @@ func (s *session) readDir(tx *client.Txn, name string) ([]fs.DirEntry, *reply, e
 
 func label(e fs.DirEntry) string {
 	if e.IsDir() {
-		return "[DIR] " + e.Name()
+		return "[DIR] " + workspace.OneLine(e.Name())
 	}
-	return "[FILE] " + e.Name()
+	return "[FILE] " + workspace.OneLine(e.Name())
 }
 
 func (s *session) list(tx *client.Txn, args pathArgs) (*reply, error) {

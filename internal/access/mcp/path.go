@@ -27,7 +27,7 @@ func (r root) parse(name string) (workspace.Path, error) {
 	return workspace.ParsePath(rel)
 }
 
-func (r root) show(p string) string { return path.Join(string(r), p) }
+func (r root) show(p string) string { return workspace.OneLine(path.Join(string(r), p)) }
 
 var globEscaper = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`, `]`, `\]`, `{`, `\{`, `}`, `\}`)
 

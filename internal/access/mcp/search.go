@@ -2,6 +2,7 @@ package mcp
 
 import (
 	"cmp"
+	"errors"
 	"strings"
 
 	"github.com/kestrel-works/mews/client"
@@ -64,7 +65,7 @@ func (s *session) grep(tx *client.Txn, args grepArgs) (*reply, error) {
 		q.Glob = "**/" + args.Glob
 	}
 	r := &reply{views: []client.View{{Kind: client.Matches, Path: p, Query: q}}}
-	return r.finish(tx.Grep(p.String(), q, func(m client.Match) error {
+	err = tx.Grep(p.String(), q, func(m client.Match) error {
 		name, text := s.root.show(m.Path), m.Text
 		if len(text) > mostOfLine {
 			text, r.views = prefix(text, mostOfLine)+" [cut]", nil
@@ -76,5 +77,21 @@ func (s *session) grep(tx *client.Txn, args grepArgs) (*reply, error) {
 			return r.line("%s:%d:%s", name, m.Line, text)
 		}
 		return r.line("%s:%s", name, text)
-	}), noMatches, narrowIt)
+	})
+	if passed, ok := errors.AsType[*client.PassedOverError](err); ok {
+		s.notePassedOver(r, passed.Files)
+		err = nil
+	}
+	return r.finish(err, noMatches, narrowIt)
+}
+
+func (s *session) notePassedOver(r *reply, files []client.PassedOver) {
+	const most = 10
+	for _, f := range files[:min(len(files), most)] {
+		r.note("NOT SEARCHED: %s, because %s.", s.root.show(f.Path), f.Why)
+	}
+	if len(files) > most {
+		r.views = nil
+		r.note("NOT SEARCHED: %d more files. %s", len(files)-most, narrowIt)
+	}
 }

@@ -2,9 +2,12 @@ package transfer
 
 import (
 	"errors"
+	"fmt"
 	"path"
 	"regexp"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
@@ -35,6 +38,14 @@ func checkoutHazard(name string, kind api.Kind, content *api.Content) error {
 		return errRepository
 	}
 	return hazard(name, kind, content)
+}
+
+// tooLongToCheckOut says why git could not put an entry on this machine's disk. It would then fail at every later commit too.
+func tooLongToCheckOut(name string, kind api.Kind, content *api.Content) error {
+	if len(name) >= unix.PathMax || kind == api.Kind_SYMLINK && len(content.GetData()) >= unix.PathMax {
+		return fmt.Errorf("this machine refuses it: %w", unix.ENAMETOOLONG)
+	}
+	return nil
 }
 
 // checkLink allows a target that first climbs, no higher than the top, and then only descends.

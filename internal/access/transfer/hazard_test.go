@@ -1,6 +1,8 @@
 package transfer_test
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -151,4 +153,23 @@ func TestALinkListedUnderALinkIsRefused(t *testing.T) {
 		t.Errorf("the export said %v", err)
 	}
 	y.sh("test ! -L target/up")
+}
+
+func TestWhatTheMachineRefusesIsLeftOut(t *testing.T) {
+	c := dial(t)
+	replayed := mirrored(t, c, "tree", "replayed")
+	deep := strings.Repeat(strings.Repeat("d", 250)+"/", 16) + strings.Repeat("f", 75)
+	must(t, c.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error {
+		return errors.Join(tx.Symlink(strings.Repeat("x", workspace.MaxPathBytes), "tree/link"),
+			tx.WriteFile("tree/"+deep, nil, 0o644), tx.WriteFile("tree/z", []byte("fine"), 0o644))
+	}))
+	for name, way := range map[string]struct {
+		disk
+		git bool
+	}{"files": {newDisk(t), false}, "git snapshot": {newDisk(t), true}, "git commits": {replayed, true}} {
+		if left := exportAs(t, c, way.git, way.dir, true); strings.TrimPrefix(left, deep+" ") != "link" { // not every system has room for the deep one
+			t.Errorf("%s left out %.100q", name, left)
+		}
+		way.sh("test -s z")
+	}
 }

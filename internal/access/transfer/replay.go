@@ -212,6 +212,12 @@ func (r *replay) put(ctx context.Context, name string, e *api.Entry, content *ap
 	} else if e.Executable {
 		mode = filemode.Executable
 	}
+	if why := tooLongToCheckOut(name, e.Kind, content); why != nil && r.repo.HasWorkTree() {
+		return r.edit(func() error {
+			r.leaveOut(name, why)
+			return r.tree.Remove(name)
+		})
+	}
 	why := checkoutHazard(name, e.Kind, content)
 	if why == nil || !r.guarded() {
 		return r.edit(func() error { return r.tree.Set(name, mode, blob) })

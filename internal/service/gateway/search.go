@@ -64,7 +64,14 @@ func (g *Gateway) searchPage(ctx context.Context, rest keys.Span, search *peerpb
 		}
 		next := probes[0]
 		<-next.done
-		page.Matches, size = append(page.Matches, next.response.GetMatches()...), size+next.response.SizeVT()
+		for _, m := range next.response.GetMatches() {
+			if m.PassedOver != "" { // kept apart, so that no caller takes it for a match
+				page.PassedOver = append(page.PassedOver, m)
+			} else {
+				page.Matches = append(page.Matches, m)
+			}
+		}
+		size += next.response.SizeVT()
 		left := keys.Span{Start: keys.Key(next.response.GetNext()), End: next.span.End}
 		switch {
 		case errors.Is(next.err, router.ErrSplit):
