@@ -119,7 +119,6 @@ func (m *Matcher) Wants(p workspace.Path, kind Kind) bool {
 const (
 	sniffBytes, shownBytes = 8 << 10, 4 << 10
 	mostResultBytes        = 32 << 20 // of one file, and the longest line too
-	mostSearchedBytes      = 1 << 30  // a commit of a few kilobytes can make a larger file, by repeating one chunk
 )
 
 // Matches is the result for one entry that m wants. get fetches a chunk.
@@ -131,8 +130,8 @@ func (m *Matcher) Matches(ctx context.Context, p workspace.Path, kind Kind, c *C
 		return []*Match{{Path: Escape(p), Kind: kind}}, nil
 	}
 	g := grep{Matcher: m, path: p}
-	if c.Len() > mostSearchedBytes {
-		g.passOver("it is over the limit of %d MiB", mostSearchedBytes>>20)
+	if most := m.mostFileMiB(); c.Len() > uint64(most)<<20 {
+		g.passOver("it is over the limit of %d MiB for such a pattern", most)
 	}
 	for i, seen := 0, 0; i <= len(c.GetChunks()) && (!g.done() || seen < sniffBytes); i++ {
 		piece, last := c.GetData(), i == len(c.GetChunks())
@@ -157,6 +156,15 @@ func (m *Matcher) Matches(ctx context.Context, p workspace.Path, kind Kind, c *C
 		}
 	}
 	return g.found, nil
+}
+
+// mostFileMiB is how much m can search in several seconds. One file is searched in one call, so a larger one
+// would time the whole search out, and a commit of a few kilobytes can make one by repeating a chunk.
+func (m *Matcher) mostFileMiB() int {
+	if _, plain := m.line.LiteralPrefix(); plain {
+		return 4 << 10
+	}
+	return 256
 }
 
 // A grep is a search of one file.

@@ -129,3 +129,17 @@ func TestTheLongestLineIsTheSameInAnyChunks(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileTooLargeToSearchInOneCallIsPassedOver(t *testing.T) {
+	huge := &Content{Chunks: slices.Repeat([]*Chunk{{Size: workspace.MaxChunkBytes}}, 257)}
+	for pattern, passed := range map[string]bool{"text": false, "t.xt": true} {
+		m, err := (&Query{Pattern: pattern, FilesOnly: true}).Compile()
+		if err != nil {
+			t.Fatal(err)
+		}
+		found, err := m.Matches(t.Context(), "f", Kind_FILE, huge, func(*Chunk) ([]byte, error) { return []byte("text\n"), nil })
+		if err != nil || len(found) != 1 || (found[0].PassedOver != "") != passed {
+			t.Errorf("%s: %v, %v", pattern, found, err)
+		}
+	}
+}
