@@ -16,11 +16,17 @@ type generated interface {
 	UnmarshalVT([]byte) error
 }
 
+// Encoded is a message that has been encoded already. The codec sends it as it is.
+type Encoded mem.BufferSlice
+
 // Name implements encoding.CodecV2.
 func (Codec) Name() string { return proto.Name }
 
 // Marshal implements encoding.CodecV2.
 func (Codec) Marshal(v any) (mem.BufferSlice, error) {
+	if encoded, ok := v.(Encoded); ok {
+		return mem.BufferSlice(encoded), nil
+	}
 	m, ok := v.(generated)
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Marshal(v)

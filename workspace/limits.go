@@ -29,4 +29,6 @@ const (
 	MaxAuthorBytes  = 256
 	// MaxRequestBytes bounds one encoded request. The SDK stays under it by moving content to chunks.
 	MaxRequestBytes = 256 << 20
+	// MaxRequestElements bounds the nested messages and items of lists in one request.
+	MaxRequestElements = 2_500_000
 )

@@ -66,6 +66,9 @@ func (a *app) runNode(ctx context.Context, c node.Config) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(200) // the data is outside the Go heap, which is small and short-lived
 	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		go limitHeap(ctx, c.CacheBytes)
+	}
 	log, err := a.logging.logger(a.stderr)
 	if err != nil {
 		return err

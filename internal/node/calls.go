@@ -1,8 +1,8 @@
 package node
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"net"
 	"runtime/debug"
 	"strings"
@@ -14,7 +14,6 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/replication/replpb"
-	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/guard"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/workspace"
@@ -42,18 +41,10 @@ func (n *Node) identify(ctx context.Context, call *tap.Info) (_ context.Context,
 		ctx, err = n.guard.Identify(ctx, header[0])
 	}
 	if err == nil && public(call.FullMethodName) {
-		ctx = n.charge(ctx, from.Addr.String())
+		charged, cancel := context.WithCancelCause(n.charge(ctx, from.Addr.String()))
+		ctx = context.WithValue(charged, cancelKey{}, cancel) // it ends with the stream
 	}
 	return ctx, api.ToStatus(err)
-}
-
-// charge names whom a client's call is charged to: the identity in its token, or on an open cluster its host.
-func (n *Node) charge(ctx context.Context, remoteAddr string) context.Context {
-	name := guard.CallerOf(ctx).Identity()
-	if name == "" {
-		name, _, _ = net.SplitHostPort(remoteAddr)
-	}
-	return account.With(ctx, cmp.Or(name, remoteAddr), n.meter.Limited)
 }
 
 // serveWires lets in those who could make a node's call.
@@ -90,6 +81,9 @@ func (n *Node) unary(ctx context.Context, request any, info *grpc.UnaryServerInf
 	err = n.shield(info.FullMethod, func() (err error) {
 		if public(info.FullMethod) {
 			response, err = n.guard.Serve(ctx, request, admitted)
+			if info.FullMethod != api.Mews_Commit_FullMethodName { // which may have landed, so its error must not read as a refusal
+				err = whyCancelled(ctx, err)
+			}
 		} else {
 			response, err = handler(ctx, request)
 		}
@@ -99,24 +93,28 @@ func (n *Node) unary(ctx context.Context, request any, info *grpc.UnaryServerInf
 	return response, err
 }
 
+// whyCancelled replaces the error of a call that the node itself has cancelled with the reason for that.
+func whyCancelled(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() != nil {
+		if reason, ok := errors.AsType[*workspace.Error](context.Cause(ctx)); ok && reason.Kind == workspace.Unauthenticated {
+			return reason
+		}
+	}
+	return err
+}
+
 func (n *Node) stream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if public(info.FullMethod) {
-		stream = guardedStream{stream, n.guard}
-	}
-	return n.shield(info.FullMethod, func() error { return handler(server, stream) })
-}
-
-// A guardedStream checks each request, so it ends soon after its token does.
-type guardedStream struct {
-	grpc.ServerStream
-	guard *guard.Guard
-}
-
-func (s guardedStream) RecvMsg(request any) error {
-	if err := s.ServerStream.RecvMsg(request); err != nil {
-		return err
-	}
-	return s.guard.Allow(s.Context(), request)
+	return n.shield(info.FullMethod, func() error {
+		if !public(info.FullMethod) {
+			return handler(server, stream)
+		}
+		ctx, hold, err := n.arriveByGRPC(stream.Context())
+		if err != nil {
+			return err
+		}
+		defer hold.Close()
+		return whyCancelled(ctx, handler(server, chargedStream{stream, n, ctx, info.FullMethod}))
+	})
 }
 
 // shield stands around every call. It keeps a blank node from answering, gives

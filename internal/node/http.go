@@ -4,28 +4,32 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
+	"io"
 	"net/http"
 	"net/http/pprof"
+	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/guard"
 	"github.com/kestrel-works/mews/workspace"
 )
 
-func (n *Node) httpHandler(loopback *grpc.ClientConn) http.Handler {
+func (n *Node) httpHandler(direct *directCalls) http.Handler {
 	json := runtime.NewServeMux(
 		// An unknown field is refused: a misspelt "reads" must not commit unvalidated.
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, explicitJSON{&runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}}),
-		runtime.WithMetadata(func(_ context.Context, r *http.Request) metadata.MD {
-			return metadata.MD{api.ClientProtocol.Header: r.Header.Values(api.ClientProtocol.Header)}
+		runtime.WithErrorHandler(func(ctx context.Context, mux *runtime.ServeMux, m runtime.Marshaler, w http.ResponseWriter, r *http.Request, err error) {
+			if body, ok := r.Body.(*jsonBody); ok && body.refusal != nil {
+				refuseHTTP(w, r, n.refuse(body.method, body.refusal))
+				return
+			}
+			runtime.DefaultHTTPErrorHandler(ctx, mux, m, w, r, err)
 		}),
 		runtime.WithForwardResponseOption(func(_ context.Context, w http.ResponseWriter, m proto.Message) error {
 			if r, ok := m.(*api.CommitResponse); ok && r.Outcome.GetState() == api.Outcome_ABORTED {
@@ -34,18 +38,18 @@ func (n *Node) httpHandler(loopback *grpc.ClientConn) http.Handler {
 			return nil
 		}),
 	)
-	files := wholeFiles{api.NewMewsClient(loopback)}
+	files := wholeFiles{api.NewMewsClient(direct)}
 	// Registering cannot fail.
 	_ = api.RegisterMewsHandlerClient(n.ctx, json, files)
 	_ = json.HandlePath(http.MethodPost, "/v1/cat", files.cat(json))
-	_ = api.RegisterAdminHandlerClient(n.ctx, json, api.NewAdminClient(loopback))
+	_ = api.RegisterAdminHandlerClient(n.ctx, json, api.NewAdminClient(direct))
 
 	mux := http.NewServeMux()
 	if n.config.Console != nil {
 		mux.Handle("/", n.privately(n.config.Console))
 	}
 	// No web page may use its reader's browser to reach an open node on their machine.
-	mux.Handle("/v1/", http.NewCrossOriginProtection().Handler(n.withToken(nil, http.MaxBytesHandler(json, workspace.MaxRequestBytes))))
+	mux.Handle("/v1/", http.NewCrossOriginProtection().Handler(n.withToken(nil, n.chargedHTTP(json))))
 	mux.Handle("GET /debug/pprof/", n.withToken(n.isAdmin, http.HandlerFunc(pprof.Index)))
 	mux.Handle("GET /debug/pprof/profile", n.withToken(n.isAdmin, http.HandlerFunc(pprof.Profile)))
 	mux.Handle("GET /metrics", n.withToken(n.isCurrent, n.meter.Handler()))
@@ -60,12 +64,6 @@ func (n *Node) httpHandler(loopback *grpc.ClientConn) http.Handler {
 	return mux
 }
 
-type trustKey struct{}
-
-func withTrust(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, trustKey{}, trustIn(conn.RemoteAddr()))
-}
-
 // withToken refuses a request that has no genuine token, before reading its body, or that fails a further check.
 func (n *Node) withToken(check func(context.Context) error, next http.Handler) http.Handler {
 	if n.authority == nil {
@@ -73,27 +71,39 @@ func (n *Node) withToken(check func(context.Context) error, next http.Handler) h
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, err := n.guard.Identify(r.Context(), r.Header.Get("Authorization"))
-		if r.Context().Value(trustKey{}) == exposed {
+		if exposedIn(r.Context()) {
 			err = guard.ErrNoToken
 		} else if err == nil && check != nil {
 			err = check(ctx)
 		}
-		if err == nil {
-			next.ServeHTTP(w, r)
+		if err != nil {
+			refuseHTTP(w, r, api.ToStatus(err))
 			return
 		}
-		refused := status.Convert(api.ToStatus(err))
-		body, _ := protojson.MarshalOptions{UseProtoNames: true}.Marshal(refused.Proto()) // it has just been made
-		w.Header().Set("Content-Type", "application/json")
-		w.WriteHeader(runtime.HTTPStatusFromCode(refused.Code()))
-		_, _ = w.Write(body)
+		next.ServeHTTP(w, r.WithContext(ctx))
 	})
+}
+
+// refuseHTTP answers, with a gRPC status, a request whose body has not been read. Many clients
+// look for an answer only once they have sent everything, so for a few seconds the rest is read and dropped.
+func refuseHTTP(w http.ResponseWriter, r *http.Request, err error) {
+	refused := status.Convert(err)
+	text, _ := protojson.MarshalOptions{UseProtoNames: true}.Marshal(refused.Proto()) // it has just been made
+	if body, ok := r.Body.(*jsonBody); ok {
+		_ = body.control.SetReadDeadline(time.Now().Add(2 * time.Second))
+		admission.HoldOf(body.ctx).Keep(0)
+		_, _ = io.CopyN(io.Discard, body.ReadCloser, workspace.MaxRequestBytes)
+	}
+	w.Header().Set("Connection", "close")
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(runtime.HTTPStatusFromCode(refused.Code()))
+	_, _ = w.Write(text)
 }
 
 // privately sends a browser to TLS before it is asked for a token.
 func (n *Node) privately(page http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if n.authority != nil && r.Context().Value(trustKey{}) == exposed {
+		if n.authority != nil && exposedIn(r.Context()) {
 			http.Redirect(w, r, "https://"+r.Host+"/", http.StatusFound)
 			return
 		}

@@ -10,9 +10,11 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -62,6 +64,9 @@ func (c wholeFiles) whole(ctx context.Context, path string, e *api.Entry, conten
 	case content.Len() > maxWholeBytes:
 		return nil, refusal(workspace.TooLarge, path, `it has %d bytes, and a JSON reply holds %d; stream it from /v1/cat, or set "chunks": true and fetch those`,
 			content.Len(), maxWholeBytes)
+	}
+	if err := admission.HoldOf(ctx).Take(jsonCopies * int(content.Len())); err != nil {
+		return nil, api.ToStatus(err)
 	}
 	data := bytes.NewBuffer(make([]byte, 0, content.Len()))
 	err := c.download(ctx, content, data)
@@ -154,4 +159,11 @@ var emptyContent = regexp.MustCompile(`"content":\s*\{\s*\}`)
 func (m explicitJSON) Marshal(v any) ([]byte, error) {
 	text, err := m.Marshaler.Marshal(v)
 	return emptyContent.ReplaceAllLiteral(text, []byte(`"content":{"data":""}`)), err
+}
+
+// NewDecoder decodes straight from the received body. The gateway's own decoder would make three copies of it.
+func (m explicitJSON) NewDecoder(body io.Reader) runtime.Decoder {
+	return runtime.DecoderFunc(func(request any) error {
+		return body.(*jsonBody).decode(func(text []byte) error { return protojson.Unmarshal(text, request.(proto.Message)) })
+	})
 }

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/account"
+	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -91,6 +93,7 @@ func (l *line) serve(ctx context.Context, in *bufio.Reader) {
 			return
 		}
 		if first || time.Since(began) > recheckAfter {
+			l.admission.CPU.Note(account.Of(ctx))
 			if began, sees = time.Now(), nil; l.serving.Load() && !l.stopping.Load() {
 				sees = l.guard.Sees(ctx)
 			}
@@ -108,10 +111,11 @@ func (l *line) serve(ctx context.Context, in *bufio.Reader) {
 			out = api.AppendFrame(out, receipt)
 		}
 		if q.Last || len(out) >= enoughToSend {
-			if !l.write(ctx, out) {
+			if !l.flush(ctx, out) {
 				return
+			} else if out = out[:0]; cap(out) > 4*enoughToSend {
+				out = nil
 			}
-			out = out[:0]
 		}
 	}
 }
@@ -129,12 +133,44 @@ func (l *line) call(ctx context.Context, q *api.Question) {
 	case <-ctx.Done():
 		return
 	}
+	call, cancel := context.WithCancelCause(ctx)
+	call, hold, err := l.arrive(call, cancel)
+	if err != nil { // the refusal is written from here, so that a client which reads none is read no further
+		cancel(nil)
+		l.send(ctx, failed(q, l.refuse(methodOf(q), err)))
+		return
+	}
 	l.workers.Go(func() {
-		defer func() { <-l.calling }()
-		if !l.write(ctx, api.AppendFrame(nil, l.answer(ctx, q))) {
-			_ = l.conn.Close()
-		}
+		defer cancel(nil)
+		defer hold.Close()
+		l.send(ctx, l.answer(call, q))
 	})
+}
+
+// send ends a call.
+func (l *line) send(ctx context.Context, answer *api.Answer) {
+	defer func() { <-l.calling }()
+	if !l.write(ctx, api.AppendFrame(nil, answer)) {
+		_ = l.conn.Close()
+	}
+}
+
+// flush writes the answers that were at hand, and charges for them meanwhile if they are many.
+func (l *line) flush(ctx context.Context, frames []byte) bool {
+	if len(frames) >= enoughToSend {
+		_, hold, err := l.admission.Arrive(ctx, nil, false)
+		if err != nil {
+			return false
+		}
+		defer hold.Close()
+		hold.Keep(len(frames))
+	}
+	return l.write(ctx, frames)
+}
+
+func failed(q *api.Question, status error) *api.Answer {
+	refusal, _ := errors.AsType[*workspace.Error](api.FromStatus(status))
+	return &api.Answer{Id: q.Id, Error: api.FromError(refusal)}
 }
 
 func (l *line) answer(ctx context.Context, q *api.Question) *api.Answer {
@@ -152,10 +188,14 @@ func (l *line) answer(ctx context.Context, q *api.Question) *api.Answer {
 		}
 		return l.gateway.Read(ctx, request.(*api.ReadRequest))
 	})
-	if refusal, ok := errors.AsType[*workspace.Error](api.FromStatus(err)); ok {
-		return &api.Answer{Id: q.Id, Error: api.FromError(refusal)}
+	if err != nil {
+		return failed(q, err)
 	}
-	return &api.Answer{Id: q.Id, Response: statepb.Encode(response.(statepb.Message)), Hint: hint}
+	encoded := statepb.Encode(response.(statepb.Message))
+	if err := holdReply(admission.HoldOf(ctx), response, 2*len(encoded)); err != nil { // its frame is a copy
+		return failed(q, api.ToStatus(err))
+	}
+	return &api.Answer{Id: q.Id, Response: encoded, Hint: hint}
 }
 
 func (l *line) write(ctx context.Context, frames []byte) bool {

@@ -262,6 +262,7 @@ func (n *Node) wire() {
 	}
 	n.steward = &steward.Steward{Router: routes, Clock: clock, InOffice: n.replicas.LeadsSystem, Survey: n.membership.Survey, Log: c.Log}
 	n.admission, n.workers = admission.New(), newWorkers(n.ctx, &n.tasks)
+	n.replicas.CPU, n.replicas.Limited = n.admission.CPU, n.meter.Limited
 }
 
 // serve starts what only a member does.

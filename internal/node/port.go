@@ -15,18 +15,18 @@ import (
 // A port deals the connections of one listener to gRPC, to lines, to wires and to HTTP/1, by how
 // they open. gRPC then runs on its own transport, which is far cheaper than net/http's.
 type port struct {
-	listener                 net.Listener
-	secure                   *tls.Config // nil on an open node
-	grpc, lines, wires, http *lane
-	ctx                      context.Context
-	cancel                   context.CancelFunc
+	listener                        net.Listener
+	secure                          *tls.Config // nil on an open node
+	grpc, peers, lines, wires, http *lane
+	ctx                             context.Context
+	cancel                          context.CancelFunc
 }
 
 func share(listener net.Listener, secure *tls.Config) *port {
 	p := &port{listener: listener, secure: secure}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	newLane := func() *lane { return &lane{p, make(chan net.Conn)} }
-	p.grpc, p.lines, p.wires, p.http = newLane(), newLane(), newLane(), newLane()
+	p.grpc, p.peers, p.lines, p.wires, p.http = newLane(), newLane(), newLane(), newLane(), newLane()
 	go p.accept()
 	return p
 }
@@ -70,7 +70,9 @@ func (p *port) deal(raw net.Conn) {
 	to := p.http
 	switch string(conn.opening) {
 	case http2:
-		to = p.grpc
+		if to = p.grpc; conn.from.trust == fellow {
+			to = p.peers
+		}
 	case api.LineOpening:
 		to = p.lines
 	case replication.WireOpening:
@@ -96,14 +98,13 @@ const (
 type origin struct {
 	net.Addr
 	trust trust
+	conn  *grpcConn // if it is one
 }
 
-// trustIn takes any other address for that of the loopback, which only a JSON request that came over TLS gets to.
+// trustIn takes the remote address of a connection that a port has dealt.
 func trustIn(addr net.Addr) trust {
-	if from, ok := addr.(origin); ok {
-		return from.trust
-	}
-	return private
+	from, _ := addr.(origin)
+	return from.trust
 }
 
 // A lane is a net.Listener for one protocol.

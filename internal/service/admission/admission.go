@@ -5,6 +5,13 @@
 // the most to lose. So Raft's messages and the steps of a commit pass no gate at
 // all; commits and reads wait their turn; and a new transaction is refused as soon
 // as its client's reads are queueing. Bulk writes have a gate of their own.
+//
+// Everything is shared by identity (see package account), so that one cannot crowd out the rest.
+//
+//	memory.go   what a call holds, from its arrival until its reply has been sent
+//	receive.go  reading and decoding a request within that
+//	cpu.go      the measured time of heavy work, on whichever node does it
+//	gate.go     how many requests run at once, and who is next
 package admission
 
 import (
@@ -13,17 +20,21 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/account"
 )
 
 // Weights are in units of memory: about one small file.
 const unitBytes = 64 << 10
 
-// Control is a node's gates.
-type Control struct{ reads, commits, bulk *gate }
+// Control is a node's gates, and its accounts of memory and CPU.
+type Control struct {
+	CPU                         *CPU
+	memory                      memory
+	reads, commits, bulk, large *gate
+}
 
 // New sizes the gates for this machine.
 func New() *Control {
@@ -32,6 +43,9 @@ func New() *Control {
 		reads:   newGate(min(4*cores, 256), 2048, 32<<10, cpuIsBehind),
 		commits: newGate(1024, 4096, 4096, cpuIsBehind),
 		bulk:    newGate(768, 768, 2048, nil),
+		large:   newGate(largeBytes/unitBytes, largeBytes/unitBytes, 256*largeBytes/unitBytes, nil),
+		CPU:     newCPU(cores),
+		memory:  memory{free: sharedBytes, held: map[string]int{}, uploads: map[string]*upload{}},
 	}
 }
 
@@ -53,52 +67,85 @@ func (c *Control) Admit(ctx context.Context, request any) (done func(), err erro
 	case *api.ReadRequest:
 	case *api.ListRequest:
 		if r.Recursive || r.Detail != api.ListRequest_NAMES {
-			t.weight = 8
+			t.weight, t.heavy = 8, true
 		}
 	case *api.GetChunkRequest, *api.LogRequest:
-		t.weight = 8
+		t.weight, t.heavy = 8, true
 	case *api.SearchRequest:
 		g, t = c.bulk, bulkTicket(32)
 	case *api.CheckRequest:
-		g, t = c.forWork(r.SizeVT(), len(r.Reads), r.Changes)
+		g, t = c.forWork(r.SizeVT(), r.Reads, r.Changes)
 	case *api.CommitRequest:
-		g, t = c.forWork(r.SizeVT(), len(r.Reads), r.Changes)
+		g, t = c.forWork(r.SizeVT(), r.Reads, r.Changes)
 	case *api.PutChunkRequest:
 		g, t = c.bulk, bulkTicket(1+len(r.Data)/unitBytes)
 	case *api.KeepChunksRequest:
 		g, t = c.bulk, bulkTicket(1+len(r.Hashes)/256)
 	case *api.OutcomeRequest: // it is a write, and settles a commit
-		g, t = c.forWork(0, 0, nil)
+		g, t = c.forWork(0, nil, nil)
 	default: // operators and other nodes
 		return func() {}, nil
 	}
-	t.client = clientOf(ctx)
-	return g.enter(ctx, t)
+	t.identity, t.client = account.Of(ctx), connectionOf(ctx)
+	if !t.heavy {
+		return g.enter(ctx, t)
+	}
+	return c.admitHeavy(ctx, g, t, request)
 }
 
-func (c *Control) forWork(size, reads int, changes []*api.Change) (*gate, ticket) {
+// admitHeavy has a request wait for its identity's share of CPU first, so that it holds no place at the gate meanwhile.
+// Replicas measure their own part of the work. What is measured here is planning a commit, and packing a chunk.
+func (c *Control) admitHeavy(ctx context.Context, g *gate, t ticket, request any) (done func(), err error) {
+	if h := HoldOf(ctx); h == nil || !h.paced {
+		if err := c.CPU.await(ctx, longestPace); err != nil {
+			return nil, err
+		}
+	}
+	if g == c.bulk {
+		t.shared, _ = c.CPU.standing(t.identity)
+	}
+	leave, err := g.enter(ctx, t)
+	if err != nil || !t.shared {
+		return leave, err
+	}
+	switch r := request.(type) {
+	case *api.CommitRequest:
+		const applyTime = 20 * time.Microsecond // Raft applies each change where it cannot be measured
+		c.CPU.charge(t.identity, time.Duration(len(r.Changes))*applyTime)
+	case *api.CheckRequest, *api.PutChunkRequest:
+	default:
+		return leave, nil
+	}
+	stop := c.CPU.measure(t.identity)
+	return func() { stop(); leave() }, nil
+}
+
+func (c *Control) forWork(size int, reads []*api.Observation, changes []*api.Change) (*gate, ticket) {
 	const overhead, bulky = 4, 48
-	weight := overhead + size/unitBytes + reads/256 + len(changes)/32
-	if weight > bulky {
+	weight := overhead + size/unitBytes + len(reads)/256 + len(changes)/32
+	byContent := 0 // these are validated by reading files
+	for _, o := range reads {
+		if byContent += len(o.GetPatches().GetList()); o.GetQuery() != nil {
+			byContent++
+		}
+	}
+	for _, change := range changes {
+		byContent += len(change.GetPatches().GetList())
+	}
+	if weight += byContent / 2; weight > bulky {
 		return c.bulk, bulkTicket(weight)
 	}
-	return c.commits, ticket{weight: weight, patience: 2 * time.Second, retryAfter: 100 * time.Millisecond}
+	return c.commits, ticket{weight: weight, heavy: byContent > 0, patience: 2 * time.Second, retryAfter: 100 * time.Millisecond}
 }
 
 func bulkTicket(weight int) ticket {
-	return ticket{weight: weight, patience: 10 * time.Second, retryAfter: 500 * time.Millisecond}
+	return ticket{weight: weight, heavy: true, patience: 10 * time.Second, retryAfter: 500 * time.Millisecond}
 }
 
-// clientOf tells clients apart by their connections.
-func clientOf(ctx context.Context) any {
-	p, ok := peer.FromContext(ctx)
-	if !ok {
-		return nil
+// connectionOf tells apart the clients that share an identity.
+func connectionOf(ctx context.Context) any {
+	if p, ok := peer.FromContext(ctx); ok {
+		return p.Addr
 	}
-	if p.Addr.Network() == "bufconn" { // JSON requests share one
-		if hosts := metadata.ValueFromIncomingContext(ctx, "x-forwarded-for"); len(hosts) > 0 {
-			return hosts[0]
-		}
-	}
-	return p.Addr
+	return nil
 }

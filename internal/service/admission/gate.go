@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -10,8 +11,8 @@ import (
 )
 
 // A gate bounds the weight of the requests that are running, and of those that wait.
-// The next to go in is always from the client that has the least running, so one
-// that floods it waits mostly behind itself.
+// The next to go in is always from the identity that has the least running, and among its
+// connections from the one that has least. So whoever floods it waits mostly behind itself.
 type gate struct {
 	least, most, maxWaiting int
 	// crowded, if set, says that the capacity should shrink. Otherwise it grows while anyone waits.
@@ -19,7 +20,8 @@ type gate struct {
 
 	mu                         sync.Mutex
 	capacity, running, waiting int
-	clients                    map[any]*client
+	clients                    map[clientKey]*client
+	identities                 map[string]*identity
 	queued                     []*client // those with waiters, in turn
 	adjusting                  bool
 	// The first and the last of the latest run of refusals.
@@ -27,36 +29,52 @@ type gate struct {
 }
 
 type ticket struct {
+	identity             string
 	client               any
 	weight               int
 	patience, retryAfter time.Duration
+	// heavy says that the request waits while its identity is over its share of CPU.
+	heavy bool
+	// shared says that others want the node, so the identity gets only half of the gate.
+	shared bool
 }
 
+type identity struct{ running, waiting, clients int }
+
+type clientKey struct {
+	identity string
+	client   any
+}
+
+// A client is one connection of one identity.
 type client struct {
-	running int
-	queue   []*waiter
+	identity *identity
+	running  int
+	queue    []*waiter
 }
 
 type waiter struct {
-	weight  int
+	ticket
 	since   time.Time
 	entered chan struct{}
 }
 
 func newGate(least, most, maxWaiting int, crowded func() bool) *gate {
-	return &gate{least: least, most: most, maxWaiting: maxWaiting, crowded: crowded, capacity: least, clients: map[any]*client{}}
+	return &gate{
+		least: least, most: most, maxWaiting: maxWaiting, crowded: crowded, capacity: least,
+		clients: map[clientKey]*client{}, identities: map[string]*identity{},
+	}
 }
 
 func (g *gate) enter(ctx context.Context, t ticket) (leave func(), err error) {
-	t.weight = min(t.weight, g.least) // the largest runs alone
-	g.mu.Lock()
-	c := g.clients[t.client]
-	if c == nil {
-		c = new(client)
-		g.clients[t.client] = c
+	if t.weight = min(t.weight, g.least); t.shared { // the largest runs alone
+		t.weight = min(t.weight, max(g.least/2, 1))
 	}
-	leave = func() { g.update(t.client, c, func() { g.run(c, -t.weight) }) }
-	if len(g.queued) == 0 && g.running+t.weight <= g.capacity {
+	key := clientKey{t.identity, t.client}
+	g.mu.Lock()
+	c := g.client(key)
+	leave = func() { g.update(key, c, func() { g.run(c, -t.weight) }) }
+	if len(g.queued) == 0 && g.running+t.weight <= g.capacity && g.withinShare(c, t) {
 		g.run(c, t.weight)
 		if g.running > g.least {
 			g.keepAdjusting()
@@ -65,6 +83,9 @@ func (g *gate) enter(ctx context.Context, t ticket) (leave func(), err error) {
 		return leave, nil
 	}
 	w := g.enqueue(c, t)
+	if g.crowded == nil { // those ahead may only be waiting for their own identity's share
+		g.admit()
+	}
 	g.mu.Unlock()
 	if w != nil {
 		select {
@@ -74,12 +95,34 @@ func (g *gate) enter(ctx context.Context, t ticket) (leave func(), err error) {
 		case <-ctx.Done():
 		}
 	}
-	entered := false
-	g.update(t.client, c, func() { entered = w != nil && !g.dequeue(c, w) })
+	entered, toBlame := false, false
+	g.update(key, c, func() {
+		entered = w != nil && !g.dequeue(c, w)
+		toBlame = 2*(c.identity.running+c.identity.waiting) > g.running+g.waiting
+	})
 	if entered {
 		return leave, nil
+	} else if toBlame && ctx.Err() == nil {
+		return nil, overLimit(ctx, "calls", g.retryAfter(t), "the node is overloaded, mostly by %s; make fewer calls at once, or try again shortly", t.identity)
 	}
 	return nil, &workspace.Error{Kind: workspace.Overloaded, Message: "the node is overloaded; try again shortly", RetryAfter: g.retryAfter(t)}
+}
+
+func (g *gate) client(key clientKey) *client {
+	c := g.clients[key]
+	if c == nil {
+		if g.identities[key.identity] == nil {
+			g.identities[key.identity] = new(identity)
+		}
+		c = &client{identity: g.identities[key.identity]}
+		c.identity.clients++
+		g.clients[key] = c
+	}
+	return c
+}
+
+func (g *gate) withinShare(c *client, t ticket) bool {
+	return !t.shared || c.identity.running == 0 || c.identity.running+t.weight <= g.capacity/2
 }
 
 // retryAfter is as long as the gate has been refusing, within the ticket's bounds.
@@ -96,13 +139,15 @@ func (g *gate) retryAfter(t ticket) time.Duration {
 }
 
 // enqueue returns nil for a request that would wait too long, or has no room to.
-// Half the room is kept for clients that have no other request waiting.
+// Half the room is kept for clients that have no other request waiting, and an eighth for such identities.
 func (g *gate) enqueue(c *client, t ticket) *waiter {
 	now := time.Now()
-	if g.waiting+t.weight > g.maxWaiting || len(c.queue) > 0 && (g.waiting > g.maxWaiting/2 || now.Sub(c.queue[0].since) > t.patience) {
+	if g.waiting+t.weight > g.maxWaiting || c.identity.waiting > g.maxWaiting-g.maxWaiting/8 ||
+		len(c.queue) > 0 && (g.waiting > g.maxWaiting/2 || now.Sub(c.queue[0].since) > t.patience) {
 		return nil
 	}
-	w := &waiter{t.weight, now, make(chan struct{})}
+	w := &waiter{t, now, make(chan struct{})}
+	c.identity.waiting += w.weight
 	if c.queue, g.waiting = append(c.queue, w), g.waiting+w.weight; len(c.queue) == 1 {
 		g.queued = append(g.queued, c)
 	}
@@ -127,32 +172,39 @@ func (g *gate) dequeue(c *client, w *waiter) bool {
 	} else {
 		c.queue = slices.Delete(c.queue, i, i+1)
 	}
-	g.waiting -= w.weight
+	g.waiting, c.identity.waiting = g.waiting-w.weight, c.identity.waiting-w.weight
 	if g.queued = slices.DeleteFunc(g.queued, func(other *client) bool { return other == c }); len(c.queue) > 0 {
 		g.queued = append(g.queued, c)
 	}
 	return true
 }
 
-func (g *gate) run(c *client, weight int) { g.running, c.running = g.running+weight, c.running+weight }
+func (g *gate) run(c *client, weight int) {
+	g.running, c.running, c.identity.running = g.running+weight, c.running+weight, c.identity.running+weight
+}
 
 // update makes a change, and then lets in whoever now fits, unless that is left to adjust.
-func (g *gate) update(name any, c *client, change func()) {
+func (g *gate) update(key clientKey, c *client, change func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if change(); g.crowded == nil {
 		g.admit()
 	}
-	if c.running == 0 && len(c.queue) == 0 && g.clients[name] == c {
-		delete(g.clients, name)
+	if c.running == 0 && len(c.queue) == 0 && g.clients[key] == c {
+		delete(g.clients, key)
+		if c.identity.clients--; c.identity.clients == 0 {
+			delete(g.identities, key.identity)
+		}
 	}
 }
 
 func (g *gate) admit() {
 	for len(g.queued) > 0 {
-		c := slices.MinFunc(g.queued, func(a, b *client) int { return a.running - b.running })
+		c := slices.MinFunc(g.queued, func(a, b *client) int {
+			return cmp.Or(a.identity.running-b.identity.running, a.running-b.running)
+		})
 		w := c.queue[0]
-		if g.running+w.weight > g.capacity {
+		if g.running+w.weight > g.capacity || !g.withinShare(c, w.ticket) {
 			return
 		}
 		g.dequeue(c, w)

@@ -31,6 +31,8 @@ type Request struct {
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// One replica must own all of this.
 	Span *statepb.Span `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	// Whom the work is charged to. It is empty for the cluster's own.
+	Account string `protobuf:"bytes,55,opt,name=account,proto3" json:"account,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Get
@@ -101,6 +103,13 @@ func (x *Request) GetSpan() *statepb.Span {
 		return x.Span
 	}
 	return nil
+}
+
+func (x *Request) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -2356,10 +2365,11 @@ var File_internal_service_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\xd9\a\n" +
+	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\xf3\a\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12$\n" +
-	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\"\n" +
+	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\x18\n" +
+	"\aaccount\x187 \x01(\tR\aaccount\x12\"\n" +
 	"\x03get\x18\x03 \x01(\v2\x0e.mews.peer.GetH\x00R\x03get\x12%\n" +
 	"\x04scan\x18\x04 \x01(\v2\x0f.mews.peer.ScanH\x00R\x04scan\x121\n" +
 	"\bvalidate\x18\x05 \x01(\v2\x13.mews.peer.ValidateH\x00R\bvalidate\x127\n" +

@@ -198,6 +198,11 @@ func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peer
 			return &l.Response, nil
 		}
 	}
+	done, err := s.CPU.Start(ctx, !span.IsChildren())
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	memo := r.Memo()
 	reader, err := r.Read(span, l.at)
 	if err != nil {
@@ -249,6 +254,11 @@ func (s *Server) validate(ctx context.Context, r replica, span keys.Span, v *pee
 	if view := r.View(); len(byContent) == 0 && view.Landed <= oldest && view.Admits(span, oldest) == nil {
 		return &peerpb.Response{}, nil
 	}
+	done, err := s.startValidation(ctx, v)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	reader, err := r.Read(span, oldest)
 	if err != nil {
 		return nil, err
@@ -264,6 +274,14 @@ func (s *Server) validate(ctx context.Context, r replica, span keys.Span, v *pee
 		}
 	}
 	return response, err
+}
+
+// startValidation never holds up a commit that has laid its intents, since other writers may be waiting behind those.
+func (s *Server) startValidation(ctx context.Context, v *peerpb.Validate) (done func(), err error) {
+	if v.Attempt != nil {
+		return s.CPU.Measure(ctx), nil
+	}
+	return s.CPU.Start(ctx, true)
 }
 
 // getChunk must catch up only to say that there is no such chunk.

@@ -30,6 +30,11 @@ func (s *Server) search(ctx context.Context, r replica, span keys.Span, search *
 		return nil, err
 	}
 	defer reader.Close()
+	done, err := s.CPU.Start(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	select { // searches leave some cores to everything else
 	case s.searching <- struct{}{}:
 		defer func() { <-s.searching }()

@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kestrel-works/mews/internal/replication"
+	"github.com/kestrel-works/mews/internal/service/account"
+	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/notice"
 	"github.com/kestrel-works/mews/internal/service/oracle"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
@@ -68,6 +70,10 @@ func replicaOf(g *replication.Group) (replica, bool) {
 
 // A Server implements peerpb.ShardsServer.
 type Server struct {
+	// CPU paces and measures what is done here for clients, and Limited names those that it slows.
+	CPU     *admission.CPU
+	Limited account.Recorder
+
 	host      *replication.Host
 	router    *router.Router
 	space     *space.Keeper
@@ -116,6 +122,10 @@ func (s *Server) Call(ctx context.Context, request *peerpb.Request) (*peerpb.Res
 	defer s.open.RUnlock()
 	if request.GetRoom() {
 		return &peerpb.Response{Room: s.space.Room()}, nil
+	}
+	if request.Account != "" && account.Of(ctx) == "" { // it came through another node
+		ctx = account.With(ctx, request.Account, s.Limited)
+		s.CPU.Note(request.Account)
 	}
 	if request.Sheddable() {
 		defer s.reads.Add(-1)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/directory"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -29,7 +30,7 @@ const (
 // Send returns the answer of a replica that owns all of span, or ErrSplit.
 func (r *Router) Send(ctx context.Context, span keys.Span, request *peerpb.Request) (*peerpb.Response, error) {
 	c := &call{Router: r, span: span, request: request}
-	request.Span = statepb.FromSpan(span)
+	request.Span, request.Account = statepb.FromSpan(span), account.Of(ctx)
 	request.Cluster, c.self = r.Directory.Self()
 	delay := hedgeCommand
 	switch request.Op.(type) {

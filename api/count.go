@@ -1,0 +1,69 @@
+package api
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// CountElements returns how many nested messages and items of lists an encoded message has, and allocates nothing.
+// It returns -1 if the message is malformed.
+// Two bytes on the wire can become a hundred in memory, so its size alone does not tell what decoding will take.
+func CountElements(wire []byte, message protoreflect.MessageDescriptor) (elements int) {
+	fields := message.Fields()
+	for len(wire) > 0 {
+		number, kind, tag := protowire.ConsumeTag(wire)
+		if tag < 0 {
+			return -1
+		}
+		size := protowire.ConsumeFieldValue(number, kind, wire[tag:])
+		if size < 0 {
+			return -1
+		}
+		value := wire[tag : tag+size]
+		wire = wire[tag+size:]
+		switch field := fields.ByNumber(number); {
+		case field == nil:
+		case field.Message() != nil && kind == protowire.BytesType:
+			nested, _ := protowire.ConsumeBytes(value)
+			inner := CountElements(nested, field.Message())
+			if inner < 0 {
+				return -1
+			}
+			elements += 1 + inner
+		case field.IsPacked():
+			elements += size
+		case field.IsList():
+			elements++
+		}
+	}
+	return elements
+}
+
+// CountJSONElements is [CountElements] for JSON: it counts the objects, and the other items of arrays.
+func CountJSONElements(text []byte) (elements int) {
+	var arrays uint64 // a bit for each level, innermost lowest; no request nests deeper than it holds
+	for i, expectItem := 0, false; i < len(text); i++ {
+		c := text[i]
+		if c <= ' ' {
+			continue
+		} else if c == '{' || expectItem && c != ']' {
+			elements++
+		}
+		switch c {
+		case '"':
+			for i++; i < len(text) && text[i] != '"'; i++ {
+				if text[i] == '\\' {
+					i++
+				}
+			}
+		case '{':
+			arrays <<= 1
+		case '[':
+			arrays = arrays<<1 | 1
+		case '}', ']':
+			arrays >>= 1
+		}
+		expectItem = c == '[' || c == ',' && arrays&1 == 1
+	}
+	return elements
+}

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/account"
+	"github.com/kestrel-works/mews/internal/service/admission"
+	"github.com/kestrel-works/mews/internal/service/guard"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A client's call comes through one of three doors: gRPC, HTTP or a line. Each door
+// checks the token, calls arrive, has the hold receive the request, and closes the hold once the reply has gone.
+
+// charge names whom a client's call is charged to: the identity in its token, or on an open cluster its host.
+func (n *Node) charge(ctx context.Context, remoteAddr string) context.Context {
+	name := guard.CallerOf(ctx).Identity()
+	if name == "" {
+		name, _, _ = net.SplitHostPort(remoteAddr)
+	}
+	return account.With(ctx, cmp.Or(name, remoteAddr), n.meter.Limited)
+}
+
+// arrive begins to charge for a call, and has it cancelled if its token lapses before ctx ends.
+func (n *Node) arrive(ctx context.Context, cancel context.CancelCauseFunc) (context.Context, *admission.Hold, error) {
+	ctx, hold, err := n.admission.Arrive(ctx, cancel, guard.CallerOf(ctx).Powerless())
+	if err == nil {
+		hold.OnClose = n.guard.CancelOnLapse(ctx, cancel)
+	}
+	return ctx, hold, err
+}
+
+// requestLimit is the size of the largest request that the caller may send to a method, in protobuf.
+func requestLimit(ctx context.Context, method string) int {
+	const small = 128 << 10 // a path, a pattern or a commit's message, however it is escaped
+	if guard.CallerOf(ctx).Powerless() {
+		return small
+	}
+	switch method {
+	case api.Mews_Commit_FullMethodName, api.Mews_Check_FullMethodName, api.Mews_Listen_FullMethodName:
+		return workspace.MaxRequestBytes
+	case api.Mews_PutChunk_FullMethodName:
+		return workspace.MaxChunkBytes + small
+	case api.Mews_KeepChunks_FullMethodName:
+		return 4 << 20
+	}
+	if guard.CallerOf(ctx).MayAdminister() == nil {
+		return 1 << 20
+	}
+	return small
+}
+
+// holdReply charges for a reply in place of its request. The reply of a call that changed nothing is dropped if there is no room for it.
+func holdReply(hold *admission.Hold, response any, size int) error {
+	switch response.(type) {
+	case *api.ReadResponse, *api.ListResponse, *api.SearchResponse, *api.GetChunkResponse, *api.LogResponse, *api.WatchResponse, *api.CheckResponse:
+		// No reply is too large to send at all, so beyond this it is only charged.
+		const mostRefusable = 32 << 20
+		if size > 4<<10 {
+			hold.Keep(0)
+			if err := hold.Take(min(size, mostRefusable)); err != nil {
+				return err
+			}
+		}
+	}
+	hold.Keep(size)
+	return nil
+}
+
+// timeToSend is how long a client may take over a reply before it is cut off.
+func timeToSend(size int) time.Duration {
+	const slowestBytesPerSecond = 64 << 10
+	return 30*time.Second + time.Duration(size/slowestBytesPerSecond)*time.Second
+}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/mem"
+
+	"github.com/kestrel-works/mews/internal/service/account"
+	"github.com/kestrel-works/mews/internal/service/admission"
+)
+
+// An unsentReply is in gRPC's queue, where it stays after its handler has returned, for as long as the client
+// does not read. It stands in for the pool of its buffer, since being handed the buffer back is the only sign that it has gone.
+type unsentReply struct {
+	mem.BufferPool
+	ctx  context.Context
+	hold *admission.Hold
+	conn *grpcConn
+	due  time.Time
+}
+
+func (r *unsentReply) Put(buffer *[]byte) {
+	r.conn.remove(r)
+	r.BufferPool.Put(buffer)
+}
+
+// A grpcConn is a connection that knows its unsent replies. It hangs up on a client that leaves one unread for too long.
+type grpcConn struct {
+	net.Conn
+	from origin
+
+	mu     sync.Mutex
+	unsent map[*unsentReply]struct{} // nil once it is closed
+	review *time.Timer               // set while there may be any
+}
+
+const reviewUnsentEvery = 5 * time.Second
+
+func (c *grpcConn) RemoteAddr() net.Addr { return c.from }
+
+func (c *grpcConn) add(r *unsentReply) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.unsent == nil {
+		r.hold.Close()
+		return
+	}
+	if c.unsent[r] = struct{}{}; c.review == nil {
+		c.review = time.AfterFunc(reviewUnsentEvery, c.hangUpIfOverdue)
+	}
+}
+
+func (c *grpcConn) remove(r *unsentReply) {
+	c.mu.Lock()
+	delete(c.unsent, r)
+	c.mu.Unlock()
+	r.hold.Close()
+}
+
+func (c *grpcConn) hangUpIfOverdue() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for r := range c.unsent {
+		if time.Now().After(r.due) {
+			account.Limited(r.ctx, "slow_client")
+			go c.Close()
+			return
+		}
+	}
+	if c.review = nil; len(c.unsent) > 0 {
+		c.review = time.AfterFunc(reviewUnsentEvery, c.hangUpIfOverdue)
+	}
+}
+
+// Close ends the charges itself, because gRPC leaves the queue of a broken connection to the garbage collector.
+func (c *grpcConn) Close() error {
+	c.mu.Lock()
+	for r := range c.unsent {
+		r.hold.Close()
+	}
+	c.unsent = nil
+	c.mu.Unlock()
+	return c.Conn.Close()
+}
+
+// A grpcLane gives each connection's calls a way to it, through their peer's address.
+type grpcLane struct{ net.Listener }
+
+func (l grpcLane) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &grpcConn{Conn: conn, from: conn.RemoteAddr().(origin), unsent: map[*unsentReply]struct{}{}}
+	c.from.conn = c
+	return c, nil
+}

@@ -1,0 +1,146 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/kestrel-works/mews/internal/service/account"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+const (
+	// sharedBytes is the room for all calls but the largest, from their arrival until their replies have been sent.
+	sharedBytes = 320 << 20
+	// callBytes is what any call is charged, for its goroutine and its stream.
+	callBytes = 16 << 10
+	// A new call needs this much of its identity's room to be free, so that little work is done for a reply that cannot be held.
+	replyHeadroom = 4 << 20
+	// powerlessBytes is all the room of a token that grants no path.
+	powerlessBytes = 1 << 20
+)
+
+// memory is shared as a network switch shares its buffers: an identity may hold twice
+// as much as is still free. One alone gets two thirds, and some room is always left for a newcomer.
+type memory struct {
+	mu   sync.Mutex
+	free int
+	held map[string]int
+
+	// The requests that are larger than uploadFrom have room of their own. See receive.go.
+	uploads  map[string]*upload
+	uploaded int
+}
+
+// A Hold is the memory that one call is charged for. It is safe for concurrent use.
+type Hold struct {
+	// OnClose, if set, is called when the hold is closed.
+	OnClose func() bool
+
+	control   *Control
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	identity  string
+	powerless bool
+	// paced says that the request has waited for its identity's share of CPU, which it need do only once.
+	paced bool
+
+	// The memory's lock guards these.
+	bytes  int
+	turns  []func() // each gives back a place that only large requests need
+	closed bool
+}
+
+type holdKey struct{}
+
+// Arrive begins to charge for a call. The caller must close the hold once the reply has been sent.
+// If the call has to make way for another, cancel is called, and must interrupt the reading of its request.
+func (c *Control) Arrive(ctx context.Context, cancel context.CancelCauseFunc, powerless bool) (context.Context, *Hold, error) {
+	h := &Hold{control: c, ctx: ctx, cancel: cancel, identity: account.Of(ctx), powerless: powerless}
+	if err := h.take(callBytes, replyHeadroom); err != nil {
+		return nil, nil, err
+	}
+	c.CPU.Note(h.identity)
+	return context.WithValue(ctx, holdKey{}, h), h, nil
+}
+
+// HoldOf returns the hold of the call that ctx is for.
+func HoldOf(ctx context.Context) *Hold {
+	h, _ := ctx.Value(holdKey{}).(*Hold)
+	return h
+}
+
+// Take charges for more bytes, if the identity has room for them.
+func (h *Hold) Take(bytes int) error { return h.take(bytes, 0) }
+
+func (h *Hold) take(bytes, headroom int) error {
+	m := &h.control.memory
+	m.mu.Lock()
+	held := m.held[h.identity]
+	fits := held+bytes+headroom <= 2*(m.free-bytes) && (!h.powerless || held+bytes <= powerlessBytes)
+	if fits {
+		h.add(bytes)
+	}
+	m.mu.Unlock()
+	if fits {
+		return nil
+	}
+	return overLimit(h.ctx, "memory", 200*time.Millisecond,
+		"the requests and unread replies of %s hold %d MiB, which is its share of this node's memory; read the replies, or make fewer calls at once", h.identity, held>>20)
+}
+
+// add needs the memory's lock.
+func (h *Hold) add(bytes int) {
+	if h.closed {
+		return
+	}
+	m := &h.control.memory
+	h.bytes, m.free = h.bytes+bytes, m.free-bytes
+	if m.held[h.identity] += bytes; m.held[h.identity] == 0 {
+		delete(m.held, h.identity)
+	}
+}
+
+// Keep gives back all that the call holds, except for so many bytes of its reply. It never refuses.
+func (h *Hold) Keep(bytes int) { h.resize(callBytes+bytes, false) }
+
+// Close ends the charge. It may be called again.
+func (h *Hold) Close() {
+	if h.resize(0, true); h.OnClose != nil {
+		h.OnClose()
+	}
+}
+
+func (h *Hold) resize(bytes int, closing bool) {
+	m := &h.control.memory
+	m.mu.Lock()
+	h.add(bytes - h.bytes)
+	turns := h.turns
+	h.turns, h.closed = nil, h.closed || closing
+	m.mu.Unlock()
+	for _, leave := range turns {
+		leave()
+	}
+}
+
+// keepTurn has leave called when the call is done with its request.
+func (h *Hold) keepTurn(leave func()) {
+	m := &h.control.memory
+	m.mu.Lock()
+	closed := h.closed
+	if !closed {
+		h.turns = append(h.turns, leave)
+	}
+	m.mu.Unlock()
+	if closed {
+		leave()
+	}
+}
+
+// overLimit records a refusal, and returns it.
+func overLimit(ctx context.Context, limit string, retryAfter time.Duration, format string, args ...any) error {
+	account.Limited(ctx, limit)
+	err := workspace.Errorf(workspace.Overloaded, format, args...)
+	err.RetryAfter = retryAfter
+	return err
+}

@@ -1,0 +1,215 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/kestrel-works/mews/internal/service/account"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+const (
+	// A request is read, and charged for, a piece at a time. So it never holds much more than its sender has sent.
+	pieceBytes   = 1 << 20
+	longestPiece = time.Minute
+	// An identity sends a node one request at a time that is larger than uploadFrom. All of those share uploadBytes.
+	uploadFrom, uploadBytes = 8 << 20, workspace.MaxRequestBytes
+	// An upload that has been arriving for this long is cut off when another needs its room.
+	slowUpload = 5 * time.Second
+
+	// elementBytes is about what a nested message, or an item of a list, takes once decoded and put to use.
+	elementBytes = 256
+	// A request that takes more than largeFrom once decoded waits for its turn at largeBytes. The largest run alone.
+	largeFrom, largeBytes = 48 << 20, 256 << 20
+	longestTurn           = 5 * time.Minute
+	// The time to decode a request is measured from this cost up.
+	measuredFrom = 512 << 10
+)
+
+// A Request is one that has not been read yet.
+type Request struct {
+	// Size is what the sender has announced, or negative if it has not. Limit is the most that its method takes.
+	Size, Limit int
+	// Read returns the next n bytes, or else those that are left and io.EOF.
+	Read func(n int) ([]byte, error)
+	// Count returns the number of nested messages and items of lists, without decoding any.
+	Count  func([]byte) int
+	Decode func([]byte) error
+}
+
+// An upload is a request larger than uploadFrom. The memory's lock guards it.
+type upload struct {
+	hold    *Hold
+	began   time.Time
+	bytes   int
+	arrived bool
+	done    chan struct{}
+}
+
+// Receive reads and decodes a request, and charges for each step before it takes it.
+func (h *Hold) Receive(r Request) error {
+	pieces, size, err := h.read(r)
+	if err != nil {
+		return err
+	}
+	body := pieces[0]
+	if len(pieces) > 1 {
+		if size > uploadFrom { // there is room to join the pieces only in a turn
+			if err := h.makeRoom(largeBytes); err != nil {
+				return err
+			}
+		}
+		body = slices.Concat(pieces...)
+		clear(pieces)
+	}
+	elements := r.Count(body)
+	if elements > workspace.MaxRequestElements {
+		account.Limited(h.ctx, "request_size")
+		return workspace.Errorf(workspace.TooLarge, "the request has over %d reads, changes, chunks and other elements, which is the limit; "+
+			"a commit holds up to %d reads and %d changes", workspace.MaxRequestElements, workspace.MaxReads, workspace.MaxChanges)
+	}
+	cost := 2*size + elements*elementBytes
+	if size <= uploadFrom {
+		if err := h.makeRoom(cost); err != nil {
+			return err
+		}
+	}
+	if cost >= measuredFrom {
+		done, err := h.control.CPU.Start(h.ctx, true)
+		if err != nil {
+			return err
+		}
+		defer done()
+	}
+	return r.Decode(body)
+}
+
+// makeRoom charges for a decoded request. One that is costly first waits until its identity is within its share of CPU.
+func (h *Hold) makeRoom(cost int) error {
+	if cost >= measuredFrom {
+		if err := h.control.CPU.await(h.ctx, longestPace); err != nil {
+			return err
+		}
+		h.paced = true
+	}
+	if cost <= largeFrom {
+		return h.Take(cost)
+	}
+	leave, err := h.control.large.enter(h.ctx, ticket{identity: h.identity, weight: cost / unitBytes, patience: longestTurn, retryAfter: time.Second})
+	if err == nil {
+		h.keepTurn(leave)
+	}
+	return err
+}
+
+func (h *Hold) read(r Request) (pieces [][]byte, size int, err error) {
+	if r.Size > r.Limit {
+		return nil, 0, h.tooLarge(r.Limit)
+	}
+	var up *upload
+	for want := r.Size; ; {
+		n := min(want-size, pieceBytes)
+		if want < 0 {
+			n = min(max(size, 4<<10), pieceBytes, r.Limit+1-size)
+		}
+		if up == nil && size >= uploadFrom {
+			if up, err = h.startUpload(); err != nil {
+				return nil, 0, err
+			}
+			defer h.arrived(up)
+		}
+		if up != nil {
+			err = h.takeForUpload(up, n)
+		} else {
+			err = h.Take(n)
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		piece, err := h.readPiece(r, n)
+		switch pieces, size = append(pieces, piece), size+len(piece); {
+		case size > r.Limit:
+			return nil, 0, h.tooLarge(r.Limit)
+		case size == want, want < 0 && errors.Is(err, io.EOF):
+			return pieces, size, nil
+		case h.ctx.Err() != nil:
+			return nil, 0, context.Cause(h.ctx)
+		case err != nil:
+			return nil, 0, workspace.Errorf(workspace.Invalid, "the request was cut short after %d bytes (%v)", size, err)
+		}
+	}
+}
+
+func (h *Hold) readPiece(r Request, n int) ([]byte, error) {
+	defer time.AfterFunc(longestPiece, h.cutOff).Stop()
+	return r.Read(n)
+}
+
+func (h *Hold) cutOff() {
+	h.cancel(overLimit(h.ctx, "slow_client", time.Second, "the request of %s arrived too slowly for the room that it held; send it again, or in smaller commits", h.identity))
+}
+
+func (h *Hold) tooLarge(limit int) error {
+	account.Limited(h.ctx, "request_size")
+	if h.powerless {
+		return workspace.Errorf(workspace.Denied, "the token of %s grants no path, so its requests are limited to %d bytes; ask for one that does", h.identity, limit)
+	}
+	return workspace.Errorf(workspace.TooLarge, "the request is over the limit of %d bytes for this call; send less at a time", limit)
+}
+
+// startUpload waits until the identity's previous large request is over.
+func (h *Hold) startUpload() (*upload, error) {
+	m := &h.control.memory
+	for {
+		m.mu.Lock()
+		ahead := m.uploads[h.identity]
+		if ahead == nil {
+			up := &upload{hold: h, began: time.Now(), done: make(chan struct{})}
+			m.uploads[h.identity] = up
+			m.mu.Unlock()
+			h.keepTurn(func() { m.endUpload(up) })
+			return up, nil
+		}
+		m.mu.Unlock()
+		select {
+		case <-ahead.done:
+		case <-h.ctx.Done():
+			return nil, context.Cause(h.ctx)
+		}
+	}
+}
+
+func (h *Hold) arrived(up *upload) {
+	h.control.memory.mu.Lock()
+	defer h.control.memory.mu.Unlock()
+	up.arrived = true
+}
+
+func (m *memory) endUpload(up *upload) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.uploaded -= up.bytes
+	delete(m.uploads, up.hold.identity)
+	close(up.done)
+}
+
+// takeForUpload never waits, since two half-read uploads could wait for each other.
+// When it must refuse, it cuts off the slow senders, so that there is room at the next try.
+func (h *Hold) takeForUpload(up *upload, bytes int) error {
+	m := &h.control.memory
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.uploaded+bytes <= uploadBytes && !h.closed {
+		m.uploaded, up.bytes = m.uploaded+bytes, up.bytes+bytes
+		return nil
+	}
+	for _, other := range m.uploads {
+		if other != up && !other.arrived && time.Since(other.began) > slowUpload {
+			other.hold.cutOff()
+		}
+	}
+	return overLimit(h.ctx, "memory", time.Second, "this node is receiving %d MiB of large requests, which is its limit; try again shortly", uploadBytes>>20)
+}
