@@ -47,6 +47,7 @@ type request func(ctx context.Context, n *node) error
 func (c *Client) call(ctx context.Context, start int, p pace, do request) (int, error) {
 	began := time.Now()
 	silences, corrupt, unwelcome := 0, 0, 0
+	var lastWord string // of the latest node to give a reason, in case time runs out during a later try
 	for tries, next := 1, start; ; tries++ {
 		at := c.pick(next)
 		n := c.nodes[at]
@@ -77,6 +78,9 @@ func (c *Client) call(ctx context.Context, start int, p pace, do request) (int, 
 		deadline := c.deadline(began, p)
 		if silent {
 			silences, next = silences+1, c.scout(ctx, at, deadline)
+			err.Message += lastWord
+		} else {
+			lastWord = "; before that, " + n.addr + ": " + err.Message
 		}
 		pause := c.pauseAfter(tries, err, time.Until(deadline))
 		refused := silences == 0 && !c.answered.Load() && time.Since(began) > wrongAddressAfter

@@ -94,6 +94,14 @@ groups:
           summary: "{{ $value | humanizePercentage }} of calls are refused for overload."
           action: Add nodes, or run fewer agents.
 
+      - alert: MewsIdentityOverLimit
+        expr: sum by (identity, limit) (rate(mews_limited_total[5m])) > 0.1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.identity }} keeps meeting the limit on {{ $labels.limit }}."
+          action: See Limits in docs/operations.md. If the agent has gone wrong, take its tokens back with mews token revoke.
+
       - alert: MewsAgentsLosingTime
         expr: sum(rate(mews_agent_seconds_total{fate="lost"}[30m])) / sum(rate(mews_agent_seconds_total[30m])) > 0.2
         for: 30m

@@ -38,9 +38,11 @@ func (n *Node) identify(ctx context.Context, call *tap.Info) (_ context.Context,
 	case trust == exposed || len(header) != 1:
 		err = guard.ErrNoToken
 	default:
-		ctx, err = n.guard.Identify(ctx, header[0])
+		ctx, err = n.authenticate(ctx, header[0])
 	}
-	if err == nil && public(call.FullMethodName) {
+	if err != nil {
+		from.Addr.(origin).conn.paceRefusals()
+	} else if public(call.FullMethodName) {
 		charged, cancel := context.WithCancelCause(n.charge(ctx, from.Addr.String()))
 		ctx = context.WithValue(charged, cancelKey{}, cancel) // it ends with the stream
 	}

@@ -16,6 +16,15 @@ import (
 // A client's call comes through one of three doors: gRPC, HTTP or a line. Each door
 // checks the token, calls arrive, has the hold receive the request, and closes the hold once the reply has gone.
 
+// authenticate is guard.Identify, and names whoever goes on using a token that is no longer good.
+func (n *Node) authenticate(ctx context.Context, authorization string) (context.Context, error) {
+	ctx, err := n.guard.Identify(ctx, authorization)
+	if err != nil && ctx != nil {
+		n.meter.Limited(guard.CallerOf(ctx).Identity(), "token")
+	}
+	return ctx, err
+}
+
 // charge names whom a client's call is charged to: the identity in its token, or on an open cluster its host.
 func (n *Node) charge(ctx context.Context, remoteAddr string) context.Context {
 	name := guard.CallerOf(ctx).Identity()
@@ -56,6 +65,7 @@ func requestLimit(ctx context.Context, method string) int {
 
 // holdReply charges for a reply in place of its request. The reply of a call that changed nothing is dropped if there is no room for it.
 func holdReply(hold *admission.Hold, response any, size int) error {
+	hold.Carried(size)
 	switch response.(type) {
 	case *api.ReadResponse, *api.ListResponse, *api.SearchResponse, *api.GetChunkResponse, *api.LogResponse, *api.WatchResponse, *api.CheckResponse:
 		// No reply is too large to send at all, so beyond this it is only charged.

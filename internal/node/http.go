@@ -70,7 +70,7 @@ func (n *Node) withToken(check func(context.Context) error, next http.Handler) h
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ctx, err := n.guard.Identify(r.Context(), r.Header.Get("Authorization"))
+		ctx, err := n.authenticate(r.Context(), r.Header.Get("Authorization"))
 		if exposedIn(r.Context()) {
 			err = guard.ErrNoToken
 		} else if err == nil && check != nil {
@@ -91,8 +91,10 @@ func refuseHTTP(w http.ResponseWriter, r *http.Request, err error) {
 	text, _ := protojson.MarshalOptions{UseProtoNames: true}.Marshal(refused.Proto()) // it has just been made
 	if body, ok := r.Body.(*jsonBody); ok {
 		_ = body.control.SetReadDeadline(time.Now().Add(2 * time.Second))
-		admission.HoldOf(body.ctx).Keep(0)
-		_, _ = io.CopyN(io.Discard, body.ReadCloser, workspace.MaxRequestBytes)
+		hold := admission.HoldOf(body.ctx)
+		hold.Keep(0)
+		dropped, _ := io.CopyN(io.Discard, body.ReadCloser, workspace.MaxRequestBytes)
+		hold.Carried(int(dropped))
 	}
 	w.Header().Set("Connection", "close")
 	w.Header().Set("Content-Type", "application/json")

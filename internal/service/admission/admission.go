@@ -59,6 +59,7 @@ func cpuIsBehind() bool {
 
 // Admit returns once a request may run, with the function to call when it has.
 // An error of the kind Overloaded says that it may not, and when to try again.
+// The context must come from [Control.Arrive].
 func (c *Control) Admit(ctx context.Context, request any) (done func(), err error) {
 	g, t := c.reads, ticket{weight: 1, patience: 400 * time.Millisecond, retryAfter: 100 * time.Millisecond}
 	switch r := request.(type) {
@@ -66,11 +67,14 @@ func (c *Control) Admit(ctx context.Context, request any) (done func(), err erro
 		t.patience, t.retryAfter = 25*time.Millisecond, time.Second // refusals cost CPU too, so ask for few
 	case *api.ReadRequest:
 	case *api.ListRequest:
+		t.heavy = true // if the directory is large; an identity that lists only small ones has no debt to wait for
 		if r.Recursive || r.Detail != api.ListRequest_NAMES {
-			t.weight, t.heavy = 8, true
+			t.weight = 8
 		}
 	case *api.GetChunkRequest, *api.LogRequest:
 		t.weight, t.heavy = 8, true
+	case *api.WatchRequest: // it spends its time waiting, so it takes no place at a gate
+		return func() {}, c.CPU.await(ctx)
 	case *api.SearchRequest:
 		g, t = c.bulk, bulkTicket(32)
 	case *api.CheckRequest:
@@ -96,15 +100,17 @@ func (c *Control) Admit(ctx context.Context, request any) (done func(), err erro
 // admitHeavy has a request wait for its identity's share of CPU first, so that it holds no place at the gate meanwhile.
 // Replicas measure their own part of the work. What is measured here is planning a commit, and packing a chunk.
 func (c *Control) admitHeavy(ctx context.Context, g *gate, t ticket, request any) (done func(), err error) {
-	if h := HoldOf(ctx); h == nil || !h.paced {
-		if err := c.CPU.await(ctx, longestPace); err != nil {
-			return nil, err
+	if err := HoldOf(ctx).pace(ctx, usualPatience); err != nil {
+		return nil, err
+	}
+	t.shared = g == c.bulk && c.CPU.standing(t.identity).contended
+	leave, err := g.enter(ctx, t)
+	if err != nil && t.shared { // a client that tried again at once would spend the others' CPU on refusals
+		select {
+		case <-time.After(t.retryAfter):
+		case <-ctx.Done():
 		}
 	}
-	if g == c.bulk {
-		t.shared, _ = c.CPU.standing(t.identity)
-	}
-	leave, err := g.enter(ctx, t)
 	if err != nil || !t.shared {
 		return leave, err
 	}

@@ -13,14 +13,14 @@ import (
 )
 
 const (
-	// So much of each piece of work is free, which keeps ordinary calls out of debt however many there are.
-	freeTime = time.Millisecond
+	// A piece of work that takes no longer than this is free, which keeps ordinary calls out of debt however many there are.
+	freeTime = 500 * time.Microsecond
 	// An identity may owe this much for each core before it waits, so that an occasional search or commit never does.
 	creditPerCore = 250 * time.Millisecond
 	// The node is contended for an identity if others have made this many calls within the last two periods.
 	period, contendedFrom = 500 * time.Millisecond, 8
-	// A request that has not begun is refused if it would wait longer than this. No debt takes longer than longestDebt to clear.
-	longestPace, longestDebt = 2 * time.Second, 10 * time.Second
+	// No debt takes longer than this to pay down to the credit.
+	longestDebt = 10 * time.Second
 	// Measuring ties a goroutine to a thread, so only this many are measured at once. The rest are charged their elapsed time.
 	mostMeasured = 256
 )
@@ -49,9 +49,10 @@ type share struct {
 	calls [2]int
 	debt  time.Duration
 	paid  time.Time // when the debt was last brought up to date
-	// slots has a place for each piece of heavy work that may run at once on a contended node.
-	slots chan struct{}
-	users int
+	// On a contended node, each piece of heavy work needs a slot. Once half the credit is
+	// spent, each heavy call needs a pass too, or all those that wait would set off together.
+	slots, passes chan struct{}
+	users         int // of either
 }
 
 func newCPU(cores int) *CPU {
@@ -76,42 +77,49 @@ func (c *CPU) Note(identity string) {
 	c.calls[0]++
 }
 
-// Start waits until ctx's identity is within its share, and charges it for what the calling goroutine does until it calls done.
-// Heavy work also waits for one of the identity's slots, so it must not wait for other heavy work in turn.
-func (c *CPU) Start(ctx context.Context, heavy bool) (done func(), err error) {
+// admit waits until a heavy call may begin. It refuses only after waiting,
+// because a client that tries again at once would spend the node's CPU on refusals.
+func (c *CPU) admit(ctx context.Context, patience time.Duration) (leave func(), err error) {
 	identity := account.Of(ctx)
-	if identity == "" {
+	if now := c.standing(identity); !now.busy {
 		return func() {}, nil
 	}
-	leave := func() {}
-	if contended, _ := c.standing(identity); !contended {
-		return leave, nil
-	} else if heavy {
-		if leave, err = c.takeSlot(ctx, identity); err != nil {
-			return nil, err
-		}
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if leave, err = c.enter(waiting, func(s *share) chan struct{} { return s.passes }); err != nil && ctx.Err() == nil {
+		err = overLimit(ctx, "cpu", time.Second,
+			"%s has had its share of this node's CPU while others are using it; make fewer or smaller searches, listings, checks and commits", identity)
 	}
-	if err := c.await(ctx, longestDebt+period); err != nil {
-		leave()
+	return leave, err
+}
+
+// Start waits until ctx's identity is within its share, and charges it for what the calling goroutine does until it calls done.
+// The work takes one of the identity's slots, so it must not wait for other such work in turn.
+func (c *CPU) Start(ctx context.Context) (done func(), err error) {
+	identity := account.Of(ctx)
+	if identity == "" || !c.standing(identity).contended {
+		return func() {}, nil
+	}
+	leave, err := c.enter(ctx, func(s *share) chan struct{} { return s.slots })
+	if err != nil {
 		return nil, err
 	}
 	stop := c.measure(identity)
 	return func() { stop(); leave() }, nil
 }
 
-// Measure is Start for work that must not wait, because others may be waiting for it.
+// Measure is Start for work that must not wait, because it is ordinary or others may be waiting for it.
 func (c *CPU) Measure(ctx context.Context) (done func()) {
-	if identity := account.Of(ctx); identity != "" {
-		if contended, _ := c.standing(identity); contended {
-			return c.measure(identity)
-		}
+	if identity := account.Of(ctx); identity != "" && c.standing(identity).contended {
+		return c.measure(identity)
 	}
 	return func() {}
 }
 
-func (c *CPU) takeSlot(ctx context.Context, identity string) (leave func(), err error) {
+// enter waits for a place in one of the identity's queues, and then for its debt.
+func (c *CPU) enter(ctx context.Context, queueOf func(*share) chan struct{}) (leave func(), err error) {
 	c.mu.Lock()
-	s := c.share(identity)
+	s := c.share(account.Of(ctx))
 	s.users++
 	c.mu.Unlock()
 	forget := func() {
@@ -119,27 +127,30 @@ func (c *CPU) takeSlot(ctx context.Context, identity string) (leave func(), err 
 		defer c.mu.Unlock()
 		s.users--
 	}
+	name := time.AfterFunc(period, func() { account.Limited(ctx, "cpu") })
 	select {
-	case s.slots <- struct{}{}:
-		return func() { <-s.slots; forget() }, nil
+	case queueOf(s) <- struct{}{}:
+		name.Stop()
 	case <-ctx.Done():
+		name.Stop()
 		forget()
 		return nil, context.Cause(ctx)
 	}
+	leave = func() { <-queueOf(s); forget() }
+	if err := c.await(ctx); err != nil {
+		leave()
+		return nil, err
+	}
+	return leave, nil
 }
 
-// await returns once the identity's debt is within its credit. It refuses if that would take longer than patience.
-func (c *CPU) await(ctx context.Context, patience time.Duration) error {
-	identity := account.Of(ctx)
-	for first, began := true, time.Now(); ; first = false {
-		_, wait := c.standing(identity)
-		switch {
-		case wait <= 0:
+// await returns once the identity's debt is within its credit.
+func (c *CPU) await(ctx context.Context) error {
+	for first := true; ; first = false {
+		wait := c.standing(account.Of(ctx)).wait
+		if wait <= 0 {
 			return nil
-		case wait > patience || patience == longestPace && time.Since(began) > patience:
-			return overLimit(ctx, "cpu", time.Second,
-				"%s has had its share of this node's CPU while others are using it; make fewer or smaller searches, listings, checks and commits", identity)
-		case first:
+		} else if first {
 			account.Limited(ctx, "cpu")
 		}
 		select {
@@ -167,7 +178,7 @@ func (c *CPU) measure(identity string) (stop func()) {
 }
 
 func (c *CPU) charge(identity string, took time.Duration) {
-	if took -= freeTime; took <= 0 {
+	if took <= freeTime {
 		return
 	}
 	c.mu.Lock()
@@ -176,18 +187,23 @@ func (c *CPU) charge(identity string, took time.Duration) {
 	s.debt, c.charged = s.debt+took, c.charged+took
 }
 
-// standing says whether others want the node, and how long the identity must wait.
-func (c *CPU) standing(identity string) (contended bool, wait time.Duration) {
+type standing struct {
+	// contended says that others want the node, and busy that the identity has also spent half its credit.
+	contended, busy bool
+	wait            time.Duration
+}
+
+func (c *CPU) standing(identity string) standing {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.share(identity)
 	if c.calls[0]+c.calls[1]-s.calls[0]-s.calls[1] < contendedFrom {
 		s.debt = 0
-		return false, 0
+		return standing{}
 	}
 	credit := time.Duration(c.cores) * creditPerCore
 	s.debt = min(s.debt, credit+time.Duration(float64(longestDebt)*c.rate))
-	return true, time.Duration(float64(s.debt-credit) / c.rate)
+	return standing{true, s.debt > credit/2, time.Duration(float64(s.debt-credit) / c.rate)}
 }
 
 // share returns an identity's share as of now. It needs the lock.
@@ -198,7 +214,7 @@ func (c *CPU) share(identity string) *share {
 	}
 	s := c.shares[identity]
 	if s == nil {
-		s = &share{slots: make(chan struct{}, max(c.cores/4, 1))}
+		s = &share{slots: make(chan struct{}, max(c.cores/4, 1)), passes: make(chan struct{}, c.cores)}
 		c.shares[identity] = s
 	}
 	c.pay(s, now)

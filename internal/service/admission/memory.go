@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-works/mews/internal/service/account"
@@ -18,6 +19,8 @@ const (
 	replyHeadroom = 4 << 20
 	// powerlessBytes is all the room of a token that grants no path.
 	powerlessBytes = 1 << 20
+
+	timePerByte = 4 * time.Nanosecond
 )
 
 // memory is shared as a network switch shares its buffers: an identity may hold twice
@@ -43,11 +46,11 @@ type Hold struct {
 	identity  string
 	powerless bool
 	// paced says that the request has waited for its identity's share of CPU, which it need do only once.
-	paced bool
+	paced atomic.Bool
 
 	// The memory's lock guards these.
 	bytes  int
-	turns  []func() // each gives back a place that only large requests need
+	turns  []func() // each gives back a place that only heavy requests need
 	closed bool
 }
 
@@ -104,6 +107,9 @@ func (h *Hold) add(bytes int) {
 // Keep gives back all that the call holds, except for so many bytes of its reply. It never refuses.
 func (h *Hold) Keep(bytes int) { h.resize(callBytes+bytes, false) }
 
+// Carried charges for the CPU that so many bytes take on their way through gRPC and TLS, where it cannot be measured.
+func (h *Hold) Carried(bytes int) { h.control.CPU.charge(h.identity, time.Duration(bytes)*timePerByte) }
+
 // Close ends the charge. It may be called again.
 func (h *Hold) Close() {
 	if h.resize(0, true); h.OnClose != nil {
@@ -118,9 +124,22 @@ func (h *Hold) resize(bytes int, closing bool) {
 	turns := h.turns
 	h.turns, h.closed = nil, h.closed || closing
 	m.mu.Unlock()
+	h.paced.Store(false)
 	for _, leave := range turns {
 		leave()
 	}
+}
+
+// pace waits until the call's identity is within its share of CPU.
+func (h *Hold) pace(ctx context.Context, patience time.Duration) error {
+	if h.paced.Swap(true) {
+		return nil
+	}
+	leave, err := h.control.CPU.admit(ctx, patience)
+	if err == nil {
+		h.keepTurn(leave)
+	}
+	return err
 }
 
 // keepTurn has leave called when the call is done with its request.

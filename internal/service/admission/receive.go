@@ -25,8 +25,13 @@ const (
 	// A request that takes more than largeFrom once decoded waits for its turn at largeBytes. The largest run alone.
 	largeFrom, largeBytes = 48 << 20, 256 << 20
 	longestTurn           = 5 * time.Minute
-	// The time to decode a request is measured from this cost up.
-	measuredFrom = 512 << 10
+
+	// From this size, a request waits for its identity's share of CPU before it is read, and the time to decode it is measured.
+	heavyFrom = 64 << 10
+	// So long does a heavy call wait for that share, and one that is an upload.
+	usualPatience, uploadPatience = 2 * time.Second, 20 * time.Second
+	// refusalTime is charged for a request that is over a limit, so that sending many slows the sender.
+	refusalTime = 20 * time.Millisecond
 )
 
 // A Request is one that has not been read yet.
@@ -51,52 +56,59 @@ type upload struct {
 
 // Receive reads and decodes a request, and charges for each step before it takes it.
 func (h *Hold) Receive(r Request) error {
+	if r.Size > heavyFrom || r.Size < 0 {
+		patience := usualPatience
+		if r.Size > uploadFrom && r.Size <= r.Limit {
+			patience = uploadPatience
+		}
+		if err := h.pace(h.ctx, patience); err != nil {
+			return err
+		}
+	}
 	pieces, size, err := h.read(r)
 	if err != nil {
 		return err
 	}
-	body := pieces[0]
-	if len(pieces) > 1 {
-		if size > uploadFrom { // there is room to join the pieces only in a turn
-			if err := h.makeRoom(largeBytes); err != nil {
-				return err
-			}
+	h.Carried(size)
+	if size > uploadFrom { // there is room to join the pieces only in a turn
+		if err := h.makeRoom(largeBytes); err != nil {
+			return err
 		}
-		body = slices.Concat(pieces...)
-		clear(pieces)
 	}
-	elements := r.Count(body)
+	body, elements := h.count(r, pieces, size)
 	if elements > workspace.MaxRequestElements {
 		account.Limited(h.ctx, "request_size")
 		return workspace.Errorf(workspace.TooLarge, "the request has over %d reads, changes, chunks and other elements, which is the limit; "+
 			"a commit holds up to %d reads and %d changes", workspace.MaxRequestElements, workspace.MaxReads, workspace.MaxChanges)
 	}
-	cost := 2*size + elements*elementBytes
 	if size <= uploadFrom {
-		if err := h.makeRoom(cost); err != nil {
+		if err := h.makeRoom(2*size + elements*elementBytes); err != nil {
 			return err
 		}
 	}
-	if cost >= measuredFrom {
-		done, err := h.control.CPU.Start(h.ctx, true)
-		if err != nil {
-			return err
-		}
-		defer done()
+	if size > heavyFrom {
+		defer h.control.CPU.Measure(h.ctx)()
 	}
 	return r.Decode(body)
 }
 
-// makeRoom charges for a decoded request. One that is costly first waits until its identity is within its share of CPU.
-func (h *Hold) makeRoom(cost int) error {
-	if cost >= measuredFrom {
-		if err := h.control.CPU.await(h.ctx, longestPace); err != nil {
-			return err
-		}
-		h.paced = true
+func (h *Hold) count(r Request, pieces [][]byte, size int) (body []byte, elements int) {
+	if size > heavyFrom {
+		defer h.control.CPU.Measure(h.ctx)()
 	}
+	if body = pieces[0]; len(pieces) > 1 {
+		body = slices.Concat(pieces...)
+		clear(pieces)
+	}
+	return body, r.Count(body)
+}
+
+// makeRoom charges for a decoded request. A large one pays its debt of CPU first, so as not to do that in its turn.
+func (h *Hold) makeRoom(cost int) error {
 	if cost <= largeFrom {
 		return h.Take(cost)
+	} else if err := h.control.CPU.await(h.ctx); err != nil {
+		return err
 	}
 	leave, err := h.control.large.enter(h.ctx, ticket{identity: h.identity, weight: cost / unitBytes, patience: longestTurn, retryAfter: time.Second})
 	if err == nil {
@@ -154,6 +166,7 @@ func (h *Hold) cutOff() {
 
 func (h *Hold) tooLarge(limit int) error {
 	account.Limited(h.ctx, "request_size")
+	h.control.CPU.charge(h.identity, refusalTime)
 	if h.powerless {
 		return workspace.Errorf(workspace.Denied, "the token of %s grants no path, so its requests are limited to %d bytes; ask for one that does", h.identity, limit)
 	}

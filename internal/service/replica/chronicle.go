@@ -29,11 +29,7 @@ func (s *Server) chronicle(ctx context.Context, r replica, span keys.Span, c *pe
 		return nil, err
 	}
 	defer reader.Close()
-	done, err := s.CPU.Start(ctx, false)
-	if err != nil {
-		return nil, err
-	}
-	defer done()
+	defer s.CPU.Measure(ctx)()
 	if c.Newest > 0 {
 		commits, above, err := reader.Newest(span, after, until, int(c.Newest))
 		return &peerpb.Response{Commits: commits, Timestamp: uint64(above)}, err

@@ -198,7 +198,7 @@ func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peer
 			return &l.Response, nil
 		}
 	}
-	done, err := s.CPU.Start(ctx, !span.IsChildren())
+	done, err := s.CPU.Start(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -281,7 +281,7 @@ func (s *Server) startValidation(ctx context.Context, v *peerpb.Validate) (done 
 	if v.Attempt != nil {
 		return s.CPU.Measure(ctx), nil
 	}
-	return s.CPU.Start(ctx, true)
+	return s.CPU.Start(ctx)
 }
 
 // getChunk must catch up only to say that there is no such chunk.

@@ -30,7 +30,7 @@ func (s *Server) search(ctx context.Context, r replica, span keys.Span, search *
 		return nil, err
 	}
 	defer reader.Close()
-	done, err := s.CPU.Start(ctx, true)
+	done, err := s.CPU.Start(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/mem"
 
 	"github.com/kestrel-works/mews/internal/service/account"
@@ -30,7 +31,8 @@ func (r *unsentReply) Put(buffer *[]byte) {
 // A grpcConn is a connection that knows its unsent replies. It hangs up on a client that leaves one unread for too long.
 type grpcConn struct {
 	net.Conn
-	from origin
+	from     origin
+	refusals *rate.Limiter
 
 	mu     sync.Mutex
 	unsent map[*unsentReply]struct{} // nil once it is closed
@@ -40,6 +42,9 @@ type grpcConn struct {
 const reviewUnsentEvery = 5 * time.Second
 
 func (c *grpcConn) RemoteAddr() net.Addr { return c.from }
+
+// paceRefusals slows a connection that keeps calling without a good token. It is called by the goroutine that reads the connection.
+func (c *grpcConn) paceRefusals() { time.Sleep(c.refusals.Reserve().Delay()) }
 
 func (c *grpcConn) add(r *unsentReply) {
 	c.mu.Lock()
@@ -94,7 +99,7 @@ func (l grpcLane) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &grpcConn{Conn: conn, from: conn.RemoteAddr().(origin), unsent: map[*unsentReply]struct{}{}}
+	c := &grpcConn{Conn: conn, from: conn.RemoteAddr().(origin), refusals: rate.NewLimiter(100, 100), unsent: map[*unsentReply]struct{}{}}
 	c.from.conn = c
 	return c, nil
 }
