@@ -102,7 +102,7 @@ func (w *chargedWriter) Write(p []byte) (int, error) {
 	_ = control.SetWriteDeadline(due) // the server clears it after the reply
 	n, err := w.ResponseWriter.Write(p)
 	if err != nil && time.Now().After(due) {
-		account.Limited(w.ctx, "slow_client")
+		account.Limited(w.ctx, "slow-client")
 	}
 	return n, err
 }

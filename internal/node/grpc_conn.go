@@ -70,7 +70,7 @@ func (c *grpcConn) hangUpIfOverdue() {
 	defer c.mu.Unlock()
 	for r := range c.unsent {
 		if time.Now().After(r.due) {
-			account.Limited(r.ctx, "slow_client")
+			account.Limited(r.ctx, "slow-client")
 			go c.Close()
 			return
 		}

@@ -77,7 +77,7 @@ func (h *Hold) Receive(r Request) error {
 	}
 	body, elements := h.count(r, pieces, size)
 	if elements > workspace.MaxRequestElements {
-		account.Limited(h.ctx, "request_size")
+		account.Limited(h.ctx, "request-size")
 		return workspace.Errorf(workspace.TooLarge, "the request has over %d reads, changes, chunks and other elements, which is the limit; "+
 			"a commit holds up to %d reads and %d changes", workspace.MaxRequestElements, workspace.MaxReads, workspace.MaxChanges)
 	}
@@ -161,11 +161,11 @@ func (h *Hold) readPiece(r Request, n int) ([]byte, error) {
 }
 
 func (h *Hold) cutOff() {
-	h.cancel(overLimit(h.ctx, "slow_client", time.Second, "the request of %s arrived too slowly for the room that it held; send it again, or in smaller commits", h.identity))
+	h.cancel(overLimit(h.ctx, "slow-client", time.Second, "the request of %s arrived too slowly for the room that it held; send it again, or in smaller commits", h.identity))
 }
 
 func (h *Hold) tooLarge(limit int) error {
-	account.Limited(h.ctx, "request_size")
+	account.Limited(h.ctx, "request-size")
 	h.control.CPU.charge(h.identity, refusalTime)
 	if h.powerless {
 		return workspace.Errorf(workspace.Denied, "the token of %s grants no path, so its requests are limited to %d bytes; ask for one that does", h.identity, limit)

@@ -134,7 +134,7 @@ func TestASlowSenderMakesWay(t *testing.T) {
 		if err := send(20 << 20); !errors.Is(err, workspace.Overloaded) {
 			t.Errorf("with no room left: %v", err)
 		}
-		if err := send(20 << 20); err != nil || !r.named("mallory slow_client") {
+		if err := send(20 << 20); err != nil || !r.named("mallory slow-client") {
 			t.Errorf("at the next try: %v, or the slow sender is not named", err)
 		}
 	})

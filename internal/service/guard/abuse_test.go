@@ -70,7 +70,7 @@ func TestARequestIsMeasuredBeforeItIsDecoded(t *testing.T) {
 			t.Errorf("%s: status %d, want %d", c.path, got, c.want)
 		}
 	}
-	if want := `mews_limited_total{identity="nobody",limit="request_size"} 4`; !strings.Contains(r.metrics(), want) {
+	if want := `mews_limited_total{identity="nobody",limit="request-size"} 4`; !strings.Contains(r.metrics(), want) {
 		t.Errorf("the metrics lack %s", want)
 	}
 }
