@@ -82,6 +82,10 @@ func TestWhatAnOperatorSees(t *testing.T) {
 		t.Errorf("pulse: %v", pulse)
 	}
 
+	tooLarge, err := http.Post("http://"+up[0]+"/v1/read", "application/json", strings.NewReader(strings.Repeat(" ", 3<<20)))
+	must(t, err)
+	must(t, tooLarge.Body.Close())
+
 	metrics := scrape()
 	if strings.Contains(metrics, "secret-name") {
 		t.Error("a path has found its way into the metrics")
