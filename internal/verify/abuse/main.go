@@ -39,6 +39,8 @@ type abuse struct {
 	prepare func(context.Context, *abuser) (attack, error)
 	// check, if set, runs once the fleet has stopped, and says what else is wrong.
 	check func(context.Context, *abuser) error
+	// diskQuota, if set, takes the place of the default, which suits a disk that the benchmark must not fill.
+	diskQuota string
 	// withinLimits says that the abuser may pass no limit, so the cluster need not name it.
 	withinLimits bool
 }
@@ -57,7 +59,7 @@ var abuses = []abuse{
 	{name: "swap-checks", write: own, prepare: abandonedChecks},
 	{name: "revoked-search", read: everything, write: own, prepare: revokedSearches, check: stoppedByRevocation},
 	{name: "connections", write: own, prepare: manyConnections},
-	{name: "chunks", write: own, prepare: uncommittedChunks},
+	{name: "chunks", write: own, prepare: uncommittedChunks, diskQuota: "1536MiB"},
 	{name: "reserve-tree", read: everything, write: own, prepare: reserveTree},
 	{name: "forged-age", read: everything, write: own, prepare: forgedAge},
 	{name: "forged-topics", write: own, prepare: forgedTopics, withinLimits: true},

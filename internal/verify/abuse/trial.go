@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -30,15 +31,20 @@ const (
 
 // A stage is the cluster and the fleet that one abuse is played against.
 type stage struct {
-	cluster *local.Cluster
-	admin   *client.Client
-	cpus    division
+	cluster   *local.Cluster
+	admin     *client.Client
+	cpus      division
+	nodeFlags []string
 	// dir goes when the trial ends, and kept may stay.
 	dir, kept string
 }
 
 func trial(ctx context.Context, a abuse, cpus division) (_ *result, err error) {
-	s := &stage{cpus: cpus}
+	s := &stage{cpus: cpus, nodeFlags: []string{"--cores", strconv.Itoa(*cores)}}
+	// An older program has no quota. One that cannot even print its help will fail to start, and say why.
+	if help, _ := exec.CommandContext(ctx, *program, "node", "--help").Output(); a.diskQuota != "" && bytes.Contains(help, []byte("--disk-quota")) {
+		s.nodeFlags = append(s.nodeFlags, "--disk-quota", a.diskQuota)
+	}
 	if s.dir, err = os.MkdirTemp("", "mews-abuse-"); err != nil {
 		return nil, err
 	}
@@ -70,7 +76,7 @@ func trial(ctx context.Context, a abuse, cpus division) (_ *result, err error) {
 
 func (s *stage) nodeCommand(n local.Node) []string {
 	number, _ := strconv.Atoi(strings.TrimPrefix(n.Name, "n"))
-	return append(append([]string{"taskset", "-c", s.cpus.nodes[number-1]}, n.Command...), "--cores", strconv.Itoa(*cores))
+	return slices.Concat([]string{"taskset", "-c", s.cpus.nodes[number-1]}, n.Command, s.nodeFlags)
 }
 
 // mews runs the program under test on the fleet's cores.
