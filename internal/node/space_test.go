@@ -137,19 +137,17 @@ func TestRepeatOfALandedCommitIsNotRefusedForSpace(t *testing.T) {
 // A node that its own store has filled must go on applying deletions, so the leaders have to spare it.
 func TestLeadersRefuseContentForAFullFollower(t *testing.T) {
 	c, disks := onSmallDisks(t, nodetest.Options{})
-	cl, follower := c.Client(), 0
+	cl := c.Client()
 	must(t, writeFile(t, cl, "file"))
-	awaitStatus(t, cl, "the tree has a leader", func(s *api.StatusResponse) bool {
-		tree := s.Shards[slices.IndexFunc(s.Shards, func(s *api.ShardStatus) bool { return strings.HasPrefix(s.Start, "tree") })]
-		follower = slices.IndexFunc(s.Nodes, func(n *api.NodeStatus) bool { return n.Name != tree.Leader })
-		return tree.Leader != ""
-	})
-	disks[follower].storeOnly.Store(true)
-	disks[follower].free.Store(fivePercent)
-	eventually(t, "a write is refused for the follower's sake", func() bool {
-		err := writeFile(t, cl, "file")
-		return errors.Is(err, workspace.NoSpace) && strings.Contains(err.Error(), "node "+c.Config(follower).Name)
-	})
+	for i := range disks { // the tree's leader cannot be all three in turn
+		disks[i].storeOnly.Store(true)
+		disks[i].free.Store(fivePercent)
+		eventually(t, "a write is refused for the sake of "+c.Config(i).Name, func() bool {
+			err := writeFile(t, cl, "file")
+			return errors.Is(err, workspace.NoSpace) && strings.Contains(err.Error(), "node "+c.Config(i).Name)
+		})
+		disks[i].free.Store(plenty)
+	}
 }
 
 func TestOneFullNodeStandsAsideUntilItIsNeededOrHasRoom(t *testing.T) {
