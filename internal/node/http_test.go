@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -221,5 +222,18 @@ func TestPeeksAgreeWithCommitsWhileANodeFails(t *testing.T) {
 			}
 		}
 		must(t, group.Wait())
+	}
+}
+
+func TestAJSONCallEndsWhenItsCallerGoes(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1})
+	conn, err := net.Dial("tcp", c.Addrs()[0])
+	must(t, err)
+	defer conn.Close()
+	const watch = `{"path": "quiet"}` // left alone, it would wait, and then succeed
+	fmt.Fprintf(conn, "POST /v1/watch HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(watch), watch)
+	must(t, conn.(*net.TCPConn).CloseWrite())
+	if reply, _ := io.ReadAll(conn); !bytes.HasPrefix(reply, []byte("HTTP/1.1 503")) {
+		t.Errorf("the call ran on, and ended with %.200s", reply)
 	}
 }

@@ -31,9 +31,10 @@ const unitBytes = 64 << 10
 
 // Control is a node's gates, and its accounts of memory and CPU.
 type Control struct {
-	CPU                         *CPU
-	memory                      memory
-	reads, commits, bulk, large *gate
+	CPU    *CPU
+	memory memory
+	// Replicas may make a scan wait for its identity's share, so scans must not hold places that plain reads need.
+	reads, scans, commits, bulk, large *gate
 }
 
 // New sizes the gates for this machine.
@@ -41,6 +42,7 @@ func New() *Control {
 	cores := runtime.GOMAXPROCS(0)
 	return &Control{
 		reads:   newGate(min(4*cores, 256), 2048, 32<<10, cpuIsBehind),
+		scans:   newGate(min(16*cores, 512), 1024, 16<<10, cpuIsBehind),
 		commits: newGate(1024, 4096, 4096, cpuIsBehind),
 		bulk:    newGate(768, 768, 2048, nil),
 		large:   newGate(largeBytes/unitBytes, largeBytes/unitBytes, 256*largeBytes/unitBytes, nil),
@@ -69,16 +71,17 @@ func (c *Control) Admit(ctx context.Context, request any) (done func(), err erro
 	case *api.ListRequest:
 		t.heavy = true // if the directory is large; an identity that lists only small ones has no debt to wait for
 		if r.Recursive || r.Detail != api.ListRequest_NAMES {
-			t.weight = 8
+			g, t.weight = c.scans, 8
 		}
 	case *api.GetChunkRequest, *api.LogRequest:
-		t.weight, t.heavy = 8, true
+		g, t.weight, t.heavy = c.scans, 8, true
 	case *api.WatchRequest: // it spends its time waiting, so it takes no place at a gate
 		return func() {}, c.CPU.await(ctx)
 	case *api.SearchRequest:
 		g, t = c.bulk, bulkTicket(32)
 	case *api.CheckRequest:
 		g, t = c.forWork(r.SizeVT(), r.Reads, r.Changes)
+		t.heavy = true // or it would do its waiting at a replica, with its place at the gate in hand
 	case *api.CommitRequest:
 		g, t = c.forWork(r.SizeVT(), r.Reads, r.Changes)
 	case *api.PutChunkRequest:
@@ -103,7 +106,7 @@ func (c *Control) admitHeavy(ctx context.Context, g *gate, t ticket, request any
 	if err := HoldOf(ctx).pace(ctx, usualPatience); err != nil {
 		return nil, err
 	}
-	t.shared = g == c.bulk && c.CPU.standing(t.identity).contended
+	t.shared = g != c.reads && c.CPU.standing(t.identity).contended
 	leave, err := g.enter(ctx, t)
 	if err != nil && t.shared { // a client that tried again at once would spend the others' CPU on refusals
 		select {
@@ -111,7 +114,7 @@ func (c *Control) admitHeavy(ctx context.Context, g *gate, t ticket, request any
 		case <-ctx.Done():
 		}
 	}
-	if err != nil || !t.shared {
+	if err != nil || !t.shared || g != c.bulk {
 		return leave, err
 	}
 	switch r := request.(type) {

@@ -7,7 +7,7 @@ import (
 
 // AwaitIdle returns once no request is running or waiting, or ctx ends.
 func (c *Control) AwaitIdle(ctx context.Context) {
-	for tick := time.Tick(5 * time.Millisecond); !c.reads.idle() || !c.commits.idle() || !c.bulk.idle(); {
+	for tick := time.Tick(5 * time.Millisecond); !c.reads.idle() || !c.scans.idle() || !c.commits.idle() || !c.bulk.idle(); {
 		select {
 		case <-tick:
 		case <-ctx.Done():

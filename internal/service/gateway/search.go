@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -60,7 +61,7 @@ func (g *Gateway) searchPage(ctx context.Context, rest keys.Span, search *peerpb
 			if err != nil {
 				return err
 			}
-			probes, rest.Start = append(probes, g.probe(ctx, first, search)), first.End
+			probes, rest.Start = append(probes, g.probe(ctx, first, search, len(probes) > 0)), first.End
 		}
 		next := probes[0]
 		<-next.done
@@ -82,7 +83,7 @@ func (g *Gateway) searchPage(ctx context.Context, rest keys.Span, search *peerpb
 		case left.Start == "":
 			left.Start, probes = left.End, probes[1:]
 		default:
-			probes[0] = g.probe(ctx, left, search)
+			probes[0] = g.probe(ctx, left, search, false)
 		}
 		if (size >= pageBytes || time.Since(began) > longest) && left.Start < rest.End {
 			page.Next = []byte(left.Start)
@@ -93,7 +94,8 @@ func (g *Gateway) searchPage(ctx context.Context, rest keys.Span, search *peerpb
 }
 
 // probe asks again and again without waiting for its turn, or the shards would take their later pages one at a time.
-func (g *Gateway) probe(ctx context.Context, span keys.Span, search *peerpb.Search) *probe {
+// One that runs ahead of its turn keeps only what the caller has room for, and leaves the rest to be searched again.
+func (g *Gateway) probe(ctx context.Context, span keys.Span, search *peerpb.Search, ahead bool) *probe {
 	const enoughBytes, longest = 1 << 20, 2 * time.Second
 	p := &probe{span: span, done: make(chan struct{}), response: new(peerpb.Response)}
 	go func() {
@@ -104,6 +106,10 @@ func (g *Gateway) probe(ctx context.Context, span keys.Span, search *peerpb.Sear
 				if span == p.span { // or else the next probe will meet it
 					p.err = err
 				}
+				return
+			}
+			if ahead && admission.HoldOf(ctx).Take(2*part.SizeVT()) != nil {
+				p.response.Next = []byte(span.Start)
 				return
 			}
 			p.response.Matches, p.response.Next = append(p.response.Matches, part.Matches...), part.Next

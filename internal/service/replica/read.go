@@ -198,7 +198,7 @@ func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peer
 			return &l.Response, nil
 		}
 	}
-	done, err := s.CPU.Start(ctx)
+	done, err := s.startWork(ctx, !isListing)
 	if err != nil {
 		return nil, err
 	}
@@ -254,7 +254,7 @@ func (s *Server) validate(ctx context.Context, r replica, span keys.Span, v *pee
 	if view := r.View(); len(byContent) == 0 && view.Landed <= oldest && view.Admits(span, oldest) == nil {
 		return &peerpb.Response{}, nil
 	}
-	done, err := s.startValidation(ctx, v)
+	done, err := s.startWork(ctx, v.Attempt == nil) // other writers may be waiting behind a commit's intents
 	if err != nil {
 		return nil, err
 	}
@@ -276,12 +276,12 @@ func (s *Server) validate(ctx context.Context, r replica, span keys.Span, v *pee
 	return response, err
 }
 
-// startValidation never holds up a commit that has laid its intents, since other writers may be waiting behind those.
-func (s *Server) startValidation(ctx context.Context, v *peerpb.Validate) (done func(), err error) {
-	if v.Attempt != nil {
-		return s.CPU.Measure(ctx), nil
+// startWork charges the caller for the CPU that is used until done. If the work may wait, it first waits for the caller's share.
+func (s *Server) startWork(ctx context.Context, mayWait bool) (done func(), err error) {
+	if mayWait {
+		return s.CPU.Start(ctx)
 	}
-	return s.CPU.Start(ctx)
+	return s.CPU.Measure(ctx), nil
 }
 
 // getChunk must catch up only to say that there is no such chunk.
