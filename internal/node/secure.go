@@ -197,6 +197,7 @@ func (n *Node) secure() (server, peer *tls.Config, err error) {
 		if hello.ServerName == peerName {
 			return mutual, nil
 		}
+		n.admission.AwaitHandshake()
 		return nil, nil
 	}
 	_, err = own.current()

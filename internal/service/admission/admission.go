@@ -18,6 +18,7 @@ import (
 	"context"
 	"runtime"
 	"runtime/metrics"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/peer"
@@ -31,8 +32,9 @@ const unitBytes = 64 << 10
 
 // Control is a node's gates, and its accounts of memory and CPU.
 type Control struct {
-	CPU    *CPU
-	memory memory
+	CPU       *CPU
+	memory    memory
+	handshake sync.Mutex
 	// Replicas may make a scan wait for its identity's share, so scans must not hold places that plain reads need.
 	reads, scans, commits, bulk, large *gate
 }
@@ -57,6 +59,16 @@ func cpuIsBehind() bool {
 	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(sample)
 	return sample[0].Value.Uint64() > uint64(runtime.GOMAXPROCS(0))
+}
+
+// AwaitHandshake lets a burst of new connections begin TLS one at a time, each once the CPU has caught up
+// or after a few milliseconds. Nobody can be charged yet, and hundreds at once would stall every call under way.
+func (c *Control) AwaitHandshake() {
+	c.handshake.Lock()
+	defer c.handshake.Unlock()
+	for tries := 0; tries < 4 && cpuIsBehind(); tries++ {
+		time.Sleep(500 * time.Microsecond)
+	}
 }
 
 // Admit returns once a request may run, with the function to call when it has.
