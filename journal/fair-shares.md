@@ -31,6 +31,12 @@ A commit that has laid its intents is charged but never held up. Otherwise an id
 The first version refused at once when an identity's wait would be long. An abuser that never backs off then drew 51,000 refusals in 20 s, and one with a revoked token 220,000,
 which cost as much as the work that was refused. Now refusals of heavy work come after the wait, and a connection gets 100 refusals of its token a second.
 
+Scans first shared a gate with plain reads. One that a replica held back kept its place there, so an abuser's waiting blocked everyone's reads. They now have their own.
+
+`bench/abuse` on nodes of two cores has so far run only on a machine with three to five times more runnable threads than cores, where the control
+with no abuse moved the rate by 21%. There no node died, but the fleet kept only 66 to 105% of its rate, and its commit p99 grew by 2.6 times or more under
+`connections`, `million-reads`, `revoked-search` and `huge-request`. The aim of 90% and twice the p99 is not yet shown. The share of a quarter is a guess, to be tuned on a quiet machine.
+
 ## What is left out
 
 Time is charged when a piece of work ends, so one long piece keeps a core until then. Applying Raft entries, and TLS, are charged by estimate.
