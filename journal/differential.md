@@ -32,3 +32,10 @@ In the mended mount it found that a file which a shell held open with `>>` lost 
   So after a step that can change the rules, an ignored new path may be committed or not. One that no rule matches must be.
 - That a write of unchanged bytes shows in the output. It is serializable at its snapshot, so the replay looks at the files'
   times to learn that the program wrote, and the program prints how far the cluster had got when it ended.
+
+## What the first long run found
+
+After 9,759 programs, `echo same >> log & echo same >> log` under `--follow` wrote into the middle of another's line, and exited 0.
+The first shell's read of the file had been withdrawn, so the snapshot could follow a longer file. The second shell's lookup was told the
+new size, but the kernel throws away an answer that overlaps a write, and took the append's offset from the old one. Three reviews had
+passed over this. A file whose read is withdrawn now gets a new inode, and a test holds the lookup up to force the race.

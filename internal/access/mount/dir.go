@@ -87,8 +87,10 @@ func (n *node) fetch(ctx context.Context, name string) (*node, error) {
 
 // find is a lookup of the mount's own.
 func (n *node) find(ctx context.Context, name string) (*node, error) {
-	if child, err := n.shown(name); child != nil || err != nil {
-		return child, err
+	if child, err := n.shown(name); err != nil {
+		return nil, err
+	} else if child != nil {
+		return n.renew(ctx, child), nil
 	}
 	n.m.tentative.confirm(n.path().Join(name))
 	return n.fetch(ctx, name)
@@ -111,6 +113,7 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 			return nil, n.m.errno(p, err)
 		}
 	}
+	child = n.renew(ctx, child)
 	child.mu.Lock()
 	defer child.mu.Unlock()
 	if err := child.refresh(); err != nil {

@@ -46,15 +46,16 @@ type node struct {
 	madeHere bool   // by a program in this mount, which may point it anywhere
 
 	// Of a file.
-	opens   int
-	opened  bool        // ever, so that the kernel may have some of its content
-	source  io.ReaderAt // while it is open and has no copy
-	copied  bool        // its content is in scratch...
-	copy    *os.File    // ...and this is that, while it is needed
-	dirty   bool        // ...and has yet to be staged
-	pending []byte      // appended, and yet to be staged
-	passed  bool        // an append has passed by the kernel's pages, which Linux before 6.6 keeps all the same
-	resized bool        // another process has changed it, so the kernel may be wrong about where it ends
+	opens     int
+	opened    bool        // ever, so that the kernel may have some of its content
+	source    io.ReaderAt // while it is open and has no copy
+	copied    bool        // its content is in scratch...
+	copy      *os.File    // ...and this is that, while it is needed
+	dirty     bool        // ...and has yet to be staged
+	pending   []byte      // appended, and yet to be staged
+	passed    bool        // an append has passed by the kernel's pages, which Linux before 6.6 keeps all the same
+	withdrawn bool        // its read has been taken back: see renew
+	resized   bool        // another process has changed it, so the kernel may be wrong about where it ends
 
 	// Of a file that is open for writing.
 	writers    int
@@ -129,7 +130,7 @@ func (n *node) learn(e *api.Entry) {
 	case n.mtime.IsZero():
 		n.mtime = time.Now()
 	}
-	n.known, n.size, n.hash = true, int64(e.Size), e.Hash
+	n.known, n.withdrawn, n.size, n.hash = true, false, int64(e.Size), e.Hash
 }
 
 // refresh reads n from the transaction, if what is known of it is out of date.

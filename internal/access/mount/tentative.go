@@ -98,6 +98,25 @@ func (n *node) endBlind(b *blindAppend) {
 		n.m.tentative.confirm(b.path)
 	}
 	if n.m.withdraw(b.path) {
-		n.known = false // nothing relies on it, so the snapshot may advance past a change
+		n.known, n.withdrawn = false, true // nothing relies on it, so the snapshot may advance past a change
 	}
+}
+
+// renew returns a child of n, or a new node in its place if its read has been withdrawn. The file may then have
+// another size, which the kernel would not always take for an inode that it knows: it throws away
+// the answer to a lookup that overlapped a write. The next append would then go at the old end.
+func (n *node) renew(ctx context.Context, child *node) *node {
+	child.mu.Lock()
+	fresh := &node{name: child.name, ino: child.ino, mode: child.mode, mtime: child.mtime, atime: child.atime}
+	stale := child.withdrawn && !child.known && child.tracked() && len(child.pending) == 0
+	child.mu.Unlock()
+	if !stale {
+		return child
+	}
+	n.mu.Lock()
+	if n.children[child.name] == child {
+		delete(n.children, child.name)
+	}
+	n.mu.Unlock()
+	return n.adopt(ctx, fresh)
 }
