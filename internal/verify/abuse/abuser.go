@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -111,10 +112,12 @@ func (a *abuser) swarm(ctx context.Context, callers int, call func(n node, calle
 func (a *abuser) note(err error) {
 	if err == nil {
 		a.count("served", "")
-	} else {
-		err := api.FromStatus(err)
-		a.count(string(workspace.KindOf(err)), fmt.Sprintf(": %.160q", err.Error()))
+		return
 	}
+	if _, overHTTP := errors.AsType[*workspace.Error](err); !overHTTP {
+		err = api.FromStatus(err)
+	}
+	a.count(string(workspace.KindOf(err)), fmt.Sprintf(": %.160q", err.Error()))
 }
 
 func (a *abuser) count(kind, example string) {
