@@ -245,7 +245,8 @@ type StatusResponse struct {
 	// What needs a person, each with the command to run.
 	Advice []string `protobuf:"bytes,5,rep,name=advice,proto3" json:"advice,omitempty"`
 	// The transactions with reservations that have held others up longest: 100 at most.
-	Holders       []*Holder `protobuf:"bytes,15,rep,name=holders,proto3" json:"holders,omitempty"`
+	Holders       []*Holder  `protobuf:"bytes,15,rep,name=holders,proto3" json:"holders,omitempty"`
+	CutLinks      []*CutLink `protobuf:"bytes,16,rep,name=cut_links,json=cutLinks,proto3" json:"cut_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +323,75 @@ func (x *StatusResponse) GetHolders() []*Holder {
 	return nil
 }
 
+func (x *StatusResponse) GetCutLinks() []*CutLink {
+	if x != nil {
+		return x.CutLinks
+	}
+	return nil
+}
+
+// A CutLink says that one running node cannot open a working connection to another. All three are node names.
+type CutLink struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// The node that relays the traffic meanwhile. It is empty if `to` dials `from` instead.
+	Via           string `protobuf:"bytes,3,opt,name=via,proto3" json:"via,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutLink) Reset() {
+	*x = CutLink{}
+	mi := &file_api_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutLink) ProtoMessage() {}
+
+func (x *CutLink) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutLink.ProtoReflect.Descriptor instead.
+func (*CutLink) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CutLink) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *CutLink) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *CutLink) GetVia() string {
+	if x != nil {
+		return x.Via
+	}
+	return ""
+}
+
 type NodeStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -355,7 +425,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +437,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +450,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -534,7 +604,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +616,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +629,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardStatus) GetId() uint64 {
@@ -627,7 +697,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +709,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +722,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CutRequest) GetPaths() []string {
@@ -670,7 +740,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +752,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +765,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type DeclareLostRequest struct {
@@ -707,7 +777,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +789,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +802,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeclareLostRequest) GetNode() string {
@@ -750,7 +820,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +832,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +845,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type ConfirmDiskRequest struct {
@@ -787,7 +857,7 @@ type ConfirmDiskRequest struct {
 
 func (x *ConfirmDiskRequest) Reset() {
 	*x = ConfirmDiskRequest{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +869,7 @@ func (x *ConfirmDiskRequest) String() string {
 func (*ConfirmDiskRequest) ProtoMessage() {}
 
 func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +882,7 @@ func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ConfirmDiskRequest) GetNode() string {
@@ -830,7 +900,7 @@ type ConfirmDiskResponse struct {
 
 func (x *ConfirmDiskResponse) Reset() {
 	*x = ConfirmDiskResponse{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +912,7 @@ func (x *ConfirmDiskResponse) String() string {
 func (*ConfirmDiskResponse) ProtoMessage() {}
 
 func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +925,7 @@ func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type DrainRequest struct {
@@ -868,7 +938,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +950,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +963,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DrainRequest) GetNode() string {
@@ -918,7 +988,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1000,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1013,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type RemoveRequest struct {
@@ -955,7 +1025,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1037,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1050,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveRequest) GetNode() string {
@@ -998,7 +1068,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1080,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1093,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 // A Holder is a transaction that has reservations.
@@ -1042,7 +1112,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1124,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1137,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Holder) GetIdentity() string {
@@ -1118,7 +1188,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1200,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1213,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleaseRequest) GetTxn() string {
@@ -1177,7 +1247,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1259,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1272,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReleaseResponse) GetReleased() uint32 {
@@ -1228,14 +1298,19 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bsettings\x18\x02 \x01(\v2\x11.mews.v1.SettingsR\bsettings\"(\n" +
 	"\fInitResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\"\x0f\n" +
-	"\rStatusRequest\"\xf5\x01\n" +
+	"\rStatusRequest\"\xa4\x02\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12-\n" +
 	"\bsettings\x18\x02 \x01(\v2\x11.mews.v1.SettingsR\bsettings\x12)\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x13.mews.v1.NodeStatusR\x05nodes\x12,\n" +
 	"\x06shards\x18\x04 \x03(\v2\x14.mews.v1.ShardStatusR\x06shards\x12\x16\n" +
 	"\x06advice\x18\x05 \x03(\tR\x06advice\x12)\n" +
-	"\aholders\x18\x0f \x03(\v2\x0f.mews.v1.HolderR\aholders\"\x8a\x04\n" +
+	"\aholders\x18\x0f \x03(\v2\x0f.mews.v1.HolderR\aholders\x12-\n" +
+	"\tcut_links\x18\x10 \x03(\v2\x10.mews.v1.CutLinkR\bcutLinks\"?\n" +
+	"\aCutLink\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x10\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\x8a\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1324,72 +1399,74 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_admin_proto_goTypes = []any{
 	(*Settings)(nil),            // 0: mews.v1.Settings
 	(*InitRequest)(nil),         // 1: mews.v1.InitRequest
 	(*InitResponse)(nil),        // 2: mews.v1.InitResponse
 	(*StatusRequest)(nil),       // 3: mews.v1.StatusRequest
 	(*StatusResponse)(nil),      // 4: mews.v1.StatusResponse
-	(*NodeStatus)(nil),          // 5: mews.v1.NodeStatus
-	(*ShardStatus)(nil),         // 6: mews.v1.ShardStatus
-	(*CutRequest)(nil),          // 7: mews.v1.CutRequest
-	(*CutResponse)(nil),         // 8: mews.v1.CutResponse
-	(*DeclareLostRequest)(nil),  // 9: mews.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil), // 10: mews.v1.DeclareLostResponse
-	(*ConfirmDiskRequest)(nil),  // 11: mews.v1.ConfirmDiskRequest
-	(*ConfirmDiskResponse)(nil), // 12: mews.v1.ConfirmDiskResponse
-	(*DrainRequest)(nil),        // 13: mews.v1.DrainRequest
-	(*DrainResponse)(nil),       // 14: mews.v1.DrainResponse
-	(*RemoveRequest)(nil),       // 15: mews.v1.RemoveRequest
-	(*RemoveResponse)(nil),      // 16: mews.v1.RemoveResponse
-	(*Holder)(nil),              // 17: mews.v1.Holder
-	(*ReleaseRequest)(nil),      // 18: mews.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),     // 19: mews.v1.ReleaseResponse
-	(*PulseRequest)(nil),        // 20: mews.v1.PulseRequest
-	(*CreateTokenRequest)(nil),  // 21: mews.v1.CreateTokenRequest
-	(*RevokeTokenRequest)(nil),  // 22: mews.v1.RevokeTokenRequest
-	(*EnlistRequest)(nil),       // 23: mews.v1.EnlistRequest
-	(*PulseResponse)(nil),       // 24: mews.v1.PulseResponse
-	(*CreateTokenResponse)(nil), // 25: mews.v1.CreateTokenResponse
-	(*RevokeTokenResponse)(nil), // 26: mews.v1.RevokeTokenResponse
-	(*EnlistResponse)(nil),      // 27: mews.v1.EnlistResponse
+	(*CutLink)(nil),             // 5: mews.v1.CutLink
+	(*NodeStatus)(nil),          // 6: mews.v1.NodeStatus
+	(*ShardStatus)(nil),         // 7: mews.v1.ShardStatus
+	(*CutRequest)(nil),          // 8: mews.v1.CutRequest
+	(*CutResponse)(nil),         // 9: mews.v1.CutResponse
+	(*DeclareLostRequest)(nil),  // 10: mews.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil), // 11: mews.v1.DeclareLostResponse
+	(*ConfirmDiskRequest)(nil),  // 12: mews.v1.ConfirmDiskRequest
+	(*ConfirmDiskResponse)(nil), // 13: mews.v1.ConfirmDiskResponse
+	(*DrainRequest)(nil),        // 14: mews.v1.DrainRequest
+	(*DrainResponse)(nil),       // 15: mews.v1.DrainResponse
+	(*RemoveRequest)(nil),       // 16: mews.v1.RemoveRequest
+	(*RemoveResponse)(nil),      // 17: mews.v1.RemoveResponse
+	(*Holder)(nil),              // 18: mews.v1.Holder
+	(*ReleaseRequest)(nil),      // 19: mews.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),     // 20: mews.v1.ReleaseResponse
+	(*PulseRequest)(nil),        // 21: mews.v1.PulseRequest
+	(*CreateTokenRequest)(nil),  // 22: mews.v1.CreateTokenRequest
+	(*RevokeTokenRequest)(nil),  // 23: mews.v1.RevokeTokenRequest
+	(*EnlistRequest)(nil),       // 24: mews.v1.EnlistRequest
+	(*PulseResponse)(nil),       // 25: mews.v1.PulseResponse
+	(*CreateTokenResponse)(nil), // 26: mews.v1.CreateTokenResponse
+	(*RevokeTokenResponse)(nil), // 27: mews.v1.RevokeTokenResponse
+	(*EnlistResponse)(nil),      // 28: mews.v1.EnlistResponse
 }
 var file_api_admin_proto_depIdxs = []int32{
 	0,  // 0: mews.v1.InitRequest.settings:type_name -> mews.v1.Settings
 	0,  // 1: mews.v1.StatusResponse.settings:type_name -> mews.v1.Settings
-	5,  // 2: mews.v1.StatusResponse.nodes:type_name -> mews.v1.NodeStatus
-	6,  // 3: mews.v1.StatusResponse.shards:type_name -> mews.v1.ShardStatus
-	17, // 4: mews.v1.StatusResponse.holders:type_name -> mews.v1.Holder
-	1,  // 5: mews.v1.Admin.Init:input_type -> mews.v1.InitRequest
-	3,  // 6: mews.v1.Admin.Status:input_type -> mews.v1.StatusRequest
-	20, // 7: mews.v1.Admin.Pulse:input_type -> mews.v1.PulseRequest
-	7,  // 8: mews.v1.Admin.Cut:input_type -> mews.v1.CutRequest
-	9,  // 9: mews.v1.Admin.DeclareLost:input_type -> mews.v1.DeclareLostRequest
-	11, // 10: mews.v1.Admin.ConfirmDisk:input_type -> mews.v1.ConfirmDiskRequest
-	13, // 11: mews.v1.Admin.Drain:input_type -> mews.v1.DrainRequest
-	15, // 12: mews.v1.Admin.Remove:input_type -> mews.v1.RemoveRequest
-	18, // 13: mews.v1.Admin.Release:input_type -> mews.v1.ReleaseRequest
-	21, // 14: mews.v1.Admin.CreateToken:input_type -> mews.v1.CreateTokenRequest
-	22, // 15: mews.v1.Admin.RevokeToken:input_type -> mews.v1.RevokeTokenRequest
-	23, // 16: mews.v1.Admin.Enlist:input_type -> mews.v1.EnlistRequest
-	2,  // 17: mews.v1.Admin.Init:output_type -> mews.v1.InitResponse
-	4,  // 18: mews.v1.Admin.Status:output_type -> mews.v1.StatusResponse
-	24, // 19: mews.v1.Admin.Pulse:output_type -> mews.v1.PulseResponse
-	8,  // 20: mews.v1.Admin.Cut:output_type -> mews.v1.CutResponse
-	10, // 21: mews.v1.Admin.DeclareLost:output_type -> mews.v1.DeclareLostResponse
-	12, // 22: mews.v1.Admin.ConfirmDisk:output_type -> mews.v1.ConfirmDiskResponse
-	14, // 23: mews.v1.Admin.Drain:output_type -> mews.v1.DrainResponse
-	16, // 24: mews.v1.Admin.Remove:output_type -> mews.v1.RemoveResponse
-	19, // 25: mews.v1.Admin.Release:output_type -> mews.v1.ReleaseResponse
-	25, // 26: mews.v1.Admin.CreateToken:output_type -> mews.v1.CreateTokenResponse
-	26, // 27: mews.v1.Admin.RevokeToken:output_type -> mews.v1.RevokeTokenResponse
-	27, // 28: mews.v1.Admin.Enlist:output_type -> mews.v1.EnlistResponse
-	17, // [17:29] is the sub-list for method output_type
-	5,  // [5:17] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	6,  // 2: mews.v1.StatusResponse.nodes:type_name -> mews.v1.NodeStatus
+	7,  // 3: mews.v1.StatusResponse.shards:type_name -> mews.v1.ShardStatus
+	18, // 4: mews.v1.StatusResponse.holders:type_name -> mews.v1.Holder
+	5,  // 5: mews.v1.StatusResponse.cut_links:type_name -> mews.v1.CutLink
+	1,  // 6: mews.v1.Admin.Init:input_type -> mews.v1.InitRequest
+	3,  // 7: mews.v1.Admin.Status:input_type -> mews.v1.StatusRequest
+	21, // 8: mews.v1.Admin.Pulse:input_type -> mews.v1.PulseRequest
+	8,  // 9: mews.v1.Admin.Cut:input_type -> mews.v1.CutRequest
+	10, // 10: mews.v1.Admin.DeclareLost:input_type -> mews.v1.DeclareLostRequest
+	12, // 11: mews.v1.Admin.ConfirmDisk:input_type -> mews.v1.ConfirmDiskRequest
+	14, // 12: mews.v1.Admin.Drain:input_type -> mews.v1.DrainRequest
+	16, // 13: mews.v1.Admin.Remove:input_type -> mews.v1.RemoveRequest
+	19, // 14: mews.v1.Admin.Release:input_type -> mews.v1.ReleaseRequest
+	22, // 15: mews.v1.Admin.CreateToken:input_type -> mews.v1.CreateTokenRequest
+	23, // 16: mews.v1.Admin.RevokeToken:input_type -> mews.v1.RevokeTokenRequest
+	24, // 17: mews.v1.Admin.Enlist:input_type -> mews.v1.EnlistRequest
+	2,  // 18: mews.v1.Admin.Init:output_type -> mews.v1.InitResponse
+	4,  // 19: mews.v1.Admin.Status:output_type -> mews.v1.StatusResponse
+	25, // 20: mews.v1.Admin.Pulse:output_type -> mews.v1.PulseResponse
+	9,  // 21: mews.v1.Admin.Cut:output_type -> mews.v1.CutResponse
+	11, // 22: mews.v1.Admin.DeclareLost:output_type -> mews.v1.DeclareLostResponse
+	13, // 23: mews.v1.Admin.ConfirmDisk:output_type -> mews.v1.ConfirmDiskResponse
+	15, // 24: mews.v1.Admin.Drain:output_type -> mews.v1.DrainResponse
+	17, // 25: mews.v1.Admin.Remove:output_type -> mews.v1.RemoveResponse
+	20, // 26: mews.v1.Admin.Release:output_type -> mews.v1.ReleaseResponse
+	26, // 27: mews.v1.Admin.CreateToken:output_type -> mews.v1.CreateTokenResponse
+	27, // 28: mews.v1.Admin.RevokeToken:output_type -> mews.v1.RevokeTokenResponse
+	28, // 29: mews.v1.Admin.Enlist:output_type -> mews.v1.EnlistResponse
+	18, // [18:30] is the sub-list for method output_type
+	6,  // [6:18] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -1405,7 +1482,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -61,6 +61,7 @@ type health struct {
 	UnderReplicated int           `json:"under_replicated"`
 	Unavailable     int           `json:"unavailable"`
 	ShardList       []shardHealth `json:"shard_list,omitempty"`
+	CutLinks        []cutLink     `json:"cut_links"`
 	Advice          []string      `json:"advice"`
 	Holders         []holder      `json:"holders"`
 }
@@ -104,6 +105,7 @@ func healthOf(status *api.StatusResponse, withShards bool) health {
 		Holders: holdersOf(status), Replicas: settings.GetReplicas(), Single: settings.GetSingle(),
 		Retention: duration(settings.GetRetentionMs()), RepairAfter: duration(settings.GetRepairAfterMs()),
 	}
+	h.CutLinks = cutLinksOf(status)
 	for _, n := range status.Nodes {
 		h.Nodes = append(h.Nodes, nodeHealth{
 			n.Name, n.Zone, n.Addr, n.Up, n.Ready, n.Unconfirmed, n.Lost, n.Draining,
@@ -160,6 +162,7 @@ func (h health) print(out io.Writer) error {
 		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%.0f/s\t%s\t%s\n", s.ID, s.Start, s.State, humanize.IBytes(s.Bytes), s.Load, s.Leader, strings.Join(s.Replicas, " "))
 	}
 	printHolders(w, h.Holders)
+	printCutLinks(w, h.CutLinks)
 	for _, advice := range h.Advice {
 		fmt.Fprintf(w, "\n%s\n", advice)
 	}

@@ -61,6 +61,7 @@ func (n *Node) listen(secure *tls.Config) (f *front, err error) {
 	n.tasks.Go(func() { _ = f.http.Serve(f.port.http) })
 	n.tasks.Go(func() { n.serveLines(f.port.lines) })
 	n.tasks.Go(func() { n.serveWires(f.port.wires) })
+	n.tasks.Go(func() { n.serveMesh(f.port.mesh) })
 	return f, nil
 }
 

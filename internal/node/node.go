@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-works/mews/internal/service/gateway"
 	"github.com/kestrel-works/mews/internal/service/guard"
 	"github.com/kestrel-works/mews/internal/service/membership"
+	"github.com/kestrel-works/mews/internal/service/mesh"
 	"github.com/kestrel-works/mews/internal/service/meter"
 	"github.com/kestrel-works/mews/internal/service/notice"
 	"github.com/kestrel-works/mews/internal/service/oracle"
@@ -89,6 +90,7 @@ type Node struct {
 	guard      *guard.Guard
 	store      *store
 	space      *space.Keeper
+	mesh       *mesh.Mesh
 	directory  *directory.Directory
 	host       *replication.Host
 	replicas   *replica.Server
@@ -191,8 +193,6 @@ func (n *Node) open() (err error) {
 	asServer, asPeer, err := n.secure()
 	if err != nil {
 		return err
-	} else if asPeer != nil {
-		c.World.Dial = overTLS(c.World.Dial, asPeer)
 	}
 	if err := makeDir(c.World.Disk, c.Dir); err != nil {
 		return fmt.Errorf("making the data directory: %w", err)
@@ -200,7 +200,8 @@ func (n *Node) open() (err error) {
 	if n.store, err = openStore(n.keepSpace(c), n.cancel); err != nil {
 		return err
 	}
-	if n.directory, err = directory.Open(n.store.DB, directory.NewPool(c.World.Dial)); err != nil {
+	n.mesh = n.newMesh(asPeer)
+	if n.directory, err = directory.Open(n.store.DB, directory.NewPool(n.mesh)); err != nil {
 		return err
 	}
 	n.wire()
@@ -213,7 +214,9 @@ func (n *Node) open() (err error) {
 	} else if err := n.serve(); err != nil {
 		return err
 	}
-	n.front, err = n.listen(asServer)
+	if n.front, err = n.listen(asServer); err == nil {
+		n.mesh.KeepStandby()
+	}
 	return err
 }
 
@@ -289,6 +292,7 @@ func (n *Node) close() {
 	if n.host != nil {
 		n.host.Interrupt()
 		n.directory.Pool.Close()
+		n.mesh.Close()
 		n.front.close()
 		n.tasks.Wait()
 		n.reporting.Lock()

@@ -10,23 +10,24 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/replication"
+	"github.com/kestrel-works/mews/internal/service/mesh"
 )
 
-// A port deals the connections of one listener to gRPC, to lines, to wires and to HTTP/1, by how
+// A port deals the connections of one listener to gRPC, to lines, to wires, to the mesh and to HTTP/1, by how
 // they open. gRPC then runs on its own transport, which is far cheaper than net/http's.
 type port struct {
-	listener                        net.Listener
-	secure                          *tls.Config // nil on an open node
-	grpc, peers, lines, wires, http *lane
-	ctx                             context.Context
-	cancel                          context.CancelFunc
+	listener                              net.Listener
+	secure                                *tls.Config // nil on an open node
+	grpc, peers, lines, wires, mesh, http *lane
+	ctx                                   context.Context
+	cancel                                context.CancelFunc
 }
 
 func share(listener net.Listener, secure *tls.Config) *port {
 	p := &port{listener: listener, secure: secure}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	newLane := func() *lane { return &lane{p, make(chan net.Conn)} }
-	p.grpc, p.peers, p.lines, p.wires, p.http = newLane(), newLane(), newLane(), newLane(), newLane()
+	p.grpc, p.peers, p.lines, p.wires, p.mesh, p.http = newLane(), newLane(), newLane(), newLane(), newLane(), newLane()
 	go p.accept()
 	return p
 }
@@ -77,6 +78,8 @@ func (p *port) deal(raw net.Conn) {
 		to = p.lines
 	case replication.WireOpening:
 		to = p.wires
+	case mesh.Opening:
+		to = p.mesh
 	}
 	select {
 	case to.conns <- conn:

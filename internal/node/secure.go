@@ -154,13 +154,18 @@ func overTLS(dial directory.Dialer, config *tls.Config) directory.Dialer {
 		if err != nil {
 			return nil, err
 		}
-		secured := tls.Client(conn, config)
-		if err := secured.HandshakeContext(ctx); err != nil {
-			_ = conn.Close()
-			return nil, err
-		}
-		return secured, nil
+		return handshake(ctx, conn, config)
 	}
+}
+
+// handshake closes the connection if it fails.
+func handshake(ctx context.Context, conn net.Conn, config *tls.Config) (net.Conn, error) {
+	secured := tls.Client(conn, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return secured, nil
 }
 
 // peerName is the server name that nodes ask each other for. Only then is a

@@ -60,7 +60,7 @@ func (t *transport) tickLink(l *link) {
 	if l.silent.Load() < silentTicks && l.silent.Add(1) == 2*pulseTicks {
 		t.alarmed.Store(true)
 	}
-	if w := l.wire.Load(); w != nil && w.quiet.Add(1) == quietTicks {
+	if w := l.wire.Load(); w != nil && w.tickQuiet() {
 		w.hangUp(errQuiet)
 	}
 	if sent := l.sent.Swap(false); now%pulseTicks == 0 && !sent {

@@ -23,6 +23,7 @@ const WireOpening = "RAFT"
 
 const (
 	// A wire that has brought no byte for this long is given up, so that it does not wait out TCP's backoff.
+	// Once it has brought a frame it gets only silentTicks, because the next may find a way round a cut link.
 	quietTicks = 40
 
 	dialTimeout  = 2 * time.Second
@@ -44,6 +45,7 @@ type wire struct {
 	ended  chan struct{}
 
 	calling atomic.Bool  // this end dialled, and has had no answer
+	proven  atomic.Bool  // it has brought a frame
 	quiet   atomic.Int32 // in ticks
 }
 
@@ -61,6 +63,12 @@ func newWire(conn net.Conn) *wire {
 func (w *wire) Read(b []byte) (int, error) {
 	defer w.quiet.Store(0)
 	return w.Conn.Read(b)
+}
+
+// tickQuiet counts a tick, and reports whether the wire should be given up.
+func (w *wire) tickQuiet() bool {
+	quiet := w.quiet.Add(1)
+	return quiet == quietTicks || quiet == silentTicks && w.proven.Load()
 }
 
 // cut frees a reader at once, though to close TLS may take seconds.
@@ -223,6 +231,7 @@ func (t *transport) listen(ctx context.Context, l *link, w *wire) (err error) {
 		if room, err = api.ReadFrame(w.in, room, workspace.MaxRequestBytes); err != nil {
 			return err
 		}
+		w.proven.Store(true)
 		if err := t.deliverFrame(ctx, l, room); err != nil {
 			return err
 		}

@@ -138,7 +138,7 @@ func (d *Directory) Wire(ctx context.Context, id statepb.NodeID) (net.Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	return d.Pool.dial(ctx, addr)
+	return d.Pool.Mesh.Path(addr).Dial(ctx, int(wire))
 }
 
 // Dial is a connection to a member.

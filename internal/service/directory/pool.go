@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/mesh"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -25,6 +26,7 @@ type Lane int
 const (
 	Calls Lane = iota
 	Moves
+	wire // Raft's own connection, which is not gRPC
 )
 
 // Window is the flow-control window of streams between nodes.
@@ -39,7 +41,7 @@ const idleTimeout = time.Minute
 // A Pool keeps connections to other nodes. They reconnect by themselves. It lets go of
 // those that are idle, so a node pays for the peers that it works with, and not for all.
 type Pool struct {
-	dial Dialer
+	Mesh *mesh.Mesh
 
 	mu     sync.RWMutex
 	conns  map[endpoint]*pooled
@@ -58,7 +60,7 @@ type endpoint struct {
 }
 
 // NewPool returns an empty pool.
-func NewPool(dial Dialer) *Pool { return &Pool{dial: dial, conns: map[endpoint]*pooled{}} }
+func NewPool(m *mesh.Mesh) *Pool { return &Pool{Mesh: m, conns: map[endpoint]*pooled{}} }
 
 // Conn never waits for the network.
 func (p *Pool) Conn(addr string, lane Lane) (*grpc.ClientConn, error) {
@@ -80,11 +82,21 @@ func (p *Pool) Conn(addr string, lane Lane) (*grpc.ClientConn, error) {
 	if c = p.conns[at]; c != nil {
 		return c.ClientConn, nil
 	}
-	conn, err := Connect(addr, p.dial)
+	conn, err := p.connect(at)
 	if err == nil {
 		p.conns[at] = &pooled{ClientConn: conn, review: time.AfterFunc(idleTimeout, func() { p.review(at) })}
 	}
 	return conn, err
+}
+
+// connect tells the mesh of each call, since one that goes unanswered is how it learns of a cut link.
+func (p *Pool) connect(at endpoint) (*grpc.ClientConn, error) {
+	path := p.Mesh.Path(at.addr)
+	dial := func(ctx context.Context, _ string) (net.Conn, error) { return path.Dial(ctx, int(at.lane)) }
+	watch := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		return path.Call(func() error { return invoke(ctx, method, request, reply, conn, options...) })
+	}
+	return Connect(at.addr, dial, grpc.WithChainUnaryInterceptor(watch))
 }
 
 // review drops a connection that gRPC has found idle, which would still hold memory and goroutines.
@@ -102,8 +114,8 @@ func (p *Pool) review(at endpoint) {
 }
 
 // Connect makes a connection that belongs to no pool.
-func Connect(addr string, dial Dialer) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+addr,
+func Connect(addr string, dial Dialer, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+addr, append(options,
 		grpc.WithContextDialer(dial), api.PeerProtocol.Announce(),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(api.Codec{}), grpc.MaxCallRecvMsgSize(2*workspace.MaxRequestBytes)),
@@ -116,7 +128,7 @@ func Connect(addr string, dial Dialer) (*grpc.ClientConn, error) {
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
 			MinConnectTimeout: 2 * time.Second,
 		}),
-	)
+	)...)
 }
 
 // Close ends all connections.

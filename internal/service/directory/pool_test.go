@@ -8,15 +8,20 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kestrel-works/mews/internal/service/mesh"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 )
 
 func TestThePoolGivesUpOnAPeerThatNobodyCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var dials atomic.Int64
-		p := NewPool(func(context.Context, string) (net.Conn, error) {
+		m := mesh.New(mesh.Config{Members: func() []*statepb.Member { return nil }, Dial: func(context.Context, string) (net.Conn, error) {
 			dials.Add(1)
 			return nil, errors.New("refused")
-		})
+		}})
+		defer m.Close()
+		p := NewPool(m)
 		defer p.Close()
 		unused, _ := p.Conn("gone", Calls)
 		unused.Connect()

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/placement"
@@ -47,6 +49,8 @@ func (s *Service) Describe(ctx context.Context, r *peerpb.DescribeRequest) (*pee
 		return &peerpb.Description{Map: s.Directory.Essentials()}, nil
 	} else if r.Pulse {
 		return &peerpb.Description{Pulse: s.Meter.Pulse()}, nil
+	} else if r.Links {
+		return &peerpb.Description{CutLinks: s.ownCutLinks(ctx)}, nil
 	} else if !r.Replicas {
 		return &peerpb.Description{}, nil
 	}
@@ -78,7 +82,11 @@ func (s *Service) describe(ctx context.Context, m *statepb.Member, r *peerpb.Des
 	if err != nil {
 		return nil, err
 	}
-	return peer.Describe(ctx, s.addressed(m, r))
+	description, err := peer.Describe(ctx, s.addressed(m, r))
+	if err != nil && s.Directory.Pool.Mesh.Path(m.Addr).Rerouted(ctx) { // the link failed, and not the node
+		return peer.Describe(ctx, s.addressed(m, r), grpc.WaitForReady(true))
+	}
+	return description, err
 }
 
 // addressed is a copy of r that says who is asking whom.
@@ -86,7 +94,7 @@ func (s *Service) addressed(m *statepb.Member, r *peerpb.DescribeRequest) *peerp
 	cluster, _ := s.Directory.Self()
 	return &peerpb.DescribeRequest{
 		Cluster: cmp.Or(r.Cluster, cluster), Node: m.Id, Name: m.Name, Caller: s.Self.Addr,
-		Lost: r.Lost, Replicas: r.Replicas, Map: r.Map, Pulse: r.Pulse, Everything: r.Everything, Confirm: r.Confirm,
+		Lost: r.Lost, Replicas: r.Replicas, Map: r.Map, Pulse: r.Pulse, Everything: r.Everything, Confirm: r.Confirm, Links: r.Links,
 		Digest: s.Directory.Digest(), Version: s.Directory.Version(),
 	}
 }
@@ -122,12 +130,15 @@ func (s *Service) Survey(ctx context.Context) (*placement.Cluster, error) {
 
 // Status implements api.AdminServer.
 func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	cutLinks := make(chan []*api.CutLink, 1)
+	go func() { cutLinks <- s.cutLinks(ctx) }()
 	c, err := s.Survey(ctx)
 	if err != nil {
 		return nil, err
 	}
 	cluster, _ := s.Directory.Self()
 	status := &api.StatusResponse{Cluster: fmt.Sprintf("%016x", cluster), Settings: s.Directory.Settings(), Advice: c.Advice()}
+	status.CutLinks = <-cutLinks
 	for _, n := range c.Nodes {
 		if !n.Lost || len(n.Shards) > 0 {
 			status.Nodes = append(status.Nodes, n.Status)

@@ -2052,7 +2052,9 @@ type DescribeRequest struct {
 	// knows of. One that is blank, or in another cluster, answers without a map.
 	Everything bool `protobuf:"varint,11,opt,name=everything,proto3" json:"everything,omitempty"`
 	// The operator has confirmed that the node's disk is the newest.
-	Confirm       bool `protobuf:"varint,12,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Confirm bool `protobuf:"varint,12,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// Asks the node to test its links, and name those that are cut.
+	Links         bool `protobuf:"varint,15,opt,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2171,6 +2173,13 @@ func (x *DescribeRequest) GetConfirm() bool {
 	return false
 }
 
+func (x *DescribeRequest) GetLinks() bool {
+	if x != nil {
+		return x.Links
+	}
+	return false
+}
+
 type Description struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Map      *statepb.Map           `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
@@ -2178,7 +2187,8 @@ type Description struct {
 	Replicas []*ReplicaStatus       `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Pulse    *api.NodePulse         `protobuf:"bytes,4,opt,name=pulse,proto3" json:"pulse,omitempty"`
 	// With replicas: its load as the oracle or the hub, which no replica's includes.
-	Duty          float32 `protobuf:"fixed32,5,opt,name=duty,proto3" json:"duty,omitempty"`
+	Duty          float32        `protobuf:"fixed32,5,opt,name=duty,proto3" json:"duty,omitempty"`
+	CutLinks      []*api.CutLink `protobuf:"bytes,15,rep,name=cut_links,json=cutLinks,proto3" json:"cut_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2246,6 +2256,13 @@ func (x *Description) GetDuty() float32 {
 		return x.Duty
 	}
 	return 0
+}
+
+func (x *Description) GetCutLinks() []*api.CutLink {
+	if x != nil {
+		return x.CutLinks
+	}
+	return nil
 }
 
 type ReplicaStatus struct {
@@ -2514,7 +2531,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12!\n" +
-	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"\xaf\x02\n" +
+	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"\xc5\x02\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x12\n" +
@@ -2530,13 +2547,15 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"everything\x18\v \x01(\bR\n" +
 	"everything\x12\x18\n" +
-	"\aconfirm\x18\f \x01(\bR\aconfirm\"\xd1\x01\n" +
+	"\aconfirm\x18\f \x01(\bR\aconfirm\x12\x14\n" +
+	"\x05links\x18\x0f \x01(\bR\x05links\"\x80\x02\n" +
 	"\vDescription\x12!\n" +
 	"\x03map\x18\x01 \x01(\v2\x0f.mews.state.MapR\x03map\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.mews.v1.NodeStatusR\x06status\x124\n" +
 	"\breplicas\x18\x03 \x03(\v2\x18.mews.peer.ReplicaStatusR\breplicas\x12(\n" +
 	"\x05pulse\x18\x04 \x01(\v2\x12.mews.v1.NodePulseR\x05pulse\x12\x12\n" +
-	"\x04duty\x18\x05 \x01(\x02R\x04duty\"\x8f\x02\n" +
+	"\x04duty\x18\x05 \x01(\x02R\x04duty\x12-\n" +
+	"\tcut_links\x18\x0f \x03(\v2\x10.mews.v1.CutLinkR\bcutLinks\"\x8f\x02\n" +
 	"\rReplicaStatus\x12,\n" +
 	"\x05shard\x18\x01 \x01(\v2\x16.mews.state.DescriptorR\x05shard\x12\x14\n" +
 	"\x05leads\x18\x02 \x01(\bR\x05leads\x12\x18\n" +
@@ -2625,7 +2644,8 @@ var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*statepb.Member)(nil),        // 52: mews.state.Member
 	(*api.NodeStatus)(nil),        // 53: mews.v1.NodeStatus
 	(*api.NodePulse)(nil),         // 54: mews.v1.NodePulse
-	(*api.Patches)(nil),           // 55: mews.v1.Patches
+	(*api.CutLink)(nil),           // 55: mews.v1.CutLink
+	(*api.Patches)(nil),           // 56: mews.v1.Patches
 }
 var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
 	28, // 0: mews.peer.Request.span:type_name -> mews.state.Span
@@ -2682,23 +2702,24 @@ var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
 	53, // 51: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
 	26, // 52: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
 	54, // 53: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
-	51, // 54: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
-	55, // 55: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
-	0,  // 56: mews.peer.Shards.Call:input_type -> mews.peer.Request
-	21, // 57: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
-	21, // 58: mews.peer.Members.Found:input_type -> mews.peer.Founding
-	22, // 59: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
-	24, // 60: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
-	17, // 61: mews.peer.Shards.Call:output_type -> mews.peer.Response
-	52, // 62: mews.peer.Members.Reserve:output_type -> mews.state.Member
-	20, // 63: mews.peer.Members.Found:output_type -> mews.peer.Done
-	23, // 64: mews.peer.Members.Join:output_type -> mews.peer.Identity
-	25, // 65: mews.peer.Members.Describe:output_type -> mews.peer.Description
-	61, // [61:66] is the sub-list for method output_type
-	56, // [56:61] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	55, // 54: mews.peer.Description.cut_links:type_name -> mews.v1.CutLink
+	51, // 55: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
+	56, // 56: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
+	0,  // 57: mews.peer.Shards.Call:input_type -> mews.peer.Request
+	21, // 58: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
+	21, // 59: mews.peer.Members.Found:input_type -> mews.peer.Founding
+	22, // 60: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
+	24, // 61: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
+	17, // 62: mews.peer.Shards.Call:output_type -> mews.peer.Response
+	52, // 63: mews.peer.Members.Reserve:output_type -> mews.state.Member
+	20, // 64: mews.peer.Members.Found:output_type -> mews.peer.Done
+	23, // 65: mews.peer.Members.Join:output_type -> mews.peer.Identity
+	25, // 66: mews.peer.Members.Describe:output_type -> mews.peer.Description
+	62, // [62:67] is the sub-list for method output_type
+	57, // [57:62] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_peerpb_peer_proto_init() }

@@ -8,7 +8,9 @@
 //	  bout    one to three faults that overlap, then none           bout.go, faults.go, damage.go, turnover.go
 //	          a demand for progress                                 demand.go
 //	  bout    ...
-//	  a demand for full replication and for collection, the final read, the checker
+//	  a demand for full replication
+//	  link faults, one at a time, each with a demand for progress   links.go
+//	  a demand for collection, the final read, the checker
 //	  the trees of all earlier rounds must be as they were
 //
 // A seed fixes the order of the faults, their victims and their lengths. It cannot
@@ -48,7 +50,7 @@ type Options struct {
 	// Token is an admin's, if that cluster is secured. Secure is for a cluster of the run's own.
 	Token  string
 	Secure bool
-	// Duration is the time under load. Checking comes on top.
+	// Duration is the time under load. Checking comes on top, and so do link faults if there are others.
 	Duration time.Duration
 	Seed     uint64
 	// Leisure, if above one, lightens the load by about that factor.
@@ -75,6 +77,8 @@ type Report struct {
 	Forgotten int `json:"forgotten"`
 	// Remedies counts the appends, swaps, retries and so on that were checked.
 	Remedies history.Remedies `json:"remedies"`
+	// LinkGapSeconds is the longest that a client went without a commit while a link fault was in force, or healed.
+	LinkGapSeconds float64 `json:"link_gap_seconds"`
 	// Violations counts broken promises, deaths that no fault explains, and stalls.
 	Violations   int      `json:"violations"`
 	Explanations []string `json:"explanations,omitempty"`
@@ -93,6 +97,7 @@ type run struct {
 
 	dice        *rand.Rand
 	kinds, deck []fault
+	linkKinds   []string
 	bouts       int
 	steps       atomic.Uint64 // crashes ordered so far
 
@@ -188,8 +193,11 @@ func (r *run) chooseFaults() error {
 	r.kinds = slices.DeleteFunc(slices.Clone(faults), func(f fault) bool {
 		return len(r.Faults) > 0 && !slices.Contains(r.Faults, f.name) || f.destroys && r.Nodes < 3
 	})
-	if len(r.kinds) == 0 {
-		return errors.New("it takes three nodes to survive the loss of a disk")
+	r.linkKinds = slices.DeleteFunc(slices.Clone(workload.LinkKinds), func(name string) bool {
+		return len(r.Faults) > 0 && !slices.Contains(r.Faults, name) || r.Nodes < 3
+	})
+	if len(r.kinds)+len(r.linkKinds) == 0 {
+		return errors.New("it takes three nodes to survive the loss of a disk or a link")
 	}
 	return nil
 }

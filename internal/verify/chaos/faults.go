@@ -50,7 +50,7 @@ func FaultNames() (names []string) {
 	for _, f := range faults {
 		names = append(names, f.name)
 	}
-	return names
+	return append(names, workload.LinkKinds...)
 }
 
 func (s *strike) kill(ctx context.Context, victims []*member) {

@@ -77,7 +77,7 @@ func (r *run) torment(ctx context.Context, w *workload.Workload, length time.Dur
 		r.watch(ctx, w, end)
 		return progress(ctx)
 	}
-	for ctx.Err() == nil && time.Now().Before(end) {
+	for len(r.kinds) > 0 && ctx.Err() == nil && time.Now().Before(end) {
 		if err := r.bout(ctx); err != nil {
 			return err
 		}
@@ -86,7 +86,10 @@ func (r *run) torment(ctx context.Context, w *workload.Workload, length time.Dur
 			return err
 		}
 	}
-	return r.demand(ctx, "full replication", r.makeWhole)
+	if err := r.demand(ctx, "full replication", r.makeWhole); err != nil {
+		return err
+	}
+	return r.cutLinks(ctx, length, end)
 }
 
 // watch shows how the load fares under somebody else's faults.

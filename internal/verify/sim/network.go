@@ -30,13 +30,15 @@ type network struct {
 	rng     *rand.Rand
 	latency time.Duration
 	blocked map[route]int // by how many faults
-	lag     map[host]time.Duration
-	ports   map[host]*port
-	conns   []*conn
+	// firewalled blocks both directions of the connections that were dialled along a route.
+	firewalled map[route]int
+	lag        map[host]time.Duration
+	ports      map[host]*port
+	conns      []*conn
 }
 
 func newNetwork(rng *rand.Rand, latency time.Duration) *network {
-	return &network{rng: rng, latency: latency, blocked: map[route]int{}, lag: map[host]time.Duration{}, ports: map[host]*port{}}
+	return &network{rng: rng, latency: latency, blocked: map[route]int{}, firewalled: map[route]int{}, lag: map[host]time.Duration{}, ports: map[host]*port{}}
 }
 
 // delay has a long tail, so that now and then a message is overtaken by a whole exchange on another connection.
@@ -48,12 +50,15 @@ func (n *network) delay(r route) time.Duration {
 	return mean/2 + time.Duration(n.rng.Int64N(int64(mean)))
 }
 
-func (n *network) block(routes []route) (unblock func()) {
+func (n *network) block(routes []route) (unblock func()) { return n.hold(n.blocked, routes) }
+
+// hold counts one more fault on each route, until it is released.
+func (n *network) hold(faults map[route]int, routes []route) (release func()) {
 	add := func(by int) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		for _, r := range routes {
-			n.blocked[r] += by
+			faults[r] += by
 		}
 		for _, c := range n.conns {
 			c.in.wake()
@@ -157,13 +162,13 @@ func (p *port) connect(to host) (net.Conn, error) {
 	switch {
 	case p.dead:
 		return nil, net.ErrClosed
-	case n.blocked[there]+n.blocked[back] > 0 || peer == nil || peer.silent:
+	case n.blocked[there]+n.blocked[back]+n.firewalled[there] > 0 || peer == nil || peer.silent:
 		return nil, nil
 	case peer.dead || len(peer.accepted) == cap(peer.accepted):
 		return nil, syscall.ECONNREFUSED
 	}
-	near := &conn{port: p, peer: peer, out: newPipe(there), in: newPipe(back)}
-	far := &conn{port: peer, peer: p, out: near.in, in: near.out}
+	near := &conn{port: p, peer: peer, dialled: there, out: newPipe(there), in: newPipe(back)}
+	far := &conn{port: peer, peer: p, dialled: there, out: near.in, in: near.out}
 	n.conns = append(n.conns, near, far)
 	peer.accepted <- far
 	return near, nil

@@ -3,6 +3,7 @@
 //
 //	plan.go, faults.go     a seed becomes a cluster, a load and storms of faults
 //	turnover.go            in each storm a node joins, and another leaves
+//	links.go               at the end one link is cut, and every node must keep committing
 //	network.go, conn.go    connections that lag, stall and break
 //	machine.go, trap.go    disks, clocks and crashes, even in mid-commit
 //	sim.go                 the run, and what it demands
@@ -37,6 +38,8 @@ var ErrStalled = errors.New("the cluster stalled")
 type Report struct {
 	*history.Report
 	workload.Reshaping
+	// LinkGap is the longest that a client went without a commit while a link was cut, or healed.
+	LinkGap time.Duration
 }
 
 // Run carries out a plan inside a synctest bubble. It writes the clients' calls to
@@ -55,7 +58,7 @@ func Run(p *Plan, record, log io.Writer) (*Report, error) {
 	if err := errors.Join(flushed, err); err != nil {
 		return nil, err
 	}
-	report := &Report{workload.TermsOf(p.Settings).Check(events), w.reshaping}
+	report := &Report{workload.TermsOf(p.Settings).Check(events), w.reshaping, w.linkGap}
 	if stall == nil && report.Unaudited > 0 {
 		err = fmt.Errorf("%d commits came after the last full read", report.Unaudited)
 	}
@@ -94,6 +97,9 @@ func (w *world) live(p *Plan, recorder *history.Recorder) error {
 		}
 	}
 	if err := demand("collection", litter.AwaitCollection); err != nil {
+		return err
+	}
+	if err := w.cutLink(p.Seed, load); err != nil {
 		return err
 	}
 	return demand("the last reading", load.Finish)

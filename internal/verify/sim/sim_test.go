@@ -108,9 +108,9 @@ func simulate(t *testing.T, seed uint64, dir string) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		t.Logf("passed: "+reshaped+", %d calls, %d unanswered, %d commits, %d aborts, %d expired, %d forgotten, %v, %.0f virtual seconds",
+		t.Logf("passed: "+reshaped+", %d calls, %d unanswered, %d commits, %d aborts, %d expired, %d forgotten, %v, link gap %.2fs, %.0f virtual seconds",
 			report.Splits, report.Moves, report.Events, report.Unanswered, report.Commits, report.Aborts, report.Expired, report.Forgotten, report.Remedies,
-			time.Since(began).Seconds())
+			report.LinkGap.Seconds(), time.Since(began).Seconds())
 	})
 }
 

@@ -24,6 +24,7 @@ type world struct {
 	addrs     []string
 	traps     traps
 	reshaping workload.Reshaping
+	linkGap   time.Duration
 
 	// agents reaches every node, and each of probes only one. operator is spared by partitions.
 	agents, operator *client.Client
@@ -34,9 +35,10 @@ type world struct {
 
 const agentsHost, operatorHost host = "agents", "operator"
 
-func nodeName(i int) string { return fmt.Sprint("n", i+1) }
-func nodeHost(i int) host   { return host(nodeName(i) + ":1") }
-func probeHost(i int) host  { return host("probe-" + nodeName(i)) }
+func nodeName(i int) string   { return fmt.Sprint("n", i+1) }
+func nodeHost(i int) host     { return hostOf(nodeName(i)) }
+func hostOf(name string) host { return host(name + ":1") }
+func probeHost(i int) host    { return host("probe-" + nodeName(i)) }
 
 // newWorld starts the founders, blank.
 func newWorld(p *Plan, log io.Writer) *world {
