@@ -61,9 +61,9 @@ type health struct {
 	UnderReplicated int           `json:"under_replicated"`
 	Unavailable     int           `json:"unavailable"`
 	ShardList       []shardHealth `json:"shard_list,omitempty"`
-	CutLinks        []cutLink     `json:"cut_links"`
 	Advice          []string      `json:"advice"`
 	Holders         []holder      `json:"holders"`
+	CutLinks        []cutLink     `json:"cut_links"`
 }
 
 type nodeHealth struct {

@@ -135,6 +135,17 @@ func TestAWireLastsAsLongAsBytesArrive(t *testing.T) {
 	})
 }
 
+// The next wire may go round a cut link, so it should not be kept waiting.
+func TestAWireThatFallsSilentIsGivenUpAsItsNodeIs(t *testing.T) {
+	withPuppets(t, func(m *machine) {
+		p := m.puppet(api.PeerProtocol.Version)
+		p.say()
+		if time.Sleep((silentTicks + 1) * tickInterval); p.say() {
+			m.Error("the wire was kept")
+		}
+	})
+}
+
 func TestAPanicInDeliveryStopsTheNode(t *testing.T) {
 	withPuppets(t, func(m *machine) {
 		failed := make(chan error, 1)

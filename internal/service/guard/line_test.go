@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-works/mews/internal/replication"
 	"github.com/kestrel-works/mews/internal/replication/replpb"
 	"github.com/kestrel-works/mews/internal/service/guard"
+	"github.com/kestrel-works/mews/internal/service/mesh"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -78,15 +79,21 @@ func TestOnlyANodeGetsAWire(t *testing.T) {
 	for who, config := range map[string]*tls.Config{
 		"anyone in the clear": nil, "a client": r.Authority.Pin().TLS(), "another cluster's node": asPeer(must(guard.NewAuthority())(t)), "a node": asPeer(r.Authority),
 	} {
-		conn := must(net.Dial("tcp", r.Addrs()[0]))(t)
-		if config != nil {
-			conn = tls.Client(conn, config)
+		for what, opening := range map[string][]byte{
+			"a wire":    api.AppendFrame([]byte(replication.WireOpening), hello),
+			"a tunnel":  []byte(mesh.Opening + " tunnel " + r.Addrs()[0] + "\n"),
+			"a standby": []byte(mesh.Opening + " standby " + r.Addrs()[0] + "\n"),
+		} {
+			conn := must(net.Dial("tcp", r.Addrs()[0]))(t)
+			if config != nil {
+				conn = tls.Client(conn, config)
+			}
+			_, _ = conn.Write(opening)
+			if _, err := conn.Read(make([]byte, 1)); (err == nil) != (who == "a node") {
+				t.Errorf("%s asked for %s, and was answered: %v", who, what, err == nil)
+			}
+			_ = conn.Close()
 		}
-		_, _ = conn.Write(api.AppendFrame([]byte(replication.WireOpening), hello))
-		if _, err := conn.Read(make([]byte, 1)); (err == nil) != (who == "a node") {
-			t.Errorf("%s was answered: %v", who, err == nil)
-		}
-		_ = conn.Close()
 	}
 }
 

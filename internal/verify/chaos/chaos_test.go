@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/verify/local"
 	"github.com/kestrel-works/mews/internal/verify/workload"
 )
@@ -48,6 +49,31 @@ func TestMembersLeaveAndJoinUnderLoad(t *testing.T) {
 				t.Errorf("got %+v, want the fault, and no violation", report)
 			}
 		})
+	}
+}
+
+func TestASecuredClusterRoutesAroundCutLinks(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	defer cancel()
+	c, err := startCluster(ctx, local.Options{Binary: binary, Dir: evidenceDir(t), Nodes: 3, Secure: true}, func(err error) { t.Error(err) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.close()
+	r := &run{Options: Options{Token: c.Token()}, cluster: c, probes: map[string]*client.Client{}}
+	defer r.hangUp()
+	if err := r.connect(ctx, c.Addrs()); err != nil {
+		t.Fatal(err)
+	}
+	for _, f := range []workload.LinkFault{
+		{From: []string{"n1"}, To: []string{"n2"}, How: workload.BothWays},         // a tunnel
+		{From: []string{"n1", "n2"}, To: []string{"n3"}, How: workload.CannotDial}, // reverse connections
+	} {
+		trial := workload.LinkTrial{Admin: r.admin, Nodes: r.probes}
+		if _, err := trial.Run(ctx, f, func() func() { return c.impose(c.orderFor(f)) }); err != nil {
+			t.Fatalf("when %v: %v", f, err)
+		}
 	}
 }
 

@@ -348,6 +348,12 @@ var defences = []defence{
 		guard:   onALine("TestOnlyANodeGetsAWire", "answered: true"),
 	},
 	{
+		name: "tunnel-fellow", file: "internal/node/mesh.go",
+		with:    "trustIn(conn.RemoteAddr()) == fellow",
+		without: "true",
+		guard:   onALine("TestOnlyANodeGetsAWire", "a tunnel, and was answered: true"),
+	},
+	{
 		name: "line-prefixes", file: "internal/service/gateway/athand.go",
 		with:    " || !sees(p)",
 		without: "",
