@@ -107,31 +107,6 @@ func (c *Content) Spill(put func([]byte) (*Chunk, error)) (*Content, error) {
 	return spilled, nil
 }
 
-// FromConflicts encodes conflicts for a response.
-func FromConflicts(conflicts []workspace.Conflict) []*Conflict {
-	out := make([]*Conflict, len(conflicts))
-	for i, c := range conflicts {
-		out[i] = &Conflict{
-			Path: Escape(c.Path), Effect: string(c.Effect), By: c.By.String(), At: uint64(c.At),
-			Why: string(c.Why), Via: Escape(c.Via), Advice: c.Advice, Search: c.Search,
-		}
-	}
-	return out
-}
-
-// ToConflicts decodes the conflicts of a response.
-func ToConflicts(conflicts []*Conflict) []workspace.Conflict {
-	var out []workspace.Conflict
-	for _, c := range conflicts {
-		by, _ := workspace.ParseTxnID(c.By) // a server wrote it
-		out = append(out, workspace.Conflict{
-			Path: workspace.Path(Unescape(c.Path)), Effect: workspace.Effect(c.Effect), By: by, At: workspace.Timestamp(c.At),
-			Why: workspace.Dependency(c.Why), Via: workspace.Path(Unescape(c.Via)), Advice: c.Advice, Search: c.Search,
-		})
-	}
-	return out
-}
-
 // FromOutcome encodes an outcome for a response.
 func FromOutcome(o workspace.Outcome) *Outcome {
 	if o.Committed {

@@ -1698,8 +1698,6 @@ type Change struct {
 	// Without this, put, symlink and move do not replace a directory, mkdir
 	// replaces nothing, and remove takes a directory only if it is empty.
 	Replace bool `protobuf:"varint,7,opt,name=replace,proto3" json:"replace,omitempty"`
-	// The snapshot that the change rests on, if lower than the transaction's.
-	At uint64 `protobuf:"varint,8,opt,name=at,proto3" json:"at,omitempty"`
 	// The transaction renamed what was here, before it made this change. No move shows that,
 	// if it also changed or removed what it renamed. Those who append to such a file abort.
 	Vacated       bool `protobuf:"varint,10,opt,name=vacated,proto3" json:"vacated,omitempty"`
@@ -1810,13 +1808,6 @@ func (x *Change) GetReplace() bool {
 		return x.Replace
 	}
 	return false
-}
-
-func (x *Change) GetAt() uint64 {
-	if x != nil {
-		return x.At
-	}
-	return 0
 }
 
 func (x *Change) GetVacated() bool {
@@ -1965,6 +1956,7 @@ func (x *Patch) GetNew() []byte {
 	return nil
 }
 
+// A Conflict names a path, with the weightiest reason why it counts. A reply names each path once.
 type Conflict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What changed, and how: created, modified, replaced, deleted or moved.
@@ -1980,7 +1972,13 @@ type Conflict struct {
 	// Set if doing the same work again is likely to meet the same conflict: what to do instead.
 	Advice string `protobuf:"bytes,7,opt,name=advice,proto3" json:"advice,omitempty"`
 	// If searched: the query, in words.
-	Search        string `protobuf:"bytes,8,opt,name=search,proto3" json:"search,omitempty"`
+	Search string `protobuf:"bytes,8,opt,name=search,proto3" json:"search,omitempty"`
+	// The other reasons why the path counts. They have no path and no also of their own.
+	Also []*Conflict `protobuf:"bytes,9,rep,name=also,proto3" json:"also,omitempty"`
+	// Set where many paths have each broken many searches (or nested walks, or nested took-trees), and not every
+	// pair is listed. "paths" says that any path marked "reasons" may have broken this dependency too.
+	// "reasons" says that this path may have broken any dependency marked "paths".
+	More          string `protobuf:"bytes,10,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2071,6 +2069,20 @@ func (x *Conflict) GetSearch() string {
 	return ""
 }
 
+func (x *Conflict) GetAlso() []*Conflict {
+	if x != nil {
+		return x.Also
+	}
+	return nil
+}
+
+func (x *Conflict) GetMore() string {
+	if x != nil {
+		return x.More
+	}
+	return ""
+}
+
 type CheckRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -2086,9 +2098,11 @@ type CheckRequest struct {
 	// If set, as in CommitRequest, the response says if a reservation is in the way.
 	Age uint64 `protobuf:"varint,7,opt,name=age,proto3" json:"age,omitempty"`
 	// As in CommitRequest.
-	Cluster       string  `protobuf:"bytes,8,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Issued        *Issued `protobuf:"bytes,9,opt,name=issued,proto3" json:"issued,omitempty"`
-	FirstTxn      string  `protobuf:"bytes,15,opt,name=first_txn,json=firstTxn,proto3" json:"first_txn,omitempty"`
+	Cluster string  `protobuf:"bytes,8,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Issued  *Issued `protobuf:"bytes,9,opt,name=issued,proto3" json:"issued,omitempty"`
+	// The previous page's next. Set until to that page's at, and leave the rest as it was.
+	After         []byte `protobuf:"bytes,10,opt,name=after,proto3" json:"after,omitempty"`
+	FirstTxn      string `protobuf:"bytes,15,opt,name=first_txn,json=firstTxn,proto3" json:"first_txn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2186,6 +2200,13 @@ func (x *CheckRequest) GetIssued() *Issued {
 	return nil
 }
 
+func (x *CheckRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 func (x *CheckRequest) GetFirstTxn() string {
 	if x != nil {
 		return x.FirstTxn
@@ -2196,10 +2217,12 @@ func (x *CheckRequest) GetFirstTxn() string {
 type CheckResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The snapshot as of which the conflicts are complete.
-	At            uint64      `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
-	Conflicts     []*Conflict `protobuf:"bytes,2,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
-	Reserved      bool        `protobuf:"varint,3,opt,name=reserved,proto3" json:"reserved,omitempty"`
-	Issued        *Issued     `protobuf:"bytes,4,opt,name=issued,proto3" json:"issued,omitempty"`
+	At        uint64      `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Conflicts []*Conflict `protobuf:"bytes,2,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	Reserved  bool        `protobuf:"varint,3,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	Issued    *Issued     `protobuf:"bytes,4,opt,name=issued,proto3" json:"issued,omitempty"`
+	// Set if the conflicts go on in another page.
+	Next          []byte `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2258,6 +2281,13 @@ func (x *CheckResponse) GetReserved() bool {
 func (x *CheckResponse) GetIssued() *Issued {
 	if x != nil {
 		return x.Issued
+	}
+	return nil
+}
+
+func (x *CheckResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
 	}
 	return nil
 }
@@ -2386,9 +2416,12 @@ func (x *CommitRequest) GetFirstTxn() string {
 
 // Over HTTP, an abort has status 409.
 type CommitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Outcome       *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	Conflicts     []*Conflict            `protobuf:"bytes,2,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Outcome   *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Conflicts []*Conflict            `protobuf:"bytes,2,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// Set if the conflicts go on in another page. Check the same reads and changes, with these as after and until.
+	Next          []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	Until         uint64 `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2435,6 +2468,20 @@ func (x *CommitResponse) GetConflicts() []*Conflict {
 		return x.Conflicts
 	}
 	return nil
+}
+
+func (x *CommitResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *CommitResponse) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
 }
 
 type Outcome struct {
@@ -2636,7 +2683,7 @@ func (x *ListenRequest) GetInterests() []*Interest {
 type Interest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Txn   string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
-	// For reads and changes that have no at.
+	// For the changes, and for reads that have no at.
 	Snapshot uint64         `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Reads    []*Observation `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`
 	// The content of a put may be left out.
@@ -3896,7 +3943,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04LIST\x10\x01\x12\b\n" +
 	"\x04WALK\x10\x02\x12\n" +
 	"\n" +
-	"\x06SEARCH\x10\x03\"\xd0\x04\n" +
+	"\x06SEARCH\x10\x03\"\xc6\x04\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12'\n" +
 	"\x03put\x18\x02 \x01(\v2\x13.mews.v1.Change.PutH\x00R\x03put\x123\n" +
@@ -3905,8 +3952,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x06remove\x18\x05 \x01(\v2\x16.mews.v1.Change.RemoveH\x00R\x06remove\x12*\n" +
 	"\x04move\x18\x06 \x01(\v2\x14.mews.v1.Change.MoveH\x00R\x04move\x12,\n" +
 	"\apatches\x18\t \x01(\v2\x10.mews.v1.PatchesH\x00R\apatches\x12\x18\n" +
-	"\areplace\x18\a \x01(\bR\areplace\x12\x0e\n" +
-	"\x02at\x18\b \x01(\x04R\x02at\x12\x18\n" +
+	"\areplace\x18\a \x01(\bR\areplace\x12\x18\n" +
 	"\avacated\x18\n" +
 	" \x01(\bR\avacated\x1ae\n" +
 	"\x03Put\x12*\n" +
@@ -3922,12 +3968,12 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x06Remove\x1a\x1a\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04fromB\x04\n" +
-	"\x02op\"-\n" +
+	"\x02opJ\x04\b\b\x10\t\"-\n" +
 	"\aPatches\x12\"\n" +
 	"\x04list\x18\x01 \x03(\v2\x0e.mews.v1.PatchR\x04list\"+\n" +
 	"\x05Patch\x12\x10\n" +
 	"\x03old\x18\x01 \x01(\fR\x03old\x12\x10\n" +
-	"\x03new\x18\x02 \x01(\fR\x03new\"\xaa\x01\n" +
+	"\x03new\x18\x02 \x01(\fR\x03new\"\xe5\x01\n" +
 	"\bConflict\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06effect\x18\x02 \x01(\tR\x06effect\x12\x0e\n" +
@@ -3936,7 +3982,10 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x03why\x18\x05 \x01(\tR\x03why\x12\x10\n" +
 	"\x03via\x18\x06 \x01(\tR\x03via\x12\x16\n" +
 	"\x06advice\x18\a \x01(\tR\x06advice\x12\x16\n" +
-	"\x06search\x18\b \x01(\tR\x06search\"\xb9\x02\n" +
+	"\x06search\x18\b \x01(\tR\x06search\x12%\n" +
+	"\x04also\x18\t \x03(\v2\x11.mews.v1.ConflictR\x04also\x12\x12\n" +
+	"\x04more\x18\n" +
+	" \x01(\tR\x04more\"\xcf\x02\n" +
 	"\fCheckRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12*\n" +
 	"\x05reads\x18\x02 \x03(\v2\x14.mews.v1.ObservationR\x05reads\x12)\n" +
@@ -3946,13 +3995,16 @@ const file_api_mews_proto_rawDesc = "" +
 	"\tadvancing\x18\x06 \x01(\bR\tadvancing\x12\x10\n" +
 	"\x03age\x18\a \x01(\x04R\x03age\x12\x18\n" +
 	"\acluster\x18\b \x01(\tR\acluster\x12'\n" +
-	"\x06issued\x18\t \x01(\v2\x0f.mews.v1.IssuedR\x06issued\x12\x1b\n" +
-	"\tfirst_txn\x18\x0f \x01(\tR\bfirstTxn\"\x95\x01\n" +
+	"\x06issued\x18\t \x01(\v2\x0f.mews.v1.IssuedR\x06issued\x12\x14\n" +
+	"\x05after\x18\n" +
+	" \x01(\fR\x05after\x12\x1b\n" +
+	"\tfirst_txn\x18\x0f \x01(\tR\bfirstTxn\"\xa9\x01\n" +
 	"\rCheckResponse\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12/\n" +
 	"\tconflicts\x18\x02 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\x12\x1a\n" +
 	"\breserved\x18\x03 \x01(\bR\breserved\x12'\n" +
-	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\"\xb8\x02\n" +
+	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\x12\x12\n" +
+	"\x04next\x18\x05 \x01(\fR\x04next\"\xb8\x02\n" +
 	"\rCommitRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12*\n" +
@@ -3963,10 +4015,12 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x06author\x18\a \x01(\tR\x06author\x12\x18\n" +
 	"\acluster\x18\b \x01(\tR\acluster\x12'\n" +
 	"\x06issued\x18\t \x01(\v2\x0f.mews.v1.IssuedR\x06issued\x12\x1b\n" +
-	"\tfirst_txn\x18\x0f \x01(\tR\bfirstTxn\"m\n" +
+	"\tfirst_txn\x18\x0f \x01(\tR\bfirstTxn\"\x97\x01\n" +
 	"\x0eCommitResponse\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x10.mews.v1.OutcomeR\aoutcome\x12/\n" +
-	"\tconflicts\x18\x02 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\"\x9e\x01\n" +
+	"\tconflicts\x18\x02 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\x9e\x01\n" +
 	"\aOutcome\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.mews.v1.Outcome.StateR\x05state\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -4168,65 +4222,66 @@ var file_api_mews_proto_depIdxs = []int32{
 	54, // 23: mews.v1.Change.move:type_name -> mews.v1.Change.Move
 	27, // 24: mews.v1.Change.patches:type_name -> mews.v1.Patches
 	28, // 25: mews.v1.Patches.list:type_name -> mews.v1.Patch
-	25, // 26: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
-	26, // 27: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
-	9,  // 28: mews.v1.CheckRequest.issued:type_name -> mews.v1.Issued
-	29, // 29: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
-	9,  // 30: mews.v1.CheckResponse.issued:type_name -> mews.v1.Issued
-	25, // 31: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
-	26, // 32: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
-	9,  // 33: mews.v1.CommitRequest.issued:type_name -> mews.v1.Issued
-	34, // 34: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
-	29, // 35: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
-	3,  // 36: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
-	34, // 37: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
-	38, // 38: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
-	25, // 39: mews.v1.Interest.reads:type_name -> mews.v1.Observation
-	26, // 40: mews.v1.Interest.changes:type_name -> mews.v1.Change
-	44, // 41: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
-	44, // 42: mews.v1.LogResponse.commits:type_name -> mews.v1.Commit
-	55, // 43: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
-	47, // 44: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
-	4,  // 45: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
-	5,  // 46: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
-	5,  // 47: mews.v1.Change.Put.content:type_name -> mews.v1.Content
-	0,  // 48: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
-	0,  // 49: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
-	7,  // 50: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
-	10, // 51: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
-	12, // 52: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
-	15, // 53: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
-	18, // 54: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
-	20, // 55: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
-	22, // 56: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
-	30, // 57: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
-	32, // 58: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
-	35, // 59: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
-	35, // 60: mews.v1.Mews.PeekOutcome:input_type -> mews.v1.OutcomeRequest
-	37, // 61: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
-	40, // 62: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
-	42, // 63: mews.v1.Mews.Log:input_type -> mews.v1.LogRequest
-	45, // 64: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
-	8,  // 65: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
-	11, // 66: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
-	13, // 67: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
-	16, // 68: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
-	19, // 69: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
-	21, // 70: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
-	23, // 71: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
-	31, // 72: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
-	33, // 73: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
-	36, // 74: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
-	36, // 75: mews.v1.Mews.PeekOutcome:output_type -> mews.v1.OutcomeResponse
-	39, // 76: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
-	41, // 77: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
-	43, // 78: mews.v1.Mews.Log:output_type -> mews.v1.LogResponse
-	46, // 79: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
-	65, // [65:80] is the sub-list for method output_type
-	50, // [50:65] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	29, // 26: mews.v1.Conflict.also:type_name -> mews.v1.Conflict
+	25, // 27: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
+	26, // 28: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
+	9,  // 29: mews.v1.CheckRequest.issued:type_name -> mews.v1.Issued
+	29, // 30: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
+	9,  // 31: mews.v1.CheckResponse.issued:type_name -> mews.v1.Issued
+	25, // 32: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
+	26, // 33: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
+	9,  // 34: mews.v1.CommitRequest.issued:type_name -> mews.v1.Issued
+	34, // 35: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
+	29, // 36: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
+	3,  // 37: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
+	34, // 38: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
+	38, // 39: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
+	25, // 40: mews.v1.Interest.reads:type_name -> mews.v1.Observation
+	26, // 41: mews.v1.Interest.changes:type_name -> mews.v1.Change
+	44, // 42: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
+	44, // 43: mews.v1.LogResponse.commits:type_name -> mews.v1.Commit
+	55, // 44: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
+	47, // 45: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
+	4,  // 46: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
+	5,  // 47: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
+	5,  // 48: mews.v1.Change.Put.content:type_name -> mews.v1.Content
+	0,  // 49: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
+	0,  // 50: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
+	7,  // 51: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
+	10, // 52: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
+	12, // 53: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
+	15, // 54: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
+	18, // 55: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
+	20, // 56: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
+	22, // 57: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
+	30, // 58: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
+	32, // 59: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
+	35, // 60: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
+	35, // 61: mews.v1.Mews.PeekOutcome:input_type -> mews.v1.OutcomeRequest
+	37, // 62: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
+	40, // 63: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
+	42, // 64: mews.v1.Mews.Log:input_type -> mews.v1.LogRequest
+	45, // 65: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
+	8,  // 66: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
+	11, // 67: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
+	13, // 68: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
+	16, // 69: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
+	19, // 70: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
+	21, // 71: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
+	23, // 72: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
+	31, // 73: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
+	33, // 74: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
+	36, // 75: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
+	36, // 76: mews.v1.Mews.PeekOutcome:output_type -> mews.v1.OutcomeResponse
+	39, // 77: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
+	41, // 78: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
+	43, // 79: mews.v1.Mews.Log:output_type -> mews.v1.LogResponse
+	46, // 80: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
+	66, // [66:81] is the sub-list for method output_type
+	51, // [51:66] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_api_mews_proto_init() }

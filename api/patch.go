@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
 	"github.com/kestrel-works/mews/workspace"
@@ -45,7 +46,15 @@ func (ps *Patches) Check() *workspace.Error {
 
 // Apply returns data with the patches applied. It takes data over, even if it fails.
 func (ps *Patches) Apply(data []byte) ([]byte, error) {
+	return ps.ApplyContext(context.Background(), data)
+}
+
+// ApplyContext is Apply for a caller who may give up. Each swap searches all of data, so many take long.
+func (ps *Patches) ApplyContext(ctx context.Context, data []byte) ([]byte, error) {
 	for _, p := range ps.GetList() {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		at, err := p.Find(data)
 		if err != nil {
 			return nil, err

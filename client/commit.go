@@ -40,12 +40,25 @@ func (t *Txn) request(message string) (_ *api.CommitRequest, err error) {
 
 func (t *Txn) check(ctx context.Context, commit *api.CommitRequest) ([]workspace.Conflict, error) {
 	resp, err := t.ask(ctx, commit, new(api.CheckRequest))
-	return api.ToConflicts(resp.GetConflicts()), err
+	return txn.Merge(api.ToConflicts(resp.GetConflicts())), err
 }
 
-// ask sends a Check of what commit holds, with the options that req has.
-func (t *Txn) ask(ctx context.Context, commit *api.CommitRequest, req *api.CheckRequest) (resp *api.CheckResponse, err error) {
+// ask sends a Check of what commit holds, with the options that req has. The response has the conflicts of all the pages.
+func (t *Txn) ask(ctx context.Context, commit *api.CommitRequest, req *api.CheckRequest) (*api.CheckResponse, error) {
 	req.Txn, req.Snapshot, req.Reads, req.Changes = commit.Txn, commit.Snapshot, commit.Reads, mapped(commit.Changes, outline)
+	resp, err := t.askPage(ctx, commit, req)
+	for page := resp; err == nil && len(page.Next) > 0; {
+		req.Until, req.After = page.At, page.Next
+		page, err = t.askPage(ctx, commit, req)
+		resp.Conflicts = append(resp.Conflicts, page.GetConflicts()...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return resp, nil
+}
+
+func (t *Txn) askPage(ctx context.Context, commit *api.CommitRequest, req *api.CheckRequest) (resp *api.CheckResponse, err error) {
 	req.FirstTxn = commit.FirstTxn
 	_, err = t.client.call(ctx, int(t.home.Load()), paceOf(commit), func(ctx context.Context, n *node) (err error) {
 		resp, err = n.mews.Check(ctx, req)
@@ -199,12 +212,17 @@ func (t *Txn) lingering() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.WithoutCancel(t.ctx), min(lastWord, t.client.timeout))
 }
 
-// explain names the conflicts of an abort that some other try met. An empty list would
-// pass for a whole one, so without them it fails, unless they can never be had.
-func (t *Txn) explain(req *api.CommitRequest, abort *workspace.AbortError) (err error) {
+// explain adds the conflicts that an abort's reply lacks: its later pages, or all of them if some other try met it.
+// A short list would pass for a whole one, so without them it fails, unless they can never be had.
+func (t *Txn) explain(req *api.CommitRequest, resp *api.CommitResponse, abort *workspace.AbortError) error {
 	ctx, cancel := t.lingering()
 	defer cancel()
-	if abort.Conflicts, err = t.check(ctx, req); err == nil || errors.Is(err, workspace.Expired) {
+	rest, err := t.ask(ctx, req, &api.CheckRequest{Until: resp.Until, After: resp.Next})
+	if err == nil {
+		abort.Conflicts = append(abort.Conflicts, api.ToConflicts(rest.Conflicts)...)
+		return nil
+	} else if errors.Is(err, workspace.Expired) {
+		abort.Conflicts = nil
 		return nil
 	}
 	return workspace.Errorf(workspace.Unavailable,
@@ -219,8 +237,8 @@ func (t *Txn) conclude(req *api.CommitRequest, resp *api.CommitResponse) (worksp
 		return outcome.At, nil
 	case api.Outcome_ABORTED:
 		abort := &workspace.AbortError{Txn: t.id, Reason: outcome.Reason, Conflicts: api.ToConflicts(resp.Conflicts)}
-		if abort.Reason == workspace.Conflicted && len(abort.Conflicts) == 0 {
-			if err := t.explain(req, abort); err != nil {
+		if abort.Reason == workspace.Conflicted && (len(abort.Conflicts) == 0 || len(resp.Next) > 0) {
+			if err := t.explain(req, resp, abort); err != nil {
 				return 0, err
 			}
 		}

@@ -111,10 +111,11 @@ func (e *AbortError) Error() string {
 	const shown = 10
 	var b strings.Builder
 	fmt.Fprintf(&b, "transaction %s aborted (%s)", e.Txn, e.Reason)
-	for _, c := range e.Conflicts[:min(len(e.Conflicts), shown)] {
+	paths := ByPath(e.Conflicts)
+	for _, c := range paths[:min(len(paths), shown)] {
 		fmt.Fprintf(&b, "\n  %s", c)
 	}
-	if more := len(e.Conflicts) - shown; more > 0 {
+	if more := len(paths) - shown; more > 0 {
 		fmt.Fprintf(&b, "\n  and %d more", more)
 	}
 	return b.String()

@@ -20,7 +20,10 @@ const (
 	MaxSwapFileBytes = 16 << 20
 
 	// MaxChanges counts every entry that a commit makes, writes, removes or moves.
-	MaxChanges      = 100_000
+	MaxChanges = 100_000
+	// MaxChangedPathBytes bounds the paths of those entries together. A moved one counts under both its names.
+	MaxChangedPathBytes = 64 << 20
+
 	MaxReads        = 1_000_000
 	MaxSearches     = 1000
 	MaxPatternBytes = 8 << 10

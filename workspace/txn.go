@@ -2,11 +2,9 @@ package workspace
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
-	"fmt"
 	"time"
 )
 
@@ -68,81 +66,4 @@ type Outcome struct {
 	Committed bool      `json:"committed"`
 	At        Timestamp `json:"at,omitempty"`     // if committed: its place in the serial order
 	Reason    ErrorKind `json:"reason,omitempty"` // if not: Conflicted, Fenced or Expired
-}
-
-// A Dependency is a way in which a transaction relies on a path.
-type Dependency string
-
-// The dependencies, each with the changes that break it.
-const (
-	Read     Dependency = "read"      // read or stat-ed it: any change to it
-	Absent   Dependency = "absent"    // found nothing there: its creation
-	Listed   Dependency = "listed"    // a name added to or removed from it, or any change to it
-	Walked   Dependency = "walked"    // the same, at any depth
-	Wrote    Dependency = "wrote"     // made, wrote, removed or renamed it: any change to it
-	MadeIn   Dependency = "made-in"   // made a new name in it: its removal or replacement
-	TookTree Dependency = "took-tree" // removed or renamed this directory: any change under it
-	Appended Dependency = "appended"  // its removal or replacement
-	Swapped  Dependency = "swapped"   // a change that leaves the old text there other than exactly once
-	Searched Dependency = "searched"  // a change to the result
-	Reverted Dependency = "reverted"  // would undo a commit's change to it: any change since that commit
-)
-
-// An Effect is what a commit did to a path.
-type Effect string
-
-// The effects.
-const (
-	Created  Effect = "created"
-	Modified Effect = "modified"
-	Replaced Effect = "replaced" // by another kind of entry, or by another directory
-	Deleted  Effect = "deleted"
-	Moved    Effect = "moved"
-)
-
-// A Conflict is a committed change that broke one dependency of a transaction.
-type Conflict struct {
-	Path   Path       `json:"path"`   // what changed
-	Effect Effect     `json:"effect"` // how
-	By     TxnID      `json:"by"`
-	At     Timestamp  `json:"at"`
-	Why    Dependency `json:"why"` // what the transaction had done...
-	Via    Path       `json:"via"` // ...and to which path: Path itself, or a directory above it
-	// Search is the query, in words, if Why is Searched.
-	Search string `json:"search,omitempty"`
-	// Advice is set if doing the same work again is likely to meet the same conflict.
-	Advice string `json:"advice,omitempty"`
-}
-
-// Compare orders conflicts by path, and then by the dependency that they broke.
-func (c Conflict) Compare(d Conflict) int {
-	return cmp.Or(cmp.Compare(c.Path, d.Path), cmp.Compare(c.Why, d.Why), cmp.Compare(c.Via, d.Via), cmp.Compare(c.Search, d.Search))
-}
-
-func (c Conflict) String() string {
-	via := "it"
-	if c.Via != c.Path {
-		via = fmt.Sprint(c.Via)
-	}
-	did := string(c.Why) + " " + via
-	switch c.Why {
-	case Reverted:
-		return fmt.Sprintf("%s: %s by %s after the commit that you would revert", c.Path, c.Effect, c.By)
-	case Absent:
-		did = "found it absent"
-	case MadeIn:
-		did = "made a new name in it"
-	case TookTree:
-		did = "removed or renamed " + via
-	case Searched:
-		did = fmt.Sprintf("searched %s for %s", c.Via, c.Search)
-	case Appended:
-		did = "appended to it"
-	case Swapped:
-		did = "swapped text in it, which is no longer there exactly once"
-	}
-	if c.Advice != "" {
-		did += " (" + c.Advice + ")"
-	}
-	return fmt.Sprintf("%s: %s by %s after you %s", c.Path, c.Effect, c.By, did)
 }

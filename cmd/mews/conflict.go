@@ -64,7 +64,8 @@ func awaitConflicts(ctx context.Context, tx *client.Txn) ([]workspace.Conflict, 
 	}
 }
 
-func (a *app) reportConflicts(result object, conflicts []workspace.Conflict, ifNone, ifAny string) error {
+func (a *app) reportConflicts(result object, found []workspace.Conflict, ifNone, ifAny string) error {
+	conflicts := workspace.ByPath(found)
 	if result["conflicts"] = escapeConflicts(conflicts); len(conflicts) == 0 {
 		return a.report(result, "%s", ifNone)
 	}
@@ -132,7 +133,7 @@ If retry fails, it prints the old ID, which still has the work.`,
 }
 
 type explainedConflict struct {
-	workspace.Conflict
+	workspace.PathConflict
 	Diff string `json:"diff,omitempty"`
 }
 
@@ -156,18 +157,17 @@ func (a *app) reportRetry(ctx context.Context, c *client.Client, tx *client.Txn,
 		if room -= len(text); complete {
 			shown = append(shown, account.View())
 		}
+		named := workspace.ByPath(account.Conflicts)
 		if !a.json {
-			_, printErr := fmt.Fprintf(a.stderr, "%s\n%s", conflictLines(account.Conflicts), text)
+			_, printErr := fmt.Fprintf(a.stderr, "%s\n%s", conflictLines(named), text)
 			err = cmp.Or(err, printErr)
 			continue
 		}
-		for _, conflict := range escapeConflicts(account.Conflicts) {
-			explained, text = append(explained, explainedConflict{conflict, api.Escape(text)}), ""
-		}
+		explained = append(explained, explainedConflict{escapeConflicts(named)[0], api.Escape(text)})
 	}
 	if a.json {
 		err = a.printJSON(object{"txn": tx.ID(), "snapshot": tx.Snapshot(), "conflicts": explained})
-	} else if left := len(tx.Ungiven(shown...)); all && left > 0 {
+	} else if left := len(workspace.ByPath(tx.Ungiven(shown...))); all && left > 0 {
 		a.notef(`mews: not shown in full: %s; read those paths, or run "mews retry --show" again for more`, count(left, "conflict"))
 	}
 	return shown, err

@@ -11,11 +11,11 @@ import (
 
 // A verdict is where a transaction stands: the result of every command that may end one.
 type verdict struct {
-	Txn       workspace.TxnID      `json:"txn"`
-	Outcome   string               `json:"outcome"` // committed, aborted, undecided, unknown, open or unchanged
-	At        workspace.Timestamp  `json:"at,omitempty"`
-	Reason    workspace.ErrorKind  `json:"reason,omitempty"`
-	Conflicts []workspace.Conflict `json:"conflicts,omitempty"`
+	Txn       workspace.TxnID          `json:"txn"`
+	Outcome   string                   `json:"outcome"` // committed, aborted, undecided, unknown, open or unchanged
+	At        workspace.Timestamp      `json:"at,omitempty"`
+	Reason    workspace.ErrorKind      `json:"reason,omitempty"`
+	Conflicts []workspace.PathConflict `json:"conflicts,omitempty"`
 }
 
 func verdictOf(id workspace.TxnID, o workspace.Outcome) verdict {
@@ -55,11 +55,11 @@ func (a *app) reportFailure(id workspace.TxnID, err error) error {
 		advice = `your work is kept: "mews retry" carries it to a new transaction, and "mews abort" drops it`
 	}
 	return errors.Join(
-		a.reportVerdict(verdict{Txn: id, Outcome: "aborted", Reason: abort.Reason, Conflicts: abort.Conflicts}),
+		a.reportVerdict(verdict{Txn: id, Outcome: "aborted", Reason: abort.Reason, Conflicts: workspace.ByPath(abort.Conflicts)}),
 		workspace.Errorf(abort.Reason, "nothing was committed (%s); %s", abort.Reason, advice))
 }
 
-func conflictLines(conflicts []workspace.Conflict) string {
+func conflictLines(conflicts []workspace.PathConflict) string {
 	lines := make([]string, len(conflicts))
 	for i, c := range conflicts {
 		lines[i] = c.String()
@@ -67,11 +67,17 @@ func conflictLines(conflicts []workspace.Conflict) string {
 	return strings.Join(lines, "\n")
 }
 
-func escapeConflicts(conflicts []workspace.Conflict) []workspace.Conflict {
-	escaped := make([]workspace.Conflict, len(conflicts))
-	for i, c := range conflicts {
+func escapeConflicts(conflicts []workspace.PathConflict) []workspace.PathConflict {
+	escape := func(c workspace.Conflict) workspace.Conflict {
 		c.Path, c.Via = workspace.Path(api.Escape(c.Path)), workspace.Path(api.Escape(c.Via))
-		escaped[i] = c
+		return c
+	}
+	escaped := make([]workspace.PathConflict, len(conflicts))
+	for i, c := range conflicts {
+		escaped[i].Conflict = escape(c.Conflict)
+		for _, other := range c.Also {
+			escaped[i].Also = append(escaped[i].Also, escape(other))
+		}
 	}
 	return escaped
 }

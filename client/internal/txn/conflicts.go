@@ -13,11 +13,13 @@ type openConflicts struct {
 	byPath map[workspace.Path][]workspace.Conflict // by the path that changed
 	// within counts them at or under each path, and via by what the transaction had relied on.
 	within, via map[workspace.Path]int
+	// halves counts those that belong to summaries.
+	halves map[half]int
 }
 
 func (o *openConflicts) add(c workspace.Conflict) {
 	if o.byPath == nil {
-		*o = openConflicts{map[workspace.Path][]workspace.Conflict{}, map[workspace.Path]int{}, map[workspace.Path]int{}}
+		*o = openConflicts{map[workspace.Path][]workspace.Conflict{}, map[workspace.Path]int{}, map[workspace.Path]int{}, map[half]int{}}
 	}
 	o.byPath[c.Path] = append(o.byPath[c.Path], c)
 	o.count(c, +1)
@@ -35,6 +37,7 @@ func (o *openConflicts) remove(c workspace.Conflict) {
 }
 
 func (o *openConflicts) count(c workspace.Conflict, n int) {
+	o.halves[half{c.Why, c.More}] += n
 	o.via[c.Via] += n
 	o.within[c.Path] += n
 	for dir := range c.Path.Ancestors() {
@@ -95,9 +98,12 @@ func (d *Draft) Clearable(c workspace.Conflict, snapshot workspace.Timestamp) bo
 	return c.At <= snapshot || d.open.via[c.Via] > 0
 }
 
-// Objections are reads that make the cluster abort a commit for each conflict: of the path that changed, just before it did.
+// Objections are reads that make the cluster abort a commit for the conflicts: of a path that changed, just before
+// it did. Any one is enough, so there are only so many, which keeps the commit within its limits.
 func (d *Draft) Objections() (reads []*api.Observation) {
-	for _, c := range d.Conflicts() {
+	const most = 1000
+	conflicts := d.Conflicts()
+	for _, c := range conflicts[:min(len(conflicts), most)] {
 		reads = append(reads, &api.Observation{Path: api.Escape(c.Path), At: uint64(c.At) - 1})
 	}
 	return reads
@@ -140,7 +146,9 @@ func (d *Draft) MayChange(p workspace.Path) error {
 // what was read at p before the retry. Failing that, it lifts the taints at or under p, or takes back p's patches.
 func (d *Draft) Drop(p workspace.Path) (e Edit, _ error) {
 	concerns := func(c workspace.Conflict) bool { return c.Via == p || c.Path == p }
-	e.Close = slices.DeleteFunc(d.open.all(), func(c workspace.Conflict) bool { return !concerns(c) })
+	e.Close = d.open.withSummaries(slices.DeleteFunc(d.open.all(), func(c workspace.Conflict) bool {
+		return (c.Via != p || c.More == workspace.MoreReasons) && (c.Path != p || c.More == workspace.MorePaths)
+	}))
 	for path, s := range d.setAside {
 		if path == p || concerns(s.Conflict) {
 			e.Abandon = append(e.Abandon, path)

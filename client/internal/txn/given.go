@@ -48,13 +48,18 @@ func (d *Draft) Given(views ...View) (e Edit) {
 			}
 		}
 	}
+	e.Close = d.open.withSummaries(e.Close)
 	return e
 }
 
 func (d *Draft) shows(v View, c workspace.Conflict) bool {
 	switch {
+	case c.More == workspace.MorePaths && d.open.halves[half{c.Why, workspace.MoreReasons}] > 0 && (v.Kind == Diff || overChange(c)): // no view of one path shows the others
+		return false
 	case v.Kind == Diff:
 		return c.Path == v.Path
+	case c.More == workspace.MoreReasons && !overChange(c): // no one search or walk stands for the others
+		return false
 	case v.Kind == Newest:
 		return c.Path == v.Path && overPatch(c)
 	case v.Kind == Matches || c.Why == workspace.Searched:

@@ -36,8 +36,7 @@ func (s *session) explain(ctx context.Context, conflicts []workspace.Conflict, n
 	var names, diffs []string
 	room := roomForDiffs
 	for i, a := range accounts {
-		// Of a path's conflicts the last says most: that it was written, and not only read.
-		if names = append(names, a.Conflicts[len(a.Conflicts)-1].String()); len(diffs) < i || i == mostDiffs || room <= 0 {
+		if names = append(names, workspace.ByPath(a.Conflicts)[0].Conflict.String()); len(diffs) < i || i == mostDiffs || room <= 0 {
 			continue
 		}
 		text, complete := a.Diff(ctx, s.client, now)
@@ -58,8 +57,12 @@ func (s *session) explain(ctx context.Context, conflicts []workspace.Conflict, n
 // chores says what a retry has left to do, once the model has been given the views. It is empty if nothing is left.
 func (t *txn) chores(views []client.View) string {
 	var todo []string
+	said := map[string]bool{}
 	for _, c := range t.Ungiven(views...) {
-		todo = append(todo, chore(c))
+		// A summary's paths go once each of its searches has been run again, and those are listed by themselves.
+		if task := chore(c); !said[task] && (c.More != workspace.MoreReasons || c.Why != workspace.Searched) {
+			todo, said[task] = append(todo, task), true
+		}
 	}
 	for _, c := range t.Changes() {
 		if c.SetAside {

@@ -66,8 +66,8 @@ func (a *attempt) run(ctx context.Context) (*statepb.Outcome, error) {
 			return nil, err
 		}
 		a.reached(Stamped)
-		found, err := a.validate(ctx, a.unchecked, stamp, a.name)
-		if a.conflicts = found.sorted(); err != nil || len(a.conflicts) > 0 {
+		found, err := a.validate(ctx, validation{dependencies: a.guards, held: a.held, until: stamp, by: a.name})
+		if a.conflicts = found.Conflicts; err != nil || len(a.conflicts) > 0 {
 			return nil, err
 		} else if found.misfit != nil {
 			return nil, found.misfit
@@ -86,7 +86,7 @@ func (a *attempt) run(ctx context.Context) (*statepb.Outcome, error) {
 			return record, nil
 		}
 		// A reader has been promised that the commit lands higher than this stamp.
-		a.heldUntil(stamp)
+		a.held = stamp
 		if record.Standing(a.name.Id).Protected() && len(a.hurry) == 0 {
 			a.hurry <- struct{}{}
 		}
@@ -140,7 +140,7 @@ func (a *attempt) prepare(ctx context.Context) ([]workspace.Conflict, error) {
 			}
 			result, err := a.Router.Command(ctx, span, &statepb.Command{Op: &statepb.Command_Prepare{Prepare: prepare}})
 			if err != nil || len(result.Conflicts) > 0 {
-				found.add(result.GetConflicts())
+				found.add(result.GetConflicts(), "")
 				return err
 			}
 			for _, w := range part {
@@ -150,7 +150,7 @@ func (a *attempt) prepare(ctx context.Context) ([]workspace.Conflict, error) {
 		}
 		return nil
 	})
-	return found.sorted(), err
+	return found.page().Conflicts, err
 }
 
 // nextPart cuts off as many writes as make a log entry of a decent size.
@@ -167,13 +167,13 @@ func nextPart(writes []*write) (part, rest []*write) {
 // encode fetches the content of moved files only now, a part at a time, so that
 // moving a large directory needs little memory.
 func (a *attempt) encode(ctx context.Context, part []*write) (*statepb.Prepare, error) {
-	var sources []place
+	var sources []workspace.Path
 	for _, w := range part {
-		if w.source != (place{}) && w.version.Size > 0 {
+		if w.source != workspace.Root && w.version.Size > 0 {
 			sources = append(sources, w.source)
 		}
 	}
-	moved, err := fetch(ctx, a.Router, sources, api.ListRequest_CONTENT)
+	moved, err := fetch(ctx, a.Router, a.snapshot, sources, api.ListRequest_CONTENT)
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +189,7 @@ func (a *attempt) encode(ctx context.Context, part []*write) (*statepb.Prepare, 
 			}
 		}
 		prepare.Writes[i] = &statepb.Write{
-			Key: []byte(w.key), Since: uint64(w.since), Edit: w.edits(), Body: content.Pack(),
+			Key: []byte(w.key), Since: uint64(a.snapshot), Edit: w.edits(), Body: content.Pack(),
 			Version: &statepb.Version{
 				Kind: v.Kind, Executable: v.Executable, Size: v.Size, Hash: v.Hash,
 				Shared: v.Shared, Moved: v.Moved, Chunked: len(content.GetChunks()) > 0,

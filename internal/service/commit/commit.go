@@ -7,7 +7,7 @@
 //	prepare   lay an intent for each write, unless its key has changed     attempt.go
 //	          meanwhile ask the hub, and touch the chunks                  clearance.go
 //	stamp     with every intent durable, take the commit's timestamp
-//	validate  ask each shard that was read what has changed up to the stamp
+//	validate  ask each shard that was read what has changed up to the stamp   validate.go
 //	decide    one conditional write to the outcome record: the commit point
 //	resolve   in the background, turn the intents into versions
 //
@@ -22,13 +22,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
-	"sync"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/notice"
 	"github.com/kestrel-works/mews/internal/service/oracle"
-	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
@@ -63,9 +60,9 @@ type Coordinator struct {
 	Reached func(Step, workspace.TxnID)
 }
 
-// Commit returns the transaction's outcome, and if a conflict aborted it, all its
+// Commit returns the transaction's outcome, and if a conflict aborted it, the first page of its
 // conflicts. After an error it may be undecided, or decided either way.
-func (c *Coordinator) Commit(ctx context.Context, t *Txn) (workspace.Outcome, []workspace.Conflict, error) {
+func (c *Coordinator) Commit(ctx context.Context, t *Txn) (workspace.Outcome, Page, error) {
 	j := &job{Coordinator: c, Txn: t}
 	record, err := j.run(ctx)
 	if errors.Is(err, workspace.Expired) {
@@ -74,18 +71,19 @@ func (c *Coordinator) Commit(ctx context.Context, t *Txn) (workspace.Outcome, []
 		record, err = c.refuseUnlessDecided(ctx, t.id, err)
 	}
 	if err != nil {
-		return workspace.Outcome{}, nil, err
+		return workspace.Outcome{}, Page{}, err
 	}
 	outcome := record.Public()
 	if outcome.Committed && !bytes.Equal(record.Decision.Digest, t.digest) {
-		return workspace.Outcome{}, nil, workspace.Errorf(workspace.Invalid,
+		return workspace.Outcome{}, Page{}, workspace.Errorf(workspace.Invalid,
 			"transaction %s has already committed, with other reads or changes; begin a new one for these", t.id)
 	}
 	if outcome.Reason != workspace.Conflicted {
-		return outcome, nil, nil
+		return outcome, Page{}, nil
 	}
-	conflicts, err := j.explain(ctx)
-	return outcome, c.lost(ctx, t, conflicts), err
+	found, err := j.explain(ctx)
+	c.lost(ctx, t, found.Conflicts)
+	return outcome, found, err
 }
 
 // Outcome settles a transaction: if it has not been decided, it is now aborted.
@@ -98,34 +96,37 @@ func (c *Coordinator) Outcome(ctx context.Context, id workspace.TxnID) (workspac
 	return record.Public(), nil
 }
 
-// Check returns every conflict that t has up to a snapshot, which is a new one if until is zero.
+// Check returns a page of the conflicts that t has up to a snapshot, which is a new one if r names none.
 // Unless t is only hoping to advance, it is taken to be lost if there are any.
-func (c *Coordinator) Check(ctx context.Context, t *Txn, until workspace.Timestamp, advancing bool) (*api.CheckResponse, error) {
-	p, err := makePlan(ctx, t, newPast(c.Router))
-	if err == nil && until == 0 {
-		until, err = c.Clock.Now(ctx)
+func (c *Coordinator) Check(ctx context.Context, t *Txn, r *api.CheckRequest) (*api.CheckResponse, error) {
+	v := validation{until: workspace.Timestamp(r.Until), from: keys.Key(r.After)}
+	if v.from != "" && v.until == 0 {
+		return nil, workspace.Errorf(workspace.Invalid, "a later page of conflicts needs the first page's timestamp; give that as until")
+	}
+	p, err := makePlan(ctx, t, c.Router)
+	if err == nil && v.until == 0 {
+		v.until, err = c.Clock.Now(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	found, err := c.validate(ctx, slices.Concat(p.guards, p.locked), until, nil)
+	v.dependencies = p.all()
+	found, err := c.validate(ctx, v)
 	if err != nil {
 		return nil, err
 	}
-	conflicts := found.sorted()
-	if !advancing {
-		conflicts = c.lost(ctx, t, conflicts)
+	if !r.Advancing && v.from == "" {
+		c.lost(ctx, t, found.Conflicts)
 	}
-	reserved := len(conflicts) == 0 && t.age != 0 && c.Relay.Yield(ctx, t.id, t.age, p.edits()) != nil
-	return &api.CheckResponse{At: uint64(until), Conflicts: api.FromConflicts(conflicts), Reserved: reserved}, nil
+	reserved := len(found.Conflicts) == 0 && t.age != 0 && c.Relay.Yield(ctx, t.id, t.age, p.edits()) != nil
+	return &api.CheckResponse{At: uint64(v.until), Conflicts: api.FromConflictsByPath(found.Conflicts), Next: []byte(found.Next), Reserved: reserved}, nil
 }
 
-// lost counts what conflicts have cost, and returns them with any advice.
-func (c *Coordinator) lost(ctx context.Context, t *Txn, conflicts []workspace.Conflict) []workspace.Conflict {
+// lost counts what conflicts have cost, and adds any advice to them.
+func (c *Coordinator) lost(ctx context.Context, t *Txn, conflicts []workspace.Conflict) {
 	if len(conflicts) > 0 && t.birth != 0 {
 		c.Relay.Report(ctx, t.id, cmp.Or(t.first, t.birth), c.Clock.Known().Time().Sub(t.birth.Time()), conflicts)
 	}
-	return conflicts
 }
 
 // abort may find that the transaction has committed: an abort, too, counts only once its write has won.
@@ -147,8 +148,8 @@ type job struct {
 	*Coordinator
 	*Txn
 	*plan
-	// unchecked is the plan's guards, each moved up to the last timestamp at which it held.
-	unchecked []*statepb.Guard
+	// held is the last timestamp at which the plan's guards were found to hold.
+	held      workspace.Timestamp
 	touched   workspace.Timestamp
 	clearance *clearance
 	latest    *statepb.Attempt
@@ -157,10 +158,9 @@ type job struct {
 
 // run returns the decided record.
 func (j *job) run(ctx context.Context) (record *statepb.Outcome, err error) {
-	if j.plan, err = makePlan(ctx, j.Txn, newPast(j.Router)); err != nil {
+	if j.plan, err = makePlan(ctx, j.Txn, j.Router); err != nil {
 		return nil, err
 	}
-	j.unchecked = j.guards
 	j.clearance = j.seekClearance(ctx)
 	if err := j.validateEarly(ctx); err != nil {
 		return nil, err
@@ -185,7 +185,7 @@ func (j *job) run(ctx context.Context) (record *statepb.Outcome, err error) {
 
 // standBack refuses the commit for now, unless it is doomed and so has nothing to wait for.
 func (j *job) standBack(ctx context.Context, reserved error) (*statepb.Outcome, error) {
-	if _, conflicts, err := j.validateNow(ctx, slices.Concat(j.guards, j.locked), j.latest); err != nil || len(conflicts) == 0 {
+	if found, err := j.validateNow(ctx, j.all(), j.latest); err != nil || len(found.Conflicts) == 0 {
 		return nil, cmp.Or(err, reserved)
 	}
 	return j.abort(ctx, j.id, workspace.Conflicted)
@@ -194,91 +194,34 @@ func (j *job) standBack(ctx context.Context, reserved error) (*statepb.Outcome, 
 // validateEarly does a long validation while no intents are holding anyone up.
 func (j *job) validateEarly(ctx context.Context) error {
 	const long = 2000
-	if len(j.unchecked) < long && len(j.queries) == 0 {
+	if len(j.guards) < long && len(j.queries) == 0 {
 		return nil
 	}
-	now, conflicts, err := j.validateNow(ctx, j.unchecked, nil)
-	if j.conflicts = conflicts; err == nil {
-		j.heldUntil(now)
+	found, err := j.validateNow(ctx, j.guards, nil)
+	if j.conflicts = found.Conflicts; err == nil {
+		j.held = found.Until
 	}
 	return err
-}
-
-func (j *job) heldUntil(ts workspace.Timestamp) {
-	moved := make([]*statepb.Guard, len(j.unchecked))
-	for i, g := range j.unchecked {
-		moved[i] = &statepb.Guard{Path: g.Path, Why: g.Why, Below: g.Below, Since: uint64(ts), Patches: g.Patches, BlameSince: g.BlameSince, Query: g.Query}
-	}
-	j.unchecked = moved
 }
 
 // explain names every conflict, not only those that happened to be found first.
 // If it cannot, the client gets an error and asks again, because a short list
 // would pass for a whole one. Once the snapshot has expired, it can name none.
-func (j *job) explain(ctx context.Context) ([]workspace.Conflict, error) {
+func (j *job) explain(ctx context.Context) (Page, error) {
 	if j.plan == nil {
-		return nil, nil
+		return Page{}, nil
 	}
-	_, all, err := j.validateNow(ctx, slices.Concat(j.guards, j.locked), j.latest)
+	found, err := j.validateNow(ctx, j.all(), j.latest)
 	if errors.Is(err, workspace.Expired) {
-		return nil, nil
-	} else if err == nil && len(all) == 0 {
-		return j.conflicts, nil // the text of a swap has come back since
+		return Page{}, nil
+	} else if err == nil && len(found.Conflicts) == 0 {
+		return Page{Conflicts: j.conflicts}, nil // the text of a swap has come back since
 	}
-	return all, err
+	return found, err
 }
 
 func (j *job) reached(step Step) {
 	if j.Reached != nil {
 		j.Reached(step, j.id)
 	}
-}
-
-func (c *Coordinator) validateNow(ctx context.Context, guards []*statepb.Guard, by *statepb.Attempt) (workspace.Timestamp, []workspace.Conflict, error) {
-	now, err := c.Clock.Now(ctx)
-	if err != nil {
-		return 0, nil, err
-	}
-	found, err := c.validate(ctx, guards, now, by)
-	return now, found.sorted(), err
-}
-
-func (c *Coordinator) validate(ctx context.Context, guards []*statepb.Guard, until workspace.Timestamp, by *statepb.Attempt) (*conflictSet, error) {
-	const perRequest = 20_000
-	found := new(conflictSet)
-	err := router.Scatter(ctx, c.Router, guards, (*statepb.Guard).Span, func(ctx context.Context, span keys.Span, guards []*statepb.Guard) error {
-		for some := range slices.Chunk(guards, perRequest) {
-			response, err := c.Router.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Validate{
-				Validate: &peerpb.Validate{Until: uint64(until), Guards: some, Attempt: by},
-			}})
-			if err != nil {
-				return err
-			}
-			found.add(response.Conflicts, response.Misfits...)
-		}
-		return nil
-	})
-	return found, err
-}
-
-// A conflictSet gathers conflicts from several shards at once.
-type conflictSet struct {
-	mu  sync.Mutex
-	all []workspace.Conflict
-	// misfit is a swap that does not apply, through no other commit's fault.
-	misfit error
-}
-
-func (s *conflictSet) add(conflicts []*api.Conflict, misfits ...*api.Error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.all = append(s.all, api.ToConflicts(conflicts)...)
-	if len(misfits) > 0 {
-		s.misfit = api.ToError(misfits[0])
-	}
-}
-
-func (s *conflictSet) sorted() []workspace.Conflict {
-	slices.SortFunc(s.all, workspace.Conflict.Compare)
-	return slices.CompactFunc(s.all, func(a, b workspace.Conflict) bool { return a.Compare(b) == 0 })
 }

@@ -12,10 +12,22 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// A place is a path in a snapshot.
-type place struct {
-	path workspace.Path
-	at   workspace.Timestamp
+// An expansion counts the entries that a commit's changes turn out to stand for. A few bytes of request can
+// name thousands of missing parents or a whole subtree, so each is counted before anything is built for it.
+type expansion struct{ entries, pathBytes int }
+
+func (e *expansion) add(p workspace.Path) {
+	e.entries, e.pathBytes = e.entries+1, e.pathBytes+len(p)
+}
+
+func (e expansion) check() error {
+	switch {
+	case e.entries > 2*workspace.MaxChanges: // a moved entry comes under both its names
+		return errTooManyChanges
+	case e.pathBytes > workspace.MaxChangedPathBytes:
+		return errPathsTooLong
+	}
+	return nil
 }
 
 // A located entry is one of a subtree.
@@ -24,97 +36,120 @@ type located struct {
 	*api.Entry
 }
 
-// past is what planning has read of the tree.
+// past is what planning has read of the snapshot.
 type past struct {
 	router   *router.Router
-	entries  map[place]*api.Entry // nil where nothing is
-	subtrees map[place][]located
+	at       workspace.Timestamp
+	entries  map[workspace.Path]*api.Entry // nil where nothing is
+	subtrees map[workspace.Path][]located
+	scanned  expansion // all that the subtrees hold
 }
 
-func newPast(r *router.Router) *past {
-	return &past{router: r, entries: map[place]*api.Entry{}, subtrees: map[place][]located{}}
+func newPast(r *router.Router, at workspace.Timestamp) *past {
+	return &past{router: r, at: at, entries: map[workspace.Path]*api.Entry{}, subtrees: map[workspace.Path][]located{}}
 }
 
-// prefetch reads every entry that planning will look at, in two rounds: the
-// paths themselves, and then the directories above those that are new.
+// prefetch reads every entry that planning will look at: the paths
+// themselves, and then the directories above those that are new.
 func (p *past) prefetch(ctx context.Context, changes []*change) error {
-	var wanted, sources []place
+	var wanted, sources []workspace.Path
 	for _, c := range changes {
-		if wanted = append(wanted, place{c.path, c.at}); c.from != workspace.Root {
-			sources = append(sources, place{c.from, c.at})
+		if wanted = append(wanted, c.path); c.from != workspace.Root {
+			sources = append(sources, c.from)
 		}
 	}
 	if err := cmp.Or(p.fetch(ctx, wanted, api.ListRequest_NAMES), p.fetch(ctx, sources, api.ListRequest_ENTRIES)); err != nil {
 		return err
 	}
-	for _, known := range slices.Concat(wanted, sources) {
-		if p.entries[known] != nil {
-			for dir := range known.path.Ancestors() {
-				p.entries[place{dir, known.at}] = isDir
+	return p.fetchParents(ctx, wanted)
+}
+
+// fetchParents climbs from paths until it meets directories that exist. One round nearly always does that.
+// It does not ask for all the directories at once, since above a deep path they are megabytes of names.
+func (p *past) fetchParents(ctx context.Context, paths []workspace.Path) error {
+	var asked expansion
+	for levels := 16; len(paths) > 0; levels *= 2 {
+		var wanted, unfinished []workspace.Path
+		for _, path := range paths {
+			climbed := 0
+			for dir := range path.Ancestors() {
+				if _, known := p.entries[dir]; known {
+					break
+				}
+				p.entries[dir], wanted = nil, append(wanted, dir)
+				if asked.add(dir); asked.check() != nil {
+					return asked.check()
+				}
+				if climbed++; climbed == levels {
+					unfinished = append(unfinished, dir)
+					break
+				}
 			}
 		}
-	}
-	wanted = wanted[:0]
-	for _, c := range changes {
-		for dir := range c.path.Ancestors() {
-			if _, known := p.entries[place{dir, c.at}]; known {
-				break
-			}
-			p.entries[place{dir, c.at}] = nil
-			if wanted = append(wanted, place{dir, c.at}); len(wanted) > 2*workspace.MaxChanges {
-				return errTooManyChanges
-			}
+		if err := p.fetch(ctx, wanted, api.ListRequest_NAMES); err != nil {
+			return err
 		}
+		paths = unfinished
 	}
-	return p.fetch(ctx, wanted, api.ListRequest_NAMES)
+	return nil
 }
 
 var isDir = &api.Entry{Kind: api.Kind_DIR}
 
-func (p *past) fetch(ctx context.Context, wanted []place, detail router.Detail) error {
-	items, err := fetch(ctx, p.router, wanted, detail)
-	for at, item := range items {
-		p.entries[at] = item.Entry
+// fetch also notes that the directories above whatever it finds exist.
+func (p *past) fetch(ctx context.Context, wanted []workspace.Path, detail router.Detail) error {
+	items, err := fetch(ctx, p.router, p.at, wanted, detail)
+	for path, item := range items {
+		if p.entries[path] = item.Entry; item.Entry == nil {
+			continue
+		}
+		for dir := range path.Ancestors() {
+			if p.entries[dir] != nil {
+				break
+			}
+			p.entries[dir] = isDir
+		}
 	}
 	return err
 }
 
-func fetch(ctx context.Context, r *router.Router, wanted []place, detail router.Detail) (map[place]*router.Item, error) {
-	bySnapshot := map[workspace.Timestamp][]workspace.Path{}
-	for _, w := range wanted {
-		bySnapshot[w.at] = append(bySnapshot[w.at], w.path)
-	}
-	found := make(map[place]*router.Item, len(wanted))
-	for at, paths := range bySnapshot {
+func fetch(ctx context.Context, r *router.Router, at workspace.Timestamp, wanted []workspace.Path, detail router.Detail) (map[workspace.Path]*router.Item, error) {
+	const perRequest = 10_000
+	found := make(map[workspace.Path]*router.Item, len(wanted))
+	for paths := range slices.Chunk(wanted, perRequest) {
 		items, err := r.Get(ctx, at, detail, paths...)
 		if err != nil {
 			return nil, err
 		}
 		for i, item := range items {
-			found[place{paths[i], at}] = item
+			found[paths[i]] = item
 		}
 	}
 	return found, nil
 }
 
 // subtree is all that is under a directory.
-func (p *past) subtree(ctx context.Context, dir place) ([]located, error) {
+func (p *past) subtree(ctx context.Context, dir workspace.Path) ([]located, error) {
 	if entries, ok := p.subtrees[dir]; ok {
 		return entries, nil
 	}
 	var entries []located
-	scan := &peerpb.Scan{At: uint64(dir.at), Detail: api.ListRequest_ENTRIES, Limit: 10_000}
-	for rest := keys.Subtree(dir.path); !rest.Empty(); {
+	scan := &peerpb.Scan{At: uint64(p.at), Detail: api.ListRequest_ENTRIES, Limit: 10_000}
+	for rest := keys.Subtree(dir); !rest.Empty(); {
 		var page *peerpb.Response
 		var err error
 		if page, rest, err = p.router.Scan(ctx, rest, scan); err != nil {
 			return nil, err
 		}
 		for _, item := range page.Items {
-			entries = append(entries, located{workspace.Path(api.Unescape(item.Path)), item.Entry})
+			path := workspace.Path(api.Unescape(item.Path))
+			entries = append(entries, located{path, item.Entry})
+			p.scanned.add(path)
 		}
 		if len(entries) > workspace.MaxChanges {
-			return nil, errTooManyChanges.At(dir.path)
+			return nil, errTooManyChanges.At(dir)
+		} else if err := p.scanned.check(); err != nil {
+			return nil, err
 		}
 	}
 	p.subtrees[dir] = entries

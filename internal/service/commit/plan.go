@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/notice"
+	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
@@ -23,20 +23,22 @@ import (
 type plan struct {
 	writes []*write
 	// guards must be validated.
-	guards []*statepb.Guard
+	guards []*dependency
 	// locked need not be, because intents cover them. They are kept to name conflicts.
-	locked []*statepb.Guard
+	locked []*dependency
 }
+
+// all is every dependency, for naming conflicts.
+func (p *plan) all() []*dependency { return slices.Concat(p.guards, p.locked) }
 
 // A write is the new state of one entry.
 type write struct {
 	key     keys.Key
-	since   workspace.Timestamp
 	was     api.Kind         // in the snapshot
 	version *statepb.Version // never nil
 	// The content is in hand, or if the entry has been moved, still at its source.
 	content *api.Content
-	source  place
+	source  workspace.Path
 	laidBy  uint64 // the last attempt known to have its intent
 }
 
@@ -64,59 +66,47 @@ type planner struct {
 	staged *btree.BTreeG[*write]
 	// fresh is the paths under which the overlay hides all that the snapshot has.
 	fresh   map[workspace.Path]bool
-	parents map[place]bool // those already guarded
+	hiding  inherited               // from fresh
+	parents map[workspace.Path]bool // those already guarded
+	size    expansion               // of staged
 }
 
-func makePlan(ctx context.Context, t *Txn, past *past) (*plan, error) {
+func makePlan(ctx context.Context, t *Txn, r *router.Router) (*plan, error) {
 	p := planner{
-		Txn: t, past: past, plan: plan{guards: slices.Clone(t.reads)},
+		Txn: t, past: newPast(r, t.snapshot), plan: plan{guards: slices.Clone(t.reads)},
 		staged: btree.NewG(16, func(a, b *write) bool { return a.key < b.key }),
-		fresh:  map[workspace.Path]bool{}, parents: map[place]bool{},
+		fresh:  map[workspace.Path]bool{}, parents: map[workspace.Path]bool{},
 	}
+	p.hiding = inherited{func(dir workspace.Path) bool { return p.fresh[dir] }, map[workspace.Path]bool{}}
 	changes := slices.SortedFunc(maps.Values(t.changes), func(a, b *change) int { return cmp.Compare(a.path, b.path) })
-	if err := past.prefetch(ctx, changes); err != nil {
+	if err := p.past.prefetch(ctx, changes); err != nil {
 		return nil, err
 	}
 	for _, c := range changes {
-		if err := p.apply(ctx, c); err != nil {
+		if err := cmp.Or(p.apply(ctx, c), p.size.check(), ctx.Err()); err != nil {
 			return nil, err
 		}
 	}
 	p.plan.guards = distinct(p.plan.guards)
-	return &p.plan, p.finish()
-}
-
-// distinct keeps the oldest of guards that are otherwise alike, so that repeating
-// a read cannot multiply the work of validating it.
-func distinct(guards []*statepb.Guard) []*statepb.Guard {
-	slices.SortFunc(guards, func(a, b *statepb.Guard) int { return cmp.Or(compareGuards(a, b), cmp.Compare(a.Since, b.Since)) })
-	return slices.CompactFunc(guards, func(a, b *statepb.Guard) bool { return compareGuards(a, b) == 0 })
-}
-
-func compareGuards(a, b *statepb.Guard) int {
-	switch order := cmp.Or(bytes.Compare(a.Path, b.Path), cmp.Compare(a.Why, b.Why), cmp.Compare(a.Query.Words(), b.Query.Words())); {
-	case order == 0 && a.Query != nil && a.Below == b.Below:
-		return bytes.Compare(statepb.Encode(a.Patches), statepb.Encode(b.Patches))
-	case order != 0 || a.Below == b.Below:
-		return order
-	case a.Below:
-		return 1
+	if err := p.finish(); err != nil {
+		return nil, err
 	}
-	return -1
+	made := p.plan // a copy, so that the rest of the planner can be freed
+	return &made, nil
 }
 
 func (p *planner) apply(ctx context.Context, c *change) error {
 	if c.shared {
-		return p.ensureDir(c.path, c.at)
+		return p.ensureDir(c.path)
 	}
 	if c.patches != nil {
 		return p.patch(c)
 	}
-	old, hidden := p.kindAt(c.path, c.at), p.hidden(c.path)
+	old, hidden := p.kindAt(c.path), p.hidden(c.path)
 	if err := p.admit(c, old); err != nil {
 		return err
 	}
-	if wrote := guard(c.path, workspace.Wrote, c.at, false); hidden || c.removes() && old == api.Kind_NONE {
+	if wrote := guard(c.path, workspace.Wrote, p.snapshot, false); hidden || c.removes() && old == api.Kind_NONE {
 		p.plan.guards = append(p.plan.guards, wrote) // it may get no intent
 	} else {
 		p.plan.locked = append(p.plan.locked, wrote)
@@ -126,16 +116,16 @@ func (p *planner) apply(ctx context.Context, c *change) error {
 			return err
 		}
 	} else if old == api.Kind_NONE && !c.removes() {
-		if err := p.ensureDir(c.path.Parent(), c.at); err != nil {
+		if err := p.ensureDir(c.path.Parent()); err != nil {
 			return err
 		}
 	}
-	w := p.stage(c.path, c.at)
+	w := p.stage(c.path)
 	p.fresh[c.path] = true
 	if c.from != workspace.Root {
 		return p.move(ctx, c, w)
 	}
-	w.version, w.content, w.source = &statepb.Version{Kind: c.kind}, c.content, place{}
+	w.version, w.content, w.source = &statepb.Version{Kind: c.kind}, c.content, workspace.Root
 	if c.kind == api.Kind_FILE || c.kind == api.Kind_SYMLINK {
 		hash := c.content.Hash()
 		w.version.Executable, w.version.Size, w.version.Hash = c.executable, c.content.Len(), hash[:]
@@ -148,8 +138,8 @@ func (p *planner) apply(ctx context.Context, c *change) error {
 // no room for its file, then both cannot pass their guards, and the guards will say which.
 func (p *planner) patch(c *change) error {
 	if c.patches.Swaps() {
-		swapped := guard(c.path, workspace.Swapped, c.at, false)
-		swapped.Patches, swapped.BlameSince = c.patches, uint64(min(c.at, cmp.Or(p.birth, c.at)))
+		swapped := guard(c.path, workspace.Swapped, p.snapshot, false)
+		swapped.byContent = &byContent{patches: c.patches, blameSince: min(p.snapshot, cmp.Or(p.birth, p.snapshot))}
 		p.plan.guards = append(p.plan.guards, swapped)
 	}
 	if !c.patches.Appends() && p.underNewName(c.path) {
@@ -157,7 +147,7 @@ func (p *planner) patch(c *change) error {
 	} else if p.hidden(c.path) {
 		return workspace.Errorf(workspace.Invalid, "it cannot be patched under a directory that the commit makes, moves or replaces; put its content instead").At(c.path)
 	}
-	w := p.stage(c.path, c.at)
+	w := p.stage(c.path)
 	w.version, p.fresh[c.path] = &statepb.Version{Kind: api.Kind_FILE, Patches: c.patches, Partial: true}, c.patches.Appends()
 	switch {
 	case w.onlySwaps():
@@ -168,8 +158,8 @@ func (p *planner) patch(c *change) error {
 	case w.was == api.Kind_SYMLINK:
 		return workspace.Errorf(workspace.Invalid, "it is a symbolic link; append to its target").At(c.path)
 	}
-	if p.plan.locked = append(p.plan.locked, guard(c.path, workspace.Appended, c.at, false)); w.was == api.Kind_NONE {
-		return p.ensureDir(c.path.Parent(), c.at)
+	if p.plan.locked = append(p.plan.locked, guard(c.path, workspace.Appended, p.snapshot, false)); w.was == api.Kind_NONE {
+		return p.ensureDir(c.path.Parent())
 	}
 	return nil
 }
@@ -188,11 +178,11 @@ func (p *planner) admit(c *change, old api.Kind) error {
 }
 
 // ensureDir makes dir, and those above it, where they are missing.
-func (p *planner) ensureDir(dir workspace.Path, at workspace.Timestamp) error {
-	for ; dir != workspace.Root && !p.parents[place{dir, at}]; dir = dir.Parent() {
-		p.parents[place{dir, at}] = true
-		madeIn, own := guard(dir, workspace.MadeIn, at, false), p.fresh[dir] || p.hidden(dir)
-		switch kind := p.kindAt(dir, at); {
+func (p *planner) ensureDir(dir workspace.Path) error {
+	for ; dir != workspace.Root && !p.parents[dir]; dir = dir.Parent() {
+		p.parents[dir] = true
+		madeIn, own := guard(dir, workspace.MadeIn, p.snapshot, false), p.fresh[dir] || p.hidden(dir)
+		switch kind := p.kindAt(dir); {
 		case kind == api.Kind_DIR && own:
 			return nil
 		case kind == api.Kind_DIR:
@@ -201,8 +191,8 @@ func (p *planner) ensureDir(dir workspace.Path, at workspace.Timestamp) error {
 		case kind != api.Kind_NONE:
 			return workspace.Errorf(workspace.NotDir, "it is not a directory, so nothing can be made in it").At(dir)
 		}
-		w := p.stage(dir, at)
-		w.version, w.content, w.source = &statepb.Version{Kind: api.Kind_DIR, Shared: !own}, nil, place{}
+		w := p.stage(dir)
+		w.version, w.content, w.source = &statepb.Version{Kind: api.Kind_DIR, Shared: !own}, nil, workspace.Root
 		if !own {
 			p.plan.locked = append(p.plan.locked, madeIn)
 		}
@@ -213,16 +203,16 @@ func (p *planner) ensureDir(dir workspace.Path, at workspace.Timestamp) error {
 // clear removes all that is under the directory at c's path.
 func (p *planner) clear(ctx context.Context, c *change, hidden bool) error {
 	if !hidden {
-		p.plan.guards = append(p.plan.guards, guard(c.path, workspace.TookTree, c.at, true))
-		entries, err := p.past.subtree(ctx, place{c.path, c.at})
+		p.plan.guards = append(p.plan.guards, guard(c.path, workspace.TookTree, p.snapshot, true))
+		entries, err := p.past.subtree(ctx, c.path)
 		if err != nil {
 			return err
 		}
-		if p.staged.Len()+len(entries) > 2*workspace.MaxChanges {
-			return errTooManyChanges
-		}
 		for _, e := range entries {
-			p.staged.ReplaceOrInsert(&write{key: keys.Entry(e.path), since: c.at, was: e.Kind, version: &statepb.Version{Kind: e.Kind}})
+			if p.size.add(e.path); p.size.check() != nil {
+				return p.size.check()
+			}
+			p.staged.ReplaceOrInsert(&write{key: keys.Entry(e.path), was: e.Kind, version: &statepb.Version{Kind: e.Kind}})
 		}
 	}
 	var err error
@@ -231,7 +221,7 @@ func (p *planner) clear(ctx context.Context, c *change, hidden bool) error {
 		if !c.replace && w.version.Kind != api.Kind_NONE && !p.leaves(w.key.Path(), c.path) {
 			err = workspace.Errorf(workspace.NotEmpty, "the directory is not empty; remove it with all that is in it").At(c.path)
 		}
-		w.version, w.source = &statepb.Version{}, place{}
+		w.version, w.source = &statepb.Version{}, workspace.Root
 		return err == nil
 	})
 	return err
@@ -249,76 +239,83 @@ func (p *planner) leaves(path, dir workspace.Path) bool {
 
 // move gives w, and what is under it, the entries of c's source.
 func (p *planner) move(ctx context.Context, c *change, w *write) error {
-	from := place{c.from, c.at}
-	top := p.past.entries[from]
+	top := p.past.entries[c.from]
 	if top == nil {
 		return workspace.Errorf(workspace.NotExist, "there is nothing there to move").At(c.from)
 	}
-	if p.changes[c.from] == nil || p.changes[c.from].at != c.at || p.supplanted(c.from) { // no change of its own guards it
-		p.plan.guards = append(p.plan.guards, guard(c.from, workspace.Wrote, c.at, false))
+	if p.changes[c.from] == nil || p.supplanted(c.from) { // no change of its own guards it
+		p.plan.guards = append(p.plan.guards, guard(c.from, workspace.Wrote, p.snapshot, false))
 		if top.Kind == api.Kind_DIR {
-			p.plan.guards = append(p.plan.guards, guard(c.from, workspace.TookTree, c.at, true))
+			p.plan.guards = append(p.plan.guards, guard(c.from, workspace.TookTree, p.snapshot, true))
 		}
 	}
-	w.copy(top, from)
+	w.copy(top, c.from)
 	if top.Kind != api.Kind_DIR {
 		return nil
 	}
-	entries, err := p.past.subtree(ctx, from)
+	entries, err := p.past.subtree(ctx, c.from)
 	if err != nil {
 		return err
 	}
-	if p.staged.Len()+len(entries) > 2*workspace.MaxChanges {
-		return errTooManyChanges
-	}
 	for _, e := range entries {
 		to := e.path.Rebase(c.from, c.path)
-		if err := to.CheckLength(); err != nil {
+		if err := cmp.Or(to.CheckLength(), p.size.check()); err != nil {
 			return err
 		}
-		p.stage(to, c.at).copy(e.Entry, place{e.path, c.at})
+		p.stage(to).copy(e.Entry, e.path)
 	}
 	return nil
 }
 
-func (w *write) copy(e *api.Entry, from place) {
+func (w *write) copy(e *api.Entry, from workspace.Path) {
 	w.version = &statepb.Version{Kind: e.Kind, Executable: e.Executable, Size: e.Size, Hash: e.Hash}
 	w.content, w.source = nil, from
 }
 
 // stage finds or adds the overlay's write to path.
-func (p *planner) stage(path workspace.Path, at workspace.Timestamp) *write {
-	w := &write{key: keys.Entry(path), since: at, version: &statepb.Version{}}
+func (p *planner) stage(path workspace.Path) *write {
+	w := &write{key: keys.Entry(path), version: &statepb.Version{}}
 	if earlier, ok := p.staged.Get(w); ok {
-		earlier.since = min(earlier.since, at)
 		return earlier
 	}
 	if !p.hidden(path) {
-		w.was = p.past.entries[place{path, at}].GetKind()
+		w.was = p.past.entries[path].GetKind()
 	}
 	p.staged.ReplaceOrInsert(w)
+	p.size.add(path)
 	return w
 }
 
-// kindAt is what is at path after the changes so far. A missing parent that has
-// been staged still counts as missing, since each change has its own snapshot.
-func (p *planner) kindAt(path workspace.Path, at workspace.Timestamp) api.Kind {
+// kindAt is what is at path after the changes so far. A missing parent that has been staged still counts as missing.
+func (p *planner) kindAt(path workspace.Path) api.Kind {
 	if w, ok := p.staged.Get(&write{key: keys.Entry(path)}); ok && !w.version.Shared && !w.onlySwaps() {
 		return w.version.Kind
 	}
 	if p.hidden(path) {
 		return api.Kind_NONE
 	}
-	return p.past.entries[place{path, at}].GetKind()
+	return p.past.entries[path].GetKind()
 }
 
-func (p *planner) hidden(path workspace.Path) bool {
-	for dir := range path.Ancestors() {
-		if p.fresh[dir] {
-			return true
-		}
+// hidden reports whether a change to a directory above path hides what the snapshot has there.
+func (p *planner) hidden(path workspace.Path) bool { return p.hiding.at(path.Parent()) }
+
+// An inherited property holds at a path if it is that path's own, or that of any directory above it.
+// Answers are kept, or a chain of deep directories would cost the cube of its length. They stay
+// true because changes are applied parents first.
+type inherited struct {
+	own   func(workspace.Path) bool
+	known map[workspace.Path]bool
+}
+
+func (in *inherited) at(path workspace.Path) bool {
+	holds, known := in.known[path]
+	if known || path == workspace.Root {
+		return holds
 	}
-	return false
+	holds = in.own(path) || in.at(path.Parent())
+	in.known[path] = holds
+	return holds
 }
 
 // underNewName reports whether path is hidden by a change to something that was no
@@ -334,30 +331,26 @@ func (p *planner) underNewName(path workspace.Path) bool {
 
 // finish keeps the writes that change anything, and counts a moved entry once.
 func (p *planner) finish() error {
-	changed := 0
+	changed, movedAway := 0, inherited{p.takenByRename, map[workspace.Path]bool{}}
 	p.staged.Ascend(func(w *write) bool {
 		gone := w.version.Kind == api.Kind_NONE
 		if gone && w.was == api.Kind_NONE {
 			return true
 		}
-		w.version.Moved = (gone || w.was == api.Kind_FILE && !w.version.Partial) && p.movedAway(w.key.Path())
+		w.version.Moved = (gone || w.was == api.Kind_FILE && !w.version.Partial) && movedAway.at(w.key.Path())
 		if p.plan.writes = append(p.plan.writes, w); !gone || !w.version.Moved {
 			changed++
 		}
 		return true
 	})
-	if changed > workspace.MaxChanges || len(p.plan.writes) > 2*workspace.MaxChanges {
+	if changed > workspace.MaxChanges {
 		return errTooManyChanges
 	}
 	return nil
 }
 
-// movedAway reports whether a rename took path, or a directory above it.
-func (p *planner) movedAway(path workspace.Path) bool {
-	for ; path != workspace.Root; path = path.Parent() {
-		if c := p.changes[path]; p.sources[path] || c != nil && c.vacated && !c.removes() {
-			return true
-		}
-	}
-	return false
+// takenByRename reports whether a rename took away what was at path itself.
+func (p *planner) takenByRename(path workspace.Path) bool {
+	c := p.changes[path]
+	return p.sources[path] || c != nil && c.vacated && !c.removes()
 }

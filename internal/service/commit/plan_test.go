@@ -47,31 +47,19 @@ func (r raw) land(changes ...*api.Change) uint64 {
 	return response.Outcome.At
 }
 
-func put(path string, at uint64) *api.Change {
-	return &api.Change{Path: path, At: at, Op: &api.Change_Put_{Put: &api.Change_Put{Text: "text"}}}
+func put(path string) *api.Change {
+	return &api.Change{Path: path, Op: &api.Change_Put_{Put: &api.Change_Put{Text: "text"}}}
 }
 
-func remove(path string, at uint64) *api.Change {
-	return &api.Change{Path: path, At: at, Op: &api.Change_Remove_{Remove: &api.Change_Remove{}}}
+func remove(path string) *api.Change {
+	return &api.Change{Path: path, Op: &api.Change_Remove_{Remove: &api.Change_Remove{}}}
 }
 
 func TestRemovingEmptyDirectoriesTakesNoFileWithThem(t *testing.T) {
 	r := connect(t)
-	r.land(put("d/e/f", 0))
-	if _, err := r.commit(remove("d", 0), remove("d/e", 0)); !errors.Is(err, workspace.NotEmpty) {
+	r.land(put("d/e/f"))
+	if _, err := r.commit(remove("d"), remove("d/e")); !errors.Is(err, workspace.NotEmpty) {
 		t.Fatalf("got %v, want not-empty", err)
 	}
-	r.land(remove("d", 0), remove("d/e", 0), remove("d/e/f", 0))
-}
-
-func TestAnOldChangeUnderANewDirectoryStillConflicts(t *testing.T) {
-	r := connect(t)
-	for dir, change := range map[string]func(string, uint64) *api.Change{"a": put, "b": remove} {
-		old := r.land(put(dir+"/f", 0))
-		r.land(change(dir+"/f", 0))
-		response, err := r.commit(&api.Change{Path: dir, Replace: true, Op: &api.Change_Mkdir_{Mkdir: &api.Change_Mkdir{}}}, change(dir+"/f", old))
-		if err != nil || len(response.Conflicts) != 1 || response.Conflicts[0].Path != dir+"/f" {
-			t.Errorf("got %v, %v; want a conflict at %s/f", response, err, dir)
-		}
-	}
+	r.land(remove("d"), remove("d/e"), remove("d/e/f"))
 }

@@ -14,8 +14,9 @@ import (
 
 // A Txn is a client's request, checked for everything that needs no reading.
 type Txn struct {
-	id      workspace.TxnID
-	message string
+	id       workspace.TxnID
+	snapshot workspace.Timestamp
+	message  string
 	// author is who the client says that it is, and identity who its token does.
 	author, identity string
 	digest           []byte
@@ -24,9 +25,9 @@ type Txn struct {
 	// first is the birth of its task's first transaction, or zero if it names none.
 	first workspace.Timestamp
 
-	reads    []*statepb.Guard
-	searches int // not counting those of patched files
-	queries  map[string]bool
+	reads    []*dependency
+	searches int                   // not counting those of patched files
+	queries  map[string]*byContent // by their words
 	changes  map[workspace.Path]*change
 	sources  map[workspace.Path]bool // of moves
 }
@@ -34,7 +35,6 @@ type Txn struct {
 // A change is what one path is to become.
 type change struct {
 	path workspace.Path
-	at   workspace.Timestamp
 	// kind is NONE for a removal, and for a move, whose kind is its source's.
 	kind       api.Kind
 	content    *api.Content
@@ -97,14 +97,19 @@ func parseWork(snapshot workspace.Timestamp, reads []*api.Observation, changes [
 	if len(changes) > 2*workspace.MaxChanges { // a move may come with the removal of its source
 		return nil, errTooManyChanges
 	}
-	t := &Txn{changes: make(map[workspace.Path]*change, len(changes)), sources: map[workspace.Path]bool{}, queries: map[string]bool{}}
+	t := &Txn{changes: make(map[workspace.Path]*change, len(changes)), sources: map[workspace.Path]bool{}, queries: map[string]*byContent{}}
+	t.snapshot, t.reads = snapshot, make([]*dependency, 0, len(reads))
 	for _, o := range reads {
 		if err := t.addRead(o, snapshot); err != nil {
 			return nil, err
 		}
 	}
+	var pathBytes int
 	for _, c := range changes {
-		if err := t.addChange(c, snapshot); err != nil {
+		if pathBytes += len(c.GetPath()) + len(c.GetMove().GetFrom()); pathBytes > 2*workspace.MaxChangedPathBytes { // a source may come twice
+			return nil, errPathsTooLong
+		}
+		if err := t.addChange(c); err != nil {
 			return nil, err
 		}
 	}
@@ -114,7 +119,11 @@ func parseWork(snapshot workspace.Timestamp, reads []*api.Observation, changes [
 var errTooManyChanges = workspace.Errorf(workspace.TooLarge,
 	"the commit is over the limit of %d changed entries, counting all under a directory that is moved or removed; split it", workspace.MaxChanges)
 
-// locate parses the path of a read or a change, and the snapshot that it rests on.
+var errPathsTooLong = workspace.Errorf(workspace.TooLarge,
+	"the paths that the commit changes are together over the limit of %d MiB, counting missing parents and all under a directory that is moved or removed; split it",
+	workspace.MaxChangedPathBytes>>20)
+
+// locate parses the path of a read, and the snapshot that it rests on.
 func locate(path string, at uint64, snapshot workspace.Timestamp) (workspace.Path, workspace.Timestamp, error) {
 	p, err := api.ParsePath(path)
 	switch {
@@ -154,17 +163,19 @@ func (t *Txn) addSearch(p workspace.Path, at workspace.Timestamp, q *api.Query, 
 	} else if err := patches.Check(); err != nil {
 		return err.At(p)
 	}
-	if words := q.Words(); !t.queries[words] {
+	words := q.Words()
+	if t.queries[words] == nil {
 		if _, err := q.Compile(); err != nil {
 			return err
 		}
-		t.queries[words] = true
+		t.queries[words] = &byContent{query: q, words: words}
 	}
 	if max(t.searches, len(t.queries)) > workspace.MaxSearches {
 		return workspace.Errorf(workspace.TooLarge, "the commit is over the limit of %d different searches; split the work", workspace.MaxSearches)
 	}
 	own, below := guard(p, workspace.Searched, at, false), guard(p, workspace.Searched, at, true)
-	if own.Query, own.Patches, below.Query = q, patches, q; p != workspace.Root && q.Pattern != "" { // a glob finds only what is under its path
+	if below.byContent = t.queries[words]; p != workspace.Root && q.Pattern != "" { // a glob finds only what is under its path
+		own.byContent = &byContent{query: q, words: below.words, patches: patches}
 		t.reads = append(t.reads, own)
 	}
 	if patches == nil {
@@ -177,21 +188,19 @@ var dependencyOf = map[api.Observation_How]workspace.Dependency{
 	api.Observation_READ: workspace.Read, api.Observation_LIST: workspace.Listed, api.Observation_WALK: workspace.Walked,
 }
 
-func guard(p workspace.Path, why workspace.Dependency, since workspace.Timestamp, below bool) *statepb.Guard {
-	return &statepb.Guard{Path: []byte(p), Why: string(why), Since: uint64(since), Below: below}
-}
-
-func (t *Txn) addChange(asked *api.Change, snapshot workspace.Timestamp) error {
-	p, at, err := locate(asked.GetPath(), asked.GetAt(), snapshot)
+func (t *Txn) addChange(asked *api.Change) error {
+	p, err := api.ParsePath(asked.GetPath())
 	switch {
 	case err != nil:
 		return err
 	case p == workspace.Root:
 		return workspace.Errorf(workspace.Invalid, "the root cannot be changed; give each change a path")
+	case len(asked.ProtoReflect().GetUnknown()) > 0: // it might be a condition, which must not be ignored
+		return workspace.Errorf(workspace.Invalid, "the change has a field that this cluster does not know; use a client of the same version").At(p)
 	case t.changes[p] != nil:
 		return workspace.Errorf(workspace.Invalid, "it is changed twice; send only the net change").At(p)
 	}
-	c := &change{path: p, at: at, replace: asked.Replace, vacated: asked.Vacated}
+	c := &change{path: p, replace: asked.Replace, vacated: asked.Vacated}
 	if err := c.parseOp(asked); err != nil {
 		return err.At(p)
 	}
@@ -274,7 +283,7 @@ func (t *Txn) vacateSources() error {
 		case c.from.Contains(c.path):
 			return workspace.Errorf(workspace.Invalid, "a directory cannot be moved into itself").At(c.from)
 		default:
-			t.changes[c.from] = &change{path: c.from, at: c.at, replace: true}
+			t.changes[c.from] = &change{path: c.from, replace: true}
 		}
 	}
 	return nil

@@ -195,7 +195,7 @@ func (g *Gateway) Check(ctx context.Context, r *api.CheckRequest) (*api.CheckRes
 	if err != nil {
 		return nil, err
 	}
-	response, err := g.Coordinator.Check(ctx, t, workspace.Timestamp(r.Until), r.Advancing)
+	response, err := g.Coordinator.Check(ctx, t, r)
 	if err == nil {
 		response.Issued = g.Guard.Attest(workspace.Timestamp(response.At))
 	}
@@ -229,11 +229,15 @@ func (g *Gateway) Commit(ctx context.Context, r *api.CommitRequest) (*api.Commit
 	if err != nil {
 		return nil, err
 	}
-	outcome, conflicts, err := g.Coordinator.Commit(ctx, t)
+	outcome, page, err := g.Coordinator.Commit(ctx, t)
 	if workspace.KindOf(err) == workspace.Overloaded { // to a client, that would mean that nothing had been done
 		err = workspace.Errorf(workspace.Unavailable, "%v", err)
 	}
-	return &api.CommitResponse{Outcome: api.FromOutcome(outcome), Conflicts: api.FromConflicts(conflicts)}, err
+	response := &api.CommitResponse{Outcome: api.FromOutcome(outcome), Conflicts: api.FromConflictsByPath(page.Conflicts)}
+	if page.Next != "" {
+		response.Next, response.Until = []byte(page.Next), uint64(page.Until)
+	}
+	return response, err
 }
 
 // Outcome implements api.MewsServer.

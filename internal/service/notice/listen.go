@@ -96,7 +96,7 @@ func (s *session) note(in *api.Interest) error {
 		minded = append(minded, v.ofRead(o, workspace.Timestamp(cmp.Or(o.GetAt(), in.Snapshot)))...)
 	}
 	for _, c := range enough(in.Changes) {
-		minded = append(minded, v.ofChange(c, workspace.Timestamp(cmp.Or(c.GetAt(), in.Snapshot)))...)
+		minded = append(minded, v.ofChange(c, workspace.Timestamp(in.Snapshot))...)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1461,7 +1461,7 @@ type Response struct {
 	Redirect *Redirect `protobuf:"bytes,1,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	// For Get, one for each key, without its path.
 	Items []*api.ListResponse_Item `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
-	// Where Scan stopped, if before the end of the span.
+	// Where Scan, Search or Validate stopped, if before the end of the span.
 	Next      []byte                `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
 	Conflicts []*api.Conflict       `protobuf:"bytes,4,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	Chunk     *api.GetChunkResponse `protobuf:"bytes,5,opt,name=chunk,proto3" json:"chunk,omitempty"`

@@ -82,7 +82,9 @@ func (a *assembler) assemble(ctx context.Context, k keys.Key, chain mvcc.Chain) 
 		if keep && i == due {
 			a.checkpoints.Add(k, assembly{chain.Base.At, last, i, chain.Swaps(), &api.Content{Chunks: content.Chunks, Data: bytes.Clone(content.Data)}})
 		}
-		if content.Data, err = a.replay(content.Data, k, chain.Patches[i]); err != nil {
+		if content.Data, err = a.replay(ctx, content.Data, k, chain.Patches[i]); ctx.Err() != nil {
+			return nil, ctx.Err()
+		} else if err != nil {
 			return nil, workspace.Errorf(workspace.Internal, "a bug in mews: the patch that landed at %d does not apply: %v", chain.Patches[i].At, err).At(k.Path())
 		}
 	}
@@ -91,8 +93,11 @@ func (a *assembler) assemble(ctx context.Context, k keys.Key, chain mvcc.Chain) 
 
 // replay applies patches that have landed. The text of such a swap is in the
 // file exactly once, so if it is at the remembered offset, that is the place.
-func (a *assembler) replay(data []byte, k keys.Key, v mvcc.Version) (_ []byte, err error) {
+func (a *assembler) replay(ctx context.Context, data []byte, k keys.Key, v mvcc.Version) (_ []byte, err error) {
 	for i, p := range v.Patches.GetList() {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		offset := len(data)
 		if p.IsSwap() {
 			name := swap{k, v.At, i}

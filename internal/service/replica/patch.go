@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/kestrel-works/mews/api"
-	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/mvcc"
 	"github.com/kestrel-works/mews/internal/state/shard"
@@ -14,30 +13,23 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// trySwaps adds to the response if g's patches do not apply at until. The patches
-// that have yet to land there are independent of them, and need not be waited for.
-func (s *Server) trySwaps(ctx context.Context, reader *mvcc.Reader, g *statepb.Guard, until workspace.Timestamp, response *peerpb.Response) error {
-	k := keys.Entry(workspace.Path(g.Path))
-	misfit, err := s.misfit(ctx, reader, k, until, g.Patches)
-	if err != nil || misfit == nil {
-		return err
-	}
-	if misfit.Kind != workspace.TooLarge {
-		if conflict, found, err := reader.Blame(g, k, until); err != nil || found {
-			response.Conflicts = append(response.Conflicts, api.FromConflicts([]workspace.Conflict{conflict})...)
-			return err
-		}
-	}
-	response.Misfits = append(response.Misfits, api.FromError(misfit.At(k.Path())))
-	return nil
-}
+// mostSearchedFreely is how many bytes the swaps to one file may search without waiting for a turn.
+const mostSearchedFreely = 2 * workspace.MaxSwapFileBytes
 
+// misfit says why the patches do not apply to k, or is nil if they do.
 func (s *Server) misfit(ctx context.Context, reader *mvcc.Reader, k keys.Key, at workspace.Timestamp, patches *api.Patches) (*workspace.Error, error) {
 	var content *api.Content
 	v, err := reader.Get(k, at)
 	switch {
 	case err != nil:
 	case v.GetKind() == api.Kind_FILE:
+		// Those who wait for a turn have not yet opened the file, so they hold no memory either.
+		if min(v.Size, workspace.MaxSwapFileBytes)*uint64(len(patches.List)) > mostSearchedFreely {
+			if err := s.swapping.take(ctx); err != nil {
+				return nil, err
+			}
+			defer s.swapping.release()
+		}
 		content, err = s.assembler.content(ctx, reader, k, at)
 	case v.Exists():
 		return workspace.Errorf(workspace.NoMatch, "it is a %s, so it has no text to swap", workspace.Kind(v.Kind)), nil
@@ -50,9 +42,11 @@ func (s *Server) misfit(ctx context.Context, reader *mvcc.Reader, k keys.Key, at
 			return nil, err
 		}
 	}
-	_, err = patches.Apply(content.GetData())
-	misfit, _ := errors.AsType[*workspace.Error](err)
-	return misfit, nil
+	_, err = patches.ApplyContext(ctx, content.GetData())
+	if misfit, ok := errors.AsType[*workspace.Error](err); ok {
+		return misfit, nil
+	}
+	return nil, err
 }
 
 // A chain is folded once it has so many patches, or bytes of them, that they
@@ -67,7 +61,8 @@ const (
 // tendChains looks, now and then, at the files that p has patched.
 func (s *Server) tendChains(r replica, p *statepb.Prepare) {
 	for _, w := range p.GetWrites() {
-		if !w.GetVersion().GetPartial() || rand.IntN(checkOneInEvery) > w.Version.Patches.SizeVT()*checkOneInEvery/mostPatchBytes {
+		patches := w.GetVersion().GetPatches()
+		if patches == nil || len(patches.List) < leastFolded && rand.IntN(checkOneInEvery) > patches.SizeVT()*checkOneInEvery/mostPatchBytes {
 			continue
 		}
 		k := keys.Key(w.Key)
@@ -117,12 +112,12 @@ func (s *Server) fold(r replica, k keys.Key) error {
 }
 
 func worthFolding(c mvcc.Chain) bool {
-	rewritten, patchBytes := c.Content.Len(), 0
+	rewritten, patches, patchBytes := c.Content.Len(), 0, 0
 	if !c.Swaps() {
 		rewritten %= workspace.MaxChunkBytes
 	}
 	for _, v := range c.Patches {
-		patchBytes += v.Patches.SizeVT()
+		patches, patchBytes = patches+len(v.Patches.GetList()), patchBytes+v.Patches.SizeVT()
 	}
-	return len(c.Patches) >= min(max(leastFolded, int(rewritten/bytesPerPatch)), mostFolded) || patchBytes >= mostPatchBytes
+	return patches >= min(max(leastFolded, int(rewritten/bytesPerPatch)), mostFolded) || patchBytes >= mostPatchBytes
 }

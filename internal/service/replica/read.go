@@ -232,50 +232,6 @@ func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peer
 	return &l.Response, err
 }
 
-// validate is only a read, at the timestamp that the commit hopes to land at.
-func (s *Server) validate(ctx context.Context, r replica, span keys.Span, v *peerpb.Validate) (*peerpb.Response, error) {
-	until := workspace.Timestamp(v.Until)
-	oldest := until
-	var byContent, others []*statepb.Guard
-	for _, g := range v.Guards {
-		if oldest = min(oldest, workspace.Timestamp(g.Since)); g.Patches != nil || g.Query != nil {
-			byContent = append(byContent, g)
-		} else {
-			others = append(others, g)
-		}
-	}
-	if err := s.finalize(ctx, r, reading{span, oldest, claim{at: until, by: v.Attempt}, func(view *shard.View, found *shard.Obstacles) {
-		for _, g := range v.Guards {
-			view.Hiding(found, g.Span().Clip(span), until, g.Minds)
-		}
-	}}); err != nil {
-		return nil, err
-	}
-	if view := r.View(); len(byContent) == 0 && view.Landed <= oldest && view.Admits(span, oldest) == nil {
-		return &peerpb.Response{}, nil
-	}
-	done, err := s.startWork(ctx, v.Attempt == nil) // other writers may be waiting behind a commit's intents
-	if err != nil {
-		return nil, err
-	}
-	defer done()
-	reader, err := r.Read(span, oldest)
-	if err != nil {
-		return nil, err
-	}
-	defer reader.Close()
-	conflicts, err := reader.Conflicts(others, span, until)
-	response := &peerpb.Response{Conflicts: api.FromConflicts(conflicts)}
-	for _, g := range byContent {
-		if err == nil && g.Query != nil {
-			err = s.trySearch(ctx, reader, g, span, until, response)
-		} else if err == nil {
-			err = s.trySwaps(ctx, reader, g, until, response)
-		}
-	}
-	return response, err
-}
-
 // startWork charges the caller for the CPU that is used until done. If the work may wait, it first waits for the caller's share.
 func (s *Server) startWork(ctx context.Context, mayWait bool) (done func(), err error) {
 	if mayWait {

@@ -35,12 +35,10 @@ func (s *Server) search(ctx context.Context, r replica, span keys.Span, search *
 		return nil, err
 	}
 	defer done()
-	select { // searches leave some cores to everything else
-	case s.searching <- struct{}{}:
-		defer func() { <-s.searching }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if err := s.searching.take(ctx); err != nil {
+		return nil, err
 	}
+	defer s.searching.release()
 	return s.searchPage(ctx, reader, m, span, at)
 }
 
@@ -103,63 +101,13 @@ func (s *Server) matches(ctx context.Context, m *api.Matcher, k keys.Key, kind a
 	return m.Matches(ctx, k.Path(), kind, content, func(c *api.Chunk) ([]byte, error) { return s.router.GetChunk(ctx, c.Hash) })
 }
 
-// trySearch validates a search by doing it again on just the files that have changed.
-func (s *Server) trySearch(ctx context.Context, reader *mvcc.Reader, g *statepb.Guard, span keys.Span, until workspace.Timestamp, response *peerpb.Response) error {
-	changed, err := reader.ChangedUnder(g, span, until)
-	if err != nil || len(changed) == 0 {
-		return err
-	}
-	m, err := g.Query.Compile()
-	if err != nil {
-		return err
-	}
-	for _, k := range changed {
-		conflict, found, err := reader.Alters(g, k, until, func(v mvcc.Version) (string, error) {
-			matches, err := s.result(ctx, reader, m, k, v, g.Patches)
-			if kind := workspace.KindOf(err); kind == workspace.TooLarge || kind == workspace.NoMatch {
-				return "an error", nil
-			}
-			return api.Digest(matches), cmp.Or(err, ctx.Err())
-		})
-		if workspace.KindOf(err) == workspace.MissingChunk { // the reader holds on to old versions, but not to their chunks
-			return workspace.Errorf(workspace.Expired, "the snapshot expired while a search was being validated; begin again").At(k.Path())
-		} else if err != nil {
-			return err
-		} else if found {
-			response.Conflicts = append(response.Conflicts, api.FromConflicts([]workspace.Conflict{conflict})...)
-		}
-	}
-	return nil
-}
-
-// result is what m finds in one version, once the searcher's own patches, if any, are on top of it.
-func (s *Server) result(ctx context.Context, reader *mvcc.Reader, m *api.Matcher, k keys.Key, v mvcc.Version, patches *api.Patches) ([]*api.Match, error) {
-	kind := v.GetKind()
-	if patches != nil && v.Exists() && kind != api.Kind_FILE {
-		return nil, workspace.Errorf(workspace.NoMatch, "only a file can be patched")
-	} else if patches != nil {
-		kind = api.Kind_FILE
-	}
-	if !m.Wants(k.Path(), kind) {
-		return nil, nil
-	}
-	content, err := s.searched(ctx, reader, m, k, v)
-	if err == nil && patches != nil {
-		content, err = s.patched(ctx, content, patches)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return s.matches(ctx, m, k, kind, content)
-}
-
 func (s *Server) patched(ctx context.Context, content *api.Content, patches *api.Patches) (*api.Content, error) {
 	if tooLarge := content.CheckSwappable(); tooLarge != nil && patches.Swaps() {
 		return nil, tooLarge
 	}
 	content, err := s.assembler.open(ctx, content, patches.Swaps())
 	if err == nil {
-		content.Data, err = patches.Apply(content.Data)
+		content.Data, err = patches.ApplyContext(ctx, content.Data)
 	}
 	return content, err
 }

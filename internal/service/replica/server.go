@@ -86,8 +86,9 @@ type Server struct {
 	// duty is the calls to the oracle and the hub.
 	duty gauge
 
-	searching chan struct{}
-	folding   sync.Map // the keys being folded
+	// Long searches, and long runs of swaps, take turns on some of the cores and leave the rest to everything else.
+	searching, swapping turns
+	folding             sync.Map // the keys being folded
 
 	// open is held for reading by each call, so that Close can wait for them all.
 	open  sync.RWMutex
@@ -103,7 +104,7 @@ const maxReads = 4096
 // NewServer returns a server whose background work ends with ctx.
 func NewServer(ctx context.Context, host *replication.Host, r *router.Router, space *space.Keeper, clock *oracle.Clock, wall func() time.Time) *Server {
 	s := &Server{host: host, router: r, space: space, clock: clock, settler: newSettler(ctx, r), assembler: newAssembler(r), hub: notice.NewHub(), log: host.Log}
-	s.searching = make(chan struct{}, (3*runtime.GOMAXPROCS(0)+1)/4)
+	s.searching, s.swapping = make(turns, (3*runtime.GOMAXPROCS(0)+1)/4), make(turns, (runtime.GOMAXPROCS(0)+3)/4)
 	s.oracle = oracle.New(ctx, ceiling{s}, wall)
 	return s
 }

@@ -1,7 +1,12 @@
 package mvcc
 
 import (
+	"cmp"
+	"context"
+	"iter"
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,133 +19,183 @@ import (
 // Latest is above every timestamp.
 const Latest = workspace.Timestamp(math.MaxUint64 - 1)
 
-// Conflicts finds every change within span that breaks a guard, after that
-// guard's snapshot and at or below until.
+// A Validation finds the changes within a span that break guards, after each guard's snapshot and at or below Until.
+type Validation struct {
+	*Reader
+	Guards []*statepb.Guard
+	Span   keys.Span
+	Until  workspace.Timestamp
+	// Judge says whether a key breaks a guard that covers it. It is given the keys in order: those that
+	// may have changed, and those of swaps. An error from it ends the validation.
+	Judge func(*statepb.Guard, keys.Key) (workspace.Conflict, bool, error)
+}
+
+// Conflicts returns about pageBytes of them at most. If it stops early, next is the first key that it has not judged.
+func (v Validation) Conflicts(ctx context.Context, pageBytes int) (conflicts []workspace.Conflict, next keys.Key, err error) {
+	changed, err := v.changed(ctx)
+	if err != nil {
+		return nil, "", err
+	}
+	return v.conflictsAmong(ctx, changed, pageBytes)
+}
+
+func (v Validation) conflictsAmong(ctx context.Context, changed keySet, pageBytes int) (_ []workspace.Conflict, next keys.Key, _ error) {
+	watchers := watchersOf(v.Guards, v.Span, changed)
+	found := findings{Validation: v}
+	for _, k := range watchers.watched(changed) {
+		if found.bytes >= pageBytes {
+			next = k
+			break
+		}
+		if err := cmp.Or(ctx.Err(), found.judge(k, watchers.of(k))); err != nil {
+			return nil, "", err
+		}
+	}
+	return found.all(), next, nil
+}
+
+type keySet map[keys.Key]bool
+
+// changed is the keys worth a look.
 //
-// It has two ways to find the keys worth a look. The change index costs as much
-// as the shard has been written, and the guards cost as much as they cover. It
-// tries the first, until that has cost what the second is likely to.
-func (r *Reader) Conflicts(guards []*statepb.Guard, span keys.Span, until workspace.Timestamp) ([]workspace.Conflict, error) {
-	const keysPerSeek, keysPerScan = 16, 256
-	budget, since := 0, until
-	for _, g := range guards {
+// It has two ways to find them. The change index costs as much as the shard has
+// been written, and the guards cost as much as they cover. It tries the first,
+// until that has cost what the second is likely to. A search may cover the whole shard.
+func (v Validation) changed(ctx context.Context) (keySet, error) {
+	const keysPerSeek, keysPerScan, keysPerSearch = 16, 256, 1 << 20
+	budget, since := 0, v.Until
+	for _, g := range v.Guards {
 		since = min(since, workspace.Timestamp(g.Since))
-		if budget += keysPerSeek; g.Below {
+		if budget += keysPerSeek; g.Below && g.Query != nil {
+			budget += keysPerSearch
+		} else if g.Below {
 			budget += keysPerScan
 		}
 	}
-	v := validation{Reader: r, span: span, until: until}
-	changed, complete, err := r.changedKeys(since, until, budget)
-	if err != nil {
-		return nil, err
+	changed, complete, err := v.fromChanges(ctx, since, budget)
+	if err != nil || complete {
+		return changed, err
 	}
-	if complete {
-		err = v.fromChanges(guards, changed)
-	} else {
-		err = v.fromGuards(guards)
-	}
-	return v.found, err
+	return v.fromGuards(ctx, since)
 }
 
-// changedKeys reads the change index over (since, until], unless that holds more keys than budget.
-func (r *Reader) changedKeys(since, until workspace.Timestamp, budget int) (changed map[keys.Key]bool, complete bool, err error) {
-	if since >= until {
+// fromChanges reads the change index after since, unless that holds more keys than budget.
+func (v Validation) fromChanges(ctx context.Context, since workspace.Timestamp, budget int) (changed keySet, complete bool, err error) {
+	if since >= v.Until {
 		return nil, true, nil
 	}
-	it, err := r.within(keys.Local(r.shard, keys.Changes, uint64(since)+1), keys.Local(r.shard, keys.Changes, uint64(until)+1))
+	it, err := v.changesIn(since, v.Until)
 	if err != nil {
 		return nil, false, err
 	}
 	defer it.Close()
-	changed = map[keys.Key]bool{}
+	changed = keySet{}
 	for ok := it.First(); ok; ok = it.Next() {
 		var record statepb.Changes
-		if err := decode(it, &record); err != nil {
+		if err := cmp.Or(ctx.Err(), decode(it, &record)); err != nil {
 			return nil, false, err
 		}
 		if budget -= len(record.Keys); budget < 0 {
 			return nil, false, nil
 		}
-		for _, k := range record.Keys {
-			changed[keys.Key(k)] = true
+		for _, key := range record.Keys {
+			if k := keys.Key(key); v.Span.Contains(k) {
+				changed[k] = true
+			}
 		}
 	}
 	return changed, true, it.Error()
 }
 
-type validation struct {
-	*Reader
+// fromGuards looks at what the guards cover. It scans each key once, however many cover it.
+func (v Validation) fromGuards(ctx context.Context, since workspace.Timestamp) (keySet, error) {
+	changed := keySet{}
+	var scans []keys.Span
+	for _, g := range v.Guards {
+		if span := g.Span().Clip(v.Span); g.Below {
+			scans = append(scans, span)
+		} else if !span.Empty() {
+			version, err := v.Get(span.Start, v.Until)
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				return nil, err
+			} else if uint64(version.At) > g.Since {
+				changed[span.Start] = true
+			}
+		}
+	}
+	slices.SortFunc(scans, func(a, b keys.Span) int { return cmp.Compare(a.Start, b.Start) })
+	var scanned keys.Key
+	for _, span := range scans {
+		span.Start, scanned = max(span.Start, scanned), max(span.End, scanned)
+		if err := v.newest(span, v.Until, nil, func(it *pebble.Iterator, key []byte) (bool, error) {
+			if _, at := keys.ParseVersion(it.Key()); at > since {
+				changed[keys.Key(key)] = true
+			}
+			return true, ctx.Err()
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return changed, nil
+}
+
+// watchers finds the guards that cover a key.
+type watchers struct {
+	own   map[keys.Key][]*statepb.Guard // only of the keys that are to be judged
+	below map[workspace.Path][]watcher
+}
+
+type watcher struct {
+	guard *statepb.Guard
 	span  keys.Span
-	until workspace.Timestamp
-	found []workspace.Conflict
 }
 
-func (v *validation) fromChanges(guards []*statepb.Guard, changed map[keys.Key]bool) error {
-	if len(changed) == 0 {
-		return nil
-	}
-	below := map[workspace.Path][]*statepb.Guard{}
+func watchersOf(guards []*statepb.Guard, span keys.Span, changed keySet) watchers {
+	w := watchers{map[keys.Key][]*statepb.Guard{}, map[workspace.Path][]watcher{}}
 	for _, g := range guards {
+		swaps := g.Patches != nil && g.Query == nil // they must apply even to a file that has not changed
+		if len(changed) == 0 && !swaps {
+			continue
+		}
 		if p := workspace.Path(g.Path); g.Below {
-			below[p] = append(below[p], g)
-		} else if k := keys.Entry(p); changed[k] {
-			if err := v.judge(g, k); err != nil {
-				return err
-			}
+			w.below[p] = append(w.below[p], watcher{g, g.Span()})
+		} else if k := keys.Entry(p); changed[k] || swaps && span.Contains(k) {
+			w.own[k] = append(w.own[k], g)
 		}
 	}
-	if len(below) == 0 {
-		return nil
+	return w
+}
+
+// watched is the keys to judge, in order.
+func (w watchers) watched(changed keySet) []keys.Key {
+	watched := slices.Collect(maps.Keys(w.own))
+	if len(w.below) > 0 {
+		watched = slices.AppendSeq(watched, maps.Keys(changed))
 	}
-	for k := range changed {
-		for dir := k.Path(); dir != workspace.Root; {
+	slices.Sort(watched)
+	return slices.Compact(watched)
+}
+
+func (w watchers) of(k keys.Key) iter.Seq[*statepb.Guard] {
+	return func(yield func(*statepb.Guard) bool) {
+		for _, g := range w.own[k] {
+			if !yield(g) {
+				return
+			}
+		}
+		for dir := k.Path(); dir != workspace.Root && len(w.below) > 0; {
 			dir = dir.Parent()
-			for _, g := range below[dir] {
-				if !g.Span().Contains(k) {
-					continue
-				}
-				if err := v.judge(g, k); err != nil {
-					return err
+			for _, above := range w.below[dir] {
+				if above.span.Contains(k) && !yield(above.guard) {
+					return
 				}
 			}
 		}
 	}
-	return nil
-}
-
-func (v *validation) fromGuards(guards []*statepb.Guard) error {
-	for _, g := range guards {
-		var err error
-		if g.Below {
-			err = v.newest(g.Span().Clip(v.span), v.until, nil, func(it *pebble.Iterator, key []byte) (bool, error) {
-				if _, at := keys.ParseVersion(it.Key()); uint64(at) <= g.Since {
-					return true, nil
-				}
-				return true, v.judge(g, keys.Key(key))
-			})
-		} else {
-			err = v.judge(g, keys.Entry(workspace.Path(g.Path)))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (v *validation) judge(g *statepb.Guard, k keys.Key) error {
-	if !v.span.Contains(k) {
-		return nil
-	}
-	conflict, broken, err := v.Breaks(g, k, v.until)
-	if broken {
-		v.found = append(v.found, conflict)
-	}
-	return err
 }
 
 // Breaks finds the first change to k that breaks g, at or below until.
-// Apart from swaps, this is the one place that says what conflicts.
+// Apart from swaps and searches, this is the one place that says what conflicts.
 func (r *Reader) Breaks(g *statepb.Guard, k keys.Key, until workspace.Timestamp) (c workspace.Conflict, broken bool, err error) {
 	why := workspace.Dependency(g.Why)
 	after, err := r.Get(k, until)

@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
 
@@ -38,25 +40,44 @@ func TestBothWaysOfValidatingAgreeWithTheNaiveOne(t *testing.T) {
 
 		until := workspace.Timestamp(rapid.IntRange(1, commits).Draw(t, "until"))
 		guards := rapid.SliceOfN(guardsUpTo(commits), 1, 4).Draw(t, "guards")
-		naive, byGuards, byChanges := validation{r, keys.Tree, until, nil}, validation{r, keys.Tree, until, nil}, validation{r, keys.Tree, until, nil}
+		v := Validation{r, guards, keys.Tree, until, func(g *statepb.Guard, k keys.Key) (workspace.Conflict, bool, error) { return r.Breaks(g, k, until) }}
+		var naive []workspace.Conflict
 		for _, g := range guards {
 			for _, p := range somePaths {
-				if g.Span().Contains(keys.Entry(p)) {
-					check(t, naive.judge(g, keys.Entry(p)))
+				c, broken, err := v.Judge(g, keys.Entry(p))
+				if check(t, err); broken && g.Span().Contains(keys.Entry(p)) {
+					naive = append(naive, c)
 				}
 			}
 		}
-		changed, _, err := r.changedKeys(0, until, commits)
+		slices.SortStableFunc(naive, workspace.Conflict.Compare)
+		byChanges, _, err := v.fromChanges(t.Context(), 0, commits)
 		check(t, err)
-		check(t, byChanges.fromChanges(guards, changed))
-		check(t, byGuards.fromGuards(guards))
-		for _, v := range []*validation{&naive, &byGuards, &byChanges} {
-			slices.SortStableFunc(v.found, workspace.Conflict.Compare)
-			if !slices.Equal(v.found, naive.found) {
-				t.Fatalf("found %v, want %v", v.found, naive.found)
+		byGuards, err := v.fromGuards(t.Context(), workspace.Timestamp(slices.MinFunc(guards, func(a, b *statepb.Guard) int { return int(a.Since) - int(b.Since) }).Since))
+		check(t, err)
+		for _, changed := range []keySet{byChanges, byGuards} {
+			found, _, err := v.conflictsAmong(t.Context(), changed, 1<<20)
+			check(t, err)
+			if slices.SortStableFunc(found, workspace.Conflict.Compare); !slices.Equal(found, naive) {
+				t.Fatalf("found %v, want %v", found, naive)
 			}
 		}
 	})
+}
+
+func TestAValidationStopsOnceItsCallerHasGone(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	judged := 0
+	v := Validation{Guards: []*statepb.Guard{{Below: true}}, Span: keys.Tree, Judge: func(*statepb.Guard, keys.Key) (c workspace.Conflict, broken bool, err error) {
+		judged++
+		cancel()
+		return c, false, nil
+	}}
+	_, _, err := v.conflictsAmong(ctx, keySet{keys.Entry("a"): true, keys.Entry("b"): true, keys.Entry("c"): true}, 1)
+	if !errors.Is(err, context.Canceled) || judged == 3 {
+		t.Errorf("got %v after %d keys", err, judged)
+	}
 }
 
 func guardsUpTo(latest int) *rapid.Generator[*statepb.Guard] {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/mvcc"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -74,7 +75,10 @@ func (f *fixture) changes(span keys.Span, since uint64) (int, error) {
 		return 0, err
 	}
 	defer r.Close()
-	conflicts, err := r.Conflicts([]*statepb.Guard{{Why: string(workspace.Walked), Below: true, Since: since}}, span, 100)
+	conflicts, _, err := mvcc.Validation{
+		Reader: r, Guards: []*statepb.Guard{{Why: string(workspace.Walked), Below: true, Since: since}}, Span: span, Until: 100,
+		Judge: func(g *statepb.Guard, k keys.Key) (workspace.Conflict, bool, error) { return r.Breaks(g, k, 100) },
+	}.Conflicts(f.Context(), 1<<20)
 	return len(conflicts), err
 }
 

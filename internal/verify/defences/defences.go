@@ -46,9 +46,9 @@ var defences = []defence{
 		guard:   simulation("missed-conflict|not-serializable"),
 	},
 	{
-		name: "search-validation", file: "internal/service/replica/search.go",
-		with:    "} else if found {",
-		without: "} else if found && conflict.Effect != workspace.Modified {",
+		name: "search-validation", file: "internal/service/replica/validate.go",
+		with:    "return j.trySearch(ctx, g, k)",
+		without: "c, broken, err := j.trySearch(ctx, g, k)\nreturn c, broken && c.Effect != workspace.Modified, err",
 		guard:   simulation("missed-conflict|not-serializable"),
 	},
 	{
@@ -186,9 +186,9 @@ var defences = []defence{
 
 	// Patches.
 	{
-		name: "swap-validation", file: "internal/service/replica/read.go",
-		with:    "err = s.trySwaps(ctx, reader, g, until, response)",
-		without: "_ = g",
+		name: "swap-validation", file: "internal/service/replica/validate.go",
+		with:    "return j.trySwaps(ctx, g, k)",
+		without: "return c, false, nil",
 		guard:   twoWinners,
 	},
 	{
@@ -219,8 +219,8 @@ var defences = []defence{
 	// Moving on.
 	{
 		name: "advance-blind-write", file: "internal/service/commit/commit.go",
-		with:    "found, err := c.validate(ctx, slices.Concat(p.guards, p.locked), until, nil)",
-		without: "if advancing {\np.locked = nil\n}\nfound, err := c.validate(ctx, slices.Concat(p.guards, p.locked), until, nil)",
+		with:    "v.dependencies = p.all()",
+		without: "if r.Advancing {\np.locked = nil\n}\nv.dependencies = p.all()",
 		guard:   simulation("missed-conflict"),
 	},
 	{

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"context"
+	"time"
+)
+
+// turns lets as many work at once as it has room for. The others wait, in order of arrival.
+type turns chan struct{}
+
+func (t turns) take(ctx context.Context) error {
+	select {
+	case t <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (t turns) release() { <-t }
+
+// A pacer is for work that is nearly always short. Its first slice is free, and each later one needs a turn.
+type pacer struct {
+	turns turns
+	began time.Time // this slice
+	held  bool
+}
+
+// step is called between pieces of the work. It fails once the caller has gone.
+func (p *pacer) step(ctx context.Context) error {
+	const slice = 100 * time.Millisecond
+	if time.Since(p.began) < slice {
+		return ctx.Err()
+	}
+	p.rest()
+	err := p.turns.take(ctx)
+	p.began, p.held = time.Now(), err == nil
+	return err
+}
+
+// rest gives up the turn, if it has one.
+func (p *pacer) rest() {
+	if p.held {
+		p.held = false
+		p.turns.release()
+	}
+}

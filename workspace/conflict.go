@@ -1,0 +1,150 @@
+package workspace
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A Dependency is a way in which a transaction relies on a path.
+type Dependency string
+
+// The dependencies, each with the changes that break it.
+const (
+	Read     Dependency = "read"      // read or stat-ed it: any change to it
+	Absent   Dependency = "absent"    // found nothing there: its creation
+	Listed   Dependency = "listed"    // a name added to or removed from it, or any change to it
+	Walked   Dependency = "walked"    // the same, at any depth
+	Wrote    Dependency = "wrote"     // made, wrote, removed or renamed it: any change to it
+	MadeIn   Dependency = "made-in"   // made a new name in it: its removal or replacement
+	TookTree Dependency = "took-tree" // removed or renamed this directory: any change under it
+	Appended Dependency = "appended"  // its removal or replacement
+	Swapped  Dependency = "swapped"   // a change that leaves the old text there other than exactly once
+	Searched Dependency = "searched"  // a change to the result
+	Reverted Dependency = "reverted"  // would undo a commit's change to it: any change since that commit
+)
+
+// An Effect is what a commit did to a path.
+type Effect string
+
+// The effects.
+const (
+	Created  Effect = "created"
+	Modified Effect = "modified"
+	Replaced Effect = "replaced" // by another kind of entry, or by another directory
+	Deleted  Effect = "deleted"
+	Moved    Effect = "moved"
+)
+
+// A Conflict is a committed change that broke one dependency of a transaction.
+type Conflict struct {
+	Path   Path       `json:"path"`   // what changed
+	Effect Effect     `json:"effect"` // how
+	By     TxnID      `json:"by"`
+	At     Timestamp  `json:"at"`
+	Why    Dependency `json:"why"` // what the transaction had done...
+	Via    Path       `json:"via"` // ...and to which path: Path itself, or a directory above it
+	// Search is the query, in words, if Why is Searched.
+	Search string `json:"search,omitempty"`
+	// Advice is set if doing the same work again is likely to meet the same conflict.
+	Advice string `json:"advice,omitempty"`
+	// More is set if it stands for other conflicts too.
+	More More `json:"more,omitempty"`
+}
+
+// More marks the conflicts of a summary. If 50,000 new files each change the results of 200 searches, the
+// cluster does not list ten million pairs. It lists each file once with MoreReasons, and each search once
+// with MorePaths, and any of those files may have broken any of those searches. Walks of directories that
+// lie in one another are summarized in the same way, and so are their removals and renames.
+type More string
+
+// The two halves of a summary.
+const (
+	MorePaths   More = "paths"   // other paths may have broken this dependency
+	MoreReasons More = "reasons" // this path may have broken other dependencies
+)
+
+// Compare orders conflicts by path, and then by the dependency that they broke.
+func (c Conflict) Compare(d Conflict) int {
+	if order := cmp.Compare(c.Path, d.Path); order != 0 {
+		return order
+	}
+	return cmp.Or(cmp.Compare(c.Why, d.Why), cmp.Compare(c.Via, d.Via), cmp.Compare(c.Search, d.Search), cmp.Compare(c.More, d.More))
+}
+
+func (c Conflict) String() string {
+	return fmt.Sprintf("%s: %s by %s after %s", c.Path, c.Effect, c.By, c.reason())
+}
+
+func (c Conflict) reason() string {
+	via := "it"
+	if c.Via != c.Path {
+		via = fmt.Sprint(c.Via)
+	}
+	did := string(c.Why) + " " + via
+	switch c.Why {
+	case Reverted:
+		return "the commit that you would revert"
+	case Absent:
+		did = "found it absent"
+	case MadeIn:
+		did = "made a new name in it"
+	case TookTree:
+		did = "removed or renamed " + via
+	case Searched:
+		did = fmt.Sprintf("searched %s for %s", c.Via, c.Search)
+	case Appended:
+		did = "appended to it"
+	case Swapped:
+		did = "swapped text in it, which is no longer there exactly once"
+	}
+	if c.Advice != "" {
+		did += " (" + c.Advice + ")"
+	}
+	return "you " + did
+}
+
+// A PathConflict is all the conflicts of one path: the weightiest, and the others.
+type PathConflict struct {
+	Conflict
+	Also []Conflict `json:"also,omitempty"`
+}
+
+// weights puts what the transaction changed above what it only saw.
+var weights = []Dependency{Walked, Listed, Searched, Absent, Read, Appended, Swapped, MadeIn, TookTree, Wrote}
+
+// ByPath names each path once. The conflicts must be sorted by path.
+func ByPath(conflicts []Conflict) []PathConflict {
+	paths := []PathConflict{}
+	for _, c := range conflicts {
+		if len(paths) == 0 || paths[len(paths)-1].Path != c.Path {
+			paths = append(paths, PathConflict{Conflict: c})
+			continue
+		}
+		last := &paths[len(paths)-1]
+		if slices.Index(weights, c.Why) > slices.Index(weights, last.Why) {
+			c, last.Conflict = last.Conflict, c
+		}
+		last.Also = append(last.Also, c)
+	}
+	return paths
+}
+
+// String is one line, which gives each reason once.
+func (p PathConflict) String() string {
+	var b strings.Builder
+	b.WriteString(p.Conflict.String())
+	said := map[string]bool{p.reason(): true}
+	for _, c := range p.Also {
+		switch reason := c.reason(); {
+		case said[reason]:
+		case c.By == p.By && c.Effect == p.Effect:
+			fmt.Fprintf(&b, "; also after %s", reason)
+		default:
+			fmt.Fprintf(&b, "; also %s by %s after %s", c.Effect, c.By, reason)
+		}
+		said[c.reason()] = true
+	}
+	return b.String()
+}
