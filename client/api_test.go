@@ -94,7 +94,7 @@ func TestBadRequests(t *testing.T) {
 		{"future list", "List", &api.ListRequest{Snapshot: math.MaxUint64}, invalid, ""},
 		{"future check", "Check", &api.CheckRequest{Snapshot: future}, invalid, ""},
 		{"future commit", "Commit", altered(func(r *api.CommitRequest) { r.Snapshot = future }), invalid, ""},
-		{"future change", "Commit", altered(func(r *api.CommitRequest) { r.Changes[0].At = future }), invalid, ""},
+		{"future observation", "Commit", altered(func(r *api.CommitRequest) { r.Reads = []*api.Observation{{Path: "a/x", At: future}} }), invalid, ""},
 		{"future ID", "Outcome", &api.OutcomeRequest{Txn: workspace.NewTxnID(workspace.Timestamp(future)).String()}, invalid, ""},
 		{"ancient ID", "Outcome", &api.OutcomeRequest{Txn: workspace.NewTxnID(1).String()}, workspace.Forgotten, ""},
 

@@ -161,7 +161,7 @@ func (c clash) check(t *testing.T, shell *shell, follow bool) {
 		flags, mine = append(flags, "--follow"), mine+"; cat news"
 	}
 	got := shell.run(t, mine, flags...)
-	named := slices.ContainsFunc(got.Conflicts, func(k workspace.Conflict) bool { return string(k.Path) == shell.dir+"/"+c.conflict })
+	named := slices.ContainsFunc(got.Conflicts, func(k workspace.PathConflict) bool { return string(k.Path) == shell.dir+"/"+c.conflict })
 	switch {
 	case c.conflict == "" && (got.code != exitDone || got.Outcome != "committed"):
 		t.Fatalf("it should have landed: %s", got)

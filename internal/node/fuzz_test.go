@@ -139,7 +139,7 @@ func (s *sandbox) change(op, which, detail int) *api.Change {
 		{Op: &api.Change_Patches{Patches: &api.Patches{List: []*api.Patch{swap}}}},
 		{Op: &api.Change_Patches{Patches: &api.Patches{List: []*api.Patch{add, swap}[:1+detail%2]}}},
 	}[op%7]
-	change.Path, change.Replace, change.At = path, op/7%2 == 1, []uint64{0, s.halfPlanted, s.inverted}[op/14%3]
+	change.Path, change.Replace = path, op/7%2 == 1
 	return change
 }
 

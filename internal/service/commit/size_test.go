@@ -90,8 +90,8 @@ func TestASummaryIsClearedOnlyByAllItsSearchesOrAllItsDiffs(t *testing.T) {
 }
 
 func TestConflictsThatFillSeveralPagesAreAllNamed(t *testing.T) {
-	glob := "*.{go," + strings.Repeat("x", 8000) + "}" // which each conflict repeats
-	files := numbered("%d.go", 2*api.ConflictPageBytes/8000)
+	glob := "*.{go," + strings.Repeat("x/", 2000) + "}" // which each conflict repeats
+	files := numbered("%d.go", api.ConflictPageBytes/3000)
 	tx := outrun(t, []string{glob}, files)
 	checked, err := tx.Check()
 	must(t, err)
