@@ -62,13 +62,13 @@ func TestASearchMissesNoChangeToABusyFile(t *testing.T) {
 	_, c := start(t)
 	for name, row := range map[string]struct {
 		steps  []string // appended, or as OLD>NEW swapped; a dot stands for twenty lines that do not match
-		blamed int      // the step, or -1
+		blamed int      // the first step that changes the result, or -1
 	}{
 		"untouched": {[]string{".", "miss\n", "."}, -1},
 		"grown":     {[]string{".", "hit\n", "."}, 1},
-		"back":      {[]string{".", "hit\n", "hit>hat", "."}, 2},
-		"unended":   {[]string{".", "hit", "ch\n", "."}, 2},
-		"binary":    {[]string{".", "hit\n", "\x00\n", "."}, 2},
+		"back":      {[]string{".", "hit\n", "hit>hat", "."}, 1},
+		"unended":   {[]string{".", "hit", "ch\n", "."}, 1},
+		"binary":    {[]string{".", "hit\n", "\x00\n", "."}, 1},
 	} {
 		land := func(step string) workspace.TxnID {
 			tx := begin(t, c)

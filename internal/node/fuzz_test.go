@@ -115,6 +115,7 @@ func FuzzCommit(f *testing.F) {
 		request := s.begin(t)
 		for ; len(script) >= 3 && len(request.Changes) < 6; script = script[3:] {
 			request.Changes = append(request.Changes, s.change(int(script[0]), int(script[1]), int(script[2])))
+			request.Snapshot = min(request.Snapshot, []uint64{request.Snapshot, s.halfPlanted, s.inverted}[script[0]/half%3])
 		}
 		if response, err := s.Commit(t.Context(), request); err != nil {
 			wantRefusal(t, err)

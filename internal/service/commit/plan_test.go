@@ -39,12 +39,11 @@ func (r raw) commit(changes ...*api.Change) (*api.CommitResponse, error) {
 	return response, api.FromStatus(err)
 }
 
-func (r raw) land(changes ...*api.Change) uint64 {
+func (r raw) land(changes ...*api.Change) {
 	response, err := r.commit(changes...)
 	if r.Helper(); err != nil || response.Outcome.At == 0 {
 		r.Fatal(response, err)
 	}
-	return response.Outcome.At
 }
 
 func put(path string) *api.Change {
