@@ -24,4 +24,9 @@ starts at that commit, and so left out earlier ones. It now names the first.
 
 A path of 4,096 bytes can imply 2,047 missing parents, whose paths come to 4 MiB. So 180 KiB of request was 180 MiB of keys,
 within the limit on entries. The planner now counts the bytes of paths as it expands a commit, and stops at 64 MiB. That
-leaves room to rename 100,000 entries with paths of 330 bytes.
+leaves room to rename 100,000 entries with paths of 330 bytes. What a request expands to is charged to its caller's memory.
+
+## Figures
+
+On three nodes, the commit after 200 globs names its 50,000 paths in 4 s, the retry takes 3 s, and no node passes 372 MiB.
+Eight commits of a million reads at once peak at 809 MiB. Three commits in a row just under the limit on paths peak at 901 MiB.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -42,11 +43,26 @@ type past struct {
 	at       workspace.Timestamp
 	entries  map[workspace.Path]*api.Entry // nil where nothing is
 	subtrees map[workspace.Path][]located
-	scanned  expansion // all that the subtrees hold
+	// scanned is all that the subtrees hold, and parents the directories that were looked for.
+	scanned, parents expansion
+	charged          int
 }
 
 func newPast(r *router.Router, at workspace.Timestamp) *past {
 	return &past{router: r, at: at, entries: map[workspace.Path]*api.Entry{}, subtrees: map[workspace.Path][]located{}}
+}
+
+// charge adds what the request has expanded to, if that is much, to the memory that its caller is charged for.
+// It never asks for more than a caller can get on a quiet node, so any commit within the limits can land.
+func (p *past) charge(ctx context.Context) error {
+	const perEntry, least, most = 300, 1 << 20, 128 << 20
+	owed := min(2*(p.scanned.pathBytes+p.parents.pathBytes)+perEntry*(p.scanned.entries+p.parents.entries), most) - p.charged
+	hold := admission.HoldOf(ctx)
+	if owed < least || hold == nil {
+		return nil
+	}
+	p.charged += owed
+	return hold.Take(owed)
 }
 
 // prefetch reads every entry that planning will look at: the paths
@@ -67,7 +83,6 @@ func (p *past) prefetch(ctx context.Context, changes []*change) error {
 // fetchParents climbs from paths until it meets directories that exist. One round nearly always does that.
 // It does not ask for all the directories at once, since above a deep path they are megabytes of names.
 func (p *past) fetchParents(ctx context.Context, paths []workspace.Path) error {
-	var asked expansion
 	for levels := 16; len(paths) > 0; levels *= 2 {
 		var wanted, unfinished []workspace.Path
 		for _, path := range paths {
@@ -77,14 +92,17 @@ func (p *past) fetchParents(ctx context.Context, paths []workspace.Path) error {
 					break
 				}
 				p.entries[dir], wanted = nil, append(wanted, dir)
-				if asked.add(dir); asked.check() != nil {
-					return asked.check()
+				if p.parents.add(dir); p.parents.check() != nil {
+					return p.parents.check()
 				}
 				if climbed++; climbed == levels {
 					unfinished = append(unfinished, dir)
 					break
 				}
 			}
+		}
+		if err := p.charge(ctx); err != nil {
+			return err
 		}
 		if err := p.fetch(ctx, wanted, api.ListRequest_NAMES); err != nil {
 			return err
@@ -148,7 +166,7 @@ func (p *past) subtree(ctx context.Context, dir workspace.Path) ([]located, erro
 		}
 		if len(entries) > workspace.MaxChanges {
 			return nil, errTooManyChanges.At(dir)
-		} else if err := p.scanned.check(); err != nil {
+		} else if err := cmp.Or(p.scanned.check(), p.charge(ctx)); err != nil {
 			return nil, err
 		}
 	}
