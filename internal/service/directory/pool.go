@@ -91,8 +91,11 @@ func (p *Pool) Conn(addr string, lane Lane) (*grpc.ClientConn, error) {
 
 // connect tells the mesh of each call, since one that goes unanswered is how it learns of a cut link.
 func (p *Pool) connect(at endpoint) (*grpc.ClientConn, error) {
-	path := p.Mesh.Path(at.addr)
-	dial := func(ctx context.Context, _ string) (net.Conn, error) { return path.Dial(ctx, int(at.lane)) }
+	path, slot := p.Mesh.Path(at.addr), int(at.lane)
+	if at.lane == Moves {
+		slot = mesh.Bulk // gRPC's keepalive ends it if its link is really cut
+	}
+	dial := func(ctx context.Context, _ string) (net.Conn, error) { return path.Dial(ctx, slot) }
 	watch := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 		return path.Call(func() error { return invoke(ctx, method, request, reply, conn, options...) })
 	}

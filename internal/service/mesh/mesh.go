@@ -37,7 +37,9 @@ type Config struct {
 	Secure func(context.Context, net.Conn) (net.Conn, error)
 	// Accept serves a reverse connection as if the node's listener had accepted it.
 	Accept func(net.Conn)
-	Log    *slog.Logger
+	// Unroutable, if set, names the addresses to which no detour may be taken at present. It is for fault tests.
+	Unroutable func(addr string) bool
+	Log        *slog.Logger
 }
 
 // A Mesh is safe for concurrent use.
@@ -133,6 +135,10 @@ func (m *Mesh) Path(addr string) *Path {
 	return p
 }
 
+// Bulk is the slot of a connection that stays open when the route changes, so its user must notice for itself
+// if it has died. A long transfer can make its own link seem cut, and would otherwise never finish.
+const Bulk = -1
+
 // Dial opens a connection, which will be closed if the route changes. The caller keeps at most
 // one open in each slot, so the path can forget the one before without being told that it has ended.
 func (p *Path) Dial(ctx context.Context, slot int) (net.Conn, error) {
@@ -160,7 +166,7 @@ func (p *Path) dialBy(ctx, tenure context.Context, r route, slot int) (net.Conn,
 		return nil, err
 	}
 	p.mesh.mu.Lock()
-	if err = tenure.Err(); err == nil {
+	if err = tenure.Err(); err == nil && slot != Bulk {
 		p.conns[slot] = conn
 	}
 	p.mesh.mu.Unlock()

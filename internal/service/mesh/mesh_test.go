@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -23,13 +24,15 @@ type rig struct {
 	nodes map[string]*Mesh
 
 	mu    sync.Mutex
-	cut   func(from, to string) bool // whose dials hang
+	cut   func(from, to string) bool          // whose dials hang
+	lag   func(from, to string) time.Duration // of the other dials
 	dials int
 }
 
 func withRig(t *testing.T, perZone int, test func(r *rig)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // with several threads in one bubble, the race detector itself can crash
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{T: t, nodes: map[string]*Mesh{}, cut: nothing}
+		r := &rig{T: t, nodes: map[string]*Mesh{}, cut: nothing, lag: func(string, string) time.Duration { return 0 }}
 		var members []*statepb.Member
 		for i := range 3 * perZone {
 			zone := string(rune('a' + i%3))
@@ -60,12 +63,18 @@ func (r *rig) impose(cut func(from, to string) bool) (dials int) {
 	return dials
 }
 
+func (r *rig) slow(lag func(from, to string) time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lag = lag
+}
+
 func (r *rig) dial(ctx context.Context, from, to string) (net.Conn, error) {
 	r.mu.Lock()
-	cut := r.cut(from, to)
+	cut, lag := r.cut(from, to), r.lag(from, to)
 	r.dials++
 	r.mu.Unlock()
-	if cut {
+	if cut || lag > 0 && !sleep(ctx, lag) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
@@ -158,6 +167,72 @@ func TestOnlyAnUnansweredCallOverACutLinkClosesItsConnection(t *testing.T) {
 			}
 		case <-time.After(time.Second):
 			r.Fatal("the call still waits on the cut link")
+		}
+	})
+}
+
+// callForever calls from a0 to c0. It returns when the connection that it waits on is closed, or after so long.
+func (r *rig) callForever(slot int, patience time.Duration) (closed bool) {
+	path := r.nodes["a0"].Path("c0")
+	conn, err := path.Dial(r.Context(), slot)
+	if err != nil {
+		r.Fatal(err)
+	}
+	timer := time.AfterFunc(patience, func() { _ = conn.Close() })
+	_ = path.Call(func() error { _, err := conn.Read(make([]byte, 1)); return err })
+	return timer.Stop()
+}
+
+func TestALinkThatIsSlowerThanTheWayRoundIsMistakenOnlyOnce(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		r.slow(func(from, to string) time.Duration {
+			if oneLink(from, to) {
+				return 400 * time.Millisecond
+			}
+			return 0
+		})
+		closed := 0
+		for range 10 {
+			if r.callForever(0, time.Minute) {
+				closed++
+			}
+		}
+		if closed > 2 { // there, and back
+			r.Errorf("%d of 10 working connections were closed", closed)
+		}
+	})
+}
+
+// A node that has been paused has a backlog, and may come to a relayed probe well before a direct one.
+func TestAPausedNodeIsNotTakenForACutLink(t *testing.T) {
+	for pause := 700 * time.Millisecond; pause < 4*time.Second; pause += 100 * time.Millisecond {
+		withRig(t, 1, func(r *rig) {
+			resumes := time.Now().Add(pause)
+			time.AfterFunc(time.Millisecond, func() {
+				r.slow(func(from, to string) time.Duration {
+					if oneLink(from, to) {
+						return time.Until(resumes) + 150*time.Millisecond
+					}
+					return time.Until(resumes)
+				})
+			})
+			if r.callForever(0, 10*time.Second) {
+				r.Errorf("a pause of %v closed a working connection", pause)
+			}
+		})
+	}
+}
+
+// A snapshot can fill a thin link until that seems cut, and must not then start again at every change of route.
+func TestABulkTransferOutlivesAChangeOfRoute(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		time.AfterFunc(time.Second, func() { r.impose(oneLink) })
+		if r.callForever(Bulk, time.Minute) || !r.nodes["a0"].Path("c0").Rerouted(r.Context()) {
+			r.Error("it was closed, or there was no detour")
+		}
+		r.impose(nothing)
+		if r.callForever(Bulk, time.Minute) || r.nodes["a0"].Path("c0").Rerouted(r.Context()) {
+			r.Error("it was closed, or the detour has not ended")
 		}
 	})
 }

@@ -17,9 +17,11 @@ const (
 	callPatience = 300 * time.Millisecond
 
 	// The present route is probed headStart before the others, which follow at intervals of stagger.
-	// Once another has answered, it has grace to answer too.
-	headStart, stagger, grace = 100 * time.Millisecond, 40 * time.Millisecond, 100 * time.Millisecond
-	searchTimeout             = 2 * time.Second
+	headStart, stagger = 100 * time.Millisecond, 40 * time.Millisecond
+	searchTimeout      = 2 * time.Second
+	// Once another has answered, the present route has a grace in which to answer too. That is
+	// counted in steps, so that it stretches if this node is itself paused or short of CPU.
+	shortestGrace, longestGrace, graceSteps = 100 * time.Millisecond, time.Second, 5
 	// The pause after a search that finds nothing doubles each time, up to longestPause.
 	shortestPause, longestPause = 250 * time.Millisecond, 4 * time.Second
 
@@ -48,6 +50,7 @@ type searchState struct {
 	cut        bool // the latest direct probe has failed, while another route works
 	proofs     int
 	returnedAt time.Time
+	slowness   time.Duration // of the direct probe that ended the last detour
 }
 
 // suspect starts a search, unless the path has just answered or been searched in vain.
@@ -90,24 +93,29 @@ func (p *Path) search(present route) {
 
 // race is the present route if that answers, and otherwise the first that does.
 func (p *Path) race(present route) (best route, found bool) {
-	ctx, cancel := context.WithTimeout(p.mesh.ctx, searchTimeout)
+	ctx, cancel := context.WithCancel(p.mesh.ctx)
 	defer cancel()
 	type result struct {
 		route
 		answered bool
+		took     time.Duration
 	}
 	results, pending := make(chan result), 0
 	enter := func(r route, delay time.Duration) {
 		pending++
 		go func() {
+			start := time.Now().Add(delay)
+			answered := sleep(ctx, delay) && p.mesh.probe(ctx, p.addr, r) == nil
 			select {
-			case results <- result{r, sleep(ctx, delay) && p.mesh.probe(ctx, p.addr, r) == nil}:
+			case results <- result{r, answered, time.Since(start)}:
 			case <-ctx.Done():
 			}
 		}()
 	}
 	enter(present, 0)
-	for others := time.After(headStart); pending > 0 || others != nil; {
+	clock, steps := time.NewTicker(searchTimeout), 1
+	defer clock.Stop()
+	for others := time.After(headStart); steps > 0 && (pending > 0 || others != nil); {
 		select {
 		case <-others:
 			others = nil
@@ -118,20 +126,33 @@ func (p *Path) race(present route) (best route, found bool) {
 			if pending--; r.answered && r.route == present {
 				return present, true
 			} else if r.answered && !found {
-				best, found = r.route, true
+				best, found, steps = r.route, true, graceSteps
 				enter(present, 0) // the node may have come back only since the first probe
-				time.AfterFunc(grace, cancel)
+				clock.Reset(p.grace(r.took) / graceSteps)
 			}
+		case <-clock.C:
+			steps--
 		case <-ctx.Done():
-			return best, found
+			return present, false
 		}
 	}
 	return best, found
 }
 
+// grace is longer if the node itself seems slow, because the other route was slow too
+// or the last search found nothing, and if this link is known to be slow.
+func (p *Path) grace(other time.Duration) time.Duration {
+	p.mesh.mu.Lock()
+	defer p.mesh.mu.Unlock()
+	return min(max(shortestGrace, other, p.pause, 2*p.slowness), longestGrace)
+}
+
 // routes is the few that are worth a probe, the best first. Their number does not grow with the cluster.
 func (p *Path) routes() []route {
 	m, routes := p.mesh, []route{direct}
+	if m.config.Unroutable != nil && m.config.Unroutable(p.addr) {
+		return routes
+	}
 	for _, relay := range p.relays() {
 		routes = append(routes, route{via: relay.Addr})
 	}
@@ -212,6 +233,7 @@ func (p *Path) awaitRepair(tenure context.Context, proofs int) {
 	m := p.mesh
 	for good := 0; sleep(tenure, recheckInterval); {
 		ctx, cancel := context.WithTimeout(tenure, searchTimeout/2)
+		start := time.Now()
 		if good++; m.probe(ctx, p.addr, direct) != nil {
 			good = 0
 		}
@@ -219,6 +241,7 @@ func (p *Path) awaitRepair(tenure context.Context, proofs int) {
 		m.mu.Lock()
 		if tenure.Err() == nil {
 			if p.cut = good == 0; good == proofs || m.member(p.addr) == nil {
+				p.slowness = time.Since(start)
 				p.switchTo(direct)
 			}
 		}
