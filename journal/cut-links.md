@@ -42,5 +42,11 @@ second for 15 s. Each figure is the longest gap between any client's commits in 
 
 The last row is not a cut link but a lost node, and is about as it was. Over 330 seeds of the simulation, which also loses packets one way, the longest gap was 2.3 s.
 
-**What it does to the older fault tests.** Their partial partitions are now routed around within a second, so Raft sees them
-for that long only. Partitions that leave no way round are unchanged. The new faults have their own dice and come last, so every seed draws the storms that it did.
+**Mistaking a slow link for a cut one.** At first the present route had a fixed 100 ms to answer once another had, and a change of route closed
+every connection. Three tests in virtual time showed the harm. A link 400 ms slower than the way round lost ten connections out of ten, a minute apart.
+A paused node lost its connections if it came to a relayed probe 150 ms before the direct one. And a snapshot was cut off at each change of route,
+though on a thin link it is the snapshot's own queue that delays the probe. Now the grace grows with what is known to be slow, up to a second, and the
+connection for snapshots is left to gRPC's keepalive. A link that turns slow all at once is still mistaken once: to tell it from a cut one is to wait.
+
+**The older fault tests.** Their partial and one-way partitions were at first routed around within a second, so Raft no longer met lasting ones,
+as it still can when no way round works. Those faults now forbid detours. The new faults have their own dice, so every seed draws the storms that it did.

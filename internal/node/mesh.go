@@ -12,7 +12,7 @@ import (
 // newMesh makes what all connections to other nodes come from. asPeer is nil on an open node.
 func (n *Node) newMesh(asPeer *tls.Config) *mesh.Mesh {
 	c := mesh.Config{
-		Self: n.config.Addr, Dial: n.config.World.Dial, Log: n.config.Log,
+		Self: n.config.Addr, Dial: n.config.World.Dial, Unroutable: n.config.World.Unroutable, Log: n.config.Log,
 		Members: func() []*statepb.Member { return n.directory.Members() },
 		Accept:  func(conn net.Conn) { n.front.port.deal(conn) },
 	}

@@ -73,6 +73,8 @@ type World struct {
 	Memory   vfs.FS
 	Listener net.Listener
 	Dial     directory.Dialer
+	// Unroutable keeps the node from routing around a cut link to an address, so that a fault test can make a partition last.
+	Unroutable func(addr string) bool
 	// Wall is the time of day. Durations are measured on the monotonic clock instead.
 	Wall    func() time.Time
 	Reached func(commit.Step, workspace.TxnID)

@@ -48,15 +48,16 @@ func (c *cluster) orderFor(f workload.LinkFault) order {
 		return slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return !slices.Contains(names, m.Name) })
 	}
 	from, to := named(f.From), named(f.To)
-	switch f.How {
-	case workload.CannotDial:
-		return dialling(from, to, silent)
-	case workload.OneWay:
-		return func(whose *member, c *conditions) {
+	return func(whose *member, c *conditions) {
+		c.Detours = true
+		switch f.How {
+		case workload.CannotDial:
+			dialling(from, to, silent)(whose, c)
+		case workload.OneWay:
 			dialling(from, to, link{Mute: true})(whose, c)
 			dialling(to, from, link{Deaf: true})(whose, c)
+		default:
+			sever(from, to, silent)(whose, c)
 		}
-	default:
-		return sever(from, to, silent)
 	}
 }

@@ -22,7 +22,9 @@ import (
 // conditions are what is wrong with one node's machine. They live in a file
 // beside its data, so that they outlast the process and its command never changes.
 type conditions struct {
-	Links    map[string]link // by the address dialled
+	Links map[string]link // by the address dialled
+	// Detours lets the node route around its broken links. Without it Raft has to live with them.
+	Detours  bool
 	Skew     time.Duration
 	DiskFull bool
 	// CrashAt ends the process at that step of CrashIn, or if that is zero, of any commit.
@@ -73,11 +75,12 @@ func World(dataDir string) node.World {
 		renew: func() { m.load() },
 	}
 	return node.World{
-		Disk:    errorfs.Wrap(node.Disk(), errorfs.InjectorFunc(m.write)),
-		Memory:  rooted{vfs.Default, memoryDir(dataDir)},
-		Dial:    wires.dial,
-		Wall:    func() time.Time { return time.Now().Round(0).Add(m.now.Load().Skew) },
-		Reached: m.reached,
+		Disk:       errorfs.Wrap(node.Disk(), errorfs.InjectorFunc(m.write)),
+		Memory:     rooted{vfs.Default, memoryDir(dataDir)},
+		Dial:       wires.dial,
+		Unroutable: m.unroutable,
+		Wall:       func() time.Time { return time.Now().Round(0).Add(m.now.Load().Skew) },
+		Reached:    m.reached,
 	}
 }
 
@@ -89,6 +92,12 @@ func (m *machine) load() *conditions {
 		m.now.Store(fresh)
 	}
 	return m.now.Load()
+}
+
+func (m *machine) unroutable(addr string) bool {
+	c := m.now.Load()
+	l := c.Links[addr]
+	return !c.Detours && (l.Mute || l.Deaf || l.Reset)
 }
 
 // write refuses whatever needs room. A full disk can still read and remove.

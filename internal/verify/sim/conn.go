@@ -94,7 +94,7 @@ func (c *conn) take(b []byte) (n int, wait time.Duration, err error) {
 	net, p := c.port.net, c.in
 	net.mu.Lock()
 	defer net.mu.Unlock()
-	for n < len(b) && len(p.segments) > 0 && net.blocked[p.route]+net.firewalled[c.dialled] == 0 {
+	for n < len(b) && len(p.segments) > 0 && !net.stalls(p.route) && net.firewalled[c.dialled] == 0 {
 		s := &p.segments[0]
 		if wait = time.Until(s.due); wait > 0 {
 			break

@@ -46,15 +46,29 @@ func (w *world) tryLink(ctx context.Context, seed uint64, kind string) error {
 	return nil
 }
 
+// addDetours cuts one more link through each storm, which the nodes may route around, so that
+// the other faults strike tunnels and their relays too. It has its own dice, and leaves those faults as they were.
+func (p *Plan) addDetours() {
+	rng := dice(p.Seed, "detours")
+	for i := range p.Storms {
+		storm, ends := &p.Storms[i], rng.Perm(p.Nodes)
+		manners := []workload.Manner{workload.BothWays, workload.OneWay, workload.CannotDial}
+		link := workload.LinkFault{From: []string{nodeName(ends[0])}, To: []string{nodeName(ends[1])}, How: manners[rng.IntN(len(manners))]}
+		f := fault(func(w *world) func() { return w.net.cut(link) }, "%v, with a way round", link)
+		f.For = storm.Faults[len(storm.Faults)-1].At
+		storm.Faults = append([]Fault{f}, storm.Faults...)
+	}
+}
+
 func (n *network) cut(f workload.LinkFault) (heal func()) {
 	from, to := hostsOf(f.From), hostsOf(f.To)
 	switch f.How {
 	case workload.CannotDial:
 		return n.hold(n.firewalled, routesFrom(from, to))
 	case workload.OneWay:
-		return n.block(routesFrom(from, to))
+		return n.hold(n.cutOff, routesFrom(from, to))
 	default:
-		return n.block(routesBetween(from, to))
+		return n.hold(n.cutOff, routesBetween(from, to))
 	}
 }
 

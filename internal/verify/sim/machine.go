@@ -63,7 +63,7 @@ func (m *machine) start() {
 		Name: m.name, Zone: m.zone, Addr: string(m.host), Dir: "/var/mews", Join: w.addrs, CacheBytes: 8 << 20,
 		Log: w.log.With("node", m.name),
 		World: node.World{
-			Disk: m.disk, Memory: m.memory, Listener: p.port, Dial: p.port.dial,
+			Disk: m.disk, Memory: m.memory, Listener: p.port, Dial: p.port.dial, Unroutable: p.port.unroutable,
 			Wall:         func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) },
 			SyncInterval: func() time.Duration { return time.Duration(m.syncDelay.Load()) },
 			Reached:      func(step commit.Step, _ workspace.TxnID) { w.traps.spring(step, m, p.port) },

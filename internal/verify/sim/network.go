@@ -32,13 +32,18 @@ type network struct {
 	blocked map[route]int // by how many faults
 	// firewalled blocks both directions of the connections that were dialled along a route.
 	firewalled map[route]int
-	lag        map[host]time.Duration
-	ports      map[host]*port
-	conns      []*conn
+	// cutOff blocks a route as blocked does, except that nodes may find a way round it.
+	cutOff map[route]int
+	lag    map[host]time.Duration
+	ports  map[host]*port
+	conns  []*conn
 }
 
 func newNetwork(rng *rand.Rand, latency time.Duration) *network {
-	return &network{rng: rng, latency: latency, blocked: map[route]int{}, firewalled: map[route]int{}, lag: map[host]time.Duration{}, ports: map[host]*port{}}
+	return &network{
+		rng: rng, latency: latency, lag: map[host]time.Duration{}, ports: map[host]*port{},
+		blocked: map[route]int{}, firewalled: map[route]int{}, cutOff: map[route]int{},
+	}
 }
 
 // delay has a long tail, so that now and then a message is overtaken by a whole exchange on another connection.
@@ -50,7 +55,11 @@ func (n *network) delay(r route) time.Duration {
 	return mean/2 + time.Duration(n.rng.Int64N(int64(mean)))
 }
 
+// block also forbids detours between the ends of each route, so that Raft has to live with the partition.
 func (n *network) block(routes []route) (unblock func()) { return n.hold(n.blocked, routes) }
+
+// stalls needs the lock.
+func (n *network) stalls(r route) bool { return n.blocked[r]+n.cutOff[r] > 0 }
 
 // hold counts one more fault on each route, until it is released.
 func (n *network) hold(faults map[route]int, routes []route) (release func()) {
@@ -143,6 +152,12 @@ func (p *port) severed() bool {
 	return p.dead
 }
 
+func (p *port) unroutable(addr string) bool {
+	p.net.mu.Lock()
+	defer p.net.mu.Unlock()
+	return p.net.blocked[route{p.host, host(addr)}]+p.net.blocked[route{host(addr), p.host}] > 0
+}
+
 func (p *port) dial(ctx context.Context, addr string) (net.Conn, error) {
 	const retransmit = 200 * time.Millisecond
 	for wait := p.net.latency; workload.Sleep(ctx, wait); wait = retransmit {
@@ -162,7 +177,7 @@ func (p *port) connect(to host) (net.Conn, error) {
 	switch {
 	case p.dead:
 		return nil, net.ErrClosed
-	case n.blocked[there]+n.blocked[back]+n.firewalled[there] > 0 || peer == nil || peer.silent:
+	case n.stalls(there) || n.stalls(back) || n.firewalled[there] > 0 || peer == nil || peer.silent:
 		return nil, nil
 	case peer.dead || len(peer.accepted) == cap(peer.accepted):
 		return nil, syscall.ECONNREFUSED

@@ -87,6 +87,9 @@ func NewPlan(seed uint64) *Plan {
 		// An idle cluster costs little, so a lighter load gets a longer storm.
 		p.Storms = append(p.Storms, p.storm(mix, time.Duration(p.Leisure+10)*250*time.Millisecond/time.Duration(storms)))
 	}
+	if seed%3 == 0 {
+		p.addDetours()
+	}
 	return p.Plan
 }
 
