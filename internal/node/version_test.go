@@ -55,7 +55,7 @@ func TestEveryCallOfAnUnknownVersionIsRefused(t *testing.T) {
 		}
 	}
 
-	for version, want := range map[string]string{"": "snapshot", "1": "snapshot", "99": "the same version of mews"} {
+	for version, want := range map[string]string{"": "snapshot", "2": "snapshot", "1": "the same version of mews", "99": "the same version of mews"} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+addr+"/v1/begin", nil)
 		must(t, err)
 		if version != "" {
@@ -83,7 +83,7 @@ func TestClientsAndPeersNameTheirVersions(t *testing.T) {
 	c, err := client.Dial([]string{listener.Addr().String()})
 	must(t, err)
 	defer c.Close()
-	if _, err := c.Begin(t.Context()); !strings.Contains(err.Error(), "client [1], peer []") {
+	if _, err := c.Begin(t.Context()); !strings.Contains(err.Error(), "client ["+api.ClientProtocol.Version+"], peer []") {
 		t.Errorf("a client: %v", err)
 	}
 	conn, err := directory.Connect(listener.Addr().String(), func(ctx context.Context, addr string) (net.Conn, error) {
@@ -91,7 +91,7 @@ func TestClientsAndPeersNameTheirVersions(t *testing.T) {
 	})
 	must(t, err)
 	defer conn.Close()
-	if _, err := api.NewMewsClient(conn).Begin(t.Context(), new(api.BeginRequest)); !strings.Contains(err.Error(), "client [], peer [3]") {
+	if _, err := api.NewMewsClient(conn).Begin(t.Context(), new(api.BeginRequest)); !strings.Contains(err.Error(), "client [], peer ["+api.PeerProtocol.Version+"]") {
 		t.Errorf("a peer: %v", err)
 	}
 }
