@@ -25,26 +25,16 @@ const (
 	mostPerTopic = 64
 )
 
-// These bound what one identity's reservations do to other identities. What they do to its own
-// commits is not limited, because one identity may be a whole fleet. Each is a token bucket.
-const (
-	// It may delay a few commits at once, and then one a minute and one in each thousand of the others'.
-	// That is too few to move their 99th percentile.
-	commitsBurst, commitEvery, oneCommitIn = 5, time.Minute, 1000
-	// Those commits may wait this long in all, and then for half of the time that passes.
-	waitBurst, waitShare = 10 * time.Minute, 2
-)
-
 // fits shares out a pool of some size. Nobody may take more than it leaves free, so one
 // identity alone gets half, and there is always room for another that has little.
 func fits(more, own, total, size int) bool { return own+more <= size-total-more }
 
 // limits keeps a quota for each identity that has lately reserved anything.
 type limits struct {
-	quotas  map[string]*quota
-	commits int // that have asked whether to wait
-	record  func(identity, limit string)
-	swept   time.Time
+	quotas map[string]*quota
+	done   work // by all commits that have asked whether to wait
+	record func(identity, limit string)
+	swept  time.Time
 }
 
 // A quota is what one identity holds, and what it has left, across all its nodes, streams and transactions.
@@ -53,43 +43,51 @@ type quota struct {
 	held        int
 	barredUntil time.Time
 
-	additions, commits float64
-	wait               time.Duration
-	// refilled is when those three were last topped up. Of the commits that limits has counted, counted have been credited or were its own.
+	additions float64
+	// ordinary pays for the waiting that its reservations cause, unless starving does.
+	ordinary, starving allowance
+	// resting says that starving has run out, and is not yet full again.
+	resting bool
+	fleet   census
+	// refilled is when all these were last topped up. Of the work that limits has counted, counted has been credited or was its own.
 	refilled time.Time
-	counted  int
+	counted  work
 }
 
 func (l *limits) quota(identity string, now time.Time) *quota {
 	q := l.quotas[identity]
 	if q == nil {
-		q = &quota{identity: identity, additions: addedBurst, commits: commitsBurst, wait: waitBurst, refilled: now, counted: l.commits}
+		q = &quota{identity: identity, additions: addedBurst, ordinary: ordinaryRule.full(), starving: starvingRule.full(), refilled: now, counted: l.done}
 		l.quotas[identity] = q
 	}
-	passed := now.Sub(q.refilled)
+	passed, others := now.Sub(q.refilled), work{l.done.commits - q.counted.commits, l.done.time - q.counted.time}
 	q.additions = min(addedBurst, q.additions+passed.Seconds()*addedPerSecond)
-	q.commits = min(commitsBurst, q.commits+float64(passed)/float64(commitEvery)+float64(l.commits-q.counted)/oneCommitIn)
-	q.wait = min(waitBurst, q.wait+passed/waitShare)
-	q.refilled, q.counted = now, l.commits
+	q.ordinary.refill(passed, others)
+	q.starving.refill(passed, others)
+	q.resting = q.resting && !q.starving.isFull()
+	q.fleet.count(passed, others)
+	q.refilled, q.counted = now, l.done
 	return q
 }
 
-// expire forgets the quotas that have been idle for long enough to be as good as new.
+// expire forgets the quotas that are as good as new.
 func (l *limits) expire(now time.Time) {
 	if now.Sub(l.swept) < time.Minute {
 		return
 	}
 	l.swept = now
-	maps.DeleteFunc(l.quotas, func(_ string, q *quota) bool {
-		return q.held == 0 && now.After(q.barredUntil) && now.Sub(q.refilled) > waitShare*waitBurst
+	maps.DeleteFunc(l.quotas, func(identity string, q *quota) bool {
+		l.quota(identity, now)
+		return q.held == 0 && now.After(q.barredUntil) && q.additions == addedBurst && q.ordinary.isFull() && q.starving.isFull()
 	})
 }
 
 // countCommit earns every other identity a little. Its own commits earn an identity nothing.
-func (l *limits) countCommit(identity string) {
-	l.commits++
-	if q := l.quotas[identity]; q != nil {
-		q.counted++
+func (l *limits) countCommit(w writer, now time.Time) {
+	open := min(max(now.Sub(w.txn.Birth().Time()), 0), longestHold)
+	l.done.add(open)
+	if q := l.quotas[w.identity]; q != nil {
+		q.counted.add(open)
 	}
 }
 
@@ -126,22 +124,37 @@ func (l *limits) mayDelay(h *holder, w writer, now time.Time) bool {
 	if !h.limitedAgainst(w) {
 		return true
 	}
-	switch q := l.quota(h.quota.identity, now); {
-	case q.wait <= 0:
+	q := l.quota(h.quota.identity, now)
+	a := h.allowance()
+	paid, most := slices.Contains(w.charged, a), q.fleet.mostWaiting()
+	switch {
+	case a.wait <= 0:
+		q.resting = q.resting || a == &q.starving
 		l.record(q.identity, limitTime)
-		return false
-	case slices.Contains(w.charged, q):
-	case q.commits < 1:
+	case !paid && a.commits < 1:
+		q.resting = q.resting || a == &q.starving
 		l.record(q.identity, limitCommits)
-		return false
+	case !paid && a.waiting >= most, a.waiting > 2*most: // the census is rough, so those who wait already have some slack
+		l.record(q.identity, limitCommits)
+	case !paid:
+		a.commits, a.waiting, w.charged = a.commits-1, a.waiting+1, append(w.charged, a)
+		return true
 	default:
-		q.commits, w.charged = q.commits-1, append(w.charged, q)
+		return true
 	}
-	return true
+	return false
+}
+
+// allowance is the one that pays for the waiting that h causes.
+func (h *holder) allowance() *allowance {
+	if h.tentative || h.unproven || h.quota.resting {
+		return &h.quota.ordinary
+	}
+	return &h.quota.starving
 }
 
 func (l *limits) chargeDelay(h *holder, w writer, waited time.Duration) {
 	if h.limitedAgainst(w) {
-		h.quota.wait -= waited
+		h.allowance().wait -= waited
 	}
 }

@@ -62,7 +62,7 @@ func TestAnIdentityDelaysFewOfTheCommitsOfOthers(t *testing.T) {
 		trusted     bool
 		least, most int
 	}{
-		"of others":          {"bob", false, commitsBurst, seconds * rate / 400},
+		"of others":          {"bob", false, int(ordinaryRule.commits), seconds * rate / 400},
 		"but any of its own": {"mallory", false, seconds * rate, seconds * rate},
 		"or any if trusted":  {"bob", true, seconds * rate, seconds * rate},
 	} {
@@ -93,12 +93,12 @@ func TestHowLongAnIdentityHoldsUpAnother(t *testing.T) {
 		least, most time.Duration
 	}{
 		"if it only claims a third attempt, as if on its second": {1, 30 * time.Second, 30 * time.Second},
-		"if it has lost twice, until its time is spent":          {2, time.Minute, waitBurst / 3},
+		"if it has lost twice, until its time is spent":          {2, time.Minute, (starvingRule.wait + ordinaryRule.wait) / 3},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			h, age, start, young := newTestHub(), ago(time.Hour), time.Now(), ago(time.Minute)
 			h.lose(age, c.losses)
-			for waiting := true; waiting && time.Since(start) < time.Hour; {
+			for waiting := true; waiting && time.Since(start) < 2*c.most; {
 				h.send(h.holdOf("mallory", age, 1)) // under a new ID each time
 				for i := range byte(4) {
 					waiting = h.waits("bob", workspace.TxnID{15: i}, young, file(0)) && waiting

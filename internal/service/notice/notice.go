@@ -12,7 +12,7 @@
 // one path can change. A commit touches some topics, and a transaction minds some.
 //
 // Reservations have three parts. reserve.go records who holds what, policy.go decides who
-// should wait for whom, and limits.go bounds what one identity can do under any policy.
+// should wait for whom, and limits.go, with allowance.go, bounds what one identity can do under any policy.
 package notice
 
 import (

@@ -35,8 +35,8 @@ type reservations struct {
 // A waiter is a commit that has been told to wait.
 type waiter struct {
 	since, asked time.Time
-	// charged is the identities that have paid for making it wait.
-	charged []*quota
+	// charged is the allowances that have paid for making it wait.
+	charged []*allowance
 }
 
 type holder struct {
@@ -139,7 +139,14 @@ func (r *reservations) expire(now time.Time) {
 			r.release(h)
 		}
 	}
-	maps.DeleteFunc(r.waiters, func(_ workspace.TxnID, w *waiter) bool { return now.Sub(w.asked) > waiterSilence })
+	for txn, w := range r.waiters {
+		if now.Sub(w.asked) > waiterSilence {
+			delete(r.waiters, txn)
+			for _, a := range w.charged {
+				a.waiting--
+			}
+		}
+	}
 	for t, queue := range r.queues {
 		if maps.DeleteFunc(queue, func(txn workspace.TxnID, _ bool) bool { return r.waiters[txn] == nil }); len(queue) == 0 {
 			delete(r.queues, t)
@@ -171,7 +178,7 @@ func (h *Hub) yield(y *peerpb.Yield, now time.Time) *peerpb.Response {
 	w := writer{h.reservations.waiters[txn], txn, y.GetIdentity(), h.tasks.age(y.GetAge(), txn)}
 	if w.waiter == nil {
 		w.waiter = &waiter{since: now, asked: now}
-		h.limits.countCommit(w.identity)
+		h.limits.countCommit(w, now)
 	}
 	response := new(peerpb.Response)
 	inTheWay := func(a aspect, p workspace.Path) bool {
@@ -196,12 +203,12 @@ func (h *Hub) waitAt(a aspect, p workspace.Path, w writer, now time.Time) *holde
 	if len(holders) == 0 || h.heat.hot(t) {
 		return nil
 	}
-	var refused *quota // an identity's holders often come in a run, and one refusal does for all
+	var refused *allowance // an identity's holders often come in a run, and one refusal does for all
 	i := slices.IndexFunc(holders, func(elder *holder) bool {
-		if elder.quota == refused && !elder.trusted || !goesFirst(elder, w, now) {
+		if elder.allowance() == refused && !elder.trusted || !goesFirst(elder, w, now) {
 			return false
 		}
-		refused = elder.quota
+		refused = elder.allowance()
 		return h.limits.mayDelay(elder, w, now)
 	})
 	if i < 0 {
