@@ -308,8 +308,10 @@ func (o *oracle) dropped(p string) {
 			maps.DeleteFunc(u.debts, func(_ string, d *debt) bool { return d.seen })
 		}
 	}
+	ofTangle := slices.ContainsFunc(o.renames, func(ends [2]string) bool { return o.anyAlias(p, overlap, ends[0]) || o.anyAlias(p, overlap, ends[1]) })
 	for m, w := range o.work {
-		if w.tied || slices.Contains(o.aliases(w.path), p) || w.contested && o.anyAlias(w.path, overlap, p) {
+		ofRemoval := slices.ContainsFunc(o.removed, func(dir string) bool { return within(w.path, dir) && o.anyAlias(p, overlap, dir) })
+		if w.tied && (ofRemoval || ofTangle && len(o.aliases(w.path)) > 1) || slices.Contains(o.aliases(w.path), p) || w.contested && o.anyAlias(w.path, overlap, p) {
 			delete(o.work, m)
 		}
 	}
