@@ -24,7 +24,7 @@ func (n *Node) keepSpace(c Config) Config {
 // memTableBytes comes out of the cache. Large memtables let log entries be truncated before they
 // are flushed. But a few of them must fit in the disk's reserve, both as logs and as tables.
 func memTableBytes(c Config) int64 {
-	most := int64(256 << 20)
+	most := min(256<<20, cmp.Or(c.DiskReserve/32, 256<<20))
 	if usage, err := c.World.Disk.GetDiskUsage(c.Dir); err == nil {
 		most = min(most, cmp.Or(int64(usage.TotalBytes/64), most))
 	}

@@ -184,7 +184,7 @@ func (k *Keeper) AdmitSnapshot(newReplica bool) error {
 
 func (k *Keeper) errFull(node statepb.NodeID, room *peerpb.Room) error {
 	return workspace.Errorf(workspace.NoSpace, "the disk of node %s is full (%s free, below its reserve of %s), so new content is refused. "+
-		"Free space on it, add nodes, or delete files, whose space returns after the retention time (%v); then try again",
+		"Free space on it, add nodes, or delete files, whose space returns after the retention time (%v); or lower its --disk-reserve",
 		k.Name(node), size(room.Free), size(room.Reserve), k.Retention())
 }
 

@@ -155,6 +155,9 @@ func (c *Cluster) launch(plan *layout) error {
 		if c.opts.Share {
 			n.Command = append(n.Command, plan.share(c.opts.CacheBytes)...)
 		}
+		if usage, err := vfs.Default.GetDiskUsage(c.dir); err == nil {
+			n.Command = append(n.Command, diskReserve(usage)...)
+		}
 		if c.join != "" {
 			n.Command = append(n.Command, "--join-token", c.join)
 		}

@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kestrel-works/mews/internal/node"
 )
 
@@ -117,6 +119,15 @@ func (l *layout) share(cache int64) []string {
 	cores := max((runtime.GOMAXPROCS(0)+l.Nodes-1)/l.Nodes, leastCores)
 	cache = cmp.Or(cache, min(max(allCaches/int64(l.Nodes), leastCache), node.DefaultCacheBytes))
 	return []string{"--cores", strconv.Itoa(cores), "--cache", strconv.FormatInt(cache, 10)}
+}
+
+// diskReserve is the flags for a disk that is mostly used. A server keeps gigabytes of a large disk free, and by that
+// rule a laptop or a build machine with only a few left could take no writes. A small disk has a small reserve already.
+func diskReserve(disk vfs.DiskUsage) []string {
+	if disk.TotalBytes <= 4<<30 || disk.AvailBytes > 10<<30 {
+		return nil
+	}
+	return []string{"--disk-reserve", "512MiB"}
 }
 
 // writeJSON replaces a file in one step, so that nobody reads half of it.
