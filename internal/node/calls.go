@@ -43,7 +43,7 @@ func (n *Node) identify(ctx context.Context, call *tap.Info) (_ context.Context,
 	if err != nil {
 		from.Addr.(origin).conn.paceRefusals()
 	} else if public(call.FullMethodName) {
-		charged, cancel := context.WithCancelCause(n.charge(ctx, from.Addr.String()))
+		charged, cancel := context.WithCancelCause(n.charge(ctx))
 		ctx = context.WithValue(charged, cancelKey{}, cancel) // it ends with the stream
 	}
 	return ctx, api.ToStatus(err)

@@ -1,10 +1,10 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"net"
 	"time"
+
+	"google.golang.org/grpc/peer"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/account"
@@ -26,12 +26,14 @@ func (n *Node) authenticate(ctx context.Context, authorization string) (context.
 }
 
 // charge names whom a client's call is charged to: the identity in its token, or on an open cluster its host.
-func (n *Node) charge(ctx context.Context, remoteAddr string) context.Context {
+func (n *Node) charge(ctx context.Context) context.Context {
+	from, _ := peer.FromContext(ctx)
 	name := guard.CallerOf(ctx).Identity()
 	if name == "" {
-		name, _, _ = net.SplitHostPort(remoteAddr)
+		name = hostOf(from.Addr.String())
 	}
-	return account.With(ctx, cmp.Or(name, remoteAddr), n.meter.Limited)
+	from.Addr.(origin).counted.identify(name)
+	return account.With(ctx, name, n.meter.Limited)
 }
 
 // arrive begins to charge for a call, and has it cancelled if its token lapses before ctx ends.

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -34,26 +35,27 @@ func (n *Node) arriveByGRPC(ctx context.Context) (context.Context, *admission.Ho
 }
 
 // charged returns a service whose unary calls are charged for from their first byte to their last.
+// Each is registered as a stream of one request and one reply, which lets it see how the sending went.
 func (n *Node) charged(service grpc.ServiceDesc) *grpc.ServiceDesc {
-	service.Methods = slices.Clone(service.Methods)
-	for i, m := range service.Methods {
+	service.Streams = slices.Clone(service.Streams)
+	for _, m := range service.Methods {
 		method := path.Join("/", service.ServiceName, m.MethodName)
-		service.Methods[i].Handler = func(server any, ctx context.Context, _ func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
-			ctx, hold, err := n.arriveByGRPC(ctx)
+		service.Streams = append(service.Streams, grpc.StreamDesc{StreamName: m.MethodName, Handler: func(server any, stream grpc.ServerStream) error {
+			ctx, hold, err := n.arriveByGRPC(stream.Context())
 			if err != nil {
-				return nil, n.refuse(method, err)
+				return n.refuse(method, err)
 			}
-			response, err := m.Handler(server, ctx, func(request any) error { return n.refuse(method, receiveOnly(ctx, method, request)) }, intercept)
+			response, err := m.Handler(server, ctx, func(request any) error { return n.refuse(method, receiveOnly(ctx, method, request)) }, n.unary)
 			if err == nil {
-				response, err = encodeReply(ctx, response)
-				err = n.refuse(method, err)
+				err = n.refuse(method, sendReply(ctx, stream, response))
 			}
 			if err != nil {
 				hold.Close()
 			}
-			return response, err
-		}
+			return err
+		}})
 	}
+	service.Methods = nil
 	return &service
 }
 
@@ -65,20 +67,21 @@ func (n *Node) refuse(method string, err error) error {
 	return err
 }
 
-// receiveOnly receives a unary call's request. Anything after it would stay in the stream's buffer, uncharged.
+var errNotOneRequest = workspace.Errorf(workspace.Invalid, "this call takes exactly one request")
+
+// receiveOnly receives a unary call's request.
 func receiveOnly(ctx context.Context, method string, request any) error {
-	err := receive(ctx, method, request)
-	if err == nil && !errors.Is(grpc.ServerTransportStreamFromContext(ctx).(rawStream).ReadMessageHeader(make([]byte, 1)), io.EOF) || errors.Is(err, io.EOF) {
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		return workspace.Errorf(workspace.Invalid, "this call takes exactly one request")
+	if err := receive(ctx, method, request, true); !errors.Is(err, io.EOF) {
+		return err
 	}
-	return err
+	return errNotOneRequest
 }
 
 // receive reads a stream's next request. It returns io.EOF if there are no more.
-func receive(ctx context.Context, method string, request any) error {
+//
+// The last request has arrived only once the stream has ended. Anything after it would stay in the stream's
+// buffer, uncharged, and a client that withheld the end would keep a turn that others are waiting for.
+func receive(ctx context.Context, method string, request any, last bool) error {
 	stream := grpc.ServerTransportStreamFromContext(ctx).(rawStream)
 	var header [5]byte // whether it is compressed, and its size
 	if err := stream.ReadMessageHeader(header[:]); ctx.Err() != nil {
@@ -88,11 +91,15 @@ func receive(ctx context.Context, method string, request any) error {
 	} else if err != nil || header[0] != 0 {
 		return workspace.Errorf(workspace.Invalid, "the request is cut short, or compressed; send it whole and uncompressed")
 	}
+	left, surplus := int(binary.BigEndian.Uint32(header[1:])), false
 	return admission.HoldOf(ctx).Receive(admission.Request{
-		Size: int(binary.BigEndian.Uint32(header[1:])), Limit: requestLimit(ctx, method),
+		Size: left, Limit: requestLimit(ctx, method),
 		Read: func(n int) ([]byte, error) {
 			data, err := stream.Read(n)
 			defer data.Free()
+			if left -= n; last && left == 0 && err == nil {
+				surplus = !errors.Is(stream.ReadMessageHeader(header[:1]), io.EOF)
+			}
 			return data.Materialize(), err
 		},
 		Count: func(wire []byte) int {
@@ -102,7 +109,9 @@ func receive(ctx context.Context, method string, request any) error {
 			return len(wire) / 2 // it is malformed, but the decoder may go further than the count did
 		},
 		Decode: func(wire []byte) error {
-			if err := (api.Codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(wire)}, request); err != nil {
+			if surplus {
+				return errNotOneRequest
+			} else if err := (api.Codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(wire)}, request); err != nil {
 				return workspace.Errorf(workspace.Invalid, "the request is not valid protobuf: %v", err)
 			}
 			return nil
@@ -110,26 +119,28 @@ func receive(ctx context.Context, method string, request any) error {
 	})
 }
 
-// encodeReply returns a reply that closes its call's hold once gRPC has written it, or the connection has ended.
-func encodeReply(ctx context.Context, response any) (api.Encoded, error) {
+// sendReply queues a reply that closes its call's hold once gRPC has written it, or the connection has ended.
+func sendReply(ctx context.Context, stream grpc.ServerStream, response any) error {
 	message, hold := response.(interface {
 		SizeVT() int
 		MarshalToSizedBufferVT([]byte) (int, error)
 	}), admission.HoldOf(ctx)
 	size := message.SizeVT()
 	if err := holdReply(hold, response, size); err != nil {
-		return nil, err
+		return err
 	}
 	const smallestPooled = 1<<10 + 1 // gRPC does not hand back a smaller buffer
 	buffer := mem.DefaultBufferPool().Get(max(size, smallestPooled))
 	*buffer = (*buffer)[:size]
 	if _, err := message.MarshalToSizedBufferVT(*buffer); err != nil {
-		return nil, err
+		return err
 	}
 	from, _ := peer.FromContext(ctx)
 	reply := &unsentReply{BufferPool: mem.DefaultBufferPool(), ctx: ctx, hold: hold, conn: from.Addr.(origin).conn, due: time.Now().Add(timeToSend(size))}
 	reply.conn.add(reply)
-	return api.Encoded{mem.NewBuffer(buffer, reply)}, nil
+	_ = stream.SendMsg(api.Encoded{mem.NewBuffer(buffer, reply)}) // if that fails, gRPC has ended the call, and hands the buffer back
+	reply.abandoned.Store(ctx.Err() != nil)
+	return nil
 }
 
 // A chargedStream charges for, and checks, each request of a client's stream.
@@ -142,9 +153,18 @@ type chargedStream struct {
 
 func (s chargedStream) Context() context.Context { return s.ctx }
 
+// SendMsg gives up on a client that does not read, since the stream may hold a turn that others are waiting for.
+func (s chargedStream) SendMsg(response any) error {
+	defer time.AfterFunc(timeToSend(0), func() {
+		account.Limited(s.ctx, "slow-client")
+		s.ctx.Value(cancelKey{}).(context.CancelCauseFunc)(workspace.Errorf(workspace.Overloaded, "the stream was not read; read it as fast as it is sent"))
+	}).Stop()
+	return s.ServerStream.SendMsg(response)
+}
+
 func (s chargedStream) RecvMsg(request any) error {
 	admission.HoldOf(s.ctx).Keep(0) // the previous request has been dealt with
-	if err := receive(s.ctx, s.method, request); err != nil {
+	if err := receive(s.ctx, s.method, request, false); err != nil {
 		return err
 	}
 	return s.node.guard.Allow(s.ctx, request)

@@ -27,7 +27,7 @@ import (
 func (n *Node) chargedHTTP(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		method := methodAt(r.URL.Path)
-		ctx, cancel := context.WithCancelCause(n.charge(r.Context(), r.RemoteAddr))
+		ctx, cancel := context.WithCancelCause(n.charge(r.Context()))
 		defer cancel(nil)
 		ctx, hold, err := n.arrive(ctx, cancel)
 		if err == nil {

@@ -30,8 +30,9 @@ type front struct {
 	direct      *directCalls
 }
 
-// maxHeaderBytes bounds what a node reads of a call before it knows whose that is.
-const maxHeaderBytes = 64 << 10
+// maxHeaderBytes bounds what a node reads of a call before it knows whose that is. One gRPC
+// connection carries thousands of calls, so the headers of each must fit in what any call is charged.
+const maxHeaderBytes, maxGRPCHeaderBytes = 64 << 10, 8 << 10
 
 // clientWindow is how much a client may send on a stream before the node has asked for it, and so has charged for it.
 const clientWindow = 64 << 10
@@ -47,7 +48,7 @@ func (n *Node) listen(secure *tls.Config) (f *front, err error) {
 	if secure == nil {
 		window = directory.Window
 	}
-	f = &front{port: share(listener, secure), grpc: n.grpcServer(window), peers: n.grpcServer(directory.Window)}
+	f = &front{port: share(listener, secure, newConnections(mostConnections(), n.meter.Limited)), grpc: n.grpcServer(window), peers: n.grpcServer(directory.Window)}
 	f.direct = &directCalls{node: n, methods: map[string]directMethod{}}
 	api.RegisterMewsServer(f.direct, n.gateway)
 	api.RegisterAdminServer(f.direct, n.admin())
@@ -77,7 +78,7 @@ func (f *front) close() {
 
 func (n *Node) grpcServer(window int32) *grpc.Server {
 	s := grpc.NewServer(
-		grpc.ForceServerCodecV2(api.Codec{}), grpc.MaxRecvMsgSize(workspace.MaxRequestBytes), grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.ForceServerCodecV2(api.Codec{}), grpc.MaxRecvMsgSize(workspace.MaxRequestBytes), grpc.MaxHeaderListSize(maxGRPCHeaderBytes),
 		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(2*directory.Window),
 		grpc.NumStreamWorkers(uint32(16*runtime.GOMAXPROCS(0))), grpc.WaitForHandlers(true), grpc.MaxConcurrentStreams(4096),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,6 +22,8 @@ type unsentReply struct {
 	hold *admission.Hold
 	conn *grpcConn
 	due  time.Time
+	// abandoned says that the call was cancelled while the reply was being queued. gRPC may then drop it, and never hand the buffer back.
+	abandoned atomic.Bool
 }
 
 func (r *unsentReply) Put(buffer *[]byte) {
@@ -33,6 +36,7 @@ type grpcConn struct {
 	net.Conn
 	from     origin
 	refusals *rate.Limiter
+	writing  atomic.Bool
 
 	mu     sync.Mutex
 	unsent map[*unsentReply]struct{} // nil once it is closed
@@ -42,6 +46,12 @@ type grpcConn struct {
 const reviewUnsentEvery = 5 * time.Second
 
 func (c *grpcConn) RemoteAddr() net.Addr { return c.from }
+
+func (c *grpcConn) Write(b []byte) (int, error) {
+	c.writing.Store(true)
+	defer c.writing.Store(false)
+	return c.Conn.Write(b)
+}
 
 // paceRefusals slows a connection that keeps calling without a good token. It is called by the goroutine that reads the connection.
 func (c *grpcConn) paceRefusals() { time.Sleep(c.refusals.Reserve().Delay()) }
@@ -69,7 +79,10 @@ func (c *grpcConn) hangUpIfOverdue() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for r := range c.unsent {
-		if time.Now().After(r.due) {
+		if r.abandoned.Load() && !c.writing.Load() { // nothing holds up gRPC's queue, so the reply has left it
+			delete(c.unsent, r)
+			r.hold.Close()
+		} else if time.Now().After(r.due) {
 			account.Limited(r.ctx, "slow-client")
 			go c.Close()
 			return

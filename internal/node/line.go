@@ -72,7 +72,7 @@ func (l *line) greet(ctx context.Context, in *bufio.Reader) (_ context.Context, 
 	if err != nil {
 		return nil, false
 	}
-	return l.charge(ctx, l.conn.RemoteAddr().String()), l.write(ctx, api.AppendFrame(nil, receipt))
+	return l.charge(ctx), l.write(ctx, api.AppendFrame(nil, receipt))
 }
 
 var receipt = new(api.Answer)

@@ -17,14 +17,15 @@ import (
 // they open. gRPC then runs on its own transport, which is far cheaper than net/http's.
 type port struct {
 	listener                              net.Listener
+	connections                           *connections
 	secure                                *tls.Config // nil on an open node
 	grpc, peers, lines, wires, mesh, http *lane
 	ctx                                   context.Context
 	cancel                                context.CancelFunc
 }
 
-func share(listener net.Listener, secure *tls.Config) *port {
-	p := &port{listener: listener, secure: secure}
+func share(listener net.Listener, secure *tls.Config, all *connections) *port {
+	p := &port{listener: listener, connections: all, secure: secure}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	newLane := func() *lane { return &lane{p, make(chan net.Conn)} }
 	p.grpc, p.peers, p.lines, p.wires, p.mesh, p.http = newLane(), newLane(), newLane(), newLane(), newLane(), newLane()
@@ -46,11 +47,11 @@ func (p *port) accept() {
 			time.Sleep(50 * time.Millisecond) // out of descriptors, most likely
 			continue
 		}
-		go p.deal(conn)
+		go p.deal(p.connections.admit(conn))
 	}
 }
 
-func (p *port) deal(raw net.Conn) {
+func (p *port) deal(raw *countedConn) {
 	const http2, tlsHello = "PRI ", 0x16
 	abandon := context.AfterFunc(p.ctx, func() { _ = raw.Close() })
 	defer abandon()
@@ -60,6 +61,7 @@ func (p *port) deal(raw net.Conn) {
 		secured := tls.Server(conn, p.secure)
 		if conn, err = reopen(secured, len(http2)); len(secured.ConnectionState().PeerCertificates) > 0 {
 			conn.from.trust = fellow // only a node is asked for a certificate, and the handshake has checked it
+			raw.identify("")
 		} else {
 			conn.from.trust = private
 		}
@@ -68,6 +70,7 @@ func (p *port) deal(raw net.Conn) {
 		_ = raw.Close()
 		return
 	}
+	conn.from.counted = raw
 	to := p.http
 	switch string(conn.opening) {
 	case http2:
@@ -100,8 +103,9 @@ const (
 // An origin is the remote address of a connection that a port has dealt.
 type origin struct {
 	net.Addr
-	trust trust
-	conn  *grpcConn // if it is one
+	trust   trust
+	counted *countedConn
+	conn    *grpcConn // if it is one
 }
 
 // trustIn takes the remote address of a connection that a port has dealt.

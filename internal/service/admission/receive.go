@@ -61,7 +61,9 @@ func (h *Hold) Receive(r Request) error {
 		if r.Size > uploadFrom && r.Size <= r.Limit {
 			patience = uploadPatience
 		}
-		if err := h.pace(h.ctx, patience); err != nil {
+		if err := h.Take(heavyFrom); err != nil { // so much may be sent, and buffered, while it waits
+			return err
+		} else if err := h.pace(h.ctx, patience); err != nil {
 			return err
 		}
 	}
@@ -145,10 +147,10 @@ func (h *Hold) read(r Request) (pieces [][]byte, size int, err error) {
 		switch pieces, size = append(pieces, piece), size+len(piece); {
 		case size > r.Limit:
 			return nil, 0, h.tooLarge(r.Limit)
-		case size == want, want < 0 && errors.Is(err, io.EOF):
-			return pieces, size, nil
 		case h.ctx.Err() != nil:
 			return nil, 0, context.Cause(h.ctx)
+		case size == want, want < 0 && errors.Is(err, io.EOF):
+			return pieces, size, nil
 		case err != nil:
 			return nil, 0, workspace.Errorf(workspace.Invalid, "the request was cut short after %d bytes (%v)", size, err)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/kestrel-works/mews/api"
@@ -125,4 +126,31 @@ func TestACallUnderWayEndsWithItsToken(t *testing.T) {
 	stream := must(w.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, api.Mews_Search_FullMethodName))(t)
 	must(0, r.admin.RevokeToken(t.Context(), "mallory"))(t)
 	wantKind(t, "the search", api.FromStatus(stream.RecvMsg(new(api.SearchResponse))), workspace.Unauthenticated)
+}
+
+func TestARequestThatNeverEndsHoldsNoTurn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{Nodes: 1})
+	mallory := r.wire(0, r.token(&api.Grant{Identity: "mallory", Read: []string{"."}}))
+	alice := r.wire(0, r.token(&api.Grant{Identity: "alice", Read: []string{"."}}))
+	large := &api.CheckRequest{Cluster: strings.Repeat("x", 9<<20)} // such requests are decoded one at a time
+	ctx, cancel := context.WithTimeout(alice.context(t), 20*time.Second)
+	defer cancel()
+	// The whole message is sent, but not the end of the stream.
+	stream := must(mallory.NewStream(mallory.context(t), &grpc.StreamDesc{ClientStreams: true}, api.Mews_Check_FullMethodName))(t)
+	must(0, stream.SendMsg(large))(t)
+	for range 3 { // by the last of which it has surely arrived
+		_, err := api.NewMewsClient(alice).Check(ctx, large)
+		wantKind(t, "another's large request", api.FromStatus(err), workspace.Invalid)
+	}
+}
+
+func TestHeadersCannotOutweighWhatACallIsCharged(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{Nodes: 1})
+	w := r.wire(0, r.Token)
+	ctx := metadata.AppendToOutgoingContext(w.context(t), "padding", strings.Repeat("x", 16<<10))
+	if _, err := api.NewMewsClient(w).Begin(ctx, &api.BeginRequest{}); err == nil {
+		t.Error("the call was served")
+	}
 }
