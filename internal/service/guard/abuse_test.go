@@ -24,7 +24,12 @@ import (
 func (w wire) sendRaw(t *testing.T, method string, request []byte) error {
 	raw := new(emptypb.Empty)
 	raw.ProtoReflect().SetUnknown(request)
-	return api.FromStatus(w.Invoke(w.context(t), method, raw, new(emptypb.Empty)))
+	stream := must(w.NewStream(w.context(t), &grpc.StreamDesc{ServerStreams: true}, method))(t)
+	err := stream.SendMsg(raw)
+	for err == nil { // Listen sends heartbeats while it reads the request
+		err = stream.RecvMsg(new(emptypb.Empty))
+	}
+	return api.FromStatus(err)
 }
 
 func (r *rig) metrics() string {
