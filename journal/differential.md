@@ -38,4 +38,5 @@ In the mended mount it found that a file which a shell held open with `>>` lost 
 After 9,759 programs, `echo same >> log & echo same >> log` under `--follow` wrote into the middle of another's line, and exited 0.
 The first shell's read of the file had been withdrawn, so the snapshot could follow a longer file. The second shell's lookup was told the
 new size, but the kernel throws away an answer that overlaps a write, and took the append's offset from the old one. Three reviews had
-passed over this. A file whose read is withdrawn now gets a new inode, and a test holds the lookup up to force the race.
+passed over this. Such a file now gets a new inode when its size changes, and a test holds the lookup up to force the race.
+Our first fix renewed the inode after every withdrawal. The kernel then looked the name up twice, which made the second `>>` of any script a read.

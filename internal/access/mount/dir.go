@@ -87,10 +87,8 @@ func (n *node) fetch(ctx context.Context, name string) (*node, error) {
 
 // find is a lookup of the mount's own.
 func (n *node) find(ctx context.Context, name string) (*node, error) {
-	if child, err := n.shown(name); err != nil {
-		return nil, err
-	} else if child != nil {
-		return n.renew(ctx, child), nil
+	if child, err := n.shown(name); child != nil || err != nil {
+		return child, err
 	}
 	n.m.tentative.confirm(n.path().Join(name))
 	return n.fetch(ctx, name)
@@ -113,12 +111,11 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 			return nil, n.m.errno(p, err)
 		}
 	}
-	child = n.renew(ctx, child)
-	child.mu.Lock()
-	defer child.mu.Unlock()
-	if err := child.refresh(); err != nil {
+	if child, err = n.current(ctx, child); err != nil {
 		return nil, n.m.errno(p, err)
 	}
+	child.mu.Lock()
+	defer child.mu.Unlock()
 	return child.entry(out, cacheable || child.kind() != syscall.S_IFREG), 0
 }
 

@@ -54,7 +54,8 @@ type node struct {
 	dirty     bool        // ...and has yet to be staged
 	pending   []byte      // appended, and yet to be staged
 	passed    bool        // an append has passed by the kernel's pages, which Linux before 6.6 keeps all the same
-	withdrawn bool        // its read has been taken back: see renew
+	withdrawn bool        // its read has been taken back...
+	outgrown  bool        // ...and the snapshot has since moved to another size: see current
 	resized   bool        // another process has changed it, so the kernel may be wrong about where it ends
 
 	// Of a file that is open for writing.
@@ -130,6 +131,7 @@ func (n *node) learn(e *api.Entry) {
 	case n.mtime.IsZero():
 		n.mtime = time.Now()
 	}
+	n.outgrown = n.outgrown || n.withdrawn && n.size != int64(e.Size)
 	n.known, n.withdrawn, n.size, n.hash = true, false, int64(e.Size), e.Hash
 }
 

@@ -102,21 +102,22 @@ func (n *node) endBlind(b *blindAppend) {
 	}
 }
 
-// renew returns a child of n, or a new node in its place if its read has been withdrawn. The file may then have
-// another size, which the kernel would not always take for an inode that it knows: it throws away
-// the answer to a lookup that overlapped a write. The next append would then go at the old end.
-func (n *node) renew(ctx context.Context, child *node) *node {
+// current returns a child of n as the transaction now has it. If its read was withdrawn and its size has changed
+// since, that is a new node. The kernel would not always take a new size for an inode that it knows: it
+// throws away the answer to a lookup that overlapped a write. The next append would then go at the old end.
+func (n *node) current(ctx context.Context, child *node) (*node, error) {
 	child.mu.Lock()
-	fresh := &node{name: child.name, ino: child.ino, mode: child.mode, mtime: child.mtime, atime: child.atime}
-	stale := child.withdrawn && !child.known && child.tracked() && len(child.pending) == 0
+	err := child.refresh()
+	fresh := &node{name: child.name, ino: child.ino, mode: child.mode, atime: child.atime}
+	stale := child.outgrown && child.tracked() && child.opens == 0 && !child.copied
 	child.mu.Unlock()
-	if !stale {
-		return child
+	if err != nil || !stale {
+		return child, err
 	}
 	n.mu.Lock()
 	if n.children[child.name] == child {
 		delete(n.children, child.name)
 	}
 	n.mu.Unlock()
-	return n.adopt(ctx, fresh)
+	return n.current(ctx, n.adopt(ctx, fresh))
 }
