@@ -34,9 +34,35 @@ Lost time on `fleet` at high sharing and speedup 10, for four minutes, under one
 A throwaway build that gave each task its own quota lost 20.9% on seed 0. Server CPU for a `peer` task was 26.1, 22.9 and 25.9 ms before,
 and 26.0, 22.5 and 25.0 ms after.
 
+## That point of lost time
+
+The later build lost more in five of those six pairs, but four were one trace. Four more pairs on new seeds, with 64 agents on a saturated machine,
+differed by -1.1, +0.6, +0.1 and +0.8 points, and their longest wait was longer in two. Timing could not settle it, so a throwaway
+build put every question to the old rule and the new, side by side in one hub, during two runs of seed 0. They gave the same answer to 13,756
+of 13,761. The other five were all in the run that did not record how they differed. No age was changed by its proof. So it is very likely noise.
+
+## A larger allowance for a task that starves
+
+With a token for each agent, the first limit starved `sweep`'s long task, which needs 16 agents to wait for 15 minutes.
+So a task that the hub has seen lose twice draws on a second allowance, which grows with the time that the others work.
+
+| `sweep` at speedup 10, for four minutes | Long tasks landed | Their aborts |
+|---|---|---|
+| 72 agents with one token | 1 | 4 |
+| a token each, the first limit | 0 | 18 |
+| a token each, two allowances: 72 agents; 200 agents | 1; 1 | 7; 4 |
+
+A larger bucket alone is not enough. Once it is low, each attempt spends what has trickled in and loses anyway, and in the
+test's model the second long task never landed. So an allowance that has run out rests until it is full. An allowance that suits
+200 agents would also stop 20, so the hub estimates how many are at work, and lets about half of them wait at most.
+
+The machine was too busy for `bench/abuse` to give a verdict. Under `reserve-tree` and `forged-age`, which never lose, 7 of 1,989 and
+1 of 2,146 commits waited. With a build that took the abuser to have lost twice, 57 of 2,789 did: the fleet kept 95% of its rate, and its p99 was 3.1 times the usual.
+
 ## Left open
 
-- The later build lost more in five pairs of six, by about a point on seed 0, and its longest wait was longer in all six. The same
-  build varies by two points, and no rule changed for one identity's own commits. The cause has not been found.
-- An honest long task with its own identity can no longer hold up a crowd of others. It needs an admin's token, or their name.
+- An abuser that loses on purpose can move the p99 of a short window, until its first 24 commits are spent. A burst small enough to prevent that would not land `sweep`.
+- A long task that needs many more than 24 agents of other identities to wait still starves. It needs an admin's token, or their name.
+  Among 72 agents, one identity's long tasks must rest between times: in a run of five minutes, the second did not land.
 - Whoever may write a file can still make it hot, and so defeat its reservations, or use up a holder's allowance by waiting for it.
+  Two identities together can inflate each other's allowance, by committing from transactions begun long before.
