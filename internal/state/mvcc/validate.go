@@ -30,7 +30,7 @@ type Validation struct {
 	Judge func(*statepb.Guard, keys.Key) (workspace.Conflict, bool, error)
 }
 
-// Conflicts returns about pageBytes of them at most. If it stops early, next is the first key that it has not judged.
+// Conflicts returns about pageBytes of them at most. If it stops early, next is the first guarded key that it has not judged.
 func (v Validation) Conflicts(ctx context.Context, pageBytes int) (conflicts []workspace.Conflict, next keys.Key, err error) {
 	changed, err := v.changed(ctx)
 	if err != nil {
@@ -43,7 +43,7 @@ func (v Validation) conflictsAmong(ctx context.Context, changed keySet, pageByte
 	watchers := watchersOf(v.Guards, v.Span, changed)
 	found := findings{Validation: v}
 	for _, k := range watchers.watched(changed) {
-		if found.bytes >= pageBytes {
+		if found.bytes >= pageBytes && watchers.cover(k) { // the client is told next, and may have no right to other names
 			next = k
 			break
 		}
@@ -174,6 +174,14 @@ func (w watchers) watched(changed keySet) []keys.Key {
 	}
 	slices.Sort(watched)
 	return slices.Compact(watched)
+}
+
+// cover reports whether any guard covers k.
+func (w watchers) cover(k keys.Key) bool {
+	for range w.of(k) {
+		return true
+	}
+	return false
 }
 
 func (w watchers) of(k keys.Key) iter.Seq[*statepb.Guard] {
