@@ -16,6 +16,7 @@ A search that no changed file affects must still be tried on each of them.
 
 The number of paths has no bound either, so replies are pages in key order, all at one timestamp. The servers keep nothing
 between pages, and so the client sends its reads again for each. The client holds the whole list.
+A page ends at a key that the transaction relies on. It once ended at any changed key, which told a client a name outside its grant.
 
 While doing this we found that a search's conflict named the last commit that altered the result. The diff that clears it
 starts at that commit, and so left out earlier ones. It now names the first.
@@ -25,6 +26,9 @@ starts at that commit, and so left out earlier ones. It now names the first.
 A path of 4,096 bytes can imply 2,047 missing parents, whose paths come to 4 MiB. So 180 KiB of request was 180 MiB of keys,
 within the limit on entries. The planner now counts the bytes of paths as it expands a commit, and stops at 64 MiB. That
 leaves room to rename 100,000 entries with paths of 330 bytes. What a request expands to is charged to its caller's memory.
+
+At first it counted every parent that it looked for, and so refused 1,060 new files in deep directories that all existed.
+Only the missing ones count.
 
 ## Figures
 

@@ -43,7 +43,7 @@ type past struct {
 	at       workspace.Timestamp
 	entries  map[workspace.Path]*api.Entry // nil where nothing is
 	subtrees map[workspace.Path][]located
-	// scanned is all that the subtrees hold, and parents the directories that were looked for.
+	// scanned is all that the subtrees hold, and parents the directories that were found missing.
 	scanned, parents expansion
 	charged          int
 }
@@ -83,33 +83,47 @@ func (p *past) prefetch(ctx context.Context, changes []*change) error {
 // fetchParents climbs from paths until it meets directories that exist. One round nearly always does that.
 // It does not ask for all the directories at once, since above a deep path they are megabytes of names.
 func (p *past) fetchParents(ctx context.Context, paths []workspace.Path) error {
+	const perBatch = 2000
 	for levels := 16; len(paths) > 0; levels *= 2 {
 		var wanted, unfinished []workspace.Path
-		for _, path := range paths {
+		for i, path := range paths {
 			climbed := 0
 			for dir := range path.Ancestors() {
 				if _, known := p.entries[dir]; known {
 					break
 				}
 				p.entries[dir], wanted = nil, append(wanted, dir)
-				if p.parents.add(dir); p.parents.check() != nil {
-					return p.parents.check()
-				}
 				if climbed++; climbed == levels {
 					unfinished = append(unfinished, dir)
 					break
 				}
 			}
-		}
-		if err := p.charge(ctx); err != nil {
-			return err
-		}
-		if err := p.fetch(ctx, wanted, api.ListRequest_NAMES); err != nil {
-			return err
+			if len(wanted) >= perBatch || i == len(paths)-1 {
+				if err := p.countMissing(ctx, wanted); err != nil {
+					return err
+				}
+				wanted = wanted[:0]
+			}
 		}
 		paths = unfinished
 	}
 	return nil
+}
+
+// countMissing fetches directories, and counts those that the commit would have to make. The others are no part of it.
+func (p *past) countMissing(ctx context.Context, dirs []workspace.Path) error {
+	if err := p.fetch(ctx, dirs, api.ListRequest_NAMES); err != nil {
+		return err
+	}
+	for _, dir := range dirs {
+		if p.entries[dir] == nil {
+			p.parents.add(dir)
+		}
+	}
+	if err := p.parents.check(); err != nil {
+		return err
+	}
+	return p.charge(ctx)
 }
 
 var isDir = &api.Entry{Kind: api.Kind_DIR}
