@@ -147,7 +147,7 @@ func (d *Draft) MayChange(p workspace.Path) error {
 func (d *Draft) Drop(p workspace.Path) (e Edit, _ error) {
 	concerns := func(c workspace.Conflict) bool { return c.Via == p || c.Path == p }
 	e.Close = d.open.withSummaries(slices.DeleteFunc(d.open.all(), func(c workspace.Conflict) bool {
-		return (c.Via != p || c.More == workspace.MoreReasons) && (c.Path != p || c.More == workspace.MorePaths)
+		return (c.Via != p || c.More == workspace.MoreReasons) && (c.Path != p || d.open.standsForOthers(c))
 	}))
 	for path, s := range d.setAside {
 		if path == p || concerns(s.Conflict) {

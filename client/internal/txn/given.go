@@ -54,7 +54,7 @@ func (d *Draft) Given(views ...View) (e Edit) {
 
 func (d *Draft) shows(v View, c workspace.Conflict) bool {
 	switch {
-	case c.More == workspace.MorePaths && d.open.halves[half{c.Why, workspace.MoreReasons}] > 0 && (v.Kind == Diff || overChange(c)): // no view of one path shows the others
+	case d.open.standsForOthers(c) && (v.Kind == Diff || overChange(c)): // no view of one path shows the others
 		return false
 	case v.Kind == Diff:
 		return c.Path == v.Path

@@ -16,6 +16,12 @@ type half struct {
 	more workspace.More
 }
 
+// standsForOthers reports whether c names a dependency of a summary whose paths are still open, so that
+// dealing with c's own path is not enough. A page can end before any of those paths, and then there are none.
+func (o *openConflicts) standsForOthers(c workspace.Conflict) bool {
+	return c.More == workspace.MorePaths && o.halves[half{c.Why, workspace.MoreReasons}] > 0
+}
+
 // withSummaries adds to conflicts that are being closed the rest of each summary of which they finish one half.
 func (o *openConflicts) withSummaries(closing []workspace.Conflict) []workspace.Conflict {
 	closed, counts, finished := map[workspace.Conflict]bool{}, map[half]int{}, map[workspace.Dependency]bool{}
