@@ -48,14 +48,8 @@ func TestAMountThatEndsWithAFileOpenDoesNotCommit(t *testing.T) {
 
 func TestAMountThatWasRefusedAnAnswerDoesNotCommit(t *testing.T) {
 	cluster := startForRuns(t)
-	var pids string
-	for _, n := range cluster.Nodes() {
-		pids += fmt.Sprint(" ", n.PID)
-	}
 	shell := cluster.newShell(t)
-	// A signal takes a while to stop every thread, and a node that still runs would answer.
-	stop := "kill -STOP" + pids + "; for pid in" + pids + "; do while grep -hs ^State: /proc/$pid/task/*/status | grep -qv stopped; do :; done; done"
-	got := shell.start(t, "sh", "-c", prelude+mounted+"cd d/sub; "+stop+"; test -e c || gone=yes; kill -CONT"+pids+
+	got := shell.start(t, "sh", "-c", prelude+mounted+"cd d/sub; "+cluster.whileStopped("test -e c || gone=yes")+
 		"; until mews peek $D/f; do :; done; echo $gone > c; mews commit")
 	if got.code != exitError || !strings.Contains(got.stderr, "mews drop") {
 		t.Errorf("want a refusal, got %s", got)

@@ -44,6 +44,17 @@ func startForRuns(t *testing.T, cuts ...string) *runCluster {
 	return &runCluster{Cluster: cluster, client: c}
 }
 
+// whileStopped is a script that runs another while no node can answer.
+// A signal takes a while to stop every thread, and a node that still runs would answer, so it waits for them all.
+func (c *runCluster) whileStopped(script string) string {
+	var pids string
+	for _, n := range c.Nodes() {
+		pids += fmt.Sprint(" ", n.PID)
+	}
+	return "kill -STOP" + pids + "; for pid in" + pids + "; do while grep -hs ^State: /proc/$pid/task/*/status | grep -qv stopped; do :; done; done; " +
+		script + "; kill -CONT" + pids
+}
+
 func check(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"strconv"
 	"strings"
 	"testing"
 )
@@ -182,12 +181,8 @@ func TestRun(t *testing.T) {
 // To "test -e", a request that failed is a file that is missing. The script goes on, and exits with 0.
 func TestARunThatWasRefusedAnAnswerDoesNotCommit(t *testing.T) {
 	cluster := startForRuns(t)
-	var pids []string
-	for _, n := range cluster.Nodes() {
-		pids = append(pids, strconv.Itoa(n.PID))
-	}
-	shell, nodes := cluster.newShell(t), strings.Join(pids, " ")
-	got := shell.run(t, "cd d/sub; kill -STOP "+nodes+"; test -e c || gone=yes; kill -CONT "+nodes+
+	shell := cluster.newShell(t)
+	got := shell.run(t, "cd d/sub; "+cluster.whileStopped("test -e c || gone=yes")+
 		"; until mews peek $D/f; do :; done; echo $gone > $MEWS_ROOT/$D/g", "--timeout", "3s")
 	if got.code != exitError || !strings.Contains(got.stderr, "the work is kept") {
 		t.Errorf("want an error, got %s", got)
