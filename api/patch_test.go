@@ -82,3 +82,13 @@ func TestAppendsGiveOneHashHoweverTheyAreGrouped(t *testing.T) {
 		t.Error("the hashes differ")
 	}
 }
+
+func TestPatchesThatAreCostlyToCompareTakeTurns(t *testing.T) {
+	swaps := new(Patches)
+	for range 256 {
+		swaps.List = append(swaps.List, &Patch{Old: []byte("x")})
+	}
+	if swaps.Independent(&Patches{List: []*Patch{{New: make([]byte, workspace.MaxPatchBytes)}}}) {
+		t.Error("it searched 4 MiB for each of 256 texts")
+	}
+}

@@ -5,6 +5,9 @@
 times their usual rate needs 83. So two patches may hold intents on one file at once if neither can affect whether the
 other applies (`Patches.Independent`). Each lands as a partial version, and a reader works out the content.
 
+Comparing patches holds up the whole shard, and a review found that 256 long swaps against one append of 4 MiB took
+3 s. So each look at a prepare now has a budget, worked out from the patches' lengths, and past it they take turns.
+
 The figures are from six 8-core virtual machines, two in each of three zones 2 ms apart, with the bench on a seventh.
 Their network is slow (a read takes 4 ms), and each row is one run of 25 to 70 s. None had a wrong answer, or an
 abort over the board or the journal.

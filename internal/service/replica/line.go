@@ -73,10 +73,11 @@ func (l *line) ahead(mine *place, ready bool) <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	elder := false
+	var patches api.PatchComparer
 	for _, other := range slices.Backward(l.places) { // the nearest elder, so that each who leaves wakes only one
 		if other == mine {
 			elder = true
-		} else if (elder || other.proposing) && other.clashes(mine) {
+		} else if (elder || other.proposing) && other.clashes(mine, &patches) {
 			return other.moved
 		}
 	}
@@ -99,13 +100,13 @@ func (l *line) leave(mine *place) {
 }
 
 // clashes relies on writes being in the order of their keys. If they are not, the shard still keeps them apart.
-func (p *place) clashes(q *place) bool {
+func (p *place) clashes(q *place, patches *api.PatchComparer) bool {
 	if p.Attempt.Id == q.Attempt.Id {
 		return false
 	}
 	for a, b := p.Writes, q.Writes; len(a) > 0 && len(b) > 0; {
 		switch order := bytes.Compare(a[0].GetKey(), b[0].GetKey()); {
-		case order == 0 && !a[0].Shares(b[0]):
+		case order == 0 && !a[0].Shares(b[0], patches):
 			return true
 		case order <= 0:
 			a = a[1:]

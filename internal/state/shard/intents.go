@@ -5,6 +5,7 @@ import (
 
 	"github.com/google/btree"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
@@ -113,9 +114,10 @@ func (v *View) Blocking(p *statepb.Prepare) (found Obstacles) {
 	if v.Quiet() {
 		return nil
 	}
+	var patches api.PatchComparer
 	for _, w := range p.GetWrites() {
 		v.intents.each(keys.Key(w.Key).Only(), func(i Intent) {
-			if i.Attempt.Id != p.Attempt.GetId() && !i.write.Shares(w) {
+			if i.Attempt.Id != p.Attempt.GetId() && !i.write.Shares(w, &patches) {
 				found.add(i)
 			}
 		})

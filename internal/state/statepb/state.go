@@ -136,9 +136,9 @@ func (g *Guard) Minds(w *Write) bool {
 }
 
 // Shares reports whether two writes to one key may have intents at the same time.
-func (w *Write) Shares(other *Write) bool {
+func (w *Write) Shares(other *Write, patches *api.PatchComparer) bool {
 	a, b := w.GetVersion(), other.GetVersion()
-	return a.GetShared() && b.GetShared() || a.GetPartial() && b.GetPartial() && a.Patches.Independent(b.Patches)
+	return a.GetShared() && b.GetShared() || a.GetPartial() && b.GetPartial() && patches.Independent(a.Patches, b.Patches)
 }
 
 // Since is the part of m that changed after a version.

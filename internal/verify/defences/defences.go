@@ -192,7 +192,7 @@ var defences = []defence{
 		guard:   twoWinners,
 	},
 	{
-		name: "dependent-swaps", file: "api/patch.go",
+		name: "dependent-swaps", file: "api/independent.go",
 		with:    "if !ps.Swaps() && !qs.Swaps() {", // they neither queue for the intent nor wait when validated; either alone is enough
 		without: "if true {",
 		guard:   twoWinners,
