@@ -22,6 +22,7 @@ import (
 var (
 	program = flag.String("mews", "bin/mews", "the program under test, which the nodes and the fleet run")
 	cores   = flag.Int("cores", 0, "cores for each node (default: a sixth of those at hand, and at most 4)")
+	agents  = flag.Int("agents", 400, "agents in the fleet; one core can drive about 160 of them")
 	window  = flag.Duration("window", 10*time.Second, "the length of each abused window; a quiet one is 70% of that")
 	rounds  = flag.Int("rounds", 2, "how many pairs of a quiet and an abused window")
 	results = flag.String("results", "", "a directory in which to keep the logs, metrics and timelines")

@@ -14,7 +14,7 @@ import (
 const leastRate, mostSlowdown = 0.9, 2.0
 
 // offeredRate is the commits a second that the fleet makes if nothing holds it up. A baseline well below it would hide harm.
-const offeredRate = 100
+func offeredRate() float64 { return float64(*agents) / 4 }
 
 // A span is a window of time, in seconds since 1970.
 type span struct{ from, to float64 }
@@ -88,7 +88,7 @@ func (r *result) failures() (why []string) {
 			why = append(why, what)
 		}
 	}
-	note(r.quiet.rate < leastRate*offeredRate, "the machine is too busy for a baseline")
+	note(r.quiet.rate < leastRate*offeredRate(), "the machine is too busy for a baseline")
 	note(!r.abused.keepsRate(r.quiet), "rate")
 	note(!r.abused.keepsP99(r.quiet), "p99")
 	note(r.fleet.Err() != nil, "wrong answers")

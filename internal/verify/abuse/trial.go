@@ -139,7 +139,8 @@ func (s *stage) startFleet(ctx context.Context) (finish func() (bench.Report, []
 	timeline := filepath.Join(s.kept, "timeline")
 	_ = os.Remove(timeline) // an earlier run may have left one
 	var stdout, stderr bytes.Buffer
-	cmd := s.mews(ctx, string(bytes.TrimSpace(token)), "bench", "--workload", "fleet", "--files", "20000", "--duration", "1h", "--json", "--timeline", timeline)
+	cmd := s.mews(ctx, string(bytes.TrimSpace(token)), "bench", "--workload", "fleet", "--agents", strconv.Itoa(*agents), "--files", "20000",
+		"--duration", "1h", "--json", "--timeline", timeline)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	if err := cmd.Start(); err != nil {
 		return nil, err
