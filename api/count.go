@@ -1,6 +1,8 @@
 package api
 
 import (
+	"iter"
+
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
@@ -37,6 +39,28 @@ func CountElements(wire []byte, message protoreflect.MessageDescriptor) (element
 		}
 	}
 	return elements
+}
+
+// SplitFields cuts an encoded message, between its fields, into parts of about 64 KiB. Merged, they make the message.
+// From a malformed field on, all is in one part.
+func SplitFields(wire []byte) iter.Seq[[]byte] {
+	const partBytes = 64 << 10
+	return func(yield func([]byte) bool) {
+		for rest := wire; len(rest) > 0; {
+			end := 0
+			for end < min(partBytes, len(rest)) {
+				if _, _, size := protowire.ConsumeField(rest[end:]); size < 0 {
+					end = len(rest)
+				} else {
+					end += size
+				}
+			}
+			if !yield(rest[:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
 }
 
 // CountJSONElements is [CountElements] for JSON: it counts the objects, and the other items of arrays.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -52,11 +53,8 @@ func (ps *Patches) Apply(data []byte) ([]byte, error) {
 // ApplyContext is Apply for a caller who may give up. Each swap searches all of data, so many take long.
 func (ps *Patches) ApplyContext(ctx context.Context, data []byte) ([]byte, error) {
 	for _, p := range ps.GetList() {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		at, err := p.Find(data)
-		if err != nil {
+		at, err := p.find(ctx, data)
+		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return nil, err
 		}
 		data = p.ApplyAt(data, at)
@@ -65,17 +63,31 @@ func (ps *Patches) ApplyContext(ctx context.Context, data []byte) ([]byte, error
 }
 
 // Find returns the offset in data at which p applies.
-func (p *Patch) Find(data []byte) (int, error) {
+func (p *Patch) Find(data []byte) (int, error) { return p.find(context.Background(), data) }
+
+// find's answer means nothing once ctx has ended.
+func (p *Patch) find(ctx context.Context, data []byte) (int, error) {
 	if !p.IsSwap() {
 		return len(data), nil
 	}
-	at := bytes.Index(data, p.Old)
+	at := index(ctx, data, p.Old)
 	if at < 0 {
 		return 0, workspace.Errorf(workspace.NoMatch, "the text %.80q is not in the file; peek at it, and swap what is there", p.Old)
-	} else if bytes.Contains(data[at+1:], p.Old) {
+	} else if index(ctx, data[at+1:], p.Old) >= 0 {
 		return 0, workspace.Errorf(workspace.NoMatch, "the text %.80q is in the file more than once; give more of what is around it", p.Old)
 	}
 	return at, nil
+}
+
+// index is bytes.Index in steps, between which it gives up if ctx has ended.
+func index(ctx context.Context, data, text []byte) int {
+	step := max(256<<10, 4*len(text))
+	for from := 0; from < len(data) && ctx.Err() == nil; from += step {
+		if at := bytes.Index(data[from:min(from+step+len(text)-1, len(data))], text); at >= 0 {
+			return from + at
+		}
+	}
+	return -1
 }
 
 // ApplyAt returns data with p applied at the offset that [Patch.Find] gives. It takes data over.
@@ -97,6 +109,9 @@ func (c *Content) Open(forSwap bool, get func(*Chunk) ([]byte, error)) (*Content
 		kept = kept[:n-1] // so that a growing file is cut into whole chunks
 	}
 	opened := &Content{Chunks: slices.Clip(kept)}
+	if forSwap {
+		opened.Data = slices.Grow(opened.Data, int(min(c.Len(), workspace.MaxSwapFileBytes)))
+	}
 	for _, chunk := range c.GetChunks()[len(kept):] {
 		data, err := get(chunk)
 		if err != nil {

@@ -67,7 +67,8 @@ func requestLimit(ctx context.Context, method string) int {
 
 // holdReply charges for a reply in place of its request. The reply of a call that changed nothing is dropped if there is no room for it.
 func holdReply(hold *admission.Hold, response any, size int) error {
-	hold.Carried(size)
+	listing, _ := response.(*api.ListResponse)
+	hold.Carried(size, len(listing.GetItems()))
 	switch response.(type) {
 	case *api.ReadResponse, *api.ListResponse, *api.SearchResponse, *api.GetChunkResponse, *api.LogResponse, *api.WatchResponse, *api.CheckResponse:
 		// No reply is too large to send at all, so beyond this it is only charged.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"iter"
 	"path"
 	"slices"
 	"time"
@@ -91,9 +92,13 @@ func receive(ctx context.Context, method string, request any, last bool) error {
 	} else if err != nil || header[0] != 0 {
 		return workspace.Errorf(workspace.Invalid, "the request is cut short, or compressed; send it whole and uncompressed")
 	}
+	var split func([]byte) iter.Seq[[]byte]
+	if _, merges := request.(interface{ UnmarshalVT([]byte) error }); merges {
+		split = api.SplitFields
+	}
 	left, surplus := int(binary.BigEndian.Uint32(header[1:])), false
 	return admission.HoldOf(ctx).Receive(admission.Request{
-		Size: left, Limit: requestLimit(ctx, method),
+		Size: left, Limit: requestLimit(ctx, method), Split: split,
 		Read: func(n int) ([]byte, error) {
 			data, err := stream.Read(n)
 			defer data.Free()

@@ -94,7 +94,7 @@ func refuseHTTP(w http.ResponseWriter, r *http.Request, err error) {
 		hold := admission.HoldOf(body.ctx)
 		hold.Keep(0)
 		dropped, _ := io.CopyN(io.Discard, body.ReadCloser, workspace.MaxRequestBytes)
-		hold.Carried(int(dropped))
+		hold.Carried(int(dropped), 0)
 	}
 	w.Header().Set("Connection", "close")
 	w.Header().Set("Content-Type", "application/json")

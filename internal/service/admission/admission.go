@@ -11,6 +11,7 @@
 //	memory.go   what a call holds, from its arrival until its reply has been sent
 //	receive.go  reading and decoding a request within that
 //	cpu.go      the measured time of heavy work, on whichever node does it
+//	work.go     making long work rest as it goes, to keep within that
 //	gate.go     how many requests run at once, and who is next
 package admission
 
@@ -113,10 +114,15 @@ func (c *Control) Admit(ctx context.Context, request any) (done func(), err erro
 }
 
 // admitHeavy has a request wait for its identity's share of CPU first, so that it holds no place at the gate meanwhile.
-// Replicas measure their own part of the work. What is measured here is planning a commit, and packing a chunk.
+// Replicas measure their own part of the work. What goes through Raft is charged here, by estimate.
 func (c *Control) admitHeavy(ctx context.Context, g *gate, t ticket, request any) (done func(), err error) {
 	if err := HoldOf(ctx).pace(ctx, usualPatience); err != nil {
 		return nil, err
+	}
+	owed := timeToStore(request)
+	if _, isChunk := request.(*api.PutChunkRequest); isChunk { // many come at once, so each waits for its own charge
+		Spend(ctx, owed)
+		owed = 0
 	}
 	t.shared = g != c.reads && c.CPU.standing(t.identity).contended
 	leave, err := g.enter(ctx, t)
@@ -126,19 +132,28 @@ func (c *Control) admitHeavy(ctx context.Context, g *gate, t ticket, request any
 		case <-ctx.Done():
 		}
 	}
-	if err != nil || !t.shared || g != c.bulk {
+	if err != nil || owed <= freeTime {
 		return leave, err
 	}
+	// A commit is charged afterwards, or it would spend its deadline paying for what it has not yet done.
+	return func() { c.CPU.charge(t.identity, owed); leave() }, nil
+}
+
+// timeToStore is about what a write costs the three replicas that log, apply and compact it, where it cannot be measured.
+// The bytes of a large write count several times over, since it also holds up the log that all commits share.
+func timeToStore(request any) time.Duration {
+	const perChange, perByte, large, perLargeByte = 20 * time.Microsecond, 20 * time.Nanosecond, 256 << 10, 100 * time.Nanosecond
+	var changes, size int
 	switch r := request.(type) {
+	case *api.PutChunkRequest:
+		size = len(r.Data)
 	case *api.CommitRequest:
-		const applyTime = 20 * time.Microsecond // Raft applies each change where it cannot be measured
-		c.CPU.charge(t.identity, time.Duration(len(r.Changes))*applyTime)
-	case *api.CheckRequest, *api.PutChunkRequest:
-	default:
-		return leave, nil
+		changes = len(r.Changes)
+		for _, change := range r.Changes {
+			size += change.SizeVT()
+		}
 	}
-	stop := c.CPU.measure(t.identity)
-	return func() { stop(); leave() }, nil
+	return time.Duration(changes)*perChange + time.Duration(size)*perByte + time.Duration(max(size-large, 0))*perLargeByte
 }
 
 func (c *Control) forWork(size int, reads []*api.Observation, changes []*api.Change) (*gate, ticket) {

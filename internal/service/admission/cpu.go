@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,20 +15,25 @@ const (
 	// A piece of work that takes no longer than this is free, which keeps ordinary calls out of debt however many there are.
 	freeTime = 500 * time.Microsecond
 	// An identity may owe this much for each core before it waits, so that an occasional search or commit never does.
-	creditPerCore = 250 * time.Millisecond
+	creditPerCore = 100 * time.Millisecond
+	// Each call adds this much to its identity's share and credit. So a fleet under one name, whose heavy work
+	// is a small part of all that it does, is not slowed because somebody else has turned up.
+	earnedPerCall = 200 * time.Microsecond
+	// The largest commits need this many cores to land before their deadline, which is more than a share of a small node.
+	largeRate = 0.4
 	// The node is contended for an identity if others have made this many calls within the last two periods.
 	period, contendedFrom = 500 * time.Millisecond, 8
 	// No debt takes longer than this to pay down to the credit.
 	longestDebt = 10 * time.Second
-	// Measuring ties a goroutine to a thread, so only this many are measured at once. The rest are charged their elapsed time.
-	mostMeasured = 256
+	// Even within its credit, an identity runs at only twice its share once it has run flat out for this long.
+	sprint = 20 * time.Millisecond
 )
 
 // CPU shares a node's cores among the identities that ask for heavy work.
 //
 // An identity that has the node to itself is never held back. While others are calling, the time that its work
-// takes is added to its debt, which is paid off at a quarter of the cores that ordinary work leaves idle.
-// Once the debt is over its credit, its heavy work waits.
+// takes is added to its debt, which is paid off at an eighth of the cores that ordinary work leaves idle.
+// Once the debt is over its credit, its heavy work waits to begin, and rests as it goes (see work.go).
 type CPU struct {
 	cores int
 	// The clocks of the calling thread and of the process.
@@ -42,17 +46,20 @@ type CPU struct {
 	began         time.Time
 	used, charged time.Duration
 	calls         [2]int  // in this period and the last
-	rate          float64 // the cores at which each debt is paid off
+	rate          float64 // the cores at which each debt is paid off, besides what its identity earns
 }
 
 type share struct {
 	calls [2]int
 	debt  time.Duration
 	paid  time.Time // when the debt was last brought up to date
+	// due is when its work so far would have ended, at twice its share.
+	due time.Time
 	// On a contended node, each piece of heavy work needs a slot. Once half the credit is
 	// spent, each heavy call needs a pass too, or all those that wait would set off together.
 	slots, passes chan struct{}
 	users         int // of either
+	large         int // its requests that have their turn among the large ones
 }
 
 func newCPU(cores int) *CPU {
@@ -65,7 +72,7 @@ func newCPU(cores int) *CPU {
 	}
 	return &CPU{
 		cores: cores, threadTime: clock(unix.CLOCK_THREAD_CPUTIME_ID), processTime: clock(unix.CLOCK_PROCESS_CPUTIME_ID),
-		shares: map[string]*share{}, began: time.Now(), rate: float64(cores) / 4,
+		shares: map[string]*share{}, began: time.Now(), rate: float64(cores) / 8,
 	}
 }
 
@@ -93,27 +100,40 @@ func (c *CPU) admit(ctx context.Context, patience time.Duration) (leave func(), 
 	return leave, err
 }
 
-// Start waits until ctx's identity is within its share, and charges it for what the calling goroutine does until it calls done.
+// Start is Pace for work that first waits until its identity is within its share.
 // The work takes one of the identity's slots, so it must not wait for other such work in turn.
-func (c *CPU) Start(ctx context.Context) (done func(), err error) {
-	identity := account.Of(ctx)
-	if identity == "" || !c.standing(identity).contended {
-		return func() {}, nil
+func (c *CPU) Start(ctx context.Context) (_ context.Context, done func(), err error) {
+	if !c.contended(ctx) {
+		return ctx, func() {}, nil
 	}
 	leave, err := c.enter(ctx, func(s *share) chan struct{} { return s.slots })
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	stop := c.measure(identity)
-	return func() { stop(); leave() }, nil
+	ctx, stop := c.measure(ctx, true)
+	return ctx, func() { stop(); leave() }, nil
 }
 
-// Measure is Start for work that must not wait, because it is ordinary or others may be waiting for it.
-func (c *CPU) Measure(ctx context.Context) (done func()) {
-	if identity := account.Of(ctx); identity != "" && c.standing(identity).contended {
-		return c.measure(identity)
+// Pace charges ctx's identity for what the calling goroutine does until it calls done.
+// Whenever it asks the returned context for Err, it may be made to rest, to keep within that identity's share.
+func (c *CPU) Pace(ctx context.Context) (_ context.Context, done func()) {
+	if !c.contended(ctx) {
+		return ctx, func() {}
 	}
-	return func() {}
+	return c.measure(ctx, true)
+}
+
+// Measure is Pace for work that must not rest, because others may be waiting for it.
+func (c *CPU) Measure(ctx context.Context) (_ context.Context, done func()) {
+	if !c.contended(ctx) {
+		return ctx, func() {}
+	}
+	return c.measure(ctx, false)
+}
+
+func (c *CPU) contended(ctx context.Context) bool {
+	identity := account.Of(ctx)
+	return identity != "" && c.standing(identity).contended
 }
 
 // enter waits for a place in one of the identity's queues, and then for its debt.
@@ -161,34 +181,41 @@ func (c *CPU) await(ctx context.Context) error {
 	}
 }
 
-// measure charges for the calling goroutine's time on a core, which leaves out its waits.
-func (c *CPU) measure(identity string) (stop func()) {
-	if c.measured.Add(1) > mostMeasured {
-		c.measured.Add(-1)
-		began := time.Now()
-		return func() { c.charge(identity, time.Since(began)) }
+// spend charges for a slice of work, and rests until the identity may do the next.
+func (c *CPU) spend(ctx context.Context, took time.Duration) {
+	identity := account.Of(ctx)
+	due := c.add(identity, took)
+	now := c.standing(identity)
+	if now.wait > 0 {
+		account.Limited(ctx, "cpu")
 	}
-	runtime.LockOSThread()
-	began := c.threadTime()
-	return func() {
-		c.charge(identity, c.threadTime()-began)
-		runtime.UnlockOSThread()
-		c.measured.Add(-1)
+	if rest := max(now.wait, time.Until(due)); now.contended && rest > 0 {
+		select {
+		case <-time.After(rest):
+		case <-ctx.Done():
+		}
 	}
 }
 
+// charge is for a whole piece of work.
 func (c *CPU) charge(identity string, took time.Duration) {
-	if took <= freeTime {
-		return
+	if took > freeTime {
+		c.add(identity, took)
 	}
+}
+
+func (c *CPU) add(identity string, took time.Duration) (due time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.share(identity)
 	s.debt, c.charged = s.debt+took, c.charged+took
+	ahead := max(time.Until(s.due), -sprint) + time.Duration(float64(took)/(2*c.rateOf(s)))
+	s.due = time.Now().Add(min(ahead, longestDebt))
+	return s.due
 }
 
 type standing struct {
-	// contended says that others want the node, and busy that the identity has also spent half its credit.
+	// contended says that others want the node, and busy that the identity has also spent half its credit, or has much work waiting.
 	contended, busy bool
 	wait            time.Duration
 }
@@ -198,12 +225,37 @@ func (c *CPU) standing(identity string) standing {
 	defer c.mu.Unlock()
 	s := c.share(identity)
 	if c.calls[0]+c.calls[1]-s.calls[0]-s.calls[1] < contendedFrom {
-		s.debt = 0
+		s.debt, s.due = 0, time.Time{}
 		return standing{}
 	}
-	credit := time.Duration(c.cores) * creditPerCore
-	s.debt = min(s.debt, credit+time.Duration(float64(longestDebt)*c.rate))
-	return standing{true, s.debt > credit/2, time.Duration(float64(s.debt-credit) / c.rate)}
+	credit, rate := time.Duration(c.cores)*creditPerCore+c.earned(s), c.rateOf(s)
+	s.debt = min(s.debt, credit+time.Duration(float64(longestDebt)*rate))
+	return standing{true, s.debt > credit/2 || s.users > 4*c.cores, time.Duration(float64(s.debt-credit) / rate)}
+}
+
+// earned is the time that an identity's calls are earning it each second, up to half of the cores.
+func (c *CPU) earned(s *share) time.Duration {
+	perSecond := time.Duration(max(s.calls[0], s.calls[1])) * (time.Second / period)
+	return min(perSecond*earnedPerCall, time.Duration(c.cores)*time.Second/2)
+}
+
+func (c *CPU) rateOf(s *share) float64 {
+	rate := c.rate + c.earned(s).Seconds()
+	if s.large > 0 {
+		return max(rate, largeRate)
+	}
+	return rate
+}
+
+// allowLarge raises an identity's share to largeRate until done is called.
+func (c *CPU) allowLarge(identity string) (done func()) {
+	add := func(n int) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.share(identity).large += n
+	}
+	add(1)
+	return func() { add(-1) }
 }
 
 // share returns an identity's share as of now. It needs the lock.
@@ -223,7 +275,7 @@ func (c *CPU) share(identity string) *share {
 
 func (c *CPU) pay(s *share, now time.Time) {
 	if s.debt > 0 {
-		s.debt = max(s.debt-time.Duration(float64(now.Sub(s.paid))*c.rate), 0)
+		s.debt = max(s.debt-time.Duration(float64(now.Sub(s.paid))*c.rateOf(s)), 0)
 	}
 	s.paid = now
 }
@@ -242,13 +294,13 @@ func (c *CPU) nextPeriod(now time.Time) {
 		shift(&s.calls)
 		if c.pay(s, now); s.debt > creditPerCore {
 			debtors++
-		} else if s.debt == 0 && s.users == 0 && s.calls[1] == 0 {
+		} else if s.debt == 0 && s.users+s.large == 0 && s.calls[1] == 0 {
 			delete(c.shares, identity)
 		}
 	}
-	// All debtors together get half of the idle cores, and one gets a quarter. On a busy node, one still gets a tenth of the whole.
+	// All debtors together get half of the idle cores, and one gets an eighth. On a busy node, one still gets a sixteenth of the whole.
 	cores := float64(c.cores)
 	idle := cores - float64(used-c.used-c.charged)/float64(elapsed)
-	c.rate = min(max(idle, 0.4*cores), cores) / 2 / float64(max(debtors, 2))
+	c.rate = min(max(idle, cores/2), cores) / 2 / float64(max(debtors, 4))
 	c.began, c.used, c.charged = now, used, 0
 }

@@ -20,7 +20,8 @@ const (
 	// powerlessBytes is all the room of a token that grants no path.
 	powerlessBytes = 1 << 20
 
-	timePerByte = 4 * time.Nanosecond
+	// An item of a listing is also checked, encoded and collected as garbage, on one node or two.
+	timePerByte, timePerItem = 4 * time.Nanosecond, 2 * time.Microsecond
 )
 
 // memory is shared as a network switch shares its buffers: an identity may hold twice
@@ -107,8 +108,10 @@ func (h *Hold) add(bytes int) {
 // Keep gives back all that the call holds, except for so many bytes of its reply. It never refuses.
 func (h *Hold) Keep(bytes int) { h.resize(callBytes+bytes, false) }
 
-// Carried charges for the CPU that so many bytes take on their way through gRPC and TLS, where it cannot be measured.
-func (h *Hold) Carried(bytes int) { h.control.CPU.charge(h.identity, time.Duration(bytes)*timePerByte) }
+// Carried charges for the CPU that a reply of so many bytes and items takes on its way through gRPC and TLS, where it cannot be measured.
+func (h *Hold) Carried(bytes, items int) {
+	h.control.CPU.charge(h.identity, time.Duration(bytes)*timePerByte+time.Duration(items)*timePerItem)
+}
 
 // Close ends the charge. It may be called again.
 func (h *Hold) Close() {

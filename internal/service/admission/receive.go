@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"slices"
 	"time"
 
@@ -43,6 +44,28 @@ type Request struct {
 	// Count returns the number of nested messages and items of lists, without decoding any.
 	Count  func([]byte) int
 	Decode func([]byte) error
+	// Split, if set, cuts a large request into parts that can be counted and decoded one after another.
+	Split func([]byte) iter.Seq[[]byte]
+}
+
+// inParts calls fn with each part of a body, and keeps to the identity's share of CPU in between.
+func (h *Hold) inParts(r Request, body []byte, fn func([]byte) error) error {
+	if len(body) <= heavyFrom {
+		return fn(body)
+	}
+	ctx, done := h.control.CPU.Pace(h.ctx)
+	defer done()
+	if r.Split == nil {
+		return fn(body)
+	}
+	for part := range r.Split(body) {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		} else if err := fn(part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // An upload is a request larger than uploadFrom. The memory's lock guards it.
@@ -71,13 +94,19 @@ func (h *Hold) Receive(r Request) error {
 	if err != nil {
 		return err
 	}
-	h.Carried(size)
 	if size > uploadFrom { // there is room to join the pieces only in a turn
 		if err := h.makeRoom(largeBytes); err != nil {
 			return err
 		}
 	}
-	body, elements := h.count(r, pieces, size)
+	body, elements := pieces[0], 0
+	if len(pieces) > 1 {
+		body = slices.Concat(pieces...)
+		clear(pieces)
+	}
+	if err := h.inParts(r, body, func(part []byte) error { elements += r.Count(part); return nil }); err != nil {
+		return err
+	}
 	if elements > workspace.MaxRequestElements {
 		account.Limited(h.ctx, "request-size")
 		return workspace.Errorf(workspace.TooLarge, "the request has over %d reads, changes, chunks and other elements, which is the limit; "+
@@ -88,21 +117,7 @@ func (h *Hold) Receive(r Request) error {
 			return err
 		}
 	}
-	if size > heavyFrom {
-		defer h.control.CPU.Measure(h.ctx)()
-	}
-	return r.Decode(body)
-}
-
-func (h *Hold) count(r Request, pieces [][]byte, size int) (body []byte, elements int) {
-	if size > heavyFrom {
-		defer h.control.CPU.Measure(h.ctx)()
-	}
-	if body = pieces[0]; len(pieces) > 1 {
-		body = slices.Concat(pieces...)
-		clear(pieces)
-	}
-	return body, r.Count(body)
+	return h.inParts(r, body, r.Decode)
 }
 
 // makeRoom charges for a decoded request. A large one pays its debt of CPU first, so as not to do that in its turn.
@@ -115,6 +130,7 @@ func (h *Hold) makeRoom(cost int) error {
 	leave, err := h.control.large.enter(h.ctx, ticket{identity: h.identity, weight: cost / unitBytes, patience: longestTurn, retryAfter: time.Second})
 	if err == nil {
 		h.keepTurn(leave)
+		h.keepTurn(h.control.CPU.allowLarge(h.identity))
 	}
 	return err
 }
@@ -144,6 +160,9 @@ func (h *Hold) read(r Request) (pieces [][]byte, size int, err error) {
 			return nil, 0, err
 		}
 		piece, err := h.readPiece(r, n)
+		if took := time.Duration(len(piece)) * timePerByte; took > freeTime {
+			h.control.CPU.spend(h.ctx, took)
+		}
 		switch pieces, size = append(pieces, piece), size+len(piece); {
 		case size > r.Limit:
 			return nil, 0, h.tooLarge(r.Limit)

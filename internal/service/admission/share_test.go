@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -151,7 +152,7 @@ func TestHeavyWorkIsHeldToItsShareOnlyWhileOthersWantTheNode(t *testing.T) {
 				for time.Now().Before(end) {
 					r.CPU.Note(identity)
 					began := time.Now()
-					done, err := r.CPU.Start(r.as(identity))
+					_, done, err := r.CPU.Start(r.as(identity))
 					if err != nil || identity == "alice" && time.Since(began) > 0 {
 						t.Errorf("%s waited for %v: %v", identity, time.Since(began), err)
 						return
@@ -171,7 +172,7 @@ func TestHeavyWorkIsHeldToItsShareOnlyWhileOthersWantTheNode(t *testing.T) {
 			}
 			callers.Wait()
 			cores := float64(worked.Load()) / float64(lasts)
-			if others && (cores < 0.4 || cores > 0.65) || !others && cores < 20 || r.named("mallory cpu") != others {
+			if others && (cores < 0.2 || cores > 0.33) || !others && cores < 20 || r.named("mallory cpu") != others {
 				t.Errorf("with others: %v; it took %.2f cores; it is named: %v", others, cores, r.named("mallory cpu"))
 			}
 		})
@@ -201,5 +202,102 @@ func TestMoreConnectionsBuyNoMoreOfAGate(t *testing.T) {
 		}
 		stop()
 		callers.Wait()
+	})
+}
+
+func TestLongWorkRestsAsItGoes(t *testing.T) {
+	for _, test := range []struct {
+		name        string
+		begin       func(*CPU, context.Context) (context.Context, func())
+		least, most float64 // cores
+	}{
+		{"paced", (*CPU).Pace, 0.22, 0.28},
+		{"awaited by others", (*CPU).Measure, 1, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			var worked time.Duration
+			r.CPU.threadTime = func() time.Duration { return worked }
+			others := func() {
+				for range contendedFrom {
+					r.CPU.Note("alice")
+				}
+			}
+			others()
+			ctx, done := test.begin(r.CPU, r.as("mallory"))
+			defer done()
+			inner, innerDone := r.CPU.Pace(ctx) // which must not be charged twice
+			defer innerDone()
+			began := time.Now()
+			for ; inner.Err() == nil && worked < 10*time.Second; others() {
+				worked += slice
+				time.Sleep(slice)
+			}
+			if cores := float64(worked) / float64(time.Since(began)); cores < test.least || cores > test.most {
+				t.Errorf("%s: one piece of work took %.2f cores", test.name, cores)
+			}
+			if r.CPU.standing("mallory").wait <= 0 && test.least == 1 {
+				t.Errorf("%s: it is not in debt", test.name)
+			}
+		})
+	}
+}
+
+func TestUploadsAreChargedForWhatTheReplicasDo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		for range 20 {
+			for range contendedFrom {
+				r.CPU.Note("alice")
+			}
+			h := r.arrive("mallory")
+			done, err := r.Admit(context.WithValue(h.ctx, holdKey{}, h), &api.PutChunkRequest{Data: piece})
+			if err != nil {
+				t.Fatal(err)
+			}
+			done()
+			h.Close()
+		}
+		if !r.named("mallory cpu") {
+			t.Error("20 MiB went through at once")
+		}
+	})
+}
+
+func TestAFleetUnderOneNameIsNotSlowedByANewcomer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		for range 100 { // in each tenth of a second: 200 cheap calls, and heavy work that is well over an eighth of the cores
+			for range 200 {
+				r.CPU.Note("fleet")
+				r.CPU.Note("mallory")
+			}
+			r.CPU.charge("fleet", 50*time.Millisecond)
+			if wait := r.CPU.standing("fleet").wait; wait > 0 {
+				t.Fatalf("it must wait for %v", wait)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+func TestTheLargestCommitLandsInTimeBesideOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const takes, deadline = 8 * time.Second, 30 * time.Second
+		r := newRig(t)
+		h, began := r.arrive("alice"), time.Now()
+		defer h.Close()
+		if err := h.Receive(zeros(h, 9<<20, 9<<20, workspace.MaxReads)); err != nil {
+			t.Fatal(err)
+		}
+		for range 1000 {
+			for range contendedFrom {
+				r.CPU.Note("fleet")
+			}
+			r.CPU.spend(h.ctx, takes/1000)
+		}
+		if took := time.Since(began); took > deadline || took < takes {
+			t.Errorf("it took %v", took)
+		}
 	})
 }

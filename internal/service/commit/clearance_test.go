@@ -56,7 +56,7 @@ func TestACommitHoldsNothingWhileItsChunksAreDown(t *testing.T) {
 	everything := &statepb.Descriptor{Id: 1, Span: statepb.FromSpan(keys.Span{Start: "c", End: "u"}), Generation: 1, Voters: []uint64{statepb.NewReplicaID(1)}}
 	identity := &peerpb.Identity{Cluster: 1, Node: 1, Map: &statepb.Map{Version: 1, Members: []*statepb.Member{{Id: 1}}, Shards: []*statepb.Descriptor{everything}}}
 	known, opening := directory.Open(db, nil)
-	txn, parsing := Parse(&api.CommitRequest{Txn: workspace.NewTxnID(1).String(), Snapshot: 1, Changes: []*api.Change{{
+	txn, parsing := Parse(t.Context(), &api.CommitRequest{Txn: workspace.NewTxnID(1).String(), Snapshot: 1, Changes: []*api.Change{{
 		Path: "f", Op: &api.Change_Put_{Put: &api.Change_Put{Content: &api.Content{Chunks: []*api.Chunk{{Hash: make([]byte, 32), Size: 1}}}}},
 	}}}, "")
 	if err := errors.Join(opening, parsing, known.Become(identity, db.NewBatch())); err != nil {

@@ -3,7 +3,7 @@ package commit
 import (
 	"cmp"
 	"context"
-	"slices"
+	"time"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/admission"
@@ -93,6 +93,9 @@ func (p *past) fetchParents(ctx context.Context, paths []workspace.Path) error {
 					break
 				}
 				p.entries[dir], wanted = nil, append(wanted, dir)
+				if err := ctx.Err(); err != nil {
+					return err
+				}
 				if climbed++; climbed == levels {
 					unfinished = append(unfinished, dir)
 					break
@@ -146,9 +149,17 @@ func (p *past) fetch(ctx context.Context, wanted []workspace.Path, detail router
 }
 
 func fetch(ctx context.Context, r *router.Router, at workspace.Timestamp, wanted []workspace.Path, detail router.Detail) (map[workspace.Path]*router.Item, error) {
-	const perRequest = 10_000
+	const requestBytes, bytesPerPath, timePerByte = 512 << 10, 256, 20 * time.Nanosecond // at the replicas, which do not measure reads
 	found := make(map[workspace.Path]*router.Item, len(wanted))
-	for paths := range slices.Chunk(wanted, perRequest) {
+	for len(wanted) > 0 {
+		n, size := 0, 0
+		for ; n < len(wanted) && size < requestBytes; n++ {
+			size += bytesPerPath + len(wanted[n])
+		}
+		paths := wanted[:n]
+		if wanted = wanted[n:]; len(wanted) > 0 && admission.Rests(ctx) { // which it does not once it has laid intents
+			admission.Spend(ctx, time.Duration(size)*timePerByte)
+		}
 		items, err := r.Get(ctx, at, detail, paths...)
 		if err != nil {
 			return nil, err

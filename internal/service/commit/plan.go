@@ -9,6 +9,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/notice"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -72,6 +73,8 @@ type planner struct {
 }
 
 func makePlan(ctx context.Context, t *Txn, r *router.Router) (*plan, error) {
+	ctx, done := admission.Pace(ctx)
+	defer done()
 	p := planner{
 		Txn: t, past: newPast(r, t.snapshot), plan: plan{guards: slices.Clone(t.reads)},
 		staged: btree.NewG(16, func(a, b *write) bool { return a.key < b.key }),
@@ -87,8 +90,8 @@ func makePlan(ctx context.Context, t *Txn, r *router.Router) (*plan, error) {
 			return nil, err
 		}
 	}
-	p.plan.guards = distinct(p.plan.guards)
-	if err := p.finish(); err != nil {
+	p.plan.guards = distinct(ctx, p.plan.guards)
+	if err := cmp.Or(ctx.Err(), p.finish()); err != nil {
 		return nil, err
 	}
 	made := p.plan // a copy, so that the rest of the planner can be freed

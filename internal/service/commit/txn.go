@@ -2,12 +2,14 @@ package commit
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 
 	"github.com/zeebo/blake3"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -49,7 +51,7 @@ type change struct {
 func (c *change) removes() bool { return c.kind == api.Kind_NONE && c.from == workspace.Root }
 
 // Parse checks a commit.
-func Parse(r *api.CommitRequest, identity string) (*Txn, error) {
+func Parse(ctx context.Context, r *api.CommitRequest, identity string) (*Txn, error) {
 	id, err := workspace.ParseTxnID(r.Txn)
 	if err != nil {
 		return nil, err
@@ -60,7 +62,7 @@ func Parse(r *api.CommitRequest, identity string) (*Txn, error) {
 	if len(r.Author) > workspace.MaxAuthorBytes {
 		return nil, workspace.Errorf(workspace.TooLarge, "an author of %d bytes is over the limit of %d", len(r.Author), workspace.MaxAuthorBytes)
 	}
-	t, err := parseWork(workspace.Timestamp(r.Snapshot), r.Reads, r.Changes)
+	t, err := parseWork(ctx, workspace.Timestamp(r.Snapshot), r.Reads, r.Changes)
 	if err != nil {
 		return nil, err
 	}
@@ -71,8 +73,8 @@ func Parse(r *api.CommitRequest, identity string) (*Txn, error) {
 }
 
 // ParseCheck checks a check.
-func ParseCheck(r *api.CheckRequest) (*Txn, error) {
-	t, err := parseWork(workspace.Timestamp(r.Snapshot), r.Reads, r.Changes)
+func ParseCheck(ctx context.Context, r *api.CheckRequest) (*Txn, error) {
+	t, err := parseWork(ctx, workspace.Timestamp(r.Snapshot), r.Reads, r.Changes)
 	if err != nil || r.Txn == "" {
 		return t, err
 	}
@@ -90,17 +92,19 @@ func (t *Txn) parseFirst(txn string) error {
 	return err
 }
 
-func parseWork(snapshot workspace.Timestamp, reads []*api.Observation, changes []*api.Change) (*Txn, error) {
+func parseWork(ctx context.Context, snapshot workspace.Timestamp, reads []*api.Observation, changes []*api.Change) (*Txn, error) {
 	if len(reads) > workspace.MaxReads {
 		return nil, workspace.Errorf(workspace.TooLarge, "%d reads are over the limit of %d in one commit", len(reads), workspace.MaxReads)
 	}
 	if len(changes) > 2*workspace.MaxChanges { // a move may come with the removal of its source
 		return nil, errTooManyChanges
 	}
+	ctx, done := admission.Pace(ctx)
+	defer done()
 	t := &Txn{changes: make(map[workspace.Path]*change, len(changes)), sources: map[workspace.Path]bool{}, queries: map[string]*byContent{}}
 	t.snapshot, t.reads = snapshot, make([]*dependency, 0, len(reads))
 	for _, o := range reads {
-		if err := t.addRead(o, snapshot); err != nil {
+		if err := cmp.Or(t.addRead(o, snapshot), ctx.Err()); err != nil {
 			return nil, err
 		}
 	}
@@ -109,7 +113,7 @@ func parseWork(snapshot workspace.Timestamp, reads []*api.Observation, changes [
 		if pathBytes += len(c.GetPath()) + len(c.GetMove().GetFrom()); pathBytes > 2*workspace.MaxChangedPathBytes { // a source may come twice
 			return nil, errPathsTooLong
 		}
-		if err := t.addChange(c); err != nil {
+		if err := cmp.Or(t.addChange(c), ctx.Err()); err != nil {
 			return nil, err
 		}
 	}

@@ -7,8 +7,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -55,8 +57,15 @@ func (d *dependency) span() keys.Span {
 
 // distinct keeps the oldest of dependencies that are otherwise alike, so that repeating
 // a read cannot multiply the work of validating it.
-func distinct(all []*dependency) []*dependency {
-	slices.SortFunc(all, func(a, b *dependency) int { return cmp.Or(a.compare(b), cmp.Compare(a.since, b.since)) })
+func distinct(ctx context.Context, all []*dependency) []*dependency {
+	compared, abandoned := 0, false
+	slices.SortFunc(all, func(a, b *dependency) int {
+		if compared++; compared%1024 == 0 && ctx.Err() != nil || abandoned {
+			abandoned = true
+			return 0
+		}
+		return cmp.Or(a.compare(b), cmp.Compare(a.since, b.since))
+	})
 	return slices.CompactFunc(all, func(a, b *dependency) bool { return a.compare(b) == 0 })
 }
 
@@ -94,13 +103,16 @@ func (c *Coordinator) validateNow(ctx context.Context, dependencies []*dependenc
 }
 
 func (c *Coordinator) validate(ctx context.Context, v validation) (Page, error) {
-	const perRequest = 10_000
+	const perRequest, timePerGuard = 10_000, time.Microsecond // to encode, send and decode
 	found := conflictSet{Page: Page{Until: v.until}}
 	err := router.Scatter(ctx, c.Router, v.dependencies, (*dependency).span, func(ctx context.Context, span keys.Span, all []*dependency) error {
 		span.Start = max(span.Start, v.from)
 		for some := range slices.Chunk(all, perRequest) {
 			if span = found.clip(span); span.Empty() {
 				break
+			}
+			if v.by == nil {
+				admission.Spend(ctx, time.Duration(len(some))*timePerGuard)
 			}
 			request := &peerpb.Validate{Until: uint64(v.until), Guards: make([]*statepb.Guard, len(some)), Attempt: v.by}
 			for i, d := range some {

@@ -191,7 +191,7 @@ func (g *Gateway) Check(ctx context.Context, r *api.CheckRequest) (*api.CheckRes
 	if err := g.Clock.Vouch(ctx, workspace.Timestamp(max(r.Snapshot, r.Until))); err != nil {
 		return nil, err
 	}
-	t, err := commit.ParseCheck(r)
+	t, err := commit.ParseCheck(ctx, r)
 	if err != nil {
 		return nil, err
 	}
@@ -225,7 +225,7 @@ func (g *Gateway) Commit(ctx context.Context, r *api.CommitRequest) (*api.Commit
 	if err := g.Clock.Vouch(ctx, workspace.Timestamp(r.Snapshot)); err != nil {
 		return nil, err
 	}
-	t, err := commit.Parse(r, guard.CallerOf(ctx).Identity())
+	t, err := commit.Parse(ctx, r, guard.CallerOf(ctx).Identity())
 	if err != nil {
 		return nil, err
 	}

@@ -29,7 +29,8 @@ func (s *Server) chronicle(ctx context.Context, r replica, span keys.Span, c *pe
 		return nil, err
 	}
 	defer reader.Close()
-	defer s.CPU.Measure(ctx)()
+	_, done := s.CPU.Measure(ctx)
+	defer done()
 	if c.Newest > 0 {
 		commits, above, err := reader.Newest(span, after, until, int(c.Newest))
 		return &peerpb.Response{Commits: commits, Timestamp: uint64(above)}, err

@@ -25,10 +25,10 @@ func (s *Server) misfit(ctx context.Context, reader *mvcc.Reader, k keys.Key, at
 	case v.GetKind() == api.Kind_FILE:
 		// Those who wait for a turn have not yet opened the file, so they hold no memory either.
 		if min(v.Size, workspace.MaxSwapFileBytes)*uint64(len(patches.List)) > mostSearchedFreely {
-			if err := s.swapping.take(ctx); err != nil {
+			if err := s.swapping.of(ctx).take(ctx); err != nil {
 				return nil, err
 			}
-			defer s.swapping.release()
+			defer s.swapping.of(ctx).release()
 		}
 		content, err = s.assembler.content(ctx, reader, k, at)
 	case v.Exists():

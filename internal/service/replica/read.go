@@ -198,8 +198,11 @@ func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peer
 			return &l.Response, nil
 		}
 	}
-	done, err := s.startWork(ctx, !isListing)
-	if err != nil {
+	var done func()
+	var err error
+	if isListing { // these are ordinary, so they wait for no slot
+		ctx, done = s.CPU.Pace(ctx)
+	} else if ctx, done, err = s.CPU.Start(ctx); err != nil {
 		return nil, err
 	}
 	defer done()
@@ -223,21 +226,13 @@ func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peer
 		}
 		item.Path = api.Escape(k.Path())
 		l.Items, size = append(l.Items, item), size+item.SizeVT()
-		return true, nil
+		return true, ctx.Err()
 	})
 	r.gauge.note(span.Start, 1+len(l.Items)/16)
 	if l.Outdated = l.Outdated || outdated; err == nil && isListing && !l.Outdated && l.Next == nil && len(l.Items) > 0 {
 		memo.Listing(span, l.at, l.Items)
 	}
 	return &l.Response, err
-}
-
-// startWork charges the caller for the CPU that is used until done. If the work may wait, it first waits for the caller's share.
-func (s *Server) startWork(ctx context.Context, mayWait bool) (done func(), err error) {
-	if mayWait {
-		return s.CPU.Start(ctx)
-	}
-	return s.CPU.Measure(ctx), nil
 }
 
 // getChunk must catch up only to say that there is no such chunk.

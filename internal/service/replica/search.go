@@ -30,15 +30,15 @@ func (s *Server) search(ctx context.Context, r replica, span keys.Span, search *
 		return nil, err
 	}
 	defer reader.Close()
-	done, err := s.CPU.Start(ctx)
+	ctx, done, err := s.CPU.Start(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer done()
-	if err := s.searching.take(ctx); err != nil {
+	if err := s.searching.of(ctx).take(ctx); err != nil {
 		return nil, err
 	}
-	defer s.searching.release()
+	defer s.searching.of(ctx).release()
 	return s.searchPage(ctx, reader, m, span, at)
 }
 
@@ -56,7 +56,7 @@ func (s *Server) searchPage(ctx context.Context, reader *mvcc.Reader, m *api.Mat
 			response.Next = []byte(k)
 			return false, nil
 		} else if !m.Wants(k.Path(), v.Kind) {
-			return fetching.Err() == nil, nil
+			return fetching.Err() == nil, ctx.Err()
 		}
 		content, err := s.searched(fetching, reader, m, k, v)
 		if err != nil {
@@ -64,18 +64,22 @@ func (s *Server) searchPage(ctx context.Context, reader *mvcc.Reader, m *api.Mat
 		}
 		result := new([]*api.Match)
 		results = append(results, result)
-		match := func() (err error) {
-			*result, err = s.matches(fetching, m, k, v.Kind, content)
+		match := func(ctx context.Context) (err error) {
+			*result, err = s.matches(ctx, m, k, v.Kind, content)
 			for _, match := range *result {
 				size.Add(int64(match.SizeVT()))
 			}
 			return err
 		}
 		if len(content.GetChunks()) > 0 {
-			fetches.Go(match)
+			fetches.Go(func() error {
+				ctx, done := s.CPU.Pace(fetching)
+				defer done()
+				return match(ctx)
+			})
 			return fetching.Err() == nil, nil
 		}
-		return true, match()
+		return fetching.Err() == nil, cmp.Or(match(ctx), ctx.Err())
 	})
 	if err = cmp.Or(fetches.Wait(), err, ctx.Err()); err != nil { // or what it had found so far would pass for all
 		return nil, err

@@ -3,12 +3,25 @@ package replica
 import (
 	"context"
 	"time"
+
+	"github.com/kestrel-works/mews/internal/service/admission"
 )
 
 // turns lets as many work at once as it has room for. The others wait, in order of arrival.
 type turns chan struct{}
 
+// of is the turns that ctx's work must take. Work that is held to its identity's share needs none.
+func (t turns) of(ctx context.Context) turns {
+	if admission.Rests(ctx) {
+		return nil
+	}
+	return t
+}
+
 func (t turns) take(ctx context.Context) error {
+	if t == nil {
+		return ctx.Err()
+	}
 	select {
 	case t <- struct{}{}:
 		return nil
@@ -17,7 +30,11 @@ func (t turns) take(ctx context.Context) error {
 	}
 }
 
-func (t turns) release() { <-t }
+func (t turns) release() {
+	if t != nil {
+		<-t
+	}
+}
 
 // A pacer is for work that is nearly always short. Its first slice is free, and each later one needs a turn.
 type pacer struct {

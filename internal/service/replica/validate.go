@@ -33,8 +33,11 @@ func (s *Server) validate(ctx context.Context, r replica, span keys.Span, v *pee
 	if view := r.View(); !patched && view.Landed <= oldest && view.Admits(span, oldest) == nil {
 		return &peerpb.Response{}, nil
 	}
-	done, err := s.startWork(ctx, v.Attempt == nil) // other writers may be waiting behind a commit's intents
-	if err != nil {
+	var done func()
+	var err error
+	if v.Attempt != nil { // other writers may be waiting behind a commit's intents
+		ctx, done = s.CPU.Measure(ctx)
+	} else if ctx, done, err = s.CPU.Start(ctx); err != nil {
 		return nil, err
 	}
 	defer done()
@@ -43,7 +46,7 @@ func (s *Server) validate(ctx context.Context, r replica, span keys.Span, v *pee
 		return nil, err
 	}
 	defer reader.Close()
-	j := judge{Server: s, reader: reader, until: until, pacer: pacer{turns: s.searching, began: time.Now()}}
+	j := judge{Server: s, reader: reader, until: until, pacer: pacer{turns: s.searching.of(ctx), began: time.Now()}}
 	defer j.pacer.rest()
 	conflicts, next, err := mvcc.Validation{Reader: reader, Guards: v.Guards, Span: span, Until: until,
 		Judge: func(g *statepb.Guard, k keys.Key) (workspace.Conflict, bool, error) { return j.breaks(ctx, g, k) },

@@ -21,6 +21,9 @@ func (r *Router) PutChunk(ctx context.Context, data []byte, at workspace.Timesta
 
 // GetChunk fetches the bytes that have a hash.
 func (r *Router) GetChunk(ctx context.Context, hash []byte) ([]byte, error) {
+	if err := ctx.Err(); err != nil { // a file may have thousands
+		return nil, err
+	}
 	chunk, err := r.FetchChunk(ctx, &api.GetChunkRequest{Hash: hash})
 	return chunk.GetData(), err
 }
