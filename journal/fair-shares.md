@@ -33,11 +33,66 @@ which cost as much as the work that was refused. Now refusals of heavy work come
 
 Scans first shared a gate with plain reads. One that a replica held back kept its place there, so an abuser's waiting blocked everyone's reads. They now have their own.
 
-`bench/abuse` on nodes of two cores has so far run only on a machine with three to five times more runnable threads than cores, where the control
-with no abuse moved the rate by 21%. There no node died, but the fleet kept only 66 to 105% of its rate, and its commit p99 grew by 2.6 times or more under
-`connections`, `million-reads`, `revoked-search` and `huge-request`. The aim of 90% and twice the p99 is not yet shown. The share of a quarter is a guess, to be tuned on a quiet machine.
+### Long work rests as it goes
+
+Time was first charged when a piece of work ended, so one long piece kept a core until then. Go has no priorities. But long work already asks its
+context whether the caller has gone, so it is now charged there, each millisecond, and sleeps there if its identity is over its share.
+That covers decoding, planning, validation, swaps, scans and searches at once. Chunks and commits are also charged an estimate of what the replicas do with them.
+
+- **Threads at low priority** were not tried. The collector stops the world, so a starved thread would hold up all the others.
+- **Twice as many threads as cores,** so that the kernel would share them, helped `million-reads` (p99 1.1 times) and little else (2.5 to 6.8).
+- **The share.** In single runs, `globs-retry` raised p99 3.2 to 5.7 times at a quarter of the idle cores, 1.3 at an eighth and 1.1 at a sixteenth.
+  A sixteenth did nothing for `swap-checks` or `connections`, so it is an eighth.
+- **A small share hurt the victim.** The fleet has one identity, and its own heavy work went over the share as soon as anyone else called: p99 grew 21 times under `poison`.
+  So each call now earns its identity 0.2 ms more, up to half of the cores. Heavy work that is a small part of what an identity does is not slowed.
+- **A commit of a million reads missed its deadline** at an eighth of two cores. So a request that has its turn among the large ones gets 0.4 of a core.
+
+## Measured
+
+`bench/abuse -cores 2 -agents 160`, on virtual machines of 8 cores whose speeds differ. The one core that is left for the fleet cannot drive the usual 400 agents.
+So a window has about 720 commits, and p99 is the eighth slowest. Each cell is the share of its rate that the fleet kept, and the growth of its p99.
+Bold is a miss. A star marks a run that also fails because the quiet fleet made under 36 commits a second.
+
+| Abuse | Before | Round 1 | Round 2 | Round 3 | Round 4 |
+|---|---|---|---|---|---|
+| `huge-request` |  | 95%, 1.5 | 101%, 0.9 | 100%, 0.7 | 99%, 1.7 \* |
+| `globs-retry` | **96%, 2.6** | 98%, 1.6 | **99%, 2.4** \* | **96%, 2.1** | 97%, 1.7 |
+| `deep-paths` | **71%, 11.7** | 94%, 1.1 | 99%, 1.1 | 96%, 1.6 | 98%, 1.4 |
+| `million-reads` | **98%, 2.1** | 102%, 1.7 \* | 102%, 1.8 \* | **96%, 2.2** \* | 97%, 1.3 |
+| `unread-lists` |  | 98%, 1.6 | **92%, 2.2** | 97%, 1.3 \* | 98%, 1.4 |
+| `swap-checks` | **95%, 3.7** | 98%, 1.8 \* | **99%, 2.4** | 99%, 1.9 \* | **95%, 3.4** |
+| `revoked-search` | **92%, 5.7** | 98%, 1.2 \* | 97%, 0.9 | 98%, 1.2 | 101%, 1.3 |
+| `connections` | **91%, 7.1** | 98%, 1.9 | 98%, 1.9 | **96%, 2.2** \* | **94%, 2.5** \* |
+| `chunks` |  | 96%, 1.5 | 98%, 1.9 | 100%, 1.1 \* | **97%, 2.3** |
+| `reserve-tree` |  | **97%, 2.1** | **98%, 5.8** \* | **99%, 7.3** | **99%, 2.0** \* |
+| `forged-age` |  | 98%, 1.2 \* | 96%, 1.1 | 97%, 1.5 \* | 99%, 1.3 |
+| `forged-topics` |  | 100%, 1.1 \* | 99%, 1.0 | 100%, 1.3 | 104%, 1.1 \* |
+| `poison` |  | 98%, 1.5 | **94%, 2.2** | 96%, 1.8 | **100%, 2.5** \* |
+| `none` | 96%, 1.3 | 100%, 1.6 \* | 100%, 1.4 \* | 100%, 1.1 \* | 97%, 1.0 |
+
+**The aim is met for the rate, and not for p99.** In all 52 abused runs the fleet kept 92% or more, no answer was wrong, no node died, and each abuser that must be named was.
+But p99 more than doubled in 15, and only 25 passed outright. Before, with 400 agents, `chunks` left the fleet 53% of its rate at 27 times the p99, and was not named.
+
+The causes of the misses are inferred, and none has been confirmed:
+
+- `reserve-tree` may delay five commits by design, which is nearly 1% of so few. With 400 agents, on a saturated core and before this change, it gave 1.3.
+- `poison` commits 300 to 400 times a second. Each call is cheap, so none is charged, and together they take two of the six cores.
+- `swap-checks` spends about half of its time on opening a file of 15 MiB. It and `connections` also cause refusals, handshakes and garbage, which are not charged.
+- Each chunk of 1 MiB holds up the log that commits share, however rarely it comes.
+
+**What an honest agent pays,** beside that fleet:
+
+| Work | Before | After |
+|---|---|---|
+| `grep` of the root, for text and for an expression | 1 s, under 1 s | under 1 s, 3 s |
+| importing 99,000 tiny files, and renaming them in one commit | 10 s, 3 s | 11 s, 4 s |
+| importing 176 MiB | 3 s | 46 s |
+| commits of a million reads, one after another | not timed | 2 in 35 s |
+
+The import pays most. Its share grows with the node's cores, and it is not held back when nobody else is calling.
 
 ## What is left out
 
-Time is charged when a piece of work ends, so one long piece keeps a core until then. Applying Raft entries, and TLS, are charged by estimate.
-A flood of calls that each cost under 0.5 ms is shared out only by the gates. Idle connections are not charged to anyone.
+A flood of calls that each cost under 0.5 ms is shared out only by the gates, and earns its sender a larger share. Idle connections, handshakes and garbage
+collection are not charged to anyone. Decoding JSON does not rest. Identities that are all over their shares still leave cores idle.
+A costly search of one very large file can now run out of time on a small, busy node.
