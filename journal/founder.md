@@ -27,3 +27,9 @@ A drain never takes a shard back to one voter, so a grown cluster is not affecte
 
 **What the count of synced writes cannot see** is a second life of the same node: a directory that was copied to another machine and run
 there, and then started again on the first, which has not been rebooted. That is so for any node, and only asking the peers at every restart would catch it.
+
+## A stall that the test found later
+
+In 1 to 2% of loaded runs the restored founder never came back. A voter had called it before any survey did, so it learnt that its shards had
+grown and ceased to be unconfirmed. But it had no address for the other voters that it had to ask, and the one member that it knew was as far behind.
+A node that needs a stranger and cannot reach the system shard now also asks whoever last called it. With 168 such clusters at once, stalls fell from 29 of 336 to none.

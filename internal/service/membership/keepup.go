@@ -52,10 +52,26 @@ func (s *Service) refresh(ctx context.Context) (answered bool) {
 	response, err := s.Router.Send(soon, keys.System, &peerpb.Request{Op: &peerpb.Request_MapSince{MapSince: s.Directory.Version()}})
 	_ = s.Directory.Learn(response.GetMap()) // if the store has failed, the node is stopping
 	// The answer may have come from our own replica, which cannot catch up without the very node that it lacks.
-	if s.Directory.Stranger.Swap(false) || err != nil {
+	stranger := s.Directory.Stranger.Swap(false)
+	if stranger || err != nil {
 		s.compare(ctx)
 	}
+	if stranger && err != nil {
+		s.askLead(ctx)
+	}
 	return err == nil
+}
+
+// askLead learns the map from an address that is not in it. After an old disk, every member that
+// the node knows may be as far behind as it is, while its replicas wait for voters that it cannot dial.
+func (s *Service) askLead(ctx context.Context) {
+	unknown := slices.DeleteFunc(slices.Clone(s.leads()), func(addr string) bool {
+		return slices.ContainsFunc(s.Directory.Members(), func(m *statepb.Member) bool { return m.Addr == addr })
+	})
+	if len(unknown) > 0 {
+		description, _ := s.describe(ctx, &statepb.Member{Addr: unknown[rand.N(len(unknown))]}, &peerpb.DescribeRequest{Everything: true})
+		_ = s.Directory.Learn(description.GetMap())
+	}
 }
 
 // compare learns the essentials of a member picked at random, if they differ from this node's.

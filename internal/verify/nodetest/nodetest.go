@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"testing"
 	"time"
@@ -81,7 +82,7 @@ func (c *Cluster) Grow() int {
 
 func (c *Cluster) prepare() {
 	t, i := c.t, len(c.nodes)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := listen()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -158,4 +159,13 @@ func (c *Cluster) Restart(i int) {
 		c.t.Fatal(err)
 	}
 	c.nodes[i], c.configs[i].World.Listener = n, nil
+}
+
+// listen takes a loopback address of its own where the system has more than one. While
+// a node is stopped, no other test's listener or connection can then take its port.
+func listen() (net.Listener, error) {
+	if l, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(254), rand.N(256), 1+rand.N(254))); err == nil {
+		return l, nil
+	}
+	return net.Listen("tcp", "127.0.0.1:0")
 }
