@@ -40,3 +40,6 @@ The first shell's read of the file had been withdrawn, so the snapshot could fol
 new size, but the kernel throws away an answer that overlaps a write, and took the append's offset from the old one. Three reviews had
 passed over this. Such a file now gets a new inode when its size changes, and a test holds the lookup up to force the race.
 Our first fix renewed the inode after every withdrawal. The kernel then looked the name up twice, which made the second `>>` of any script a read.
+
+The next two runs both stopped at `fallocate` on a file that was long enough already. It staged nothing, so the run counted as read-only and
+exited 0, though another commit had cut the file short. Now any open for writing or change of attributes, of an entry that was in the tree, makes the run commit.

@@ -133,7 +133,7 @@ func endedByCommand(tx *client.Txn) error {
 
 func (r *runner) commit(ctx context.Context, tx *client.Txn, m *mount.Mount) error {
 	// If it cannot be pruned, because it has been sent or has expired, Commit will say so.
-	if changed, _ := tx.Proxy().Prune(); !changed {
+	if changed, _ := tx.Proxy().Prune(); !changed && !m.Touched() {
 		return cmp.Or(tx.Discard(), r.announce(verdict{Txn: tx.ID(), Outcome: "unchanged"}))
 	}
 	command := strings.Join(r.command, " ")

@@ -15,6 +15,12 @@ type runCase struct {
 }
 
 var runCases = map[string]runCase{
+	"to see to a file's size is to write it, even if it is long enough": {
+		script: "fallocate -l 1 f; meanwhile ': > f'", code: exitConflict,
+	},
+	"so is to see to its mode": {
+		script: "chmod -x f; meanwhile 'chmod +x f'", code: exitConflict,
+	},
 	"a failure discards the work":                              {script: "echo 2 > f; exit 3", code: 3, then: "holds f 1"},
 	"so does a signal to the command":                          {script: "echo 2 > f; kill -9 $$", code: 137, then: "holds f 1"},
 	"and one to mews, however it ends":                         {script: "trap 'exit 0' TERM; echo 2 > f; kill $PPID; while :; do cat g > /dev/null; done", code: exitError, then: "holds f 1"},

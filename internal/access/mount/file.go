@@ -34,6 +34,7 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 		if err := n.mayWrite(); err != nil {
 			return nil, 0, n.errno(err)
 		}
+		n.touch()
 	}
 	if n.tracked() && n.known && !n.copied {
 		h.blind = n.m.claimAppend(ctx, n.path(), flags)

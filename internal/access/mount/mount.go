@@ -66,6 +66,7 @@ type Mount struct {
 	tentative tentativeReads
 	ignores   ignores
 	serial    atomic.Uint64
+	touched   atomic.Bool
 	takingIn  sync.Mutex    // so that a sync waits for a poll that got there first
 	released  chan struct{} // signalled when one of writers goes
 
@@ -142,6 +143,16 @@ func (m *Mount) stageAll() (err error) {
 		n.mu.Unlock()
 	}
 	return err
+}
+
+// Touched reports whether a program has set out to change an entry that was in the tree, as touch or fallocate do.
+// Even if that staged nothing, the program counts on the entry being as it left it, so the commit must be sent.
+func (m *Mount) Touched() bool { return m.touched.Load() }
+
+func (n *node) touch() {
+	if n.tracked() && !n.madeHere {
+		n.m.touched.Store(true)
+	}
 }
 
 // Wait returns once the directory has been unmounted, by anyone.

@@ -182,6 +182,7 @@ func (n *node) rely() error {
 
 func (n *node) Setattr(_ context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
 	defer n.lock()()
+	n.touch()
 	err := n.rely()
 	if size, ok := in.GetSize(); ok && err == nil {
 		err = n.truncate(int64(min(size, math.MaxInt64)))
