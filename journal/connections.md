@@ -15,4 +15,8 @@ client that never ended it stopped all large commits. The end is now read as par
 queued just as its call is cancelled, without handing back the buffer, so a client that cancelled 48,000 calls was taken for one that
 does not read, and cut off. Such a reply is now written off, unless the connection is blocked and it may really be in the queue.
 
-**Not covered.** What a connection buffers by itself is bounded by the number of connections, but charged to nobody.
+**A line's answers.** An idle line kept the buffer of its largest batch: 74 KiB after one file of 60 KiB and 139 KiB after three, which for
+16,384 lines is up to 2.2 GiB. Charging for idle buffers would have refused honest fleets. So a line owns 4 KiB, and for more it borrows
+a buffer from a pool, which is charged to its identity until the answers are written.
+
+**Not covered.** What a connection buffers by itself, such as a TLS record or a question of 16 KiB, is bounded by the number of connections, but charged to nobody.

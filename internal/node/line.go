@@ -80,15 +80,17 @@ var receipt = new(api.Answer)
 // serve allocates next to nothing for what is at hand, so the question points into frame.
 func (l *line) serve(ctx context.Context, in *bufio.Reader) {
 	var (
-		frame, out []byte
-		q          api.Question
-		answer     api.Answer
-		began      time.Time
-		sees       func(workspace.Path) bool
-		err        error
+		frame  []byte
+		out    = outbox{admission: l.admission}
+		q      api.Question
+		answer api.Answer
+		began  time.Time
+		sees   func(workspace.Path) bool
+		err    error
 	)
-	for first := true; ; first = q.Last || len(out) == 0 {
-		q = api.Question{}
+	defer out.empty()
+	for first := true; ; first = q.Last || len(out.frames) == 0 {
+		q, answer = api.Question{}, api.Answer{} // an idle line must not keep the last answer alive
 		if frame, err = api.ReadFrame(in, frame, longestQuestion); err != nil || q.UnmarshalVTUnsafe(frame) != nil {
 			return
 		}
@@ -99,23 +101,21 @@ func (l *line) serve(ctx context.Context, in *bufio.Reader) {
 			}
 		}
 		l.guard.Believe(q.Issued)
-		switch answer = (api.Answer{Id: q.Id}); {
+		switch answer.Id = q.Id; {
 		case q.Id == 0: // a ping, whose answer would pass for a second receipt
-		case sees != nil && l.gateway.AtHand(&q, sees, &answer):
-			out = api.AppendFrame(out, &answer)
+		case sees != nil && l.gateway.AtHand(&q, sees, &answer) && out.add(ctx, &answer):
 			l.meter.Call(methodOf(&q), 0, nil, nil, nil)
 		default:
 			l.call(ctx, &api.Question{Id: q.Id, Snapshot: q.Snapshot, Path: strings.Clone(q.Path), Want: q.Want, TimeoutMs: q.TimeoutMs})
 		}
 		if q.Last {
-			out = api.AppendFrame(out, receipt)
+			out.frames = api.AppendFrame(out.frames, receipt)
 		}
-		if q.Last || len(out) >= enoughToSend {
-			if !l.flush(ctx, out) {
+		if q.Last || len(out.frames) >= enoughToSend {
+			if !l.write(ctx, out.frames) {
 				return
-			} else if out = out[:0]; cap(out) > 4*enoughToSend {
-				out = nil
 			}
+			out.empty()
 		}
 	}
 }
@@ -153,19 +153,6 @@ func (l *line) send(ctx context.Context, answer *api.Answer) {
 	if !l.write(ctx, api.AppendFrame(nil, answer)) {
 		_ = l.conn.Close()
 	}
-}
-
-// flush writes the answers that were at hand, and charges for them meanwhile if they are many.
-func (l *line) flush(ctx context.Context, frames []byte) bool {
-	if len(frames) >= enoughToSend {
-		_, hold, err := l.admission.Arrive(ctx, nil, false)
-		if err != nil {
-			return false
-		}
-		defer hold.Close()
-		hold.Keep(len(frames))
-	}
-	return l.write(ctx, frames)
 }
 
 func failed(q *api.Question, status error) *api.Answer {

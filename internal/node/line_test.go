@@ -2,9 +2,12 @@ package node_test
 
 import (
 	"bytes"
+	"crypto/rand"
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"os"
+	"runtime"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -12,6 +15,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 func (b *bare) line(t *testing.T) *nodetest.Line {
@@ -128,4 +132,56 @@ func TestAClientThatTakesNoAnswersIsCutOff(t *testing.T) {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error("the node still waits")
 	}
+}
+
+// largeFileAtHand returns a question, not a last one, for a file of 60 KiB that cannot be compressed much.
+func (b *bare) largeFileAtHand(t *testing.T) *api.Question {
+	noise := make([]byte, 45<<10)
+	_, _ = rand.Read(noise) // it cannot fail
+	commit := b.begin(t)
+	commit.Changes = []*api.Change{write("f", base64.StdEncoding.EncodeToString(noise))}
+	b.land(t, commit)
+	q := &api.Question{Snapshot: b.begin(t).Snapshot, Path: "f"}
+	_, err := b.line(t).Ask(q)
+	must(t, err)
+	q.Last = false
+	return q
+}
+
+func TestAnIdleLineKeepsLittle(t *testing.T) {
+	heap := func() int {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.GC() // the second empties the pools
+		runtime.ReadMemStats(&m)
+		return int(m.HeapAlloc)
+	}
+	const lines = 300
+	b := startBare(t, nil)
+	q, before := b.largeFileAtHand(t), heap()
+	for range lines {
+		_, err := b.line(t).Ask(q)
+		must(t, err)
+	}
+	if each := (heap() - before) / lines; each > 32<<10 {
+		t.Errorf("each line keeps %d KiB", each>>10)
+	}
+}
+
+func TestAnswersThatALineHasGatheredAreCharged(t *testing.T) {
+	b := startBare(t, nil)
+	q := b.largeFileAtHand(t)
+	// The second question is never at hand, so its answer comes by itself. The first answer waits for a last question.
+	questions := api.AppendFrame(api.AppendFrame(nil, q), &api.Question{Id: 2, Path: ".."})
+	for range 4000 { // which would keep 256 MiB or more
+		l := b.line(t)
+		_, err := l.Write(questions)
+		must(t, err)
+		answer, err := l.Hear()
+		must(t, err)
+		if answer.GetError().GetKind() == string(workspace.Overloaded) {
+			return
+		}
+	}
+	t.Error("no question was refused")
 }
