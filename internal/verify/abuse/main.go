@@ -63,6 +63,7 @@ var abuses = []abuse{
 	{name: "chunks", write: own, prepare: uncommittedChunks, diskQuota: "1536MiB"},
 	{name: "reserve-tree", read: everything, write: own, prepare: reserveTree},
 	{name: "forged-age", read: everything, write: own, prepare: forgedAge},
+	{name: "loses-on-purpose", read: everything, write: own, prepare: losesOnPurpose},
 	{name: "forged-topics", write: own, prepare: forgedTopics, withinLimits: true},
 	{name: "poison", write: own, prepare: poisonFiles, check: passedOver, withinLimits: true},
 }
