@@ -59,6 +59,30 @@ test's model the second long task never landed. So an allowance that has run out
 The machine was too busy for `bench/abuse` to give a verdict. Under `reserve-tree` and `forged-age`, which never lose, 7 of 1,989 and
 1 of 2,146 commits waited. With a build that took the abuser to have lost twice, 57 of 2,789 did: the fleet kept 95% of its rate, and its p99 was 3.1 times the usual.
 
+## Losing on purpose
+
+`bench/abuse loses-on-purpose` loses twice through the API, and then reserves the whole tree. **It misses the aim of twice the usual p99.**
+The machine was busy: in one run with no abuse at all, the rate fell to 86% and p99 rose 3.1 times.
+
+| Abused windows | The fleet's rate | Its commit p99 |
+|---|---|---|
+| two of 10 s, two runs | 90%; 99% | 14.4 times; 7.0 times |
+| two of 60 s | 98% | just over 2.0 times |
+
+The miss is not noise. A window of 2,000 commits has room for 20 slow ones, the two allowances begin with 29, and `sweep` needs more than 16.
+The long task was kept, and the harm to small fleets was cut instead. Five hours of waiting stopped five agents for an hour, so in
+a small fleet the allowance now pays for one hold. And "half" was 10 or 11 of 20, so the share is now 45%. In the tests' model:
+
+| | Before | After |
+|---|---|---|
+| rate that 5, 10 and 20 agents keep in the first hour of abuse | 0, 50, 69% | 56, 78, 82% |
+| the first honest task, holding 4 of 5, 5 of 10, or 16 of 40 to 200 | 16 minutes | the same |
+| the second, holding 4 of 5 or 5 of 10 | 16 minutes | about two hours, as among 40 |
+| the first, holding 8 of 20 | 16 minutes | about two hours |
+
+A share of 40% starved a task that holds 16 of 40. One identity could once hold four commits for 200 s at most. That still bounds
+a task that has not lost twice. It cannot bound one that has, if a task of 15 minutes is to land, so there the test allows 30 minutes.
+
 ## Left open
 
 - An abuser that loses on purpose can move the p99 of a short window, until its first 24 commits are spent. A burst small enough to prevent that would not land `sweep`.

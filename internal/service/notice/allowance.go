@@ -35,9 +35,19 @@ func (r *rule) full() allowance { return allowance{rule: r, commits: r.commits, 
 
 func (a *allowance) isFull() bool { return a.commits == a.rule.commits && a.wait == a.rule.wait }
 
-func (a *allowance) refill(passed time.Duration, others work) {
+func (a *allowance) refill(passed time.Duration, others work, fleet census) {
 	a.commits = min(a.rule.commits, a.commits+passed.Minutes()+float64(others.commits)/a.rule.oneCommitIn)
-	a.wait = min(a.rule.wait, a.wait+passed/2+time.Duration(float64(others.time)*a.rule.workShare))
+	earned := passed/2 + time.Duration(float64(others.time)*a.rule.workShare)
+	if scaled := a.scale(earned, fleet); scaled == earned || a.waiting == 0 { // a small fleet earns it nothing while any of it waits
+		a.wait = min(a.rule.wait, a.wait+scaled)
+	}
+}
+
+// scale makes a.wait fill and drain faster in a small fleet, which is the same as a smaller bucket: one that keeps as many as
+// may wait at once waiting for one hold, and not for several. The size itself is fixed, because a census starts from nothing.
+func (a *allowance) scale(d time.Duration, fleet census) time.Duration {
+	oneHold := time.Duration(max(fleet.mostWaiting(), a.waiting)) * longestHold
+	return time.Duration(float64(d) * max(1, float64(a.rule.wait)/float64(oneHold)))
 }
 
 // work is some commits, and how long their transactions were open. Totals may wrap around, since only differences are used.
@@ -57,7 +67,7 @@ func (c *census) count(passed time.Duration, others work) {
 	c.worked, c.watched = c.worked*kept+others.time.Seconds(), c.watched*kept+passed.Seconds()
 }
 
-// mostWaiting keeps an allowance that suits a large fleet from stopping a small one: at most half of it waits.
+// mostWaiting keeps an allowance that suits a large fleet from stopping a small one: a little under half of it may wait.
 func (c *census) mostWaiting() int {
-	return int(max(ordinaryRule.commits, c.worked/max(c.watched, 1)/2))
+	return int(max(ordinaryRule.commits, c.worked/max(c.watched, 1)*0.45))
 }

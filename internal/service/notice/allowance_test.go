@@ -79,8 +79,8 @@ func TestLosingOnPurposeDoesNotStopAFleet(t *testing.T) {
 		leastRate float64
 	}{
 		"a large fleet":                  {400, 40, 0, 0.9},
-		"a small one":                    {20, 10, 0, 0.45},
-		"a small one that looked larger": {20, 20, 10, 0.45},
+		"a small one":                    {20, 10, 0, 0.5},
+		"a small one that looked larger": {20, 20, 10, 0.5},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f, age, most := newTestFleet(c.agents), ago(time.Hour), 0
@@ -100,4 +100,20 @@ func TestLosingOnPurposeDoesNotStopAFleet(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLosingOnPurposeStopsATinyFleetForOneHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, age, stopped := newTestFleet(5), ago(time.Hour), 0
+		f.lose(age, 2)
+		for start := time.Now(); time.Since(start) < time.Hour; {
+			f.send(f.holdOf("mallory", age, 5)) // under a new ID each time
+			if waiting, _ := f.tick(0); waiting == 5 {
+				stopped += 2
+			}
+		}
+		if stopped > 25*60 {
+			t.Errorf("all five waited for %d seconds of an hour", stopped)
+		}
+	})
 }

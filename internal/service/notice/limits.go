@@ -62,10 +62,10 @@ func (l *limits) quota(identity string, now time.Time) *quota {
 	}
 	passed, others := now.Sub(q.refilled), work{l.done.commits - q.counted.commits, l.done.time - q.counted.time}
 	q.additions = min(addedBurst, q.additions+passed.Seconds()*addedPerSecond)
-	q.ordinary.refill(passed, others)
-	q.starving.refill(passed, others)
-	q.resting = q.resting && !q.starving.isFull()
 	q.fleet.count(passed, others)
+	q.ordinary.refill(passed, others, q.fleet)
+	q.starving.refill(passed, others, q.fleet)
+	q.resting = q.resting && !q.starving.isFull()
 	q.refilled, q.counted = now, l.done
 	return q
 }
@@ -155,6 +155,7 @@ func (h *holder) allowance() *allowance {
 
 func (l *limits) chargeDelay(h *holder, w writer, waited time.Duration) {
 	if h.limitedAgainst(w) {
-		h.allowance().wait -= waited
+		a := h.allowance()
+		a.wait -= a.scale(waited, h.quota.fleet)
 	}
 }

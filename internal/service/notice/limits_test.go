@@ -89,14 +89,16 @@ func TestAnIdentityDelaysFewOfTheCommitsOfOthers(t *testing.T) {
 
 func TestHowLongAnIdentityHoldsUpAnother(t *testing.T) {
 	for name, c := range map[string]struct {
-		losses      int
-		least, most time.Duration
+		losses int
+		// going is how long the task that waits has been going.
+		going, least, most time.Duration
 	}{
-		"if it only claims a third attempt, as if on its second": {1, 30 * time.Second, 30 * time.Second},
-		"if it has lost twice, until its time is spent":          {2, time.Minute, (starvingRule.wait + ordinaryRule.wait) / 3},
+		"if it only claims a third attempt, as if on its second": {1, time.Minute, 30 * time.Second, 30 * time.Second},
+		"if the other is patient, until its time is spent":       {1, 50 * time.Minute, time.Minute, 200 * time.Second},
+		"if it has lost twice, for little more than one hold":    {2, time.Minute, 20 * time.Minute, 30 * time.Minute},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			h, age, start, young := newTestHub(), ago(time.Hour), time.Now(), ago(time.Minute)
+			h, age, start, young := newTestHub(), ago(time.Hour), time.Now(), ago(c.going)
 			h.lose(age, c.losses)
 			for waiting := true; waiting && time.Since(start) < 2*c.most; {
 				h.send(h.holdOf("mallory", age, 1)) // under a new ID each time
