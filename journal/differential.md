@@ -43,3 +43,6 @@ Our first fix renewed the inode after every withdrawal. The kernel then looked t
 
 The next two runs both stopped at `fallocate` on a file that was long enough already. It staged nothing, so the run counted as read-only and
 exited 0, though another commit had cut the file short. Now any open for writing or change of attributes, of an entry that was in the tree, makes the run commit.
+
+Two more runs, of about 25,000 programs each, found one bug apiece. A mapping's pages, written back through a descriptor that was open for appending, went to the end
+of the file: we had guessed that the kernel's own writes carry no process ID. The request's flags now decide. And a directory had size 0, so `test -s` was false of it.

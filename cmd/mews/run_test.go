@@ -15,6 +15,11 @@ type runCase struct {
 }
 
 var runCases = map[string]runCase{
+	"a directory is not empty to test -s": {script: "test -s d; test -s empty"},
+	"a mapping of a file that is open for appending writes in place": {
+		script: `cat log; echo a | mews append $D/log
+			python3 -c 'import mmap; f = open("log", "a+b"); m = mmap.mmap(f.fileno(), 0); m[0:1] = b"2"; m.close()'`, then: "holds log 2 a",
+	},
 	"to see to a file's size is to write it, even if it is long enough": {
 		script: "fallocate -l 1 f; meanwhile ': > f'", code: exitConflict,
 	},

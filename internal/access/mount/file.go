@@ -197,11 +197,12 @@ func (n *node) Read(_ context.Context, _ fs.FileHandle, dest []byte, off int64) 
 	return fuse.ReadResultData(dest[:got]), n.errno(err)
 }
 
-func (n *node) Write(ctx context.Context, fh fs.FileHandle, data []byte, off int64) (uint32, syscall.Errno) {
+func (n *node) Write(_ context.Context, fh fs.FileHandle, data []byte, off int64) (uint32, syscall.Errno) {
 	defer n.lock()()
 	h := fh.(*handle)
 	// The kernel works out the offset of an append, from the size that it last saw.
-	misplaced := n.resized && h.flags&syscall.O_APPEND != 0 && callerOf(ctx) != 0
+	misplaced := n.resized && off&appendMark != 0
+	off &^= appendMark
 	n.passed = n.passed || misplaced || h.blind != nil
 	if h.blind != nil && !n.copied && n.source == nil && (misplaced || off == n.size) {
 		return uint32(len(data)), n.errno(n.appendBlind(data))

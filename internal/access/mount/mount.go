@@ -97,13 +97,17 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 		m.attachment.Close(true)
 		return nil, err
 	}
-	m.server, err = fs.Mount(dir, m.root, &fs.Options{
+	options := &fs.Options{
 		MountOptions: fuse.MountOptions{
 			FsName: "mews", Name: "mews", DirectMount: true, MaxWrite: 1 << 20, MaxBackground: 64, Logger: log.New(os.Stderr, "mews: ", 0),
 			DisableReadDirPlus: true, DisableXAttrs: true, DisableSplice: true, ExplicitDataCacheControl: true, ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC,
 		},
 		UID: uint32(os.Getuid()), GID: uint32(os.Getgid()), NullPermissions: true, NegativeTimeout: new(forever), RootStableAttr: &fs.StableAttr{Ino: 1},
-	})
+	}
+	if m.server, err = fuse.NewServer(markAppends{fs.NewNodeFS(m.root, options)}, dir, &options.MountOptions); err == nil {
+		go m.server.Serve()
+		err = m.server.WaitMount()
+	}
 	if err != nil {
 		m.attachment.Close(true)
 		return nil, withoutFUSE(err)

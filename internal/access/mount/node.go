@@ -155,6 +155,9 @@ func (n *node) fill(a *fuse.Attr) {
 	if n.gone {
 		a.Nlink = 0
 	}
+	if n.mode&syscall.S_IFMT == syscall.S_IFDIR {
+		a.Size = 4096 // as on most disks: with none, "test -s" would be false
+	}
 	atime := n.atime
 	if atime.IsZero() {
 		atime = n.mtime
