@@ -80,7 +80,20 @@ The causes of the misses are inferred, and none has been confirmed:
 - `swap-checks` spends about half of its time on opening a file of 15 MiB. It and `connections` also cause refusals, handshakes and garbage, which are not charged.
 - Each chunk of 1 MiB holds up the log that commits share, however rarely it comes.
 
-**What an honest agent pays,** beside that fleet:
+**On one quiet machine of 32 cores,** with the default 400 agents and two cores a node, the set ran twice, half of it on each half of the machine.
+The fleet kept 95% of its rate or more in all 26 abused runs, and 25 passed. The one miss was `globs-retry`. These runs came before `loses-on-purpose` was written.
+
+| Abuse | Growth of commit p99 | Abuse | Growth of commit p99 |
+|---|---|---|---|
+| `huge-request` | 0.9, 1.1 | `connections` | 1.6, 1.4 |
+| `globs-retry` | **2.5**, 1.6 | `chunks` | 1.6, 1.2 |
+| `deep-paths` | 1.1, 0.6 | `reserve-tree` | 1.8, 1.6 |
+| `million-reads` | 1.3, 1.8 | `forged-age` | 1.1, 1.2 |
+| `unread-lists` | 1.2, 1.0 | `forged-topics` | 0.9, 1.5 |
+| `swap-checks` | 1.8, 1.6 | `poison` | 0.8, 1.6 |
+| `revoked-search` | 1.0, 0.9 | `none` | 0.9, 1.1 |
+
+**What an honest agent pays,** beside the fleet of 160:
 
 | Work | Before | After |
 |---|---|---|
