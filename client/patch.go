@@ -35,7 +35,10 @@ func (t *Txn) patch(op, name string, patch *api.Patch) error {
 		return failed(op, p, txn.ErrIsDir)
 	}
 	if err = t.stage(func(pl *txn.Plan) error { return pl.Patch(p, patch) }); errors.Is(err, txn.ErrOwnContent) {
-		err = t.rewrite(p, func(it *item) (bool, error) { return true, t.applyTo(it, &api.Patches{List: []*api.Patch{patch}}) })
+		err = t.rewrite(p, func(it *item) (bool, error) {
+			changes := patch.IsSwap() || len(patch.New) > 0 || kindOf(it.entry) == workspace.None
+			return changes, t.applyTo(it, &api.Patches{List: []*api.Patch{patch}})
+		})
 	}
 	return failed(op, p, err)
 }

@@ -21,6 +21,9 @@ import (
 // [Txn.Given]. If a change was set aside, the path must then be changed again. The other way out is [Txn.Drop].
 // If Retry fails, the old transaction still has all its work.
 func (t *Txn) Retry() (*Txn, []workspace.Conflict, error) {
+	if err := t.syncMount(true); err != nil { // as for a commit, since the next transaction knows nothing of the mount
+		return nil, nil, failed("retry", workspace.Root, err)
+	}
 	next, err := t.successor()
 	if err == nil {
 		err = t.revalidate(func() (*api.CheckRequest, error) {

@@ -148,6 +148,16 @@ func checkRuns(t *testing.T, cluster *runCluster, cases map[string]runCase) {
 func TestRun(t *testing.T) {
 	cluster := startForRuns(t)
 	checkRuns(t, cluster, runCases)
+	t.Run("a retry carries no file that is still being written", func(t *testing.T) {
+		t.Parallel()
+		got := cluster.newShell(t).start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews begin); mkfifo ready
+			mews mount m > ready & read _ < ready; trap 'kill $! || true; wait' EXIT
+			exec 7> m/$D/f; printf half >&7; mews retry && exit 8
+			echo ' and the rest' >&7; exec 7>&-; MEWS_TXN=$(mews retry); mews commit`)
+		if got.code != exitDone {
+			t.Fatalf("got %s", got)
+		}
+	})
 	t.Run("a second mount takes back no read of the first", func(t *testing.T) {
 		t.Parallel()
 		got := cluster.newShell(t).start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews begin); mkfifo ready

@@ -105,10 +105,10 @@ func (pl *Plan) Put(c Change, keepMode bool) error {
 	return pl.MkdirAll(c.Path.Parent())
 }
 
-// Chmod is Put for a file of which only the mode is new. That makes a change
-// which was set aside again only if that change had set the same mode.
+// Chmod is Put for a file of which only the mode is new. That cannot stand for
+// a change that was set aside, which may have been an edit too, unless the content is the same.
 func (pl *Plan) Chmod(c Change) error {
-	if s, ok := pl.setAside[c.Path]; ok && (s.Change.Op != Put || s.Change.Executable != c.Executable) {
+	if s, ok := pl.setAside[c.Path]; ok && (s.Change.Op != Put || s.Change.Content.Hash() != c.Content.Hash()) {
 		pl.edit.SetAside = append(pl.edit.SetAside, s)
 	}
 	return pl.Put(c, false)
