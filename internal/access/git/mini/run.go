@@ -1,0 +1,79 @@
+package mini
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+)
+
+// A Command is one invocation of git in a mount.
+type Command struct {
+	Dir            string   // the working directory
+	Top            string   // the top of the repository, in the mount
+	Prefix         string   // the path from Top to Dir: "" or "a/b"
+	Globals        []string // the options before Name, but for -C
+	Name           string
+	Args           []string
+	Stdin          io.Reader
+	Stdout, Stderr io.Writer
+}
+
+// An Exit is an error that asks for an exit status, and has already been explained.
+type Exit int
+
+func (e Exit) Error() string { return fmt.Sprint("git exited with ", int(e)) }
+
+// RealGit finds the first git on PATH that is not some mount's shim, which is the same file as the mews beside it.
+func RealGit() (string, error) {
+	for _, dir := range append(filepath.SplitList(os.Getenv("PATH")), "/usr/local/bin", "/usr/bin") {
+		if !filepath.IsAbs(dir) {
+			continue // or the tree could supply one
+		}
+		git, err := os.Stat(filepath.Join(dir, "git"))
+		if err != nil || !git.Mode().IsRegular() || git.Mode()&0o111 == 0 {
+			continue
+		} else if mews, err := os.Stat(filepath.Join(dir, "mews")); err != nil || !os.SameFile(git, mews) {
+			return filepath.Join(dir, "git"), nil
+		}
+	}
+	return "", errors.New(`git in a mount is answered with the help of the real git, which is not installed; install it, or use "mews diff" and "mews log"`)
+}
+
+// Git returns a command that runs the real git in the miniature, as c asks but with args after the global options.
+//
+// It reads no configuration file but the miniature's. The user's could name a filter, a driver or a hook
+// that the tree then selects or supplies, and would meet a repository that is not the one it expects.
+func (r *Repo) Git(c Command, args ...string) *exec.Cmd {
+	git, err := RealGit()
+	cmd := exec.Command(git, slices.Concat([]string{"--no-pager"}, c.Globals, []string{"-c", "core.hooksPath=" + os.DevNull}, args)...)
+	cmd.Dir, cmd.Stdin, cmd.Stdout, cmd.Stderr = filepath.Join(r.Dir, c.Prefix), c.Stdin, c.Stdout, c.Stderr
+	cmd.Err = err
+	_ = os.MkdirAll(cmd.Dir, 0o700) // or git will fail to start there
+	cmd.Env = append(slices.DeleteFunc(cmd.Environ(), locatesRepository),
+		"GIT_CONFIG_GLOBAL="+os.DevNull, "GIT_CONFIG_NOSYSTEM=1", "GIT_ATTR_NOSYSTEM=1", "GIT_EDITOR=:")
+	return cmd
+}
+
+func locatesRepository(variable string) bool {
+	name, _, _ := strings.Cut(variable, "=")
+	return slices.Contains([]string{"GIT_DIR", "GIT_WORK_TREE", "GIT_INDEX_FILE", "GIT_OBJECT_DIRECTORY", "GIT_COMMON_DIR",
+		"GIT_NAMESPACE", "GIT_NO_REPLACE_OBJECTS", "GIT_REPLACE_REF_BASE", "GIT_CEILING_DIRECTORIES"}, name)
+}
+
+// Run runs git, and returns an [Exit] if it fails.
+func Run(cmd *exec.Cmd) error {
+	err := cmd.Run()
+	exit, ok := errors.AsType[*exec.ExitError](err)
+	if !ok {
+		return err
+	} else if status, ok := exit.Sys().(syscall.WaitStatus); ok && status.Signaled() {
+		return Exit(128 + int(status.Signal()))
+	}
+	return Exit(exit.ExitCode())
+}
