@@ -1,0 +1,178 @@
+// Package agents runs real coding agents, unmodified, with Go code in the place of their model.
+//
+// A Session is one process of an agent's CLI, and a server on loopback that it takes for its
+// vendor's API. Each request to the model is handed to the caller as a Turn, and waits for an answer:
+//
+//	s, err := agents.Start(ctx, agents.Options{CLI: agents.Codex, Bin: bin, Home: home, Wrap: []string{"mews", "run", "--"}})
+//	s.Next()                                  // the prompt has arrived
+//	turn := s.Do(agents.Read("a.txt"))        // turn.News now has the text of a.txt
+//	s.Do(agents.Edit("a.txt", "old", "new"), agents.Shell("make test"))
+//	if turn = s.Stop(); turn != nil { ... }   // a hook has kept the model going
+//	err = s.Wait()
+//
+// The agent stands still while a turn is unanswered, so a test can place a rival's commit between
+// any two turns, without sleeping. The CLI has a dummy key, a home of its own, and none of the
+// caller's environment. See Isolate for the network.
+package agents
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Options describe a session. CLI, Bin and Home are required.
+type Options struct {
+	CLI  *CLI
+	Bin  string // from Install
+	Home string // a directory for this session alone; the user's configuration is written there
+	Dir  string // where the command starts; by default, Home
+
+	Wrap   []string // goes before the CLI's command line, as "mews run --" does
+	Args   []string // more flags for the CLI
+	Env    []string // more variables, which win
+	Prompt string
+	// Hook is a shell command that the user has configured to run after each tool call.
+	Hook string
+}
+
+// A Session is a running agent. One goroutine at a time may call Next, Do, Stop and Wait.
+type Session struct {
+	cli    *CLI
+	turns  chan *Turn
+	last   *Turn
+	kill   context.CancelFunc
+	exited chan struct{}
+	err    error // how it exited
+	log    string
+
+	mu                      sync.Mutex
+	answered, conversations int
+	sent                    []string
+}
+
+// Start starts the agent. It is killed when ctx ends.
+func Start(ctx context.Context, opts Options) (*Session, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	ctx, kill := context.WithCancel(ctx)
+	s := &Session{cli: opts.CLI, turns: make(chan *Turn), kill: kill, exited: make(chan struct{}), log: filepath.Join(opts.Home, "output")}
+	cmd, err := s.launch(ctx, opts, "http://"+listener.Addr().String())
+	if err != nil {
+		kill()
+		return nil, errors.Join(fmt.Errorf("start %s: %w", opts.CLI.Name, err), listener.Close())
+	}
+	server := &http.Server{Handler: http.HandlerFunc(s.serve)}
+	go func() { _ = server.Serve(listener) }()
+	go func() {
+		s.err = cmd.Wait()
+		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // whatever it has left running
+		server.Close()
+		close(s.exited)
+	}()
+	return s, nil
+}
+
+func (s *Session) launch(ctx context.Context, opts Options, url string) (*exec.Cmd, error) {
+	opts.Prompt = cmp.Or(opts.Prompt, "Do the task.")
+	setup := opts.CLI.setup(opts, url)
+	setup.files["tmp/.keep"] = ""
+	if err := WriteFiles(opts.Home, setup.files); err != nil {
+		return nil, err
+	}
+	log, err := os.Create(s.log)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	args := slices.Concat(opts.Wrap, []string{filepath.Join(opts.Bin, opts.CLI.Name)}, setup.args, opts.Args)
+	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
+	cmd.Dir, cmd.Stdout, cmd.Stderr = cmp.Or(opts.Dir, opts.Home), log, log
+	cmd.Env = slices.Concat(deadProxies(), setup.env, []string{
+		"HOME=" + opts.Home, "TMPDIR=" + filepath.Join(opts.Home, "tmp"), "PWD=" + cmd.Dir,
+		"SHELL=/bin/bash", "LANG=C.UTF-8", "PATH=" + os.Getenv("PATH"),
+	}, opts.Env)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) } // so that a mount is undone
+	cmd.WaitDelay = 20 * time.Second
+	return cmd, cmd.Start()
+}
+
+// WriteFiles writes each file under dir, with its parents.
+func WriteFiles(dir string, files map[string]string) error {
+	for name, text := range files {
+		name = filepath.Join(dir, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(name), 0o777), os.WriteFile(name, []byte(text), 0o666)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Next waits for the next request to the model. It returns nil once the agent has exited.
+func (s *Session) Next() *Turn {
+	select {
+	case s.last = <-s.turns:
+	case <-s.exited:
+		s.last = nil
+	}
+	return s.last
+}
+
+// Do answers the latest turn with these tool calls, and waits for the next as Next does.
+func (s *Session) Do(steps ...Step) *Turn {
+	if s.last != nil {
+		s.last.Answer(steps...)
+	}
+	return s.Next()
+}
+
+// Stop answers the latest turn by saying that the task is done. It returns nil if the agent then exits.
+func (s *Session) Stop() *Turn { return s.Do() }
+
+// Wait returns how the command exited. If it has yet to, it is killed first.
+func (s *Session) Wait() error {
+	s.kill()
+	<-s.exited
+	return s.err
+}
+
+// Turns counts the turns that have been answered, stops among them.
+func (s *Session) Turns() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.answered
+}
+
+// Conversations counts the answered turns that were Fresh.
+func (s *Session) Conversations() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.conversations
+}
+
+// Sent reports whether any request so far held text, even one that was no turn, such as for a title.
+func (s *Session) Sent(text string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.sent, func(sent string) bool { return strings.Contains(sent, text) })
+}
+
+// Output is what the command has printed so far.
+func (s *Session) Output() string {
+	out, _ := os.ReadFile(s.log)
+	return string(out)
+}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package agents
+
+// Isolate can do nothing here. Only a dead proxy in their environment keeps the agents from the network.
+func Isolate() (bool, error) { return false, nil }

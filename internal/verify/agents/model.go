@@ -1,0 +1,162 @@
+package agents
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+// A Turn is one request to the model.
+type Turn struct {
+	Context string   // all the text that the model is given, but for its own answers and the tools' descriptions
+	News    string   // the part of Context that follows the model's last answer
+	Results []string // the part of News that each tool call returned
+	Fresh   bool     // the model has not answered before: this starts a conversation, or a subagent
+	Tools   []string // the names of the tools on offer
+	Body    []byte   // the request as it came
+
+	steps chan []Step
+}
+
+// Answer makes the model call these tools, all in one turn. With none, it says that it is done.
+// Only a script that holds several turns at once, as for subagents, needs more than Session.Do.
+func (t *Turn) Answer(steps ...Step) { t.steps <- steps }
+
+// An object is a piece of JSON.
+type object = map[string]any
+
+// A call is a step in the terms of one CLI. Its input is an object, or text for a tool that takes no JSON.
+type call struct {
+	id, tool string
+	input    any
+}
+
+// serve answers one request. A request that offers no tools is not a turn of the task: it asks for a title or the like.
+func (s *Session) serve(w http.ResponseWriter, r *http.Request) {
+	p := s.cli.protocol
+	body, err := io.ReadAll(r.Body)
+	var request object
+	if err != nil || !strings.HasSuffix(r.URL.Path, p.path) || json.Unmarshal(body, &request) != nil {
+		http.NotFound(w, r)
+		return
+	}
+	turn := p.parse(request)
+	turn.Body = body
+	s.mu.Lock()
+	s.sent = append(s.sent, turn.Context)
+	s.mu.Unlock()
+
+	var calls []call
+	if len(turn.Tools) > 0 {
+		steps, ok := s.ask(turn, r.Context().Done())
+		if !ok {
+			return
+		}
+		for _, step := range steps {
+			tool, input := step(turn.Tools)
+			calls = append(calls, call{"call_" + rand.Text(), tool, input})
+		}
+	}
+	w.Header().Set("Content-Type", "text/event-stream")
+	for _, event := range p.answer(rand.Text(), calls) {
+		if kind, ok := event["type"]; ok {
+			fmt.Fprintf(w, "event: %s\n", kind)
+		}
+		fmt.Fprintf(w, "data: %s\n\n", encode(event))
+	}
+}
+
+// ask gives the script a turn, and waits for its answer unless the agent hangs up.
+func (s *Session) ask(turn *Turn, gone <-chan struct{}) (steps []Step, ok bool) {
+	select {
+	case s.turns <- turn:
+	case <-gone:
+		return nil, false
+	}
+	select {
+	case steps = <-turn.steps:
+	case <-gone:
+		return nil, false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.answered++
+	if turn.Fresh {
+		s.conversations++
+	}
+	return steps, true
+}
+
+func (p *protocol) parse(request object) *Turn {
+	turn := &Turn{Fresh: true, steps: make(chan []Step, 1)}
+	turn.Context = text(request[p.system])
+	history, _ := request[p.history].([]any)
+	tools := []any{request["tools"]}
+	for _, item := range history {
+		item, _ := item.(object)
+		switch {
+		case item["tools"] != nil:
+			tools = append(tools, item["tools"])
+		case p.own(item):
+			turn.Fresh, turn.News, turn.Results = false, "", nil
+		default:
+			said := text(item)
+			turn.Context += said
+			turn.News += said
+			visit(item, func(v any) {
+				if part, ok := v.(object); ok && p.result(part) != nil {
+					turn.Results = append(turn.Results, text(p.result(part)))
+				}
+			})
+		}
+	}
+	visit(tools, func(v any) {
+		if tool, ok := v.(object); ok {
+			if name, ok := tool["name"].(string); ok {
+				turn.Tools = append(turn.Tools, name)
+			}
+		}
+	})
+	return turn
+}
+
+// visit calls fn with a piece of JSON and with all that is in it, in a fixed order.
+func visit(v any, fn func(any)) {
+	fn(v)
+	switch v := v.(type) {
+	case []any:
+		for _, child := range v {
+			visit(child, fn)
+		}
+	case object:
+		for _, key := range slices.Sorted(maps.Keys(v)) {
+			visit(v[key], fn)
+		}
+	}
+}
+
+// text is every string in a piece of JSON, each ended by a newline.
+func text(v any) string {
+	var all strings.Builder
+	visit(v, func(v any) {
+		if s, ok := v.(string); ok {
+			all.WriteString(s + "\n")
+		}
+	})
+	return all.String()
+}
+
+func encode(v any) string {
+	var out strings.Builder
+	e := json.NewEncoder(&out)
+	e.SetEscapeHTML(false)
+	if err := e.Encode(v); err != nil {
+		panic(err) // only a script's own mistake can cause it
+	}
+	return strings.TrimSpace(out.String())
+}
