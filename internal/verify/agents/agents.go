@@ -20,6 +20,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -55,7 +56,8 @@ type Session struct {
 	kill   context.CancelFunc
 	exited chan struct{}
 	err    error // how it exited
-	log    string
+	home   string
+	config map[string]string // the user's files there
 
 	mu                      sync.Mutex
 	answered, conversations int
@@ -69,7 +71,7 @@ func Start(ctx context.Context, opts Options) (*Session, error) {
 		return nil, err
 	}
 	ctx, kill := context.WithCancel(ctx)
-	s := &Session{cli: opts.CLI, turns: make(chan *Turn), kill: kill, exited: make(chan struct{}), log: filepath.Join(opts.Home, "output")}
+	s := &Session{cli: opts.CLI, turns: make(chan *Turn), kill: kill, exited: make(chan struct{}), home: opts.Home}
 	cmd, err := s.launch(ctx, opts, "http://"+listener.Addr().String())
 	if err != nil {
 		kill()
@@ -89,11 +91,11 @@ func Start(ctx context.Context, opts Options) (*Session, error) {
 func (s *Session) launch(ctx context.Context, opts Options, url string) (*exec.Cmd, error) {
 	opts.Prompt = cmp.Or(opts.Prompt, "Do the task.")
 	setup := opts.CLI.setup(opts, url)
-	setup.files["tmp/.keep"] = ""
-	if err := WriteFiles(opts.Home, setup.files); err != nil {
+	s.config = setup.files
+	if err := errors.Join(WriteFiles(s.home, s.config), os.MkdirAll(filepath.Join(s.home, "tmp"), 0o777)); err != nil {
 		return nil, err
 	}
-	log, err := os.Create(s.log)
+	log, err := os.Create(filepath.Join(s.home, "output"))
 	if err != nil {
 		return nil, err
 	}
@@ -173,6 +175,16 @@ func (s *Session) Sent(text string) bool {
 
 // Output is what the command has printed so far.
 func (s *Session) Output() string {
-	out, _ := os.ReadFile(s.log)
+	out, _ := os.ReadFile(filepath.Join(s.home, "output"))
 	return string(out)
+}
+
+// Reconfigured lists those of the user's configuration files that have changed since Start.
+func (s *Session) Reconfigured() (names []string) {
+	for _, name := range slices.Sorted(maps.Keys(s.config)) {
+		if now, _ := os.ReadFile(filepath.Join(s.home, name)); string(now) != s.config[name] {
+			names = append(names, name)
+		}
+	}
+	return names
 }

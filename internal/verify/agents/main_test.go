@@ -2,26 +2,77 @@ package agents_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"log"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-works/mews/internal/verify/agents"
+	"github.com/kestrel-works/mews/internal/verify/local"
 )
 
-// bin has the CLIs.
-var bin string
+var (
+	bin   string // has the CLIs
+	work  string // has mews, and the cluster
+	addrs []string
+)
 
 func TestMain(m *testing.M) {
-	var err error
+	if err := prepare(); err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(work)
+	cluster, err := local.Start(context.Background(), local.Options{Binary: filepath.Join(work, "mews"), Dir: filepath.Join(work, "cluster")})
+	if err != nil {
+		log.Panic(err)
+	}
+	defer cluster.Close()
+	addrs = cluster.Addrs()
+	m.Run()
+}
+
+// prepare does what may need the network, and then gives it up. That starts this program again.
+func prepare() (err error) {
 	if bin, err = agents.Install(context.Background()); err != nil {
-		log.Fatal(err)
+		return err
 	}
-	if _, err := agents.Isolate(); err != nil {
-		log.Fatal(err)
+	const built = "MEWS_AGENTS_TEST_DIR"
+	if work = os.Getenv(built); work == "" {
+		if work, err = os.MkdirTemp("", "agents"); err != nil {
+			return err
+		}
+		if err := errors.Join(build(), os.Setenv(built, work), os.Setenv("GORACE", gorace)); err != nil {
+			return errors.Join(err, os.RemoveAll(work))
+		}
 	}
-	os.Exit(m.Run())
+	_, err = agents.Isolate()
+	return err
+}
+
+// A race should end the process, where a test will notice, and a hook should not linger.
+const gorace = "halt_on_error=1 atexit_sleep_ms=0 clear_shadow_mmap_threshold=1073741824"
+
+// build makes mews, with the race detector if this test has it.
+func build() error {
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	cmd := exec.Command("go", "build", fmt.Sprint("-race=", race), "-buildvcs=false", "-o", work, "../../../cmd/mews")
+	cmd.Stderr = os.Stderr
+	return errors.Join(cmd.Run(), os.WriteFile(filepath.Join(work, "saboteur"), saboteur, 0o777))
+}
+
+// TestTheSourceIsThere opens what mews is built from, so that "go test" reuses no result from before it changed.
+func TestTheSourceIsThere(t *testing.T) {
+	for _, dir := range []string{"cmd/mews", "client", "internal/access"} {
+		check(t, filepath.WalkDir(filepath.Join("../../..", dir), func(_ string, _ fs.DirEntry, err error) error { return err }))
+	}
 }
 
 func check(t *testing.T, err error) {
@@ -66,6 +117,12 @@ func (s *session) do(steps ...agents.Step) *agents.Turn {
 	}
 	s.t.Logf("after turn %d the model is told:\n%.3000s", s.Turns(), turn.News)
 	return turn
+}
+
+// stop is a stop that the agent must not accept.
+func (s *session) stop() *agents.Turn {
+	s.t.Helper()
+	return s.do()
 }
 
 // finish stops, after which the command must exit with 0.
