@@ -146,6 +146,8 @@ const (
 	Observation_LIST   Observation_How = 1
 	Observation_WALK   Observation_How = 2
 	Observation_SEARCH Observation_How = 3
+	// The path is in a conflict that an earlier attempt met, and nobody has dealt with. A commit aborts for it.
+	Observation_CONFLICT Observation_How = 4
 )
 
 // Enum value maps for Observation_How.
@@ -155,12 +157,14 @@ var (
 		1: "LIST",
 		2: "WALK",
 		3: "SEARCH",
+		4: "CONFLICT",
 	}
 	Observation_How_value = map[string]int32{
-		"READ":   0,
-		"LIST":   1,
-		"WALK":   2,
-		"SEARCH": 3,
+		"READ":     0,
+		"LIST":     1,
+		"WALK":     2,
+		"SEARCH":   3,
+		"CONFLICT": 4,
 	}
 )
 
@@ -241,7 +245,7 @@ func (x Outcome_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_State.Descriptor instead.
 func (Outcome_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{30, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // An Entry is what stat shows. A directory has only a kind, because its entry
@@ -558,11 +562,14 @@ func (x *BeginResponse) GetIssued() *Issued {
 
 // Issued shows a node that a snapshot is not from the future, which it would otherwise have to ask.
 type Issued struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot      uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Proof    []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	// From Begin: how long the snapshot is good for, and how long the ID that came with it can still commit.
+	RetentionMs        uint64 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	OutcomeRetentionMs uint64 `protobuf:"varint,4,opt,name=outcome_retention_ms,json=outcomeRetentionMs,proto3" json:"outcome_retention_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Issued) Reset() {
@@ -607,6 +614,20 @@ func (x *Issued) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *Issued) GetRetentionMs() uint64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
+}
+
+func (x *Issued) GetOutcomeRetentionMs() uint64 {
+	if x != nil {
+		return x.OutcomeRetentionMs
+	}
+	return 0
 }
 
 type ReadRequest struct {
@@ -761,7 +782,9 @@ type ListRequest struct {
 	// The most items wanted. The server may return fewer, even none, and still set next.
 	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	// As in ReadRequest.
-	Chunks        bool `protobuf:"varint,7,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	Chunks bool `protobuf:"varint,7,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	// If set, a snapshot of any age: only the items that have been written since then are wanted. Needs ENTRIES.
+	WrittenAfter  uint64 `protobuf:"varint,8,opt,name=written_after,json=writtenAfter,proto3" json:"written_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +866,13 @@ func (x *ListRequest) GetChunks() bool {
 		return x.Chunks
 	}
 	return false
+}
+
+func (x *ListRequest) GetWrittenAfter() uint64 {
+	if x != nil {
+		return x.WrittenAfter
+	}
+	return 0
 }
 
 type ListResponse struct {
@@ -1608,7 +1638,9 @@ type Observation struct {
 	// With SEARCH.
 	Query *Query `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
 	// With a SEARCH of one file: the transaction's own patches, which were applied to it first.
-	Patches       *Patches `protobuf:"bytes,5,opt,name=patches,proto3" json:"patches,omitempty"`
+	Patches *Patches `protobuf:"bytes,5,opt,name=patches,proto3" json:"patches,omitempty"`
+	// If only a crawl read it: that crawl's place in the request's crawls, counting from 1.
+	Crawl         uint32 `protobuf:"varint,6,opt,name=crawl,proto3" json:"crawl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1678,6 +1710,76 @@ func (x *Observation) GetPatches() *Patches {
 	return nil
 }
 
+func (x *Observation) GetCrawl() uint32 {
+	if x != nil {
+		return x.Crawl
+	}
+	return 0
+}
+
+// A Crawl is a command that read very many paths. The time that they cost is put down to it, and not to each of them.
+type Crawl struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its name alone, since arguments may hold secrets: up to 32 letters, digits and any of "+-._".
+	Program string `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
+	// The directory that holds all that it read, and how many paths that was.
+	Dir           string `protobuf:"bytes,2,opt,name=dir,proto3" json:"dir,omitempty"`
+	Paths         uint32 `protobuf:"varint,3,opt,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Crawl) Reset() {
+	*x = Crawl{}
+	mi := &file_api_mews_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Crawl) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Crawl) ProtoMessage() {}
+
+func (x *Crawl) ProtoReflect() protoreflect.Message {
+	mi := &file_api_mews_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Crawl.ProtoReflect.Descriptor instead.
+func (*Crawl) Descriptor() ([]byte, []int) {
+	return file_api_mews_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Crawl) GetProgram() string {
+	if x != nil {
+		return x.Program
+	}
+	return ""
+}
+
+func (x *Crawl) GetDir() string {
+	if x != nil {
+		return x.Dir
+	}
+	return ""
+}
+
+func (x *Crawl) GetPaths() uint32 {
+	if x != nil {
+		return x.Paths
+	}
+	return 0
+}
+
 // A Change says what a path is after the commit. Changes are a net result, not a
 // sequence: each path appears once, their order means nothing, and a change
 // under a directory applies on top of that directory's own change. Missing
@@ -1707,7 +1809,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_mews_proto_msgTypes[22]
+	mi := &file_api_mews_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1821,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[22]
+	mi := &file_api_mews_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1834,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{22}
+	return file_api_mews_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Change) GetPath() string {
@@ -1867,7 +1969,7 @@ type Patches struct {
 
 func (x *Patches) Reset() {
 	*x = Patches{}
-	mi := &file_api_mews_proto_msgTypes[23]
+	mi := &file_api_mews_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1981,7 @@ func (x *Patches) String() string {
 func (*Patches) ProtoMessage() {}
 
 func (x *Patches) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[23]
+	mi := &file_api_mews_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1994,7 @@ func (x *Patches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patches.ProtoReflect.Descriptor instead.
 func (*Patches) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{23}
+	return file_api_mews_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Patches) GetList() []*Patch {
@@ -1914,7 +2016,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_api_mews_proto_msgTypes[24]
+	mi := &file_api_mews_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2028,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[24]
+	mi := &file_api_mews_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2041,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{24}
+	return file_api_mews_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Patch) GetOld() []byte {
@@ -1985,7 +2087,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_api_mews_proto_msgTypes[25]
+	mi := &file_api_mews_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2099,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[25]
+	mi := &file_api_mews_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2112,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{25}
+	return file_api_mews_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Conflict) GetPath() string {
@@ -2101,15 +2203,16 @@ type CheckRequest struct {
 	Cluster string  `protobuf:"bytes,8,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Issued  *Issued `protobuf:"bytes,9,opt,name=issued,proto3" json:"issued,omitempty"`
 	// The previous page's next. Set until to that page's at, and leave the rest as it was.
-	After         []byte `protobuf:"bytes,10,opt,name=after,proto3" json:"after,omitempty"`
-	FirstTxn      string `protobuf:"bytes,15,opt,name=first_txn,json=firstTxn,proto3" json:"first_txn,omitempty"`
+	After         []byte   `protobuf:"bytes,10,opt,name=after,proto3" json:"after,omitempty"`
+	Crawls        []*Crawl `protobuf:"bytes,11,rep,name=crawls,proto3" json:"crawls,omitempty"`
+	FirstTxn      string   `protobuf:"bytes,15,opt,name=first_txn,json=firstTxn,proto3" json:"first_txn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_api_mews_proto_msgTypes[26]
+	mi := &file_api_mews_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2224,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[26]
+	mi := &file_api_mews_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2237,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{26}
+	return file_api_mews_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CheckRequest) GetSnapshot() uint64 {
@@ -2207,6 +2310,13 @@ func (x *CheckRequest) GetAfter() []byte {
 	return nil
 }
 
+func (x *CheckRequest) GetCrawls() []*Crawl {
+	if x != nil {
+		return x.Crawls
+	}
+	return nil
+}
+
 func (x *CheckRequest) GetFirstTxn() string {
 	if x != nil {
 		return x.FirstTxn
@@ -2229,7 +2339,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_api_mews_proto_msgTypes[27]
+	mi := &file_api_mews_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2351,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[27]
+	mi := &file_api_mews_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2364,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{27}
+	return file_api_mews_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CheckResponse) GetAt() uint64 {
@@ -2307,6 +2417,8 @@ type CommitRequest struct {
 	// Optional, from BeginResponse. Any other cluster refuses the request.
 	Cluster string  `protobuf:"bytes,8,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Issued  *Issued `protobuf:"bytes,9,opt,name=issued,proto3" json:"issued,omitempty"`
+	// Optional, and only for advice: see Observation.crawl.
+	Crawls []*Crawl `protobuf:"bytes,10,rep,name=crawls,proto3" json:"crawls,omitempty"`
 	// The ID of the task's first transaction, if this is not the first. It proves the age: on a
 	// secured cluster, a task whose age is not proved counts as no older than this transaction.
 	FirstTxn      string `protobuf:"bytes,15,opt,name=first_txn,json=firstTxn,proto3" json:"first_txn,omitempty"`
@@ -2316,7 +2428,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_api_mews_proto_msgTypes[28]
+	mi := &file_api_mews_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2440,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[28]
+	mi := &file_api_mews_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2453,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{28}
+	return file_api_mews_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CommitRequest) GetTxn() string {
@@ -2407,6 +2519,13 @@ func (x *CommitRequest) GetIssued() *Issued {
 	return nil
 }
 
+func (x *CommitRequest) GetCrawls() []*Crawl {
+	if x != nil {
+		return x.Crawls
+	}
+	return nil
+}
+
 func (x *CommitRequest) GetFirstTxn() string {
 	if x != nil {
 		return x.FirstTxn
@@ -2428,7 +2547,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_api_mews_proto_msgTypes[29]
+	mi := &file_api_mews_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2559,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[29]
+	mi := &file_api_mews_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2572,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{29}
+	return file_api_mews_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CommitResponse) GetOutcome() *Outcome {
@@ -2497,7 +2616,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_mews_proto_msgTypes[30]
+	mi := &file_api_mews_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2628,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[30]
+	mi := &file_api_mews_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2641,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{30}
+	return file_api_mews_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Outcome) GetState() Outcome_State {
@@ -2555,7 +2674,7 @@ type OutcomeRequest struct {
 
 func (x *OutcomeRequest) Reset() {
 	*x = OutcomeRequest{}
-	mi := &file_api_mews_proto_msgTypes[31]
+	mi := &file_api_mews_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2686,7 @@ func (x *OutcomeRequest) String() string {
 func (*OutcomeRequest) ProtoMessage() {}
 
 func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[31]
+	mi := &file_api_mews_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2699,7 @@ func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRequest.ProtoReflect.Descriptor instead.
 func (*OutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{31}
+	return file_api_mews_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OutcomeRequest) GetTxn() string {
@@ -2599,7 +2718,7 @@ type OutcomeResponse struct {
 
 func (x *OutcomeResponse) Reset() {
 	*x = OutcomeResponse{}
-	mi := &file_api_mews_proto_msgTypes[32]
+	mi := &file_api_mews_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2730,7 @@ func (x *OutcomeResponse) String() string {
 func (*OutcomeResponse) ProtoMessage() {}
 
 func (x *OutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[32]
+	mi := &file_api_mews_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2743,7 @@ func (x *OutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeResponse.ProtoReflect.Descriptor instead.
 func (*OutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{32}
+	return file_api_mews_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OutcomeResponse) GetOutcome() *Outcome {
@@ -2644,7 +2763,7 @@ type ListenRequest struct {
 
 func (x *ListenRequest) Reset() {
 	*x = ListenRequest{}
-	mi := &file_api_mews_proto_msgTypes[33]
+	mi := &file_api_mews_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2775,7 @@ func (x *ListenRequest) String() string {
 func (*ListenRequest) ProtoMessage() {}
 
 func (x *ListenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[33]
+	mi := &file_api_mews_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2788,7 @@ func (x *ListenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListenRequest.ProtoReflect.Descriptor instead.
 func (*ListenRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{33}
+	return file_api_mews_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListenRequest) GetInterests() []*Interest {
@@ -2695,14 +2814,16 @@ type Interest struct {
 	// The transaction has ended.
 	Forget bool `protobuf:"varint,7,opt,name=forget,proto3" json:"forget,omitempty"`
 	// As in CommitRequest, to prove reserve_age.
-	FirstTxn      string `protobuf:"bytes,8,opt,name=first_txn,json=firstTxn,proto3" json:"first_txn,omitempty"`
+	FirstTxn string `protobuf:"bytes,8,opt,name=first_txn,json=firstTxn,proto3" json:"first_txn,omitempty"`
+	// As in CommitRequest, for those who have to wait.
+	Author        string `protobuf:"bytes,9,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_api_mews_proto_msgTypes[34]
+	mi := &file_api_mews_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2835,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[34]
+	mi := &file_api_mews_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2848,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{34}
+	return file_api_mews_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Interest) GetTxn() string {
@@ -2786,6 +2907,13 @@ func (x *Interest) GetFirstTxn() string {
 	return ""
 }
 
+func (x *Interest) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
 type ListenResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Transactions that may be doomed. An empty list comes every two seconds, to show that the node is alive.
@@ -2796,7 +2924,7 @@ type ListenResponse struct {
 
 func (x *ListenResponse) Reset() {
 	*x = ListenResponse{}
-	mi := &file_api_mews_proto_msgTypes[35]
+	mi := &file_api_mews_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +2936,7 @@ func (x *ListenResponse) String() string {
 func (*ListenResponse) ProtoMessage() {}
 
 func (x *ListenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[35]
+	mi := &file_api_mews_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +2949,7 @@ func (x *ListenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListenResponse.ProtoReflect.Descriptor instead.
 func (*ListenResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{35}
+	return file_api_mews_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListenResponse) GetTxns() []string {
@@ -2845,7 +2973,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_mews_proto_msgTypes[36]
+	mi := &file_api_mews_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2985,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[36]
+	mi := &file_api_mews_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2998,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{36}
+	return file_api_mews_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchRequest) GetPath() string {
@@ -2905,7 +3033,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_mews_proto_msgTypes[37]
+	mi := &file_api_mews_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +3045,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[37]
+	mi := &file_api_mews_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +3058,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{37}
+	return file_api_mews_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WatchResponse) GetCommits() []*Commit {
@@ -2966,7 +3094,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_api_mews_proto_msgTypes[38]
+	mi := &file_api_mews_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3106,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[38]
+	mi := &file_api_mews_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3119,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{38}
+	return file_api_mews_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LogRequest) GetPath() string {
@@ -3041,7 +3169,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_api_mews_proto_msgTypes[39]
+	mi := &file_api_mews_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3053,7 +3181,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[39]
+	mi := &file_api_mews_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3066,7 +3194,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{39}
+	return file_api_mews_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LogResponse) GetCommits() []*Commit {
@@ -3101,7 +3229,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_api_mews_proto_msgTypes[40]
+	mi := &file_api_mews_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3241,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[40]
+	mi := &file_api_mews_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3254,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{40}
+	return file_api_mews_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Commit) GetTxn() string {
@@ -3186,7 +3314,7 @@ type HotRequest struct {
 
 func (x *HotRequest) Reset() {
 	*x = HotRequest{}
-	mi := &file_api_mews_proto_msgTypes[41]
+	mi := &file_api_mews_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3198,7 +3326,7 @@ func (x *HotRequest) String() string {
 func (*HotRequest) ProtoMessage() {}
 
 func (x *HotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[41]
+	mi := &file_api_mews_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3211,7 +3339,7 @@ func (x *HotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotRequest.ProtoReflect.Descriptor instead.
 func (*HotRequest) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{41}
+	return file_api_mews_proto_rawDescGZIP(), []int{42}
 }
 
 type HotResponse struct {
@@ -3226,7 +3354,7 @@ type HotResponse struct {
 
 func (x *HotResponse) Reset() {
 	*x = HotResponse{}
-	mi := &file_api_mews_proto_msgTypes[42]
+	mi := &file_api_mews_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3366,7 @@ func (x *HotResponse) String() string {
 func (*HotResponse) ProtoMessage() {}
 
 func (x *HotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[42]
+	mi := &file_api_mews_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3379,7 @@ func (x *HotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotResponse.ProtoReflect.Descriptor instead.
 func (*HotResponse) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{42}
+	return file_api_mews_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HotResponse) GetPaths() []*HotPath {
@@ -3282,15 +3410,17 @@ type HotPath struct {
 	Why    string `protobuf:"bytes,6,opt,name=why,proto3" json:"why,omitempty"`
 	Advice string `protobuf:"bytes,7,opt,name=advice,proto3" json:"advice,omitempty"`
 	// The identity and the transaction whose reservation last made a commit wait here.
-	Holder        string `protobuf:"bytes,8,opt,name=holder,proto3" json:"holder,omitempty"`
-	HolderTxn     string `protobuf:"bytes,9,opt,name=holder_txn,json=holderTxn,proto3" json:"holder_txn,omitempty"`
+	Holder    string `protobuf:"bytes,8,opt,name=holder,proto3" json:"holder,omitempty"`
+	HolderTxn string `protobuf:"bytes,9,opt,name=holder_txn,json=holderTxn,proto3" json:"holder_txn,omitempty"`
+	// If set, the cost is that of a program which crawled the directory at path, and not of the directory itself.
+	Crawler       string `protobuf:"bytes,10,opt,name=crawler,proto3" json:"crawler,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HotPath) Reset() {
 	*x = HotPath{}
-	mi := &file_api_mews_proto_msgTypes[43]
+	mi := &file_api_mews_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3432,7 @@ func (x *HotPath) String() string {
 func (*HotPath) ProtoMessage() {}
 
 func (x *HotPath) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[43]
+	mi := &file_api_mews_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3445,7 @@ func (x *HotPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotPath.ProtoReflect.Descriptor instead.
 func (*HotPath) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{43}
+	return file_api_mews_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HotPath) GetPath() string {
@@ -3381,6 +3511,13 @@ func (x *HotPath) GetHolderTxn() string {
 	return ""
 }
 
+func (x *HotPath) GetCrawler() string {
+	if x != nil {
+		return x.Crawler
+	}
+	return ""
+}
+
 // Error is the detail of every error status.
 type Error struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3395,7 +3532,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_mews_proto_msgTypes[44]
+	mi := &file_api_mews_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3407,7 +3544,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[44]
+	mi := &file_api_mews_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3420,7 +3557,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{44}
+	return file_api_mews_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Error) GetOp() string {
@@ -3470,7 +3607,7 @@ type ListResponse_Item struct {
 
 func (x *ListResponse_Item) Reset() {
 	*x = ListResponse_Item{}
-	mi := &file_api_mews_proto_msgTypes[45]
+	mi := &file_api_mews_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3619,7 @@ func (x *ListResponse_Item) String() string {
 func (*ListResponse_Item) ProtoMessage() {}
 
 func (x *ListResponse_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[45]
+	mi := &file_api_mews_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3668,7 @@ type Change_Put struct {
 
 func (x *Change_Put) Reset() {
 	*x = Change_Put{}
-	mi := &file_api_mews_proto_msgTypes[46]
+	mi := &file_api_mews_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3680,7 @@ func (x *Change_Put) String() string {
 func (*Change_Put) ProtoMessage() {}
 
 func (x *Change_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[46]
+	mi := &file_api_mews_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3693,7 @@ func (x *Change_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Put.ProtoReflect.Descriptor instead.
 func (*Change_Put) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{22, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *Change_Put) GetContent() *Content {
@@ -3590,7 +3727,7 @@ type Change_Symlink struct {
 
 func (x *Change_Symlink) Reset() {
 	*x = Change_Symlink{}
-	mi := &file_api_mews_proto_msgTypes[47]
+	mi := &file_api_mews_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3739,7 @@ func (x *Change_Symlink) String() string {
 func (*Change_Symlink) ProtoMessage() {}
 
 func (x *Change_Symlink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[47]
+	mi := &file_api_mews_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3752,7 @@ func (x *Change_Symlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Symlink.ProtoReflect.Descriptor instead.
 func (*Change_Symlink) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{22, 1}
+	return file_api_mews_proto_rawDescGZIP(), []int{23, 1}
 }
 
 func (x *Change_Symlink) GetTarget() string {
@@ -3635,7 +3772,7 @@ type Change_Mkdir struct {
 
 func (x *Change_Mkdir) Reset() {
 	*x = Change_Mkdir{}
-	mi := &file_api_mews_proto_msgTypes[48]
+	mi := &file_api_mews_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3784,7 @@ func (x *Change_Mkdir) String() string {
 func (*Change_Mkdir) ProtoMessage() {}
 
 func (x *Change_Mkdir) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[48]
+	mi := &file_api_mews_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +3797,7 @@ func (x *Change_Mkdir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Mkdir.ProtoReflect.Descriptor instead.
 func (*Change_Mkdir) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{22, 2}
+	return file_api_mews_proto_rawDescGZIP(), []int{23, 2}
 }
 
 func (x *Change_Mkdir) GetShared() bool {
@@ -3679,7 +3816,7 @@ type Change_Remove struct {
 
 func (x *Change_Remove) Reset() {
 	*x = Change_Remove{}
-	mi := &file_api_mews_proto_msgTypes[49]
+	mi := &file_api_mews_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3691,7 +3828,7 @@ func (x *Change_Remove) String() string {
 func (*Change_Remove) ProtoMessage() {}
 
 func (x *Change_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[49]
+	mi := &file_api_mews_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3704,7 +3841,7 @@ func (x *Change_Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Remove.ProtoReflect.Descriptor instead.
 func (*Change_Remove) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{22, 3}
+	return file_api_mews_proto_rawDescGZIP(), []int{23, 3}
 }
 
 // The path becomes what from is in the snapshot, with all that is under it.
@@ -3718,7 +3855,7 @@ type Change_Move struct {
 
 func (x *Change_Move) Reset() {
 	*x = Change_Move{}
-	mi := &file_api_mews_proto_msgTypes[50]
+	mi := &file_api_mews_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +3867,7 @@ func (x *Change_Move) String() string {
 func (*Change_Move) ProtoMessage() {}
 
 func (x *Change_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[50]
+	mi := &file_api_mews_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +3880,7 @@ func (x *Change_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Move.ProtoReflect.Descriptor instead.
 func (*Change_Move) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{22, 4}
+	return file_api_mews_proto_rawDescGZIP(), []int{23, 4}
 }
 
 func (x *Change_Move) GetFrom() string {
@@ -3767,7 +3904,7 @@ type Commit_Changed struct {
 
 func (x *Commit_Changed) Reset() {
 	*x = Commit_Changed{}
-	mi := &file_api_mews_proto_msgTypes[51]
+	mi := &file_api_mews_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3779,7 +3916,7 @@ func (x *Commit_Changed) String() string {
 func (*Commit_Changed) ProtoMessage() {}
 
 func (x *Commit_Changed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_mews_proto_msgTypes[51]
+	mi := &file_api_mews_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3792,7 +3929,7 @@ func (x *Commit_Changed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit_Changed.ProtoReflect.Descriptor instead.
 func (*Commit_Changed) Descriptor() ([]byte, []int) {
-	return file_api_mews_proto_rawDescGZIP(), []int{40, 0}
+	return file_api_mews_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *Commit_Changed) GetPath() string {
@@ -3849,10 +3986,12 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\tR\acluster\x12'\n" +
-	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\":\n" +
+	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\"\x8f\x01\n" +
 	"\x06Issued\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\"\x8f\x01\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\x12!\n" +
+	"\fretention_ms\x18\x03 \x01(\x04R\vretentionMs\x120\n" +
+	"\x14outcome_retention_ms\x18\x04 \x01(\x04R\x12outcomeRetentionMs\"\x8f\x01\n" +
 	"\vReadRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1b\n" +
@@ -3862,7 +4001,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\fReadResponse\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.mews.v1.EntryR\x05entry\x12*\n" +
 	"\acontent\x18\x02 \x01(\v2\x10.mews.v1.ContentR\acontent\x12\x1a\n" +
-	"\boutdated\x18\x03 \x01(\bR\boutdated\"\x83\x02\n" +
+	"\boutdated\x18\x03 \x01(\bR\boutdated\"\xa8\x02\n" +
 	"\vListRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1c\n" +
@@ -3870,7 +4009,8 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x06detail\x18\x04 \x01(\x0e2\x1b.mews.v1.ListRequest.DetailR\x06detail\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06chunks\x18\a \x01(\bR\x06chunks\"-\n" +
+	"\x06chunks\x18\a \x01(\bR\x06chunks\x12#\n" +
+	"\rwritten_after\x18\b \x01(\x04R\fwrittenAfter\"-\n" +
 	"\x06Detail\x12\t\n" +
 	"\x05NAMES\x10\x00\x12\v\n" +
 	"\aENTRIES\x10\x01\x12\v\n" +
@@ -3931,19 +4071,25 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04hint\x18\x03 \x01(\v2\r.mews.v1.HintR\x04hint\"2\n" +
 	"\x04Hint\x12\x14\n" +
 	"\x05addrs\x18\x01 \x03(\tR\x05addrs\x12\x14\n" +
-	"\x05depth\x18\x02 \x01(\rR\x05depth\"\xe0\x01\n" +
+	"\x05depth\x18\x02 \x01(\rR\x05depth\"\x84\x02\n" +
 	"\vObservation\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12*\n" +
 	"\x03how\x18\x02 \x01(\x0e2\x18.mews.v1.Observation.HowR\x03how\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x04R\x02at\x12$\n" +
 	"\x05query\x18\x04 \x01(\v2\x0e.mews.v1.QueryR\x05query\x12*\n" +
-	"\apatches\x18\x05 \x01(\v2\x10.mews.v1.PatchesR\apatches\"/\n" +
+	"\apatches\x18\x05 \x01(\v2\x10.mews.v1.PatchesR\apatches\x12\x14\n" +
+	"\x05crawl\x18\x06 \x01(\rR\x05crawl\"=\n" +
 	"\x03How\x12\b\n" +
 	"\x04READ\x10\x00\x12\b\n" +
 	"\x04LIST\x10\x01\x12\b\n" +
 	"\x04WALK\x10\x02\x12\n" +
 	"\n" +
-	"\x06SEARCH\x10\x03\"\xc6\x04\n" +
+	"\x06SEARCH\x10\x03\x12\f\n" +
+	"\bCONFLICT\x10\x04\"I\n" +
+	"\x05Crawl\x12\x18\n" +
+	"\aprogram\x18\x01 \x01(\tR\aprogram\x12\x10\n" +
+	"\x03dir\x18\x02 \x01(\tR\x03dir\x12\x14\n" +
+	"\x05paths\x18\x03 \x01(\rR\x05paths\"\xc6\x04\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12'\n" +
 	"\x03put\x18\x02 \x01(\v2\x13.mews.v1.Change.PutH\x00R\x03put\x123\n" +
@@ -3985,7 +4131,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x06search\x18\b \x01(\tR\x06search\x12%\n" +
 	"\x04also\x18\t \x03(\v2\x11.mews.v1.ConflictR\x04also\x12\x12\n" +
 	"\x04more\x18\n" +
-	" \x01(\tR\x04more\"\xcf\x02\n" +
+	" \x01(\tR\x04more\"\xf7\x02\n" +
 	"\fCheckRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12*\n" +
 	"\x05reads\x18\x02 \x03(\v2\x14.mews.v1.ObservationR\x05reads\x12)\n" +
@@ -3997,14 +4143,15 @@ const file_api_mews_proto_rawDesc = "" +
 	"\acluster\x18\b \x01(\tR\acluster\x12'\n" +
 	"\x06issued\x18\t \x01(\v2\x0f.mews.v1.IssuedR\x06issued\x12\x14\n" +
 	"\x05after\x18\n" +
-	" \x01(\fR\x05after\x12\x1b\n" +
+	" \x01(\fR\x05after\x12&\n" +
+	"\x06crawls\x18\v \x03(\v2\x0e.mews.v1.CrawlR\x06crawls\x12\x1b\n" +
 	"\tfirst_txn\x18\x0f \x01(\tR\bfirstTxn\"\xa9\x01\n" +
 	"\rCheckResponse\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12/\n" +
 	"\tconflicts\x18\x02 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\x12\x1a\n" +
 	"\breserved\x18\x03 \x01(\bR\breserved\x12'\n" +
 	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\x12\x12\n" +
-	"\x04next\x18\x05 \x01(\fR\x04next\"\xb8\x02\n" +
+	"\x04next\x18\x05 \x01(\fR\x04next\"\xe0\x02\n" +
 	"\rCommitRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12*\n" +
@@ -4014,7 +4161,9 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x03age\x18\x06 \x01(\x04R\x03age\x12\x16\n" +
 	"\x06author\x18\a \x01(\tR\x06author\x12\x18\n" +
 	"\acluster\x18\b \x01(\tR\acluster\x12'\n" +
-	"\x06issued\x18\t \x01(\v2\x0f.mews.v1.IssuedR\x06issued\x12\x1b\n" +
+	"\x06issued\x18\t \x01(\v2\x0f.mews.v1.IssuedR\x06issued\x12&\n" +
+	"\x06crawls\x18\n" +
+	" \x03(\v2\x0e.mews.v1.CrawlR\x06crawls\x12\x1b\n" +
 	"\tfirst_txn\x18\x0f \x01(\tR\bfirstTxn\"\x97\x01\n" +
 	"\x0eCommitResponse\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x10.mews.v1.OutcomeR\aoutcome\x12/\n" +
@@ -4035,7 +4184,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x0fOutcomeResponse\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x10.mews.v1.OutcomeR\aoutcome\"@\n" +
 	"\rListenRequest\x12/\n" +
-	"\tinterests\x18\x01 \x03(\v2\x11.mews.v1.InterestR\tinterests\"\x83\x02\n" +
+	"\tinterests\x18\x01 \x03(\v2\x11.mews.v1.InterestR\tinterests\"\x9b\x02\n" +
 	"\bInterest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12*\n" +
@@ -4045,7 +4194,8 @@ const file_api_mews_proto_rawDesc = "" +
 	"reserveAge\x12\x1c\n" +
 	"\ttentative\x18\x06 \x01(\bR\ttentative\x12\x16\n" +
 	"\x06forget\x18\a \x01(\bR\x06forget\x12\x1b\n" +
-	"\tfirst_txn\x18\b \x01(\tR\bfirstTxn\"$\n" +
+	"\tfirst_txn\x18\b \x01(\tR\bfirstTxn\x12\x16\n" +
+	"\x06author\x18\t \x01(\tR\x06author\"$\n" +
 	"\x0eListenResponse\x12\x12\n" +
 	"\x04txns\x18\x01 \x03(\tR\x04txns\"N\n" +
 	"\fWatchRequest\x12\x12\n" +
@@ -4082,7 +4232,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"HotRequest\"R\n" +
 	"\vHotResponse\x12&\n" +
 	"\x05paths\x18\x01 \x03(\v2\x10.mews.v1.HotPathR\x05paths\x12\x1b\n" +
-	"\twindow_ms\x18\x02 \x01(\x04R\bwindowMs\"\xe6\x01\n" +
+	"\twindow_ms\x18\x02 \x01(\x04R\bwindowMs\"\x80\x02\n" +
 	"\aHotPath\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06aborts\x18\x02 \x01(\x04R\x06aborts\x12\x17\n" +
@@ -4093,7 +4243,9 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x06advice\x18\a \x01(\tR\x06advice\x12\x16\n" +
 	"\x06holder\x18\b \x01(\tR\x06holder\x12\x1d\n" +
 	"\n" +
-	"holder_txn\x18\t \x01(\tR\tholderTxn\"\x7f\n" +
+	"holder_txn\x18\t \x01(\tR\tholderTxn\x12\x18\n" +
+	"\acrawler\x18\n" +
+	" \x01(\tR\acrawler\"\x7f\n" +
 	"\x05Error\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -4136,7 +4288,7 @@ func file_api_mews_proto_rawDescGZIP() []byte {
 }
 
 var file_api_mews_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_mews_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_api_mews_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_api_mews_proto_goTypes = []any{
 	(Kind)(0),                  // 0: mews.v1.Kind
 	(ListRequest_Detail)(0),    // 1: mews.v1.ListRequest.Detail
@@ -4164,36 +4316,37 @@ var file_api_mews_proto_goTypes = []any{
 	(*GetChunkResponse)(nil),   // 23: mews.v1.GetChunkResponse
 	(*Hint)(nil),               // 24: mews.v1.Hint
 	(*Observation)(nil),        // 25: mews.v1.Observation
-	(*Change)(nil),             // 26: mews.v1.Change
-	(*Patches)(nil),            // 27: mews.v1.Patches
-	(*Patch)(nil),              // 28: mews.v1.Patch
-	(*Conflict)(nil),           // 29: mews.v1.Conflict
-	(*CheckRequest)(nil),       // 30: mews.v1.CheckRequest
-	(*CheckResponse)(nil),      // 31: mews.v1.CheckResponse
-	(*CommitRequest)(nil),      // 32: mews.v1.CommitRequest
-	(*CommitResponse)(nil),     // 33: mews.v1.CommitResponse
-	(*Outcome)(nil),            // 34: mews.v1.Outcome
-	(*OutcomeRequest)(nil),     // 35: mews.v1.OutcomeRequest
-	(*OutcomeResponse)(nil),    // 36: mews.v1.OutcomeResponse
-	(*ListenRequest)(nil),      // 37: mews.v1.ListenRequest
-	(*Interest)(nil),           // 38: mews.v1.Interest
-	(*ListenResponse)(nil),     // 39: mews.v1.ListenResponse
-	(*WatchRequest)(nil),       // 40: mews.v1.WatchRequest
-	(*WatchResponse)(nil),      // 41: mews.v1.WatchResponse
-	(*LogRequest)(nil),         // 42: mews.v1.LogRequest
-	(*LogResponse)(nil),        // 43: mews.v1.LogResponse
-	(*Commit)(nil),             // 44: mews.v1.Commit
-	(*HotRequest)(nil),         // 45: mews.v1.HotRequest
-	(*HotResponse)(nil),        // 46: mews.v1.HotResponse
-	(*HotPath)(nil),            // 47: mews.v1.HotPath
-	(*Error)(nil),              // 48: mews.v1.Error
-	(*ListResponse_Item)(nil),  // 49: mews.v1.ListResponse.Item
-	(*Change_Put)(nil),         // 50: mews.v1.Change.Put
-	(*Change_Symlink)(nil),     // 51: mews.v1.Change.Symlink
-	(*Change_Mkdir)(nil),       // 52: mews.v1.Change.Mkdir
-	(*Change_Remove)(nil),      // 53: mews.v1.Change.Remove
-	(*Change_Move)(nil),        // 54: mews.v1.Change.Move
-	(*Commit_Changed)(nil),     // 55: mews.v1.Commit.Changed
+	(*Crawl)(nil),              // 26: mews.v1.Crawl
+	(*Change)(nil),             // 27: mews.v1.Change
+	(*Patches)(nil),            // 28: mews.v1.Patches
+	(*Patch)(nil),              // 29: mews.v1.Patch
+	(*Conflict)(nil),           // 30: mews.v1.Conflict
+	(*CheckRequest)(nil),       // 31: mews.v1.CheckRequest
+	(*CheckResponse)(nil),      // 32: mews.v1.CheckResponse
+	(*CommitRequest)(nil),      // 33: mews.v1.CommitRequest
+	(*CommitResponse)(nil),     // 34: mews.v1.CommitResponse
+	(*Outcome)(nil),            // 35: mews.v1.Outcome
+	(*OutcomeRequest)(nil),     // 36: mews.v1.OutcomeRequest
+	(*OutcomeResponse)(nil),    // 37: mews.v1.OutcomeResponse
+	(*ListenRequest)(nil),      // 38: mews.v1.ListenRequest
+	(*Interest)(nil),           // 39: mews.v1.Interest
+	(*ListenResponse)(nil),     // 40: mews.v1.ListenResponse
+	(*WatchRequest)(nil),       // 41: mews.v1.WatchRequest
+	(*WatchResponse)(nil),      // 42: mews.v1.WatchResponse
+	(*LogRequest)(nil),         // 43: mews.v1.LogRequest
+	(*LogResponse)(nil),        // 44: mews.v1.LogResponse
+	(*Commit)(nil),             // 45: mews.v1.Commit
+	(*HotRequest)(nil),         // 46: mews.v1.HotRequest
+	(*HotResponse)(nil),        // 47: mews.v1.HotResponse
+	(*HotPath)(nil),            // 48: mews.v1.HotPath
+	(*Error)(nil),              // 49: mews.v1.Error
+	(*ListResponse_Item)(nil),  // 50: mews.v1.ListResponse.Item
+	(*Change_Put)(nil),         // 51: mews.v1.Change.Put
+	(*Change_Symlink)(nil),     // 52: mews.v1.Change.Symlink
+	(*Change_Mkdir)(nil),       // 53: mews.v1.Change.Mkdir
+	(*Change_Remove)(nil),      // 54: mews.v1.Change.Remove
+	(*Change_Move)(nil),        // 55: mews.v1.Change.Move
+	(*Commit_Changed)(nil),     // 56: mews.v1.Commit.Changed
 }
 var file_api_mews_proto_depIdxs = []int32{
 	0,  // 0: mews.v1.Entry.kind:type_name -> mews.v1.Kind
@@ -4203,7 +4356,7 @@ var file_api_mews_proto_depIdxs = []int32{
 	5,  // 4: mews.v1.ReadResponse.content:type_name -> mews.v1.Content
 	1,  // 5: mews.v1.ListRequest.detail:type_name -> mews.v1.ListRequest.Detail
 	0,  // 6: mews.v1.ListResponse.kind:type_name -> mews.v1.Kind
-	49, // 7: mews.v1.ListResponse.items:type_name -> mews.v1.ListResponse.Item
+	50, // 7: mews.v1.ListResponse.items:type_name -> mews.v1.ListResponse.Item
 	14, // 8: mews.v1.SearchRequest.query:type_name -> mews.v1.Query
 	0,  // 9: mews.v1.SearchResponse.kind:type_name -> mews.v1.Kind
 	17, // 10: mews.v1.SearchResponse.matches:type_name -> mews.v1.Match
@@ -4214,74 +4367,76 @@ var file_api_mews_proto_depIdxs = []int32{
 	24, // 15: mews.v1.GetChunkResponse.hint:type_name -> mews.v1.Hint
 	2,  // 16: mews.v1.Observation.how:type_name -> mews.v1.Observation.How
 	14, // 17: mews.v1.Observation.query:type_name -> mews.v1.Query
-	27, // 18: mews.v1.Observation.patches:type_name -> mews.v1.Patches
-	50, // 19: mews.v1.Change.put:type_name -> mews.v1.Change.Put
-	51, // 20: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
-	52, // 21: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
-	53, // 22: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
-	54, // 23: mews.v1.Change.move:type_name -> mews.v1.Change.Move
-	27, // 24: mews.v1.Change.patches:type_name -> mews.v1.Patches
-	28, // 25: mews.v1.Patches.list:type_name -> mews.v1.Patch
-	29, // 26: mews.v1.Conflict.also:type_name -> mews.v1.Conflict
+	28, // 18: mews.v1.Observation.patches:type_name -> mews.v1.Patches
+	51, // 19: mews.v1.Change.put:type_name -> mews.v1.Change.Put
+	52, // 20: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
+	53, // 21: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
+	54, // 22: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
+	55, // 23: mews.v1.Change.move:type_name -> mews.v1.Change.Move
+	28, // 24: mews.v1.Change.patches:type_name -> mews.v1.Patches
+	29, // 25: mews.v1.Patches.list:type_name -> mews.v1.Patch
+	30, // 26: mews.v1.Conflict.also:type_name -> mews.v1.Conflict
 	25, // 27: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
-	26, // 28: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
+	27, // 28: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
 	9,  // 29: mews.v1.CheckRequest.issued:type_name -> mews.v1.Issued
-	29, // 30: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
-	9,  // 31: mews.v1.CheckResponse.issued:type_name -> mews.v1.Issued
-	25, // 32: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
-	26, // 33: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
-	9,  // 34: mews.v1.CommitRequest.issued:type_name -> mews.v1.Issued
-	34, // 35: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
-	29, // 36: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
-	3,  // 37: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
-	34, // 38: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
-	38, // 39: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
-	25, // 40: mews.v1.Interest.reads:type_name -> mews.v1.Observation
-	26, // 41: mews.v1.Interest.changes:type_name -> mews.v1.Change
-	44, // 42: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
-	44, // 43: mews.v1.LogResponse.commits:type_name -> mews.v1.Commit
-	55, // 44: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
-	47, // 45: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
-	4,  // 46: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
-	5,  // 47: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
-	5,  // 48: mews.v1.Change.Put.content:type_name -> mews.v1.Content
-	0,  // 49: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
-	0,  // 50: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
-	7,  // 51: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
-	10, // 52: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
-	12, // 53: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
-	15, // 54: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
-	18, // 55: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
-	20, // 56: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
-	22, // 57: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
-	30, // 58: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
-	32, // 59: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
-	35, // 60: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
-	35, // 61: mews.v1.Mews.PeekOutcome:input_type -> mews.v1.OutcomeRequest
-	37, // 62: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
-	40, // 63: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
-	42, // 64: mews.v1.Mews.Log:input_type -> mews.v1.LogRequest
-	45, // 65: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
-	8,  // 66: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
-	11, // 67: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
-	13, // 68: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
-	16, // 69: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
-	19, // 70: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
-	21, // 71: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
-	23, // 72: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
-	31, // 73: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
-	33, // 74: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
-	36, // 75: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
-	36, // 76: mews.v1.Mews.PeekOutcome:output_type -> mews.v1.OutcomeResponse
-	39, // 77: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
-	41, // 78: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
-	43, // 79: mews.v1.Mews.Log:output_type -> mews.v1.LogResponse
-	46, // 80: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
-	66, // [66:81] is the sub-list for method output_type
-	51, // [51:66] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	26, // 30: mews.v1.CheckRequest.crawls:type_name -> mews.v1.Crawl
+	30, // 31: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
+	9,  // 32: mews.v1.CheckResponse.issued:type_name -> mews.v1.Issued
+	25, // 33: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
+	27, // 34: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
+	9,  // 35: mews.v1.CommitRequest.issued:type_name -> mews.v1.Issued
+	26, // 36: mews.v1.CommitRequest.crawls:type_name -> mews.v1.Crawl
+	35, // 37: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
+	30, // 38: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
+	3,  // 39: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
+	35, // 40: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
+	39, // 41: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
+	25, // 42: mews.v1.Interest.reads:type_name -> mews.v1.Observation
+	27, // 43: mews.v1.Interest.changes:type_name -> mews.v1.Change
+	45, // 44: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
+	45, // 45: mews.v1.LogResponse.commits:type_name -> mews.v1.Commit
+	56, // 46: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
+	48, // 47: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
+	4,  // 48: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
+	5,  // 49: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
+	5,  // 50: mews.v1.Change.Put.content:type_name -> mews.v1.Content
+	0,  // 51: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
+	0,  // 52: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
+	7,  // 53: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
+	10, // 54: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
+	12, // 55: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
+	15, // 56: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
+	18, // 57: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
+	20, // 58: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
+	22, // 59: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
+	31, // 60: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
+	33, // 61: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
+	36, // 62: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
+	36, // 63: mews.v1.Mews.PeekOutcome:input_type -> mews.v1.OutcomeRequest
+	38, // 64: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
+	41, // 65: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
+	43, // 66: mews.v1.Mews.Log:input_type -> mews.v1.LogRequest
+	46, // 67: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
+	8,  // 68: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
+	11, // 69: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
+	13, // 70: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
+	16, // 71: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
+	19, // 72: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
+	21, // 73: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
+	23, // 74: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
+	32, // 75: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
+	34, // 76: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
+	37, // 77: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
+	37, // 78: mews.v1.Mews.PeekOutcome:output_type -> mews.v1.OutcomeResponse
+	40, // 79: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
+	42, // 80: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
+	44, // 81: mews.v1.Mews.Log:output_type -> mews.v1.LogResponse
+	47, // 82: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
+	68, // [68:83] is the sub-list for method output_type
+	53, // [53:68] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_api_mews_proto_init() }
@@ -4289,7 +4444,7 @@ func file_api_mews_proto_init() {
 	if File_api_mews_proto != nil {
 		return
 	}
-	file_api_mews_proto_msgTypes[22].OneofWrappers = []any{
+	file_api_mews_proto_msgTypes[23].OneofWrappers = []any{
 		(*Change_Put_)(nil),
 		(*Change_Symlink_)(nil),
 		(*Change_Mkdir_)(nil),
@@ -4303,7 +4458,7 @@ func file_api_mews_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_mews_proto_rawDesc), len(file_api_mews_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

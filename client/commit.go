@@ -212,21 +212,25 @@ func (t *Txn) lingering() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.WithoutCancel(t.ctx), min(lastWord, t.client.timeout))
 }
 
-// explain adds the conflicts that an abort's reply lacks: its later pages, or all of them if some other try met it.
-// A short list would pass for a whole one, so without them it fails, unless they can never be had.
-func (t *Txn) explain(req *api.CommitRequest, resp *api.CommitResponse, abort *workspace.AbortError) error {
-	ctx, cancel := t.lingering()
-	defer cancel()
-	rest, err := t.ask(ctx, req, &api.CheckRequest{Until: resp.Until, After: resp.Next})
-	if err == nil {
-		abort.Conflicts = append(abort.Conflicts, api.ToConflicts(rest.Conflicts)...)
-		return nil
-	} else if errors.Is(err, workspace.Expired) {
-		abort.Conflicts = nil
-		return nil
+// explain returns all the conflicts that a commit has met, for an abort whose reply may lack some: its later pages, or all
+// if some other try met it. A short list would pass for a whole one, so without them it fails, unless they can never be had.
+func (t *Txn) explain(req *api.CommitRequest, resp *api.CommitResponse) ([]workspace.Conflict, error) {
+	found := api.ToConflicts(resp.Conflicts)
+	if len(found) == 0 || len(resp.Next) > 0 {
+		ctx, cancel := t.lingering()
+		defer cancel()
+		rest, err := t.ask(ctx, req, &api.CheckRequest{Until: resp.Until, After: resp.Next})
+		if errors.Is(err, workspace.Expired) {
+			return nil, nil
+		} else if err != nil {
+			return nil, workspace.Errorf(workspace.Unavailable,
+				"transaction %s met a conflict and did not land; commit again to learn the paths (%v)", t.id, err).During("commit")
+		}
+		found = append(found, api.ToConflicts(rest.Conflicts)...)
 	}
-	return workspace.Errorf(workspace.Unavailable,
-		"transaction %s met a conflict and did not land; commit again to learn the paths (%v)", t.id, err).During("commit")
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return txn.Merge(t.draft.Conflicts(), found), nil
 }
 
 func (t *Txn) conclude(req *api.CommitRequest, resp *api.CommitResponse) (workspace.Timestamp, error) {
@@ -236,18 +240,17 @@ func (t *Txn) conclude(req *api.CommitRequest, resp *api.CommitResponse) (worksp
 		_ = t.locked(func() error { return t.end(outcome.At) })
 		return outcome.At, nil
 	case api.Outcome_ABORTED:
-		abort := &workspace.AbortError{Txn: t.id, Reason: outcome.Reason, Conflicts: api.ToConflicts(resp.Conflicts)}
-		if abort.Reason == workspace.Conflicted && (len(abort.Conflicts) == 0 || len(resp.Next) > 0) {
-			if err := t.explain(req, resp, abort); err != nil {
+		abort := &workspace.AbortError{Txn: t.id, Reason: outcome.Reason}
+		if abort.Reason == workspace.Conflicted {
+			var err error
+			if abort.Conflicts, err = t.explain(req, resp); err != nil {
 				return 0, err
 			}
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.ear.close()
-		if t.aborted = true; len(abort.Conflicts) > 0 { // or the carried ones alone would pass for the whole list
-			abort.Conflicts = t.draft.Explain(abort.Conflicts)
-		}
+		t.aborted = true
 		return 0, abort
 	}
 	return 0, t.unknown(errors.New("the answer held no outcome"))

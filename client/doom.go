@@ -182,6 +182,7 @@ func (t *Txn) interest(stream int) *api.Interest {
 	}
 	if first && t.draft.Task.Reserves() {
 		in.ReserveAge, in.FirstTxn, in.Tentative = uint64(t.draft.Task.Age), t.firstTxn(), t.draft.Task.Tentative()
+		in.Author = t.client.author
 	}
 	t.ear.unsaid, t.ear.said = interest{}, stream
 	in.Reads = mapped(unsaid.reads[:min(len(unsaid.reads), mostSaid)], txn.Subject.Encode)

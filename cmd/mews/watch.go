@@ -69,7 +69,7 @@ func hotCommand(a *app) *cobra.Command {
 	var most uint
 	cmd := &cobra.Command{
 		Use:   "hot",
-		Short: "Show the paths that have lately cost agents most time, and what to do about each",
+		Short: "Show the paths and the crawls that have lately cost agents most time, and what to do about each",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c, err := a.client()
@@ -96,7 +96,7 @@ func (a *app) printHot(paths []*api.HotPath, windowMs uint64) error {
 		for i, p := range paths {
 			rows[i] = object{
 				"path": p.Path, "aborts": p.Aborts, "lost_ms": p.LostMs, "waited_ms": p.WaitedMs, "changes": p.Changes, "why": p.Why, "advice": p.Advice,
-				"holder": p.Holder, "holder_txn": p.HolderTxn,
+				"holder": p.Holder, "holder_txn": p.HolderTxn, "crawler": p.Crawler,
 			}
 		}
 		return a.report(object{"paths": rows, "window_ms": windowMs}, "no conflicts in the last %v", took(windowMs))
@@ -108,7 +108,11 @@ func (a *app) printHot(paths []*api.HotPath, windowMs uint64) error {
 		if p.HolderTxn != "" {
 			advice += fmt.Sprintf(" (last reserved by %s of %s)", p.HolderTxn, p.Holder)
 		}
-		fmt.Fprintf(w, "%s\t%v\t%d\t%v\t%d\t%s\n", workspace.Path(api.Unescape(p.Path)), took(p.LostMs), p.Aborts, took(p.WaitedMs), p.Changes, advice)
+		culprit := fmt.Sprint(workspace.Path(api.Unescape(p.Path)))
+		if p.Crawler != "" {
+			culprit = fmt.Sprintf("%s crawling %s", p.Crawler, culprit)
+		}
+		fmt.Fprintf(w, "%s\t%v\t%d\t%v\t%d\t%s\n", culprit, took(p.LostMs), p.Aborts, took(p.WaitedMs), p.Changes, advice)
 	}
 	return w.Flush()
 }

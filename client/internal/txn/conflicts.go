@@ -98,24 +98,12 @@ func (d *Draft) Clearable(c workspace.Conflict, snapshot workspace.Timestamp) bo
 	return c.At <= snapshot || d.open.via[c.Via] > 0
 }
 
-// Objections are reads that make the cluster abort a commit for the conflicts: of a path that changed, just before
-// it did. Any one is enough, so there are only so many, which keeps the commit within its limits.
-func (d *Draft) Objections() (reads []*api.Observation) {
-	const most = 1000
-	conflicts := d.Conflicts()
-	for _, c := range conflicts[:min(len(conflicts), most)] {
-		reads = append(reads, &api.Observation{Path: api.Escape(c.Path), At: uint64(c.At) - 1})
+// Objections are what makes the cluster abort a commit for the conflicts, however old they are. One is enough.
+func (d *Draft) Objections() []*api.Observation {
+	if !d.InConflict() {
+		return nil
 	}
-	return reads
-}
-
-// Explain puts the conflicts in the place of what the cluster made of their objections.
-func (d *Draft) Explain(found []workspace.Conflict) []workspace.Conflict {
-	carried, objected := d.Conflicts(), map[workspace.Path]bool{}
-	for _, c := range carried {
-		objected[c.Path] = true
-	}
-	return Merge(slices.DeleteFunc(found, func(c workspace.Conflict) bool { return objected[c.Path] && overRead(c) }), carried)
+	return []*api.Observation{{Path: api.Escape(d.Conflicts()[0].Path), How: api.Observation_CONFLICT}}
 }
 
 func overRead(c workspace.Conflict) bool { return c.Why == workspace.Read || c.Why == workspace.Absent }

@@ -125,7 +125,7 @@ func (c *Coordinator) Check(ctx context.Context, t *Txn, r *api.CheckRequest) (*
 // lost counts what conflicts have cost, and adds any advice to them.
 func (c *Coordinator) lost(ctx context.Context, t *Txn, conflicts []workspace.Conflict) {
 	if len(conflicts) > 0 && t.birth != 0 {
-		c.Relay.Report(ctx, t.id, cmp.Or(t.first, t.birth), c.Clock.Known().Time().Sub(t.birth.Time()), conflicts)
+		c.Relay.Report(ctx, t.id, cmp.Or(t.first, t.birth), c.Clock.Known().Time().Sub(t.birth.Time()), conflicts, t.blameCrawls)
 	}
 }
 
@@ -160,6 +160,8 @@ type job struct {
 func (j *job) run(ctx context.Context) (record *statepb.Outcome, err error) {
 	if j.plan, err = makePlan(ctx, j.Txn, j.Router); err != nil {
 		return nil, err
+	} else if j.inConflict {
+		return j.abort(ctx, j.id, workspace.Conflicted)
 	}
 	j.clearance = j.seekClearance(ctx)
 	if err := j.validateEarly(ctx); err != nil {

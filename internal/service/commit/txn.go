@@ -27,6 +27,10 @@ type Txn struct {
 	// first is the birth of its task's first transaction, or zero if it names none.
 	first workspace.Timestamp
 
+	// inConflict says that the client has a conflict from an earlier attempt still open.
+	inConflict bool
+	crawls     []*api.Crawl
+
 	reads    []*dependency
 	searches int                   // not counting those of patched files
 	queries  map[string]*byContent // by their words
@@ -68,6 +72,7 @@ func Parse(ctx context.Context, r *api.CommitRequest, identity string) (*Txn, er
 	}
 	digest := blake3.Sum256(statepb.Encode(r))
 	t.message, t.author, t.identity, t.digest = r.Message, r.Author, identity, digest[:16]
+	t.crawls = r.Crawls
 	t.id, t.birth, t.age = id, id.Birth(), cmp.Or(workspace.Timestamp(r.Age), id.Birth())
 	return t, t.parseFirst(r.FirstTxn)
 }
@@ -79,7 +84,7 @@ func ParseCheck(ctx context.Context, r *api.CheckRequest) (*Txn, error) {
 		return t, err
 	}
 	t.id, err = workspace.ParseTxnID(r.Txn)
-	t.birth, t.age = t.id.Birth(), workspace.Timestamp(r.Age)
+	t.birth, t.age, t.crawls = t.id.Birth(), workspace.Timestamp(r.Age), r.Crawls
 	return t, cmp.Or(err, t.parseFirst(r.FirstTxn))
 }
 
@@ -147,16 +152,19 @@ func (t *Txn) addRead(o *api.Observation, snapshot workspace.Timestamp) error {
 	}
 	if o.GetHow() == api.Observation_SEARCH {
 		return t.addSearch(p, at, o.Query, o.Patches)
+	} else if o.GetHow() == api.Observation_CONFLICT {
+		t.inConflict = true
+		return nil
 	}
 	why, ok := dependencyOf[o.GetHow()]
 	if !ok {
-		return workspace.Errorf(workspace.Invalid, "how must be READ, LIST, WALK or SEARCH").At(p)
+		return workspace.Errorf(workspace.Invalid, "how must be READ, LIST, WALK, SEARCH or CONFLICT").At(p)
 	}
 	if p != workspace.Root {
-		t.reads = append(t.reads, guard(p, why, at, false))
+		t.reads = append(t.reads, &dependency{path: p, why: why, since: at, crawl: o.GetCrawl()})
 	}
 	if why != workspace.Read {
-		t.reads = append(t.reads, guard(p, why, at, true))
+		t.reads = append(t.reads, &dependency{path: p, why: why, since: at, crawl: o.GetCrawl(), below: true})
 	}
 	return nil
 }

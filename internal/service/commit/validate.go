@@ -24,6 +24,7 @@ type dependency struct {
 	why   workspace.Dependency
 	since workspace.Timestamp
 	below bool
+	crawl uint32 // as in the API's Observation
 	*byContent
 }
 

@@ -37,7 +37,9 @@ func (g *Gateway) Begin(ctx context.Context, _ *api.BeginRequest) (*api.BeginRes
 	if err != nil {
 		return nil, err
 	}
-	return &api.BeginResponse{Txn: guard.CallerOf(ctx).NewTxnID(now).String(), Snapshot: uint64(now), Issued: g.Guard.Attest(now), Cluster: g.cluster()}, nil
+	issued, settings := g.Guard.Attest(now), g.Router.Directory.Settings()
+	issued.RetentionMs, issued.OutcomeRetentionMs = settings.GetRetentionMs(), settings.GetOutcomeRetentionMs()
+	return &api.BeginResponse{Txn: guard.CallerOf(ctx).NewTxnID(now).String(), Snapshot: uint64(now), Issued: issued, Cluster: g.cluster()}, nil
 }
 
 func (g *Gateway) cluster() string {
@@ -95,6 +97,9 @@ func (g *Gateway) List(ctx context.Context, r *api.ListRequest) (*api.ListRespon
 	if err != nil {
 		return nil, err
 	}
+	if r.WrittenAfter != 0 && r.Detail != api.ListRequest_ENTRIES {
+		return nil, workspace.Errorf(workspace.Invalid, "written_after needs the detail ENTRIES")
+	}
 	span := keys.Children(p)
 	if r.Recursive {
 		span = keys.Subtree(p)
@@ -104,7 +109,7 @@ func (g *Gateway) List(ctx context.Context, r *api.ListRequest) (*api.ListRespon
 			return nil, err
 		}
 	}
-	scan := &peerpb.Scan{At: r.Snapshot, Detail: r.Detail, Limit: min(cmp.Or(r.Limit, longestPage), longestPage)}
+	scan := &peerpb.Scan{At: r.Snapshot, Detail: r.Detail, Limit: min(cmp.Or(r.Limit, longestPage), longestPage), WrittenAfter: r.WrittenAfter}
 	response := new(api.ListResponse)
 	for len(response.Items) == 0 && !span.Empty() {
 		var page *peerpb.Response

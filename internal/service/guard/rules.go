@@ -91,7 +91,7 @@ func (c *Caller) denied(verb, path string) error {
 func (c *Caller) mayWork(reads []*api.Observation, changes []*api.Change) error {
 	for _, o := range reads {
 		allowed := c.read.cover
-		if o.GetHow() == api.Observation_READ {
+		if o.GetHow() == api.Observation_READ || o.GetHow() == api.Observation_CONFLICT {
 			allowed = c.read.reach
 		}
 		if err := c.check(o.GetPath(), "read", allowed); err != nil {

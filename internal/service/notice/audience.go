@@ -46,6 +46,7 @@ type listener struct {
 	overflowed bool
 
 	age       uint64 // zero unless it reserves
+	author    string
 	tentative bool
 	barred    bool
 	holds     []topic
@@ -121,7 +122,7 @@ func (l *listener) renew(now time.Time) *peerpb.Hold {
 	hold := &peerpb.Hold{Txn: l.txn[:], Barred: true}
 	if !l.barred {
 		hold = &peerpb.Hold{
-			Txn: l.txn[:], Identity: l.client.Identity, Trusted: l.client.Trusted,
+			Txn: l.txn[:], Identity: l.client.Identity, Author: l.author, Trusted: l.client.Trusted,
 			Age: l.age, Tentative: l.tentative, From: uint32(l.sent), Topics: l.holds[l.sent:],
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
@@ -112,6 +113,9 @@ func (s *session) note(in *api.Interest) error {
 		s.limited(limitListening)
 	}
 	l.tentative = l.tentative || in.Tentative
+	if in.Author != "" && len(in.Author) <= workspace.MaxAuthorBytes {
+		l.author = strings.Clone(in.Author) // or it would keep the request's buffer alive
+	}
 	if !s.audience.reserve(l, minded) {
 		s.limited(limitPaths)
 	}

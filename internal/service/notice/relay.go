@@ -2,6 +2,7 @@ package notice
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -84,16 +85,22 @@ func (r *Relay) Yield(ctx context.Context, txn workspace.TxnID, age workspace.Ti
 	if response.GetHolder() == nil {
 		return nil
 	}
+	whose := response.HolderIdentity
+	if response.HolderAuthor != "" {
+		whose += fmt.Sprintf(" (%q)", response.HolderAuthor)
+	}
 	return workspace.Errorf(workspace.Reserved, "it is reserved by %s, an older task of %s; commit again once that has ended, or ask an admin to run: mews release %[1]s",
-		statepb.TxnID(response.Holder), response.HolderIdentity).At(workspace.Path(response.Held))
+		statepb.TxnID(response.Holder), whose).At(workspace.Path(response.Held))
 }
 
 // Report says what doomed a transaction, and adds the hub's advice to the conflicts.
-func (r *Relay) Report(ctx context.Context, txn workspace.TxnID, age workspace.Timestamp, open time.Duration, conflicts []workspace.Conflict) {
+func (r *Relay) Report(ctx context.Context, txn workspace.TxnID, age workspace.Timestamp, open time.Duration,
+	conflicts []workspace.Conflict, blameCrawls func([]workspace.Conflict) map[uint32]*api.Crawl,
+) {
 	reported := conflicts[:min(len(conflicts), mostReported)]
-	response := r.ask(ctx, hubPatience, &peerpb.Request{Op: &peerpb.Request_Loss{
-		Loss: &peerpb.Loss{Txn: txn[:], Age: uint64(age), OpenMs: uint64(max(open.Milliseconds(), 0)), Conflicts: api.FromConflicts(reported)},
-	}})
+	response := r.ask(ctx, hubPatience, &peerpb.Request{Op: &peerpb.Request_Loss{Loss: &peerpb.Loss{
+		Txn: txn[:], Age: uint64(age), OpenMs: uint64(max(open.Milliseconds(), 0)), Conflicts: api.FromConflicts(reported), Crawls: blameCrawls(reported),
+	}}})
 	for i, advised := range response.GetConflicts() {
 		reported[i].Advice = advised.Advice
 	}

@@ -42,6 +42,7 @@ type waiter struct {
 type holder struct {
 	txn       workspace.TxnID
 	quota     *quota // its identity's
+	author    string // in the client's own words
 	trusted   bool
 	age       uint64
 	tentative bool
@@ -80,7 +81,7 @@ func (h *Hub) hold(hold *peerpb.Hold, b *peerpb.Bulletin, now time.Time) {
 	}
 	known := r.byTxn[txn]
 	if known == nil {
-		known = &holder{txn: txn, quota: q, trusted: hold.Trusted, tentative: hold.Tentative, began: now}
+		known = &holder{txn: txn, quota: q, author: hold.Author, trusted: hold.Trusted, tentative: hold.Tentative, began: now}
 		if !h.limits.mayHold(known, holderWeight, r.held) {
 			return
 		}
@@ -185,6 +186,7 @@ func (h *Hub) yield(y *peerpb.Yield, now time.Time) *peerpb.Response {
 		elder := h.waitAt(a, p, w, now)
 		if elder != nil {
 			response.Holder, response.HolderIdentity, response.Held = elder.txn[:], elder.quota.identity, []byte(p)
+			response.HolderAuthor = elder.author
 		}
 		return elder != nil
 	}
@@ -217,7 +219,7 @@ func (h *Hub) waitAt(a aspect, p workspace.Path, w writer, now time.Time) *holde
 	elder := holders[i]
 	waiting, waited := h.reservations.wait(t, w.txn, w.waiter, now)
 	h.limits.chargeDelay(elder, w, waited)
-	cost := h.tolls.of(p)
+	cost := h.tolls.of(culprit{path: p})
 	elder.waited, cost.waited = elder.waited+waited, cost.waited+waited
 	cost.holder, cost.holderTxn = elder.quota.identity, elder.txn.String()
 	if waiting > longestQueue {

@@ -2,6 +2,7 @@ package notice
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -14,7 +15,13 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// A toll is what one path has cost.
+// A culprit is a path, or a program that crawled the directory there.
+type culprit struct {
+	path    workspace.Path
+	crawler string
+}
+
+// A toll is what one culprit has cost.
 type toll struct {
 	aborts       int
 	lost, waited time.Duration
@@ -25,7 +32,7 @@ type toll struct {
 
 // tolls covers the last 30 to 60 minutes.
 type tolls struct {
-	now, before   map[workspace.Path]*toll
+	now, before   map[culprit]*toll
 	began, turned time.Time
 	counted       *lru.Cache[workspace.TxnID, struct{}] // a doomed transaction may be checked many times
 }
@@ -34,14 +41,14 @@ func (t *tolls) age(now time.Time) {
 	const turn, remembered = 30 * time.Minute, 1 << 16
 	switch since := now.Sub(t.turned); {
 	case since > 2*turn:
-		t.now, t.before, t.began, t.turned = map[workspace.Path]*toll{}, nil, now, now
+		t.now, t.before, t.began, t.turned = map[culprit]*toll{}, nil, now, now
 		t.counted, _ = lru.New[workspace.TxnID, struct{}](remembered) // it fails only for a size below one
 	case since > turn:
-		t.now, t.before, t.began, t.turned = map[workspace.Path]*toll{}, t.now, t.turned, now
+		t.now, t.before, t.began, t.turned = map[culprit]*toll{}, t.now, t.turned, now
 	}
 }
 
-func (t *tolls) of(p workspace.Path) *toll {
+func (t *tolls) of(p culprit) *toll {
 	const mostPaths = 20_000
 	if t.now[p] == nil {
 		if len(t.now) >= mostPaths {
@@ -54,18 +61,24 @@ func (t *tolls) of(p workspace.Path) *toll {
 	return t.now[p]
 }
 
-func costliest(tolls map[workspace.Path]*toll) []workspace.Path {
-	return slices.SortedFunc(maps.Keys(tolls), func(p, q workspace.Path) int {
-		return cmp.Or(cmp.Compare(tolls[q].lost+tolls[q].waited, tolls[p].lost+tolls[p].waited), cmp.Compare(p, q))
+func costliest(tolls map[culprit]*toll) []culprit {
+	return slices.SortedFunc(maps.Keys(tolls), func(p, q culprit) int {
+		return cmp.Or(cmp.Compare(tolls[q].lost+tolls[q].waited, tolls[p].lost+tolls[p].waited), cmp.Compare(p.path, q.path), cmp.Compare(p.crawler, q.crawler))
 	})
 }
 
-// loss shares a transaction's time among the paths that doomed it, and advises on those that will again.
+// loss shares a transaction's time among the paths and the crawls that doomed it, and advises on those that will again.
 func (h *Hub) loss(l *peerpb.Loss) []*api.Conflict {
 	conflicts := api.ToConflicts(l.GetConflicts())
-	blamed := map[workspace.Path]workspace.Dependency{}
+	blamed := map[culprit]workspace.Dependency{}
 	for i, c := range conflicts {
-		blamed[c.Via] = c.Why
+		if crawl := l.GetCrawls()[uint32(i)]; crawl != nil {
+			dir := workspace.Path(api.Unescape(crawl.Dir))
+			blamed[culprit{dir, crawl.Program}] = c.Why
+			conflicts[i].Advice = fmt.Sprintf("only %s needed it, among %d paths under %s; %s", crawl.Program, crawl.Paths, dir, crawlAdvice)
+			continue
+		}
+		blamed[culprit{path: c.Via}] = c.Why
 		if t := h.Key.topicOf(c.Via, c.Why); h.heat.hot(t) && c.Why != workspace.Searched && c.Why != workspace.Swapped && c.Why != workspace.Appended {
 			conflicts[i].Advice = advice(c.Why, true)
 		}
@@ -86,8 +99,8 @@ func (h *Hub) loss(l *peerpb.Loss) []*api.Conflict {
 
 func (h *Hub) hot(now time.Time) *api.HotResponse {
 	const shown = 100
-	all := map[workspace.Path]*toll{}
-	for _, period := range []map[workspace.Path]*toll{h.tolls.before, h.tolls.now} {
+	all := map[culprit]*toll{}
+	for _, period := range []map[culprit]*toll{h.tolls.before, h.tolls.now} {
 		for p, t := range period {
 			sum := cmp.Or(all[p], new(toll))
 			all[p] = &toll{
@@ -99,10 +112,14 @@ func (h *Hub) hot(now time.Time) *api.HotResponse {
 	response := &api.HotResponse{WindowMs: uint64(now.Sub(h.tolls.began).Milliseconds())}
 	for _, p := range costliest(all)[:min(len(all), shown)] {
 		t := all[p]
-		touched := h.Key.topicOf(p, t.why)
+		touched := h.Key.topicOf(p.path, t.why)
+		todo := advice(t.why, h.heat.hot(touched))
+		if p.crawler != "" {
+			touched, todo = h.Key.topic(allBelow, p.path), "it reads very many paths, and relies on them all; "+crawlAdvice
+		}
 		response.Paths = append(response.Paths, &api.HotPath{
-			Path: api.Escape(p), Aborts: uint64(t.aborts), LostMs: uint64(t.lost.Milliseconds()), WaitedMs: uint64(t.waited.Milliseconds()),
-			Changes: uint32(h.heat.count(touched)), Why: string(t.why), Advice: advice(t.why, h.heat.hot(touched)),
+			Path: api.Escape(p.path), Crawler: p.crawler, Aborts: uint64(t.aborts), LostMs: uint64(t.lost.Milliseconds()), WaitedMs: uint64(t.waited.Milliseconds()),
+			Changes: uint32(h.heat.count(touched)), Why: string(t.why), Advice: todo,
 			Holder: t.holder, HolderTxn: t.holderTxn,
 		})
 	}
@@ -120,6 +137,8 @@ func (k Key) topicOf(p workspace.Path, why workspace.Dependency) topic {
 	}
 	return k.topic(entry, p)
 }
+
+const crawlAdvice = `run it in a smaller directory, or search with "mews grep", which relies only on what it finds`
 
 func advice(why workspace.Dependency, hot bool) string {
 	switch {

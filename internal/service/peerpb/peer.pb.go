@@ -509,6 +509,7 @@ type Scan struct {
 	At            uint64                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
 	Detail        api.ListRequest_Detail `protobuf:"varint,2,opt,name=detail,proto3,enum=mews.v1.ListRequest_Detail" json:"detail,omitempty"`
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	WrittenAfter  uint64                 `protobuf:"varint,4,opt,name=written_after,json=writtenAfter,proto3" json:"written_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +561,13 @@ func (x *Scan) GetDetail() api.ListRequest_Detail {
 func (x *Scan) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *Scan) GetWrittenAfter() uint64 {
+	if x != nil {
+		return x.WrittenAfter
 	}
 	return 0
 }
@@ -1130,7 +1138,8 @@ type Hold struct {
 	// The identity is an admin, or the cluster is open.
 	Trusted bool `protobuf:"varint,8,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// The transaction has been fenced, or released by an admin, and may not reserve again.
-	Barred        bool `protobuf:"varint,9,opt,name=barred,proto3" json:"barred,omitempty"`
+	Barred        bool   `protobuf:"varint,9,opt,name=barred,proto3" json:"barred,omitempty"`
+	Author        string `protobuf:"bytes,10,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1226,6 +1235,13 @@ func (x *Hold) GetBarred() bool {
 		return x.Barred
 	}
 	return false
+}
+
+func (x *Hold) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
 }
 
 type Bulletin struct {
@@ -1392,7 +1408,9 @@ type Loss struct {
 	OpenMs    uint64                 `protobuf:"varint,2,opt,name=open_ms,json=openMs,proto3" json:"open_ms,omitempty"`
 	Conflicts []*api.Conflict        `protobuf:"bytes,3,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// The age of its task.
-	Age           uint64 `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
+	Age uint64 `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
+	// The crawls that are to blame, by the index of the conflict.
+	Crawls        map[uint32]*api.Crawl `protobuf:"bytes,5,rep,name=crawls,proto3" json:"crawls,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1455,6 +1473,13 @@ func (x *Loss) GetAge() uint64 {
 	return 0
 }
 
+func (x *Loss) GetCrawls() map[uint32]*api.Crawl {
+	if x != nil {
+		return x.Crawls
+	}
+	return nil
+}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, nothing else is, and the request should go elsewhere.
@@ -1483,6 +1508,7 @@ type Response struct {
 	Holder         []byte               `protobuf:"bytes,15,opt,name=holder,proto3" json:"holder,omitempty"`
 	Held           []byte               `protobuf:"bytes,16,opt,name=held,proto3" json:"held,omitempty"`
 	HolderIdentity string               `protobuf:"bytes,40,opt,name=holder_identity,json=holderIdentity,proto3" json:"holder_identity,omitempty"`
+	HolderAuthor   string               `protobuf:"bytes,43,opt,name=holder_author,json=holderAuthor,proto3" json:"holder_author,omitempty"`
 	Holders        []*api.Holder        `protobuf:"bytes,41,rep,name=holders,proto3" json:"holders,omitempty"`
 	Release        *api.ReleaseResponse `protobuf:"bytes,42,opt,name=release,proto3" json:"release,omitempty"`
 	Hot            *api.HotResponse     `protobuf:"bytes,17,opt,name=hot,proto3" json:"hot,omitempty"`
@@ -1645,6 +1671,13 @@ func (x *Response) GetHeld() []byte {
 func (x *Response) GetHolderIdentity() string {
 	if x != nil {
 		return x.HolderIdentity
+	}
+	return ""
+}
+
+func (x *Response) GetHolderAuthor() string {
+	if x != nil {
+		return x.HolderAuthor
 	}
 	return ""
 }
@@ -2415,11 +2448,12 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x03Get\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x123\n" +
-	"\x06detail\x18\x03 \x01(\x0e2\x1b.mews.v1.ListRequest.DetailR\x06detail\"a\n" +
+	"\x06detail\x18\x03 \x01(\x0e2\x1b.mews.v1.ListRequest.DetailR\x06detail\"\x86\x01\n" +
 	"\x04Scan\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x123\n" +
 	"\x06detail\x18\x02 \x01(\x0e2\x1b.mews.v1.ListRequest.DetailR\x06detail\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\">\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12#\n" +
+	"\rwritten_after\x18\x04 \x01(\x04R\fwrittenAfter\">\n" +
 	"\x06Search\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12$\n" +
 	"\x05query\x18\x02 \x01(\v2\x0e.mews.v1.QueryR\x05query\"z\n" +
@@ -2456,7 +2490,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x10.mews.v1.PatchesR\x05value:\x028\x01\".\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03hub\x18\x01 \x01(\x06R\x03hub\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xdc\x01\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xf4\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x04R\x03age\x12\x12\n" +
@@ -2466,7 +2500,9 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\ttentative\x18\x06 \x01(\bR\ttentative\x12\x1a\n" +
 	"\bidentity\x18\a \x01(\tR\bidentity\x12\x18\n" +
 	"\atrusted\x18\b \x01(\bR\atrusted\x12\x16\n" +
-	"\x06barred\x18\t \x01(\bR\x06barred\"\xa9\x01\n" +
+	"\x06barred\x18\t \x01(\bR\x06barred\x12\x16\n" +
+	"\x06author\x18\n" +
+	" \x01(\tR\x06author\"\xa9\x01\n" +
 	"\bBulletin\x12.\n" +
 	"\blandings\x18\x01 \x03(\v2\x12.mews.peer.LandingR\blandings\x12)\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x11.mews.peer.CursorR\x06cursor\x12\x10\n" +
@@ -2478,12 +2514,16 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x03age\x18\x02 \x01(\x04R\x03age\x12\x18\n" +
 	"\arenamed\x18\x03 \x03(\fR\arenamed\x12\x16\n" +
 	"\x06edited\x18\x04 \x03(\fR\x06edited\x12\x1a\n" +
-	"\bidentity\x18\x05 \x01(\tR\bidentity\"t\n" +
+	"\bidentity\x18\x05 \x01(\tR\bidentity\"\xf4\x01\n" +
 	"\x04Loss\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x17\n" +
 	"\aopen_ms\x18\x02 \x01(\x04R\x06openMs\x12/\n" +
 	"\tconflicts\x18\x03 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\x12\x10\n" +
-	"\x03age\x18\x04 \x01(\x04R\x03age\"\xd4\a\n" +
+	"\x03age\x18\x04 \x01(\x04R\x03age\x123\n" +
+	"\x06crawls\x18\x05 \x03(\v2\x1b.mews.peer.Loss.CrawlsEntryR\x06crawls\x1aI\n" +
+	"\vCrawlsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12$\n" +
+	"\x05value\x18\x02 \x01(\v2\x0e.mews.v1.CrawlR\x05value:\x028\x01\"\xf9\a\n" +
 	"\bResponse\x12/\n" +
 	"\bredirect\x18\x01 \x01(\v2\x13.mews.peer.RedirectR\bredirect\x120\n" +
 	"\x05items\x18\x02 \x03(\v2\x1a.mews.v1.ListResponse.ItemR\x05items\x12\x12\n" +
@@ -2502,7 +2542,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bbulletin\x18\x0e \x01(\v2\x13.mews.peer.BulletinR\bbulletin\x12\x16\n" +
 	"\x06holder\x18\x0f \x01(\fR\x06holder\x12\x12\n" +
 	"\x04held\x18\x10 \x01(\fR\x04held\x12'\n" +
-	"\x0fholder_identity\x18( \x01(\tR\x0eholderIdentity\x12)\n" +
+	"\x0fholder_identity\x18( \x01(\tR\x0eholderIdentity\x12#\n" +
+	"\rholder_author\x18+ \x01(\tR\fholderAuthor\x12)\n" +
 	"\aholders\x18) \x03(\v2\x0f.mews.v1.HolderR\aholders\x122\n" +
 	"\arelease\x18* \x01(\v2\x18.mews.v1.ReleaseResponseR\arelease\x12&\n" +
 	"\x03hot\x18\x11 \x01(\v2\x14.mews.v1.HotResponseR\x03hot\x12)\n" +
@@ -2587,7 +2628,7 @@ func file_internal_service_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_service_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_service_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_service_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*Request)(nil),               // 0: mews.peer.Request
 	(*Get)(nil),                   // 1: mews.peer.Get
@@ -2617,109 +2658,113 @@ var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*Description)(nil),           // 25: mews.peer.Description
 	(*ReplicaStatus)(nil),         // 26: mews.peer.ReplicaStatus
 	nil,                           // 27: mews.peer.Landing.PatchesEntry
-	(*statepb.Span)(nil),          // 28: mews.state.Span
-	(*api.GetChunkRequest)(nil),   // 29: mews.v1.GetChunkRequest
-	(*statepb.Command)(nil),       // 30: mews.state.Command
-	(*api.HotRequest)(nil),        // 31: mews.v1.HotRequest
-	(*api.ReleaseRequest)(nil),    // 32: mews.v1.ReleaseRequest
-	(*api.StatusRequest)(nil),     // 33: mews.v1.StatusRequest
-	(api.ListRequest_Detail)(0),   // 34: mews.v1.ListRequest.Detail
-	(*api.Query)(nil),             // 35: mews.v1.Query
-	(*statepb.Guard)(nil),         // 36: mews.state.Guard
-	(*statepb.Attempt)(nil),       // 37: mews.state.Attempt
-	(*api.Conflict)(nil),          // 38: mews.v1.Conflict
-	(*api.ListResponse_Item)(nil), // 39: mews.v1.ListResponse.Item
-	(*api.GetChunkResponse)(nil),  // 40: mews.v1.GetChunkResponse
-	(*statepb.Map)(nil),           // 41: mews.state.Map
-	(*statepb.Result)(nil),        // 42: mews.state.Result
-	(*api.Error)(nil),             // 43: mews.v1.Error
-	(*api.Holder)(nil),            // 44: mews.v1.Holder
-	(*api.ReleaseResponse)(nil),   // 45: mews.v1.ReleaseResponse
-	(*api.HotResponse)(nil),       // 46: mews.v1.HotResponse
-	(*api.Commit)(nil),            // 47: mews.v1.Commit
-	(*statepb.Outcome)(nil),       // 48: mews.state.Outcome
-	(*api.Match)(nil),             // 49: mews.v1.Match
-	(*statepb.Revocations)(nil),   // 50: mews.state.Revocations
-	(*statepb.Descriptor)(nil),    // 51: mews.state.Descriptor
-	(*statepb.Member)(nil),        // 52: mews.state.Member
-	(*api.NodeStatus)(nil),        // 53: mews.v1.NodeStatus
-	(*api.NodePulse)(nil),         // 54: mews.v1.NodePulse
-	(*api.CutLink)(nil),           // 55: mews.v1.CutLink
-	(*api.Patches)(nil),           // 56: mews.v1.Patches
+	nil,                           // 28: mews.peer.Loss.CrawlsEntry
+	(*statepb.Span)(nil),          // 29: mews.state.Span
+	(*api.GetChunkRequest)(nil),   // 30: mews.v1.GetChunkRequest
+	(*statepb.Command)(nil),       // 31: mews.state.Command
+	(*api.HotRequest)(nil),        // 32: mews.v1.HotRequest
+	(*api.ReleaseRequest)(nil),    // 33: mews.v1.ReleaseRequest
+	(*api.StatusRequest)(nil),     // 34: mews.v1.StatusRequest
+	(api.ListRequest_Detail)(0),   // 35: mews.v1.ListRequest.Detail
+	(*api.Query)(nil),             // 36: mews.v1.Query
+	(*statepb.Guard)(nil),         // 37: mews.state.Guard
+	(*statepb.Attempt)(nil),       // 38: mews.state.Attempt
+	(*api.Conflict)(nil),          // 39: mews.v1.Conflict
+	(*api.ListResponse_Item)(nil), // 40: mews.v1.ListResponse.Item
+	(*api.GetChunkResponse)(nil),  // 41: mews.v1.GetChunkResponse
+	(*statepb.Map)(nil),           // 42: mews.state.Map
+	(*statepb.Result)(nil),        // 43: mews.state.Result
+	(*api.Error)(nil),             // 44: mews.v1.Error
+	(*api.Holder)(nil),            // 45: mews.v1.Holder
+	(*api.ReleaseResponse)(nil),   // 46: mews.v1.ReleaseResponse
+	(*api.HotResponse)(nil),       // 47: mews.v1.HotResponse
+	(*api.Commit)(nil),            // 48: mews.v1.Commit
+	(*statepb.Outcome)(nil),       // 49: mews.state.Outcome
+	(*api.Match)(nil),             // 50: mews.v1.Match
+	(*statepb.Revocations)(nil),   // 51: mews.state.Revocations
+	(*statepb.Descriptor)(nil),    // 52: mews.state.Descriptor
+	(*statepb.Member)(nil),        // 53: mews.state.Member
+	(*api.NodeStatus)(nil),        // 54: mews.v1.NodeStatus
+	(*api.NodePulse)(nil),         // 55: mews.v1.NodePulse
+	(*api.CutLink)(nil),           // 56: mews.v1.CutLink
+	(*api.Patches)(nil),           // 57: mews.v1.Patches
+	(*api.Crawl)(nil),             // 58: mews.v1.Crawl
 }
 var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
-	28, // 0: mews.peer.Request.span:type_name -> mews.state.Span
+	29, // 0: mews.peer.Request.span:type_name -> mews.state.Span
 	1,  // 1: mews.peer.Request.get:type_name -> mews.peer.Get
 	2,  // 2: mews.peer.Request.scan:type_name -> mews.peer.Scan
 	4,  // 3: mews.peer.Request.validate:type_name -> mews.peer.Validate
-	29, // 4: mews.peer.Request.get_chunk:type_name -> mews.v1.GetChunkRequest
+	30, // 4: mews.peer.Request.get_chunk:type_name -> mews.v1.GetChunkRequest
 	7,  // 5: mews.peer.Request.census:type_name -> mews.peer.Census
 	5,  // 6: mews.peer.Request.chronicle:type_name -> mews.peer.Chronicle
 	6,  // 7: mews.peer.Request.recall:type_name -> mews.peer.Recall
 	3,  // 8: mews.peer.Request.search:type_name -> mews.peer.Search
-	30, // 9: mews.peer.Request.command:type_name -> mews.state.Command
+	31, // 9: mews.peer.Request.command:type_name -> mews.state.Command
 	8,  // 10: mews.peer.Request.split:type_name -> mews.peer.Split
 	9,  // 11: mews.peer.Request.move:type_name -> mews.peer.Move
 	10, // 12: mews.peer.Request.exchange:type_name -> mews.peer.Exchange
 	15, // 13: mews.peer.Request.yield:type_name -> mews.peer.Yield
 	16, // 14: mews.peer.Request.loss:type_name -> mews.peer.Loss
-	31, // 15: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
-	32, // 16: mews.peer.Request.release:type_name -> mews.v1.ReleaseRequest
-	33, // 17: mews.peer.Request.holders:type_name -> mews.v1.StatusRequest
-	34, // 18: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
-	34, // 19: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
-	35, // 20: mews.peer.Search.query:type_name -> mews.v1.Query
-	36, // 21: mews.peer.Validate.guards:type_name -> mews.state.Guard
-	37, // 22: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
+	32, // 15: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
+	33, // 16: mews.peer.Request.release:type_name -> mews.v1.ReleaseRequest
+	34, // 17: mews.peer.Request.holders:type_name -> mews.v1.StatusRequest
+	35, // 18: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
+	35, // 19: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
+	36, // 20: mews.peer.Search.query:type_name -> mews.v1.Query
+	37, // 21: mews.peer.Validate.guards:type_name -> mews.state.Guard
+	38, // 22: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
 	11, // 23: mews.peer.Exchange.landings:type_name -> mews.peer.Landing
 	13, // 24: mews.peer.Exchange.holds:type_name -> mews.peer.Hold
 	12, // 25: mews.peer.Exchange.cursor:type_name -> mews.peer.Cursor
 	27, // 26: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
 	11, // 27: mews.peer.Bulletin.landings:type_name -> mews.peer.Landing
 	12, // 28: mews.peer.Bulletin.cursor:type_name -> mews.peer.Cursor
-	38, // 29: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
-	19, // 30: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
-	39, // 31: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
-	38, // 32: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
-	40, // 33: mews.peer.Response.chunk:type_name -> mews.v1.GetChunkResponse
-	41, // 34: mews.peer.Response.map:type_name -> mews.state.Map
-	42, // 35: mews.peer.Response.result:type_name -> mews.state.Result
-	43, // 36: mews.peer.Response.misfits:type_name -> mews.v1.Error
-	14, // 37: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
-	44, // 38: mews.peer.Response.holders:type_name -> mews.v1.Holder
-	45, // 39: mews.peer.Response.release:type_name -> mews.v1.ReleaseResponse
-	46, // 40: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
-	47, // 41: mews.peer.Response.commits:type_name -> mews.v1.Commit
-	48, // 42: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
-	18, // 43: mews.peer.Response.room:type_name -> mews.peer.Room
-	49, // 44: mews.peer.Response.matches:type_name -> mews.v1.Match
-	50, // 45: mews.peer.Response.revoked:type_name -> mews.state.Revocations
-	51, // 46: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
-	41, // 47: mews.peer.Founding.map:type_name -> mews.state.Map
-	52, // 48: mews.peer.JoinRequest.member:type_name -> mews.state.Member
-	41, // 49: mews.peer.Identity.map:type_name -> mews.state.Map
-	41, // 50: mews.peer.Description.map:type_name -> mews.state.Map
-	53, // 51: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
-	26, // 52: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
-	54, // 53: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
-	55, // 54: mews.peer.Description.cut_links:type_name -> mews.v1.CutLink
-	51, // 55: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
-	56, // 56: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
-	0,  // 57: mews.peer.Shards.Call:input_type -> mews.peer.Request
-	21, // 58: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
-	21, // 59: mews.peer.Members.Found:input_type -> mews.peer.Founding
-	22, // 60: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
-	24, // 61: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
-	17, // 62: mews.peer.Shards.Call:output_type -> mews.peer.Response
-	52, // 63: mews.peer.Members.Reserve:output_type -> mews.state.Member
-	20, // 64: mews.peer.Members.Found:output_type -> mews.peer.Done
-	23, // 65: mews.peer.Members.Join:output_type -> mews.peer.Identity
-	25, // 66: mews.peer.Members.Describe:output_type -> mews.peer.Description
-	62, // [62:67] is the sub-list for method output_type
-	57, // [57:62] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	39, // 29: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
+	28, // 30: mews.peer.Loss.crawls:type_name -> mews.peer.Loss.CrawlsEntry
+	19, // 31: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
+	40, // 32: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
+	39, // 33: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
+	41, // 34: mews.peer.Response.chunk:type_name -> mews.v1.GetChunkResponse
+	42, // 35: mews.peer.Response.map:type_name -> mews.state.Map
+	43, // 36: mews.peer.Response.result:type_name -> mews.state.Result
+	44, // 37: mews.peer.Response.misfits:type_name -> mews.v1.Error
+	14, // 38: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
+	45, // 39: mews.peer.Response.holders:type_name -> mews.v1.Holder
+	46, // 40: mews.peer.Response.release:type_name -> mews.v1.ReleaseResponse
+	47, // 41: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
+	48, // 42: mews.peer.Response.commits:type_name -> mews.v1.Commit
+	49, // 43: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
+	18, // 44: mews.peer.Response.room:type_name -> mews.peer.Room
+	50, // 45: mews.peer.Response.matches:type_name -> mews.v1.Match
+	51, // 46: mews.peer.Response.revoked:type_name -> mews.state.Revocations
+	52, // 47: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
+	42, // 48: mews.peer.Founding.map:type_name -> mews.state.Map
+	53, // 49: mews.peer.JoinRequest.member:type_name -> mews.state.Member
+	42, // 50: mews.peer.Identity.map:type_name -> mews.state.Map
+	42, // 51: mews.peer.Description.map:type_name -> mews.state.Map
+	54, // 52: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
+	26, // 53: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
+	55, // 54: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
+	56, // 55: mews.peer.Description.cut_links:type_name -> mews.v1.CutLink
+	52, // 56: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
+	57, // 57: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
+	58, // 58: mews.peer.Loss.CrawlsEntry.value:type_name -> mews.v1.Crawl
+	0,  // 59: mews.peer.Shards.Call:input_type -> mews.peer.Request
+	21, // 60: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
+	21, // 61: mews.peer.Members.Found:input_type -> mews.peer.Founding
+	22, // 62: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
+	24, // 63: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
+	17, // 64: mews.peer.Shards.Call:output_type -> mews.peer.Response
+	53, // 65: mews.peer.Members.Reserve:output_type -> mews.state.Member
+	20, // 66: mews.peer.Members.Found:output_type -> mews.peer.Done
+	23, // 67: mews.peer.Members.Join:output_type -> mews.peer.Identity
+	25, // 68: mews.peer.Members.Describe:output_type -> mews.peer.Description
+	64, // [64:69] is the sub-list for method output_type
+	59, // [59:64] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_peerpb_peer_proto_init() }
@@ -2756,7 +2801,7 @@ func file_internal_service_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_peerpb_peer_proto_rawDesc), len(file_internal_service_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

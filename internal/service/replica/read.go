@@ -217,6 +217,8 @@ func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peer
 		if len(l.Items) >= max(int(scan.Limit), 1) || size >= pageBytes {
 			l.Next = []byte(k)
 			return false, nil
+		} else if uint64(version.At) <= scan.WrittenAfter && !namesOnly {
+			return true, ctx.Err()
 		}
 		item := &router.Item{Entry: &api.Entry{Kind: version.Kind}}
 		if !namesOnly {
