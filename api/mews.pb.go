@@ -960,7 +960,20 @@ type Query struct {
 	LineNumbers bool `protobuf:"varint,4,opt,name=line_numbers,json=lineNumbers,proto3" json:"line_numbers,omitempty"`
 	FilesOnly   bool `protobuf:"varint,5,opt,name=files_only,json=filesOnly,proto3" json:"files_only,omitempty"`
 	// Of the whole path from the root, with * ? [a-z] {a,b} and **.
-	Glob          string `protobuf:"bytes,6,opt,name=glob,proto3" json:"glob,omitempty"`
+	Glob string `protobuf:"bytes,6,opt,name=glob,proto3" json:"glob,omitempty"`
+	// A glob of paths to leave out.
+	Except string `protobuf:"bytes,7,opt,name=except,proto3" json:"except,omitempty"`
+	// For a query with no pattern: only entries of this kind.
+	Kind Kind `protobuf:"varint,8,opt,name=kind,proto3,enum=mews.v1.Kind" json:"kind,omitempty"`
+	// The result must settle what any other grep would print for the pattern, whatever its locale and its
+	// idea of binary files. A line with a byte other than printable ASCII or a tab matches if it has the
+	// pattern's literal text, in order. A file is reported as passed over if it starts with a UTF-16 or
+	// UTF-32 mark, or if it may match and its matches do not tell all: it has a NUL, is not UTF-8, has a
+	// match that would be cut short, or (with files_only) matches only by that looser rule.
+	// A file with a NUL in its first 8 KiB is searched up to there.
+	Superset bool `protobuf:"varint,9,opt,name=superset,proto3" json:"superset,omitempty"`
+	// With superset: the search goes on past such a NUL.
+	Binary        bool `protobuf:"varint,10,opt,name=binary,proto3" json:"binary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1035,6 +1048,34 @@ func (x *Query) GetGlob() string {
 		return x.Glob
 	}
 	return ""
+}
+
+func (x *Query) GetExcept() string {
+	if x != nil {
+		return x.Except
+	}
+	return ""
+}
+
+func (x *Query) GetKind() Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Kind_NONE
+}
+
+func (x *Query) GetSuperset() bool {
+	if x != nil {
+		return x.Superset
+	}
+	return false
+}
+
+func (x *Query) GetBinary() bool {
+	if x != nil {
+		return x.Binary
+	}
+	return false
 }
 
 type SearchRequest struct {
@@ -4023,7 +4064,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04Item\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12$\n" +
 	"\x05entry\x18\x02 \x01(\v2\x0e.mews.v1.EntryR\x05entry\x12*\n" +
-	"\acontent\x18\x03 \x01(\v2\x10.mews.v1.ContentR\acontent\"\xae\x01\n" +
+	"\acontent\x18\x03 \x01(\v2\x10.mews.v1.ContentR\acontent\"\x9d\x02\n" +
 	"\x05Query\x12\x18\n" +
 	"\apattern\x18\x01 \x01(\tR\apattern\x12\x14\n" +
 	"\x05fixed\x18\x02 \x01(\bR\x05fixed\x12\x1f\n" +
@@ -4032,7 +4073,12 @@ const file_api_mews_proto_rawDesc = "" +
 	"\fline_numbers\x18\x04 \x01(\bR\vlineNumbers\x12\x1d\n" +
 	"\n" +
 	"files_only\x18\x05 \x01(\bR\tfilesOnly\x12\x12\n" +
-	"\x04glob\x18\x06 \x01(\tR\x04glob\"{\n" +
+	"\x04glob\x18\x06 \x01(\tR\x04glob\x12\x16\n" +
+	"\x06except\x18\a \x01(\tR\x06except\x12!\n" +
+	"\x04kind\x18\b \x01(\x0e2\r.mews.v1.KindR\x04kind\x12\x1a\n" +
+	"\bsuperset\x18\t \x01(\bR\bsuperset\x12\x16\n" +
+	"\x06binary\x18\n" +
+	" \x01(\bR\x06binary\"{\n" +
 	"\rSearchRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12$\n" +
@@ -4357,86 +4403,87 @@ var file_api_mews_proto_depIdxs = []int32{
 	1,  // 5: mews.v1.ListRequest.detail:type_name -> mews.v1.ListRequest.Detail
 	0,  // 6: mews.v1.ListResponse.kind:type_name -> mews.v1.Kind
 	50, // 7: mews.v1.ListResponse.items:type_name -> mews.v1.ListResponse.Item
-	14, // 8: mews.v1.SearchRequest.query:type_name -> mews.v1.Query
-	0,  // 9: mews.v1.SearchResponse.kind:type_name -> mews.v1.Kind
-	17, // 10: mews.v1.SearchResponse.matches:type_name -> mews.v1.Match
-	17, // 11: mews.v1.SearchResponse.passed_over:type_name -> mews.v1.Match
-	0,  // 12: mews.v1.Match.kind:type_name -> mews.v1.Kind
-	6,  // 13: mews.v1.PutChunkResponse.chunk:type_name -> mews.v1.Chunk
-	24, // 14: mews.v1.PutChunkResponse.hint:type_name -> mews.v1.Hint
-	24, // 15: mews.v1.GetChunkResponse.hint:type_name -> mews.v1.Hint
-	2,  // 16: mews.v1.Observation.how:type_name -> mews.v1.Observation.How
-	14, // 17: mews.v1.Observation.query:type_name -> mews.v1.Query
-	28, // 18: mews.v1.Observation.patches:type_name -> mews.v1.Patches
-	51, // 19: mews.v1.Change.put:type_name -> mews.v1.Change.Put
-	52, // 20: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
-	53, // 21: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
-	54, // 22: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
-	55, // 23: mews.v1.Change.move:type_name -> mews.v1.Change.Move
-	28, // 24: mews.v1.Change.patches:type_name -> mews.v1.Patches
-	29, // 25: mews.v1.Patches.list:type_name -> mews.v1.Patch
-	30, // 26: mews.v1.Conflict.also:type_name -> mews.v1.Conflict
-	25, // 27: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
-	27, // 28: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
-	9,  // 29: mews.v1.CheckRequest.issued:type_name -> mews.v1.Issued
-	26, // 30: mews.v1.CheckRequest.crawls:type_name -> mews.v1.Crawl
-	30, // 31: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
-	9,  // 32: mews.v1.CheckResponse.issued:type_name -> mews.v1.Issued
-	25, // 33: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
-	27, // 34: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
-	9,  // 35: mews.v1.CommitRequest.issued:type_name -> mews.v1.Issued
-	26, // 36: mews.v1.CommitRequest.crawls:type_name -> mews.v1.Crawl
-	35, // 37: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
-	30, // 38: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
-	3,  // 39: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
-	35, // 40: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
-	39, // 41: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
-	25, // 42: mews.v1.Interest.reads:type_name -> mews.v1.Observation
-	27, // 43: mews.v1.Interest.changes:type_name -> mews.v1.Change
-	45, // 44: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
-	45, // 45: mews.v1.LogResponse.commits:type_name -> mews.v1.Commit
-	56, // 46: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
-	48, // 47: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
-	4,  // 48: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
-	5,  // 49: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
-	5,  // 50: mews.v1.Change.Put.content:type_name -> mews.v1.Content
-	0,  // 51: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
-	0,  // 52: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
-	7,  // 53: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
-	10, // 54: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
-	12, // 55: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
-	15, // 56: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
-	18, // 57: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
-	20, // 58: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
-	22, // 59: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
-	31, // 60: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
-	33, // 61: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
-	36, // 62: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
-	36, // 63: mews.v1.Mews.PeekOutcome:input_type -> mews.v1.OutcomeRequest
-	38, // 64: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
-	41, // 65: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
-	43, // 66: mews.v1.Mews.Log:input_type -> mews.v1.LogRequest
-	46, // 67: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
-	8,  // 68: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
-	11, // 69: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
-	13, // 70: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
-	16, // 71: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
-	19, // 72: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
-	21, // 73: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
-	23, // 74: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
-	32, // 75: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
-	34, // 76: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
-	37, // 77: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
-	37, // 78: mews.v1.Mews.PeekOutcome:output_type -> mews.v1.OutcomeResponse
-	40, // 79: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
-	42, // 80: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
-	44, // 81: mews.v1.Mews.Log:output_type -> mews.v1.LogResponse
-	47, // 82: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
-	68, // [68:83] is the sub-list for method output_type
-	53, // [53:68] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	0,  // 8: mews.v1.Query.kind:type_name -> mews.v1.Kind
+	14, // 9: mews.v1.SearchRequest.query:type_name -> mews.v1.Query
+	0,  // 10: mews.v1.SearchResponse.kind:type_name -> mews.v1.Kind
+	17, // 11: mews.v1.SearchResponse.matches:type_name -> mews.v1.Match
+	17, // 12: mews.v1.SearchResponse.passed_over:type_name -> mews.v1.Match
+	0,  // 13: mews.v1.Match.kind:type_name -> mews.v1.Kind
+	6,  // 14: mews.v1.PutChunkResponse.chunk:type_name -> mews.v1.Chunk
+	24, // 15: mews.v1.PutChunkResponse.hint:type_name -> mews.v1.Hint
+	24, // 16: mews.v1.GetChunkResponse.hint:type_name -> mews.v1.Hint
+	2,  // 17: mews.v1.Observation.how:type_name -> mews.v1.Observation.How
+	14, // 18: mews.v1.Observation.query:type_name -> mews.v1.Query
+	28, // 19: mews.v1.Observation.patches:type_name -> mews.v1.Patches
+	51, // 20: mews.v1.Change.put:type_name -> mews.v1.Change.Put
+	52, // 21: mews.v1.Change.symlink:type_name -> mews.v1.Change.Symlink
+	53, // 22: mews.v1.Change.mkdir:type_name -> mews.v1.Change.Mkdir
+	54, // 23: mews.v1.Change.remove:type_name -> mews.v1.Change.Remove
+	55, // 24: mews.v1.Change.move:type_name -> mews.v1.Change.Move
+	28, // 25: mews.v1.Change.patches:type_name -> mews.v1.Patches
+	29, // 26: mews.v1.Patches.list:type_name -> mews.v1.Patch
+	30, // 27: mews.v1.Conflict.also:type_name -> mews.v1.Conflict
+	25, // 28: mews.v1.CheckRequest.reads:type_name -> mews.v1.Observation
+	27, // 29: mews.v1.CheckRequest.changes:type_name -> mews.v1.Change
+	9,  // 30: mews.v1.CheckRequest.issued:type_name -> mews.v1.Issued
+	26, // 31: mews.v1.CheckRequest.crawls:type_name -> mews.v1.Crawl
+	30, // 32: mews.v1.CheckResponse.conflicts:type_name -> mews.v1.Conflict
+	9,  // 33: mews.v1.CheckResponse.issued:type_name -> mews.v1.Issued
+	25, // 34: mews.v1.CommitRequest.reads:type_name -> mews.v1.Observation
+	27, // 35: mews.v1.CommitRequest.changes:type_name -> mews.v1.Change
+	9,  // 36: mews.v1.CommitRequest.issued:type_name -> mews.v1.Issued
+	26, // 37: mews.v1.CommitRequest.crawls:type_name -> mews.v1.Crawl
+	35, // 38: mews.v1.CommitResponse.outcome:type_name -> mews.v1.Outcome
+	30, // 39: mews.v1.CommitResponse.conflicts:type_name -> mews.v1.Conflict
+	3,  // 40: mews.v1.Outcome.state:type_name -> mews.v1.Outcome.State
+	35, // 41: mews.v1.OutcomeResponse.outcome:type_name -> mews.v1.Outcome
+	39, // 42: mews.v1.ListenRequest.interests:type_name -> mews.v1.Interest
+	25, // 43: mews.v1.Interest.reads:type_name -> mews.v1.Observation
+	27, // 44: mews.v1.Interest.changes:type_name -> mews.v1.Change
+	45, // 45: mews.v1.WatchResponse.commits:type_name -> mews.v1.Commit
+	45, // 46: mews.v1.LogResponse.commits:type_name -> mews.v1.Commit
+	56, // 47: mews.v1.Commit.changes:type_name -> mews.v1.Commit.Changed
+	48, // 48: mews.v1.HotResponse.paths:type_name -> mews.v1.HotPath
+	4,  // 49: mews.v1.ListResponse.Item.entry:type_name -> mews.v1.Entry
+	5,  // 50: mews.v1.ListResponse.Item.content:type_name -> mews.v1.Content
+	5,  // 51: mews.v1.Change.Put.content:type_name -> mews.v1.Content
+	0,  // 52: mews.v1.Commit.Changed.kind:type_name -> mews.v1.Kind
+	0,  // 53: mews.v1.Commit.Changed.was:type_name -> mews.v1.Kind
+	7,  // 54: mews.v1.Mews.Begin:input_type -> mews.v1.BeginRequest
+	10, // 55: mews.v1.Mews.Read:input_type -> mews.v1.ReadRequest
+	12, // 56: mews.v1.Mews.List:input_type -> mews.v1.ListRequest
+	15, // 57: mews.v1.Mews.Search:input_type -> mews.v1.SearchRequest
+	18, // 58: mews.v1.Mews.PutChunk:input_type -> mews.v1.PutChunkRequest
+	20, // 59: mews.v1.Mews.KeepChunks:input_type -> mews.v1.KeepChunksRequest
+	22, // 60: mews.v1.Mews.GetChunk:input_type -> mews.v1.GetChunkRequest
+	31, // 61: mews.v1.Mews.Check:input_type -> mews.v1.CheckRequest
+	33, // 62: mews.v1.Mews.Commit:input_type -> mews.v1.CommitRequest
+	36, // 63: mews.v1.Mews.Outcome:input_type -> mews.v1.OutcomeRequest
+	36, // 64: mews.v1.Mews.PeekOutcome:input_type -> mews.v1.OutcomeRequest
+	38, // 65: mews.v1.Mews.Listen:input_type -> mews.v1.ListenRequest
+	41, // 66: mews.v1.Mews.Watch:input_type -> mews.v1.WatchRequest
+	43, // 67: mews.v1.Mews.Log:input_type -> mews.v1.LogRequest
+	46, // 68: mews.v1.Mews.Hot:input_type -> mews.v1.HotRequest
+	8,  // 69: mews.v1.Mews.Begin:output_type -> mews.v1.BeginResponse
+	11, // 70: mews.v1.Mews.Read:output_type -> mews.v1.ReadResponse
+	13, // 71: mews.v1.Mews.List:output_type -> mews.v1.ListResponse
+	16, // 72: mews.v1.Mews.Search:output_type -> mews.v1.SearchResponse
+	19, // 73: mews.v1.Mews.PutChunk:output_type -> mews.v1.PutChunkResponse
+	21, // 74: mews.v1.Mews.KeepChunks:output_type -> mews.v1.KeepChunksResponse
+	23, // 75: mews.v1.Mews.GetChunk:output_type -> mews.v1.GetChunkResponse
+	32, // 76: mews.v1.Mews.Check:output_type -> mews.v1.CheckResponse
+	34, // 77: mews.v1.Mews.Commit:output_type -> mews.v1.CommitResponse
+	37, // 78: mews.v1.Mews.Outcome:output_type -> mews.v1.OutcomeResponse
+	37, // 79: mews.v1.Mews.PeekOutcome:output_type -> mews.v1.OutcomeResponse
+	40, // 80: mews.v1.Mews.Listen:output_type -> mews.v1.ListenResponse
+	42, // 81: mews.v1.Mews.Watch:output_type -> mews.v1.WatchResponse
+	44, // 82: mews.v1.Mews.Log:output_type -> mews.v1.LogResponse
+	47, // 83: mews.v1.Mews.Hot:output_type -> mews.v1.HotResponse
+	69, // [69:84] is the sub-list for method output_type
+	54, // [54:69] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_api_mews_proto_init() }

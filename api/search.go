@@ -17,21 +17,27 @@ import (
 
 // Words describes q. No two queries have the same words, and nil has none.
 func (q *Query) Words() string {
-	switch {
-	case q == nil:
+	if q == nil {
 		return ""
-	case q.Pattern == "":
-		return "names like " + strconv.Quote(q.Glob)
 	}
-	words := []string{strconv.Quote(q.Pattern)}
-	for i, set := range []bool{q.Fixed, q.IgnoreCase, q.LineNumbers, q.FilesOnly} {
+	var words []string
+	say := func(set bool, word string) {
 		if set {
-			words = append(words, "-"+"Finl"[i:i+1])
+			words = append(words, word)
 		}
 	}
-	if q.Glob != "" {
-		words = append(words, "in files like", strconv.Quote(q.Glob))
+	if q.Pattern == "" {
+		words = []string{"names like", strconv.Quote(q.Glob)}
+		say(q.Kind != Kind_NONE, "of kind "+strings.ToLower(q.Kind.String()))
+	} else {
+		words = []string{strconv.Quote(q.Pattern)}
+		for i, set := range []bool{q.Fixed, q.IgnoreCase, q.LineNumbers, q.FilesOnly, q.Binary} {
+			say(set, "-"+"Finla"[i:i+1])
+		}
+		say(q.Superset, "as a tool would")
+		say(q.Glob != "", "in files like "+strconv.Quote(q.Glob))
 	}
+	say(q.Except != "", "except "+strconv.Quote(q.Except))
 	return strings.Join(words, " ")
 }
 
@@ -45,7 +51,9 @@ func (q *Query) Shallow(dir workspace.Path) bool {
 type Matcher struct {
 	*Query
 	line    *regexp.Regexp // nil for a glob
+	loose   *regexp.Regexp // for the lines that are not plain, in a superset
 	glob    *regexp.Regexp // nil for any path
+	except  *regexp.Regexp // nil for none
 	needles needles
 }
 
@@ -55,13 +63,18 @@ func (q *Query) Compile() (_ *Matcher, err error) {
 	switch {
 	case pattern == "" && q.GetGlob() == "":
 		return nil, workspace.Errorf(workspace.Invalid, "there is nothing to search for; give a pattern")
-	case len(pattern)+len(q.Glob) > workspace.MaxPatternBytes:
+	case len(pattern)+len(q.Glob)+len(q.Except) > workspace.MaxPatternBytes:
 		return nil, workspace.Errorf(workspace.TooLarge, "the pattern is over the limit of %d bytes", workspace.MaxPatternBytes)
-	case !utf8.ValidString(pattern + "\n" + q.Glob):
+	case !utf8.ValidString(pattern + "\n" + q.Glob + "\n" + q.Except):
 		return nil, workspace.Errorf(workspace.Invalid, "a pattern must be UTF-8; match other bytes with . or ?")
 	}
 	if q.Glob != "" {
 		if m.glob, err = compileGlob(q.Glob); err != nil {
+			return nil, err
+		}
+	}
+	if q.Except != "" {
+		if m.except, err = compileGlob(q.Except); err != nil {
 			return nil, err
 		}
 	}
@@ -85,10 +98,17 @@ func (m *Matcher) compileLine(pattern string) error {
 	} else if err == nil {
 		m.line, err = regexp.Compile(pattern)
 	}
+	if err == nil && m.Superset {
+		parsed = loosen(parsed)
+		m.loose, err = regexp.Compile(parsed.String())
+	}
 	if err != nil {
 		return workspace.Errorf(workspace.Invalid, "%v; to look for plain text, say that it is fixed (-F)", err)
 	}
 	if m.needles = needlesOf(parsed); m.needles.folded {
+		if m.Superset {
+			m.needles.texts = append(m.needles.texts, turkishIs...)
+		}
 		for i, text := range m.needles.texts {
 			m.needles.texts[i] = fold(nil, text)
 		}
@@ -113,7 +133,16 @@ func (m *Matcher) Greps() bool { return m.line != nil }
 
 // Wants reports whether an entry of this path and kind could match.
 func (m *Matcher) Wants(p workspace.Path, kind Kind) bool {
-	return kind != Kind_NONE && (kind == Kind_FILE || !m.Greps()) && (m.glob == nil || m.glob.MatchString(string(p)))
+	only := m.Kind
+	if m.Greps() {
+		only = Kind_FILE
+	}
+	return kind != Kind_NONE && (only == Kind_NONE || kind == only) && m.WantsPath(p)
+}
+
+// WantsPath reports whether an entry of some kind could match at p.
+func (m *Matcher) WantsPath(p workspace.Path) bool {
+	return (m.glob == nil || m.glob.MatchString(string(p))) && (m.except == nil || !m.except.MatchString(string(p)))
 }
 
 const (
@@ -141,8 +170,13 @@ func (m *Matcher) Matches(ctx context.Context, p workspace.Path, kind Kind, c *C
 				return nil, err
 			}
 		}
-		if bytes.IndexByte(piece[:min(len(piece), max(sniffBytes-seen, 0))], 0) >= 0 {
+		if m.Superset {
+			g.sniff(piece)
+		}
+		if nul := bytes.IndexByte(piece[:min(len(piece), max(sniffBytes-seen, 0))], 0); nul >= 0 && !m.Superset {
 			return nil, nil
+		} else if nul >= 0 && !m.Binary {
+			piece, last, i = piece[:nul+1], true, len(c.GetChunks())
 		}
 		seen += len(piece)
 		for part := range slices.Chunk(piece, workspace.MaxChunkBytes) {
@@ -154,6 +188,9 @@ func (m *Matcher) Matches(ctx context.Context, p workspace.Path, kind Kind, c *C
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
+	}
+	if m.Superset {
+		g.settle()
 	}
 	return g.found, nil
 }
@@ -175,11 +212,17 @@ type grep struct {
 	found  []*Match
 	size   int
 	rest   []byte // the start of a line
+	doubts
 }
 
 var haystacks = sync.Pool{New: func() any { return new([]byte) }}
 
-func (g *grep) done() bool { return len(g.found) > 0 && (g.FilesOnly || g.found[0].PassedOver != "") }
+// done is false for a superset that has its one match, since a later byte may yet make the file binary.
+func (g *grep) done() bool {
+	return len(g.found) > 0 && (g.FilesOnly && !g.Superset || g.found[0].PassedOver != "")
+}
+
+func (g *grep) wantsLines() bool { return len(g.found) == 0 || !g.FilesOnly && !g.done() }
 
 func (g *grep) passOver(why string, limit int) {
 	g.found = []*Match{{Path: Escape(g.path), Kind: Kind_FILE, PassedOver: fmt.Sprintf(why, limit)}}
@@ -206,6 +249,9 @@ func (g *grep) feed(ctx context.Context, part []byte) {
 }
 
 func (g *grep) lines(ctx context.Context, text []byte) {
+	if g.Superset && !g.notText {
+		g.notText = bytes.IndexByte(text, 0) >= 0 || !utf8.Valid(text)
+	}
 	hay := text
 	if g.needles.folded {
 		buf := haystacks.Get().(*[]byte)
@@ -214,14 +260,16 @@ func (g *grep) lines(ctx context.Context, text []byte) {
 		hay = *buf
 	}
 	at, find := 0, g.needles.finder(hay)
-	for at < len(text) && !g.done() && ctx.Err() == nil {
+	for at < len(text) && g.wantsLines() && ctx.Err() == nil {
 		hit := find(at)
 		if hit == len(text) {
 			break
 		}
 		start := at + bytes.LastIndexByte(text[at:hit], '\n') + 1
 		line, _, _ := bytes.Cut(text[start:], newline)
-		if g.count(text[at:start]); g.matches(ctx, line) {
+		if g.count(text[at:start]); g.Superset && !plain(line) {
+			g.tryLoosely(ctx, line)
+		} else if matches(ctx, g.line, line) {
 			g.add(line)
 		}
 		g.passed, at = g.passed+1, start+len(line)+1
@@ -230,12 +278,12 @@ func (g *grep) lines(ctx context.Context, text []byte) {
 }
 
 // matches can be cut short on a long line, where a large expression could take minutes.
-func (g *grep) matches(ctx context.Context, line []byte) bool {
+func matches(ctx context.Context, re *regexp.Regexp, line []byte) bool {
 	const long = 16 << 10
 	if len(line) < long {
-		return g.line.Match(line)
+		return re.Match(line)
 	}
-	return g.line.MatchReader(&runesUntil{ctx, bytes.NewReader(line)})
+	return re.MatchReader(&runesUntil{ctx, bytes.NewReader(line)})
 }
 
 type runesUntil struct {
@@ -261,6 +309,7 @@ func (g *grep) count(text []byte) {
 func (g *grep) add(line []byte) {
 	match := &Match{Path: Escape(g.path), Kind: Kind_FILE}
 	if !g.FilesOnly {
+		g.cut = g.cut || len(line) > shownBytes
 		if match.Text = bytes.Clone(line[:min(len(line), shownBytes)]); g.LineNumbers {
 			match.Line = g.passed + 1
 		}

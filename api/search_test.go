@@ -143,3 +143,43 @@ func TestAFileTooLargeToSearchInOneCallIsPassedOver(t *testing.T) {
 		}
 	}
 }
+
+func TestASupersetLeavesDoubtsToTheTool(t *testing.T) {
+	const doubtful = "?"
+	for _, c := range []struct {
+		name    string
+		query   *Query
+		content string
+		want    string
+	}{
+		{"plain lines are matched exactly", &Query{Pattern: `\bab.\b`}, "abc\nabcd\n", "abc"},
+		{"a dot may be a byte", &Query{Pattern: `^a..b$`}, "aéb\ncéd\n", "aéb"},
+		{"a line may end before its CR", &Query{Pattern: `a$`}, "a\r\nb\r\n", "a\r"},
+		{"i has four cases", &Query{Pattern: `pin`, IgnoreCase: true}, "pın\n", "pın"},
+		{"a late NUL", &Query{Pattern: `a`, FilesOnly: true}, "a\n" + strings.Repeat("b\n", 8<<10) + "\x00", doubtful},
+		{"a match before an early NUL", &Query{Pattern: `a`}, "a\n\x00", doubtful},
+		{"a match after it", &Query{Pattern: `a`}, "\x00a\n", ""},
+		{"the same, as binary", &Query{Pattern: `a`, Binary: true}, "\x00a\n", doubtful},
+		{"not UTF-8", &Query{Pattern: `a`}, "a\n\xff\n", doubtful},
+		{"not UTF-8, and no match", &Query{Pattern: `a`}, "b\n\xff\n", ""},
+		{"UTF-16", &Query{Pattern: `ab`}, "\xff\xfea\x00b\x00", doubtful},
+		{"a long match", &Query{Pattern: `a`}, strings.Repeat("a", 5000), doubtful},
+		{"a name for a loose match", &Query{Pattern: `\ba`, FilesOnly: true}, "éa\n", doubtful},
+	} {
+		c.query.Superset = true
+		m, err := c.query.Compile()
+		if err != nil {
+			t.Fatal(err)
+		}
+		matches, err := m.Matches(t.Context(), "f", Kind_FILE, &Content{Data: []byte(c.content)}, nil)
+		got := ""
+		for _, match := range matches {
+			if got += string(match.Text); match.PassedOver != "" {
+				got += doubtful
+			}
+		}
+		if got != c.want || err != nil {
+			t.Errorf("%s: got %q, %v; want %q", c.name, got, err, c.want)
+		}
+	}
+}

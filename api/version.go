@@ -20,10 +20,10 @@ type Protocol struct {
 
 var (
 	// ClientProtocol is that of the .proto files here, as gRPC or as JSON.
-	ClientProtocol = Protocol{"mews-version", "2", workspace.Invalid}
+	ClientProtocol = Protocol{"mews-version", "3", workspace.Invalid}
 	// PeerProtocol is that between nodes, with the commands in their logs and the snapshots that they send.
 	// A node of another version counts as down, so its peers turn to others, and no client is blamed.
-	PeerProtocol = Protocol{"mews-peer-version", "4", workspace.Unavailable}
+	PeerProtocol = Protocol{"mews-peer-version", "5", workspace.Unavailable}
 )
 
 // Announce makes a connection name the protocol in every call.

@@ -75,7 +75,17 @@ func (t *Txn) Glob(pattern string, fn func(path string, kind workspace.Kind) err
 	if special := strings.IndexAny(string(clean), `*?[{\`); special >= 0 {
 		dir = clean[:special+1].Parent()
 	}
-	return t.search("glob", dir, Query{Glob: string(clean)}, func(m *api.Match) error { return fn(api.Unescape(m.Path), workspace.Kind(m.Kind)) })
+	return t.Find(dir.String(), Query{Glob: string(clean)}, fn)
+}
+
+// Find is [Txn.Glob] for the entries under a directory that pass the Glob, Except and Kind of q.
+func (t *Txn) Find(dir string, q Query, fn func(path string, kind workspace.Kind) error) error {
+	p, err := parseName("glob", dir)
+	if err != nil {
+		return err
+	}
+	q = Query{Glob: cmp.Or(q.Glob, "**"), Except: q.Except, Kind: q.Kind}
+	return t.search("glob", p, q, func(m *api.Match) error { return fn(api.Unescape(m.Path), workspace.Kind(m.Kind)) })
 }
 
 // A searcher finds first what shows through of the snapshot, and then what is staged.
@@ -198,9 +208,9 @@ func encodePatches(patches *api.Patches) string {
 func (s *searcher) snapshot(p, source workspace.Path) error {
 	q := s.query
 	if p != source && q.Pattern == "" { // a glob is of the new names
-		q.Glob = "**"
+		q.Glob, q.Except = "**", ""
 	} else if p != source {
-		q.Glob = ""
+		q.Glob, q.Except = "", ""
 	}
 	for after, more := []byte(nil), true; more; more = len(after) > 0 {
 		page, err := s.page(source, p != source, q, after)

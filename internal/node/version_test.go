@@ -55,7 +55,7 @@ func TestEveryCallOfAnUnknownVersionIsRefused(t *testing.T) {
 		}
 	}
 
-	for version, want := range map[string]string{"": "snapshot", "2": "snapshot", "1": "the same version of mews", "99": "the same version of mews"} {
+	for version, want := range map[string]string{"": "snapshot", api.ClientProtocol.Version: "snapshot", "1": "the same version of mews", "99": "the same version of mews"} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+addr+"/v1/begin", nil)
 		must(t, err)
 		if version != "" {

@@ -17,6 +17,12 @@ type Query struct {
 	LineNumbers bool   `json:"line_numbers,omitempty"`
 	FilesOnly   bool   `json:"files_only,omitempty"` // one match for each file, with no text
 	Glob        string `json:"glob,omitempty"`       // only files whose whole paths match
+	Except      string `json:"except,omitempty"`     // a glob of paths to leave out
+	// Kind narrows a query that has no pattern to entries of one kind.
+	Kind workspace.Kind `json:"kind,omitempty"`
+	// Superset and Binary are for standing in for another grep: see [api.Query].
+	Superset bool `json:"superset,omitempty"`
+	Binary   bool `json:"binary,omitempty"`
 }
 
 // EncodeQuery returns q as the cluster takes it.
@@ -24,7 +30,10 @@ func EncodeQuery(q Query) *api.Query {
 	if q == (Query{}) {
 		return nil
 	}
-	return &api.Query{Pattern: q.Pattern, Fixed: q.Fixed, IgnoreCase: q.IgnoreCase, LineNumbers: q.LineNumbers, FilesOnly: q.FilesOnly, Glob: q.Glob}
+	return &api.Query{
+		Pattern: q.Pattern, Fixed: q.Fixed, IgnoreCase: q.IgnoreCase, LineNumbers: q.LineNumbers, FilesOnly: q.FilesOnly,
+		Glob: q.Glob, Except: q.Except, Kind: api.Kind(q.Kind), Superset: q.Superset, Binary: q.Binary,
+	}
 }
 
 // A Subject is something in the snapshot that can be relied on: an entry, a listing, a walk or a search.

@@ -112,7 +112,7 @@ func (j *judge) trySearch(ctx context.Context, g *statepb.Guard, k keys.Key) (c 
 		j.file = searchedFile{key: k, path: k.Path(), since: g.Since}
 	}
 	m, err := j.matcher(g)
-	if err != nil || g.Below && !m.Wants(j.file.path, api.Kind_FILE) {
+	if err != nil || g.Below && !m.WantsPath(j.file.path) {
 		return c, false, err
 	}
 	if j.file.history == nil {
