@@ -135,7 +135,7 @@ func (t *Txn) consult(ask func(workspace.Timestamp) (outdated bool, err error), 
 			if t.draft.Snapshot != at {
 				return errOvertaken
 			}
-			if outdated {
+			if outdated && !t.unrelied {
 				defer t.ear.suspect()
 			}
 			return keep()
@@ -148,7 +148,7 @@ func (t *Txn) consult(ask func(workspace.Timestamp) (outdated bool, err error), 
 func (t *Txn) follows() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.draft.Task.Follow && !t.stuck && !t.draft.InConflict() && t.draft.Sends == 0
+	return t.draft.Task.Follow && !t.unrelied && !t.stuck && !t.draft.InConflict() && t.draft.Sends == 0
 }
 
 func (t *Txn) tryAdvance(from workspace.Timestamp) bool {

@@ -22,13 +22,13 @@ const previewLife = 2 * time.Second
 
 // ReadAhead fetches a directory's entries in one request, so that for a moment a stat
 // there needs none. The transaction relies on no more than before, and if it fails nothing is lost.
-// It does nothing in a transaction that follows, which has to ask each time whether there is something newer.
+// It does nothing for the relied reads of a transaction that follows, which have to ask each time whether there is something newer.
 func (x Proxy) ReadAhead(name string) {
 	t := x.tx
 	p, err := parseName("list", name)
 	var dir txn.Place
 	var follows bool
-	if err != nil || t.locked(func() error { dir, follows = t.draft.Find(p), t.draft.Task.Follow; return nil }) != nil || !dir.Shows || follows {
+	if err != nil || t.locked(func() error { dir, follows = t.draft.Find(p), t.draft.Task.Follow && !t.unrelied; return nil }) != nil || !dir.Shows || follows {
 		return
 	}
 	at := t.Snapshot()
@@ -55,7 +55,7 @@ func (t *Txn) previewed(p workspace.Path, at workspace.Timestamp) *api.ReadRespo
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	v := t.previews[p.Parent()]
-	if v == nil || p == workspace.Root || v.at != at || time.Since(v.fetched) > previewLife || v.entries[p] == nil && !v.complete {
+	if v == nil || t.draft.Task.Follow && !t.unrelied || p == workspace.Root || v.at != at || time.Since(v.fetched) > previewLife || v.entries[p] == nil && !v.complete {
 		return nil
 	}
 	return &api.ReadResponse{Entry: v.entries[p]}

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/kestrel-works/mews/client/internal/journal"
 	"github.com/kestrel-works/mews/client/internal/txn"
@@ -37,24 +39,42 @@ func (t *Txn) keep(stateDir string, first txn.Edit) (err error) {
 	if err = t.locked(func() error { return t.record(first) }); err != nil {
 		return errors.Join(err, t.journal.Remove())
 	}
+	t.journal.Lazy = t.attached.Load()
 	return nil
 }
 
 // Resume joins a transaction that [Client.BeginIn] started in stateDir. Any number
 // of processes may work in it at once, and each sees what the others have staged.
+//
+// If the transaction was mounted, and another has since taken its place there, that is the one that it joins.
 func (c *Client) Resume(ctx context.Context, stateDir string, id workspace.TxnID) (*Txn, error) {
-	j, snapshot, err := journal.Open(journalPath(stateDir, id))
-	if errors.Is(err, fs.ErrNotExist) {
-		err = notOpen(stateDir, id)
+	t, err := c.resume(ctx, stateDir, id)
+	if err == nil {
+		return t, nil
+	} else if last := lastSuccessor(stateDir, id); last != id {
+		if t, err = c.resume(ctx, stateDir, last); err == nil && slices.Contains(t.draft.Task.Aliases, id) {
+			return t, nil
+		} else if err == nil {
+			t.Close()
+		}
+		err = workspace.Errorf(workspace.NotExist, "transaction %s has been retried; its work is now in %s, so carry on there", id, last)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = workspace.Errorf(workspace.NotExist,
+			"no transaction %s is open in %s; it has ended or began elsewhere, so ask for its outcome or begin a new one", id, stateDir)
 	}
+	return nil, failed("resume", workspace.Root, err)
+}
+
+func (c *Client) resume(ctx context.Context, stateDir string, id workspace.TxnID) (*Txn, error) {
+	j, snapshot, err := journal.Open(journalPath(stateDir, id))
 	if err != nil {
-		return nil, failed("resume", workspace.Root, err)
+		return nil, err
 	}
 	t := c.newTxn(ctx, id, snapshot, c.anyNode())
-	t.journal = j
+	t.journal, t.command = j, CommandName(strings.Join(append([]string{filepath.Base(os.Args[0])}, os.Args[1:]...), " "))
 	if err := t.locked(func() error { return nil }); err != nil {
 		t.Close()
-		return nil, failed("resume", workspace.Root, err)
+		return nil, err
 	}
 	return t, nil
 }
@@ -78,20 +98,14 @@ func successorPath(stateDir string, id workspace.TxnID) string {
 	return filepath.Join(stateDir, id.String()+".next")
 }
 
-// notOpen says where the work of a transaction that has no journal went, if it went anywhere.
-func notOpen(stateDir string, id workspace.TxnID) error {
-	last := id
+// lastSuccessor is where the work of a transaction went, or that transaction if it went nowhere.
+func lastSuccessor(stateDir string, id workspace.TxnID) workspace.TxnID {
 	for {
-		target, _ := os.Readlink(successorPath(stateDir, last))
+		target, _ := os.Readlink(successorPath(stateDir, id))
 		next, err := workspace.ParseTxnID(target)
-		if err != nil || next.Compare(last) <= 0 {
-			break
+		if err != nil || next.Compare(id) <= 0 {
+			return id
 		}
-		last = next
+		id = next
 	}
-	if last != id {
-		return workspace.Errorf(workspace.NotExist, "transaction %s has been retried; its work is now in %s, so carry on there", id, last)
-	}
-	return workspace.Errorf(workspace.NotExist,
-		"no transaction %s is open in %s; it has ended or began elsewhere, so ask for its outcome or begin a new one", id, stateDir)
 }

@@ -106,8 +106,8 @@ func (c *Client) listenAt(n *node, number int, broken bool) error {
 func (l *listener) hurry(t *Txn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if slices.Contains(l.txns[t.id], t) {
-		l.hasty[t] = true
+	if i := slices.IndexFunc(l.txns[t.id], func(other *Txn) bool { return other.state == t.state }); i >= 0 {
+		l.hasty[l.txns[t.id][i]] = true
 		select {
 		case l.haste <- struct{}{}:
 		default:

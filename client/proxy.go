@@ -27,7 +27,7 @@ func (x Proxy) Attach() (*Attachment, error) {
 	if t.journal == nil {
 		return nil, workspace.Errorf(workspace.Invalid, "only a transaction that is kept on disk can be mounted; begin it with BeginIn")
 	}
-	a, err := attach.New(t.journal.Dir(), t.id, t.taintAbandoned)
+	a, err := attach.New(t.journal.Dir(), t.mountID(), t.taintAbandoned)
 	if err != nil {
 		return nil, err
 	}
@@ -42,12 +42,16 @@ func (x Proxy) Attach() (*Attachment, error) {
 // syncMount is for a kept transaction that another handle may have mounted. Every
 // operation calls it first, without the lock, and one that stages something calls it again.
 func (t *Txn) syncMount(toCommit bool) error {
+	request := attach.Sync
+	if toCommit {
+		request = attach.Commit
+	}
 	if t.journal == nil || t.attached.Load() {
 		return nil
-	} else if err := attach.Sync(t.id, toCommit); err != nil {
+	} else if _, err := attach.Ask(t.mountID(), request); err != nil {
 		return err
 	}
-	return attach.Abandoned(t.journal.Dir(), t.id, t.taintAbandoned)
+	return attach.Abandoned(t.journal.Dir(), t.mountID(), t.taintAbandoned)
 }
 
 func (t *Txn) taintAbandoned(name string) error {
@@ -160,7 +164,7 @@ func (x Proxy) Foreign() []Change {
 func (t *Txn) applyForeign(e txn.Edit) {
 	t.ear.suspect() // what it read may have been outdated already
 	if t.apply(e); t.foreign != nil {
-		t.foreign = append(t.foreign, mapped(e.Unstage, func(p workspace.Path) Change { return Change{Path: p} })...)
+		t.foreign = append(t.foreign, unknownAt(e.Unstage)...)
 		t.foreign = append(t.foreign, mapped(e.Stage, func(c *Change) Change { return *c })...)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/attach"
 	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -20,25 +21,45 @@ import (
 // It takes no change and goes on conflicting until the caller has shown the agent what changed, and said so with
 // [Txn.Given]. If a change was set aside, the path must then be changed again. The other way out is [Txn.Drop].
 // If Retry fails, the old transaction still has all its work.
+//
+// If the transaction is mounted, the mount goes on in the new one, and the old ID leads there.
 func (t *Txn) Retry() (*Txn, []workspace.Conflict, error) {
-	if err := t.syncMount(true); err != nil { // as for a commit, since the next transaction knows nothing of the mount
-		return nil, nil, failed("retry", workspace.Root, err)
-	}
-	next, err := t.successor()
-	if err == nil {
-		err = t.revalidate(func() (*api.CheckRequest, error) {
-			if now := next.draft.Snapshot; now >= t.draft.Snapshot {
-				return &api.CheckRequest{Until: uint64(now)}, nil
-			}
-			return nil, workspace.Errorf(workspace.Unavailable, "the transaction has advanced meanwhile; retry again")
-		}, func(_ workspace.Timestamp, found []workspace.Conflict) error {
-			return t.handOver(next, t.draft.Retry(found))
-		})
-	}
+	next, err := t.retry()
 	if err != nil {
 		return nil, nil, failed("retry", workspace.Root, err)
 	}
 	return next, next.draft.Conflicts(), nil
+}
+
+func (t *Txn) retry() (*Txn, error) {
+	if t.journal != nil && !t.Ended() {
+		if mounted, err := attach.Ask(t.mountID(), attach.Retry); err != nil {
+			return nil, err
+		} else if mounted && t.Ended() { // or else it died first
+			return t.client.Resume(t.ctx, t.journal.Dir(), t.id)
+		}
+	}
+	next, err := t.successor()
+	if err != nil {
+		return nil, err
+	}
+	return next, t.carryTo(next, func([]workspace.Conflict) {})
+}
+
+// carryTo hands the work over, and then tells handed, under the lock, what has newly come into conflict.
+func (t *Txn) carryTo(next *Txn, handed func(found []workspace.Conflict)) error {
+	return t.revalidate(func() (*api.CheckRequest, error) {
+		if now := next.draft.Snapshot; now >= t.draft.Snapshot {
+			return &api.CheckRequest{Until: uint64(now)}, nil
+		}
+		return nil, workspace.Errorf(workspace.Unavailable, "the transaction has advanced meanwhile; retry again")
+	}, func(_ workspace.Timestamp, found []workspace.Conflict) error {
+		err := t.handOver(next, t.draft.Retry(found))
+		if err == nil {
+			handed(found)
+		}
+		return err
+	})
 }
 
 // Restart ends a transaction that has aborted or is doomed, and begins an empty one
@@ -79,6 +100,7 @@ func (t *Txn) successor() (*Txn, error) {
 	if err := sleep(t.ctx, backOff(task.Attempt, time.Since(t.began))); err != nil {
 		return nil, err
 	}
+	task.Aliases = nil
 	return t.client.begin(t.ctx, task)
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +24,13 @@ import (
 // An open Txn holds nothing on the servers, so one that only reads needs no ending,
 // unless it has been asked for [Txn.Doomed].
 type Txn struct {
+	*state
+	command  string // to which its reads are credited
+	unrelied bool
+}
+
+// state is what the handles of [Txn.As] share.
+type state struct {
 	client   *Client
 	ctx      context.Context
 	id       workspace.TxnID
@@ -84,7 +90,7 @@ func (c *Client) begin(ctx context.Context, task txn.Task) (*Txn, error) {
 }
 
 func (c *Client) newTxn(ctx context.Context, id workspace.TxnID, snapshot workspace.Timestamp, home int) *Txn {
-	t := &Txn{client: c, ctx: ctx, id: id, draft: txn.New(snapshot), facts: txn.NewFacts()}
+	t := &Txn{state: &state{client: c, ctx: ctx, id: id, draft: txn.New(snapshot), facts: txn.NewFacts()}}
 	t.home.Store(int32(home))
 	return t
 }
@@ -192,10 +198,10 @@ func (t *Txn) apply(e txn.Edit) {
 
 // observe adds to the reads. It needs the lock, and comes before the caller is shown anything.
 func (t *Txn) observe(reads ...txn.Read) error {
-	if reads = slices.DeleteFunc(reads, t.draft.Has); len(reads) == 0 {
-		return nil
+	if e, isNew := t.draft.Observe(t.command, reads...); isNew && !t.unrelied {
+		return t.record(e)
 	}
-	return t.record(txn.Edit{Reads: reads})
+	return nil
 }
 
 // end is for a transaction that has landed, or with zero, is discarded. It needs the lock.

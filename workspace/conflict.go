@@ -74,10 +74,11 @@ func (c Conflict) Compare(d Conflict) int {
 }
 
 func (c Conflict) String() string {
-	return fmt.Sprintf("%s: %s by %s after %s", c.Path, c.Effect, c.By, c.reason())
+	return fmt.Sprintf("%s: %s by %s after %s", c.Path, c.Effect, c.By, c.Reason())
 }
 
-func (c Conflict) reason() string {
+// Reason says what the transaction had done, as in "you read it".
+func (c Conflict) Reason() string {
 	via := "it"
 	if c.Via != c.Path {
 		via = fmt.Sprint(c.Via)
@@ -135,16 +136,16 @@ func ByPath(conflicts []Conflict) []PathConflict {
 func (p PathConflict) String() string {
 	var b strings.Builder
 	b.WriteString(p.Conflict.String())
-	said := map[string]bool{p.reason(): true}
+	said := map[string]bool{p.Reason(): true}
 	for _, c := range p.Also {
-		switch reason := c.reason(); {
+		switch reason := c.Reason(); {
 		case said[reason]:
 		case c.By == p.By && c.Effect == p.Effect:
 			fmt.Fprintf(&b, "; also after %s", reason)
 		default:
 			fmt.Fprintf(&b, "; also %s by %s after %s", c.Effect, c.By, reason)
 		}
-		said[c.reason()] = true
+		said[c.Reason()] = true
 	}
 	return b.String()
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // An app is what every command shares: the global flags, the standard streams
@@ -32,6 +33,10 @@ type app struct {
 	stdout, stderr io.Writer
 
 	conn *client.Client
+
+	// Of a command that a program in a mount has forwarded: its command line, and its working directory in the tree.
+	command string
+	workDir *workspace.Path
 }
 
 // addFlags does not make the environment's values the flags' defaults, which

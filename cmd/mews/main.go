@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 )
 
+func init() { cobra.EnableCommandSorting = false }
+
 func main() { os.Exit(run(os.Args[1:])) }
 
 func run(args []string) int {
@@ -22,12 +24,14 @@ func run(args []string) int {
 	a := &app{stdin: os.Stdin, stdout: forDisplay(os.Stdout), stderr: forDisplay(os.Stderr)}
 	defer a.close()
 	root := rootCommand(a)
+	if exit, ok := a.forward(args); ok {
+		return exit
+	}
 	root.SetArgs(args)
 	return a.execute(ctx, root)
 }
 
 func rootCommand(a *app) *cobra.Command {
-	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:   "mews",
 		Short: "A shared file system with transactions, for fleets of coding agents",

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -23,6 +24,10 @@ type mountFlags struct {
 	follow, unsafeLinks bool
 	ignore              []string
 	cache               int64
+
+	// What the command decides, and no flag does.
+	supervised bool
+	scans      func(mount.Process) bool
 }
 
 func (f *mountFlags) add(cmd *cobra.Command) {
@@ -76,11 +81,29 @@ func (b *berth) tryLock() (free bool, err error) {
 
 func (b *berth) tree() string { return filepath.Join(b.dir, "tree") }
 
+// bin comes first on the PATH of a run's programs.
+func (b *berth) bin() string { return filepath.Join(b.dir, "bin") }
+
+// link puts this program in bin, under some names.
+func (b *berth) link(names ...string) error {
+	self, err := os.Executable()
+	err = cmp.Or(err, os.RemoveAll(b.bin()), os.MkdirAll(b.bin(), 0o755))
+	for _, name := range names {
+		err = cmp.Or(err, os.Symlink(self, filepath.Join(b.bin(), name)))
+	}
+	return err
+}
+
 func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f mountFlags) (*mount.Mount, error) {
-	return mount.New(ctx, a.conn, tx, dir, mount.Options{
+	m, err := mount.New(ctx, a.conn, tx, dir, mount.Options{
 		Scratch: filepath.Join(b.dir, "scratch"), Ignore: f.ignore, UnsafeLinks: f.unsafeLinks,
 		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache}, Warn: a.warner(),
+		Supervised: f.supervised, Scans: f.scans,
 	})
+	if err == nil {
+		a.serveForwarded(m.Control, m.Txn)
+	}
+	return m, err
 }
 
 // warner prints each warning once, and only the first few of each kind: in an outage, every request has one.
@@ -161,7 +184,7 @@ func (a *app) keepMounted(ctx context.Context, tx *client.Txn, dir string, f mou
 	defer cancel()
 	go func() { m.Wait(); cancel() }()
 	err = a.report(object{"txn": tx.ID(), "dir": dir}, "%s", tx.ID())
-	for doomed, tick := tx.Doomed(), time.Tick(50*time.Millisecond); err == nil && ctx.Err() == nil && !tx.Ended(); {
+	for doomed, tick := tx.Doomed(), time.Tick(50*time.Millisecond); err == nil && ctx.Err() == nil && !m.Ended(); {
 		select {
 		case <-doomed:
 			doomed = nil
@@ -169,7 +192,7 @@ func (a *app) keepMounted(ctx context.Context, tx *client.Txn, dir string, f mou
 		case <-tick:
 		}
 	}
-	return errors.Join(err, m.Close())
+	return errors.Join(err, m.Close(), m.Txn().Close())
 }
 
 // mountPoint makes dir if it is missing, and clears away a mount whose process has died.

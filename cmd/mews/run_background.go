@@ -20,8 +20,8 @@ const backgroundGrace = 3 * time.Second
 // awaitBackground keeps a commit from falling between two files of a job such as "cp -r a b &".
 // It lets such a job finish, and taints the transaction if it goes on making changes.
 // A program that changes nothing in that time is taken for a daemon, and does not hold up the commit.
-func awaitBackground(ctx context.Context, tx *client.Txn) error {
-	if !anyProgramIn(tx.ID()) {
+func awaitBackground(ctx context.Context, first workspace.TxnID, tx *client.Txn) error {
+	if !anyProgramIn(first) {
 		return nil
 	}
 	before := tx.Changes()
@@ -29,7 +29,7 @@ func awaitBackground(ctx context.Context, tx *client.Txn) error {
 		time.Sleep(50 * time.Millisecond)
 		if ctx.Err() != nil {
 			return ctx.Err()
-		} else if tx.Ended() || !anyProgramIn(tx.ID()) {
+		} else if tx.Ended() || !anyProgramIn(first) {
 			return nil
 		}
 	}

@@ -16,9 +16,16 @@ import (
 	"golang.org/x/term"
 )
 
-// An input gives one run of the command its standard input. Call finish once that run has
-// ended. If it fails, the command may have taken a part of the input for the whole.
-type input func() (stdin io.Reader, finish func() error, err error)
+// An input gives one run of the command its standard input.
+type input func() (stdin, error)
+
+type stdin struct {
+	io.Reader
+	// failure, if it returns one, says that the command may have taken a part of the input for the whole.
+	failure func() error
+	// close is for when the mount has closed. Before that, a program left running would see the input end, and finish its file.
+	close func()
+}
 
 // openInput sees to it that a rerun reads what the first run did. It reads nothing itself.
 func (r *runner) openInput() (input, error) {
@@ -28,9 +35,9 @@ func (r *runner) openInput() (input, error) {
 		return r.inputAsItIs, nil
 	}
 	if start, seekErr := file.Seek(0, io.SeekCurrent); err == nil && seekErr == nil && info.Mode().IsRegular() {
-		return func() (io.Reader, func() error, error) {
+		return func() (stdin, error) {
 			if _, err := file.Seek(start, io.SeekStart); err != nil {
-				return nil, nil, err
+				return stdin{}, err
 			}
 			return r.inputAsItIs()
 		}, nil
@@ -43,8 +50,8 @@ func (r *runner) openInput() (input, error) {
 	return s.replay, err
 }
 
-func (r *runner) inputAsItIs() (io.Reader, func() error, error) {
-	return r.stdin, func() error { return nil }, nil
+func (r *runner) inputAsItIs() (stdin, error) {
+	return stdin{r.stdin, func() error { return nil }, func() {}}, nil
 }
 
 func isNull(info os.FileInfo) bool {
@@ -74,19 +81,20 @@ func newSpool(source io.Reader, dir string) (*spool, error) {
 	return &spool{file: file, source: source}, os.Remove(file.Name())
 }
 
-func (s *spool) replay() (io.Reader, func() error, error) {
+func (s *spool) replay() (stdin, error) {
 	r, w, err := os.Pipe()
 	if err != nil {
-		return nil, nil, err
+		return stdin{}, err
 	}
 	go s.feed(w)
-	return r, func() error {
-		_, _ = r.Close(), w.Close() // feed may have closed it already
-		if err := s.failure.Load(); err != nil {
-			return fmt.Errorf("nothing was committed, because the standard input could not be kept for --retries: %w", *err)
-		}
-		return nil
-	}, nil
+	return stdin{r, s.check, func() { _, _ = r.Close(), w.Close() }}, nil // feed may have closed it already
+}
+
+func (s *spool) check() error {
+	if err := s.failure.Load(); err != nil {
+		return fmt.Errorf("nothing was committed, because the standard input could not be kept for --retries: %w", *err)
+	}
+	return nil
 }
 
 func (s *spool) feed(w io.WriteCloser) {

@@ -55,6 +55,9 @@ func (a *app) inTxn(ctx context.Context, fn func(*client.Client, *client.Txn) er
 		return err
 	}
 	defer tx.Close()
+	if a.command != "" {
+		tx = tx.As(a.command)
+	}
 	return fn(c, tx)
 }
 

@@ -1,7 +1,7 @@
 // Package attach keeps the processes that share a kept transaction in step with the one that has mounted it.
 //
 // A mount holds writes that it has yet to stage, and the kernel caches what the transaction showed earlier. So any other
-// process calls [Sync] before it uses the transaction and after it has changed it, through a socket named for the transaction.
+// process asks for a [Sync] before it uses the transaction and after it has changed it, through a socket named for the mount's first transaction.
 // In case the mount is killed instead, it keeps a marker on disk for each file that is half written: see [Abandoned].
 package attach
 
@@ -50,8 +50,18 @@ func New(stateDir string, id workspace.TxnID, abandoned func(path string) error)
 	return a, nil
 }
 
-// Serve answers each [Sync] with sync, until the attachment is closed.
-func (a *Attachment) Serve(sync func(toCommit bool) error) {
+// A Request is what another process wants of the mount.
+type Request uint8
+
+// The requests.
+const (
+	Sync   Request = iota // stage all that has been written there, and show all that has been staged elsewhere
+	Commit                // the same, and fail unless the transaction may be committed now
+	Retry                 // retry in place
+)
+
+// Serve answers each [Ask], until the attachment is closed.
+func (a *Attachment) Serve(sync func(toCommit bool) error, retry func() error) {
 	for conn, err := a.listener.Accept(); !errors.Is(err, net.ErrClosed); conn, err = a.listener.Accept() {
 		if err != nil {
 			time.Sleep(100 * time.Millisecond) // out of descriptors, most likely
@@ -59,10 +69,14 @@ func (a *Attachment) Serve(sync func(toCommit bool) error) {
 		}
 		go func() {
 			defer conn.Close()
-			var toCommit bool
-			if binary.Read(conn, binary.BigEndian, &toCommit) != nil {
-				return
-			} else if err := sync(toCommit); err != nil {
+			var request Request
+			err := binary.Read(conn, binary.BigEndian, &request)
+			if err == nil && request == Retry {
+				err = retry()
+			} else if err == nil {
+				err = sync(request == Commit)
+			}
+			if err != nil {
 				_, _ = io.WriteString(conn, err.Error())
 			}
 		}()
@@ -87,19 +101,18 @@ func (a *Attachment) Close(told bool) {
 	_, _ = a.listener.Close(), a.lock.Close()
 }
 
-// Sync returns once the transaction's mount, if it has one, has staged all that has been written there, and
-// shows all that has been staged elsewhere. Before a commit it also fails while a file is being written.
-func Sync(id workspace.TxnID, toCommit bool) error {
+// Ask returns once the mount, if there is one, has carried out a request.
+func Ask(id workspace.TxnID, request Request) (mounted bool, _ error) {
 	conn, err := net.Dial("unix", socket(id))
 	if err != nil {
-		return nil
+		return false, nil
 	}
 	defer conn.Close()
-	_ = binary.Write(conn, binary.BigEndian, toCommit) // if the mount has just died, that is for Abandoned
+	_ = binary.Write(conn, binary.BigEndian, request) // if the mount has just died, that is for Abandoned
 	if failure, _ := io.ReadAll(conn); len(failure) > 0 {
-		return workspace.Errorf(workspace.Invalid, "something that was written in the mount is not staged: %s", failure)
+		return true, workspace.Errorf(workspace.Invalid, "in the mount: %s", failure)
 	}
-	return nil
+	return true, nil
 }
 
 // Abandoned calls fn with each file that was being written when a mount of the transaction was killed, until fn has taken it.

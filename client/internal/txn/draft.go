@@ -58,6 +58,8 @@ type Task struct {
 	First workspace.TxnID `json:"first,omitzero"`
 	// Earlier is the kept transactions that have handed the task on, each of which has left a pointer to the next.
 	Earlier []workspace.TxnID `json:"earlier,omitempty"`
+	// Aliases is those of them that were in the same mount. Whoever resumes one is led here.
+	Aliases []workspace.TxnID `json:"aliases,omitempty"`
 
 	Follow      bool `json:"follow,omitempty"`
 	Plain       bool `json:"plain,omitempty"`
@@ -77,6 +79,7 @@ type Edit struct {
 	Advance workspace.Timestamp
 
 	Reads    []Read
+	Credits  []Credit
 	Withdraw []workspace.Path // the tentative reads of these
 	Unread   []workspace.Path // the reads and listings of these that a retry carried over
 

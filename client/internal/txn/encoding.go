@@ -14,6 +14,7 @@ type storedEdit struct {
 	Task     *Task               `json:"task,omitempty"`
 	Advance  workspace.Timestamp `json:"advance,omitempty"`
 	Reads    []storedRead        `json:"reads,omitempty"`
+	Credits  []storedCredit      `json:"credits,omitempty"`
 	Withdraw []string            `json:"withdraw,omitempty"`
 	Unread   []string            `json:"unread,omitempty"`
 	Unstage  []string            `json:"unstage,omitempty"`
@@ -29,13 +30,30 @@ type storedEdit struct {
 	Landed   workspace.Timestamp `json:"landed,omitempty"`
 }
 
-type storedRead struct {
+type storedSubject struct {
 	Path    string              `json:"path"`
 	How     api.Observation_How `json:"how,omitempty"`
 	Query   Query               `json:"query,omitzero"`
 	Patches []byte              `json:"patches,omitempty"`
-	Extent  Extent              `json:"extent,omitempty"`
-	Carried bool                `json:"carried,omitempty"`
+}
+
+func storeSubject(s Subject) storedSubject {
+	return storedSubject{api.Escape(s.Path), s.How, s.Query, []byte(s.Patches)}
+}
+
+func (s storedSubject) load() Subject {
+	return Subject{decodePath(s.Path), s.How, s.Query, string(s.Patches)}
+}
+
+type storedRead struct {
+	storedSubject
+	Extent  Extent `json:"extent,omitempty"`
+	Carried bool   `json:"carried,omitempty"`
+}
+
+type storedCredit struct {
+	storedSubject
+	Command string `json:"command"`
 }
 
 type storedChange struct {
@@ -56,8 +74,9 @@ func (e Edit) Marshal() ([]byte, error) {
 	return json.Marshal(storedEdit{
 		Task: e.Task, Advance: e.Advance, Sends: e.Sends, End: e.End, Landed: e.Landed,
 		Reads: mapped(e.Reads, func(r Read) storedRead {
-			return storedRead{api.Escape(r.Path), r.How, r.Query, []byte(r.Patches), r.Extent, r.Carried}
+			return storedRead{storeSubject(r.Subject), r.Extent, r.Carried}
 		}),
+		Credits:  mapped(e.Credits, func(c Credit) storedCredit { return storedCredit{storeSubject(c.Subject), c.Command} }),
 		Withdraw: mapped(e.Withdraw, api.Escape), Unread: mapped(e.Unread, api.Escape),
 		Unstage: mapped(e.Unstage, api.Escape), Stage: mapped(e.Stage, storeChange),
 		Open: api.FromConflicts(e.Open), Close: api.FromConflicts(e.Close),
@@ -102,8 +121,9 @@ func UnmarshalEdit(payload []byte) (e Edit, err error) {
 	e = Edit{
 		Task: in.Task, Advance: in.Advance, Sends: in.Sends, End: in.End, Landed: in.Landed,
 		Reads: mapped(in.Reads, func(r storedRead) Read {
-			return Read{Subject{decodePath(r.Path), r.How, r.Query, string(r.Patches)}, r.Extent, r.Carried}
+			return Read{r.load(), r.Extent, r.Carried}
 		}),
+		Credits:  mapped(in.Credits, func(c storedCredit) Credit { return Credit{c.load(), c.Command} }),
 		Withdraw: mapped(in.Withdraw, decodePath), Unread: mapped(in.Unread, decodePath),
 		Unstage: mapped(in.Unstage, decodePath), Stage: mapped(in.Stage, loadChange),
 		Open: api.ToConflicts(in.Open), Close: api.ToConflicts(in.Close),

@@ -100,7 +100,8 @@ func (r Read) mark() marks {
 
 type readSet struct {
 	marks    map[Subject]marks
-	searches int
+	commands map[Subject][]string
+	searches []Subject
 	// overflowed says that reads were let go to bound memory. Reading may go on, but no commit.
 	overflowed bool
 }
@@ -108,6 +109,9 @@ type readSet struct {
 func (s *readSet) apply(e Edit) {
 	for _, r := range e.Reads {
 		s.add(r)
+	}
+	for _, c := range e.Credits {
+		s.credit(c)
 	}
 	for _, p := range e.Withdraw {
 		s.unmark(Subject{Path: p}, Read{Extent: Tentative}.mark())
@@ -129,7 +133,7 @@ func (s *readSet) add(r Read) {
 		return
 	}
 	if old == 0 && r.How == api.Observation_SEARCH && r.Patches == "" {
-		s.searches++
+		s.searches = append(s.searches, r.Subject)
 	}
 	s.marks[r.Subject] = old | r.mark()
 }
@@ -139,6 +143,7 @@ func (s *readSet) unmark(subject Subject, m marks) {
 		s.marks[subject] = left
 	} else {
 		delete(s.marks, subject)
+		delete(s.commands, subject)
 	}
 }
 
@@ -171,7 +176,7 @@ func (d *Draft) IsEmpty() bool { return len(d.reads.marks)+d.Len() == 0 }
 
 // AdmitsSearch refuses the search that would leave the transaction unable to commit.
 func (d *Draft) AdmitsSearch(s Subject) error {
-	if !d.ReliesOn(s) && d.reads.searches >= workspace.MaxSearches {
+	if !d.ReliesOn(s) && len(d.reads.searches) >= workspace.MaxSearches {
 		return workspace.Errorf(workspace.TooLarge, "a transaction can rely on %d different searches; commit the work in parts", workspace.MaxSearches)
 	}
 	return nil

@@ -26,7 +26,7 @@ func Staged(ctx context.Context, c *client.Client, tx *client.Txn, fn func(chang
 		if change.Op == client.Remove && left[source] {
 			continue // its rename says so
 		}
-		text, err := ofChange(ctx, c, change, source)
+		text, err := OfChange(ctx, c, change, source)
 		if errors.Is(err, workspace.Expired) {
 			text, err = "The snapshot has expired; \"mews cat --mine\" still shows what you wrote.\n", nil
 		}
@@ -101,8 +101,8 @@ func headline(c client.Change) string {
 	return line
 }
 
-// ofChange compares the content before and after. A rename or a directory has none to compare.
-func ofChange(ctx context.Context, c *client.Client, change client.Change, source workspace.Path) (_ string, err error) {
+// OfChange compares what a change leaves with what its snapshot has at source. A rename or a directory has none to compare.
+func OfChange(ctx context.Context, c *client.Client, change client.Change, source workspace.Path) (_ string, err error) {
 	switch change.Op {
 	case client.Move:
 		return "", nil

@@ -13,6 +13,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -40,14 +41,16 @@ func (n *node) inoOf(name string) uint64 {
 	return h.Sum64()>>2 | 1<<61
 }
 
-// adopt gives n a child, unless it has one of that name by now.
+// adopt gives n a child, unless it has one of that name by now that is relied on, or is the same.
 func (n *node) adopt(ctx context.Context, child *node) *node {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.children == nil {
 		n.children = map[string]*node{}
 	}
-	if n.children[child.name] == nil {
+	if old := n.children[child.name]; old != nil && old.unrelied() && old.fingerprint == child.fingerprint {
+		old.unreliedAt.CompareAndSwap(max(old.unreliedAt.Load(), 1), child.unreliedAt.Load())
+	} else if old == nil || old.unrelied() {
 		child.m, child.parent, n.children[child.name] = n.m, n, child
 		n.NewInode(ctx, child, fs.StableAttr{Mode: child.mode & syscall.S_IFMT, Ino: child.ino, Gen: n.m.serial.Add(1)})
 	}
@@ -61,9 +64,13 @@ func (n *node) changed() {
 	n.listing, n.mtime = nil, time.Now()
 }
 
-// shown returns the child of that name if it is a node already, or an error if the transaction need not be asked.
+// shown returns the child of that name if it is a node already and relied on, or an error if the transaction need not be asked.
 func (n *node) shown(name string) (*node, error) {
-	switch child := n.child(name); {
+	child := n.child(name)
+	if child != nil && child.unrelied() {
+		child = nil
+	}
+	switch {
 	case len(name) > workspace.MaxNameBytes || len(n.path().Join(name)) > workspace.MaxPathBytes:
 		return nil, syscall.ENAMETOOLONG
 	case child == nil && (!n.tracked() || n.m.hides(name)):
@@ -73,14 +80,16 @@ func (n *node) shown(name string) (*node, error) {
 	}
 }
 
-// fetch reads a child from the transaction.
-func (n *node) fetch(ctx context.Context, name string) (*node, error) {
-	n.readAhead()
-	e, err := n.m.tx.Proxy().Lookup(n.path().Join(name).String())
+// fetchAs reads a child from the transaction. If that does not record the read, unreliedAt is its snapshot.
+func (n *node) fetchAs(ctx context.Context, tx *client.Txn, name string, unreliedAt uint64) (*node, error) {
+	n.readAhead(tx)
+	e, err := tx.Proxy().Lookup(n.path().Join(name).String())
 	if err != nil {
+		n.dropUnrelied(name)
 		return nil, err
 	}
-	child := &node{name: name, ino: n.inoOf(name)}
+	child := &node{name: name, ino: n.inoOf(name), fingerprint: fingerprintOf(e), renewed: n.vacated[name] > 0 || e.Version > uint64(n.m.began)}
+	child.unreliedAt.Store(unreliedAt)
 	child.learn(e)
 	return n.adopt(ctx, child), nil
 }
@@ -91,10 +100,11 @@ func (n *node) find(ctx context.Context, name string) (*node, error) {
 		return child, err
 	}
 	n.m.tentative.confirm(n.path().Join(name))
-	return n.fetch(ctx, name)
+	return n.fetchAs(ctx, n.m.tx.As("mews"), name, 0)
 }
 
 func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	v := n.m.viewerOf(ctx)
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
 	p := n.path().Join(name)
@@ -102,21 +112,38 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	if err != nil {
 		return nil, n.m.errno(p, err)
 	}
-	cacheable := child != nil && !child.tracked() || n.m.tentative.lookedUp(p)
-	if child == nil {
-		if !cacheable {
-			out.SetEntryTimeout(time.Nanosecond) // with none, go-fuse would have its absence cached
-		}
-		if child, err = n.fetch(ctx, name); err != nil {
-			return nil, n.m.errno(p, err)
+	if (child == nil || child.tracked()) && v.covers(p) {
+		if inode, answered, err := n.lookupUnrelied(ctx, name, out); answered {
+			return inode, n.m.errnoFor(v, p, err)
 		}
 	}
-	if child, err = n.current(ctx, child); err != nil {
+	cacheable := child != nil && !child.tracked() || n.m.tentative.lookedUp(p)
+	if !cacheable {
+		out.SetEntryTimeout(time.Nanosecond) // with none, go-fuse would have its absence cached
+	}
+	if child, err = n.lookupAs(ctx, n.m.as(v, p), name, child); child == nil || child.tracked() && child.kind() != syscall.S_IFDIR {
+		n.m.calls.noteCached(n, name)
+	}
+	if err != nil {
 		return nil, n.m.errno(p, err)
 	}
 	child.mu.Lock()
 	defer child.mu.Unlock()
 	return child.entry(out, cacheable || child.kind() != syscall.S_IFREG), 0
+}
+
+// lookupAs reads a name, for which shown has given child.
+func (n *node) lookupAs(ctx context.Context, tx *client.Txn, name string, child *node) (_ *node, err error) {
+	if child == nil {
+		if child, err = n.fetchAs(ctx, tx, name, 0); err != nil {
+			return nil, err
+		}
+		return n.current(ctx, child)
+	}
+	if child, err = n.current(ctx, child); err == nil && child.tracked() {
+		err = tx.Proxy().Reread(child.path(), false)
+	}
+	return child, err
 }
 
 func (n *node) entry(out *fuse.EntryOut, cacheable bool) *fs.Inode {
@@ -129,17 +156,17 @@ func (n *node) entry(out *fuse.EntryOut, cacheable bool) *fs.Inode {
 }
 
 // readAhead takes a few lookups in one directory as a sign of more to come.
-func (n *node) readAhead() {
+func (n *node) readAhead(tx *client.Txn) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.misses++; n.misses >= 3 && time.Since(n.readAt) > 2*time.Second {
-		n.m.tx.Proxy().ReadAhead(n.path().String())
+		tx.Proxy().ReadAhead(n.path().String())
 		n.misses, n.readAt = 0, time.Now()
 	}
 }
 
-// add makes a new name, which the kernel has found to be free. Unless that is local, it calls stage.
-func (n *node) add(ctx context.Context, name string, mode uint32, stage func(p workspace.Path) error) (*node, error) {
+// add makes a new name, which the kernel has found to be free. Unless that is local, it calls stage, or fails with fenced.
+func (n *node) add(ctx context.Context, fenced error, name string, mode uint32, stage func(p workspace.Path) error) (*node, error) {
 	p, kind := n.path().Join(name), mode&syscall.S_IFMT
 	local, err := true, error(nil)
 	switch {
@@ -151,7 +178,9 @@ func (n *node) add(ctx context.Context, name string, mode uint32, stage func(p w
 		local, err = n.keepsLocal(name, kind)
 	}
 	if err == nil && !local {
-		err = stage(p)
+		if err = fenced; err == nil {
+			err = stage(p)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -161,10 +190,11 @@ func (n *node) add(ctx context.Context, name string, mode uint32, stage func(p w
 }
 
 func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
+	fenced := n.m.checkFence(ctx)
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
 	h := &handle{flags: flags, opener: callerOf(ctx)}
-	child, err := n.add(ctx, name, syscall.S_IFREG|mode&0o7777, func(p workspace.Path) error {
+	child, err := n.add(ctx, fenced, name, syscall.S_IFREG|mode&0o7777, func(p workspace.Path) error {
 		if h.blind = n.m.claimAppend(ctx, p, flags); h.blind != nil {
 			return n.m.tx.Append(p.String(), nil)
 		}
@@ -212,9 +242,10 @@ func (n *node) Mknod(ctx context.Context, name string, mode, _ uint32, out *fuse
 }
 
 func (n *node) make(ctx context.Context, name string, mode uint32, target string, out *fuse.EntryOut, stage func(workspace.Path) error) (*fs.Inode, syscall.Errno) {
+	fenced := n.m.checkFence(ctx)
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
-	child, err := n.add(ctx, name, mode, stage)
+	child, err := n.add(ctx, fenced, name, mode, stage)
 	if err != nil {
 		return nil, n.m.errno(n.path().Join(name), err)
 	}

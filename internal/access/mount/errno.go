@@ -50,6 +50,14 @@ func (m *Mount) errno(p workspace.Path, err error) syscall.Errno {
 	return syscall.EIO
 }
 
+// errnoFor does not taint the transaction for the failure of a scan, on which nothing rests.
+func (m *Mount) errnoFor(v *viewer, p workspace.Path, err error) syscall.Errno {
+	if _, bare := err.(syscall.Errno); err != nil && !bare && v.view == (scan{}) { //nolint:errorlint // as in errno
+		return cmp.Or(errnoOf[workspace.KindOf(err)], syscall.EIO)
+	}
+	return m.errno(p, err)
+}
+
 // taint keeps the transaction from committing, in any process, until p is dropped. Many programs take
 // any error to mean that a file is missing or empty, and go on, so their success says nothing of their work.
 func (m *Mount) taint(p workspace.Path, cause error) {

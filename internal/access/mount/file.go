@@ -14,6 +14,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -28,10 +29,17 @@ var _ interface {
 } = (*node)(nil)
 
 func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	v, fenced := n.m.viewerOf(ctx), n.m.checkFence(ctx)
 	defer n.lock()()
 	h, first := &handle{flags: flags, opener: callerOf(ctx)}, !n.opened
+	h.covered = !h.writes() && v.covers(n.path())
+	if err := cmp.Or(n.checkCurrent(), n.credit(v, h)); err != nil {
+		return nil, 0, n.errno(err)
+	}
 	if h.writes() {
-		if err := n.mayWrite(); err != nil {
+		if fenced != nil && n.tracked() {
+			return nil, 0, n.errno(fenced)
+		} else if err := n.mayWrite(); err != nil {
 			return nil, 0, n.errno(err)
 		}
 		n.touch()
@@ -41,7 +49,7 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 	}
 	if err := cmp.Or(n.attach(h), n.prepare(h)); err != nil {
 		h.blind = nil // the shell has learned something, so the read stands
-		return nil, 0, n.errno(cmp.Or(err, n.detach(h)))
+		return nil, 0, n.m.errnoFor(v, n.path(), cmp.Or(err, n.detach(h)))
 	} else if h.blind != nil {
 		return h, fuse.FOPEN_DIRECT_IO, 0
 	}
@@ -59,11 +67,23 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 	return h, pages | fuse.FOPEN_NOFLUSH, 0
 }
 
+// credit says who has opened n, since the kernel may have answered the lookup by itself.
+func (n *node) credit(v *viewer, h *handle) error {
+	if h.covered || !n.tracked() {
+		return nil
+	}
+	tx := n.m.as(v, n.path())
+	return cmp.Or(n.relyAfterAll(tx), tx.Proxy().Reread(n.path(), false))
+}
+
 // prepare does what an open has to before the first read or write.
 func (n *node) prepare(h *handle) error {
 	if h.blind != nil {
 		// Even if it writes nothing, the shell counts on there being a file.
 		return cmp.Or(n.beginChange(), n.m.tx.Append(n.path().String(), nil))
+	} else if h.covered && n.unrelied() {
+		_, err := n.content()
+		return err
 	} else if err := n.rely(); err != nil {
 		return err
 	} else if h.flags&syscall.O_TRUNC != 0 {
@@ -112,7 +132,13 @@ func (n *node) content() (_ io.ReaderAt, err error) {
 	case !n.tracked():
 		err = syscall.ESTALE
 	default:
-		n.source, err = n.m.Cache.open(n.m.tx, n.path(), n.hash, n.size)
+		var source io.ReaderAt
+		if err = n.fetchContent(func(tx *client.Txn) (err error) {
+			source, err = n.m.Cache.open(tx, n.path(), n.hash, n.size)
+			return err
+		}); err == nil {
+			n.source = source
+		}
 	}
 	if n.copied {
 		return n.copy, err
@@ -186,6 +212,9 @@ func (n *node) truncate(size int64) error {
 
 func (n *node) Read(_ context.Context, _ fs.FileHandle, dest []byte, off int64) (fuse.ReadResult, syscall.Errno) {
 	defer n.lock()()
+	if err := n.checkCurrent(); err != nil {
+		return nil, n.errno(err)
+	}
 	content, err := n.content()
 	got := 0
 	if err == nil {
@@ -197,8 +226,13 @@ func (n *node) Read(_ context.Context, _ fs.FileHandle, dest []byte, off int64) 
 	return fuse.ReadResultData(dest[:got]), n.errno(err)
 }
 
-func (n *node) Write(_ context.Context, fh fs.FileHandle, data []byte, off int64) (uint32, syscall.Errno) {
+func (n *node) Write(ctx context.Context, fh fs.FileHandle, data []byte, off int64) (uint32, syscall.Errno) {
+	fenced := n.m.checkFence(ctx)
 	defer n.lock()()
+	if fenced != nil && n.tracked() { // and the file may now never be whole
+		n.m.taint(n.path(), fenced)
+		return 0, n.errno(fenced)
+	}
 	h := fh.(*handle)
 	// The kernel works out the offset of an append, from the size that it last saw.
 	misplaced := n.resized && off&appendMark != 0

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -17,8 +18,10 @@ import (
 // It shows all that has been staged elsewhere, and stages all that has been written here. Only before a commit
 // does it stage what is no longer ignored, which would be wrong while an ignore file is being rewritten.
 func (m *Mount) sync(toCommit bool) error {
-	if m.takeInForeign(); m.tx.Ended() {
+	if m.takeInForeign(); m.Ended() {
 		return nil
+	} else if toCommit && m.Supervised {
+		return errors.New(`"mews run" commits by itself when the work is done, so there is no need to`)
 	} else if err := m.Flush(); err != nil || !toCommit {
 		return err
 	}
@@ -30,6 +33,11 @@ func (m *Mount) settle() error {
 	m.awaitWriters()
 	m.names.Lock()
 	defer m.names.Unlock()
+	return m.checkSettled()
+}
+
+// checkSettled needs Mount.names for writing.
+func (m *Mount) checkSettled() error {
 	err := cmp.Or(m.applyNewRules(), m.root.eachLocal((*node).checkPipe))
 	for _, n := range m.beingWritten() {
 		err = cmp.Or(err, n.checkFinished())
@@ -56,19 +64,35 @@ func (m *Mount) pollForeign() {
 func (m *Mount) takeInForeign() {
 	m.takingIn.Lock()
 	defer m.takingIn.Unlock()
+	var stale []outdated
+	for _, c := range m.Txn().Proxy().Foreign() {
+		m.names.Lock()
+		stale = append(stale, m.outdate(c))
+		m.names.Unlock()
+	}
+	m.tellKernel(stale)
+}
+
+// outdated is a name that the kernel may have cached wrongly, with the nodes for its directory and itself, if there were any.
+type outdated struct {
+	dir, node *node
+	name      string
+}
+
+// tellKernel holds none of the locks that a request takes, because the kernel may first have to finish one.
+// Each notice fails for what the kernel has not cached.
+func (m *Mount) tellKernel(stale []outdated) {
 	var resized []*node
-	defer func() { m.tellAppenders(resized) }()
-	for _, c := range m.tx.Proxy().Foreign() {
-		dir, n := m.outdate(c)
-		// Outside our locks, because the kernel may first have to finish a request. It fails for what it has not cached.
-		if n != nil {
-			_, resized = n.NotifyContent(0, 0), append(resized, n)
+	for _, o := range stale {
+		if o.node != nil {
+			_, resized = o.node.NotifyContent(0, 0), append(resized, o.node)
 		}
-		if dir != nil {
-			_ = dir.NotifyEntry(c.Path.Name()) // or its absence
-			_ = dir.NotifyContent(-1, 0)
+		if o.dir != nil {
+			_ = o.dir.NotifyEntry(o.name) // or its absence
+			_ = o.dir.NotifyContent(-1, 0)
 		}
 	}
+	m.tellAppenders(resized)
 }
 
 // tellAppenders has the kernel look up again those of the files that are open for appending.
@@ -78,22 +102,21 @@ func (m *Mount) tellAppenders(files []*node) {
 		return
 	}
 	names := m.openNames(func(h *handle, n *node) bool { return h.flags&syscall.O_APPEND != 0 && slices.Contains(files, n) })
-	if len(names) > 0 && !m.tx.Ended() {
+	if len(names) > 0 && !m.Ended() {
 		_ = syncFiles(names) // a request that fails has tainted the transaction, if it should
 	}
 }
 
-// outdate forgets what a change has made untrue. It returns the nodes for its directory and its path, if there were any.
-func (m *Mount) outdate(c client.Change) (dir, n *node) {
-	m.names.Lock()
-	defer m.names.Unlock()
+// outdate forgets what a change has made untrue. It needs Mount.names for writing.
+func (m *Mount) outdate(c client.Change) outdated {
 	if m.ignores.changed(c.Path.Name()); c.Op != client.Put && c.Op != client.Patch {
 		m.ignores.forget() // it may be a directory, with ignore files in it
 	}
-	n = m.root
+	var dir *node
+	n := m.root
 	for name := range strings.SplitSeq(string(c.Path), "/") {
 		if dir = n; dir == nil || m.hides(name) {
-			return nil, nil
+			return outdated{}
 		}
 		n = dir.children[name]
 	}
@@ -102,8 +125,9 @@ func (m *Mount) outdate(c client.Change) (dir, n *node) {
 		dir.changed()
 	case c.Op == client.Mkdir && c.Was == workspace.None && n.kind() == syscall.S_IFDIR:
 		n.local, n.listing = false, nil // what was local in it stays so
-		return dir, nil
-	case (c.Op == client.Put || c.Op == client.Patch) && n.kind() == syscall.S_IFREG && n.tracked():
+		n.unreliedAt.Store(0)
+		n = nil
+	case (c.Op == client.Put || c.Op == client.Patch) && n.kind() == syscall.S_IFREG && n.tracked() && !n.unrelied():
 		if !n.dirty { // or else it is being written here, and that comes later
 			n.closeFiles()
 			_ = os.Remove(n.scratchPath())
@@ -113,7 +137,7 @@ func (m *Mount) outdate(c client.Change) (dir, n *node) {
 		n.orphan()
 		n.taken = true
 	}
-	return dir, n
+	return outdated{dir, n, c.Path.Name()}
 }
 
 // checkNotTaken is for a write to an open file. If another process has moved that, it would go nowhere.

@@ -72,8 +72,9 @@ func (m *Mount) rules(dir workspace.Path) (*ignore.Rules, error) {
 
 // readRules does not follow a link, and nor does git.
 func (m *Mount) readRules(p workspace.Path) ([]byte, error) {
-	if info, err := m.tx.Lstat(p.String()); err != nil || !info.Mode().IsRegular() {
+	tx := m.tx.As("mews, for the ignore rules")
+	if info, err := tx.Lstat(p.String()); err != nil || !info.Mode().IsRegular() {
 		return nil, err
 	}
-	return m.tx.ReadFile(p.String())
+	return tx.ReadFile(p.String())
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -42,7 +43,13 @@ func (n *node) linkTarget() (_ string, err error) {
 	if n.target == "" && !n.tracked() {
 		err = syscall.ENOENT
 	} else if n.target == "" {
-		n.target, err = n.m.tx.ReadLink(n.path().String())
+		var target string
+		if err = n.fetchContent(func(tx *client.Txn) (err error) {
+			target, err = tx.ReadLink(n.path().String())
+			return err
+		}); err == nil {
+			n.target = target
+		}
 	}
 	return n.target, err
 }

@@ -4,10 +4,15 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/control"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // A dirHandle is one open of a directory. It lists the directory when it is first read, and again after each rewind.
@@ -15,11 +20,16 @@ type dirHandle struct {
 	dir     *node
 	entries []fuse.DirEntry
 	next    uint64
+	call    *control.Exchange // if it was opened to make one
+	from    control.Caller
+	calling sync.Once
 }
 
 var _ interface {
 	fs.FileReaddirenter
 	fs.FileSeekdirer
+	fs.FileIoctler
+	fs.FileReleasedirer
 } = (*dirHandle)(nil)
 
 func (n *node) OpendirHandle(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
@@ -33,9 +43,9 @@ func (h *dirHandle) Seekdir(_ context.Context, off uint64) syscall.Errno {
 	return 0
 }
 
-func (h *dirHandle) Readdirent(context.Context) (_ *fuse.DirEntry, errno syscall.Errno) {
+func (h *dirHandle) Readdirent(ctx context.Context) (_ *fuse.DirEntry, errno syscall.Errno) {
 	if h.entries == nil {
-		h.entries, errno = h.dir.entries()
+		h.entries, errno = h.dir.entries(h.dir.m.viewerOf(ctx))
 	}
 	if h.next >= uint64(len(h.entries)) {
 		return nil, errno
@@ -46,19 +56,70 @@ func (h *dirHandle) Readdirent(context.Context) (_ *fuse.DirEntry, errno syscall
 	return &entry, 0
 }
 
-func (n *node) entries() ([]fuse.DirEntry, syscall.Errno) {
-	defer n.lock()()
-	if n.listing == nil {
-		listing, err := n.list()
-		if err != nil {
-			return nil, n.errno(err)
-		}
-		n.listing, n.misses = listing, n.misses+1
+func (h *dirHandle) Ioctl(ctx context.Context, command uint32, _ uint64, in, out []byte) (int32, syscall.Errno) {
+	if !control.Is(command) {
+		return 0, syscall.ENOTTY
+	}
+	m := h.dir.m
+	h.calling.Do(func() {
+		m.names.RLock()
+		defer m.names.RUnlock()
+		h.call, h.from = m.Control.Accept(m.ctx), control.Caller{Dir: h.dir.path(), PID: int(callerOf(ctx))}
+	})
+	return 0, h.call.Ioctl(ctx, h.from, command, in, out)
+}
+
+func (h *dirHandle) Releasedir(context.Context, uint32) {
+	if h.calling.Do(func() {}); h.call != nil {
+		h.call.Close()
+	}
+}
+
+// entries is what a process finds in the directory n. Only an ordinary listing is kept.
+func (n *node) entries(v *viewer) ([]fuse.DirEntry, syscall.Errno) {
+	n.m.names.RLock()
+	defer n.m.names.RUnlock()
+	tx, tracked := n.m.as(v, n.path()), n.tracked()
+	var found []Entry
+	var ok bool
+	var err error
+	if tracked && v.view != nil {
+		found, ok, err = v.view.List(tx, n.path())
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	switch {
+	case err != nil:
+	case ok:
+		return n.withLocal(found), 0
+	case tracked && n.listing != nil:
+		err = tx.Proxy().Reread(n.path(), true)
+	case tracked:
+		found, err = readDir(tx, n.path())
+	}
+	if err != nil {
+		return nil, n.m.errnoFor(v, n.path(), err)
+	} else if n.listing == nil {
+		n.listing, n.misses = n.withLocal(found), n.misses+1
 	}
 	return n.listing, 0
 }
 
-func (n *node) list() ([]fuse.DirEntry, error) {
+func readDir(tx *client.Txn, dir workspace.Path) ([]Entry, error) {
+	listed, err := tx.ReadDir(dir.String())
+	entries := make([]Entry, len(listed))
+	for i, e := range listed {
+		if entries[i] = (Entry{e.Name(), workspace.File}); e.IsDir() {
+			entries[i].Kind = workspace.Dir
+		} else if e.Type() == os.ModeSymlink {
+			entries[i].Kind = workspace.Symlink
+		}
+	}
+	return entries, err
+}
+
+// withLocal makes a listing of what the transaction has in n.
+func (n *node) withLocal(entries []Entry) []fuse.DirEntry {
 	listing := []fuse.DirEntry{{Name: ".", Mode: syscall.S_IFDIR, Ino: n.ino}, {Name: "..", Mode: syscall.S_IFDIR, Ino: n.ino}}
 	if n.parent != nil {
 		listing[1].Ino = n.parent.ino
@@ -68,26 +129,17 @@ func (n *node) list() ([]fuse.DirEntry, error) {
 			listing = append(listing, fuse.DirEntry{Name: name, Mode: child.kind(), Ino: child.ino})
 		}
 	}
-	if !n.tracked() {
-		return listing, nil
-	}
-	entries, err := n.m.tx.ReadDir(n.path().String())
 	for _, e := range entries {
-		entry := fuse.DirEntry{Name: e.Name(), Mode: syscall.S_IFREG, Ino: n.inoOf(e.Name())}
-		if e.IsDir() {
-			entry.Mode = syscall.S_IFDIR
-		} else if e.Type() == os.ModeSymlink {
-			entry.Mode = syscall.S_IFLNK
-		}
-		if n.m.hides(e.Name()) {
-			n.m.Warn(fmt.Errorf(`%s is hidden, because git would obey it; remove it with "mews rm -r", or mount with --unsafe-links`, n.path().Join(e.Name())))
+		entry := fuse.DirEntry{Name: e.Name, Mode: typeOf(e.Kind), Ino: n.inoOf(e.Name)}
+		if n.m.hides(e.Name) {
+			n.m.Warn(fmt.Errorf(`%s is hidden, because git would obey it; remove it with "mews rm -r", or mount with --unsafe-links`, n.path().Join(e.Name)))
 			continue
-		} else if child := n.children[e.Name()]; child != nil && child.local {
+		} else if child := n.children[e.Name]; child != nil && child.local {
 			continue
 		} else if child != nil {
 			entry.Ino = child.ino
 		}
 		listing = append(listing, entry)
 	}
-	return listing, err
+	return listing
 }

@@ -19,7 +19,7 @@ func (m *Mount) drainMappings() error {
 	var synced []string
 	for range 3 { // a program that still runs may rename one meanwhile
 		names := slices.DeleteFunc(m.openNames(mappable), func(name string) bool { return slices.Contains(synced, name) })
-		if len(names) == 0 || m.tx.Ended() {
+		if len(names) == 0 || m.Ended() {
 			break
 		} else if err := syncFiles(names); err != nil {
 			return err

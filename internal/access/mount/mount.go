@@ -9,7 +9,8 @@
 //
 // The kernel caches only what has been recorded, and a snapshot advances only if all
 // that is unchanged. So its caches are always right, unless another process stages
-// something in the same transaction: see foreign.go.
+// something in the same transaction (foreign.go), or another transaction takes over (inplace.go).
+// A search or a background scan is shown a view of its own, and that is not cached: see unrelied.go.
 //
 // A path that an ignore rule matches and the snapshot lacks is never staged: see local.go. Nor may
 // the tree lead a program out of it (links.go), or a half-written file be committed (writers.go).
@@ -33,6 +34,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/control"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -47,22 +49,37 @@ type Options struct {
 	UnsafeLinks bool
 	// Warn is told why a request failed, since the program gets only an errno.
 	Warn func(error)
+	// Scans, if set, reports whether a thread's output never reaches the agent. Nothing that it reads is relied on.
+	Scans func(Process) bool
+	// Search, if set, returns the view of a process that searches, and nil for any other.
+	Search func(Process) View
+	// Supervised refuses a commit by any other process, which would go round the checks that the mount's owner makes.
+	Supervised bool
 }
 
 // A Mount is one transaction, at one directory.
 type Mount struct {
 	Options
+	// Control has the handlers that programs in the mount can call.
+	Control *control.Mux
+
 	ctx        context.Context
 	client     *client.Client
-	tx         *client.Txn
+	began      workspace.Timestamp // the first snapshot
 	dir        string
 	root       *node
 	server     *fuse.Server
 	attachment *client.Attachment
 
 	// names is held for reading by every request that uses a node's path, and for writing by those that change one.
-	names     sync.RWMutex
-	closed    bool // and takes no more changes; guarded by names
+	names sync.RWMutex
+	// names guards these three.
+	tx          *client.Txn
+	provisional *client.Mark
+	closed      bool // and takes no more changes
+
+	viewers   viewers
+	calls     calls
 	tentative tentativeReads
 	ignores   ignores
 	serial    atomic.Uint64
@@ -81,7 +98,7 @@ type Mount struct {
 // New mounts tx at dir, which must be empty.
 func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Options) (_ *Mount, err error) {
 	m := &Mount{
-		Options: o, ctx: ctx, client: c, tx: tx, dir: dir, released: make(chan struct{}, 1),
+		Options: o, Control: new(control.Mux), ctx: ctx, client: c, tx: tx.As(""), began: tx.Snapshot(), dir: dir, released: make(chan struct{}, 1),
 		tentative: tentativeReads{byPath: map[workspace.Path]tentativeRead{}},
 		unstaged:  map[*node]bool{}, writers: map[*handle]*node{}, untold: map[workspace.Path]error{},
 		searched: map[workspace.Path]bool{}, appended: map[workspace.Path]bool{},
@@ -100,7 +117,7 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 	options := &fs.Options{
 		MountOptions: fuse.MountOptions{
 			FsName: "mews", Name: "mews", DirectMount: true, MaxWrite: 1 << 20, MaxBackground: 64, Logger: log.New(os.Stderr, "mews: ", 0),
-			DisableReadDirPlus: true, DisableXAttrs: true, DisableSplice: true, ExplicitDataCacheControl: true, ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC,
+			DisableReadDirPlus: true, DisableXAttrs: true, DisableSplice: true, ExplicitDataCacheControl: true, ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_IOCTL_DIR,
 		},
 		UID: uint32(os.Getuid()), GID: uint32(os.Getgid()), NullPermissions: true, NegativeTimeout: new(forever), RootStableAttr: &fs.StableAttr{Ino: 1},
 	}
@@ -112,7 +129,7 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 		m.attachment.Close(true)
 		return nil, withoutFUSE(err)
 	}
-	go m.attachment.Serve(m.sync)
+	go m.attachment.Serve(m.sync, func() error { return m.Retry(false) })
 	go m.pollForeign()
 	return m, nil
 }
@@ -132,12 +149,13 @@ Without it, work through "mews begin", "cat", "put", "grep" and "commit", or "me
 // Flush stages all that has been written. Until it has succeeded, a commit would be of part of the work.
 func (m *Mount) Flush() error {
 	lost := m.drainMappings()
-	return cmp.Or(m.stageAll(), lost, m.retryTaints())
-}
-
-func (m *Mount) stageAll() (err error) {
 	m.names.RLock()
 	defer m.names.RUnlock()
+	return cmp.Or(m.stageLocked(), lost, m.retryTaints())
+}
+
+// stageLocked needs Mount.names.
+func (m *Mount) stageLocked() (err error) {
 	m.mu.Lock()
 	nodes := slices.Collect(maps.Keys(m.unstaged))
 	m.mu.Unlock()
@@ -174,9 +192,9 @@ func (m *Mount) Close() error {
 	unfinished := m.beingWritten() // now, because a program whose next write is refused will close its file
 	m.names.Unlock()
 	Detach(m.dir)
-	err := cmp.Or(m.stageAll(), lost)
 	m.names.Lock()
 	defer m.names.Unlock()
+	err := cmp.Or(m.stageLocked(), lost)
 	if err == nil && !m.tx.Ended() {
 		err = m.applyNewRules()
 	}

@@ -1,11 +1,13 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"math"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -22,12 +24,17 @@ type node struct {
 	m   *Mount
 	ino uint64
 
+	fingerprint string        // of the entry that it was made for
+	unreliedAt  atomic.Uint64 // the snapshot that it is of, while the transaction does not rely on it
+
 	// Mount.names guards these.
 	parent *node
 	name   string
 	local  bool
 	gone   bool // it has no name any more, but may still be open
 	taken  bool // it is gone, by another process's doing
+	// superseded says that it is gone because the mount has moved to a transaction that has something else there.
+	superseded bool
 	// vacated counts, for a directory, how often each name has lost its entry.
 	vacated map[string]int
 
@@ -40,6 +47,8 @@ type node struct {
 	mtime time.Time
 	atime time.Time
 	hash  []byte // nil after an append
+	// renewed says that it may differ from what programs here have built from, so it must look newer than their products.
+	renewed bool
 
 	// Of a link.
 	target   string // once read
@@ -126,7 +135,7 @@ func (n *node) learn(e *api.Entry) {
 	switch {
 	case e.Kind == api.Kind_DIR:
 		n.mtime = dirTime
-	case e.Version != 0:
+	case e.Version != 0 && !n.renewed:
 		n.mtime = workspace.Timestamp(e.Version).Time()
 	case n.mtime.IsZero():
 		n.mtime = time.Now()
@@ -165,12 +174,18 @@ func (n *node) fill(a *fuse.Attr) {
 	a.SetTimes(&atime, &n.mtime, &n.mtime)
 }
 
-func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
-	defer n.lock()()
-	if err := n.rely(); err != nil {
-		return n.errno(err)
+func (n *node) Getattr(ctx context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	var v *viewer
+	if n.unrelied() {
+		v = n.m.viewerOf(ctx)
 	}
-	out.SetTimeout(forever)
+	defer n.lock()()
+	if v == nil || !n.unrelied() || !v.covers(n.path()) {
+		if err := n.rely(); err != nil {
+			return n.errno(err)
+		}
+		out.SetTimeout(forever)
+	}
 	n.fill(&out.Attr)
 	return 0
 }
@@ -180,11 +195,15 @@ func (n *node) rely() error {
 	if n.tracked() {
 		n.m.tentative.confirm(n.path())
 	}
-	return n.refresh()
+	return cmp.Or(n.relyAfterAll(n.m.tx), n.refresh())
 }
 
-func (n *node) Setattr(_ context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
+func (n *node) Setattr(ctx context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
+	fenced := n.m.checkFence(ctx)
 	defer n.lock()()
+	if fenced != nil && n.tracked() {
+		return n.errno(fenced)
+	}
 	n.touch()
 	err := n.rely()
 	if size, ok := in.GetSize(); ok && err == nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"syscall"
 
@@ -19,9 +20,13 @@ var _ interface {
 
 // Whatever changes a name holds Mount.names for writing, and so has all the nodes to itself.
 
-func (n *node) Unlink(_ context.Context, name string) syscall.Errno {
+func (n *node) Unlink(ctx context.Context, name string) syscall.Errno {
+	fenced := n.m.checkFence(ctx)
 	n.m.names.Lock()
 	defer n.m.names.Unlock()
+	if child := n.children[name]; fenced != nil && child != nil && child.tracked() {
+		return child.errno(fenced)
+	}
 	return n.m.errno(n.path().Join(name), n.children[name].remove())
 }
 
@@ -32,7 +37,9 @@ func (n *node) remove() error {
 		return syscall.ENOENT
 	} else if n.m.closed {
 		return syscall.EROFS
-	} else if len(n.children) > 0 {
+	}
+	maps.DeleteFunc(n.children, func(_ string, child *node) bool { return child.unrelied() }) // the transaction knows if they are there
+	if len(n.children) > 0 {
 		return syscall.ENOTEMPTY
 	}
 	if n.tracked() {
@@ -91,12 +98,13 @@ func (n *node) Rename(ctx context.Context, name string, newParent fs.InodeEmbedd
 	if flags&^noReplace != 0 {
 		return syscall.EINVAL
 	}
+	fenced := n.m.checkFence(ctx)
 	n.m.names.Lock()
 	defer n.m.names.Unlock()
-	return n.m.errno(n.path().Join(name), n.children[name].move(ctx, newParent.(*node), newName))
+	return n.m.errno(n.path().Join(name), n.children[name].move(ctx, fenced, newParent.(*node), newName))
 }
 
-func (n *node) move(ctx context.Context, dir *node, name string) error {
+func (n *node) move(ctx context.Context, fenced error, dir *node, name string) error {
 	if n == nil || dir.gone {
 		return syscall.ENOENT
 	}
@@ -107,6 +115,8 @@ func (n *node) move(ctx context.Context, dir *node, name string) error {
 	local, err := n.checkMove(dir, name)
 	if err != nil {
 		return err
+	} else if fenced != nil && (n.tracked() || !local) {
+		return fenced
 	}
 	// Only a rename of a file or a link in the transaction, or a write of a file over a file, replaces its target by itself.
 	replaces := old != nil && !local && n.kind() != syscall.S_IFDIR && (n.tracked() || n.kind() == syscall.S_IFREG && old.kind() == n.kind())

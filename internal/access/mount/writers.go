@@ -3,7 +3,6 @@ package mount
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"syscall"
@@ -18,9 +17,10 @@ import (
 
 // A handle is one open of a file. The content is the node's, so that all see each other's writes.
 type handle struct {
-	flags  uint32
-	opener process
-	blind  *blindAppend
+	flags   uint32
+	opener  process
+	blind   *blindAppend
+	covered bool // by its opener's view
 }
 
 func (h *handle) writes() bool   { return h.flags&syscall.O_ACCMODE != syscall.O_RDONLY }
@@ -126,7 +126,7 @@ func (m *Mount) awaitWriters() {
 		defer n.lock()()
 		return n.written && n.tracked()
 	}
-	for timeout := time.After(writerGrace); !m.tx.Ended() && slices.ContainsFunc(slices.Collect(maps.Values(m.openWriters())), busy); {
+	for timeout := time.After(writerGrace); !m.Ended() && slices.ContainsFunc(slices.Collect(maps.Values(m.openWriters())), busy); {
 		select {
 		case <-m.released:
 		case <-timeout:
@@ -146,7 +146,7 @@ func (n *node) checkFinished() error {
 	if !n.tracked() {
 		return nil
 	}
-	return fmt.Errorf("%s may be half written: a program still had it open; wait for that program, or ignore the file", n.path())
+	return workspace.Errorf(workspace.Invalid, "%s may be half written: a program still had it open; wait for that program, or ignore the file", n.path())
 }
 
 // taintUnfinished is for a mount that has closed, so that the files can never be finished.

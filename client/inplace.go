@@ -1,0 +1,142 @@
+package client
+
+import (
+	"errors"
+	"os"
+	"slices"
+
+	"github.com/kestrel-works/mews/client/internal/txn"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A mount outlives its transaction: the next one takes over in place, after a conflict or a commit. The
+// programs in the mount have inherited the first ID, so every ID that it has had leads to the present one.
+//
+// Each call here is for the attached handle, whose owner must hold off all other use of it meanwhile.
+// [Proxy.Foreign] of the handle that is returned names the paths that no longer show what they did.
+
+// Retry is [Txn.Retry] in place. It counts as another attempt, towards reserving, only if the agent has finished, or a
+// commit has aborted: a conflict that is repaired along the way costs too little to make others wait.
+func (x Proxy) Retry(finished bool) (*Txn, error) {
+	t := x.tx
+	next, err := t.successor()
+	if err != nil {
+		return nil, failed("retry", workspace.Root, err)
+	}
+	t.mu.Lock()
+	if t.draft.Sends == 0 && !finished {
+		next.draft.Task.Attempt--
+	}
+	t.mu.Unlock()
+	t.passMount(next)
+	err = t.carryTo(next, func(found []workspace.Conflict) {
+		stale := append(mapped(found, func(c workspace.Conflict) workspace.Path { return c.Path }), t.draft.Differences(&next.draft.Overlay)...)
+		next.foreign = slices.Concat(t.foreign, unknownAt(stale), next.foreign)
+	})
+	if err != nil {
+		return nil, failed("retry", workspace.Root, err)
+	}
+	t.passEar(next)
+	return next, nil
+}
+
+// Sequel begins a transaction at the commit that this one has made. It relies on all that this one read or wrote.
+func (x Proxy) Sequel() (*Txn, error) {
+	t := x.tx
+	t.mu.Lock()
+	old, landed, first := t.draft.Task, t.draft.Landed, t.draft.Sequel()
+	var patched []workspace.Path
+	for c := range t.draft.Under(workspace.Root) {
+		if c.Op == Patch {
+			patched = append(patched, c.Path)
+		}
+	}
+	t.mu.Unlock()
+	if landed == 0 {
+		return nil, workspace.Errorf(workspace.Invalid, "transaction %s has not committed", t.id)
+	}
+	next, err := t.client.begin(t.ctx, txn.Task{Follow: old.Follow, Plain: old.Plain, ReserveFrom: old.ReserveFrom})
+	if err != nil {
+		return nil, err
+	}
+	t.passMount(next)
+	next.draft.Snapshot, next.draft.Task.Earlier, next.foreign = landed, next.draft.Task.Aliases, unknownAt(patched)
+	if err := next.keep(t.journal.Dir(), first); err != nil {
+		return nil, failed("begin", workspace.Root, err)
+	}
+	for _, id := range next.draft.Task.Aliases {
+		if err := os.Symlink(next.id.String(), successorPath(t.journal.Dir(), id)); err != nil {
+			return nil, errors.Join(err, next.Discard())
+		}
+	}
+	t.passEar(next)
+	return next, nil
+}
+
+// passMount is for a successor that nobody else has yet.
+func (t *Txn) passMount(next *Txn) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	next.draft.Task.Aliases, next.foreign = append(slices.Clone(t.draft.Task.Aliases), t.id), []Change{}
+	next.attached.Store(true)
+}
+
+func (t *Txn) passEar(next *Txn) {
+	t.mu.Lock()
+	listened := t.ear != nil
+	t.mu.Unlock()
+	if listened {
+		next.Doomed()
+	}
+}
+
+// Answers reports whether an ID is this transaction's, or leads to it.
+func (x Proxy) Answers(id workspace.TxnID) bool {
+	x.tx.mu.Lock()
+	defer x.tx.mu.Unlock()
+	return id == x.tx.id || slices.Contains(x.tx.draft.Task.Aliases, id)
+}
+
+// mountID is the first ID of the transaction's mount, if it has one. It names the attachment.
+func (t *Txn) mountID() workspace.TxnID {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if aliases := t.draft.Task.Aliases; len(aliases) > 0 {
+		return aliases[0]
+	}
+	return t.id
+}
+
+func unknownAt(paths []workspace.Path) []Change {
+	return append([]Change{}, mapped(paths, func(p workspace.Path) Change { return Change{Path: p} })...)
+}
+
+// A Mark is what a transaction had staged at some moment.
+type Mark struct {
+	tx     workspace.TxnID
+	staged *txn.Overlay
+}
+
+// Mark is for [Proxy.TakeBack].
+func (x Proxy) Mark() *Mark {
+	t := x.tx
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return &Mark{t.id, t.draft.Clone()}
+}
+
+// TakeBack undoes what has been staged since a mark of the same transaction, unless a commit may have landed it.
+func (x Proxy) TakeBack(m *Mark) error {
+	t := x.tx
+	return failed("take back", workspace.Root, t.locked(func() error {
+		if m.tx != t.id || t.draft.Sends > 0 && !t.aborted {
+			return workspace.Errorf(workspace.Invalid, "transaction %s has been sent to commit; ask for its outcome", m.tx)
+		}
+		stale := t.draft.Differences(m.staged)
+		if len(stale) == 0 {
+			return nil
+		}
+		t.foreign = append(t.foreign, unknownAt(stale)...)
+		return t.record(t.draft.TakeBack(m.staged))
+	}))
+}

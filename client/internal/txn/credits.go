@@ -1,0 +1,93 @@
+package txn
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Credit says through which command a subject was read. The cluster never hears of it.
+// It tells the agent why a change matters, and tells whether running one command again would show all of it.
+type Credit struct {
+	Subject
+	Command string
+}
+
+// MostCredits bounds the commands that are kept for one subject.
+const MostCredits = 4
+
+func (s *readSet) lacks(c Credit) bool {
+	commands := s.commands[c.Subject]
+	return c.Command != "" && len(commands) < MostCredits && !slices.Contains(commands, c.Command)
+}
+
+func (s *readSet) credit(c Credit) {
+	if s.commands == nil {
+		s.commands = map[Subject][]string{}
+	}
+	if s.marks[c.Subject] != 0 && s.lacks(c) {
+		s.commands[c.Subject] = append(s.commands[c.Subject], c.Command)
+	}
+}
+
+func (s *readSet) credits() (all []Credit) {
+	for subject, commands := range s.commands {
+		for _, command := range commands {
+			all = append(all, Credit{subject, command})
+		}
+	}
+	return all
+}
+
+// Observe is the edit that records reads by a command, which may be unknown. It is false if there is nothing new.
+func (d *Draft) Observe(command string, reads ...Read) (e Edit, isNew bool) {
+	for _, r := range reads {
+		if !d.Has(r) {
+			e.Reads = append(e.Reads, r)
+		}
+		if c := (Credit{r.Subject, command}); d.reads.lacks(c) && !d.reads.overflowed {
+			e.Credits = append(e.Credits, c)
+		}
+	}
+	return e, len(e.Reads)+len(e.Credits) > 0
+}
+
+// Reread is the edit that credits a command with a subject, if that is relied on already.
+func (d *Draft) Reread(c Credit) (e Edit, isNew bool) {
+	return Edit{Credits: []Credit{c}}, d.ReliesOn(c.Subject) && d.reads.lacks(c)
+}
+
+// A Reliance is a subject that has been read, with the first few commands that did.
+type Reliance struct {
+	Subject
+	Commands []string
+}
+
+// Reliances returns all that has been read, sorted by path.
+func (d *Draft) Reliances() []Reliance {
+	return mapped(slices.SortedFunc(maps.Keys(d.reads.marks), Subject.compare), func(s Subject) Reliance {
+		return Reliance{s, slices.Clone(d.reads.commands[s])}
+	})
+}
+
+// Readers returns the commands whose read a conflict is over. There are none if that is not known, or it is over a change.
+func (d *Draft) Readers(c workspace.Conflict) (commands []string) {
+	switch {
+	case c.More != "":
+	case overRead(c):
+		commands = d.reads.commands[Subject{Path: c.Via}]
+	case c.Why == workspace.Listed:
+		commands = d.reads.commands[Subject{Path: c.Via, How: api.Observation_LIST}]
+	case c.Why == workspace.Walked:
+		commands = d.reads.commands[Subject{Path: c.Via, How: api.Observation_WALK}]
+	case c.Why == workspace.Searched:
+		for _, s := range d.reads.searches {
+			if s.Path == c.Via && EncodeQuery(s.Query).Words() == c.Search {
+				commands = d.reads.commands[s]
+			}
+		}
+	}
+	return slices.Clone(commands)
+}

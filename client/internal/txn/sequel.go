@@ -1,0 +1,64 @@
+package txn
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Sequel is the first edit of a draft that starts where d has landed, for an agent that goes on working.
+// The agent still knows what it read and wrote, so the sequel relies on all of that, under the names that it now has.
+func (d *Draft) Sequel() (e Edit) {
+	moves := map[workspace.Path]workspace.Path{}
+	for c := range d.Under(workspace.Root) {
+		if c.Op == Patch {
+			continue // which is made without looking
+		}
+		e.Reads = append(e.Reads, ReadOf(c.Path, Whole))
+		if c.Op == Move {
+			moves[c.From] = c.Path
+		} else if c.Op == Mkdir && !c.shared { // the agent knows all that is in it
+			e.Reads = append(e.Reads, Read{Subject: Subject{Path: c.Path, How: api.Observation_LIST}})
+		}
+	}
+	for _, r := range d.reads.carried() {
+		r.Carried, r.Patches = false, ""
+		e.Reads = append(e.Reads, r)
+		for _, from := range append(slices.Collect(r.Path.Ancestors()), r.Path) {
+			if to, moved := moves[from]; moved {
+				renamed := r
+				renamed.Path = r.Path.Rebase(from, to)
+				e.Reads = append(e.Reads, renamed)
+			}
+		}
+	}
+	e.Credits = d.reads.credits()
+	return e
+}
+
+// Differences returns the paths at which two overlays have different changes.
+func (o *Overlay) Differences(other *Overlay) []workspace.Path {
+	paths := map[workspace.Path]bool{}
+	for _, side := range []*Overlay{o, other} {
+		for c := range side.Under(workspace.Root) {
+			if o.Get(c.Path) != other.Get(c.Path) {
+				paths[c.Path] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(paths))
+}
+
+// TakeBack is the edit that leaves staged what an earlier clone of the overlay has. The reads since then stand.
+func (d *Draft) TakeBack(earlier *Overlay) (e Edit) {
+	for _, p := range d.Differences(earlier) {
+		if c := earlier.Get(p); c != nil {
+			e.Stage = append(e.Stage, c)
+		} else {
+			e.Unstage = append(e.Unstage, p)
+		}
+	}
+	return e
+}

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"fmt"
+	"hash/crc32"
+	"strings"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/txn"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Reliance is an entry, a listing, a walk or a search that a transaction relies on, with the commands that read it.
+type Reliance = txn.Reliance
+
+// Reads returns all that the transaction relies on having read, sorted by path.
+func (t *Txn) Reads() []Reliance {
+	_ = t.syncMount(false) // the commit will hear of any failure
+	t.catchUp()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.draft.Reliances()
+}
+
+// MostReaders is how many commands are remembered for each read. With so many, there may have been others.
+const MostReaders = txn.MostCredits
+
+// Readers returns the commands whose read a conflict is over, as far as they are known: see [Txn.As].
+func (t *Txn) Readers(c workspace.Conflict) []string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.draft.Readers(c)
+}
+
+// As returns the same transaction, with its reads credited to a command.
+func (t *Txn) As(command string) *Txn {
+	return &Txn{state: t.state, command: CommandName(command), unrelied: t.unrelied}
+}
+
+// CommandName is how a command is credited: as it stands, unless it is long. Different commands keep different names.
+func CommandName(command string) string {
+	const longest, kept = 200, 180
+	if command = strings.ToValidUTF8(strings.TrimSpace(command), "\uFFFD"); len(command) <= longest {
+		return command
+	}
+	return fmt.Sprintf("%s... #%08x", strings.ToValidUTF8(command[:kept], ""), crc32.ChecksumIEEE([]byte(command)))
+}
+
+// Unrelied returns the same transaction, but what is read through it is not recorded, and never advances the snapshot.
+// It is for what will not reach the agent, or is covered by something else that is relied on.
+func (x Proxy) Unrelied() *Txn { return &Txn{state: x.tx.state, unrelied: true} }
+
+// Reread credits this handle's command with the entry or the listing at name, which it was shown from a cache.
+func (x Proxy) Reread(name workspace.Path, listing bool) error {
+	t := x.tx
+	return failed("read", name, t.locked(func() error {
+		at := t.draft.Find(name)
+		credit := txn.Credit{Subject: txn.Subject{Path: at.Source}, Command: t.command}
+		if listing {
+			credit.How = api.Observation_LIST
+		}
+		if e, isNew := t.draft.Reread(credit); isNew && at.Shows {
+			return t.record(e)
+		}
+		return nil
+	}))
+}

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/control"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A harness's sandbox may leave a program no sockets, and nowhere to write. So under "mews run" these commands are carried
+// out by the process that holds the mount. None touches a local file, or stages what the sandbox would not let it write.
+var forwarded = []string{"cat", "stat", "ls", "peek", "grep", "glob", "diff", "check", "retry", "drop", "reads"}
+
+type forwardRequest struct {
+	Txn  string
+	Args [][]byte
+}
+
+var errNotOurs = workspace.Errorf(workspace.Exist, "the mount has another transaction")
+
+// forward returns false if the command has to be carried out here.
+func (a *app) forward(args []string) (exit int, ok bool) {
+	root := os.Getenv("MEWS_ROOT")
+	if root == "" || a.txn == "" || !mayForward(args) {
+		return 0, false
+	}
+	request := forwardRequest{Txn: a.txn}
+	for _, arg := range args {
+		request.Args = append(request.Args, []byte(arg))
+	}
+	out := &forwardedPrinter{app: a, raw: args[0] == "cat" || args[0] == "peek"}
+	err := control.Call(".", "mews", request, out)
+	if errors.Is(err, control.ErrNotMounted) {
+		err = control.Call(root, "mews", request, out)
+	}
+	switch {
+	case out.exit != nil:
+		return *out.exit, true
+	case !out.began:
+		return 0, false
+	}
+	a.notef("mews: %v", err)
+	return exitError, true
+}
+
+func mayForward(args []string) bool {
+	elsewhere := func(arg string) bool {
+		name, _, _ := strings.Cut(arg, "=")
+		return slices.Contains([]string{"--addr", "--txn", "--token", "--home"}, name)
+	}
+	return len(args) > 0 && slices.Contains(forwarded, args[0]) && !slices.ContainsFunc(args, elsewhere)
+}
+
+// Each write of a forwarded command comes whole, after a byte that says what it is.
+const (
+	toStdout = iota
+	toStderr
+	toExit
+)
+
+type forwardedPrinter struct {
+	*app
+	raw, began bool
+	exit       *int
+}
+
+func (p *forwardedPrinter) Write(frame []byte) (_ int, err error) {
+	switch p.began = true; {
+	case frame[0] == toExit:
+		p.exit = new(int(frame[1]))
+	case frame[0] == toStderr:
+		_, err = p.stderr.Write(frame[1:])
+	case p.raw:
+		_, err = exact(p.stdout).Write(frame[1:])
+	default:
+		_, err = p.stdout.Write(frame[1:])
+	}
+	return len(frame), err
+}
+
+// serveForwarded carries out the commands of the programs in a mount.
+func (a *app) serveForwarded(mux *control.Mux, current func() *client.Txn) {
+	control.Handle(mux, "mews", func(ctx context.Context, from control.Caller, request forwardRequest, reply io.Writer) error {
+		var args []string
+		for _, arg := range request.Args {
+			args = append(args, string(arg))
+		}
+		if id, err := workspace.ParseTxnID(request.Txn); err != nil || !current().Proxy().Answers(id) || !mayForward(args) {
+			return errNotOurs
+		}
+		inner := &app{stdin: strings.NewReader(""), stdout: control.Tagged(reply, toStdout), stderr: control.Tagged(reply, toStderr), conn: a.conn, workDir: &from.Dir}
+		root := rootCommand(inner)
+		inner.addr, inner.txn, inner.token, inner.home = a.addr, request.Txn, a.token, a.home
+		inner.command = "mews " + strings.Join(args, " ")
+		root.SetArgs(args)
+		root.SetOut(inner.stdout)
+		root.SetErr(inner.stderr)
+		_, err := reply.Write([]byte{toExit, byte(inner.execute(ctx, root))})
+		return err
+	})
+}

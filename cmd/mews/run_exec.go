@@ -1,0 +1,102 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-works/mews/client"
+)
+
+// A passedExit is how CMD ended, and so how mews does.
+type passedExit int
+
+func (passedExit) Error() string { return "the command failed" }
+
+// environment is that of the programs in a run.
+func (r *runner) environment(tx *client.Txn, b *berth) []string {
+	env := append(os.Environ(), "MEWS_TXN="+tx.ID().String(), "MEWS_ROOT="+b.tree(), "MEWS_ADDR="+r.addr, "MEWS_AUTHOR="+r.who(),
+		"MEWS_HOME="+filepath.Dir(filepath.Dir(b.dir)), "PATH="+b.bin()+":"+cmp.Or(os.Getenv("PATH"), "/usr/bin:/bin"))
+	if r.token != "" {
+		env = append(env, "MEWS_TOKEN="+r.token)
+	}
+	if !r.unsafeLinks {
+		env = append(env, refuseBareRepositories()...)
+	}
+	return env
+}
+
+// program is one to be run in the mount.
+func (a *attempt) program(ctx context.Context, args ...string) *exec.Cmd {
+	// The shell changes directory for us. If Go did, it would be suspended
+	// meanwhile, and could not answer the kernel's questions about the mount.
+	dir := filepath.Join(a.berth.tree(), a.dir)
+	cmd := exec.CommandContext(ctx, "/bin/sh", append([]string{"-c", `cd "$1" && shift && exec "$@"`, "mews run", dir}, args...)...)
+	cmd.Env = a.env
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, 10*time.Second
+	return cmd
+}
+
+func (a *attempt) execute(ctx context.Context, stdin io.Reader) error {
+	cmd := a.program(ctx, a.command...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = stdin, exact(a.stdout), exact(a.stderr), a.extraFiles(a.berth.lock)
+	err := cmd.Run()
+	exit, ok := errors.AsType[*exec.ExitError](err)
+	if !ok {
+		return err
+	}
+	if status, ok := exit.Sys().(syscall.WaitStatus); ok && status.Signaled() {
+		return passedExit(128 + int(status.Signal()))
+	}
+	return passedExit(exit.ExitCode())
+}
+
+// runVerify shows the command's output on stderr, and keeps the end of it for the model.
+func (a *attempt) runVerify(ctx context.Context, command string) (output string, ok bool, err error) {
+	var end lastBytes
+	cmd := a.program(ctx, "/bin/sh", "-c", command)
+	cmd.Stdout, cmd.ExtraFiles = io.MultiWriter(&end, a.stderr), []*os.File{a.berth.lock}
+	cmd.Stderr = cmd.Stdout
+	a.notef("mews: verifying: %s", command)
+	err = cmd.Run()
+	if _, exited := errors.AsType[*exec.ExitError](err); exited || errors.Is(err, exec.ErrWaitDelay) {
+		err = ctx.Err()
+	}
+	return string(end), err == nil && cmd.ProcessState.Success(), err
+}
+
+type lastBytes []byte
+
+func (b *lastBytes) Write(data []byte) (int, error) {
+	const kept = 16 << 10
+	if *b = append(*b, data...); len(*b) > 2*kept {
+		*b = bytes.Clone((*b)[len(*b)-kept:])
+	}
+	return len(data), nil
+}
+
+// refuseBareRepositories is the environment that keeps git from taking a directory of the tree for a repository
+// because it holds HEAD, objects and refs, and obeying its config. It adds to the user's own entries, which win.
+func refuseBareRepositories() []string {
+	const key = "safe.bareRepository"
+	n, err := strconv.Atoi(cmp.Or(strings.TrimSpace(os.Getenv("GIT_CONFIG_COUNT")), "0"))
+	if err != nil || n < 0 {
+		return nil // git will refuse to run at all
+	}
+	for i := range n {
+		if name, ok := os.LookupEnv(fmt.Sprint("GIT_CONFIG_KEY_", i)); !ok || strings.EqualFold(name, key) {
+			return nil
+		}
+	}
+	return []string{fmt.Sprint("GIT_CONFIG_COUNT=", n+1), fmt.Sprintf("GIT_CONFIG_KEY_%d=%s", n, key), fmt.Sprintf("GIT_CONFIG_VALUE_%d=explicit", n)}
+}

@@ -1,0 +1,149 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// calls is what the mount has been told of an agent's tool calls. It credits each read to the call that made it, and
+// fences the programs that a call has left running across a retry. Without any, a read is credited to its process.
+type calls struct {
+	mu        sync.Mutex
+	command   string // of those now running
+	since     Tick   // when the first of those began
+	read      bool
+	firstCall Tick
+	fencedTo  Tick
+	cached    []cachedName // since the last call ended
+}
+
+type cachedName struct {
+	dir  *node
+	name string
+}
+
+// Running says which command is at work from now on, or with none, that the calls have ended. The kernel then
+// forgets the files that it has looked up, so that the mount learns of it if another command looks at them too.
+// It reports whether anything was read for the command that was at work until now.
+func (m *Mount) Running(command string) (read bool) {
+	c := &m.calls
+	c.mu.Lock()
+	if c.command == "" {
+		c.since = Now()
+	}
+	if c.firstCall == 0 && command != "" {
+		c.firstCall = c.since
+	}
+	cached, read := c.cached, c.read
+	c.command, c.cached, c.read = command, nil, false
+	c.mu.Unlock()
+	for _, entry := range cached {
+		if child := entry.dir.child(entry.name); child == nil || !child.isOpen() { // or /proc would call it deleted
+			_ = entry.dir.NotifyEntry(entry.name)
+		}
+	}
+	return read
+}
+
+func (n *node) isOpen() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.opens > 0
+}
+
+// noteCached is told of each file and absence of the transaction that the kernel may cache.
+func (c *calls) noteCached(dir *node, name string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.command != "" {
+		c.cached = append(c.cached, cachedName{dir, name})
+	}
+}
+
+// as is the transaction, with a read of p credited to whoever wants it. A process that is older than the
+// running call is the harness, or was left running. It reads for that call only if the call names the file.
+func (m *Mount) as(v *viewer, p workspace.Path) *client.Txn {
+	c := &m.calls
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.command != "" && (v.Started >= c.since || p != workspace.Root && strings.Contains(c.command, p.Name())):
+		c.read = true
+		return m.tx.As(c.command)
+	case v.PID != 0 && v.Started < c.firstCall: // whose arguments are a prompt
+		return m.tx.As(path.Base(v.Args[0]))
+	}
+	return m.tx.As(v.line)
+}
+
+// first is when the first call began, and the end of time before there has been one.
+func (c *calls) first() Tick {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return cmp.Or(c.firstCall, math.MaxUint64)
+}
+
+// Busy reports whether a program that a call has left running looks at the tree within a while.
+func (m *Mount) Busy(while time.Duration) bool {
+	before := m.viewers.requests.Load()
+	time.Sleep(while)
+	return m.viewers.requests.Load() != before
+}
+
+// Fence keeps the programs that calls have started so far, and their children, from changing the tree any more.
+// It is for a retry that they know nothing of: they may hold what was read before it, and no diff reaches them.
+func (m *Mount) Fence() {
+	now := Now()
+	m.calls.mu.Lock()
+	m.calls.fencedTo = now
+	m.calls.mu.Unlock()
+	m.viewers.forget()
+	for now != 0 && Now() == now { // so that no later program is taken for one of them
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (c *calls) window() (from, to Tick) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.firstCall == 0 {
+		return 0, 0
+	}
+	return c.firstCall, c.fencedTo
+}
+
+func (c *calls) fences(p Process) bool {
+	for from, to := c.window(); to != 0 && p.PID != 0 && p.Started >= from; p = p.Parent() {
+		if p.Started <= to {
+			return true
+		}
+	}
+	return false
+}
+
+// checkFence is for a request that may change the tree. Like viewerOf, it comes before any lock.
+func (m *Mount) checkFence(ctx context.Context) error {
+	if _, to := m.calls.window(); to == 0 {
+		return nil
+	} else if v := m.viewerOf(ctx); v.fenced {
+		return &fencedError{v.line}
+	}
+	return nil
+}
+
+type fencedError struct{ command string }
+
+func (e *fencedError) Error() string {
+	return fmt.Sprintf("%.100q was started before the tree last changed, and may hold old content, so it may not write there; start it again", e.command)
+}
+
+func (*fencedError) Unwrap() error { return workspace.Conflicted }

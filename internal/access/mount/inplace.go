@@ -1,0 +1,164 @@
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A mount outlives its transaction. The next one takes over while no request is in progress, and the nodes of
+// the paths that differ lose their names. So the next lookup gets a new inode, and none of the old one's pages.
+
+// Txn is the mount's present transaction. Another takes its place at each retry and commit, so do not keep it.
+func (m *Mount) Txn() *client.Txn {
+	m.names.RLock()
+	defer m.names.RUnlock()
+	return m.tx
+}
+
+// Ended reports whether the mount has no open transaction.
+func (m *Mount) Ended() bool {
+	m.names.RLock()
+	defer m.names.RUnlock()
+	return m.tx.Ended()
+}
+
+// Retry carries the work to a new transaction at the present: see [client.Proxy.Retry]. What is provisional is taken back.
+func (m *Mount) Retry(finished bool) error { return m.alone(func() error { return m.retry(finished) }) }
+
+func (m *Mount) retry(finished bool) error {
+	if err := m.takeBack(); err != nil {
+		return err
+	}
+	next, err := m.tx.Proxy().Retry(finished)
+	if err == nil {
+		m.tx = next
+	}
+	return err
+}
+
+// NeedsCommit reports whether programs have changed anything, or have set out to. It fails if a file is still being written.
+func (m *Mount) NeedsCommit() (bool, error) {
+	if m.Ended() {
+		return false, nil
+	} else if err := cmp.Or(m.Flush(), m.settle()); err != nil {
+		return false, err
+	}
+	return m.Touched() || m.Failure() != nil || len(m.Txn().Changes()) > 0, nil
+}
+
+// A Landing is a commit that a mount has made.
+type Landing struct {
+	Txn workspace.TxnID
+	At  workspace.Timestamp
+}
+
+// Commit lands what has been written, and goes on in a new transaction. It returns nothing if there was nothing to land.
+// After an abort it retries, since the old transaction takes no more changes, and returns the [*workspace.AbortError].
+func (m *Mount) Commit(message string) (landed Landing, err error) {
+	if err := cmp.Or(m.Flush(), m.settle()); err != nil {
+		return Landing{}, err
+	}
+	err = m.alone(func() error {
+		if err := m.checkSettled(); err != nil {
+			return err
+		}
+		// If it cannot be pruned, because it has been sent or has expired, Commit will say so.
+		if changed, _ := m.tx.Proxy().Prune(); !changed && !m.Touched() {
+			m.provisional = nil
+			return nil
+		}
+		at, err := m.tx.Commit(message)
+		if _, aborted := errors.AsType[*workspace.AbortError](err); aborted {
+			return cmp.Or(m.retry(true), err)
+		} else if err == nil {
+			landed = Landing{m.tx.ID(), at}
+			m.carryOn()
+		}
+		return err
+	})
+	return landed, err
+}
+
+// carryOn follows a commit. If it fails, the work has landed all the same, and the mount is of no more use.
+func (m *Mount) carryOn() {
+	m.touched.Store(false)
+	m.mu.Lock()
+	m.failure = nil // or it has been accepted, since no commit is sent before
+	m.mu.Unlock()
+	m.provisional = nil
+	if next, err := m.tx.Proxy().Sequel(); err != nil {
+		m.Warn(err)
+	} else {
+		m.tx = next
+	}
+}
+
+// Provisionally makes what is written from now on last only if the next Commit lands. A retry takes it back.
+func (m *Mount) Provisionally() error {
+	return m.alone(func() error {
+		err := m.applyNewRules() // first, or what it stages would be taken back with the rest
+		m.provisional = m.tx.Proxy().Mark()
+		return err
+	})
+}
+
+// TakeBack undoes what has been written since [Mount.Provisionally], but for local files.
+func (m *Mount) TakeBack() error { return m.alone(m.takeBack) }
+
+func (m *Mount) takeBack() error {
+	if m.provisional == nil {
+		return nil
+	}
+	err := m.tx.Proxy().TakeBack(m.provisional)
+	if err == nil {
+		m.provisional = nil
+	}
+	return err
+}
+
+// alone calls fn with all that was written staged and no request in progress, and then shows what fn has changed.
+func (m *Mount) alone(fn func() error) error {
+	if err := m.drainMappings(); err != nil {
+		return err
+	}
+	m.takeInForeign()
+	m.takingIn.Lock()
+	defer m.takingIn.Unlock()
+	var stale []outdated
+	defer func() { m.tellKernel(stale) }()
+	m.names.Lock()
+	defer m.names.Unlock()
+	if m.closed {
+		return workspace.Errorf(workspace.Unavailable, "the mount is ending; try again in a moment")
+	}
+	err := cmp.Or(m.stageLocked(), m.retryTaints())
+	if err == nil {
+		err = fn()
+	}
+	m.viewers.forget()
+	changes := m.tx.Proxy().Foreign()
+	// A file comes before its directory, through which it is found.
+	slices.SortStableFunc(changes, func(a, b client.Change) int { return cmp.Compare(b.Path, a.Path) })
+	for _, c := range changes {
+		o := m.outdate(c)
+		if stale = append(stale, o); o.node != nil && o.node.gone {
+			o.node.superseded = true
+		}
+	}
+	return err
+}
+
+// checkCurrent refuses a read through a descriptor or a mapping from before a retry, which would give old bytes.
+func (n *node) checkCurrent() error {
+	for above := n; above != nil && !n.local; above = above.parent {
+		if above.superseded {
+			return syscall.ESTALE
+		}
+	}
+	return nil
+}

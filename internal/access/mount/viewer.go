@@ -1,0 +1,184 @@
+package mount
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Process is a thread that has made a request, as /proc shows it.
+type Process struct {
+	PID, TID int
+	Thread   string // what the thread calls itself
+	Exe      string
+	Args     []string
+	Started  Tick // of the process
+
+	parent int
+}
+
+// A Tick is a time since the machine started, in the hundredths of a second that /proc uses.
+type Tick uint64
+
+// Now is the present tick.
+func Now() Tick {
+	uptime, _ := os.ReadFile("/proc/uptime")
+	seconds, _, _ := strings.Cut(string(uptime), " ")
+	ticks, _ := strconv.ParseUint(strings.Replace(seconds, ".", "", 1), 10, 64)
+	return Tick(ticks)
+}
+
+// ProcessOf describes a thread. Its PID is zero if it has gone, or cannot be seen from here.
+// The caller must hold no lock of the mount, since /proc may wait for a process that waits for the mount.
+func ProcessOf(tid int) Process {
+	thread := process(tid)
+	status, _ := os.ReadFile(thread.file("status"))
+	_, tgid, _ := strings.Cut(string(status), "\nTgid:\t")
+	tgid, _, _ = strings.Cut(tgid, "\n")
+	p := Process{TID: tid}
+	if p.PID, _ = strconv.Atoi(tgid); p.PID == 0 {
+		return p
+	}
+	p.Thread, _, _ = thread.stat()
+	_, p.parent, p.Started = process(p.PID).stat()
+	p.Exe, _ = os.Readlink(thread.file("exe"))
+	line, _ := os.ReadFile(thread.file("cmdline"))
+	p.Args = strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00")
+	return p
+}
+
+// stat reads the line "pid (name) state parent ...", whose 22nd field is the start.
+func (p process) stat() (name string, parent int, started Tick) {
+	line, _ := os.ReadFile(p.file("stat"))
+	from, to := bytes.IndexByte(line, '('), bytes.LastIndexByte(line, ')')
+	fields := strings.Fields(string(line[to+1:]))
+	if from < 0 || len(fields) < 20 {
+		return "", 0, 0
+	}
+	parent, _ = strconv.Atoi(fields[1])
+	ticks, _ := strconv.ParseUint(fields[19], 10, 64)
+	return string(line[from+1 : to]), parent, Tick(ticks)
+}
+
+// Parent describes the process that started p, or has adopted it.
+func (p Process) Parent() Process { return ProcessOf(p.parent) }
+
+// Getenv returns a variable of the environment that p started with.
+func (p Process) Getenv(name string) string {
+	environment, _ := os.ReadFile(process(p.PID).file("environ"))
+	for entry := range strings.SplitSeq(string(environment), "\x00") {
+		if value, ok := strings.CutPrefix(entry, name+"="); ok {
+			return value
+		}
+	}
+	return ""
+}
+
+// A View is the tree as one searching process is shown it. The view sees to it that the transaction relies on all that
+// the process can print. Its methods are called concurrently, and must not touch the mount through the kernel.
+type View interface {
+	// List returns what the process finds in a directory. If not ok, it gets an ordinary listing, which is relied on.
+	List(tx *client.Txn, dir workspace.Path) (entries []Entry, ok bool, err error)
+	// Covers reports whether the process may look at p without that being recorded.
+	Covers(p workspace.Path) bool
+}
+
+// An Entry is a name in a directory.
+type Entry struct {
+	Name string
+	Kind workspace.Kind
+}
+
+// scan is the view of a process whose output never reaches the agent.
+type scan struct{}
+
+func (scan) Covers(workspace.Path) bool { return true }
+
+func (scan) List(tx *client.Txn, dir workspace.Path) ([]Entry, bool, error) {
+	entries, err := readDir(tx.Proxy().Unrelied(), dir)
+	return entries, true, err
+}
+
+// A viewer is who has made a request.
+type viewer struct {
+	Process
+	view   View   // nil for an ordinary process
+	line   string // its command line
+	fenced bool
+}
+
+func (v *viewer) covers(p workspace.Path) bool { return v.view != nil && v.view.Covers(p) }
+
+// viewers remembers who is who. To forget is safe: a process then starts afresh, and relies on more.
+type viewers struct {
+	mu        sync.Mutex
+	byThread  map[identity]*viewer
+	byProcess map[identity]View
+	requests  atomic.Uint64
+}
+
+// An identity changes when a thread runs another program, and when its number is used again.
+type identity struct {
+	id         int
+	started    Tick
+	name, args string
+}
+
+func (vs *viewers) forget() {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	vs.byThread, vs.byProcess = nil, nil
+}
+
+// viewerOf must be called before any lock is taken: see [ProcessOf].
+func (m *Mount) viewerOf(ctx context.Context) *viewer {
+	const mostKept = 4096
+	caller, vs := callerOf(ctx), &m.viewers
+	name, _, started := caller.stat()
+	args, _ := os.ReadFile(caller.file("cmdline"))
+	thread := identity{int(caller), started, name, string(args)}
+	vs.mu.Lock()
+	v := vs.byThread[thread]
+	if vs.mu.Unlock(); v == nil {
+		v = m.newViewer(ProcessOf(int(caller)))
+		vs.mu.Lock()
+		defer vs.mu.Unlock()
+		if vs.byThread == nil || len(vs.byThread) > mostKept {
+			vs.byThread, vs.byProcess = map[identity]*viewer{}, map[identity]View{}
+		}
+		if v.view != nil && v.view != (scan{}) { // all the threads of a search share one view
+			key := identity{id: v.PID, started: v.Started, args: thread.args}
+			if vs.byProcess[key] == nil {
+				vs.byProcess[key] = v.view
+			}
+			v.view = vs.byProcess[key]
+		}
+		vs.byThread[thread] = v
+	}
+	if v.view != (scan{}) && v.Started >= m.calls.first() {
+		vs.requests.Add(1)
+	}
+	return v
+}
+
+func (m *Mount) newViewer(p Process) *viewer {
+	v := &viewer{Process: p, line: "an unknown program"}
+	if p.PID == 0 {
+		return v
+	}
+	v.line, v.fenced = strings.Join(append([]string{path.Base(p.Args[0])}, p.Args[1:]...), " "), m.calls.fences(p)
+	if m.Scans != nil && m.Scans(p) {
+		v.view = scan{}
+	} else if m.Search != nil {
+		v.view = m.Search(p)
+	}
+	return v
+}

@@ -1,0 +1,149 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+const (
+	// mostRounds bounds how often mews verifies and commits again by itself.
+	mostRounds = 10
+	// A model that is kept going this often, or this often in a row without doing anything, is let go.
+	mostStops, mostIdleStops = 30, 3
+)
+
+// errOpen says that there are conflicts which the agent has to deal with.
+var errOpen = workspace.Errorf(workspace.Conflicted, "what the task relies on has changed")
+
+// A VerifyError says that the verifying command has failed.
+type VerifyError struct{ Command, Output string }
+
+func (e *VerifyError) Error() string {
+	return fmt.Sprintf("nothing was committed, because %q failed", e.Command)
+}
+
+// Land is for when the model wants to stop. It verifies and commits, and waits for as long as the commit must.
+// A notice says why the work has not landed, and the model should be kept going with it.
+func (t *Task) Land(ctx context.Context, room int) (*Notice, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.running) > 0 || t.stops >= mostStops || t.idleStops >= mostIdleStops {
+		return nil, nil // what can land will when the harness exits
+	}
+	var notice *Notice
+	err := t.land(ctx)
+	if failed, ok := errors.AsType[*VerifyError](err); ok {
+		head := fmt.Sprintf("mews: your work has not landed, because `%.200s` fails on the tree as it is now. Mend that, and stop again. Its output ends:\n\n", failed.Command)
+		notice = t.notice(t.mount.Txn(), head+tail(failed.Output, room-len(head)-markBytes), nil)
+	} else if errors.Is(err, errOpen) {
+		notice = t.describe(ctx, room, true)
+	} else if errors.Is(err, workspace.Invalid) || errors.Is(err, workspace.TooLarge) {
+		notice = t.notice(t.mount.Txn(), fmt.Sprintf("mews: your work has not landed: %.1000s", err), nil)
+	} else {
+		return nil, err
+	}
+	t.stops, t.idleStops = t.stops+1, t.idleStops+1
+	return notice, nil
+}
+
+func tail(text string, room int) string {
+	return strings.ToValidUTF8(text[len(text)-min(len(text), max(room, 0)):], "")
+}
+
+// Finish is for when the agent has exited. It lands what is left.
+// With conflicts that nobody is left to deal with, the error is a [*workspace.AbortError].
+func (t *Task) Finish(ctx context.Context) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	clear(t.running)
+	t.mount.Running("")
+	err := t.land(ctx)
+	if errors.Is(err, errOpen) {
+		tx := t.mount.Txn()
+		conflicts, _ := tx.Check() // which has the open ones even if it fails
+		err = &workspace.AbortError{Txn: tx.ID(), Reason: workspace.Conflicted, Conflicts: conflicts}
+	}
+	return err
+}
+
+// Landed returns the last commit that the task has made, if any.
+func (t *Task) Landed() mount.Landing {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.landed
+}
+
+func (t *Task) land(ctx context.Context) error {
+	if t.inDoubt != nil {
+		return t.inDoubt
+	}
+	for range mostRounds {
+		if needed, err := t.mount.NeedsCommit(); err != nil || !needed {
+			return err
+		} else if err := t.catchUp(true); err != nil {
+			return err
+		} else if inConflict(t.mount.Txn()) {
+			return errOpen
+		} else if err := t.verify(ctx); err != nil {
+			return err
+		}
+		err := t.commit(ctx)
+		if _, aborted := errors.AsType[*workspace.AbortError](err); !aborted {
+			return err
+		}
+		t.mount.Fence()
+	}
+	return workspace.Errorf(workspace.Conflicted, "nothing was committed: what the task relies on changed %d times while it was being landed", mostRounds)
+}
+
+func inConflict(tx *client.Txn) bool {
+	return len(tx.Ungiven()) > 0 || slices.ContainsFunc(tx.Changes(), func(c client.Change) bool { return c.SetAside })
+}
+
+// verify leaves what the command wrote to land with the next commit, or be taken back.
+func (t *Task) verify(ctx context.Context) error {
+	if t.Verify == "" {
+		return nil
+	} else if err := t.mount.Provisionally(); err != nil {
+		return err
+	}
+	t.mount.Running(t.Verify)
+	output, ok, err := t.Run(ctx, t.Verify)
+	if t.mount.Running(""); err == nil && !ok {
+		err = &VerifyError{t.Verify, output}
+	}
+	if err != nil {
+		return errors.Join(err, t.mount.TakeBack())
+	}
+	return nil
+}
+
+func (t *Task) commit(ctx context.Context) error {
+	for doubts := 0; ; {
+		landed, err := t.mount.Commit(t.Message())
+		if errors.Is(err, workspace.Unknown) {
+			doubts++
+		}
+		switch {
+		case err == nil && landed.At != 0:
+			t.landed, t.stops = landed, 0
+			return nil
+		case errors.Is(err, workspace.Unknown) && (doubts == mostRounds || ctx.Err() != nil):
+			t.inDoubt = err
+			return err
+		case ctx.Err() == nil && (errors.Is(err, workspace.Reserved) || errors.Is(err, workspace.Unknown)):
+			t.Notef("mews: waiting: %v", err)
+		case err != nil:
+			return errors.Join(err, t.mount.TakeBack())
+		default:
+			return nil
+		}
+	}
+}

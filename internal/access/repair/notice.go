@@ -1,0 +1,215 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/diff"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Notice is something for the model to read.
+type Notice struct {
+	Text string
+	Mark string // which ends Text, and is in no other
+
+	tx    *client.Txn
+	views []client.View // what it shows in full
+}
+
+const markBytes = 32
+
+func (t *Task) notice(tx *client.Txn, text string, views []client.View) *Notice {
+	mark := "[mews " + rand.Text()[:12] + "]"
+	return &Notice{Text: strings.ToValidUTF8(strings.TrimSpace(text), "?") + "\n" + mark, Mark: mark, tx: tx, views: views}
+}
+
+const (
+	changed   = "mews: other agents have changed files that you relied on. The tree now has their changes, and nothing was merged. "
+	goOn      = "Take them into account, and go on.\n"
+	notLanded = "Your work has not landed yet. Check that it still holds, do what is asked below, and stop again.\n"
+)
+
+// A report is a notice being written.
+type report struct {
+	*Task
+	ctx     context.Context
+	tx      *client.Txn
+	authors map[workspace.TxnID]string
+
+	room  int
+	diffs strings.Builder
+	views []client.View
+	// left is what is not shown, by the commands that would show it. Those with none must be read.
+	left map[string][]workspace.Path
+}
+
+// describe tells of the open conflicts, with as many diffs as fit, and of the changes that must be made again. It is nil if there are none.
+func (t *Task) describe(ctx context.Context, room int, atStop bool) *Notice {
+	tx := t.mount.Txn()
+	if !inConflict(tx) {
+		return nil
+	}
+	head := changed + goOn
+	if atStop {
+		head = changed + notLanded
+	}
+	// A quarter of the room is kept for what is left to do.
+	r := report{Task: t, ctx: ctx, tx: tx, room: room*3/4 - len(head), authors: map[workspace.TxnID]string{}, left: map[string][]workspace.Path{}}
+	ranAgain := 0
+	for _, account := range r.accounts() {
+		commands := readers(tx, workspace.ByPath(account.Conflicts)[0])
+		if len(commands) > 0 && !slices.ContainsFunc(commands, func(c string) bool { return !t.told.in(tx.ID()).ranAgain[c] }) {
+			r.views, ranAgain = append(r.views, account.View()), ranAgain+1
+		} else if !r.show(account) {
+			key := quoted(commands)
+			r.left[key] = append(r.left[key], account.Path)
+		}
+	}
+	text := head + r.diffs.String()
+	if ranAgain > 0 {
+		text += fmt.Sprintf("\nBy running a command again you have seen the changes to %s.\n", paths(ranAgain))
+	}
+	text += r.toDo(room - len(text) - markBytes)
+	return t.notice(tx, text+r.ownChanges(room-len(text)-markBytes), r.views)
+}
+
+// accounts puts first the paths that the agent has changed too, for which nothing but the diff will do.
+func (r *report) accounts() []diff.Account {
+	var mine, others []diff.Account
+	for _, account := range diff.Accounts(r.tx, r.tx.Ungiven()) {
+		if readers(r.tx, workspace.ByPath(account.Conflicts)[0]) == nil {
+			mine = append(mine, account)
+		} else {
+			others = append(others, account)
+		}
+	}
+	return append(mine, others...)
+}
+
+// show adds a path's diff, if all of it fits.
+func (r *report) show(account diff.Account) bool {
+	const smallest, mostMisses = 150, 50
+	misses := 0
+	for _, left := range r.left {
+		misses += len(left)
+	}
+	if r.room < smallest || misses > mostMisses || r.told.in(r.tx.ID()).shown[account.Path] {
+		return false
+	}
+	text, complete := account.Diff(r.ctx, r.client, r.tx.Snapshot())
+	if !complete {
+		return false
+	}
+	if text = r.headline(account) + r.shorten(text, account.Path); len(text) > r.room {
+		return false
+	}
+	r.room, r.views = r.room-len(text), append(r.views, account.View())
+	r.diffs.WriteString(text)
+	return true
+}
+
+func (r *report) headline(account diff.Account) string {
+	path := workspace.ByPath(account.Conflicts)[0]
+	var commands []string
+	for _, c := range account.Conflicts {
+		commands = append(commands, r.tx.Readers(c)...)
+	}
+	slices.Sort(commands)
+	line := fmt.Sprintf("\n%s: %s by %s after %s", r.relative(path.Path), path.Effect, r.author(path.By), path.Reason())
+	if len(commands) > 0 {
+		line += ", through " + quoted(slices.Compact(commands))
+	}
+	return line + ".\n"
+}
+
+func (r *report) author(txn workspace.TxnID) string {
+	if r.authors[txn] == "" {
+		commit, _ := r.client.Show(r.ctx, txn) // the diff is of use without it
+		r.authors[txn] = fmt.Sprintf("%.80s", workspace.OneLine(cmp.Or(commit.Identity, commit.Author, "another agent")))
+		if subject, _, _ := strings.Cut(commit.Message, "\n"); subject != "" {
+			r.authors[txn] += fmt.Sprintf(" (%.80q)", subject)
+		}
+	}
+	return r.authors[txn]
+}
+
+// toDo lists what the agent must do before its work can land, as far as there is room.
+func (r *report) toDo(room int) string {
+	var items []string
+	for _, c := range r.tx.Changes() {
+		if c.SetAside {
+			items = append(items, fmt.Sprintf("Your own change to %s is no longer there. Read it, and make that change again on top of theirs. "+
+				"(`mews cat --mine %[2]s` prints your version, and `mews drop %[2]s` gives the change up.)", r.relative(c.Path), workspace.OneLine(string(c.Path))))
+		}
+	}
+	for _, commands := range slices.Sorted(maps.Keys(r.left)) {
+		if left := r.left[commands]; commands != "" {
+			items = append(items, fmt.Sprintf("Run %s again, exactly so. It read %s whose changes are not shown here, such as %s.", commands, paths(len(left)), r.relative(left[0])))
+		}
+	}
+	for _, p := range r.left[""] {
+		items = append(items, fmt.Sprintf("The change to %s is not shown here. Run `mews cat %s`, or `mews retry --show` for all the diffs.", r.relative(p), workspace.OneLine(string(p))))
+	}
+	var text string
+	for i, item := range items {
+		if more := fmt.Sprintf("\n- And %d more, which `mews check` lists.", len(items)-i); len(text)+len(item)+2*len(more) > room {
+			return text + more + "\n"
+		}
+		text += "\n- " + item
+	}
+	return text + "\n"
+}
+
+// ownChanges reminds the agent of what was set aside, as far as there is room.
+func (r *report) ownChanges(room int) (text string) {
+	for _, c := range r.tx.Changes() {
+		if !c.SetAside || c.Content.Len() > 1<<20 {
+			continue
+		}
+		own, _ := diff.OfChange(r.ctx, r.client, c, c.Path) // it is only a reminder
+		if own == "" {
+			continue
+		} else if own = "\nYour change was:\n" + r.shorten(own, c.Path); len(text)+len(own) > room {
+			break
+		}
+		text += own
+	}
+	return text
+}
+
+func (r *report) relative(p workspace.Path) string {
+	relative, _ := filepath.Rel("/"+string(r.Dir), "/"+string(p)) // which cannot fail for two absolute paths
+	return workspace.OneLine(relative)
+}
+
+// shorten gives the two header lines of a diff the path that the agent knows.
+func (r *report) shorten(text string, p workspace.Path) string {
+	for _, prefix := range []string{"--- a/", "+++ b/"} {
+		if at := strings.Index(text, prefix+string(p)+"\n"); at >= 0 && at <= len(p)+len("--- /dev/null\n") {
+			text = text[:at] + prefix + r.relative(p) + text[at+len(prefix)+len(p):]
+		}
+	}
+	return text
+}
+
+func quoted(commands []string) string {
+	if len(commands) == 0 {
+		return ""
+	}
+	return "`" + strings.Join(commands, "` and `") + "`"
+}
+
+func paths(n int) string {
+	if n == 1 {
+		return "1 path"
+	}
+	return fmt.Sprintf("%d paths", n)
+}

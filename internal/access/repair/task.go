@@ -1,0 +1,225 @@
+// Package repair lands an agent's task without losing its conversation.
+//
+// A conversation is worth minutes, and a conflict is usually a few lines. So the process, its mount and
+// its context stay, and the transaction moves underneath them. A harness's hooks drive a [Task]:
+//
+//	Started, Finished   around each tool call. Nothing moves while one is running
+//	News                before a model turn: advance, or retry in place and say what has changed
+//	Heard               once the model is known to have had that notice, which clears what it showed
+//	Land                when the model stops: verify and commit, or say why it must go on
+//
+// Any hook may be late, repeated or killed. That can cost a turn, but only Heard clears a conflict,
+// and no commit lands while one is open.
+package repair
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Options say how a task is landed.
+type Options struct {
+	// Dir is where the agent works. It is told of paths relative to that.
+	Dir workspace.Path
+	// Verify, if set, is a command that must succeed before each commit. Run runs it, and returns the end of its output.
+	Verify string
+	Run    func(ctx context.Context, command string) (output string, ok bool, err error)
+	// Message is what the next commit is for.
+	Message func() string
+	// Notef tells the person who started the task what is going on.
+	Notef func(format string, args ...any)
+}
+
+// A Task is one agent's work in one mount.
+type Task struct {
+	Options
+	mount  *mount.Mount
+	client *client.Client
+
+	mu      sync.Mutex // held while the transaction moves, so that no call starts meanwhile
+	running map[string]runningCall
+	// began has the transaction in which each conversation but the main one made its first call.
+	began   map[string]workspace.TxnID
+	told    told
+	landed  mount.Landing
+	inDoubt error // of a commit that may have landed
+
+	stops, idleStops int // at which the model was kept going: in all, and since its last call
+}
+
+// A Call is one use of a tool.
+type Call struct {
+	ID           string
+	Conversation string // empty for the main one
+	// Command is the text that a shell is given, or for any other tool, its name and what it works on: "Read a/b.go".
+	Command string
+}
+
+type runningCall struct {
+	Call
+	txn workspace.TxnID
+}
+
+// New returns the task that is done in m.
+func New(c *client.Client, m *mount.Mount, o Options) *Task {
+	return &Task{Options: o, mount: m, client: c, running: map[string]runningCall{}, began: map[string]workspace.TxnID{}}
+}
+
+// Started comes before a tool call. If it fails, the call must be denied, and the model told why.
+func (t *Task) Started(call Call) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	txn := t.mount.Txn().ID()
+	if began, known := t.began[call.Conversation]; known && began != txn {
+		return errors.New("mews: the tree has changed since this conversation last read it, and only the main conversation is told how; stop, and say that a new one must do this")
+	} else if call.Conversation != "" {
+		t.began[call.Conversation] = txn
+	}
+	t.running[call.ID], t.idleStops = runningCall{call, txn}, 0
+	t.mount.Running(t.commands())
+	return nil
+}
+
+// Finished comes after a tool call, however it ended.
+func (t *Task) Finished(id string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.finish(id)
+}
+
+// Idle says that no call of the main conversation is running, which makes up for any Finished that was lost.
+func (t *Task) Idle() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for id, call := range t.running {
+		if call.Conversation == "" {
+			t.finish(id)
+		}
+	}
+}
+
+func (t *Task) finish(id string) {
+	call, wasRunning := t.running[id]
+	if !wasRunning {
+		return
+	}
+	delete(t.running, id)
+	// One that read nothing may have been denied, and one of another conversation shows the main one nothing.
+	if read := t.mount.Running(t.commands()); read && call.Conversation == "" && call.txn == t.mount.Txn().ID() {
+		t.told.in(call.txn).ranAgain[client.CommandName(call.Command)] = true
+	}
+}
+
+// commands names all the running calls at once, since the mount cannot tell which of them reads what.
+func (t *Task) commands() string {
+	commands := map[string]bool{}
+	for _, call := range t.running {
+		commands[call.Command] = true
+	}
+	return strings.Join(slices.Sorted(maps.Keys(commands)), " and ")
+}
+
+// News brings the transaction up to the present, and returns what the model must be told of that, in at most room bytes.
+// It returns nil if there is nothing new, and while a call is running, which would see half a refactor.
+func (t *Task) News(ctx context.Context, room int) (*Notice, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.running) > 0 || t.inDoubt != nil || t.mount.Ended() {
+		return nil, nil
+	}
+	if err := t.catchUp(false); err != nil {
+		return nil, err
+	}
+	notice := t.describe(ctx, room, false)
+	if notice != nil && len(notice.views) == 0 && t.told.in(notice.tx.ID()).rest {
+		return nil, nil
+	}
+	return notice, nil
+}
+
+// catchUp advances the snapshot, or else retries in place. Short of the stop, it waits for a program that a call has left at work.
+func (t *Task) catchUp(atStop bool) error {
+	const moment = 100 * time.Millisecond
+	tx := t.mount.Txn()
+	conflicts, err := tx.Advance()
+	if err == nil && !slices.ContainsFunc(conflicts, func(c workspace.Conflict) bool { return !tx.Clearable(c) }) {
+		return t.excuseVerify()
+	} else if err != nil && !errors.Is(err, workspace.Expired) {
+		return err
+	} else if !atStop && t.mount.Busy(moment) && t.mount.Busy(moment) && t.mount.Busy(moment) {
+		return nil
+	}
+	t.mount.Fence()
+	if err := t.mount.Retry(atStop); err != nil {
+		return err
+	}
+	return t.excuseVerify()
+}
+
+// excuseVerify clears the conflicts over what only the verifying command has read, since it runs again before any commit.
+func (t *Task) excuseVerify() error {
+	if t.Verify == "" {
+		return nil
+	}
+	tx := t.mount.Txn()
+	var views []client.View
+	for _, path := range workspace.ByPath(tx.Ungiven()) {
+		if commands := readers(tx, path); len(commands) == 1 && commands[0] == client.CommandName(t.Verify) {
+			views = append(views, client.View{Kind: client.Diff, Path: path.Path})
+		}
+	}
+	return tx.Given(views...)
+}
+
+// readers returns the commands to run again to be given a path's change, or none if that is not enough.
+func readers(tx *client.Txn, path workspace.PathConflict) (commands []string) {
+	for _, c := range append(path.Also, path.Conflict) {
+		some := tx.Readers(c)
+		if len(some) == 0 || len(some) >= client.MostReaders {
+			return nil
+		}
+		commands = append(commands, some...)
+	}
+	slices.Sort(commands)
+	return slices.Compact(commands)
+}
+
+// Heard clears the conflicts that a notice showed. Call it only on evidence that all of
+// the notice was in the main conversation's context, for a request that the model has since answered.
+func (t *Task) Heard(n *Notice) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	// If the transaction has moved again, this fails, and the conflicts will be told again.
+	if n == nil || n.tx.Given(n.views...) != nil {
+		return
+	}
+	told := t.told.in(n.tx.ID())
+	for _, view := range n.views {
+		told.shown[view.Path] = true
+	}
+	told.rest = true
+}
+
+// told is what the model has been given in one transaction.
+type told struct {
+	txn      workspace.TxnID
+	shown    map[workspace.Path]bool // whose diffs it has heard
+	ranAgain map[string]bool
+	rest     bool // it has heard what is left for it to do
+}
+
+func (k *told) in(txn workspace.TxnID) *told {
+	if k.txn != txn {
+		*k = told{txn: txn, shown: map[workspace.Path]bool{}, ranAgain: map[string]bool{}}
+	}
+	return k
+}
