@@ -81,7 +81,7 @@ var runCases = map[string]runCase{
 		script: "exec 3>> d/a; mews mv $D/d $D/e; echo a >&3 || true", code: exitError, says: "while it was open", then: "holds d/a 1",
 	},
 	"the command may commit by itself": {script: "echo 2 > f; mews commit", then: "holds f 2"},
-	"but its own retry is no success":  {script: "echo 2 > f; mews retry", code: exitError, says: "nothing was committed", then: "holds f 1"},
+	"but its own abort is no success":  {script: "echo 2 > f; mews abort", code: exitError, says: "nothing was committed", then: "holds f 1"},
 	"what the last try left running cannot reach the next": {
 		flags: "--retries 1",
 		script: `if [ $(cat f) = 1 ]; then
@@ -148,12 +148,12 @@ func checkRuns(t *testing.T, cluster *runCluster, cases map[string]runCase) {
 func TestRun(t *testing.T) {
 	cluster := startForRuns(t)
 	checkRuns(t, cluster, runCases)
-	t.Run("a retry carries no file that is still being written", func(t *testing.T) {
+	t.Run("a retry does not make a file whole that is still being written", func(t *testing.T) {
 		t.Parallel()
 		got := cluster.newShell(t).start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews begin); mkfifo ready
 			mews mount m > ready & read _ < ready; trap 'kill $! || true; wait' EXIT
-			exec 7> m/$D/f; printf half >&7; mews retry && exit 8
-			echo ' and the rest' >&7; exec 7>&-; MEWS_TXN=$(mews retry); mews commit`)
+			exec 7> m/$D/f; printf half >&7; MEWS_TXN=$(mews retry); mews commit && exit 8
+			echo ' and the rest' >&7; exec 7>&-; mews commit; MEWS_TXN= mews cat $D/f | grep -qx 'half and the rest'`)
 		if got.code != exitDone {
 			t.Fatalf("got %s", got)
 		}

@@ -1,0 +1,59 @@
+package main
+
+import "testing"
+
+var repairCases = map[string]runCase{
+	"a retry goes on in the same mount, under the inherited ID": {
+		script: `holds f 1; test ! -e h; ls d > /dev/null; echo mine > g; meanwhile 'echo 22 > f; echo 2 > h; rm d/a; : > d/new'
+			mews retry --show; holds f 22; holds h 2; ls d | grep -q new; test ! -e d/a; holds g mine; mews check`,
+		says: "+22", then: "holds g mine",
+	},
+	"a plain retry clears nothing": {
+		script: "holds f 1; echo mine > g; meanwhile 'echo 2 > f'; mews retry; holds f 2", code: exitConflict, then: "holds g 1",
+	},
+	"a file that both changed must be written again": {
+		script: "echo mine > f; meanwhile 'echo theirs > f'; mews retry --show; holds f theirs", code: exitConflict, then: "holds f theirs",
+	},
+	"and then lands": {
+		script: "echo mine > f; meanwhile 'echo theirs > f'; mews retry --show; echo mine >> f", then: "holds f theirs mine",
+	},
+	"a retry follows a commit that has aborted": {
+		script: "holds f 1; echo mine > g; meanwhile 'echo 2 > f'; refused mews commit; mews retry --show; echo more >> g", then: "holds g mine more",
+	},
+	"a rename that is set aside shows the old names again": {
+		script: "holds d/a 1; mv d e; holds e/a 1; meanwhile 'echo 2 > d/a'; mews retry --show; test ! -e e; holds d/a 2; mv d e", then: "holds e/a 2",
+	},
+	"a directory that both made shows the other's files": {
+		script: "mkdir n; test ! -e n/h; meanwhile 'mkdir n; echo 2 > n/h'; mews retry --show; holds n/h 2; mews drop $D/n",
+	},
+	"a descriptor from before a retry gives no old bytes": {
+		script: "exec 7< f; holds f 1; meanwhile 'echo 2 > f'; mews retry --show; refused cat <&7; echo mine > g", then: "holds g mine",
+	},
+	"nor does a mapping": {
+		script: `refused python3 -c 'import mmap, os; m = mmap.mmap(os.open("f", 0), 0, prot=1); m[0]
+os.system("cd /; echo 2 | MEWS_TXN= mews put $D/f; mews retry --show"); m[0]'; holds f 2`,
+	},
+	"what a retry has changed is newer than what was built from it": {
+		flags:  "--ignore built",
+		script: "cat f; meanwhile 'echo 2 > f'; cp f built; sleep 0.02; mews retry --show; test f -nt built",
+	},
+
+	"a failed verify commits nothing": {flags: "--verify false", script: "echo 2 > f", code: exitError, says: "the work is kept", then: "holds f 1"},
+	"the command cannot commit round it": {
+		flags: "--verify false", script: "echo 2 > f; refused mews commit", code: exitError, then: "holds f 1",
+	},
+	"verify runs again if only what it read has changed, without its last run's writes": {
+		given: `echo 'cat g >> log; [ $(cat g) = 2 ] || echo 2 | MEWS_TXN= mews put $D/g' > check`,
+		flags: "--verify sh<check", script: "echo mine > f", then: "holds f mine; holds log 1 2",
+	},
+	"and so catches what breaks it": {
+		given: `echo '[ $(cat g) = 1 ] && echo 2 | MEWS_TXN= mews put $D/g' > check`,
+		flags: "--verify sh<check", script: "echo mine > f", code: exitError, says: "failed", then: "holds f 1",
+	},
+	"but not if the command had read that too": {
+		given: `echo '[ $(cat g) = 2 ] || echo 2 | MEWS_TXN= mews put $D/g' > check`,
+		flags: "--verify sh<check", script: "test -s g; echo mine > f", code: exitConflict, then: "holds f 1",
+	},
+}
+
+func TestRepairInPlace(t *testing.T) { checkRuns(t, startForRuns(t), repairCases) }
