@@ -116,7 +116,7 @@ func (n *node) preload() {
 }
 
 func (n *node) scratchPath() string {
-	return filepath.Join(n.m.Scratch, fmt.Sprintf("%s.%x.%d", n.m.tx.ID(), n.ino, n.StableAttr().Gen))
+	return filepath.Join(n.m.Scratch, fmt.Sprintf("%s.%x.%d", n.m.first, n.ino, n.StableAttr().Gen))
 }
 
 // content is what the file holds.

@@ -66,6 +66,7 @@ type Mount struct {
 	ctx        context.Context
 	client     *client.Client
 	began      workspace.Timestamp // the first snapshot
+	first      workspace.TxnID     // and the first transaction
 	dir        string
 	root       *node
 	server     *fuse.Server
@@ -98,7 +99,7 @@ type Mount struct {
 // New mounts tx at dir, which must be empty.
 func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Options) (_ *Mount, err error) {
 	m := &Mount{
-		Options: o, Control: new(control.Mux), ctx: ctx, client: c, tx: tx.As(""), began: tx.Snapshot(), dir: dir, released: make(chan struct{}, 1),
+		Options: o, Control: new(control.Mux), ctx: ctx, client: c, tx: tx.As(""), began: tx.Snapshot(), first: tx.ID(), dir: dir, released: make(chan struct{}, 1),
 		tentative: tentativeReads{byPath: map[workspace.Path]tentativeRead{}},
 		unstaged:  map[*node]bool{}, writers: map[*handle]*node{}, untold: map[workspace.Path]error{},
 		searched: map[workspace.Path]bool{}, appended: map[workspace.Path]bool{},
