@@ -55,6 +55,7 @@ Exit codes: 0 done, 1 error, 2 usage, 3 done but for the files named, 75 conflic
 	addGroup(root, "Clusters", demoCommand(a), devCommand(a), nodeCommand(a), initCommand(a), statusCommand(a), releaseCommand(a), tokenCommand(a))
 	addGroup(root, "Backups", backupCommand(a), restoreCommand(a))
 	addGroup(root, "Measuring and testing", benchCommand(a), chaosCommand(a))
+	root.AddCommand(hookCommand(a))
 	return root
 }
 

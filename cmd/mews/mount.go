@@ -28,6 +28,7 @@ type mountFlags struct {
 	// What the command decides, and no flag does.
 	supervised bool
 	scans      func(mount.Process) bool
+	needless   func(mount.Process) mount.View
 }
 
 func (f *mountFlags) add(cmd *cobra.Command) {
@@ -98,7 +99,7 @@ func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f
 	m, err := mount.New(ctx, a.conn, tx, dir, mount.Options{
 		Scratch: filepath.Join(b.dir, "scratch"), Ignore: f.ignore, UnsafeLinks: f.unsafeLinks,
 		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache}, Warn: a.warner(),
-		Supervised: f.supervised, Scans: f.scans,
+		Supervised: f.supervised, Scans: f.scans, Search: f.needless,
 	})
 	if err == nil {
 		a.serveForwarded(m.Control, m.Txn)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/harness"
 	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/internal/access/repair"
 	"github.com/kestrel-works/mews/workspace"
@@ -19,6 +20,7 @@ import (
 type runner struct {
 	*app
 	mountFlags
+	harnessFlags
 	retries      uint
 	message, dir string
 	verify       string
@@ -36,11 +38,14 @@ func runCommand(a *app) *cobra.Command {
 If CMD exits with 0, what it changed is committed. If not, that is discarded, and run
 exits as CMD did. After a conflict (exit 75) the work is kept, for "mews retry".
 
+If CMD is a coding agent that mews knows, it follows, and a conflict is put before the
+model, which mends it in the same conversation. Its work lands when the model stops.
+
 CMD has MEWS_TXN set, so "mews grep", "swap" and "check" join its transaction.
 New files that a .gitignore or .mewsignore matches stay local, and go when it ends.
 With --retries, each run of CMD gets the same standard input, unless that is a terminal,
 and no other descriptor, since it could not be read twice.`,
-		Example: "  mews run -C repo -- sh -c 'gofmt -w . && go test ./...'",
+		Example: "  mews run -C repo -- claude -p 'Fix the flaky test'\n  mews run -C repo -- sh -c 'gofmt -w . && go test ./...'",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if a.txn != "" {
@@ -51,10 +56,14 @@ and no other descriptor, since it could not be read twice.`,
 				return err
 			}
 			r.dir, r.command, r.supervised = string(dir), args, r.verify != ""
+			if err := r.chooseHarness(cmd); err != nil {
+				return err
+			}
 			return r.run(cmd.Context())
 		},
 	}
 	r.add(cmd)
+	r.addHarness(cmd)
 	cmd.Flags().UintVar(&r.retries, "retries", 0, "after a conflict, run CMD again from the start, up to `N` times")
 	cmd.Flags().StringVar(&r.verify, "verify", "", "a shell `command` that must succeed before the commit; it is run again if only what it read has changed")
 	cmd.Flags().StringVarP(&r.message, "message", "m", "", "what the commit is for (default: the command)")
@@ -89,6 +98,8 @@ type attempt struct {
 	mount *mount.Mount
 	task  *repair.Task
 	env   []string
+
+	session *harness.Session // nil unless the command is an agent
 }
 
 // attempt returns the mount's last transaction. It leaves that open if, and only if, it holds work that has not landed and might.
@@ -99,14 +110,22 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, erro
 	}
 	defer b.lock.Close()
 	a := &attempt{runner: r, berth: b, env: r.environment(tx, b)}
-	if err = b.link("mews"); err == nil {
-		a.mount, err = r.mount(context.WithoutCancel(ctx), tx, b, b.tree(), r.mountFlags)
+	flags := r.mountFlags
+	if err = cmp.Or(b.link("mews"), a.openSession(ctx)); a.session != nil {
+		defer a.session.Close()
+		flags.scans, flags.needless = a.session.Scans, a.session.View
+	}
+	if err == nil {
+		a.mount, err = r.mount(context.WithoutCancel(ctx), tx, b, b.tree(), flags)
 	}
 	if err != nil {
 		return tx, errors.Join(err, tx.Discard())
 	}
 	tx.Doomed() // for its reservations
 	a.task = repair.New(r.conn, a.mount, repair.Options{Dir: workspace.Path(r.dir), Verify: r.verify, Run: a.runVerify, Message: a.commitMessage, Notef: r.notef})
+	if a.session != nil {
+		a.session.Serve(a.mount.Control, a.task)
+	}
 	err = a.run(ctx, tx.ID())
 	return a.mount.Txn(), err
 }

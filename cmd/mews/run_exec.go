@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -48,7 +49,13 @@ func (a *attempt) program(ctx context.Context, args ...string) *exec.Cmd {
 }
 
 func (a *attempt) execute(ctx context.Context, stdin io.Reader) error {
-	cmd := a.program(ctx, a.command...)
+	args, env := a.command, a.env
+	if a.session != nil {
+		args, env = a.session.Args, slices.Concat(env, a.session.Env)
+		defer a.warnIfUnhooked()
+	}
+	cmd := a.program(ctx, args...)
+	cmd.Env = env
 	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = stdin, exact(a.stdout), exact(a.stderr), a.extraFiles(a.berth.lock)
 	err := cmd.Run()
 	exit, ok := errors.AsType[*exec.ExitError](err)

@@ -61,6 +61,7 @@ type Call struct {
 	ID           string
 	Conversation string // empty for the main one
 	// Command is the text that a shell is given, or for any other tool, its name and what it works on: "Read a/b.go".
+	// It is empty for a call that reads only through other calls, as a subagent does.
 	Command string
 }
 
@@ -125,6 +126,7 @@ func (t *Task) commands() string {
 	for _, call := range t.running {
 		commands[call.Command] = true
 	}
+	delete(commands, "")
 	return strings.Join(slices.Sorted(maps.Keys(commands)), " and ")
 }
 

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-works/mews/internal/access/harness"
+)
+
+// harnessFlags say which agent a run's command is.
+type harnessFlags struct {
+	harnessName string
+	strict      bool
+	harness     *harness.Harness // nil for any other program
+}
+
+func (f *harnessFlags) addHarness(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.harnessName, "harness", "", "the `agent` that CMD is, if its name does not say: "+strings.Join(harness.Names(), ", ")+", or none")
+	cmd.Flags().BoolVar(&f.strict, "strict", false, "rely on an agent's background scans too")
+}
+
+// chooseHarness goes by the flag, or else by the command's name. An agent follows, unless it is told not to.
+func (r *runner) chooseHarness(cmd *cobra.Command) error {
+	if r.harnessName == "" {
+		r.harness = harness.Named(r.command[0])
+	} else if r.harness = harness.Named(r.harnessName); r.harness == nil && r.harnessName != "none" {
+		return usagef("--harness is one of %s, or none", strings.Join(harness.Names(), ", "))
+	}
+	if r.harness != nil {
+		r.supervised, r.follow = true, r.follow || !cmd.Flags().Changed("follow")
+	}
+	return nil
+}
+
+// openSession attaches the hook to the agent, if the command is one. It comes before the mount.
+func (a *attempt) openSession(ctx context.Context) (err error) {
+	if a.harness == nil {
+		return nil
+	}
+	b := a.berth
+	a.session, err = a.harness.Open(ctx, &harness.Launch{
+		Args: a.command, Root: b.tree(), Dir: filepath.Join(b.tree(), a.dir), Scratch: filepath.Join(b.dir, "harness"), Strict: a.strict,
+	}, filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "versions"), func(err error) { a.notef("mews: %v", err) })
+	return err
+}
+
+func (a *attempt) warnIfUnhooked() {
+	if a.session.PID() == 0 {
+		a.notef("mews: %s ran no hook, so its model could not be told of conflicts; see whether a flag or a setting turns hooks off", a.harness.Name)
+	}
+}
+
+func hookCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:    "hook ROOT KEY",
+		Short:  `Pass an agent's event to "mews run", which installs this as the agent's hook`,
+		Hidden: true,
+		Args:   cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error {
+			if err := harness.Hook(args[0], args[1], a.stdin, exact(a.stdout)); err != nil {
+				a.notef("mews: %v", err)
+				return passedExit(exitError) // whatever its kind, since to a harness an exit with 2 means "block"
+			}
+			return nil
+		},
+	}
+}

@@ -1,0 +1,184 @@
+package harness
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/internal/access/repair"
+)
+
+// claude is Claude Code. It has a hook for the end of a whole batch of tool calls, which is exactly when there can be news.
+var claude = &Harness{Name: "claude", Tested: []string{"2.1.358"}, Attach: attachClaude, Needless: claudeCountsFiles}
+
+// claudeRoom is under the 10,000 characters past which Claude Code gives the model only the start of a hook's text.
+const claudeRoom = 9900
+
+// claudeCountsFiles recognises the search with which Claude Code measures a project for its telemetry.
+// To turn telemetry off would stop it, but would also turn off feature flags, and so change the model's prompt.
+// No tool of the model's has these arguments, and a shell stands between Claude Code and any command.
+func claudeCountsFiles(p mount.Process) bool {
+	return len(p.Args) == 5 && slices.Equal(p.Args[:4], []string{"rg", "--no-config", "--files", "--hidden"}) && p.Exe == p.Parent().Exe
+}
+
+// attachClaude brings the hook in as a plugin for this session. Unlike --settings, that flag may be given
+// many times, so it displaces nothing of the user's. It has no bearing on which other hooks are trusted.
+func attachClaude(l *Launch) (Hooks, error) {
+	type object = map[string]any
+	hooks := object{}
+	for _, event := range []string{
+		"UserPromptSubmit", "PreToolUse", "PostToolUse", "PostToolUseFailure", "PostToolBatch", "SubagentStart", "SubagentStop", "Stop",
+	} {
+		hooks[event] = []object{{"hooks": []object{{"type": "command", "command": "exec " + l.HookCommand(), "timeout": HookTimeout.Seconds()}}}}
+	}
+	manifest, err := json.Marshal(object{"name": "mews-run", "hooks": hooks})
+	dir := filepath.Join(l.Scratch, ".claude-plugin")
+	l.Args = slices.Insert(l.Args, 1, "--plugin-dir", l.Scratch)
+	c := &claudeRun{Launch: l, transcript: Transcript{Root: l.Root}, subagents: map[string][]string{}}
+	return c.handle, errors.Join(err, os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "plugin.json"), manifest, 0o600))
+}
+
+// A claudeRun is what is remembered between the events of one run.
+type claudeRun struct {
+	*Launch
+
+	mu        sync.Mutex          // one event at a time
+	subagents map[string][]string // those at work, with the calls that they have started
+	turnBegan mount.Tick
+
+	outbox     Outbox
+	transcript Transcript
+	objected   bool // one of the user's hooks has refused to let the model stop
+}
+
+type claudeEvent struct {
+	Name       string `json:"hook_event_name"`
+	Transcript string `json:"transcript_path"`
+	Agent      string `json:"agent_id"` // empty in the main conversation
+	claudeCall
+	Batch      []claudeCall     `json:"tool_calls"`
+	Background []backgroundTask `json:"background_tasks"`
+}
+
+type backgroundTask struct{ ID string }
+
+type claudeCall struct {
+	ID    string         `json:"tool_use_id"`
+	Tool  string         `json:"tool_name"`
+	Input map[string]any `json:"tool_input"`
+}
+
+func (c *claudeRun) handle(ctx context.Context, task *repair.Task, data []byte) (any, error) {
+	var e claudeEvent
+	if err := json.Unmarshal(data, &e); err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e.Agent == "" && e.Name != "UserPromptSubmit" { // any other event follows an answer from the model
+		if err := c.awaitEvidence(ctx, task, e.Transcript); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case e.Name == "PreToolUse":
+		if err := c.started(task, e); err != nil {
+			return claudeReply(e, map[string]string{"permissionDecision": "deny", "permissionDecisionReason": err.Error()}), nil
+		}
+	case e.Name == "PostToolUse", e.Name == "PostToolUseFailure":
+		task.Finished(e.ID)
+	case e.Name == "SubagentStart":
+		return nil, c.subagentRuns(task, e.Agent)
+	case e.Name == "SubagentStop":
+		c.subagentStopped(task, e.Agent)
+	case e.Agent != "": // the end of a subagent's batch, and all that is heard of a call that was denied
+		for _, call := range e.Batch {
+			task.Finished(call.ID)
+		}
+	default:
+		return c.betweenTurns(ctx, task, e)
+	}
+	return nil, nil
+}
+
+func claudeReply(e claudeEvent, output map[string]string) any {
+	output["hookEventName"] = e.Name
+	return map[string]any{"hookSpecificOutput": output}
+}
+
+func (c *claudeRun) started(task *repair.Task, e claudeEvent) error {
+	if e.Agent != "" { // its start may have been missed, or a hook of the user's may have refused its stop
+		if err := c.subagentRuns(task, e.Agent, e.ID); err != nil {
+			return err
+		}
+	}
+	return task.Started(repair.Call{ID: e.ID, Conversation: e.Agent, Command: e.command(c.Dir)})
+}
+
+// subagentRuns counts a subagent as a running call, even while it thinks, since no notice would reach it.
+func (c *claudeRun) subagentRuns(task *repair.Task, agent string, calls ...string) error {
+	c.subagents[agent] = append(c.subagents[agent], calls...)
+	return task.Started(repair.Call{ID: agent, Conversation: agent})
+}
+
+func (c *claudeRun) subagentStopped(task *repair.Task, agent string) {
+	for _, id := range append(c.subagents[agent], agent) {
+		task.Finished(id)
+	}
+	delete(c.subagents, agent)
+}
+
+// betweenTurns gives the main conversation its news, or at the stop, lands its work.
+func (c *claudeRun) betweenTurns(ctx context.Context, task *repair.Task, e claudeEvent) (any, error) {
+	defer func() { c.turnBegan = mount.Now() }()
+	step := task.News
+	if task.Idle(); e.Name == "Stop" && c.finished(ctx, task, e) {
+		step = task.Land
+	} else if c.outbox.Pending() { // a prompt has come straight after a batch, and the next request has the notice already
+		return nil, nil
+	}
+	notice, err := step(ctx, claudeRoom-len(noTranscript))
+	if notice == nil {
+		return nil, err
+	}
+	c.outbox.Sent(notice)
+	text := notice.Text
+	if _, missing := os.Stat(e.Transcript); missing != nil && e.Name != "UserPromptSubmit" {
+		text += noTranscript
+	}
+	// At the stop, this keeps the model going just as "decision": "block" does, which would show it the text twice.
+	return claudeReply(e, map[string]string{"additionalContext": text}), nil
+}
+
+// finished reports whether a stop is the end of the task. It is not if Claude Code is going to wake the model.
+func (c *claudeRun) finished(ctx context.Context, task *repair.Task, e claudeEvent) bool {
+	for agent := range c.subagents { // one that was killed has no event of its own
+		if !slices.Contains(e.Background, backgroundTask{agent}) {
+			c.subagentStopped(task, agent)
+		}
+	}
+	return len(e.Background) == 0 && !c.usersHooksObject(ctx, task, e.Transcript)
+}
+
+// command names a call, so that two have the same name only if they show the model the same things.
+func (call claudeCall) command(dir string) string {
+	text := func(key string) string { s, _ := call.Input[key].(string); return s }
+	path := strings.TrimPrefix(cmp.Or(text("file_path"), text("notebook_path")), dir+"/")
+	switch {
+	case call.Tool == "Bash", call.Tool == "Monitor":
+		return text("command")
+	case call.Tool == "Agent":
+		return "" // the subagent's own calls do the reading
+	case path != "" && (call.Tool != "Read" || len(call.Input) == 1):
+		return call.Tool + " " + path
+	}
+	input, _ := json.Marshal(call.Input) // it came from JSON, and the keys are sorted
+	return call.Tool + " " + strings.ReplaceAll(string(input), `"`+dir+"/", `"`)
+}

@@ -1,0 +1,115 @@
+package harness
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/control"
+	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/internal/access/repair"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Session is one run of a harness, with the hook attached.
+type Session struct {
+	*Launch
+	harness *Harness
+	hooks   Hooks
+}
+
+// Open prepares a launch, of which it may change the arguments and the environment. It makes the
+// scratch directory, and keeps versions in the cache directory. An untested version makes the launch strict.
+func (h *Harness) Open(ctx context.Context, l *Launch, cache string, warn func(error)) (_ *Session, err error) {
+	if err := h.checkVersion(ctx, l.Args[0], cache); err != nil {
+		l.Strict = true
+		warn(fmt.Errorf("%w, so all that it looks at is relied on, as with --strict", err))
+	}
+	if l.mews, err = os.Executable(); err != nil {
+		return nil, err
+	} else if err := errors.Join(os.RemoveAll(l.Scratch), os.MkdirAll(l.Scratch, 0o700)); err != nil {
+		return nil, err
+	}
+	l.Args, l.key = slices.Clone(l.Args), rand.Text()
+	s := &Session{Launch: l, harness: h}
+	if s.hooks, err = h.Attach(l); err != nil {
+		return nil, fmt.Errorf("attach to %s: %w", h.Name, err)
+	}
+	return s, nil
+}
+
+// Close removes the scratch directory.
+func (s *Session) Close() error { return os.RemoveAll(s.Scratch) }
+
+// Scans is for [mount.Options].
+func (s *Session) Scans(p mount.Process) bool {
+	return !s.Strict && s.harness.Scans != nil && s.harness.Scans(p)
+}
+
+// View returns how the tree is shown to a needless scan, and nil for any other process.
+func (s *Session) View(p mount.Process) mount.View {
+	if s.Strict || s.harness.Needless == nil || !s.harness.Needless(p) {
+		return nil
+	}
+	return emptyView{}
+}
+
+type emptyView struct{}
+
+func (emptyView) List(*client.Txn, workspace.Path) ([]mount.Entry, bool, error) {
+	return nil, true, nil
+}
+func (emptyView) Covers(workspace.Path) bool { return true }
+
+const hookMethod = "hook"
+
+type hookRequest struct {
+	Key   string
+	Event []byte
+}
+
+// Hook is the hook's end of a session: it passes an event to the mount at root, and copies the reply.
+func Hook(root, key string, event io.Reader, reply io.Writer) error {
+	data, err := io.ReadAll(event)
+	if err != nil {
+		return err
+	}
+	return control.Call(root, hookMethod, hookRequest{key, data}, reply)
+}
+
+// Serve answers the hook from now on.
+func (s *Session) Serve(mux *control.Mux, task *repair.Task) {
+	control.Handle(mux, hookMethod, func(ctx context.Context, from control.Caller, request hookRequest, out io.Writer) error {
+		if request.Key != s.key || !s.runs(mount.ProcessOf(from.PID)) {
+			return nil
+		}
+		reply, err := s.hooks(ctx, task, request.Event)
+		if err != nil || reply == nil {
+			return err
+		}
+		return json.NewEncoder(out).Encode(reply)
+	})
+}
+
+var shells = []string{"sh", "ash", "dash", "bash", "zsh", "ksh", "fish", "busybox"}
+
+// runs reports whether a hook was run by the session's own harness. Another agent that a tool call
+// has started may inherit the hook, but what it is told the session's model has not heard, and its stop
+// is not the task's. The first hook comes before any tool call, so the process that runs that one is ours.
+func (s *Session) runs(hook mount.Process) bool {
+	owner := hook.Parent()
+	for slices.Contains(shells, filepath.Base(owner.Exe)) {
+		owner = owner.Parent()
+	}
+	if s.PID() == 0 && owner.Getenv("MEWS_ROOT") == s.Root { // and not one that has adopted an orphan
+		s.pid.CompareAndSwap(0, int64(owner.PID))
+	}
+	return owner.PID != 0 && owner.PID == s.PID()
+}
