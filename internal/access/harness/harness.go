@@ -40,7 +40,7 @@ type Harness struct {
 	Needless func(mount.Process) bool
 }
 
-var all = []*Harness{claude}
+var all = []*Harness{claude, codex}
 
 // Named returns the harness that has this command, or nil.
 func Named(command string) *Harness {

@@ -1,5 +1,7 @@
 package agents
 
+import "strings"
+
 // A protocol is as much of a vendor's streaming API as its agents need.
 type protocol struct {
 	path            string // how the URL of a request to the model ends
@@ -53,11 +55,14 @@ var responses = &protocol{
 		events := []object{{"type": "response.created", "response": response}}
 		add := func(item object) { events = append(events, object{"type": "response.output_item.done", "item": item}) }
 		for _, c := range calls {
+			item := object{"type": "function_call", "call_id": c.id, "name": c.tool, "arguments": encode(c.input)}
 			if input, ok := c.input.(string); ok {
-				add(object{"type": "custom_tool_call", "call_id": c.id, "name": c.tool, "input": input})
-			} else {
-				add(object{"type": "function_call", "call_id": c.id, "name": c.tool, "arguments": encode(c.input)})
+				item = object{"type": "custom_tool_call", "call_id": c.id, "name": c.tool, "input": input}
 			}
+			if namespace, name, ok := strings.Cut(c.tool, "."); ok {
+				item["namespace"], item["name"] = namespace, name
+			}
+			add(item)
 		}
 		if len(calls) == 0 {
 			add(object{"type": "message", "role": "assistant", "content": []object{{"type": "output_text", "text": done}}})

@@ -1,0 +1,146 @@
+package harness
+
+import (
+	"context"
+	"encoding/json"
+	"regexp"
+	"strings"
+	"sync"
+
+	"github.com/kestrel-works/mews/internal/access/repair"
+)
+
+// A codexRun is what is remembered between the events of one run.
+type codexRun struct {
+	mu         sync.Mutex // one event at a time
+	outbox     Outbox
+	transcript Transcript
+	rollout    *rollout
+	path       string              // of the rollout
+	subagents  map[string][]string // those at work, with the calls that they have started
+}
+
+type codexEvent struct {
+	Name       string          `json:"hook_event_name"`
+	Transcript string          `json:"transcript_path"`
+	Agent      string          `json:"agent_id"` // empty in the main conversation
+	Call       string          `json:"tool_use_id"`
+	Tool       string          `json:"tool_name"`
+	Input      json.RawMessage `json:"tool_input"`
+}
+
+func (c *codexRun) handle(ctx context.Context, task *repair.Task, data []byte) (any, error) {
+	var e codexEvent
+	if err := json.Unmarshal(data, &e); err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e.Agent == "" {
+		if err := c.catchUp(task, e.Transcript); err != nil {
+			return nil, err
+		}
+	}
+	switch e.Name {
+	case "PreToolUse":
+		if err := c.started(task, e); err != nil {
+			return e.reply(map[string]string{"permissionDecision": "deny", "permissionDecisionReason": err.Error()}), nil
+		}
+	case "PostToolUse", "UserPromptSubmit":
+		task.Finished(e.Call)
+		// A subagent that this call has set going has yet to announce itself.
+		if e.Agent == "" && !strings.HasSuffix(e.Tool, "spawn_agent") && !strings.HasSuffix(e.Tool, "followup_task") {
+			return c.news(ctx, task, e)
+		}
+	case "SubagentStart":
+		return nil, c.subagentRuns(task, e.Agent)
+	case "SubagentStop":
+		for _, id := range append(c.subagents[e.Agent], e.Agent) {
+			task.Finished(id)
+		}
+		delete(c.subagents, e.Agent)
+	case "Stop":
+		return c.stop(ctx, task)
+	}
+	return nil, nil
+}
+
+// catchUp reads the rollout, which Codex has brought up to date before it runs a hook.
+func (c *codexRun) catchUp(task *repair.Task, path string) error {
+	if path != c.path { // another conversation, whose items are numbered afresh
+		c.path, c.rollout = path, newRollout()
+	}
+	return c.transcript.Read(path, func(line []byte) { c.apply(task, c.rollout.read(line)) })
+}
+
+func (c *codexRun) apply(task *repair.Task, p progress) {
+	if !p.idle {
+		return
+	}
+	task.Idle()
+	for _, text := range p.heard {
+		c.outbox.Shown([]byte(text))
+	}
+	c.outbox.Answered(task)
+}
+
+func (c *codexRun) started(task *repair.Task, e codexEvent) error {
+	if e.Agent != "" { // one that is given a second task does not start again
+		if err := c.subagentRuns(task, e.Agent, e.Call); err != nil {
+			return err
+		}
+	}
+	return task.Started(repair.Call{ID: e.Call, Conversation: e.Agent, Command: e.command()})
+}
+
+// subagentRuns counts a subagent as a running call, even while it thinks, since no notice would reach it.
+func (c *codexRun) subagentRuns(task *repair.Task, agent string, calls ...string) error {
+	c.subagents[agent] = append(c.subagents[agent], calls...)
+	return task.Started(repair.Call{ID: agent, Conversation: agent})
+}
+
+func (c *codexRun) news(ctx context.Context, task *repair.Task, e codexEvent) (any, error) {
+	notice, err := task.News(ctx, codexRoom)
+	if notice == nil || c.rollout.awaitsAnswer(strings.TrimSuffix(notice.Text, notice.Mark)) { // an earlier call of this turn has said it
+		return nil, err
+	}
+	c.outbox.Sent(notice)
+	return e.reply(map[string]string{"additionalContext": notice.Text}), nil
+}
+
+// stop lands the work. A command that is still running, such as a server, is one that the model has no more use for.
+func (c *codexRun) stop(ctx context.Context, task *repair.Task) (any, error) {
+	c.apply(task, c.rollout.settle())
+	notice, err := task.Land(ctx, codexRoom)
+	if notice == nil {
+		return nil, err
+	}
+	c.outbox.Sent(notice)
+	return map[string]string{"decision": "block", "reason": notice.Text}, nil
+}
+
+func (e codexEvent) reply(output map[string]string) any {
+	output["hookEventName"] = e.Name
+	return map[string]any{"hookSpecificOutput": output}
+}
+
+var patchedFile = regexp.MustCompile(`(?m)^\*\*\* (?:\w+ File|Move to): (.+)$`)
+
+// command is the name under which the model will recognise the call.
+func (e codexEvent) command() string {
+	var input struct{ Command string }
+	_ = json.Unmarshal(e.Input, &input) // another tool's input may have any shape
+	switch {
+	case e.Tool == "Bash":
+		return input.Command
+	case e.Tool == "apply_patch":
+		name := e.Tool
+		for _, match := range patchedFile.FindAllStringSubmatch(input.Command, -1) {
+			name += " " + match[1]
+		}
+		return name
+	case strings.HasSuffix(e.Tool, "_agent"):
+		return "" // the subagent's own calls do the reading
+	}
+	return e.Tool + " " + string(e.Input)
+}
