@@ -6,14 +6,22 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/kestrel-works/mews/internal/access/git"
 )
 
 func init() { cobra.EnableCommandSorting = false }
 
-func main() { os.Exit(run(os.Args[1:])) }
+func main() {
+	if filepath.Base(os.Args[0]) == "git" { // as the programs of a run know it
+		os.Exit(git.Main(os.Args[1:]))
+	}
+	os.Exit(run(os.Args[1:]))
+}
 
 func run(args []string) int {
 	// The first signal asks the command to clean up. A second one ends the process.

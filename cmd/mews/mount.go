@@ -22,6 +22,7 @@ import (
 // mountFlags are those that run and mount share.
 type mountFlags struct {
 	follow, unsafeLinks bool
+	marker              *mount.Marker
 	ignore              []string
 	cache               int64
 
@@ -99,7 +100,7 @@ func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f
 	m, err := mount.New(ctx, a.conn, tx, dir, mount.Options{
 		Scratch: filepath.Join(b.dir, "scratch"), Ignore: f.ignore, UnsafeLinks: f.unsafeLinks,
 		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache}, Warn: a.warner(),
-		Supervised: f.supervised, Scans: f.scans, Search: f.needless,
+		Supervised: f.supervised, Scans: f.scans, Search: f.needless, Marker: f.marker,
 	})
 	if err == nil {
 		a.serveForwarded(m.Control, m.Txn)

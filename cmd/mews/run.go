@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/git/repo"
 	"github.com/kestrel-works/mews/internal/access/harness"
 	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/internal/access/repair"
@@ -97,6 +98,7 @@ type attempt struct {
 	berth *berth
 	mount *mount.Mount
 	task  *repair.Task
+	git   *repo.Repo
 	env   []string
 
 	session *harness.Session // nil unless the command is an agent
@@ -111,7 +113,7 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, erro
 	defer b.lock.Close()
 	a := &attempt{runner: r, berth: b, env: r.environment(tx, b)}
 	flags := r.mountFlags
-	if err = cmp.Or(b.link("mews"), a.openSession(ctx)); a.session != nil {
+	if err = cmp.Or(b.link("mews"), a.installGit(&flags), a.openSession(ctx)); a.session != nil {
 		defer a.session.Close()
 		flags.scans, flags.needless = a.session.Scans, a.session.View
 	}
@@ -122,7 +124,10 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, erro
 		return tx, errors.Join(err, tx.Discard())
 	}
 	tx.Doomed() // for its reservations
-	a.task = repair.New(r.conn, a.mount, repair.Options{Dir: workspace.Path(r.dir), Verify: r.verify, Run: a.runVerify, Message: a.commitMessage, Notef: r.notef})
+	a.serveGit(tx.ID())
+	a.task = repair.New(r.conn, a.mount, repair.Options{
+		Dir: workspace.Path(r.dir), Verify: r.verify, Run: a.runVerify, Message: a.commitMessage, Git: a.git, Notef: r.notef,
+	})
 	if a.session != nil {
 		a.session.Serve(a.mount.Control, a.task)
 	}
@@ -142,6 +147,7 @@ func (a *attempt) run(ctx context.Context, first workspace.TxnID) error {
 	if err == nil {
 		unlanded = awaitBackground(ctx, first, m.Txn())
 	}
+	a.noteUnlanded(ctx)
 	finishes := a.supervised && !m.Ended()
 	if err = cmp.Or(in.failure(), err); finishes && err == nil && unlanded == nil {
 		unlanded = a.task.Finish(ctx)
@@ -174,7 +180,7 @@ func (a *attempt) run(ctx context.Context, first workspace.TxnID) error {
 
 func (a *attempt) commitMessage() string {
 	command := strings.Join(a.command, " ")
-	return cmp.Or(a.message, command[:min(len(command), 1000)])
+	return cmp.Or(a.git.Message(), a.message, command[:min(len(command), 1000)])
 }
 
 // endedByCommand keeps it true that an exit with 0 means that the work has landed.

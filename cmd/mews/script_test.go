@@ -23,6 +23,9 @@ import (
 func TestMain(m *testing.M) {
 	// A race should kill a node, where a test will notice, and a command should not linger.
 	os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0 clear_shadow_mmap_threshold=1073741824") // the last as in test.sh
+	if filepath.Base(os.Args[0]) == "git" {                                                         // a run's link to this program
+		main()
+	}
 	testscript.Main(m, map[string]func(){"mews": main})
 }
 

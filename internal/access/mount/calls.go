@@ -85,6 +85,18 @@ func (m *Mount) as(v *viewer, p workspace.Path) *client.Txn {
 	return m.tx.As(v.line)
 }
 
+// TxnFor is the transaction in which to read on behalf of a thread that has made a call: see package control.
+// Its reads are credited as they would be through the mount, or are not recorded, if it is a background scan.
+func (m *Mount) TxnFor(thread int) *client.Txn {
+	v := m.newViewer(ProcessOf(thread))
+	m.names.RLock()
+	defer m.names.RUnlock()
+	if v.view == (scan{}) {
+		return m.tx.Proxy().Unrelied()
+	}
+	return m.as(v, workspace.Root)
+}
+
 // first is when the first call began, and the end of time before there has been one.
 func (c *calls) first() Tick {
 	c.mu.Lock()

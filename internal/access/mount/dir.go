@@ -108,6 +108,9 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
 	p := n.path().Join(name)
+	if err := n.plantMarker(ctx, name); err != nil {
+		return nil, n.m.errno(p, err)
+	}
 	child, err := n.shown(name)
 	if err != nil {
 		return nil, n.m.errno(p, err)

@@ -125,7 +125,7 @@ func (n *node) withLocal(entries []Entry) []fuse.DirEntry {
 		listing[1].Ino = n.parent.ino
 	}
 	for name, child := range n.children {
-		if child.local {
+		if child.local && !n.unlisted(name) {
 			listing = append(listing, fuse.DirEntry{Name: name, Mode: child.kind(), Ino: child.ino})
 		}
 	}

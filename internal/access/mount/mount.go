@@ -47,6 +47,8 @@ type Options struct {
 	Ignore []string
 	// UnsafeLinks lets the tree's links lead out of it, and shows a committed .git.
 	UnsafeLinks bool
+	// Marker, if set, is a .git to show.
+	Marker *Marker
 	// Warn is told why a request failed, since the program gets only an errno.
 	Warn func(error)
 	// Scans, if set, reports whether a thread's output never reaches the agent. Nothing that it reads is relied on.

@@ -78,6 +78,7 @@ type node struct {
 	listing  []fuse.DirEntry // nil until listed
 	misses   int             // lookups since it last read ahead
 	readAt   time.Time
+	marked   atomic.Bool // it has been given the [Marker]
 }
 
 var _ interface {

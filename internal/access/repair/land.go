@@ -37,6 +37,9 @@ func (t *Task) Land(ctx context.Context, room int) (*Notice, error) {
 	if len(t.running) > 0 || t.stops >= mostStops || t.idleStops >= mostIdleStops {
 		return nil, nil // what can land will when the harness exits
 	}
+	if notice, err := t.remindOfStash(ctx, room); notice != nil || err != nil {
+		return notice, err
+	}
 	var notice *Notice
 	err := t.land(ctx)
 	if failed, ok := errors.AsType[*VerifyError](err); ok {
@@ -51,6 +54,21 @@ func (t *Task) Land(ctx context.Context, room int) (*Notice, error) {
 	}
 	t.stops, t.idleStops = t.stops+1, t.idleStops+1
 	return notice, nil
+}
+
+// remindOfStash keeps the model going, once, if it is about to leave behind work that is only in git's stash or index.
+func (t *Task) remindOfStash(ctx context.Context, room int) (*Notice, error) {
+	if t.Git == nil {
+		return nil, nil
+	}
+	what, err := t.Git.Unlanded(ctx)
+	if err != nil || what == "" || what == t.stashed {
+		return nil, err
+	}
+	t.stashed, t.stops = what, t.stops+1
+	const text = "mews: what lands is the work tree, and git holds work that is not in it. " +
+		"Put back what should land (`git stash pop`, `git restore`), and stop again. The rest will be left out.\n"
+	return t.notice(t.mount.Txn(), fmt.Sprintf("%s%.*s", text, max(room-len(text)-markBytes, 0)/4, what), nil), nil
 }
 
 func tail(text string, room int) string {
@@ -133,7 +151,9 @@ func (t *Task) commit(ctx context.Context) error {
 		}
 		switch {
 		case err == nil && landed.At != 0:
-			t.landed, t.stops = landed, 0
+			if t.landed, t.stops = landed, 0; t.Git != nil {
+				t.Git.Landed()
+			}
 			return nil
 		case errors.Is(err, workspace.Unknown) && (doubts == mostRounds || ctx.Err() != nil):
 			t.inDoubt = err

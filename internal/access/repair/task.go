@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/git/repo"
 	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -35,6 +36,8 @@ type Options struct {
 	Run    func(ctx context.Context, command string) (output string, ok bool, err error)
 	// Message is what the next commit is for.
 	Message func() string
+	// Git, if set, is the repository that the agent's git commands work in.
+	Git *repo.Repo
 	// Notef tells the person who started the task what is going on.
 	Notef func(format string, args ...any)
 }
@@ -51,7 +54,8 @@ type Task struct {
 	began   map[string]workspace.TxnID
 	told    told
 	landed  mount.Landing
-	inDoubt error // of a commit that may have landed
+	stashed string // what the model was last told that git holds outside the work tree
+	inDoubt error  // of a commit that may have landed
 
 	stops, idleStops int // at which the model was kept going: in all, and since its last call
 }

@@ -91,9 +91,10 @@ const Branch = "refs/heads/main"
 
 // A Repo is a miniature. It is not safe for concurrent use.
 type Repo struct {
-	Dir     string // its work tree
-	objects objects
-	work    Files // as it was set
+	Dir        string // its work tree
+	UserConfig bool   // git is to read the user's configuration after all: see [Repo.Git]
+	objects    objects
+	work       Files // as it was set
 }
 
 // The tree holds a file's bytes as they are, so no attribute may convert them. And a miniature is not

@@ -55,8 +55,12 @@ func (r *Repo) Git(c Command, args ...string) *exec.Cmd {
 	cmd.Dir, cmd.Stdin, cmd.Stdout, cmd.Stderr = filepath.Join(r.Dir, c.Prefix), c.Stdin, c.Stdout, c.Stderr
 	cmd.Err = err
 	_ = os.MkdirAll(cmd.Dir, 0o700) // or git will fail to start there
-	cmd.Env = append(slices.DeleteFunc(cmd.Environ(), locatesRepository),
-		"GIT_CONFIG_GLOBAL="+os.DevNull, "GIT_CONFIG_NOSYSTEM=1", "GIT_ATTR_NOSYSTEM=1", "GIT_EDITOR=:")
+	if cmd.Env = append(slices.DeleteFunc(cmd.Environ(), locatesRepository), "GIT_ATTR_NOSYSTEM=1", "GIT_EDITOR=:"); !r.UserConfig {
+		cmd.Env = append(cmd.Env, "GIT_CONFIG_GLOBAL="+os.DevNull, "GIT_CONFIG_NOSYSTEM=1")
+	}
+	if c.Prefix != "" { // or git would search, and a directory on the way could pass for a bare repository
+		cmd.Env = append(cmd.Env, "GIT_DIR="+r.Path(""), "GIT_WORK_TREE="+r.Dir)
+	}
 	return cmd
 }
 

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/control"
+	"github.com/kestrel-works/mews/internal/access/git"
+	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/internal/access/git/repo"
+	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// installGit gives the run's programs a git on their PATH, and a .git where they start.
+func (a *attempt) installGit(flags *mountFlags) error {
+	env, err := git.Install(a.berth.bin())
+	a.env, flags.marker = append(a.env, env...), &mount.Marker{Dir: workspace.Path(a.dir), Files: git.Marker}
+	return err
+}
+
+// serveGit answers that git.
+func (a *attempt) serveGit(first workspace.TxnID) {
+	a.git = repo.New(repo.Options{
+		Client: a.conn, Top: workspace.Path(a.dir), Author: a.who(),
+		Archive: filepath.Join(filepath.Dir(filepath.Dir(a.berth.dir)), "unlanded", first.String()+".tar"),
+		Txn:     func(from control.Caller) (*client.Txn, error) { return a.mount.TxnFor(from.PID), a.mount.Flush() },
+		Commit: func(ctx context.Context, snapshot workspace.Timestamp) (mini.Commit, error) {
+			for c, err := range a.conn.History(ctx, workspace.Path(a.dir).String()) {
+				if who := (mini.Signature{Name: c.Author, When: c.At.Time()}); err != nil || c.At <= snapshot {
+					return mini.Commit{ID: c.Txn.String() + "00000000", Author: who, Committer: who, Message: c.Message + "\n"}, err
+				}
+			}
+			return mini.Commit{}, nil
+		},
+	})
+	a.git.Handle(a.mount.Control)
+}
+
+// noteUnlanded tells of the work that git holds outside the work tree, which ends with the mount.
+func (a *attempt) noteUnlanded(ctx context.Context) {
+	what, _ := a.git.Unlanded(ctx) // if that fails, the archive is as it was after the last git command
+	if _, err := os.Stat(a.git.Archive); !errors.Is(err, os.ErrNotExist) {
+		a.notef("mews: git held work that was not in the work tree, and so has not landed. Its files are in %s\n%s", a.git.Archive, what)
+	}
+}

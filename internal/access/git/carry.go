@@ -1,0 +1,168 @@
+package git
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/go-git/go-git/v5/plumbing/filemode"
+
+	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/internal/access/git/repo"
+)
+
+// carryBack does in the mount what git has done in the miniature. Files are written through the
+// mount, as any program writes them, so a sandbox or a conflict stops them as it would any other.
+func (s *session) carryBack(m *miniature) error {
+	state, err := m.state()
+	if err != nil {
+		return err
+	}
+	work, err := m.WorkTree()
+	if err != nil {
+		return err
+	}
+	edits := work.Over(m.work)
+	if err := s.verify(m.work, edits); err != nil {
+		return err
+	}
+	state.Note(m.slice.Base, work.Over(m.slice.Base))
+	write := func() error { return s.write(m, edits) }
+	if s.Name == "mv" {
+		write = func() error { return s.rename(m) }
+	}
+	steps := []func() error{write, func() error { return repo.Save(s.Dir, state) }}
+	if len(state.Stashes) > len(m.slice.Stashes) { // work must never be in neither place
+		slices.Reverse(steps)
+	}
+	if err = steps[0](); err == nil {
+		err = steps[1]()
+	}
+	if errors.Is(err, syscall.EBUSY) {
+		return fmt.Errorf(`%w: somebody else has changed it, and git may not write over what you have not seen; see "mews check"`, err)
+	}
+	return err
+}
+
+// A differsError names a file that is not as it was in the slice.
+type differsError string
+
+func (p differsError) Error() string {
+	return "nothing was changed: " + string(p) + " is being written, or something that git does not track is in its way"
+}
+
+// verify reads through the mount each file that is to be replaced. From then on the transaction
+// relies on it, so what git decided to do cannot land on any other version than the one it saw.
+func (s *session) verify(before, edits mini.Files) error {
+	for p, f := range edits {
+		if f.IsLarge() && s.Name != "mv" {
+			return tooLarge(p)
+		} else if isUnderFile(before, p) { // which is to be replaced too
+			continue
+		}
+		for dir := path.Dir(p); dir != "."; dir = path.Dir(dir) {
+			if info, err := os.Lstat(filepath.Join(s.Top, dir)); err == nil && !info.IsDir() {
+				return differsError(dir)
+			}
+		}
+		if same, err := holds(filepath.Join(s.Top, p), before[p]); err != nil {
+			return err
+		} else if !same {
+			return differsError(p)
+		}
+	}
+	return nil
+}
+
+func holds(name string, want mini.File) (bool, error) {
+	info, err := os.Lstat(name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) || err == nil && info.IsDir():
+		return !want.Exists(), nil
+	case err != nil:
+		return false, err
+	case info.Size() > mini.MaxFile:
+		return want.IsLarge(), nil
+	}
+	f, err := mini.ReadFile(name)
+	return f.Equal(want), err
+}
+
+func (s *session) write(m *miniature, edits mini.Files) error {
+	dirs := slices.Clone(m.slice.Dirs)
+	for p, f := range edits {
+		if was := m.work[p]; was.Exists() && (!f.Exists() || was.Mode == filemode.Symlink || f.Mode == filemode.Symlink) {
+			if err := os.Remove(filepath.Join(s.Top, p)); err != nil {
+				return err
+			}
+			dirs = append(dirs, path.Dir(p))
+		}
+	}
+	s.prune(m, dirs)
+	for _, p := range slices.Sorted(maps.Keys(edits.With())) {
+		if err := writeFile(filepath.Join(s.Top, p), edits[p]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prune removes those of some directories, and of the ones above them, that git has. As with git, one stays if anything is left in it.
+func (s *session) prune(m *miniature, dirs []string) {
+	slices.Sort(dirs)
+	for _, dir := range slices.Backward(slices.Compact(dirs)) {
+		for ; dir != "." && dir != "" && !isDir(filepath.Join(m.Dir, dir)); dir = path.Dir(dir) {
+			if syscall.Rmdir(filepath.Join(s.Top, dir)) != nil {
+				break
+			}
+		}
+	}
+}
+
+func isDir(name string) bool {
+	info, err := os.Lstat(name)
+	return err == nil && info.IsDir()
+}
+
+func writeFile(name string, f mini.File) error {
+	if err := os.MkdirAll(filepath.Dir(name), 0o777); err != nil {
+		return err
+	} else if isDir(name) {
+		_ = syscall.Rmdir(name) // or the write will say what is wrong
+	}
+	if f.Mode == filemode.Symlink {
+		return os.Symlink(string(f.Data), name)
+	}
+	perm := fs.FileMode(f.Mode).Perm()
+	return cmp.Or(os.WriteFile(name, f.Data, perm), os.Chmod(name, perm))
+}
+
+// rename does what "git mv" has, by renaming, so that a directory takes along what git does not see in it.
+func (s *session) rename(m *miniature) error {
+	var made []move
+	for _, mv := range s.moves() {
+		if slices.Contains(m.slice.Dirs, mv.to) {
+			mv.to = mv.into()
+		}
+		isFile := m.work[mv.from].Exists()
+		if _, gone := os.Lstat(filepath.Join(m.Dir, mv.from)); gone == nil || !isFile && !slices.Contains(m.slice.Dirs, mv.from) {
+			continue
+		} else if !m.slice.Base[mv.to].Exists() && m.Git(mini.Command{}, "check-ignore", "--quiet", "--no-index", "./"+mv.to).Run() == nil {
+			return staysLocal(mv.to)
+		}
+		made = append(made, mv)
+	}
+	for _, mv := range made {
+		if err := os.Rename(filepath.Join(s.Top, mv.from), filepath.Join(s.Top, mv.to)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,222 @@
+// Package repo is the side of git that lives with the mount. It cuts slices of the repository
+// out of the transaction, and keeps the index, the stashes and the task's own commits.
+//
+// Its callers may be in a sandbox that it is outside of. So it runs no program, and changes nothing in the tree.
+package repo
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"io"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/control"
+	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Options say what a repository is made of.
+type Options struct {
+	Client *client.Client
+	Top    workspace.Path
+	Author string
+	// Txn returns the mount's transaction, with all that has been written staged, as a caller is to read it.
+	Txn func(control.Caller) (*client.Txn, error)
+	// Commit returns the one that a snapshot is known by.
+	Commit func(context.Context, workspace.Timestamp) (mini.Commit, error)
+	// Archive is the file in which to keep a copy of any work that is not in the work tree.
+	Archive string
+}
+
+// A Repo is safe for concurrent use.
+type Repo struct {
+	Options
+	mu      sync.Mutex // also puts slices in order, so that the state is never rebased onto an older snapshot
+	state   State
+	config  string
+	rescued []string // that nobody has been told of
+}
+
+// New returns a repository with nothing staged.
+func New(o Options) *Repo { return &Repo{Options: o} }
+
+const (
+	loadMethod      = "git.load"
+	saveMethod      = "git.save"
+	configureMethod = "git.configure"
+)
+
+// Handle makes r answer [Load], [Save] and [Configure].
+func (r *Repo) Handle(mux *control.Mux) {
+	handle(mux, loadMethod, r.Slice)
+	handle(mux, saveMethod, func(_ context.Context, _ control.Caller, s State) (bool, error) { return true, r.save(s) })
+	handle(mux, configureMethod, func(_ context.Context, _ control.Caller, config string) (bool, error) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.config = config
+		return true, nil
+	})
+}
+
+// Load asks the mount that dir is in for a slice.
+func Load(dir string, r Request) (*Slice, error) {
+	s := &Slice{}
+	return s, call(dir, loadMethod, r, s)
+}
+
+// Save replaces the state of the mount that dir is in.
+func Save(dir string, s State) error { return call(dir, saveMethod, s, new(bool)) }
+
+// Configure replaces its [Slice.Config].
+func Configure(dir, config string) error { return call(dir, configureMethod, config, new(bool)) }
+
+// Messages are in gob, since paths and contents are any bytes.
+func handle[Req, Reply any](mux *control.Mux, method string, fn func(context.Context, control.Caller, Req) (Reply, error)) {
+	control.Handle(mux, method, func(ctx context.Context, from control.Caller, encoded []byte, w io.Writer) error {
+		var req Req
+		if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&req); err != nil {
+			return err
+		}
+		reply, err := fn(ctx, from, req)
+		if err != nil {
+			return err
+		}
+		return gob.NewEncoder(w).Encode(reply)
+	})
+}
+
+func call(dir, method string, req, reply any) error {
+	var out, in bytes.Buffer
+	if err := gob.NewEncoder(&out).Encode(req); err != nil {
+		return err
+	} else if err := control.Call(dir, method, out.Bytes(), &in); err != nil {
+		return err
+	}
+	return gob.NewDecoder(&in).Decode(reply)
+}
+
+// Slice answers a request.
+func (r *Repo) Slice(ctx context.Context, from control.Caller, req Request) (s *Slice, err error) {
+	for range 5 {
+		if s, err = r.slice(ctx, from, req); !errors.Is(err, errMoved) {
+			break
+		}
+	}
+	if err == nil && req.Tells {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		s.Rescued, r.rescued = r.rescued, nil
+	}
+	return s, err
+}
+
+func (r *Repo) slice(ctx context.Context, from control.Caller, req Request) (*Slice, error) {
+	tx, err := r.Txn(from)
+	if err != nil {
+		return nil, err
+	}
+	t := tree{ctx, r.Client, tx, r.Top}
+	if nested, err := t.through(tx.Proxy().Unrelied()).isNested(req.Dir); nested || err != nil {
+		return &Slice{Nested: true}, err
+	}
+	chosen, err := t.choose(req)
+	if err != nil {
+		return nil, err
+	}
+	s, err := r.cut(t, req, chosen)
+	if err == nil {
+		err = t.rely(req, chosen, s)
+	}
+	if err == nil && req.Head {
+		s.Commit, err = r.Commit(ctx, s.Snapshot)
+	}
+	return s, err
+}
+
+func (r *Repo) cut(t tree, req Request, chosen selection) (s *Slice, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if req.Extent == Nothing {
+		return &Slice{Snapshot: t.tx.Snapshot(), State: r.state.outline(), Author: r.Author, Config: r.config}, nil
+	} else if s, err = t.cut(req, chosen, &r.state); err != nil {
+		return nil, err
+	}
+	r.rescued = append(r.rescued, r.state.rebase(s.Base)...)
+	r.state.Note(s.Base, s.Work)
+	s.State, s.Author = r.state.clone(), r.Author
+	return s, nil
+}
+
+// isNested reports whether dir is in a directory that git would take for another repository.
+func (t tree) isNested(dir string) (bool, error) {
+	var signs []string
+	for ; dir != ""; dir = parent(dir) {
+		signs = append(signs, path.Join(dir, ".git"), path.Join(dir, "HEAD"))
+	}
+	found := mini.Files{}
+	err := collect(signs, found, func(p string) (string, mini.File, error) {
+		_, err := t.tx.Lstat(t.name(p))
+		if err == nil && path.Base(p) == "HEAD" {
+			_, err = t.tx.Lstat(t.name(path.Join(parent(p), "objects")))
+		}
+		if isAbsence(err) {
+			return "", mini.File{}, nil
+		}
+		return p, mini.File{}, err
+	})
+	return len(found) > 0, err
+}
+
+func (r *Repo) save(s State) error {
+	if err := s.check(); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err := s.archive(r.Archive); err != nil {
+		return err
+	}
+	r.state = s
+	return nil
+}
+
+// Message is that of the task's own commits, or "" if it has made none.
+func (r *Repo) Message() string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.state.message()
+}
+
+// Landed comes after each commit of the transaction. The snapshot then holds the work tree,
+// which stands for the task's own commits and for whatever of the index was in it.
+func (r *Repo) Landed() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := &r.state
+	index := mini.Files{}
+	for p := range s.Under {
+		if !slices.Contains(s.Stranded, p) {
+			delete(s.Under, p)
+		} else {
+			index[p] = s.staged(p)
+		}
+	}
+	s.Commits, s.Index, s.Intended = nil, index, nil
+}
+
+// Overlays returns how the task's own commits, the index and the tracked files of the work tree differ from the snapshot. It relies on nothing.
+func (r *Repo) Overlays(ctx context.Context) (commits []mini.Commit, index, work mini.Files, _ error) {
+	s, err := r.Slice(ctx, control.Caller{}, Request{Extent: Changed})
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	tracked, work := s.Base.With(s.Index), s.Base.With(s.Work)
+	maps.DeleteFunc(work, func(p string, _ mini.File) bool { return !tracked[p].Exists() })
+	return s.Commits, s.Index, work.Over(s.Base), nil
+}

@@ -1,0 +1,249 @@
+package repo
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/go-git/go-git/v5/plumbing/filemode"
+
+	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// An Extent says which files a command needs. Each includes those before it.
+type Extent int
+
+// The extents. From Named on, what the pathspecs name is relied on.
+const (
+	Nothing  Extent = iota
+	Changed         // every file that differs between the snapshot, the commits, the index, the stashes and the work tree
+	Named           // each file that a pathspec names, and a stand-in for one file that each of the others matches
+	Names           // the name of every file that they match
+	Contents        // every file that they match
+)
+
+// maxContents is how many unchanged files one command may be about.
+const maxContents = 20_000
+
+// A Request says what a command is about.
+type Request struct {
+	Dir       string // where it runs
+	Extent    Extent
+	Pathspecs []Pathspec
+	Beside    []Pathspec // more, whose extent is only Named
+	Search    *Search    // narrows Contents
+	Shows     bool       // it prints the content of the changed files that match, or of all if there is no pathspec
+	Rules     bool       // what it prints rests on .gitignore and .gitattributes
+	Head      bool       // it may print the ID or the message of the snapshot's commit
+	Tells     bool       // it passes on [Slice.Rescued]
+}
+
+// A Slice is as much of the repository as one command needs.
+type Slice struct {
+	State
+	Snapshot workspace.Timestamp
+	Base     mini.Files // the snapshot's version of every path in the slice, even an absent one
+	Work     mini.Files // the work tree, as an overlay
+	Dirs     []string   // directories of the work tree that may have no file in the slice
+	Listed   mini.Files // more of the snapshot, of which only the names and kinds are true
+	Commit   mini.Commit
+	Author   string
+	// Config is what "git config" has set. Only that command may be given it, since a setting can name a
+	// program, and the next git may be run from outside the sandbox of the one that made the setting.
+	Config string
+	// Nested says that the command was run in another repository, which has been committed to the tree. The rest is then empty.
+	Nested bool
+	// Rescued is the paths whose staged versions have just moved to the last stash.
+	Rescued []string
+}
+
+// StandIn is for a file that matters only by being there. If git would copy it, that is refused, as for a large one.
+var StandIn = mini.Large(filemode.Regular, nil)
+
+func standIn(kind workspace.Kind) mini.File {
+	if kind == workspace.Symlink {
+		return mini.File{Mode: filemode.Symlink, Data: []byte("unknown")}
+	}
+	return StandIn
+}
+
+// A selection is the files that a request is about, changed or not.
+type selection struct {
+	named, dirs []string   // that it spells out, and so have been read
+	matched     []string   // whose content it needs
+	read        []string   // the same, and these are to be read in any case
+	names       mini.Files // of which it needs no more
+}
+
+// choose finds the selection in the transaction, which relies on that. The snapshot may move, so this comes first.
+func (t tree) choose(r Request) (s selection, err error) {
+	if s.names = (mini.Files{}); r.Extent < Named {
+		return s, nil
+	}
+	for _, spec := range slices.Concat(r.Pathspecs, r.Beside) {
+		err = cmp.Or(err, t.lookUp(spec, &s))
+	}
+	for _, spec := range r.Pathspecs {
+		switch {
+		case err != nil || r.Extent == Named || !spec.Wildcard && !slices.Contains(s.dirs, spec.Path):
+		case r.Search != nil:
+			err = t.search(*r.Search, spec, &s)
+		case r.Extent == Names:
+			err = t.walk(spec, func(p string, kind workspace.Kind) bool { s.names[p] = standIn(kind); return true })
+		default:
+			err = t.walk(spec, func(p string, _ workspace.Kind) bool {
+				s.matched = append(s.matched, p)
+				return len(s.matched) <= maxContents
+			})
+		}
+	}
+	if len(s.matched)+len(s.read) > maxContents {
+		err = fmt.Errorf("that is over %d files, which is more than git in a mews mount takes at once; name fewer, or use plain rm, mv or rg", maxContents)
+	} else if r.Shows && r.Search == nil {
+		s.matched, s.read = nil, s.matched
+	}
+	return s, err
+}
+
+// lookUp looks at the one path that a pathspec spells out. Of a missing one, it notes whether its directory is there.
+func (t tree) lookUp(spec Pathspec, s *selection) error {
+	p := spec.Path
+	if _, ok := t.relative(workspace.Path(t.name(p))); !ok || spec.AnyCase {
+		return nil
+	}
+	f, isDir, err := t.read(p)
+	if !isDir {
+		s.named, p = append(s.named, p), parent(p)
+	}
+	if err == nil && !isDir && !f.Exists() && !spec.Wildcard {
+		_, isDir, err = t.read(p)
+	}
+	if isDir {
+		s.dirs = append(s.dirs, p)
+	}
+	return err
+}
+
+// cut takes the slice from one snapshot and one set of changes. It relies on nothing.
+func (t tree) cut(r Request, chosen selection, state *State) (*Slice, error) {
+	changes, at := t.tx.Changes(), t.tx.Snapshot()
+	if len(changes) > 0 && !changes[0].SetAside {
+		at = changes[0].Since
+	}
+	snapshot := t.through(t.client.At(t.ctx, at))
+	s := &Slice{Snapshot: at, Base: mini.Files{}, Work: mini.Files{}, Dirs: chosen.dirs, Listed: chosen.names}
+	if err := snapshot.replay(changes, s); err != nil {
+		return nil, err
+	}
+	paths := slices.Concat(slices.Collect(maps.Keys(s.Work)), state.paths(), chosen.named, chosen.matched, chosen.read)
+	if err := snapshot.readAll(slices.Concat(paths, rulesFor(paths)), s.Base); err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(s.Work, func(p string, f mini.File) bool { return f.Equal(s.Base[p]) })
+	maps.DeleteFunc(s.Listed, func(p string, _ mini.File) bool { _, ok := s.Base[p]; return ok })
+	return s, snapshot.addWitnesses(r, paths, s)
+}
+
+// rulesFor returns where the ignore and attributes files would be that govern some paths.
+func rulesFor(paths []string) (files []string) {
+	seen := map[string]bool{}
+	for _, p := range paths {
+		for dir := parent(p); !seen[dir]; dir = parent(dir) {
+			seen[dir], files = true, append(files, path.Join(dir, ".gitignore"), path.Join(dir, ".gitattributes"))
+		}
+	}
+	return files
+}
+
+// addWitnesses adds one unchanged file from each directory of the slice, and for each pathspec. Without it git would take
+// a directory for untracked, or remove it along with its last changed file, or say that a pathspec matches nothing.
+func (t tree) addWitnesses(r Request, paths []string, s *Slice) error {
+	witnesses := mini.Files{}
+	find := func(spec Pathspec) (found string, f mini.File, err error) {
+		err = t.walk(spec, func(p string, kind workspace.Kind) bool {
+			if _, ok := s.Base[p]; !ok {
+				found, f = p, standIn(kind)
+			}
+			return found == ""
+		})
+		return found, f, err
+	}
+	dirs := append(slices.Clone(s.Dirs), r.Dir)
+	for _, p := range paths {
+		dirs = append(dirs, parent(p))
+	}
+	err := collect(dirs, witnesses, func(dir string) (p string, f mini.File, err error) {
+		for ; dir != "" && p == "" && err == nil; dir = parent(dir) {
+			p, f, err = find(Pathspec{Path: dir})
+		}
+		return p, f, err
+	})
+	for _, spec := range r.Pathspecs {
+		if err == nil && r.Extent == Named && (spec.Wildcard || spec.Path == "") && !s.tracks(spec) {
+			var p string
+			var f mini.File
+			if p, f, err = find(spec); p != "" {
+				witnesses[p] = f
+			}
+		}
+	}
+	for p, f := range witnesses {
+		s.Base[p] = f
+		delete(s.Listed, p)
+	}
+	return err
+}
+
+// tracks reports whether a pathspec is sure to match already: it matches a file that is the same everywhere.
+func (s *Slice) tracks(spec Pathspec) bool {
+	matches := spec.Matcher()
+	for p, f := range s.Base {
+		if _, staged := s.Under[p]; f.Exists() && !staged && matches(p) {
+			return true
+		}
+	}
+	return false
+}
+
+var errMoved = errors.New("the files keep changing while git reads them; try again")
+
+// rely reads in the transaction what the command will show of the slice. If the snapshot
+// has meanwhile moved to something else, or a program has written, it returns errMoved.
+func (t tree) rely(r Request, chosen selection, s *Slice) error {
+	paths := chosen.read
+	if r.Shows {
+		paths = slices.Concat(paths, r.selected(slices.AppendSeq(slices.Collect(maps.Keys(s.Work)), maps.Keys(s.Under))))
+	}
+	if r.Rules {
+		paths = append(paths, rulesFor(slices.Concat(paths, chosen.named, chosen.matched))...)
+	}
+	read := mini.Files{}
+	if err := t.readAll(paths, read); err != nil {
+		return err
+	}
+	for p, f := range read {
+		shown, changed := s.Work[p]
+		if !changed {
+			shown = s.Base[p]
+		}
+		if !f.Equal(shown) && !f.IsLarge() { // whose stand-in differs after an append
+			return errMoved
+		}
+	}
+	return nil
+}
+
+func (r Request) selected(paths []string) (selected []string) {
+	for _, spec := range r.Pathspecs {
+		matches := spec.Matcher()
+		selected = append(selected, slices.DeleteFunc(slices.Clone(paths), func(p string) bool { return !matches(p) })...)
+	}
+	if len(r.Pathspecs) == 0 {
+		return paths
+	}
+	return selected
+}

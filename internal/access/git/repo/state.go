@@ -1,0 +1,193 @@
+package repo
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/internal/access/gitrepo"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// State is what git keeps besides the work tree. The commits and the index are overlays on the snapshot:
+// they hold only the paths at which they differ from it, so they follow it wherever else it changes.
+type State struct {
+	Commits  []mini.Commit // the task's own, oldest first, with no Parents
+	Index    mini.Files
+	Intended []string   // the entries of the index from "git add --intent-to-add"
+	Under    mini.Files // what the snapshot had at each path of those overlays, when they were made
+	Stranded []string   // those of the paths at which the work tree had no change, when last seen
+	Stashes  []Stash    // newest first
+}
+
+// A Stash holds only the paths that were stashed.
+type Stash struct {
+	ID, Message       string
+	When              time.Time
+	Head, Index, Work mini.Files
+	Untracked         mini.Files // nil unless they were asked for
+	Under             mini.Files
+}
+
+// Head is the overlay of the task's last commit.
+func (s *State) Head() mini.Files {
+	if len(s.Commits) == 0 {
+		return nil
+	}
+	return s.Commits[len(s.Commits)-1].Files
+}
+
+// staged is the version of a path that the index has, or else the last commit.
+func (s *State) staged(p string) mini.File {
+	if f, ok := s.Index[p]; ok {
+		return f
+	}
+	return s.Head()[p]
+}
+
+// Note records what the overlays rest on. Work is the work tree's overlay on base, the snapshot.
+func (s *State) Note(base, work mini.Files) {
+	s.Under, s.Stranded = mini.Files{}, nil
+	for _, files := range s.overlays() {
+		for p := range files {
+			s.Under[p] = base[p]
+		}
+	}
+	for _, p := range slices.Sorted(maps.Keys(s.Under)) {
+		_, changed := work[p]
+		_, committed := s.Head()[p]
+		if _, staged := s.Index[p]; !changed && (staged || committed) && !slices.Contains(s.Intended, p) {
+			s.Stranded = append(s.Stranded, p)
+		}
+	}
+}
+
+// rebase takes out of the commits and the index each path at which the snapshot has changed. What they hold was
+// made from an older version, and a checkout or a reset would put it back over the newer one.
+//
+// The task's change is in the work tree too, as a rule, and the conflict there sees to it that it is made again.
+// If it is not, it moves to a stash, and rebase returns the paths for the user to be told.
+func (s *State) rebase(base mini.Files) (stashed []string) {
+	rescue := Stash{Head: mini.Files{}, Index: mini.Files{}, When: time.Now()}
+	for _, p := range s.outdated(base) {
+		if mine := s.staged(p); slices.Contains(s.Stranded, p) && !mine.Equal(base[p]) {
+			rescue.Head[p], rescue.Index[p], stashed = s.Under[p], mine, append(stashed, p)
+		}
+		s.forget(p)
+	}
+	if len(stashed) > 0 {
+		rescue.ID = workspace.HashOf(fmt.Append(nil, rescue.When, stashed)).String()[:40]
+		rescue.Message, rescue.Work, rescue.Under = "On main: staged, and then changed by somebody else", rescue.Index, rescue.Head
+		s.Stashes = append(s.Stashes, rescue) // last, so that the others keep their numbers
+	}
+	return stashed
+}
+
+// outdated returns the paths at which the snapshot has changed. If one of them had been removed,
+// it may have been renamed, so then every new file counts too: any could hold the old version.
+func (s *State) outdated(base mini.Files) (paths []string) {
+	var added []string
+	var removed bool
+	for _, p := range slices.Sorted(maps.Keys(s.Under)) {
+		if was := s.Under[p]; !was.Equal(base[p]) {
+			paths = append(paths, p)
+			removed = removed || slices.ContainsFunc(s.overlays(), func(files mini.Files) bool { f, ok := files[p]; return ok && !f.Exists() })
+		} else if !was.Exists() {
+			added = append(added, p)
+		}
+	}
+	if removed {
+		return append(paths, added...)
+	}
+	return paths
+}
+
+func (s *State) overlays() []mini.Files {
+	all := []mini.Files{s.Index}
+	for _, c := range s.Commits {
+		all = append(all, c.Files)
+	}
+	return all
+}
+
+func (s *State) forget(p string) {
+	s.Intended = slices.DeleteFunc(s.Intended, func(q string) bool { return q == p })
+	for _, files := range s.overlays() {
+		delete(files, p)
+	}
+}
+
+// Outdated returns the stash's paths at which the snapshot has moved on to something that the stash was not made from.
+func (s Stash) Outdated(base mini.Files) (paths []string) {
+	for p, was := range s.Under {
+		if !was.Equal(base[p]) && !s.Head[p].Equal(base[p]) {
+			paths = append(paths, p)
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}
+
+// paths returns every path that the state has a version of, some more than once.
+func (s *State) paths() (paths []string) {
+	all := append(s.overlays(), s.Under)
+	for _, stash := range s.Stashes {
+		all = append(all, stash.Head, stash.Index, stash.Work, stash.Untracked, stash.Under)
+	}
+	for _, files := range all {
+		paths = slices.AppendSeq(paths, maps.Keys(files))
+	}
+	return paths
+}
+
+var commitID = regexp.MustCompile(`^[0-9a-f]{40}$`)
+
+// check is for a state from a caller, who may be in a sandbox. Others who are not will make files of its paths and IDs.
+func (s *State) check() error {
+	for _, p := range s.paths() {
+		if clean, err := workspace.ParsePath(p); err != nil || string(clean) != p || p == "" || gitrepo.InDotGit(p) {
+			return fmt.Errorf("git cannot hold the path %q", p)
+		}
+	}
+	if slices.ContainsFunc(s.Commits, func(c mini.Commit) bool { return !commitID.MatchString(c.ID) || len(c.Parents) > 0 }) ||
+		slices.ContainsFunc(s.Stashes, func(s Stash) bool { return !commitID.MatchString(s.ID) }) {
+		return fmt.Errorf("a commit has no proper ID")
+	} else if len(s.message()) > workspace.MaxMessageBytes {
+		return fmt.Errorf("the task's commit messages come to more than %d bytes; shorten this one", workspace.MaxMessageBytes)
+	}
+	return nil
+}
+
+func (s *State) message() string {
+	var messages []string
+	for _, c := range s.Commits {
+		messages = append(messages, strings.TrimSpace(strings.ToValidUTF8(c.Message, "\uFFFD")))
+	}
+	return strings.TrimSpace(strings.Join(messages, "\n\n"))
+}
+
+// clone shares the files' bytes and the stashes, which nobody modifies.
+func (s *State) clone() State {
+	c := *s
+	c.Index, c.Intended, c.Commits, c.Stashes = maps.Clone(s.Index), slices.Clone(s.Intended), slices.Clone(s.Commits), slices.Clone(s.Stashes)
+	for i := range c.Commits {
+		c.Commits[i].Files = maps.Clone(c.Commits[i].Files)
+	}
+	return c
+}
+
+// outline is the commits and the stashes without their files.
+func (s *State) outline() (o State) {
+	for _, c := range s.Commits {
+		c.Files = nil
+		o.Commits = append(o.Commits, c)
+	}
+	for _, stash := range s.Stashes {
+		o.Stashes = append(o.Stashes, Stash{ID: stash.ID, Message: stash.Message, When: stash.When})
+	}
+	return o
+}

@@ -1,0 +1,303 @@
+package git
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"golang.org/x/term"
+
+	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/internal/access/git/repo"
+)
+
+// A session is one run of a command.
+type session struct {
+	mini.Command
+	command
+	*args
+	request      repo.Request
+	input        []byte // its standard input, if that had to be read first
+	restoresFrom string // a revision that it takes files from
+}
+
+func (cmd command) run(c mini.Command) error {
+	s := &session{Command: c, command: cmd, args: parse(c.Args, strings.Fields(cmd.valued))}
+	err := s.plan()
+	if err == nil && s.changes {
+		err = s.change()
+	} else if err == nil {
+		err = s.answer()
+	}
+	if errors.Is(err, errHistory) {
+		return askHistory(c)
+	}
+	return err
+}
+
+// plan works out the request.
+func (s *session) plan() error {
+	if s.has("--help") {
+		return errNoRepository
+	} else if err := refuse("give the paths as arguments", "--pathspec-from-file")(s); err != nil {
+		return err
+	}
+	if s.Name == "grep" {
+		takePattern(s.args)
+	}
+	s.anchor(s.Dir, strings.Fields(s.files)...)
+	s.request = repo.Request{Dir: s.Prefix, Extent: s.extent, Head: s.head, Tells: s.changes || s.Name == "status"}
+	s.restoresFrom = cmp.Or(append(s.values("-s", "--source"), "")...)
+	revisions := s.countRevisions()
+	if revisions > 0 && s.changes {
+		s.restoresFrom = s.operand(0)
+	}
+	if s.name(s.from(revisions)...); s.prepare != nil {
+		return s.prepare(s)
+	}
+	return nil
+}
+
+// countRevisions says how many of the operands are revisions, and not paths.
+func (s *session) countRevisions() (n int) {
+	candidates := s.from(0)[:min(len(s.operands), s.revisions)]
+	if s.dashes >= 0 {
+		return min(len(candidates), s.dashes)
+	}
+	for _, word := range candidates {
+		if locate(&repo.Slice{}, word) == nowhere {
+			break
+		} else if hexadecimal.MatchString(word) {
+			if _, err := os.Lstat(word); err == nil {
+				break
+			}
+		}
+		n++
+	}
+	return n
+}
+
+// name adds pathspecs to the request.
+func (s *session) name(words ...string) {
+	for _, word := range words {
+		if spec, ok := s.pathspec(word); ok {
+			s.request.Pathspecs = append(s.request.Pathspecs, spec)
+		} else if !filepath.IsAbs(word) && strings.HasPrefix(word, ":") && !s.hasInclusion(words) {
+			s.request.Pathspecs = append(s.request.Pathspecs, repo.Pathspec{Path: s.Prefix}) // from which it excludes
+		}
+	}
+}
+
+func (s *session) hasInclusion(words []string) bool {
+	return slices.ContainsFunc(words, func(word string) bool { _, ok := s.pathspec(word); return ok })
+}
+
+func (s *session) pathspec(word string) (repo.Pathspec, bool) {
+	if p, ok := s.fromTop(word); ok {
+		return repo.ParsePathspec("", p)
+	}
+	spec, ok := repo.ParsePathspec(s.Prefix, word)
+	spec.Wildcard = spec.Wildcard && !slices.Contains(s.Globals, "--literal-pathspecs")
+	return spec, ok
+}
+
+// fromTop is for an absolute path into the repository, however the way to the top is spelled.
+func (s *session) fromTop(word string) (_ string, ok bool) {
+	for i := 1; filepath.IsAbs(word) && i <= len(word); i++ {
+		if i < len(word) && word[i] != '/' {
+			continue
+		} else if real, _ := filepath.EvalSymlinks(word[:i]); real == s.Top {
+			return "." + word[i:], true
+		}
+	}
+	return "", false
+}
+
+// readInputs returns the files that the operands name, or else the standard input, and makes git read them from that.
+func (s *session) readInputs() (all []byte, _ error) {
+	if len(s.operands) == 0 || s.operand(0) == "-" {
+		return io.ReadAll(s.Stdin)
+	}
+	for _, at := range slices.Backward(s.operands) {
+		data, err := os.ReadFile(s.words[at])
+		if err != nil {
+			return nil, fmt.Errorf("can't open patch: %w", err)
+		}
+		all, s.words = append(data, all...), slices.Delete(s.words, at, at+1)
+	}
+	s.operands = nil
+	return all, nil
+}
+
+// load fetches the slice, and sees that the command is about nothing else.
+func (s *session) load() (*repo.Slice, error) {
+	revisions := s.countRevisions()
+	s.request.Head = s.request.Head || slices.ContainsFunc(s.from(0)[:revisions], func(word string) bool { return locate(&repo.Slice{}, word) == inPast })
+	slice, err := repo.Load(s.Dir, s.request)
+	if err != nil {
+		return nil, err
+	} else if slice.Nested {
+		return nil, errNotOurs
+	}
+	if len(slice.Rescued) > 0 {
+		fmt.Fprintf(s.Stderr, "mews: somebody else has changed %q. What you had staged there is now in stash@{%d}; see it with \"git stash show -p %[2]d\"\n",
+			slice.Rescued, len(slice.Stashes)-1)
+	}
+	if s.changes {
+		return slice, s.checkSource(slice)
+	}
+	for i, word := range s.from(0)[:min(len(s.operands), s.revisions)] {
+		if s.dashes >= 0 && i >= s.dashes || i >= revisions && s.isPath(word) {
+			break
+		} else if where := locate(slice, word); where != here && (s.Name == "diff" || s.Name == "rev-parse") {
+			return nil, errHistory
+		} else if where == inPast {
+			return nil, fmt.Errorf(`git %s cannot look at older commits in a mews mount; use "git diff REV", "git show REV:path" or "git log -S"`, s.Name)
+		}
+	}
+	return slice, nil
+}
+
+func (s *session) isPath(word string) bool {
+	if s.extent == repo.Nothing {
+		return false
+	} else if spec, ok := s.pathspec(word); !ok || spec.Wildcard || strings.HasPrefix(word, ":") {
+		return true
+	}
+	_, err := os.Lstat(word)
+	return err == nil
+}
+
+// checkSource refuses to take files from where they may be older than somebody else's change.
+func (s *session) checkSource(slice *repo.Slice) error {
+	if locate(slice, s.restoresFrom) == inPast {
+		return errors.New(pastIsFixed)
+	} else if stash := stashNamed(slice, s.restoresFrom); stash != nil {
+		if paths := stash.Outdated(slice.Base); len(paths) > 0 {
+			return fmt.Errorf(`nothing was changed: since %s was made, another commit has changed %q, and mews merges nothing unseen. `+
+				`See your changes with "git stash show -p --include-untracked", make them again in the files as they are now, and then "git stash drop"`, s.restoresFrom, paths)
+		}
+	}
+	return nil
+}
+
+// answer runs a command that changes nothing.
+func (s *session) answer() error {
+	slice, err := s.load()
+	if err != nil {
+		return err
+	}
+	m, err := s.layOut(slice)
+	if err != nil {
+		return err
+	}
+	defer m.Remove()
+	if s.Name == "grep" {
+		s.warnOfLarge(m)
+	}
+	if s.Name == "config" {
+		return s.configure(m)
+	} else if s.extent != repo.Nothing { // its output may be long, and cannot have the miniature's path in it
+		out := &output{}
+		defer out.flush(s, m)
+		return s.git(m, s.Stdout, &out.stderr)
+	}
+	out := &output{}
+	ran := s.git(m, &out.stdout, &out.stderr)
+	if err := m.checkReferences(); err != nil {
+		return err
+	}
+	out.flush(s, m)
+	return ran
+}
+
+// change runs a command that may change something. It prints only once that has been carried back.
+func (s *session) change() error {
+	lock, err := os.Open(filepath.Join(s.Top, ".git"))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return err
+	}
+	// The snapshot may have moved on between the slice and the first read through the mount. That read then holds it.
+	for tries := 1; ; tries++ {
+		err := s.tryChange()
+		if _, differs := errors.AsType[differsError](err); !differs || tries == 3 {
+			return err
+		}
+	}
+}
+
+func (s *session) tryChange() error {
+	slice, err := s.load()
+	if err != nil {
+		return err
+	}
+	m, err := s.layOut(slice)
+	if err != nil {
+		return err
+	}
+	defer m.Remove()
+	out := &output{}
+	ran := s.git(m, &out.stdout, &out.stderr)
+	if _, exited := errors.AsType[mini.Exit](ran); ran != nil && !exited {
+		return ran
+	} else if err := s.carryBack(m); err != nil { // even after a failure, which may have been partial
+		return err
+	}
+	out.flush(s, m)
+	return ran
+}
+
+// git runs the user's command in the miniature.
+func (s *session) git(m *miniature, stdout, stderr io.Writer) error {
+	words := slices.Clone(s.words)
+	for _, at := range s.operands {
+		if p, ok := s.fromTop(words[at]); ok && s.extent != repo.Nothing {
+			words[at] = m.Dir + p[1:]
+		}
+	}
+	cmd := m.Git(s.Command, append([]string{s.Name}, words...)...)
+	cmd.Stdout, cmd.Stderr = stdout, stderr
+	if s.input != nil {
+		cmd.Stdin = bytes.NewReader(s.input)
+	} else if term.IsTerminal(0) {
+		cmd.Stdin = nil // since nobody would see a prompt
+	}
+	return mini.Run(cmd)
+}
+
+// configure runs "git config", which alone sees the user's own files, and what it has set before.
+func (s *session) configure(m *miniature) error {
+	if m.slice.Config != "" {
+		if err := m.Write("config", m.slice.Config); err != nil {
+			return err
+		}
+	}
+	before, _ := os.ReadFile(m.Path("config"))
+	out := &output{}
+	defer out.flush(s, m)
+	m.UserConfig = true
+	ran := s.git(m, &out.stdout, &out.stderr)
+	if after, err := os.ReadFile(m.Path("config")); err == nil && !bytes.Equal(before, after) {
+		return cmp.Or(repo.Configure(s.Dir, string(after)), ran)
+	}
+	return ran
+}
+
+// output is what git has printed, which may have the miniature's path in it.
+type output struct{ stdout, stderr bytes.Buffer }
+
+func (o *output) flush(s *session, m *miniature) {
+	_, _ = s.Stdout.Write(bytes.ReplaceAll(o.stdout.Bytes(), []byte(m.Dir), []byte(s.Top)))
+	_, _ = s.Stderr.Write(bytes.ReplaceAll(o.stderr.Bytes(), []byte(m.Dir), []byte(s.Top)))
+}
