@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 	"time"
 
@@ -20,13 +19,12 @@ import (
 	"github.com/kestrel-works/mews/internal/verify/bench"
 	"github.com/kestrel-works/mews/internal/verify/bench/workload"
 	"github.com/kestrel-works/mews/internal/verify/local"
-	"github.com/kestrel-works/mews/workspace"
 )
 
 func demoCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",
-		Short: "See it work: a throwaway cluster, a tree, a fleet, a conflict and a crash",
+		Short: "See it work: a throwaway cluster, a tree, a fleet, a conflict repaired, and a crash",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// Neither a closed terminal nor a closed pipe should leave the directory behind.
@@ -121,53 +119,5 @@ func (d *demo) fleet(ctx context.Context) error {
 	}
 	d.shown("%s landed; read p99 %.1f ms, commit p99 %.0f ms", count(report.Landed, "task"), report.ReadP99, report.CommitP99)
 	d.shown("every read and conflict was checked against a model: none was wrong")
-	return nil
-}
-
-func (d *demo) conflict(ctx context.Context) error {
-	d.act("Make two agents collide")
-	err := d.client.Transact(ctx, func(_ context.Context, tx *client.Txn) error {
-		return tx.WriteFile("shop/cart.go", []byte("func Total() int"), 0o644)
-	})
-	if err != nil {
-		return err
-	}
-	// Ada's task: call whatever function the cart offers.
-	task := func(_ context.Context, tx *client.Txn) error {
-		cart, readErr := tx.ReadFile("shop/cart.go")
-		_, listErr := tx.ReadDir("shop")
-		call := strings.TrimSuffix(strings.TrimPrefix(string(cart), "func "), " int")
-		d.say("Ada reads shop/cart.go, lists shop, and writes a call to %s in web/checkout.go.", call)
-		return errors.Join(readErr, listErr, tx.WriteFile("web/checkout.go", []byte(call), 0o644))
-	}
-	ada, err := d.client.Begin(ctx)
-	if err != nil {
-		return err
-	}
-	if err := task(ctx, ada); err != nil {
-		return err
-	}
-
-	d.say("Meanwhile Bob renames Total to Subtotal, adds shop/tax.go, and commits.")
-	err = d.client.Transact(ctx, func(_ context.Context, tx *client.Txn) error {
-		return errors.Join(tx.WriteFile("shop/cart.go", []byte("func Subtotal() int"), 0o644), tx.WriteFile("shop/tax.go", nil, 0o644))
-	})
-	if err != nil {
-		return err
-	}
-
-	_, err = ada.Commit("Show the total at checkout")
-	abort, ok := errors.AsType[*workspace.AbortError](err)
-	if !ok || len(abort.Conflicts) == 0 {
-		return cmp.Or(err, errors.New("a commit that rested on a stale read has landed"))
-	}
-	d.say("They wrote no file in common, so git would merge them, and break the build. Ada commits:")
-	for _, c := range abort.Conflicts {
-		d.say("  %s %s", red("✗"), c)
-	}
-	if err := d.client.Transact(ctx, task); err != nil {
-		return err
-	}
-	d.shown("her second try lands, and the stale call was never seen by anyone")
 	return nil
 }

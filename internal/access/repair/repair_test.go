@@ -1,0 +1,219 @@
+package repair_test
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/internal/access/repair"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+const room = 4000
+
+// A stage is a task in a real mount, whose harness the test plays. A program with "scan" for its last argument is a background scan.
+type stage struct {
+	*testing.T
+	client *client.Client
+	top    string // in the tree
+	dir    string // the same, in the mount
+	mount  *mount.Mount
+	task   *repair.Task
+}
+
+func newStage(t *testing.T, c *client.Client) *stage {
+	s := &stage{T: t, client: c, top: filepath.Base(t.Name())}
+	s.theyWrite("a", "1\n", "b", "1\n", "d/c", "1\n")
+	tx, err := c.BeginIn(t.Context(), filepath.Join(t.TempDir(), "txn"), client.Follow())
+	s.must(err)
+	root := t.TempDir()
+	s.dir = filepath.Join(root, s.top)
+	s.mount, err = mount.New(t.Context(), c, tx, root, mount.Options{
+		Scratch: t.TempDir(), Cache: &mount.Cache{Dir: t.TempDir()},
+		Scans: func(p mount.Process) bool { return p.Args[len(p.Args)-1] == "scan" },
+	})
+	s.must(err)
+	t.Cleanup(func() { _ = s.mount.Close() })
+	s.task = repair.New(c, s.mount, repair.Options{Dir: workspace.Path(s.top), Message: func() string { return "" }, Notef: t.Logf})
+	for started := mount.Now(); mount.Now() == started; { // so that this process is older than the first call
+		time.Sleep(time.Millisecond)
+	}
+	return s
+}
+
+func (s *stage) must(err error) {
+	if s.Helper(); err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *stage) theyWrite(pathsAndTexts ...string) {
+	s.must(s.client.Transact(s.Context(), func(_ context.Context, tx *client.Txn) error {
+		for pair := range slices.Chunk(pathsAndTexts, 2) {
+			s.must(tx.WriteFile(s.top+"/"+pair[0], []byte(pair[1]), 0o644))
+		}
+		return nil
+	}))
+}
+
+func (s *stage) treeHolds(path, want string) {
+	s.Helper()
+	tx, err := s.client.Begin(s.Context())
+	s.must(err)
+	if got, _ := tx.ReadFile(s.top + "/" + path); string(got) != want {
+		s.Fatalf("%s holds %q, want %q", path, got, want)
+	}
+}
+
+func (s *stage) shell(script string) *exec.Cmd {
+	return exec.Command("sh", "-ec", "cd "+s.dir+"\n"+script)
+}
+
+// call makes a tool call, which must succeed.
+func (s *stage) call(script string) string {
+	s.Helper()
+	s.must(s.task.Started(repair.Call{ID: "1", Command: script}))
+	defer s.task.Finished("1")
+	out, err := s.shell(script).CombinedOutput()
+	if err != nil {
+		s.Fatalf("%s: %v\n%s", script, err, out)
+	}
+	return string(out)
+}
+
+// told checks that a notice says all those things, or with none, that there is no notice.
+func (s *stage) told(ask func(context.Context, int) (*repair.Notice, error), phrases ...string) *repair.Notice {
+	s.Helper()
+	n, err := ask(s.Context(), room)
+	if s.must(err); (n == nil) != (len(phrases) == 0) || n != nil && len(n.Text) > room {
+		s.Fatalf("want %q in %d bytes, got %+v", phrases, room, n)
+	}
+	for _, phrase := range phrases {
+		if !strings.Contains(n.Text, phrase) {
+			s.Fatalf("want %q in:\n%s", phrase, n.Text)
+		}
+	}
+	return n
+}
+
+func (s *stage) hears(phrases ...string) { s.Helper(); s.task.Heard(s.told(s.task.News, phrases...)) }
+func (s *stage) lands()                  { s.Helper(); s.told(s.task.Land) }
+
+var tooLong = strings.Repeat("a line that makes the diff too long\n", 200)
+
+var scripts = map[string]func(*stage){
+	"a-notice-is-repeated-until-it-is-heard": func(s *stage) {
+		s.call("cat a; echo mine > b")
+		s.theyWrite("a", "2\n")
+		s.told(s.task.News, "+2", "`cat a; echo mine > b`")
+		s.call("! (echo blind > a)")
+		s.task.Heard(s.told(s.task.Land, "+2", "not landed"))
+		s.treeHolds("b", "1\n")
+		s.lands()
+		s.treeHolds("b", "mine\n")
+	},
+	"an-old-notice-clears-no-later-change": func(s *stage) {
+		s.call("cat a; echo mine > b")
+		s.theyWrite("a", "2\n")
+		old := s.told(s.task.News, "+2")
+		s.theyWrite("a", "3\n", "b", "3\n")
+		s.told(s.task.News, "+3")
+		s.task.Heard(old)
+		s.told(s.task.Land, "-1\n+3")
+	},
+	"nothing-moves-while-a-call-runs": func(s *stage) {
+		s.must(s.task.Started(repair.Call{ID: "long", Command: "make"}))
+		s.call("cat a")
+		s.theyWrite("a", "2\n", "b", "2\n")
+		s.told(s.task.News)
+		s.call("grep 1 b")
+		s.task.Idle()
+		s.hears("+2")
+	},
+	"a-diff-that-does-not-fit-is-given-by-running-the-command-again": func(s *stage) {
+		s.call("wc a")
+		s.call("echo mine > b")
+		s.theyWrite("a", tooLong)
+		s.hears("Run `wc a` again")
+		s.told(s.task.News)
+		s.must(s.task.Started(repair.Call{ID: "denied", Command: "wc a"}))
+		s.task.Finished("denied")
+		s.task.Heard(s.told(s.task.Land, "Run `wc a` again"))
+		s.call("wc a")
+		s.hears("you have seen")
+		s.lands()
+	},
+	"but-not-if-another-command-has-looked-at-the-file": func(s *stage) {
+		s.call("wc a; wc a")
+		s.call("test -s a")
+		s.call("echo mine > b")
+		s.theyWrite("a", tooLong)
+		s.hears("`test -s a`")
+		s.call("wc a; wc a")
+		s.told(s.task.Land, "`test -s a`")
+	},
+	"a-program-left-running-cannot-write-what-it-knew": func(s *stage) {
+		s.must(s.task.Started(repair.Call{ID: "job", Command: "job &"}))
+		job := s.shell(`old=$(cat a); echo; read _; sh -c "echo $old > b" || echo $old > new`)
+		in, _ := job.StdinPipe()
+		out, _ := job.StdoutPipe()
+		s.must(job.Start())
+		_, _ = out.Read(make([]byte, 1))
+		s.task.Finished("job")
+		s.theyWrite("a", "2\n")
+		s.hears("+2")
+		if fmt.Fprintln(in); job.Wait() == nil {
+			s.Fatal("it wrote")
+		}
+		s.call("grep 1 b; test ! -e new; cp a b")
+		s.lands()
+		s.treeHolds("b", "2\n")
+	},
+	"another-conversation-may-not-go-on-across-a-retry": func(s *stage) {
+		side := repair.Call{ID: "side", Conversation: "side", Command: "cat a"}
+		s.must(s.task.Started(side))
+		s.call("cat a")
+		s.task.Finished("side")
+		s.theyWrite("a", "2\n")
+		s.hears("+2")
+		if s.task.Started(side) == nil {
+			s.Fatal("it went on")
+		}
+	},
+	"after-a-commit-the-agent-still-relies-on-what-it-knows": func(s *stage) {
+		s.call("cat a d/c; echo mine > b; mv d e; mkdir n; test ! -e n/x")
+		s.lands()
+		s.theyWrite("a", "2\n", "b", "2\n", "e/c", "2\n", "n/x", "2\n")
+		s.hears("a: modified", "b: modified", "e/c: modified", "n/x: created")
+		s.call("cat a b e/c n/x > all")
+		s.lands()
+		s.treeHolds("all", "2\n2\n2\n2\n")
+	},
+	"a-scan-is-not-relied-on-and-hides-no-later-read": func(s *stage) {
+		const scan = `perl -e 'opendir D, "d"; readdir D; for (qw(a b d/c none later)) { open F, $_; <F>; stat }' scan`
+		s.call(scan + "; " + scan)
+		s.theyWrite("a", "22\n", "d/new", "", "none", "2\n")
+		s.told(s.task.News)
+		s.call("grep 22 a; grep 2 none; test -s b; test ! -e later; ls d | grep new")
+		s.theyWrite("b", "2\n", "later", "2\n", "d/c", "2\n")
+		if n := s.told(s.task.News, "b: modified", "later: created"); strings.Contains(n.Text, "d/c") {
+			s.Fatal(n.Text)
+		}
+	},
+}
+
+func TestScripts(t *testing.T) {
+	nodetest.NeedFUSE(t)
+	c := nodetest.Start(t, nodetest.Options{}).Client()
+	for name, script := range scripts {
+		t.Run(name, func(t *testing.T) { script(newStage(t, c)) })
+	}
+}
