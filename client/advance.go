@@ -1,9 +1,8 @@
 package client
 
 import (
-	"context"
 	"errors"
-	"slices"
+	"time"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client/internal/txn"
@@ -29,7 +28,7 @@ func (t *Txn) advance(from workspace.Timestamp) (conflicts []workspace.Conflict,
 			t.stuck = len(found) > 0 && !t.draft.InConflict()
 			return nil
 		}
-		return t.record(txn.Edit{Advance: now})
+		return t.record(txn.Edit{Advance: now, Renewed: time.Now()})
 	})
 	return conflicts, err
 }
@@ -65,64 +64,63 @@ func (t *Txn) revalidateOnce(before func() (*api.CheckRequest, error), then func
 		defer t.mu.Unlock()
 		return t.synced(fn)
 	}
-	var check *api.CheckRequest
+	var check, setAside *api.CheckRequest
 	var work *api.CommitRequest
-	var setAside *api.CheckRequest
 	var changes []Change
 	var edits int
 	if err := inside(func() (err error) {
 		if check, err = before(); err == nil && check != nil {
 			work, err = t.request("")
+			edits, setAside, changes = t.draft.Edits, t.draft.SetAsideCheck(check.Advancing), t.draft.Changes()
 		}
-		edits, setAside, changes = t.draft.Edits, t.draft.SetAsideCheck(), t.draft.Changes()
 		return err
 	}); err != nil || check == nil {
 		return err
 	}
-	resp, err := t.ask(t.ctx, work, check)
+	now, found, err := t.validate(work, check, setAside)
+	if errors.Is(err, workspace.Expired) && t.journal != nil {
+		var premises []txn.Premise
+		if err = inside(func() error { premises = t.draft.Premises(); return nil }); err == nil {
+			now, found, err = t.compare(premises, workspace.Timestamp(work.Snapshot), workspace.Timestamp(check.Until))
+		}
+	}
 	if err != nil {
 		return err
-	}
-	found := api.ToConflicts(resp.Conflicts)
-	if setAside != nil && !check.Advancing {
-		more, err := t.ask(t.ctx, &api.CommitRequest{Snapshot: setAside.Snapshot, Reads: setAside.Reads, Changes: setAside.Changes},
-			&api.CheckRequest{Until: resp.At, Advancing: true})
-		if err != nil {
-			return err
-		}
-		found = append(found, txn.SetAsideConflicts(api.ToConflicts(more.Conflicts))...)
 	}
 	t.keepChunks(changes)
 	return inside(func() error {
 		if t.draft.Edits != edits {
 			return errOvertaken
 		}
-		return then(workspace.Timestamp(resp.At), found)
+		return then(now, found)
 	})
 }
 
-// keepChunks makes staged uploads last as long as a new snapshot does. If it fails, Commit may find one missing.
-func (t *Txn) keepChunks(changes []Change) {
-	var chunks []*api.Chunk
-	for _, c := range changes {
-		chunks = append(chunks, c.Content.GetChunks()...)
+// validate asks the cluster what has changed, of the work and of what is set aside, and up to when.
+func (t *Txn) validate(work *api.CommitRequest, check, setAside *api.CheckRequest) (workspace.Timestamp, []workspace.Conflict, error) {
+	resp, err := t.ask(t.ctx, work, check)
+	found := api.ToConflicts(resp.GetConflicts())
+	if err == nil && setAside != nil {
+		var more *api.CheckResponse
+		more, err = t.ask(t.ctx, &api.CommitRequest{Snapshot: setAside.Snapshot, Reads: setAside.Reads, Changes: setAside.Changes},
+			&api.CheckRequest{Until: resp.At, Advancing: true})
+		found = append(found, txn.SetAsideConflicts(api.ToConflicts(more.GetConflicts()))...)
 	}
-	for some := range slices.Chunk(chunks, workspace.MaxFileChunks) {
-		_ = t.call(long, func(ctx context.Context, n *node) error {
-			_, err := n.mews.KeepChunks(ctx, &api.KeepChunksRequest{Hashes: mapped(some, (*api.Chunk).GetHash), Seals: mapped(some, (*api.Chunk).GetSeal)})
-			return err
-		})
-	}
+	return workspace.Timestamp(resp.GetAt()), found, err
 }
 
 // consult is the one way to learn anything of the snapshot. It calls ask, outside the
 // lock, and then keep, under it, with the snapshot still the one that was asked about.
 // So nothing that was true only of an earlier snapshot gets in after an advance.
 func (t *Txn) consult(ask func(workspace.Timestamp) (outdated bool, err error), keep func() error) error {
-	for followed := false; ; {
+	for followed, outlived := false, false; ; {
 		at := t.Snapshot()
 		outdated, err := ask(at)
-		if (outdated || errors.Is(err, workspace.Expired)) && !followed && t.follows() {
+		if errors.Is(err, workspace.Expired) && !outlived {
+			if outlived = true; t.outlive(at) {
+				continue
+			}
+		} else if outdated && !followed && t.follows() {
 			// Once is enough: a hot file would be outdated every time.
 			if followed = true; t.tryAdvance(at) {
 				continue

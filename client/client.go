@@ -42,6 +42,8 @@ type Client struct {
 	token   string
 	grant   *api.Grant // what the token claims, if there is one
 	dial    func(ctx context.Context, addr string) (net.Conn, error)
+	waiting func(error)
+	cached  func(workspace.Hash) []byte
 
 	nodes  []*node
 	byAddr map[string]int
@@ -75,6 +77,21 @@ func WithAuthor(author string) Option {
 	return func(c *Client) { c.author = strings.ToValidUTF8(author, "\uFFFD") }
 }
 
+// WithWaiting calls fn when a commit starts to wait for a reservation, and now and then while it does.
+// The error is of the kind Reserved, and says whose that is.
+func WithWaiting(fn func(error)) Option { return func(c *Client) { c.waiting = fn } }
+
+// WithCache gives [Client.Cached] somewhere to look. get returns nil unless it has the content with that hash.
+func WithCache(get func(workspace.Hash) []byte) Option { return func(c *Client) { c.cached = get } }
+
+// Cached returns content that this machine happens to have, or nil. It serves for a diff once the cluster has let the old version go.
+func (c *Client) Cached(hash workspace.Hash) []byte {
+	if hash == (workspace.Hash{}) {
+		return nil
+	}
+	return c.cached(hash)
+}
+
 // WithDialer opens connections through dial, in place of TCP.
 func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) Option {
 	return func(c *Client) { c.dial = dial }
@@ -83,7 +100,7 @@ func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) O
 // Dial returns a client for the cluster that has nodes at addrs. Any nodes will
 // do, and more than one lets calls fail over. It connects on first use.
 func Dial(addrs []string, opts ...Option) (*Client, error) {
-	c := &Client{timeout: 30 * time.Second, byAddr: map[string]int{}}
+	c := &Client{timeout: 30 * time.Second, byAddr: map[string]int{}, waiting: func(error) {}, cached: func(workspace.Hash) []byte { return nil }}
 	for _, opt := range opts {
 		opt(c)
 	}

@@ -15,10 +15,12 @@ import (
 // lastWord is how long Commit may outlast its context, to learn how it ended.
 const lastWord = 2 * time.Second
 
-// Check returns the conflicts that [Txn.Commit] would meet now. It changes nothing.
+// Check returns the conflicts that [Txn.Commit] would meet now. It changes nothing,
+// except that a transaction which follows advances if that is due.
 func (t *Txn) Check() (conflicts []workspace.Conflict, err error) {
 	var req *api.CommitRequest
 	var carried []workspace.Conflict
+	t.renewIfDue()
 	err = t.inStep(func() (err error) {
 		req, err = t.request("")
 		carried = t.draft.Conflicts()
@@ -35,6 +37,7 @@ func (t *Txn) request(message string) (_ *api.CommitRequest, err error) {
 	req := &api.CommitRequest{Txn: t.id.String(), Snapshot: uint64(t.draft.Snapshot), Message: message, Author: t.client.author, Age: uint64(t.draft.Task.Age)}
 	req.FirstTxn = t.firstTxn()
 	req.Reads, req.Changes, err = t.draft.Request()
+	req.Crawls = t.draft.Crawls(req.Reads)
 	return req, err
 }
 
@@ -59,7 +62,7 @@ func (t *Txn) ask(ctx context.Context, commit *api.CommitRequest, req *api.Check
 }
 
 func (t *Txn) askPage(ctx context.Context, commit *api.CommitRequest, req *api.CheckRequest) (resp *api.CheckResponse, err error) {
-	req.FirstTxn = commit.FirstTxn
+	req.FirstTxn, req.Crawls = commit.FirstTxn, commit.Crawls
 	_, err = t.client.call(ctx, int(t.home.Load()), paceOf(commit), func(ctx context.Context, n *node) (err error) {
 		resp, err = n.mews.Check(ctx, req)
 		t.client.witness(resp.GetIssued())
@@ -76,11 +79,22 @@ func (t *Txn) askPage(ctx context.Context, commit *api.CommitRequest, req *api.C
 //   - of the kind Reserved: it has waited for an older task for the client's timeout. Call Commit again.
 //   - any other: it did not land, and the transaction is still open.
 func (t *Txn) Commit(message string) (workspace.Timestamp, error) {
+	for began := time.Now(); ; {
+		t.renewIfDue()
+		at, err := t.commit(message, began)
+		if !errors.Is(err, workspace.Reserved) || time.Since(began) >= t.client.timeout || t.ctx.Err() != nil {
+			return at, err
+		}
+	}
+}
+
+// commit breaks off a wait for a reservation when it is time to renew the snapshot.
+func (t *Txn) commit(message string, began time.Time) (workspace.Timestamp, error) {
 	req, again, err := t.freeze(message)
 	if err != nil {
 		return t.turnedAway(err)
 	}
-	resp, inDoubt, err := t.send(req)
+	resp, inDoubt, err := t.send(req, again, began)
 	if err != nil && !inDoubt && !again {
 		// If this fails the transaction stays frozen, which is safe.
 		_ = t.locked(func() error { return t.record(txn.Edit{Sends: -1}) })
@@ -110,6 +124,9 @@ func (t *Txn) freeze(message string) (req *api.CommitRequest, again bool, err er
 		if err := t.draft.CheckUntainted(); err != nil && t.draft.Sends == 0 {
 			return err
 		}
+		if err := t.checkAge(); err != nil {
+			return err
+		}
 		req.Reads = append(req.Reads, t.draft.Objections()...)
 		if size := req.SizeVT(); size > workspace.MaxRequestBytes {
 			return workspace.Errorf(workspace.TooLarge,
@@ -137,13 +154,13 @@ func (t *Txn) turnedAway(err error) (workspace.Timestamp, error) {
 
 // send offers the same request to one node after another. It is in doubt once any
 // try has left this process and not come back with a refusal.
-func (t *Txn) send(req *api.CommitRequest) (resp *api.CommitResponse, inDoubt bool, err error) {
+func (t *Txn) send(req *api.CommitRequest, again bool, began time.Time) (resp *api.CommitResponse, inDoubt bool, err error) {
 	if len(req.Changes) > 0 { // a coordinator that leads what it writes has fewer calls to make
 		if at, ok := t.client.steer(&t.client.paths, decodePath(req.Changes[len(req.Changes)/2].Path).Parent()); ok {
 			t.home.Store(int32(at))
 		}
 	}
-	for began := time.Now(); ; {
+	for {
 		err = t.call(paceOf(req), func(ctx context.Context, n *node) (err error) {
 			if err := cmp.Or(ctx.Err(), n.connect(ctx, quick.patience)); err != nil {
 				return err
@@ -152,19 +169,24 @@ func (t *Txn) send(req *api.CommitRequest) (resp *api.CommitResponse, inDoubt bo
 			inDoubt = inDoubt || err != nil && !isRefusal(err)
 			return err
 		})
-		if !errors.Is(err, workspace.Reserved) || !t.standBy(req, began) {
+		if !errors.Is(err, workspace.Reserved) {
+			return resp, inDoubt, err
+		} else if t.client.waiting(err); !t.standBy(req, began, !inDoubt && !again) {
 			return resp, inDoubt, err
 		}
 	}
 }
 
-// standBy waits until the commit would not be refused as reserved. It returns false if time runs out first.
-func (t *Txn) standBy(req *api.CommitRequest, began time.Time) bool {
+// standBy waits until the commit would not be refused as reserved. It returns false if time runs out first,
+// or if the snapshot should be renewed and may be, which it may not while an earlier try could still land.
+func (t *Txn) standBy(req *api.CommitRequest, began time.Time, mayRenew bool) bool {
 	const soonest, latest = 20 * time.Millisecond, time.Second
 	defer func(from time.Time) { t.waited.Add(int64(time.Since(from))) }(time.Now())
 	for time.Since(began) < t.client.timeout && sleep(t.ctx, min(max(time.Since(began)/4, soonest), latest)) == nil {
 		if resp, _ := t.ask(t.ctx, req, &api.CheckRequest{Age: req.Age}); !resp.GetReserved() {
 			return true
+		} else if mayRenew && t.renewalDue() {
+			break
 		}
 	}
 	return false

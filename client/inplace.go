@@ -55,7 +55,7 @@ func (x Proxy) Sequel() (*Txn, error) {
 	if landed == 0 {
 		return nil, workspace.Errorf(workspace.Invalid, "transaction %s has not committed", t.id)
 	}
-	next, err := t.client.begin(t.ctx, txn.Task{Follow: old.Follow, Plain: old.Plain, ReserveFrom: old.ReserveFrom})
+	next, err := t.client.begin(t.ctx, txn.Task{Follow: old.Follow, Expiring: old.Expiring, Plain: old.Plain, ReserveFrom: old.ReserveFrom})
 	if err != nil {
 		return nil, err
 	}
@@ -69,6 +69,7 @@ func (x Proxy) Sequel() (*Txn, error) {
 			return nil, errors.Join(err, next.Discard())
 		}
 	}
+	next.keepRenewing()
 	t.passEar(next)
 	return next, nil
 }

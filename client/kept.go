@@ -19,13 +19,14 @@ import (
 // Every read and change is on disk before its call returns. The file goes once the
 // transaction commits or is discarded, and stays after an abort.
 func (c *Client) BeginIn(ctx context.Context, stateDir string, opts ...TxnOption) (*Txn, error) {
-	t, err := c.Begin(ctx, opts...)
+	t, err := c.begin(ctx, newTask(opts))
 	if err == nil {
 		err = failed("begin", workspace.Root, t.keep(stateDir, txn.Edit{}))
 	}
 	if err != nil {
 		return nil, err
 	}
+	t.keepRenewing()
 	return t, nil
 }
 
@@ -35,7 +36,7 @@ func (t *Txn) keep(stateDir string, first txn.Edit) (err error) {
 		return err
 	}
 	task := t.draft.Task
-	first.Task = &task
+	first.Task, first.Renewed = &task, t.draft.Renewed
 	if err = t.locked(func() error { return t.record(first) }); err != nil {
 		return errors.Join(err, t.journal.Remove())
 	}
@@ -76,13 +77,16 @@ func (c *Client) resume(ctx context.Context, stateDir string, id workspace.TxnID
 		t.Close()
 		return nil, err
 	}
+	t.renewIfDue()
+	t.keepRenewing()
 	return t, nil
 }
 
-// Close stops listening for [Txn.Doomed], and lets go of a kept transaction without ending it.
+// Close stops listening for [Txn.Doomed] and advancing by itself, and lets go of a kept transaction without ending it.
 func (t *Txn) Close() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.stopRenewing()
 	if t.ear.close(); t.journal == nil {
 		return nil
 	}

@@ -79,8 +79,9 @@ func (t *Txn) walk(op, name string, detail api.ListRequest_Detail, fn func(item)
 
 // A listing says how deep to go, and how much to show.
 type listing struct {
-	recursive bool
-	detail    api.ListRequest_Detail
+	recursive    bool
+	detail       api.ListRequest_Detail
+	writtenAfter workspace.Timestamp // if set, only what has been
 }
 
 // list yields what the transaction sees in dir: first what shows through of the
@@ -167,6 +168,7 @@ func (l *lister) change(c *Change) (err error) {
 
 // snapshot emits what dir gets from its source, but for what is staged over that.
 func (l *lister) snapshot(dir workspace.Path, at txn.Place) error {
+	var digest txn.Digest
 	for after, more := []byte(nil), true; more; more = len(after) > 0 {
 		var page *api.ListResponse
 		var items []item
@@ -174,8 +176,16 @@ func (l *lister) snapshot(dir workspace.Path, at txn.Place) error {
 			page, err = l.tx.page(at.Source, l.listing, snapshot, after)
 			return page.GetOutdated(), err
 		}, func() (err error) {
+			var seen txn.Seen
+			if l.tx.describes() {
+				if digest.Add(page.Kind, txn.Names(page)); len(page.Next) == 0 {
+					seen = digest.Seen()
+				}
+			}
 			if after == nil {
-				err = l.observeDir(at, workspace.Kind(page.Kind))
+				err = l.observeDir(at, workspace.Kind(page.Kind), seen)
+			} else if seen.Known {
+				err = l.tx.observe(txn.Read{Subject: l.subject(at), Seen: seen})
 			}
 			if err == nil {
 				items, err = l.observeItems(dir, at, page)
@@ -212,34 +222,44 @@ func (l *lister) observeItems(dir workspace.Path, at txn.Place, page *api.ListRe
 		}
 		items = append(items, item{p, it.Entry, it.Content})
 		if l.detail != api.ListRequest_NAMES && kindOf(it.Entry) != workspace.Dir {
-			reads = append(reads, readOf(source, l.detail == api.ListRequest_CONTENT))
+			read := readOf(source, l.detail == api.ListRequest_CONTENT)
+			if l.tx.describes() {
+				read.Seen = txn.SeenOf(it.Entry)
+			}
+			reads = append(reads, read)
 		}
 	}
 	return items, l.tx.observe(reads...)
 }
 
 // observeDir records the listing; or, if there is no directory to list, just what is there. It needs the lock.
-func (l *lister) observeDir(at txn.Place, kind workspace.Kind) error {
-	seen, refusal := txn.ReadOf(at.Source, txn.Whole), error(nil)
+func (l *lister) observeDir(at txn.Place, kind workspace.Kind, listed txn.Seen) error {
+	read, refusal := txn.ReadOf(at.Source, txn.Whole), error(nil)
 	switch {
 	case kind == workspace.None && at.Staged == nil:
 		refusal = txn.ErrNotExist
 	case kind != workspace.Dir && at.Staged == nil:
 		refusal = errNotDir
-	case l.recursive:
-		seen.How = api.Observation_WALK
 	default:
-		seen.How = api.Observation_LIST
+		read = txn.Read{Subject: l.subject(at), Seen: listed}
 	}
 	if kind != workspace.File { // whose executable bit a listing does not tell
 		l.tx.facts.Learn(at.Source, &api.Entry{Kind: api.Kind(kind)})
 	}
-	return cmp.Or(l.tx.observe(seen), refusal)
+	return cmp.Or(l.tx.observe(read), refusal)
+}
+
+func (l *lister) subject(at txn.Place) txn.Subject {
+	if l.recursive {
+		return txn.Subject{Path: at.Source, How: api.Observation_WALK}
+	}
+	return txn.Subject{Path: at.Source, How: api.Observation_LIST}
 }
 
 // page asks for part of a listing of a snapshot, and records nothing.
 func (t *Txn) page(dir workspace.Path, how listing, at workspace.Timestamp, after []byte) (page *api.ListResponse, err error) {
 	req := &api.ListRequest{Snapshot: uint64(at), Path: api.Escape(dir), Recursive: how.recursive, Detail: how.detail, After: after}
+	req.WrittenAfter = uint64(how.writtenAfter)
 	do := func(ctx context.Context, n *node) (err error) {
 		if page, err = t.client.list(ctx, n, req); err != nil || how.detail != api.ListRequest_CONTENT {
 			return err

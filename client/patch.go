@@ -59,6 +59,19 @@ func (t *Txn) readPatchedAs(o txn.Read, c *Change, withContent bool) (item, erro
 	return it, err
 }
 
+// patchedAt is a file of a snapshot with patches on top, or why they do not apply there. It records nothing.
+func (t *Txn) patchedAt(p workspace.Path, patches *api.Patches, at workspace.Timestamp) (_ *api.Content, refusal, err error) {
+	resp, err := t.fetch(&api.ReadRequest{Snapshot: uint64(at), Path: api.Escape(p)})
+	if err != nil {
+		return nil, nil, err
+	}
+	it := item{p, resp.Entry, resp.Content}
+	if err = t.applyTo(&it, patches); workspace.KindOf(err) == workspace.NoMatch || workspace.KindOf(err) == workspace.IsDir {
+		return nil, err, nil
+	}
+	return it.content, nil, err
+}
+
 // applyTo patches an item that was read with its content, or found absent.
 func (t *Txn) applyTo(it *item, patches *api.Patches) error {
 	if err := txn.CheckPatchable(kindOf(it.entry)); err != nil {

@@ -244,6 +244,9 @@ func (t *Txn) readAs(o txn.Read, withContent bool) (item, error) {
 			return nil // it never changes
 		}
 		t.facts.Learn(o.Path, resp.Entry)
+		if t.describes() {
+			o.Seen = txn.SeenOf(resp.Entry)
+		}
 		return t.observe(o)
 	})
 	if err == nil && kindOf(resp.Entry) == workspace.None {

@@ -20,6 +20,7 @@ import (
 // A conflicted path shows the new snapshot, and the transaction's own change to it is set aside: see [Txn.Changes].
 // It takes no change and goes on conflicting until the caller has shown the agent what changed, and said so with
 // [Txn.Given]. If a change was set aside, the path must then be changed again. The other way out is [Txn.Drop].
+// A kept transaction can be retried even once its snapshot has expired: see [workspace.Conflict.Compared].
 // If Retry fails, the old transaction still has all its work.
 //
 // If the transaction is mounted, the mount goes on in the new one, and the old ID leads there.
@@ -48,11 +49,9 @@ func (t *Txn) retry() (*Txn, error) {
 
 // carryTo hands the work over, and then tells handed, under the lock, what has newly come into conflict.
 func (t *Txn) carryTo(next *Txn, handed func(found []workspace.Conflict)) error {
-	return t.revalidate(func() (*api.CheckRequest, error) {
-		if now := next.draft.Snapshot; now >= t.draft.Snapshot {
-			return &api.CheckRequest{Until: uint64(now)}, nil
-		}
-		return nil, workspace.Errorf(workspace.Unavailable, "the transaction has advanced meanwhile; retry again")
+	err := t.revalidate(func() (*api.CheckRequest, error) {
+		next.draft.Snapshot = max(next.draft.Snapshot, t.draft.Snapshot) // t may have advanced meanwhile
+		return &api.CheckRequest{Until: uint64(next.draft.Snapshot)}, nil
 	}, func(_ workspace.Timestamp, found []workspace.Conflict) error {
 		err := t.handOver(next, t.draft.Retry(found))
 		if err == nil {
@@ -60,6 +59,10 @@ func (t *Txn) carryTo(next *Txn, handed func(found []workspace.Conflict)) error 
 		}
 		return err
 	})
+	if err == nil {
+		next.keepRenewing()
+	}
+	return err
 }
 
 // Restart ends a transaction that has aborted or is doomed, and begins an empty one
@@ -76,6 +79,7 @@ func (t *Txn) Restart() (*Txn, error) {
 			return nil, failed("restart", workspace.Root, err)
 		}
 	}
+	next.keepRenewing()
 	return next, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-works/mews/api"
@@ -179,24 +180,40 @@ func (s *searcher) patched(c *Change) error {
 	}
 	var matches []*api.Match
 	var refusal error
-	if err := s.tx.consult(func(at workspace.Timestamp) (bool, error) {
-		resp, err := s.tx.fetch(&api.ReadRequest{Snapshot: uint64(at), Path: api.Escape(c.Path)})
-		if err != nil {
-			return false, err
-		}
-		it := item{c.Path, resp.Entry, resp.Content}
-		if refusal = s.tx.applyTo(&it, c.Patches); refusal == nil {
-			matches, err = s.matches(c.Path, api.Kind_FILE, it.content)
-		} else if kind := workspace.KindOf(refusal); kind != workspace.NoMatch && kind != workspace.IsDir {
-			err = refusal
-		}
+	if err := s.tx.consult(func(at workspace.Timestamp) (_ bool, err error) {
+		matches, refusal, err = s.tx.searchPatched(c.Path, c.Patches, s.query, at)
 		return false, err
 	}, func() error {
-		return s.tx.observe(txn.Read{Subject: txn.Subject{Path: c.Path, How: api.Observation_SEARCH, Query: s.query, Patches: encodePatches(c.Patches)}})
+		read := txn.Read{Subject: txn.Subject{Path: c.Path, How: api.Observation_SEARCH, Query: s.query, Patches: encodePatches(c.Patches)}}
+		read.Seen = s.sumUp(new(txn.Digest), &api.SearchResponse{Kind: api.Kind_FILE, Matches: matches})
+		return s.tx.observe(read)
 	}); err != nil || refusal != nil {
 		return cmp.Or(err, refusal)
 	}
 	return s.emit(matches...)
+}
+
+// searchPatched searches one file of a snapshot with patches on top, and records nothing.
+func (t *Txn) searchPatched(p workspace.Path, patches *api.Patches, q Query, at workspace.Timestamp) (matches []*api.Match, refusal, err error) {
+	content, refusal, err := t.patchedAt(p, patches, at)
+	if err != nil || refusal != nil {
+		return nil, refusal, err
+	}
+	s := searcher{tx: t}
+	if s.matcher, err = txn.EncodeQuery(q).Compile(); err == nil {
+		matches, err = s.matches(p, api.Kind_FILE, content)
+	}
+	return matches, nil, err
+}
+
+// sumUp takes in a page, and after the last one says what the search has found.
+func (s *searcher) sumUp(digest *txn.Digest, page *api.SearchResponse) txn.Seen {
+	if s.tx.describes() {
+		if digest.Add(page.Kind, slices.Concat(page.Matches, page.PassedOver)); len(page.Next) == 0 {
+			return digest.Seen()
+		}
+	}
+	return txn.Seen{}
 }
 
 func encodePatches(patches *api.Patches) string {
@@ -212,8 +229,9 @@ func (s *searcher) snapshot(p, source workspace.Path) error {
 	} else if p != source {
 		q.Glob, q.Except = "", ""
 	}
+	var digest txn.Digest
 	for after, more := []byte(nil), true; more; more = len(after) > 0 {
-		page, err := s.page(source, p != source, q, after)
+		page, err := s.page(source, p != source, q, after, &digest)
 		if err != nil {
 			return err
 		}
@@ -232,24 +250,34 @@ func (s *searcher) snapshot(p, source workspace.Path) error {
 	return nil
 }
 
-func (s *searcher) page(p workspace.Path, moved bool, q Query, after []byte) (page *api.SearchResponse, err error) {
-	err = s.tx.consult(func(at workspace.Timestamp) (bool, error) {
-		return false, s.tx.call(long, func(ctx context.Context, n *node) (err error) {
-			page, err = n.mews.Search(ctx, &api.SearchRequest{Snapshot: uint64(at), Path: api.Escape(p), Query: txn.EncodeQuery(q), After: after})
-			return err
-		})
+// searchPage asks for part of a search of a snapshot, and records nothing.
+func (t *Txn) searchPage(p workspace.Path, q Query, at workspace.Timestamp, after []byte) (page *api.SearchResponse, err error) {
+	err = t.call(long, func(ctx context.Context, n *node) (err error) {
+		page, err = n.mews.Search(ctx, &api.SearchRequest{Snapshot: uint64(at), Path: api.Escape(p), Query: txn.EncodeQuery(q), After: after})
+		return err
+	})
+	return page, err
+}
+
+func (s *searcher) page(p workspace.Path, moved bool, q Query, after []byte, digest *txn.Digest) (page *api.SearchResponse, err error) {
+	err = s.tx.consult(func(at workspace.Timestamp) (_ bool, err error) {
+		page, err = s.tx.searchPage(p, q, at, after)
+		return false, err
 	}, func() error {
-		if after != nil {
+		seen := []txn.Read{{Subject: txn.Subject{Path: p, How: api.Observation_SEARCH, Query: q}, Seen: s.sumUp(digest, page)}}
+		if after != nil && seen[0].Seen.Known && s.tx.draft.ReliesOn(seen[0].Subject) {
+			return s.tx.observe(seen...)
+		} else if after != nil {
 			return nil
 		} else if moved && page.Kind == api.Kind_FILE {
 			// Its rename minds every change anyway, and a search for each would soon pass the limit.
 			return s.tx.observe(txn.ReadOf(p, txn.Whole))
 		}
-		seen := []txn.Read{{Subject: txn.Subject{Path: p, How: api.Observation_SEARCH, Query: q}}}
 		if err := s.tx.draft.AdmitsSearch(seen[0].Subject); err != nil {
 			return err
 		}
 		if page.Kind == api.Kind_NONE && q.Pattern != "" && s.staged.Find(p).Staged == nil {
+			s.tx.facts.Learn(p, nil)
 			seen = append(seen, txn.ReadOf(p, txn.Whole))
 		}
 		defer s.tx.ear.suspect()

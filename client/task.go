@@ -7,9 +7,22 @@ import (
 // A TxnOption adjusts a transaction, and those that retry it.
 type TxnOption func(*txn.Task)
 
-// Follow makes the transaction [Txn.Advance] before it reads something that has changed
-// since its snapshot. Where it cannot, it reads from the snapshot as it stands.
+func newTask(opts []TxnOption) txn.Task {
+	task := txn.Task{ReserveFrom: 2}
+	for _, opt := range opts {
+		opt(&task)
+	}
+	return task
+}
+
+// Follow makes the transaction [Txn.Advance] before it reads something that has changed since its snapshot.
+// Where it cannot, it reads from the snapshot as it stands. It also advances before its snapshot
+// expires, for as long as the caller holds it, so it may last any time.
 func Follow() TxnOption { return func(t *txn.Task) { t.Follow = true } }
+
+// Expiring keeps a transaction that follows from advancing to outlast its snapshot.
+// The snapshot then moves only during a call, which suits a caller that has to account for each move.
+func Expiring() TxnOption { return func(t *txn.Task) { t.Expiring = true } }
 
 // Plain turns off following, reserving, and [Client.Transact]'s early notice.
 func Plain() TxnOption {

@@ -38,6 +38,7 @@ type state struct {
 	home     atomic.Int32 // the node that last answered, and so has caught up with the snapshot
 	attached atomic.Bool  // a mount works through this handle
 	waited   atomic.Int64 // for reservations, as a time.Duration
+	spared   atomic.Int64 // bytes of chunks
 
 	mu       sync.Mutex // never held across a request
 	draft    *txn.Draft
@@ -48,18 +49,21 @@ type state struct {
 	validating chan struct{}
 	// stuck says that the snapshot cannot advance, and aborted that the cluster has said so.
 	stuck, aborted bool
-	ear            *ear     // nil until someone asks for Doomed
-	foreign        []Change // nil until someone asks for Foreign
+	ear            *ear                       // nil until someone asks for Doomed
+	foreign        []Change                   // nil until someone asks for Foreign
+	renewal        *time.Timer                // nil unless it is renewing
+	refused        refusal                    // the last renewal that was
+	uploading      map[*uploader][]*api.Chunk // not yet staged
 }
 
 // Begin starts a transaction that sees every commit acknowledged so far.
 // The context governs all of its later calls.
 func (c *Client) Begin(ctx context.Context, opts ...TxnOption) (*Txn, error) {
-	task := txn.Task{ReserveFrom: 2}
-	for _, opt := range opts {
-		opt(&task)
+	t, err := c.begin(ctx, newTask(opts))
+	if err == nil {
+		t.keepRenewing()
 	}
-	return c.begin(ctx, task)
+	return t, err
 }
 
 // At is the tree as it was at a past snapshot or commit, for as long as the cluster keeps that. It cannot commit.
@@ -84,8 +88,10 @@ func (c *Client) begin(ctx context.Context, task txn.Task) (*Txn, error) {
 	t := c.newTxn(ctx, id, workspace.Timestamp(resp.Snapshot), home)
 	task.Age, task.Attempt = cmp.Or(task.Age, id.Birth()), task.Attempt+1
 	task.First = cmp.Or(task.First, id)
-	t.draft.Apply(txn.Edit{Task: &task})
+	task.Retention = time.Duration(resp.Issued.GetRetentionMs()) * time.Millisecond
+	task.OutcomeRetention = time.Duration(resp.Issued.GetOutcomeRetentionMs()) * time.Millisecond
 	t.began = time.Now()
+	t.draft.Apply(txn.Edit{Task: &task, Renewed: t.began})
 	return t, nil
 }
 
@@ -175,6 +181,7 @@ func (t *Txn) synced(fn func() error) error {
 // record applies e, once it is on disk if the transaction is kept. It needs the lock.
 func (t *Txn) record(e txn.Edit) error {
 	if t.journal != nil {
+		t.facts.Describe(e.Reads)
 		if err := t.journal.Append(e); err != nil {
 			return err
 		}
@@ -194,6 +201,9 @@ func (t *Txn) apply(e txn.Edit) {
 	if e.Advance != 0 {
 		t.facts = t.facts.Validated(t.draft)
 	}
+	if e.End {
+		t.stopRenewing()
+	}
 }
 
 // observe adds to the reads. It needs the lock, and comes before the caller is shown anything.
@@ -212,6 +222,7 @@ func (t *Txn) end(landed workspace.Timestamp) error {
 	for _, id := range t.draft.Task.Earlier {
 		_ = os.Remove(successorPath(t.journal.Dir(), id)) // it would only point at nothing
 	}
+	_ = os.RemoveAll(t.spareDir()) // nothing needs them now
 	return t.journal.Remove()
 }
 

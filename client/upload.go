@@ -24,7 +24,10 @@ var errFileTooLarge = workspace.Errorf(workspace.TooLarge, "the file is over the
 // Upload turns a stream into content for [Txn.WriteContent]. Small content is
 // only held; the rest is made durable now, skipping what the cluster already has.
 func (c *Client) Upload(ctx context.Context, r io.Reader) (*api.Content, error) {
-	u := &uploader{client: c, ctx: ctx}
+	return (&uploader{client: c, ctx: ctx}).readAll(r)
+}
+
+func (u *uploader) readAll(r io.Reader) (*api.Content, error) {
 	if _, err := io.Copy(u, r); err != nil {
 		_ = u.wait() // the first error is the one to report
 		return nil, failed("upload", workspace.Root, err)
@@ -37,7 +40,8 @@ func (c *Client) Upload(ctx context.Context, r io.Reader) (*api.Content, error) 
 type uploader struct {
 	client *Client
 	ctx    context.Context
-	sends  *errgroup.Group // nil until the first chunk
+	stored func(*api.Chunk, []byte) // if set, is told of each chunk
+	sends  *errgroup.Group          // nil until the first chunk
 	chunks []*api.Chunk
 	rest   []byte
 	size   int64
@@ -74,7 +78,9 @@ func (u *uploader) cut() {
 	u.sends.Go(func() error {
 		stored, err := u.client.putChunk(u.ctx, data)
 		if chunk.Hash, chunk.Seal = stored.Hash, stored.Seal; err == nil {
-			u.client.stored.Store(new(time.Now()))
+			if u.client.stored.Store(new(time.Now())); u.stored != nil {
+				u.stored(chunk, data)
+			}
 		}
 		return err
 	})

@@ -51,7 +51,7 @@ func (t *Txn) put(p workspace.Path, content *api.Content, perm fs.FileMode, keep
 
 // newPut uploads inline content for which the commit or the budget has no room.
 func (t *Txn) newPut(p workspace.Path, content *api.Content, perm fs.FileMode) (Change, error) {
-	content, err := content.Spill(func(data []byte) (*api.Chunk, error) { return t.client.putChunk(t.ctx, data) })
+	content, err := content.Spill(t.putChunk)
 	if err != nil {
 		return Change{}, err
 	}
@@ -59,7 +59,7 @@ func (t *Txn) newPut(p workspace.Path, content *api.Content, perm fs.FileMode) (
 	full := t.draft.InlineBytes()+len(content.Data) > inlineBudget
 	t.mu.Unlock()
 	if full && len(content.Data) > 0 {
-		chunk, err := t.client.putChunk(t.ctx, content.Data)
+		chunk, err := t.putChunk(content.Data)
 		if err != nil {
 			return Change{}, err
 		}

@@ -12,7 +12,7 @@ type Writer struct {
 	tx     *Txn
 	path   workspace.Path
 	perm   fs.FileMode
-	upload uploader
+	upload *uploader
 	err    error // the first, which makes the content incomplete
 	closed bool
 }
@@ -25,7 +25,7 @@ func (t *Txn) create(name string, perm fs.FileMode) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Writer{tx: t, path: p, perm: perm, upload: uploader{client: t.client, ctx: t.ctx}}, nil
+	return &Writer{tx: t, path: p, perm: perm, upload: t.newUploader()}, nil
 }
 
 // Write implements [io.Writer].
@@ -48,5 +48,6 @@ func (w *Writer) Close() error {
 		}
 	}
 	w.closed = true
+	w.tx.forgetUploader(w.upload)
 	return failed("write", w.path, w.err)
 }

@@ -35,13 +35,16 @@ const (
 	Replaced Effect = "replaced" // by another kind of entry, or by another directory
 	Deleted  Effect = "deleted"
 	Moved    Effect = "moved"
+	// These two come only of comparing.
+	Changed    Effect = "changed"    // in some way
+	Unverified Effect = "unverified" // perhaps nothing, but that can no longer be told
 )
 
 // A Conflict is a committed change that broke one dependency of a transaction.
 type Conflict struct {
 	Path   Path       `json:"path"`   // what changed
 	Effect Effect     `json:"effect"` // how
-	By     TxnID      `json:"by"`
+	By     TxnID      `json:"by,omitzero"`
 	At     Timestamp  `json:"at"`
 	Why    Dependency `json:"why"` // what the transaction had done...
 	Via    Path       `json:"via"` // ...and to which path: Path itself, or a directory above it
@@ -51,6 +54,11 @@ type Conflict struct {
 	Advice string `json:"advice,omitempty"`
 	// More is set if it stands for other conflicts too.
 	More More `json:"more,omitempty"`
+	// Compared says that it was found by comparing content, once the snapshot had expired. At is then only
+	// the earliest that it can have been, and By is zero unless it is known. For a listing or a search, Path is Via.
+	Compared bool `json:"compared,omitempty"`
+	// Base is the hash of what the file held before, if it was compared and that is known.
+	Base Hash `json:"-"`
 }
 
 // More marks the conflicts of a summary. If 50,000 new files each change the results of 200 searches, the
@@ -70,11 +78,33 @@ func (c Conflict) Compare(d Conflict) int {
 	if order := cmp.Compare(c.Path, d.Path); order != 0 {
 		return order
 	}
-	return cmp.Or(cmp.Compare(c.Why, d.Why), cmp.Compare(c.Via, d.Via), cmp.Compare(c.Search, d.Search), cmp.Compare(c.More, d.More))
+	order := cmp.Or(cmp.Compare(c.Why, d.Why), cmp.Compare(c.Via, d.Via), cmp.Compare(c.Search, d.Search), cmp.Compare(c.More, d.More))
+	if order != 0 || c.Compared == d.Compared {
+		return order
+	} else if c.Compared { // it takes more to show, so the other cannot stand for it
+		return 1
+	}
+	return -1
 }
 
 func (c Conflict) String() string {
-	return fmt.Sprintf("%s: %s by %s after %s", c.Path, c.Effect, c.By, c.Reason())
+	return fmt.Sprintf("%s: %s after %s", c.Path, c.Deed(c.By.String()), c.Reason())
+}
+
+// Deed says what was done to the path, and names its author unless that is unknown.
+func (c Conflict) Deed(author string) string {
+	switch {
+	case c.Effect == Unverified:
+		return "may have changed"
+	case c.By == TxnID{}:
+		return string(c.Effect)
+	}
+	return fmt.Sprintf("%s by %s", c.Effect, author)
+}
+
+// OfResult reports whether the conflict says only that the result of a listing or a search differs, and not where.
+func (c Conflict) OfResult() bool {
+	return c.Compared && (c.Why == Listed || c.Why == Walked || c.Why == Searched)
 }
 
 // Reason says what the transaction had done, as in "you read it".
@@ -143,7 +173,7 @@ func (p PathConflict) String() string {
 		case c.By == p.By && c.Effect == p.Effect:
 			fmt.Fprintf(&b, "; also after %s", reason)
 		default:
-			fmt.Fprintf(&b, "; also %s by %s after %s", c.Effect, c.By, reason)
+			fmt.Fprintf(&b, "; also %s after %s", c.Deed(c.By.String()), reason)
 		}
 		said[c.Reason()] = true
 	}

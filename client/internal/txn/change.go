@@ -39,6 +39,8 @@ type Change struct {
 	SetAside bool
 	// Since is the snapshot that it was made on top of. Only [Draft.Changes] fills it in.
 	Since workspace.Timestamp
+	// Base is the hash of the file that it covered there, if that is known. It too is filled in by [Draft.Changes].
+	Base workspace.Hash
 
 	shared  bool // a Mkdir that others may make too
 	vacated bool // what was at the path has been renamed, whatever became of it then

@@ -95,7 +95,7 @@ func Merge(lists ...[]workspace.Conflict) []workspace.Conflict {
 
 // Clearable reports whether a conflict that a check from this snapshot has found can go without another retry.
 func (d *Draft) Clearable(c workspace.Conflict, snapshot workspace.Timestamp) bool {
-	return c.At <= snapshot || d.open.via[c.Via] > 0
+	return c.At <= snapshot || d.open.via[c.Via] > 0 && !c.Compared // an expired snapshot needs a retry anyway
 }
 
 // Objections are what makes the cluster abort a commit for the conflicts, however old they are. One is enough.

@@ -22,6 +22,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/workspace"
@@ -33,6 +34,8 @@ type Draft struct {
 	Task Task
 	// Every read and every staged change holds at the snapshot.
 	Snapshot workspace.Timestamp
+	// Renewed is when the snapshot was taken, by the clock of the machine that took it. It is only a hint.
+	Renewed time.Time
 	// Edits counts those applied, to tell whether anything has happened meanwhile.
 	Edits int
 	// Retractions counts the edits after which the draft may rely on less than before.
@@ -61,10 +64,18 @@ type Task struct {
 	// Aliases is those of them that were in the same mount. Whoever resumes one is led here.
 	Aliases []workspace.TxnID `json:"aliases,omitempty"`
 
+	// These are the cluster's settings.
+	Retention        time.Duration `json:"retention,omitempty"`
+	OutcomeRetention time.Duration `json:"outcome_retention,omitempty"`
+
 	Follow      bool `json:"follow,omitempty"`
+	Expiring    bool `json:"expiring,omitempty"`
 	Plain       bool `json:"plain,omitempty"`
 	ReserveFrom int  `json:"reserve_from,omitempty"`
 }
+
+// Renews reports whether the snapshot advances by itself before it expires.
+func (t Task) Renews() bool { return t.Follow && !t.Expiring && t.Retention > 0 }
 
 // Reserves reports whether this attempt holds what it relies on against younger tasks.
 func (t Task) Reserves() bool { return t.ReserveFrom > 0 && t.Attempt >= t.ReserveFrom }
@@ -77,6 +88,7 @@ type Edit struct {
 	Task *Task
 	// Advance is a new snapshot, up to which everything has been validated.
 	Advance workspace.Timestamp
+	Renewed time.Time
 
 	Reads    []Read
 	Credits  []Credit
@@ -111,6 +123,9 @@ func (d *Draft) Apply(e Edit) {
 		d.Task = *e.Task
 	}
 	d.Snapshot = cmp.Or(e.Advance, d.Snapshot)
+	if !e.Renewed.IsZero() {
+		d.Renewed = e.Renewed
+	}
 	d.reads.apply(e)
 	for _, p := range e.Unstage {
 		d.drop(p)
@@ -140,13 +155,23 @@ func (d *Draft) Changes() []Change {
 	changes := make([]Change, 0, d.Len()+len(d.setAside))
 	for c := range d.Under(workspace.Root) {
 		changes = append(changes, *c)
-		changes[len(changes)-1].Since = d.Snapshot
+		changes[len(changes)-1].Since, changes[len(changes)-1].Base = d.Snapshot, d.baseOf(c)
 	}
 	for _, s := range d.setAside {
 		changes = append(changes, *s.Change)
 	}
 	slices.SortStableFunc(changes, func(a, b Change) int { return cmp.Compare(a.Path, b.Path) })
 	return changes
+}
+
+// baseOf is the hash of the file that a change covers, if that is known.
+func (d *Draft) baseOf(c *Change) workspace.Hash {
+	if c.Was != workspace.File || len(d.reads.seen) == 0 {
+		return workspace.Hash{}
+	} else if parent := d.Find(c.Path.Parent()); parent.Shows {
+		return d.reads.seen[Subject{Path: parent.Source.Join(c.Path.Name())}].Hash
+	}
+	return workspace.Hash{}
 }
 
 // Request returns the reads and the changes as the cluster takes them, always in the same order.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/workspace"
@@ -13,14 +14,15 @@ import (
 type storedEdit struct {
 	Task     *Task               `json:"task,omitempty"`
 	Advance  workspace.Timestamp `json:"advance,omitempty"`
+	Renewed  time.Time           `json:"renewed,omitzero"`
 	Reads    []storedRead        `json:"reads,omitempty"`
 	Credits  []storedCredit      `json:"credits,omitempty"`
 	Withdraw []string            `json:"withdraw,omitempty"`
 	Unread   []string            `json:"unread,omitempty"`
 	Unstage  []string            `json:"unstage,omitempty"`
 	Stage    []storedChange      `json:"stage,omitempty"`
-	Open     []*api.Conflict     `json:"open,omitempty"`
-	Close    []*api.Conflict     `json:"close,omitempty"`
+	Open     []storedConflict    `json:"open,omitempty"`
+	Close    []storedConflict    `json:"close,omitempty"`
 	SetAside []storedSetAside    `json:"set_aside,omitempty"`
 	Abandon  []string            `json:"abandon,omitempty"`
 	Taints   [][2]string         `json:"taints,omitempty"`
@@ -49,6 +51,53 @@ type storedRead struct {
 	storedSubject
 	Extent  Extent `json:"extent,omitempty"`
 	Carried bool   `json:"carried,omitempty"`
+	Seen    []byte `json:"seen,omitempty"` // the kind, the executable bit and any hash
+}
+
+func storeRead(r Read) storedRead {
+	stored := storedRead{storedSubject: storeSubject(r.Subject), Extent: r.Extent, Carried: r.Carried}
+	if r.Seen.Known {
+		if stored.Seen = append([]byte{byte(r.Seen.Kind), 0}, storeHash(r.Seen.Hash)...); r.Seen.Executable {
+			stored.Seen[1] = 1
+		}
+	}
+	return stored
+}
+
+func loadRead(r storedRead) Read {
+	read := Read{Subject: r.load(), Extent: r.Extent, Carried: r.Carried}
+	if len(r.Seen) >= 2 {
+		read.Seen = Seen{true, workspace.Kind(r.Seen[0]), r.Seen[1] == 1, loadHash(r.Seen[2:])}
+	}
+	return read
+}
+
+func storeHash(h workspace.Hash) []byte {
+	if h == (workspace.Hash{}) {
+		return nil
+	}
+	return h[:]
+}
+
+func loadHash(b []byte) (h workspace.Hash) {
+	copy(h[:], b)
+	return h
+}
+
+type storedConflict struct {
+	*api.Conflict
+	Compared bool   `json:"compared,omitempty"`
+	Base     []byte `json:"base,omitempty"`
+}
+
+func storeConflict(c workspace.Conflict) storedConflict {
+	return storedConflict{api.FromConflict(c), c.Compared, storeHash(c.Base)}
+}
+
+func loadConflict(stored storedConflict) workspace.Conflict {
+	c := api.ToConflicts([]*api.Conflict{stored.Conflict})[0]
+	c.Compared, c.Base = stored.Compared, loadHash(stored.Base)
+	return c
 }
 
 type storedCredit struct {
@@ -66,22 +115,21 @@ type storedChange struct {
 type storedSetAside struct {
 	Change   storedChange        `json:"change"`
 	Since    workspace.Timestamp `json:"since"`
-	Conflict *api.Conflict       `json:"conflict"`
+	Base     []byte              `json:"base,omitempty"`
+	Conflict storedConflict      `json:"conflict"`
 }
 
 // Marshal returns e as a journal holds it.
 func (e Edit) Marshal() ([]byte, error) {
 	return json.Marshal(storedEdit{
-		Task: e.Task, Advance: e.Advance, Sends: e.Sends, End: e.End, Landed: e.Landed,
-		Reads: mapped(e.Reads, func(r Read) storedRead {
-			return storedRead{storeSubject(r.Subject), r.Extent, r.Carried}
-		}),
+		Task: e.Task, Advance: e.Advance, Renewed: e.Renewed, Sends: e.Sends, End: e.End, Landed: e.Landed,
+		Reads:    mapped(e.Reads, storeRead),
 		Credits:  mapped(e.Credits, func(c Credit) storedCredit { return storedCredit{storeSubject(c.Subject), c.Command} }),
 		Withdraw: mapped(e.Withdraw, api.Escape), Unread: mapped(e.Unread, api.Escape),
 		Unstage: mapped(e.Unstage, api.Escape), Stage: mapped(e.Stage, storeChange),
-		Open: api.FromConflicts(e.Open), Close: api.FromConflicts(e.Close),
+		Open: mapped(e.Open, storeConflict), Close: mapped(e.Close, storeConflict),
 		SetAside: mapped(e.SetAside, func(s SetAside) storedSetAside {
-			return storedSetAside{storeChange(s.Change), s.Change.Since, api.FromConflicts([]workspace.Conflict{s.Conflict})[0]}
+			return storedSetAside{storeChange(s.Change), s.Change.Since, storeHash(s.Change.Base), storeConflict(s.Conflict)}
 		}),
 		Abandon: mapped(e.Abandon, api.Escape), Untaint: mapped(e.Untaint, api.Escape),
 		Taints: mapped(e.Taints, func(t Taint) [2]string { return [2]string{api.Escape(t.Path), t.Cause} }),
@@ -103,8 +151,8 @@ func UnmarshalEdit(payload []byte) (e Edit, err error) {
 	if err := json.Unmarshal(payload, &in); err != nil {
 		return Edit{}, err
 	}
-	if slices.Contains(in.Open, nil) || slices.Contains(in.Close, nil) ||
-		slices.ContainsFunc(in.SetAside, func(s storedSetAside) bool { return s.Conflict == nil }) {
+	conflicts := slices.Concat(in.Open, in.Close, mapped(in.SetAside, func(s storedSetAside) storedConflict { return s.Conflict }))
+	if slices.ContainsFunc(conflicts, func(c storedConflict) bool { return c.Conflict == nil }) {
 		return Edit{}, workspace.Corrupt
 	}
 	loadChange := func(c storedChange) *Change {
@@ -119,18 +167,16 @@ func UnmarshalEdit(payload []byte) (e Edit, err error) {
 		return loaded
 	}
 	e = Edit{
-		Task: in.Task, Advance: in.Advance, Sends: in.Sends, End: in.End, Landed: in.Landed,
-		Reads: mapped(in.Reads, func(r storedRead) Read {
-			return Read{r.load(), r.Extent, r.Carried}
-		}),
+		Task: in.Task, Advance: in.Advance, Renewed: in.Renewed, Sends: in.Sends, End: in.End, Landed: in.Landed,
+		Reads:    mapped(in.Reads, loadRead),
 		Credits:  mapped(in.Credits, func(c storedCredit) Credit { return Credit{c.load(), c.Command} }),
 		Withdraw: mapped(in.Withdraw, decodePath), Unread: mapped(in.Unread, decodePath),
 		Unstage: mapped(in.Unstage, decodePath), Stage: mapped(in.Stage, loadChange),
-		Open: api.ToConflicts(in.Open), Close: api.ToConflicts(in.Close),
+		Open: mapped(in.Open, loadConflict), Close: mapped(in.Close, loadConflict),
 		SetAside: mapped(in.SetAside, func(s storedSetAside) SetAside {
 			c := loadChange(s.Change)
-			c.SetAside, c.Since = true, s.Since
-			return SetAside{c, api.ToConflicts([]*api.Conflict{s.Conflict})[0]}
+			c.SetAside, c.Since, c.Base = true, s.Since, loadHash(s.Base)
+			return SetAside{c, loadConflict(s.Conflict)}
 		}),
 		Abandon: mapped(in.Abandon, decodePath), Untaint: mapped(in.Untaint, decodePath),
 		Taints: mapped(in.Taints, func(t [2]string) Taint { return Taint{decodePath(t[0]), t[1]} }),

@@ -68,6 +68,8 @@ type Read struct {
 	Extent Extent
 	// Carried says that it was made before the last retry, at an earlier snapshot.
 	Carried bool
+	// Seen is filled in only for a transaction that is kept.
+	Seen Seen
 }
 
 // An Extent is how much of a subject the caller has seen. The cluster validates them all alike.
@@ -100,6 +102,7 @@ func (r Read) mark() marks {
 
 type readSet struct {
 	marks    map[Subject]marks
+	seen     map[Subject]Seen
 	commands map[Subject][]string
 	searches []Subject
 	// overflowed says that reads were let go to bound memory. Reading may go on, but no commit.
@@ -127,7 +130,7 @@ func (s *readSet) add(r Read) {
 	old := s.marks[r.Subject]
 	switch {
 	case s.marks == nil:
-		s.marks = map[Subject]marks{}
+		s.marks, s.seen = map[Subject]marks{}, map[Subject]Seen{}
 	case old == 0 && len(s.marks) >= workspace.MaxReads:
 		s.overflowed = true
 		return
@@ -136,6 +139,9 @@ func (s *readSet) add(r Read) {
 		s.searches = append(s.searches, r.Subject)
 	}
 	s.marks[r.Subject] = old | r.mark()
+	if r.Seen.Known && r.Seen.addsTo(s.seen[r.Subject]) {
+		s.seen[r.Subject] = r.Seen
+	}
 }
 
 func (s *readSet) unmark(subject Subject, m marks) {
@@ -143,6 +149,7 @@ func (s *readSet) unmark(subject Subject, m marks) {
 		s.marks[subject] = left
 	} else {
 		delete(s.marks, subject)
+		delete(s.seen, subject)
 		delete(s.commands, subject)
 	}
 }
@@ -162,7 +169,7 @@ func (s *readSet) carried() (reads []Read) {
 
 // Has reports whether recording r would change nothing.
 func (d *Draft) Has(r Read) bool {
-	return d.reads.marks[r.Subject]&r.mark() != 0 || d.reads.overflowed
+	return d.reads.marks[r.Subject]&r.mark() != 0 && !r.Seen.addsTo(d.reads.seen[r.Subject]) || d.reads.overflowed
 }
 
 // ReliesOn reports whether s has been read in any way.

@@ -12,6 +12,7 @@ import (
 // these conflicts. It carries everything over, but sets aside the changes that are in conflict.
 func (d *Draft) Retry(found []workspace.Conflict) Edit {
 	e := Edit{Reads: d.reads.carried(), Credits: d.reads.credits(), Open: Merge(d.open.all(), found)}
+	d.stillSeen(e.Reads, found)
 	for p, cause := range d.taints {
 		e.Taints = append(e.Taints, Taint{p, cause})
 	}
@@ -65,7 +66,7 @@ func (r *retry) takeOut(conflict workspace.Conflict) {
 			r.returned = append(r.returned, back)
 		} else if _, older := r.setAside[p]; !r.isImplied(c) && !older {
 			aside := *c
-			aside.SetAside, aside.Since = true, r.from.Snapshot
+			aside.SetAside, aside.Since, aside.Base = true, r.from.Snapshot, r.from.baseOf(c)
 			r.setAside[p] = SetAside{&aside, conflict}
 		}
 	}
@@ -155,14 +156,15 @@ func (r *retry) underOldName(c, move *Change) *Change {
 
 // SetAsideCheck is a check that finds what others have done, since the snapshot, to the paths of the changes
 // that are set aside. Those are no longer staged, but to make them again would overwrite that. It is nil if there are none.
-func (d *Draft) SetAsideCheck() *api.CheckRequest {
+//
+// Before an advance it also covers the other paths of their conflicts, whose diffs may be on their way to the agent.
+func (d *Draft) SetAsideCheck(advancing bool) *api.CheckRequest {
 	check := &api.CheckRequest{Snapshot: uint64(d.Snapshot)}
-	for _, p := range slices.Sorted(maps.Keys(d.setAside)) {
+	for _, p := range d.unsettled() {
 		switch c := d.setAside[p].Change; {
-		case c.Op == Patch:
-		case c.Was == workspace.Dir:
+		case c != nil && c.Was == workspace.Dir:
 			check.Changes = append(check.Changes, EncodeChange(&Change{Path: p, Op: Remove, Was: workspace.Dir}))
-		default:
+		case c != nil || advancing:
 			check.Reads = append(check.Reads, Subject{Path: p}.Encode())
 		}
 	}

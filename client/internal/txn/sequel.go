@@ -16,7 +16,7 @@ func (d *Draft) Sequel() (e Edit) {
 		if c.Op == Patch {
 			continue // which is made without looking
 		}
-		e.Reads = append(e.Reads, ReadOf(c.Path, Whole))
+		e.Reads = append(e.Reads, Read{Subject: Subject{Path: c.Path}, Seen: Seen{Known: true, Kind: c.Kind}})
 		if c.Op == Move {
 			moves[c.From] = c.Path
 		} else if c.Op == Mkdir && !c.shared { // the agent knows all that is in it
@@ -24,8 +24,9 @@ func (d *Draft) Sequel() (e Edit) {
 		}
 	}
 	for _, r := range d.reads.carried() {
+		seen := d.seenAfterLanding(r.Subject)
 		r.Carried, r.Patches = false, ""
-		e.Reads = append(e.Reads, r)
+		e.Reads = append(e.Reads, Read{Subject: r.Subject, Extent: r.Extent, Seen: seen})
 		for _, from := range append(slices.Collect(r.Path.Ancestors()), r.Path) {
 			if to, moved := moves[from]; moved {
 				renamed := r

@@ -3,7 +3,9 @@ package diff
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
@@ -14,6 +16,7 @@ type Account struct {
 	Path      workspace.Path
 	Conflicts []workspace.Conflict
 	since     workspace.Timestamp // the last snapshot at which the path is as the transaction knew it
+	tx        *client.Txn
 }
 
 // Accounts groups a transaction's conflicts, which are sorted, by their paths.
@@ -27,7 +30,7 @@ func Accounts(tx *client.Txn, conflicts []workspace.Conflict) (accounts []Accoun
 	}
 	for i, c := range conflicts {
 		if i == 0 || c.Path != conflicts[i-1].Path {
-			accounts = append(accounts, Account{Path: c.Path, since: c.At - 1})
+			accounts = append(accounts, Account{Path: c.Path, since: c.At - 1, tx: tx})
 		}
 		a := &accounts[len(accounts)-1]
 		a.Conflicts, a.since = append(a.Conflicts, c), min(a.since, c.At-1)
@@ -53,10 +56,15 @@ func (a Account) Diff(ctx context.Context, c *client.Client, now workspace.Times
 	if err != nil {
 		return fmt.Sprintf("No diff: %v\n", err), false
 	}
-	if namesOnly || after.content == nil {
+	if after.kind == workspace.Dir && slices.ContainsFunc(a.Conflicts, workspace.Conflict.OfResult) {
+		return a.results(now)
+	} else if namesOnly || after.content == nil {
 		return state(after), true
 	}
 	before, err := sideAt(ctx, c, a.Path, a.since)
+	if errors.Is(err, workspace.Expired) {
+		return a.afterExpiry(ctx, c, after)
+	}
 	if err == nil {
 		text, complete, err = unified(ctx, c, before, after)
 	}

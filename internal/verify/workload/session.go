@@ -50,7 +50,7 @@ func (a *agent) begin(ctx context.Context) *session { return a.beginAs(ctx, fals
 func (a *agent) beginAs(ctx context.Context, follows bool, reserveFrom int) *session {
 	opts := []client.TxnOption{client.Reserving(reserveFrom)}
 	if follows {
-		opts = append(opts, client.Follow())
+		opts = append(opts, client.Follow(), client.Expiring()) // the record has no place for a move between calls
 	}
 	how := history.Event{Op: history.Begin, Follows: follows, Reserves: reserveFrom > 0}
 	return a.open(ctx, how, func() (*client.Txn, error) { return a.client.Begin(ctx, opts...) })

@@ -1,0 +1,19 @@
+package client
+
+import "github.com/kestrel-works/mews/workspace"
+
+// RetryByComparing is Retry as it goes once the snapshot has expired, without the wait for that.
+func (t *Txn) RetryByComparing() (*Txn, []workspace.Conflict, error) {
+	next, err := t.successor()
+	if err != nil {
+		return nil, nil, err
+	}
+	_, found, err := t.compare(t.draft.Premises(), t.Snapshot(), next.Snapshot())
+	if err == nil {
+		err = t.locked(func() error { return t.handOver(next, t.draft.Retry(found)) })
+	}
+	return next, next.draft.Conflicts(), err
+}
+
+// Describe does what a renewal does besides advancing.
+func (t *Txn) Describe() error { return t.describe() }

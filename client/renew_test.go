@@ -1,0 +1,299 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+	"weak"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+func startForgetful(t *testing.T, outcomes time.Duration) (*nodetest.Cluster, *client.Client) {
+	t.Helper()
+	cluster := nodetest.Start(t, nodetest.Options{Settings: &api.Settings{RetentionMs: 2000, OutcomeRetentionMs: uint64(outcomes.Milliseconds())}})
+	return cluster, dial(t, cluster.Addrs(), client.WithTimeout(5*time.Minute))
+}
+
+func large() []byte {
+	data := make([]byte, workspace.MaxChunkBytes+workspace.MaxInlineBytes+1)
+	rand.Read(data)
+	return data
+}
+
+// outlast returns once the cluster has let go of the present, and of a chunk that is uploaded now. That takes nearly three retention times.
+func outlast(t *testing.T, c *client.Client) {
+	t.Helper()
+	now := begin(t, c)
+	content, err := c.Upload(t.Context(), bytes.NewReader(large()))
+	check(t, err)
+	for ; ; time.Sleep(50 * time.Millisecond) {
+		if _, err := now.Stat("any"); errors.Is(err, workspace.Expired) && errors.Is(c.Download(t.Context(), content, new(bytes.Buffer)), workspace.MissingChunk) {
+			return
+		}
+	}
+}
+
+func retry(t *testing.T, tx *client.Txn, paths string) *client.Txn {
+	t.Helper()
+	next, conflicts, err := tx.Retry()
+	if check(t, err); conflictPaths(conflicts) != paths {
+		t.Fatalf("want conflicts at %q, and got:%s", paths, listed(conflicts))
+	}
+	return next
+}
+
+// Each case sets something up, and finishes after a wait that they all share.
+func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
+	t.Parallel()
+	_, c := startForgetful(t, time.Hour)
+	dir, data := t.TempDir(), large()
+	cases := map[string]func(name string) func(*testing.T){
+		"an idle follower lands, with its uploads": func(name string) func(*testing.T) {
+			tx, err := c.Begin(t.Context(), client.Follow())
+			check(t, err)
+			take(tx, "read "+name+"/x", "ls "+name, "grep 1 "+name, "swap "+name+"/y 1 2")
+			check(t, tx.WriteFile(name+"/staged", large(), 0o644))
+			w, err := tx.Create(name + "/streamed")
+			check(t, err)
+			_, err = w.Write(large())
+			check(t, err)
+			return func(t *testing.T) { check(t, w.Close()); commit(t, tx) }
+		},
+		"a follower does not advance past a conflict": func(name string) func(*testing.T) {
+			tx, err := c.Begin(t.Context(), client.Follow())
+			check(t, err)
+			take(tx, "read "+name+"/x", "put "+name+"/y 3")
+			others(t, c, "put "+name+"/x 2")
+			return func(t *testing.T) { _, err := tx.Commit(""); wantError(t, err, workspace.Expired) }
+		},
+		"open conflicts do not hold it back, and stay open": func(name string) func(*testing.T) {
+			tx, err := c.Begin(t.Context(), client.Follow())
+			check(t, err)
+			take(tx, "read "+name+"/x", "put "+name+"/y 3")
+			others(t, c, "put "+name+"/x 2", "put "+name+"/y 2")
+			tx = retry(t, tx, name+"/x "+name+"/y")
+			return func(t *testing.T) {
+				wantAbort(t, tx, name+"/x "+name+"/y")
+				tx = retry(t, tx, name+"/x "+name+"/y")
+				take(tx, "given diff "+name+"/x", "given diff "+name+"/y", "put "+name+"/y 4")
+				commit(t, tx)
+			}
+		},
+		"it does not advance past a change to what is set aside": func(name string) func(*testing.T) {
+			tx := beginKept(t, c, dir, client.Follow())
+			take(tx, "put "+name+"/y 3")
+			others(t, c, "put "+name+"/y 2")
+			tx = retry(t, tx, name+"/y")
+			others(t, c, "put "+name+"/y 4")
+			return func(t *testing.T) {
+				take(tx, "given diff "+name+"/y", "put "+name+"/y 5") // but that diff was of the first change
+				if _, err := tx.Commit(""); err == nil {
+					t.Fatal("it has overwritten a change that nobody was shown")
+				}
+				check(t, tx.Discard())
+			}
+		},
+		"a paused follower carries on, with its uploads": func(name string) func(*testing.T) {
+			tx := beginKept(t, c, dir, client.Follow())
+			take(tx, "read "+name+"/x", "ls "+name)
+			check(t, errors.Join(tx.WriteFile(name+"/large", data, 0o644), tx.Close()))
+			return func(t *testing.T) {
+				tx, err := c.Resume(t.Context(), dir, tx.ID())
+				check(t, err)
+				commit(t, tx)
+				wantFile(t, begin(t, c), name+"/large", string(data))
+			}
+		},
+		"expired work is retried": func(name string) func(*testing.T) {
+			tx := beginKept(t, c, dir)
+			take(tx, "read "+name+"/x", "ls "+name, "put "+name+"/y 3")
+			others(t, c, "put "+name+"/new 2")
+			return func(t *testing.T) {
+				_, err := tx.Commit("")
+				wantError(t, err, workspace.Expired)
+				tx = retry(t, tx, name)
+				wantAbort(t, tx, name) // although nothing has happened to the directory's own entry
+				tx = retry(t, tx, name)
+				take(tx, "given listing "+name)
+				commit(t, tx)
+			}
+		},
+		"expired work that has landed is not retried": func(name string) func(*testing.T) {
+			tx := beginKept(t, c, dir)
+			take(tx, "append "+name+"/x 2")
+			journal := dir + "/" + tx.ID().String() + ".txn"
+			check(t, os.Link(journal, journal+".saved"))
+			commit(t, tx)
+			dropLastEdit(t, journal+".saved") // as if the process had died before it heard
+			check(t, os.Rename(journal+".saved", journal))
+			return func(t *testing.T) {
+				tx, err := c.Resume(t.Context(), dir, tx.ID())
+				check(t, err)
+				_, _, err = tx.Retry()
+				wantError(t, err, workspace.Invalid, "has committed")
+				check(t, tx.Discard())
+			}
+		},
+		"a commit waits for a reservation, and says for whom": func(name string) func(*testing.T) {
+			return waitForAReservation(t, c, name)
+		},
+	}
+	finishes := map[string]func(*testing.T){}
+	for name, setUp := range cases {
+		own := fmt.Sprint("d", len(finishes))
+		others(t, c, "put "+own+"/x 1", "put "+own+"/y 1")
+		finishes[name] = setUp(own)
+	}
+	outlast(t, c)
+	for name, finish := range finishes {
+		t.Run(name, finish)
+	}
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Errorf("left behind: %v", left)
+	}
+}
+
+func dropLastEdit(t *testing.T, journal string) {
+	t.Helper()
+	info, err := os.Stat(journal)
+	check(t, err)
+	check(t, os.Truncate(journal, info.Size()-1))
+}
+
+func waitForAReservation(t *testing.T, c *client.Client, name string) func(*testing.T) {
+	status, err := c.Status(t.Context())
+	check(t, err)
+	addrs, told := []string{status.Nodes[0].Addr}, make(chan error, 1)
+	holder, err := dial(t, addrs, client.WithAuthor("Ann")).Begin(t.Context(), client.Follow(), client.Reserving(1))
+	check(t, err)
+	holder.Doomed()
+	take(holder, "stat "+name+"/x")
+	for len(status.Holders) == 0 {
+		status, err = c.Status(t.Context())
+		check(t, err)
+	}
+	waiter, err := dial(t, addrs, client.WithTimeout(5*time.Minute), client.WithWaiting(func(err error) {
+		select {
+		case told <- err:
+		default:
+		}
+	})).Begin(t.Context(), client.Follow())
+	check(t, err)
+	take(waiter, "put "+name+"/x 2")
+	landed := make(chan error)
+	go func() { _, err := waiter.Commit(""); landed <- err }()
+	wantError(t, <-told, workspace.Reserved, holder.ID().String(), "Ann")
+	return func(t *testing.T) { check(t, errors.Join(holder.Discard(), <-landed)) }
+}
+
+func TestAnIDThatIsTooOldIsRetried(t *testing.T) {
+	t.Parallel()
+	_, c := startForgetful(t, 2*time.Second)
+	tx, err := c.Begin(t.Context(), client.Follow())
+	check(t, err)
+	take(tx, "put x 1")
+	for ; !errors.Is(err, workspace.Forgotten); time.Sleep(50 * time.Millisecond) {
+		_, _, err = c.PeekOutcome(t.Context(), tx.ID())
+	}
+	_, err = tx.Commit("")
+	wantError(t, err, workspace.Expired, "retry")
+	for errors.Is(err, workspace.Expired) { // more than once only on a machine that stalls
+		tx = retry(t, tx, "")
+		_, err = tx.Commit("")
+	}
+	check(t, err)
+}
+
+func TestADroppedFollowerIsFreed(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	type key struct{}
+	held := new([64]byte)
+	freed := weak.Make(held)
+	_, err := c.Begin(context.WithValue(t.Context(), key{}, held), client.Follow())
+	check(t, err)
+	for range 1000 { // the connection may hold the context for a moment
+		if runtime.GC(); freed.Value() == nil {
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	t.Fatal("its timer keeps it alive")
+}
+
+// TestLongTasksUnderFaults has followers add to counters, with pauses in which they renew or expire, while nodes restart. No increment may be lost.
+func TestLongTasksUnderFaults(t *testing.T) {
+	t.Parallel()
+	const agents, counters = 12, 4
+	cluster, c := startForgetful(t, time.Hour)
+	plant(t, c, "0=0", "1=0", "2=0", "3=0")
+	dir := t.TempDir()
+	rounds := []chan struct{}{make(chan struct{}), make(chan struct{})}
+	var wg sync.WaitGroup
+	for i := range agents {
+		wg.Go(func() {
+			for _, over := range rounds {
+				if err := increment(t.Context(), c, dir, strconv.Itoa(i%counters), i%3 == 0, over); err != nil {
+					t.Errorf("agent %d: %v", i, err)
+					return
+				}
+			}
+		})
+	}
+	for i, over := range rounds {
+		cluster.Restart(i)
+		outlast(t, c)
+		close(over)
+		cluster.Restart(2)
+	}
+	wg.Wait()
+	for i := range counters {
+		wantFile(t, begin(t, c), strconv.Itoa(i), strconv.Itoa(len(rounds)*agents/counters))
+	}
+}
+
+func increment(ctx context.Context, c *client.Client, dir, name string, paused bool, over <-chan struct{}) error {
+	tx, err := c.BeginIn(ctx, dir, client.Follow(), client.Reserving(0))
+	add := func() error {
+		old, err := tx.ReadFile(name)
+		n, _ := strconv.Atoi(string(old))
+		if err == nil {
+			err = tx.Given(client.View{Kind: client.Content, Path: workspace.Path(name)})
+		}
+		if err == nil {
+			err = tx.WriteFile(name, []byte(strconv.Itoa(n+1)), 0o644)
+		}
+		return err
+	}
+	if err == nil {
+		err = add()
+	}
+	if err == nil && paused {
+		err = tx.Close()
+	}
+	if <-over; err == nil && paused {
+		tx, err = c.Resume(ctx, dir, tx.ID())
+	}
+	for err == nil {
+		if _, err = tx.Commit(""); !errors.Is(err, workspace.Conflicted) && !errors.Is(err, workspace.Expired) && !errors.Is(err, workspace.Fenced) {
+			break
+		}
+		var conflicts []workspace.Conflict
+		if tx, conflicts, err = tx.Retry(); len(conflicts) > 0 {
+			err = add()
+		}
+	}
+	return err
+}
