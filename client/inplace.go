@@ -30,7 +30,7 @@ func (x Proxy) Retry(finished bool) (*Txn, error) {
 	t.mu.Unlock()
 	t.passMount(next)
 	err = t.carryTo(next, func(found []workspace.Conflict) {
-		stale := append(mapped(found, func(c workspace.Conflict) workspace.Path { return c.Path }), t.draft.Differences(&next.draft.Overlay)...)
+		stale := append(mapped(found, stalePath), t.draft.Differences(&next.draft.Overlay)...)
 		next.foreign = slices.Concat(t.foreign, unknownAt(stale), next.foreign)
 	})
 	if err != nil {
@@ -38,6 +38,15 @@ func (x Proxy) Retry(finished bool) (*Txn, error) {
 	}
 	t.passEar(next)
 	return next, nil
+}
+
+// stalePath is the path that no longer shows what it did. If all that is known is that some
+// name in a directory differs, it is one that no entry has, so that the directory itself stays in place.
+func stalePath(c workspace.Conflict) workspace.Path {
+	if c.OfResult() && (c.Effect == workspace.Changed || c.Effect == workspace.Unverified) {
+		return c.Path.Join(".")
+	}
+	return c.Path
 }
 
 // Sequel begins a transaction at the commit that this one has made. It relies on all that this one read or wrote.

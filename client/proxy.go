@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client/internal/attach"
@@ -135,8 +136,12 @@ func (x Proxy) Taint(name string, cause error) error {
 	if err != nil {
 		p = workspace.Root
 	}
+	why := cause.Error()
+	if errors.Is(cause, workspace.Expired) {
+		why = txn.Lapse
+	}
 	return failed("taint", p, t.locked(func() error {
-		e, isNew := t.draft.Taint(p, cause.Error())
+		e, isNew := t.draft.Taint(p, why)
 		if !isNew {
 			return nil
 		}
@@ -145,6 +150,24 @@ func (x Proxy) Taint(name string, cause error) error {
 			t.apply(e) // at least this process must not commit
 		}
 		return err
+	}))
+}
+
+// Lapses returns the paths that are tainted only because the snapshot had expired when a tool asked about them.
+func (x Proxy) Lapses() []workspace.Path {
+	x.tx.mu.Lock()
+	defer x.tx.mu.Unlock()
+	return x.tx.draft.Lapses()
+}
+
+// Excuse lifts those of the taints of [Proxy.Lapses] that the agent has been told of.
+func (x Proxy) Excuse(told []workspace.Path) error {
+	t := x.tx
+	return failed("drop", workspace.Root, t.locked(func() error {
+		if lifted := slices.DeleteFunc(t.draft.Lapses(), func(p workspace.Path) bool { return !slices.Contains(told, p) }); len(lifted) > 0 {
+			return t.record(txn.Edit{Untaint: lifted})
+		}
+		return nil
 	}))
 }
 

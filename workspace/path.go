@@ -80,6 +80,14 @@ func (p Path) Contains(q Path) bool {
 	return p == Root || p == q || len(q) > len(p) && q[len(p)] == '/' && q[:len(p)] == p
 }
 
+// Common is the longest path that contains both.
+func (p Path) Common(q Path) Path {
+	for !p.Contains(q) {
+		p = p.Parent()
+	}
+	return p
+}
+
 // Rebase is where p ends up when from, which must contain it, moves to to.
 func (p Path) Rebase(from, to Path) Path {
 	return to.Join(strings.TrimPrefix(string(p[len(from):]), "/"))

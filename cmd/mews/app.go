@@ -6,13 +6,16 @@ import (
 	"io"
 	"os"
 	"os/user"
+	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/pflag"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -76,8 +79,28 @@ func (a *app) client() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	a.conn, err = client.Dial(addrs, client.WithTimeout(a.timeout), client.WithAuthor(a.who()), client.WithToken(a.token))
+	a.conn, err = client.Dial(addrs, client.WithTimeout(a.timeout), client.WithAuthor(a.who()), client.WithToken(a.token),
+		client.WithWaiting(a.sayWaiting()), client.WithCache(a.cached))
 	return a.conn, err
+}
+
+// sayWaiting says for whom a commit waits: at once, and again only when that is someone else.
+func (a *app) sayWaiting() func(error) {
+	var last atomic.Value
+	return func(reserved error) {
+		if last.Swap(reserved.Error()) != reserved.Error() {
+			a.notef("mews: waiting: %v", reserved)
+		}
+	}
+}
+
+// cached looks in the cache that the mounts share.
+func (a *app) cached(hash workspace.Hash) []byte {
+	state, err := a.stateDir()
+	if err != nil {
+		return nil
+	}
+	return (&mount.Cache{Dir: filepath.Join(filepath.Dir(state), "cache")}).Get(hash)
 }
 
 // who is the author of this command's commits.

@@ -56,7 +56,7 @@ Exit codes: 0 done, 1 error, 2 usage, 3 done but for the files named, 75 conflic
 	addGroup(root, "Files", catCommand(a), statCommand(a), lsCommand(a), grepCommand(a), globCommand(a), putCommand(a), rmCommand(a), mvCommand(a), mkdirCommand(a),
 		importCommand(a), exportCommand(a))
 	addGroup(root, "Files that many change", peekCommand(a), appendCommand(a), swapCommand(a), watchCommand(a), hotCommand(a))
-	addGroup(root, "Transactions", beginCommand(a), diffCommand(a), checkCommand(a), advanceCommand(a), commitCommand(a),
+	addGroup(root, "Transactions", beginCommand(a), diffCommand(a), readsCommand(a), checkCommand(a), advanceCommand(a), commitCommand(a),
 		retryCommand(a), dropCommand(a), abortCommand(a), outcomeCommand(a))
 	addGroup(root, "History", logCommand(a), showCommand(a), revertCommand(a))
 	addGroup(root, "For unmodified tools", runCommand(a), mountCommand(a), mcpCommand(a))

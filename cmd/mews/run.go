@@ -206,7 +206,6 @@ func (a *attempt) commit(ctx context.Context, tx *client.Txn) error {
 		} else if !errors.Is(err, workspace.Reserved) || ctx.Err() != nil {
 			return err
 		}
-		a.notef("mews: waiting: %v", err)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/verify/local"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
@@ -26,6 +27,10 @@ type runCluster struct {
 }
 
 func startForRuns(t *testing.T, cuts ...string) *runCluster {
+	return startWith(t, nil, cuts...)
+}
+
+func startWith(t *testing.T, settings *api.Settings, cuts ...string) *runCluster {
 	nodetest.NeedFUSE(t)
 	binary, err := exec.LookPath("mews")
 	check(t, err)
@@ -35,7 +40,7 @@ func startForRuns(t *testing.T, cuts ...string) *runCluster {
 			failOnExit(t)(n, end)
 		}
 	}
-	cluster, err := local.Start(t.Context(), local.Options{Binary: binary, Dir: t.TempDir(), Cuts: cuts, Exited: exited})
+	cluster, err := local.Start(t.Context(), local.Options{Binary: binary, Dir: t.TempDir(), Cuts: cuts, Settings: settings, Exited: exited})
 	check(t, err)
 	t.Cleanup(func() { cluster.Close() })
 	c, err := client.Dial(cluster.Addrs())

@@ -56,7 +56,7 @@ func (a *app) keepMewsTxnSet(value string) {
 	}
 }
 
-const followUsage = "advance the snapshot, where that is safe, before reading something that has changed"
+const followUsage = "advance the snapshot, where that is safe, before reading something that has changed and before it expires"
 
 func following(follow bool) []client.TxnOption {
 	if follow {

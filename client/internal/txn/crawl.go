@@ -29,7 +29,7 @@ func (d *Draft) Crawls(reads []*api.Observation) (crawls []*api.Crawl) {
 				extents[command] = &extent{dir: s.Path}
 			}
 			extents[command].paths++
-			extents[command].dir = commonDir(extents[command].dir, s.Path)
+			extents[command].dir = extents[command].dir.Common(s.Path)
 		}
 	}
 	for _, command := range slices.Sorted(maps.Keys(extents)) {
@@ -45,13 +45,6 @@ func (d *Draft) Crawls(reads []*api.Observation) (crawls []*api.Crawl) {
 		}
 	}
 	return crawls
-}
-
-func commonDir(dir, p workspace.Path) workspace.Path {
-	for !dir.Contains(p) {
-		dir = dir.Parent()
-	}
-	return dir
 }
 
 var (

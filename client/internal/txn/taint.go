@@ -22,8 +22,16 @@ func (d *Draft) Taint(p workspace.Path, cause string) (Edit, bool) {
 	if _, known := d.taints[p]; !known && len(d.taints) >= maxTaints {
 		p = workspace.Root
 	}
-	_, known := d.taints[p]
-	return Edit{Taints: []Taint{{p, cause}}}, !known
+	old, known := d.taints[p]
+	return Edit{Taints: []Taint{{p, cause}}}, !known || old == Lapse && cause != Lapse
+}
+
+// Lapse is the cause of a taint that came of an expired snapshot, which a retry puts right.
+const Lapse = "the snapshot had expired"
+
+// Lapses returns the paths of those taints.
+func (d *Draft) Lapses() []workspace.Path {
+	return slices.DeleteFunc(d.taintedUnder(workspace.Root), func(p workspace.Path) bool { return d.taints[p] != Lapse })
 }
 
 func (d *Draft) applyToTaints(e Edit) {

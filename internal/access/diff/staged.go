@@ -27,9 +27,6 @@ func Staged(ctx context.Context, c *client.Client, tx *client.Txn, fn func(chang
 			continue // its rename says so
 		}
 		text, err := OfChange(ctx, c, change, source)
-		if errors.Is(err, workspace.Expired) {
-			text, err = "The snapshot has expired; \"mews cat --mine\" still shows what you wrote.\n", nil
-		}
 		if err != nil {
 			return err
 		}
@@ -111,11 +108,24 @@ func OfChange(ctx context.Context, c *client.Client, change client.Change, sourc
 	}
 	before := side{path: source}
 	if change.Was == workspace.File || change.Was == workspace.Symlink {
-		if before, err = sideAt(ctx, c, source, change.Since); err != nil {
+		if before, err = sideAt(ctx, c, source, change.Since); errors.Is(err, workspace.Expired) {
+			return afterExpiry(ctx, c, change)
+		} else if err != nil {
 			return "", err
 		}
 	}
 	text, _, err := unified(ctx, c, before, side{change.Path, change.Content, change.Kind, change.Executable})
+	return text, err
+}
+
+func afterExpiry(ctx context.Context, c *client.Client, change client.Change) (string, error) {
+	if change.Content == nil {
+		return "", nil // its headline says what there is to say
+	}
+	text, _, err := fromBase(ctx, c, change.Base, side{change.Path, change.Content, change.Kind, change.Executable})
+	if errors.Is(err, workspace.MissingChunk) {
+		return "The cluster no longer keeps what was uploaded for it; \"mews retry\" uploads that again, if it can.\n", nil
+	}
 	return text, err
 }
 

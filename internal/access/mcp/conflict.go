@@ -77,6 +77,8 @@ func (t *txn) chores(views []client.View) string {
 
 func chore(c workspace.Conflict) string {
 	switch gone := c.Effect == workspace.Deleted || c.Effect == workspace.Moved; {
+	case c.Effect == workspace.Unverified: // it may be gone, or a directory
+		return fmt.Sprintf("call retry with show set, to see what became of %s", c.Path)
 	case c.Why == workspace.Searched:
 		return fmt.Sprintf("search %s again for %s, with the same arguments", c.Via, c.Search)
 	case c.Why == workspace.Listed && (!gone || c.Path != c.Via):

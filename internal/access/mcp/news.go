@@ -17,7 +17,7 @@ import (
 const (
 	callRetry = "Next: call retry, with show set. It keeps your work, and says what is left to do."
 	inDoubt   = "OUTCOME UNKNOWN: the commit may have landed, so do not do the work again. Call commit again, which is safe, until it says how it ended."
-	expired   = "The transaction's snapshot has expired, so it can be neither committed nor retried. Read any staged files that you want to keep, then call abort and begin."
+	expired   = "The transaction's snapshot has expired, so it cannot commit as it stands. Next: call retry, with show set. It keeps your work, and says what has changed."
 )
 
 // patience is how long a result waits for news.

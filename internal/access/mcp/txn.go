@@ -141,9 +141,7 @@ func (s *session) retry(ctx context.Context, args retryArgs) (*reply, error) {
 		return nil, err
 	}
 	next, conflicts, err := t.Retry()
-	if errors.Is(err, workspace.Expired) {
-		return failure("%s", expired), nil
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	s.enter(next)

@@ -57,6 +57,9 @@ func (c *Cache) pathOf(hash []byte) string {
 	return filepath.Join(c.Dir, name[:2], name[2:])
 }
 
+// Get returns the content that has a hash, or nil.
+func (c *Cache) Get(hash workspace.Hash) []byte { return c.get(hash[:]) }
+
 func (c *Cache) get(hash []byte) []byte {
 	path := c.pathOf(hash)
 	data, err := os.ReadFile(path)

@@ -310,7 +310,7 @@ func (n *node) stage() (err error) {
 }
 
 func (m *Mount) put(name string, data io.Reader, mode uint32) error {
-	content, err := m.client.Upload(m.ctx, data)
+	content, err := m.tx.Upload(data)
 	if err != nil {
 		return err
 	}

@@ -73,7 +73,7 @@ func (m *Mount) Commit(message string) (landed Landing, err error) {
 			return nil
 		}
 		at, err := m.tx.Commit(message)
-		if _, aborted := errors.AsType[*workspace.AbortError](err); aborted {
+		if NeedsRetry(err) {
 			return cmp.Or(m.retry(true), err)
 		} else if err == nil {
 			landed = Landing{m.tx.ID(), at}
@@ -82,6 +82,12 @@ func (m *Mount) Commit(message string) (landed Landing, err error) {
 		return err
 	})
 	return landed, err
+}
+
+// NeedsRetry reports whether a commit has failed in a way that takes a new transaction.
+func NeedsRetry(err error) bool {
+	_, aborted := errors.AsType[*workspace.AbortError](err)
+	return aborted || errors.Is(err, workspace.Expired)
 }
 
 // carryOn follows a commit. If it fails, the work has landed all the same, and the mount is of no more use.

@@ -113,7 +113,7 @@ func (t *Task) land(ctx context.Context) error {
 			return err
 		}
 		err := t.commit(ctx)
-		if _, aborted := errors.AsType[*workspace.AbortError](err); !aborted {
+		if !mount.NeedsRetry(err) {
 			return err
 		}
 		t.mount.Fence()
@@ -158,7 +158,8 @@ func (t *Task) commit(ctx context.Context) error {
 		case errors.Is(err, workspace.Unknown) && (doubts == mostRounds || ctx.Err() != nil):
 			t.inDoubt = err
 			return err
-		case ctx.Err() == nil && (errors.Is(err, workspace.Reserved) || errors.Is(err, workspace.Unknown)):
+		case ctx.Err() == nil && errors.Is(err, workspace.Reserved): // the client has said for whom it waits
+		case ctx.Err() == nil && errors.Is(err, workspace.Unknown):
 			t.Notef("mews: waiting: %v", err)
 		case err != nil:
 			return errors.Join(err, t.mount.TakeBack())

@@ -20,8 +20,9 @@ type Notice struct {
 	Text string
 	Mark string // which ends Text, and is in no other
 
-	tx    *client.Txn
-	views []client.View // what it shows in full
+	tx     *client.Txn
+	views  []client.View    // what it shows in full
+	lapses []workspace.Path // the failed reads that it owns up to
 }
 
 const markBytes = 32
@@ -34,6 +35,7 @@ func (t *Task) notice(tx *client.Txn, text string, views []client.View) *Notice 
 const (
 	changed   = "mews: other agents have changed files that you relied on. The tree now has their changes, and nothing was merged. "
 	goOn      = "Take them into account, and go on.\n"
+	lapsed    = "Before that, your last commands got \"Stale file handle\" for %s, such as %.200s. Run them again, and check whatever they wrote.\n"
 	notLanded = "Your work has not landed yet. Check that it still holds, do what is asked below, and stop again.\n"
 )
 
@@ -61,6 +63,10 @@ func (t *Task) describe(ctx context.Context, room int, atStop bool) *Notice {
 	if atStop {
 		head = changed + notLanded
 	}
+	lapses := tx.Proxy().Lapses()
+	if len(lapses) > 0 {
+		head += fmt.Sprintf(lapsed, paths(len(lapses)), (&report{Task: t}).relative(lapses[0]))
+	}
 	// A quarter of the room is kept for what is left to do.
 	r := report{Task: t, ctx: ctx, tx: tx, room: room*3/4 - len(head), authors: map[workspace.TxnID]string{}, left: map[string][]workspace.Path{}}
 	ranAgain := 0
@@ -78,7 +84,9 @@ func (t *Task) describe(ctx context.Context, room int, atStop bool) *Notice {
 		text += fmt.Sprintf("\nBy running a command again you have seen the changes to %s.\n", paths(ranAgain))
 	}
 	text += r.toDo(room - len(text) - markBytes)
-	return t.notice(tx, text+r.ownChanges(room-len(text)-markBytes), r.views)
+	notice := t.notice(tx, text+r.ownChanges(room-len(text)-markBytes), r.views)
+	notice.lapses = lapses
+	return notice
 }
 
 // accounts puts first the paths that the agent has changed too, for which nothing but the diff will do.
@@ -123,7 +131,7 @@ func (r *report) headline(account diff.Account) string {
 		commands = append(commands, r.tx.Readers(c)...)
 	}
 	slices.Sort(commands)
-	line := fmt.Sprintf("\n%s: %s by %s after %s", r.relative(path.Path), path.Effect, r.author(path.By), path.Reason())
+	line := fmt.Sprintf("\n%s: %s after %s", r.relative(path.Path), path.Deed(r.author(path.By)), path.Reason())
 	if len(commands) > 0 {
 		line += ", through " + quoted(slices.Compact(commands))
 	}
@@ -131,7 +139,7 @@ func (r *report) headline(account diff.Account) string {
 }
 
 func (r *report) author(txn workspace.TxnID) string {
-	if r.authors[txn] == "" {
+	if r.authors[txn] == "" && txn != (workspace.TxnID{}) {
 		commit, _ := r.client.Show(r.ctx, txn) // the diff is of use without it
 		r.authors[txn] = fmt.Sprintf("%.80s", workspace.OneLine(cmp.Or(commit.Identity, commit.Author, "another agent")))
 		if subject, _, _ := strings.Cut(commit.Message, "\n"); subject != "" {

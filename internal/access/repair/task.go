@@ -205,7 +205,7 @@ func (t *Task) Heard(n *Notice) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// If the transaction has moved again, this fails, and the conflicts will be told again.
-	if n == nil || n.tx.Given(n.views...) != nil {
+	if n == nil || n.tx.Given(n.views...) != nil || n.tx.Proxy().Excuse(n.lapses) != nil {
 		return
 	}
 	told := t.told.in(n.tx.ID())

@@ -116,7 +116,7 @@ func (v *View) Admits(span keys.Span, oldest workspace.Timestamp) error {
 		return ErrNotOwned
 	}
 	if oldest < v.Floor {
-		return workspace.Errorf(workspace.Expired, "snapshot %d is older than the cluster keeps; begin a new transaction", oldest)
+		return workspace.Errorf(workspace.Expired, "snapshot %d is older than the cluster keeps; retry the transaction, or begin a new one", oldest)
 	}
 	return nil
 }
