@@ -101,6 +101,9 @@ func invocation(words []string) (c mini.Command, err error) {
 	if c.Top == "" || !isDefault(gitDir, filepath.Join(c.Top, ".git")) || !isDefault(workTree, c.Top) {
 		return c, errNotOurs
 	}
+	if _, inside := fromTop(c.Top, os.TempDir()); inside { // where a miniature would be part of the work
+		_ = os.Unsetenv("TMPDIR")
+	}
 	c.Prefix = strings.TrimPrefix(c.Dir[len(c.Top):], "/")
 	return c, nil
 }

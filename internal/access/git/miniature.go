@@ -91,7 +91,7 @@ func (m *miniature) setIdentity() error {
 
 func (m *miniature) addCommits() (err error) {
 	base := m.slice.Commit
-	if base.Files, base.Parents = m.slice.Base, nil; base.ID == "" { // it will not be printed
+	if base.Files, base.Parents = m.slice.Base, nil; base.Author.Name == "" { // it will not be printed, but git needs one
 		base.Author, base.Committer = m.signature(time.Unix(0, 0)), m.signature(time.Unix(0, 0))
 	}
 	if m.base, err = m.Commit(base); err != nil {
@@ -181,7 +181,7 @@ func (m *miniature) commits() (commits []mini.Commit, _ error) {
 		if err != nil {
 			return nil, err
 		} else if len(c.Parents) != 1 {
-			return nil, unchanged(`HEAD has already landed, and cannot be changed; make a new commit`)
+			return nil, unchanged(headHasLanded)
 		}
 		id, c.Parents, c.Files = c.Parents[0], nil, c.Files.Over(m.slice.Base)
 		commits = append(commits, c)

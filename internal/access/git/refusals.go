@@ -13,10 +13,11 @@ import (
 var selfContained = []string{"version", "help", "ls-remote", "check-ref-format", "hash-object", "merge-file", "stripspace", "patch-id", "interpret-trailers", "credential"}
 
 const (
-	noBranches  = "a mews mount has no branches, and needs none: nobody else sees this task's work until it lands. Edit the files where they are"
-	noRemotes   = "a mews mount has no remote: the work tree lands by itself when the task ends, and others' commits come in by themselves"
-	pastIsFixed = `only this task's own commits can be changed or restored from in a mews mount. For an older version of a file, use "git show REV:path > path"`
-	noIgnored   = `git in a mews mount does not see ignored files; use ls, find or rm for those`
+	noBranches    = "a mews mount has no branches, and needs none: nobody else sees this task's work until it lands. Edit the files where they are"
+	noRemotes     = "a mews mount has no remote: the work tree lands by itself when the task ends, and others' commits come in by themselves"
+	pastIsFixed   = `only this task's own commits can be changed or restored from in a mews mount. For an older version of a file, use "git show REV:path > path"`
+	headHasLanded = "HEAD has already landed, and cannot be changed; make a new commit"
+	noIgnored     = `git in a mews mount does not see ignored files; use ls, find or rm for those`
 )
 
 var advice = map[string][]string{

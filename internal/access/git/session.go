@@ -100,7 +100,7 @@ func (s *session) hasInclusion(words []string) bool {
 }
 
 func (s *session) pathspec(word string) (repo.Pathspec, bool) {
-	if p, ok := s.fromTop(word); ok {
+	if p, ok := fromTop(s.Top, word); ok {
 		return repo.ParsePathspec("", p)
 	}
 	spec, ok := repo.ParsePathspec(s.Prefix, word)
@@ -109,11 +109,11 @@ func (s *session) pathspec(word string) (repo.Pathspec, bool) {
 }
 
 // fromTop is for an absolute path into the repository, however the way to the top is spelled.
-func (s *session) fromTop(word string) (_ string, ok bool) {
+func fromTop(top, word string) (_ string, ok bool) {
 	for i := 1; filepath.IsAbs(word) && i <= len(word); i++ {
 		if i < len(word) && word[i] != '/' {
 			continue
-		} else if real, _ := filepath.EvalSymlinks(word[:i]); real == s.Top {
+		} else if real, _ := filepath.EvalSymlinks(word[:i]); real == top {
 			return "." + word[i:], true
 		}
 	}
@@ -179,6 +179,8 @@ func (s *session) isPath(word string) bool {
 func (s *session) checkSource(slice *repo.Slice) error {
 	if locate(slice, s.restoresFrom) == inPast {
 		return errors.New(pastIsFixed)
+	} else if s.has("--amend") && len(slice.Commits) == 0 {
+		return unchanged(headHasLanded)
 	} else if stash := stashNamed(slice, s.restoresFrom); stash != nil {
 		if paths := stash.Outdated(slice.Base); len(paths) > 0 {
 			return fmt.Errorf(`nothing was changed: since %s was made, another commit has changed %q, and mews merges nothing unseen. `+
@@ -262,7 +264,7 @@ func (s *session) tryChange() error {
 func (s *session) git(m *miniature, stdout, stderr io.Writer) error {
 	words := slices.Clone(s.words)
 	for _, at := range s.operands {
-		if p, ok := s.fromTop(words[at]); ok && s.extent != repo.Nothing {
+		if p, ok := fromTop(s.Top, words[at]); ok && s.extent != repo.Nothing {
 			words[at] = m.Dir + p[1:]
 		}
 	}

@@ -165,7 +165,7 @@ func (t tree) isNested(dir string) (bool, error) {
 		if err == nil && path.Base(p) == "HEAD" {
 			_, err = t.tx.Lstat(t.name(path.Join(parent(p), "objects")))
 		}
-		if isAbsence(err) {
+		if isAbsence(err) || errors.Is(err, workspace.Denied) {
 			return "", mini.File{}, nil
 		}
 		return p, mini.File{}, err

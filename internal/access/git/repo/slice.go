@@ -170,6 +170,9 @@ func (t tree) addWitnesses(r Request, paths []string, s *Slice) error {
 			}
 			return found == ""
 		})
+		if errors.Is(err, workspace.Denied) { // a token may read a directory, and not the one above
+			err = nil
+		}
 		return found, f, err
 	}
 	dirs := append(slices.Clone(s.Dirs), r.Dir)

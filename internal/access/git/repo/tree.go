@@ -54,7 +54,7 @@ func isAbsence(err error) bool {
 
 func (t tree) read(p string) (_ mini.File, isDir bool, _ error) {
 	e, content, err := t.tx.Content(t.name(p))
-	if isAbsence(err) || errors.Is(err, workspace.Invalid) {
+	if isAbsence(err) || errors.Is(err, workspace.Invalid) || errors.Is(err, workspace.Denied) {
 		return mini.File{}, false, nil
 	} else if err != nil || e.Kind == api.Kind_DIR {
 		return mini.File{}, err == nil, err
