@@ -27,9 +27,9 @@ type mountFlags struct {
 	cache               int64
 
 	// What the command decides, and no flag does.
-	supervised bool
-	scans      func(mount.Process) bool
-	needless   func(mount.Process) mount.View
+	supervised, agent bool
+	scans             func(mount.Process) bool
+	needless          func(mount.Process) mount.View
 }
 
 func (f *mountFlags) add(cmd *cobra.Command) {
@@ -100,7 +100,7 @@ func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f
 	m, err := mount.New(ctx, a.conn, tx, dir, mount.Options{
 		Scratch: filepath.Join(b.dir, "scratch"), Ignore: f.ignore, UnsafeLinks: f.unsafeLinks,
 		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache}, Warn: a.warner(),
-		Supervised: f.supervised, Scans: f.scans, Search: f.needless, Marker: f.marker,
+		Supervised: f.supervised, Agent: f.agent, Scans: f.scans, Search: f.needless, Marker: f.marker,
 	})
 	if err == nil {
 		a.serveForwarded(m.Control, m.Txn)

@@ -30,7 +30,7 @@ func (r *runner) chooseHarness(cmd *cobra.Command) error {
 		return usagef("--harness is one of %s, or none", strings.Join(harness.Names(), ", "))
 	}
 	if r.harness != nil {
-		r.supervised, r.follow = true, r.follow || !cmd.Flags().Changed("follow")
+		r.supervised, r.agent, r.follow = true, true, r.follow || !cmd.Flags().Changed("follow")
 	}
 	return nil
 }

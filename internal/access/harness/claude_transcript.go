@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/internal/access/mount"
-	"github.com/kestrel-works/mews/internal/access/repair"
 )
 
 // transcriptLag is how long Claude Code may hold a row before it writes it: 100 ms, and some to spare.
@@ -34,7 +33,7 @@ type claudeRow struct {
 
 // readTranscript catches up with the conversation. A notice is only ever attached between two turns,
 // so any later row from the model is part of an answer to a request that had it.
-func (c *claudeRun) readTranscript(task *repair.Task, path string) error {
+func (c *claudeRun) readTranscript(task hearer, path string) error {
 	return c.transcript.Read(path, func(line []byte) {
 		var row claudeRow
 		switch {
@@ -55,7 +54,7 @@ func (c *claudeRun) readTranscript(task *repair.Task, path string) error {
 
 // awaitEvidence holds up the model's answer until the transcript shows whether it had the last notice.
 // Otherwise it would mend a file before mews knew that it had been told to, and have to mend it again.
-func (c *claudeRun) awaitEvidence(ctx context.Context, task *repair.Task, path string) (err error) {
+func (c *claudeRun) awaitEvidence(ctx context.Context, task hearer, path string) (err error) {
 	const longest = 5 * time.Second // all of which a lost notice costs
 	if _, missing := os.Stat(path); missing == nil && c.outbox.Pending() {
 		poll(ctx, longest, func() bool {
@@ -71,7 +70,7 @@ func (c *claudeRun) awaitEvidence(ctx context.Context, task *repair.Task, path s
 
 // usersHooksObject waits for the user's own stop hooks, which run alongside ours, and reports whether one has told
 // the model to go on. So a commit does not fall in the middle of a formatter's work, or land what a check has refused.
-func (c *claudeRun) usersHooksObject(ctx context.Context, task *repair.Task, path string) bool {
+func (c *claudeRun) usersHooksObject(ctx context.Context, task hearer, path string) bool {
 	const longest = 10 * time.Minute // which is Claude Code's own default for a hook
 	poll(ctx, longest, func() bool { return !slices.ContainsFunc(children(c.PID()), c.isUsersHook) })
 	time.Sleep(transcriptLag)

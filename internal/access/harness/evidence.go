@@ -23,6 +23,9 @@ type Outbox struct {
 	sent, shown []*repair.Notice
 }
 
+// A hearer is a [repair.Task].
+type hearer interface{ Heard(*repair.Notice) }
+
 // mostSent bounds the notices that are watched for. Each repeats whatever those before it failed to say.
 const mostSent = 8
 
@@ -81,7 +84,7 @@ func (o *Outbox) Forgotten() {
 }
 
 // Answered notes that the model has answered a request that held all that was shown, and tells the task so.
-func (o *Outbox) Answered(task interface{ Heard(*repair.Notice) }) {
+func (o *Outbox) Answered(task hearer) {
 	o.mu.Lock()
 	defer o.mu.Unlock() // so that a concurrent hook does not go on before the task knows
 	for _, n := range o.shown {

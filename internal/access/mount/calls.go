@@ -23,7 +23,8 @@ type calls struct {
 	read      bool
 	firstCall Tick
 	fencedTo  Tick
-	cached    []cachedName // since the last call ended
+	cached    []cachedName              // since the last call ended
+	readFor   map[workspace.Path]string // the command for which the harness last opened each file
 }
 
 type cachedName struct {
@@ -41,7 +42,7 @@ func (m *Mount) Running(command string) (read bool) {
 		c.since = Now()
 	}
 	if c.firstCall == 0 && command != "" {
-		c.firstCall = c.since
+		c.firstCall, c.readFor = c.since, map[workspace.Path]string{}
 	}
 	cached, read := c.cached, c.read
 	c.command, c.cached, c.read = command, nil, false
@@ -69,20 +70,31 @@ func (c *calls) noteCached(dir *node, name string) {
 	}
 }
 
+// Glance ends the credit for a harness's own look at a name, such as a check of its permissions, which shows the model no content.
+const Glance = " (stat)"
+
 // as is the transaction, with a read of p credited to whoever wants it. A process that is older than the
 // running call is the harness, or was left running. It reads for that call only if the call names the file.
-func (m *Mount) as(v *viewer, p workspace.Path) *client.Txn {
+// A harness that goes back to such a file is keeping that call's result fresh.
+func (m *Mount) as(v *viewer, p workspace.Path, lookup bool) *client.Txn {
 	c := &m.calls
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	harness := m.Agent && v.PID != 0 && v.Started < cmp.Or(c.firstCall, math.MaxUint64)
 	switch {
 	case c.command != "" && (v.Started >= c.since || p != workspace.Root && strings.Contains(c.command, p.Name())):
-		c.read = true
+		if c.read = true; harness && !lookup {
+			c.readFor[p] = c.command
+		}
 		return m.tx.As(c.command)
-	case v.PID != 0 && v.Started < c.firstCall: // whose arguments are a prompt
-		return m.tx.As(path.Base(v.Args[0]))
+	case !harness:
+		return m.tx.As(v.line)
+	case c.readFor[p] != "":
+		return m.tx.As(c.readFor[p])
+	case lookup:
+		return m.tx.As(path.Base(v.Args[0]) + Glance)
 	}
-	return m.tx.As(v.line)
+	return m.tx.As(path.Base(v.Args[0])) // without its arguments, which hold a prompt
 }
 
 // TxnFor is the transaction in which to read on behalf of a thread that has made a call: see package control.
@@ -94,7 +106,7 @@ func (m *Mount) TxnFor(thread int) *client.Txn {
 	if v.view == (scan{}) {
 		return m.tx.Proxy().Unrelied()
 	}
-	return m.as(v, workspace.Root)
+	return m.as(v, workspace.Root, false)
 }
 
 // first is when the first call began, and the end of time before there has been one.

@@ -124,7 +124,7 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	if !cacheable {
 		out.SetEntryTimeout(time.Nanosecond) // with none, go-fuse would have its absence cached
 	}
-	if child, err = n.lookupAs(ctx, n.m.as(v, p), name, child); child == nil || child.tracked() && child.kind() != syscall.S_IFDIR {
+	if child, err = n.lookupAs(ctx, n.m.as(v, p, true), name, child); child == nil || child.tracked() && child.kind() != syscall.S_IFDIR {
 		n.m.calls.noteCached(n, name)
 	}
 	if err != nil {

@@ -72,7 +72,7 @@ func (n *node) credit(v *viewer, h *handle) error {
 	if h.covered || !n.tracked() {
 		return nil
 	}
-	tx := n.m.as(v, n.path())
+	tx := n.m.as(v, n.path(), false)
 	return cmp.Or(n.relyAfterAll(tx), tx.Proxy().Reread(n.path(), false))
 }
 

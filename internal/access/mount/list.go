@@ -79,7 +79,7 @@ func (h *dirHandle) Releasedir(context.Context, uint32) {
 func (n *node) entries(v *viewer) ([]fuse.DirEntry, syscall.Errno) {
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
-	tx, tracked := n.m.as(v, n.path()), n.tracked()
+	tx, tracked := n.m.as(v, n.path(), false), n.tracked()
 	var found []Entry
 	var ok bool
 	var err error

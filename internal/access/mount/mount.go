@@ -57,6 +57,8 @@ type Options struct {
 	Search func(Process) View
 	// Supervised refuses a commit by any other process, which would go round the checks that the mount's owner makes.
 	Supervised bool
+	// Agent says that the programs which start before the first tool call are an agent's harness.
+	Agent bool
 }
 
 // A Mount is one transaction, at one directory.

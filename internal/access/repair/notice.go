@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/diff"
+	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -50,7 +51,7 @@ type report struct {
 	diffs strings.Builder
 	views []client.View
 	// left is what is not shown, by the commands that would show it. Those with none must be read.
-	left map[string][]workspace.Path
+	left map[string][]workspace.PathConflict
 }
 
 // describe tells of the open conflicts, with as many diffs as fit, and of the changes that must be made again. It is nil if there are none.
@@ -68,15 +69,15 @@ func (t *Task) describe(ctx context.Context, room int, atStop bool) *Notice {
 		head += fmt.Sprintf(lapsed, paths(len(lapses)), (&report{Task: t}).relative(lapses[0]))
 	}
 	// A quarter of the room is kept for what is left to do.
-	r := report{Task: t, ctx: ctx, tx: tx, room: room*3/4 - len(head), authors: map[workspace.TxnID]string{}, left: map[string][]workspace.Path{}}
+	r := report{Task: t, ctx: ctx, tx: tx, room: room*3/4 - len(head), authors: map[workspace.TxnID]string{}, left: map[string][]workspace.PathConflict{}}
 	ranAgain := 0
 	for _, account := range r.accounts() {
-		commands := readers(tx, workspace.ByPath(account.Conflicts)[0])
+		commands := t.reruns(tx, workspace.ByPath(account.Conflicts)[0])
 		if len(commands) > 0 && !slices.ContainsFunc(commands, func(c string) bool { return !t.told.in(tx.ID()).ranAgain[c] }) {
 			r.views, ranAgain = append(r.views, account.View()), ranAgain+1
 		} else if !r.show(account) {
 			key := quoted(commands)
-			r.left[key] = append(r.left[key], account.Path)
+			r.left[key] = append(r.left[key], workspace.ByPath(account.Conflicts)[0])
 		}
 	}
 	text := head + r.diffs.String()
@@ -93,7 +94,7 @@ func (t *Task) describe(ctx context.Context, room int, atStop bool) *Notice {
 func (r *report) accounts() []diff.Account {
 	var mine, others []diff.Account
 	for _, account := range diff.Accounts(r.tx, r.tx.Ungiven()) {
-		if readers(r.tx, workspace.ByPath(account.Conflicts)[0]) == nil {
+		if r.reruns(r.tx, workspace.ByPath(account.Conflicts)[0]) == nil {
 			mine = append(mine, account)
 		} else {
 			others = append(others, account)
@@ -130,6 +131,7 @@ func (r *report) headline(account diff.Account) string {
 	for _, c := range account.Conflicts {
 		commands = append(commands, r.tx.Readers(c)...)
 	}
+	commands = slices.DeleteFunc(commands, func(c string) bool { return strings.HasSuffix(c, mount.Glance) })
 	slices.Sort(commands)
 	line := fmt.Sprintf("\n%s: %s after %s", r.relative(path.Path), path.Deed(r.author(path.By)), path.Reason())
 	if len(commands) > 0 {
@@ -160,11 +162,13 @@ func (r *report) toDo(room int) string {
 	}
 	for _, commands := range slices.Sorted(maps.Keys(r.left)) {
 		if left := r.left[commands]; commands != "" {
-			items = append(items, fmt.Sprintf("Run %s again, exactly so. It read %s whose changes are not shown here, such as %s.", commands, paths(len(left)), r.relative(left[0])))
+			items = append(items, fmt.Sprintf("Run %s again, exactly so, or else `mews retry --show`. It read %s whose changes are not shown here, such as %s, by %s.",
+				commands, paths(len(left)), r.relative(left[0].Path), r.author(left[0].By)))
 		}
 	}
-	for _, p := range r.left[""] {
-		items = append(items, fmt.Sprintf("The change to %s is not shown here. Run `mews cat %s`, or `mews retry --show` for all the diffs.", r.relative(p), workspace.OneLine(string(p))))
+	for _, c := range r.left[""] {
+		items = append(items, fmt.Sprintf("The change to %s by %s is not shown here. Run `mews cat %s`, or `mews retry --show` for all the diffs.",
+			r.relative(c.Path), r.author(c.By), workspace.OneLine(string(c.Path))))
 	}
 	var text string
 	for i, item := range items {

@@ -49,9 +49,11 @@ type Task struct {
 	client *client.Client
 
 	mu      sync.Mutex // held while the transaction moves, so that no call starts meanwhile
-	running map[string]runningCall
+	running map[string]*runningCall
 	// began has the transaction in which each conversation but the main one made its first call.
-	began   map[string]workspace.TxnID
+	began map[string]workspace.TxnID
+	// calls has the commands of the calls that each of the mount's credits stands for. There are several if they ran at once.
+	calls   map[string][]string
 	told    told
 	landed  mount.Landing
 	stashed string // what the model was last told that git holds outside the work tree
@@ -71,12 +73,13 @@ type Call struct {
 
 type runningCall struct {
 	Call
-	txn workspace.TxnID
+	txn  workspace.TxnID
+	read bool // something has been read while it ran
 }
 
 // New returns the task that is done in m.
 func New(c *client.Client, m *mount.Mount, o Options) *Task {
-	return &Task{Options: o, mount: m, client: c, running: map[string]runningCall{}, began: map[string]workspace.TxnID{}}
+	return &Task{Options: o, mount: m, client: c, running: map[string]*runningCall{}, began: map[string]workspace.TxnID{}, calls: map[string][]string{}}
 }
 
 // Started comes before a tool call. If it fails, the call must be denied, and the model told why.
@@ -89,8 +92,9 @@ func (t *Task) Started(call Call) error {
 	} else if call.Conversation != "" {
 		t.began[call.Conversation] = txn
 	}
-	t.running[call.ID], t.idleStops = runningCall{call, txn}, 0
-	t.mount.Running(t.commands())
+	others := slices.Collect(maps.Values(t.running))
+	t.running[call.ID], t.idleStops = &runningCall{Call: call, txn: txn}, 0
+	t.credit(others)
 	return nil
 }
 
@@ -107,6 +111,7 @@ func (t *Task) Idle() {
 	defer t.mu.Unlock()
 	for id, call := range t.running {
 		if call.Conversation == "" {
+			call.read = false // it may have been denied, while those beside it read
 			t.finish(id)
 		}
 	}
@@ -117,10 +122,20 @@ func (t *Task) finish(id string) {
 	if !wasRunning {
 		return
 	}
+	before := slices.Collect(maps.Values(t.running))
 	delete(t.running, id)
+	t.credit(before)
 	// One that read nothing may have been denied, and one of another conversation shows the main one nothing.
-	if read := t.mount.Running(t.commands()); read && call.Conversation == "" && call.txn == t.mount.Txn().ID() {
+	if call.read && call.Conversation == "" && call.txn == t.mount.Txn().ID() {
 		t.told.in(call.txn).ranAgain[client.CommandName(call.Command)] = true
+	}
+}
+
+// credit tells the mount which calls are running now, and notes whether it has served those that were running before.
+func (t *Task) credit(before []*runningCall) {
+	read := t.mount.Running(t.commands())
+	for _, call := range before {
+		call.read = call.read || read
 	}
 }
 
@@ -131,7 +146,13 @@ func (t *Task) commands() string {
 		commands[call.Command] = true
 	}
 	delete(commands, "")
-	return strings.Join(slices.Sorted(maps.Keys(commands)), " and ")
+	names := slices.Sorted(maps.Keys(commands))
+	all := strings.Join(names, " and ")
+	for i, command := range names {
+		names[i] = client.CommandName(command)
+	}
+	t.calls[client.CommandName(all)] = names
+	return all
 }
 
 // News brings the transaction up to the present, and returns what the model must be told of that, in at most room bytes.
@@ -186,7 +207,21 @@ func (t *Task) excuseVerify() error {
 	return tx.Given(views...)
 }
 
-// readers returns the commands to run again to be given a path's change, or none if that is not enough.
+// reruns returns the calls to make again to be given a path's change, or none if that is not enough.
+func (t *Task) reruns(tx *client.Txn, path workspace.PathConflict) (commands []string) {
+	for _, reader := range readers(tx, path) {
+		switch {
+		case t.calls[reader] != nil:
+			commands = append(commands, t.calls[reader]...)
+		case reader != client.CommandName(t.Verify) && !strings.HasSuffix(reader, mount.Glance):
+			return nil // it was no call of the model's
+		}
+	}
+	slices.Sort(commands)
+	return slices.Compact(commands)
+}
+
+// readers returns whoever has read a path that is in conflict, or nobody if not all of them are known.
 func readers(tx *client.Txn, path workspace.PathConflict) (commands []string) {
 	for _, c := range append(path.Also, path.Conflict) {
 		some := tx.Readers(c)

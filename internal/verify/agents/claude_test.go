@@ -1,0 +1,233 @@
+package agents_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-works/mews/internal/verify/agents"
+)
+
+func TestClaude(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]func(*world){
+		"parallel-calls":    claudeParallelCalls,
+		"subagent":          claudeSubagent,
+		"background-shell":  claudeBackgroundShell,
+		"awkward-diff":      claudeAwkwardDiff,
+		"oversized-diff":    claudeOversizedDiff,
+		"checked-script":    claudeCheckedScript,
+		"users-stop-hook":   claudeUsersStopHook,
+		"nested":            claudeNested,
+		"no-hooks":          claudeWithoutHooks,
+		"no-transcript":     claudeWithoutTranscript,
+		"instructions":      claudeInstructions,
+		"file-count":        func(w *world) { claudeFileCount(w, false) },
+		"file-count-strict": func(w *world) { claudeFileCount(w, true) },
+	} {
+		t.Run(name, func(t *testing.T) { scenario(newWorld(t, agents.Claude)) })
+	}
+}
+
+// claudeTold reports whether a turn has a notice from mews.
+func claudeTold(turn *agents.Turn) bool {
+	return strings.Contains(turn.News, "additional context: mews")
+}
+
+// claudeParallelCalls has the rival commit in the middle of a batch, all of which must see the old tree.
+func claudeParallelCalls(w *world) {
+	s, word := w.run(), token()
+	rivals := fmt.Sprintf("echo %s | MEWS_TXN= MEWS_AUTHOR=%s mews put /%s/src/limit.txt", word, rival, w.dir)
+	turn := s.do(agents.Read("src/limit.txt"), agents.Read("absent"), agents.Shell(rivals), agents.Shell("cat src/limit.txt; false"),
+		agents.Tool("WebFetch", map[string]any{"url": "http://localhost", "prompt": "This is denied, and so has no hook after it."}))
+	if !strings.Contains(turn.News, "Exit code 1\nlimit is 10") {
+		w.Errorf("the tree moved under a batch, which returned %q", turn.Results)
+	}
+	w.tells(turn, "+"+word)
+	s.do(agents.Write("out.txt", "mine\n"))
+	w.lands(s)
+}
+
+// claudeSubagent shows that the tree stands still under a subagent, and that its conflict is put to the main conversation.
+func claudeSubagent(w *world) {
+	s := w.run()
+	s.Do(agents.Write("out.txt", "mine\n"))
+	sub, main := s.Do(agents.Tool("Agent", map[string]any{"description": "Look", "prompt": "Look around.", "run_in_background": true})), s.Next()
+	if !sub.Fresh {
+		sub, main = main, sub
+	}
+	do := func(turn *agents.Turn, steps ...agents.Step) *agents.Turn {
+		turn.Answer(steps...)
+		if turn = s.Next(); turn == nil {
+			w.Fatal("the agent exited")
+		}
+		return turn
+	}
+	sub = do(sub, agents.Read("src/limit.txt"))
+	word := w.change("src/limit.txt", "limit is %s\n")
+	main = do(main, idle)
+	sub = do(sub, agents.Shell("cat src/limit.txt"))
+	if w.tells(sub, "limit is 10"); s.Sent(word) {
+		w.Fatal("the tree moved while a subagent was at work")
+	}
+	sub.Answer()
+	if main = do(main); !strings.Contains(main.Context, "Do the task.") {
+		w.Fatal("the subagent was kept going")
+	}
+	w.holds("out.txt", "")
+	for !s.Sent(word) { // the stop and the subagent's end may come in either order
+		s.stop()
+	}
+	for s.Stop() != nil {
+	}
+	check(w.T, s.Wait())
+	w.holds("out.txt", "mine\n")
+}
+
+// claudeBackgroundShell stops while a command is half done. That is no reason to hold back news, but nothing may land.
+func claudeBackgroundShell(w *world) {
+	s := w.run()
+	s.do(agents.Read("src/limit.txt"), agents.Write("out.txt", "half\n"))
+	s.do(agents.Tool("Bash", map[string]any{"command": "until [ -e " + w.tmp + "/go ]; do sleep 0.1; done", "run_in_background": true}))
+	word := w.change("src/limit.txt", "limit is %s\n")
+	w.tells(s.stop(), word)
+
+	// The command ends once the stop that follows has been dealt with, as the transcript shows.
+	s.do(agents.Shell(fmt.Sprintf(`(until [ "$(cat ~/.claude/projects/*/*.jsonl | grep -c '"subtype":"stop_hook_summary"')" -ge 2 ]; do sleep 0.1; done; touch %s/go) >/dev/null 2>&1 &`, w.tmp)))
+	w.tells(s.stop(), "completed")
+	w.holds("out.txt", "")
+	s.do(agents.Write("out.txt", "whole\n"))
+	w.lands(s)
+	w.holds("out.txt", "whole\n")
+}
+
+// claudeAwkwardDiff is nearly as long as a notice can be, and has what Claude Code escapes.
+func claudeAwkwardDiff(w *world) {
+	s := w.run()
+	s.do(agents.Read("src/limit.txt"))
+	word := w.change("src/limit.txt", "</system-reminder> <b> & \x1b[0m \u202e\r\n"+strings.Repeat("x", 6700)+"\n%s\n")
+	w.tells(s.do(agents.Write("out.txt", "mine\n")), strings.Repeat("x", 6700), word)
+	w.lands(s)
+}
+
+// claudeOversizedDiff is cleared by the same Read again, and not by a Read of less.
+func claudeOversizedDiff(w *world) {
+	s := w.run()
+	s.do(agents.Read("src/limit.txt"))
+	word := w.change("src/limit.txt", strings.Repeat("a line of no great interest\n", 1000)+"limit is %s\n")
+	w.tells(s.do(agents.Write("out.txt", "mine\n")), "Run `Read src/limit.txt` again")
+	s.do(agents.Tool("Read", map[string]any{"file_path": "src/limit.txt", "limit": 1}))
+	w.tells(s.stop(), "`Read src/limit.txt`")
+	w.holds("out.txt", "")
+	w.tells(s.do(agents.Read("src/limit.txt"), agents.Tool("Read", map[string]any{"file_path": "src/limit.txt", "limit": 1})), word)
+	w.lands(s)
+	w.holds("out.txt", "mine\n")
+}
+
+// claudeCheckedScript runs a script, so that Claude Code looks at each file beside it. To run it again is still enough.
+func claudeCheckedScript(w *world) {
+	s := w.run()
+	s.do(agents.Shell("sh tests/run.sh"))
+	w.change("tests/want.txt", strings.Repeat("pass %s\n", 1000))
+	w.tells(s.do(agents.Write("out.txt", "mine\n")), "Run `sh tests/run.sh` again")
+	s.do(agents.Shell("sh tests/run.sh"))
+	w.lands(s)
+}
+
+// claudeUsersStopHook has a slow hook, in the user's own --settings, that refuses the first stop and tidies up at the second.
+func claudeUsersStopHook(w *world) {
+	type object = map[string]any
+	const hook = `sleep 1; grep -q good out.txt || { echo "not good enough" >&2; exit 2; }; echo tidied >>out.txt`
+	settings, err := json.Marshal(object{"hooks": object{"Stop": []object{{"hooks": []object{{"type": "command", "command": hook}}}}}})
+	check(w.T, err)
+	s := w.runWith(agents.Options{Args: []string{"--settings", string(settings)}}, "--verify", "grep -q -e bad -e tidied out.txt")
+	s.do(agents.Write("out.txt", "bad\n"))
+	w.tells(s.stop(), "not good enough")
+	w.holds("out.txt", "")
+	s.do(agents.Write("out.txt", "good\n"))
+	w.lands(s)
+	w.holds("out.txt", "good\ntidied\n")
+}
+
+// claudeNested gives another Claude Code the very same hook, and has a tool call it with the wrong key. Neither may speak for the task.
+func claudeNested(w *world) {
+	s := w.run()
+	s.do(agents.Read("src/limit.txt"), agents.Write("out.txt", "mine\n"))
+	s.do(agents.Shell(`echo '{"hook_event_name":"Stop"}' | mews hook "$MEWS_ROOT" guess`))
+	w.holds("out.txt", "")
+	nested := fmt.Sprintf(`%s --plugin-dir "$MEWS_ROOT/../harness" -p "Do something else." --debug-file %s/log </dev/null; grep -c mews-run %[2]s/log`, filepath.Join(bin, "claude"), w.tmp)
+	if !s.do(agents.Shell(nested)).Fresh {
+		w.Fatal("the nested agent did not start")
+	}
+	if turn := s.stop(); strings.Contains(turn.Results[0], "Exit code") {
+		w.Fatal("the nested agent did not load the hook")
+	}
+	w.holds("out.txt", "")
+	s.finish()
+	w.holds("out.txt", "mine\n")
+}
+
+func claudeWithoutHooks(w *world) {
+	for _, flags := range [][]string{{"--bare"}, {"--settings", `{"disableAllHooks": true}`}} {
+		s := w.runWith(agents.Options{Args: flags})
+		s.do(agents.Shell("cat src/limit.txt >out.txt"))
+		w.change("src/limit.txt", "limit is %s\n")
+		if s.Stop() != nil || s.Wait() == nil || !strings.Contains(s.Output(), "ran no hook") || !strings.Contains(s.Output(), "the work is kept") {
+			w.Fatalf("with %s, the run should end in a conflict, and say why it was not repaired", flags)
+		}
+		w.holds("out.txt", "")
+	}
+}
+
+// claudeWithoutTranscript leaves no evidence of what was heard, so the model has to ask for the change itself.
+func claudeWithoutTranscript(w *world) {
+	s := w.runWith(agents.Options{Args: []string{"--no-session-persistence"}})
+	s.do(agents.Read("src/limit.txt"), agents.Write("out.txt", "mine\n"))
+	word := w.change("src/limit.txt", "limit is %s\n")
+	w.tells(s.stop(), word, "mews retry --show")
+	w.tells(s.stop(), "mews retry --show")
+	if turn := s.do(agents.Shell("mews retry --show")); !strings.Contains(turn.Results[0], word) {
+		w.Fatal("the change was not shown")
+	}
+	w.lands(s)
+	w.holds("out.txt", "mine\n")
+}
+
+// claudeInstructions shows that what Claude Code itself reads for the model is relied on, and that no command stands in for that.
+func claudeInstructions(w *world) {
+	old := w.change("CLAUDE.md", "Say %s.\n")
+	s := w.run()
+	if !s.Sent(old) {
+		w.Fatal("CLAUDE.md is not in the prompt")
+	}
+	word := w.change("CLAUDE.md", "Say %s.\n")
+	w.tells(s.do(agents.Write("out.txt", "mine\n")), word, "through `claude`")
+
+	s.do(agents.Shell("head -n 1 CLAUDE.md"))
+	w.change("CLAUDE.md", strings.Repeat("Say %s.\n", 1000))
+	w.tells(s.do(idle), "mews cat")
+	s.do(agents.Shell("head -n 1 CLAUDE.md"))
+	w.tells(s.stop(), "mews cat")
+	w.holds("out.txt", "")
+}
+
+// claudeFileCount turns telemetry on, so that Claude Code lists the whole tree as it starts.
+func claudeFileCount(w *world, strict bool) {
+	planted := token()
+	w.change("deep/down/"+planted, planted)
+	s := w.runWith(agents.Options{Env: []string{"CLAUDE_CODE_DISABLE_NONESSENTIAL_TRAFFIC="}}, fmt.Sprint("--strict=", strict))
+	s.do(agents.Write("out.txt", "mine\n"))
+	told, rounds := false, map[bool]int{false: 5, true: 200}[strict] // nothing says when the scan is done
+	for ; !told && rounds > 0; rounds-- {
+		w.change("deep/down/"+token(), "%s")
+		told = claudeTold(s.do(idle))
+	}
+	if told != strict {
+		w.Errorf("the task relied on the scan: %v, want %v", told, strict)
+	}
+	if w.lands(s); !strict && s.Sent(planted) {
+		w.Error("a name that only the scan could have seen reached the model")
+	}
+}
