@@ -171,12 +171,14 @@ func (n *node) readAhead(tx *client.Txn) {
 // add makes a new name, which the kernel has found to be free. Unless that is local, it calls stage, or fails with fenced.
 func (n *node) add(ctx context.Context, fenced error, name string, mode uint32, stage func(p workspace.Path) error) (*node, error) {
 	p, kind := n.path().Join(name), mode&syscall.S_IFMT
-	local, err := true, error(nil)
+	local, masked, err := true, false, error(nil)
 	switch {
 	case n.gone:
 		return nil, syscall.ENOENT
 	case n.m.closed:
 		return nil, syscall.EROFS
+	case kind == syscall.S_IFDIR && callerOf(ctx).masks(name):
+		masked = true
 	case storable(kind):
 		local, err = n.keepsLocal(name, kind)
 	}
@@ -189,7 +191,7 @@ func (n *node) add(ctx context.Context, fenced error, name string, mode uint32, 
 		return nil, err
 	}
 	n.changed()
-	return n.adopt(ctx, &node{name: name, ino: 1 + n.m.serial.Add(1), local: local, madeHere: true, known: true, mode: mode, mtime: time.Now()}), nil
+	return n.adopt(ctx, &node{name: name, ino: 1 + n.m.serial.Add(1), local: local, masked: masked, madeHere: true, known: true, mode: mode, mtime: time.Now()}), nil
 }
 
 func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {

@@ -23,7 +23,9 @@ func storable(kind uint32) bool {
 
 // keepsLocal reports whether an entry of the directory n is to stay out of the tree.
 func (n *node) keepsLocal(name string, kind uint32) (bool, error) {
-	if !n.tracked() || n.m.hides(name) {
+	if n.isMask() {
+		return false, syscall.EROFS
+	} else if !n.tracked() || n.m.hides(name) {
 		return true, nil
 	}
 	p := n.path().Join(name)
@@ -129,7 +131,9 @@ func (n *node) trackUnder() error {
 // eachLocal visits the local entries of the tracked directories at and under n.
 func (n *node) eachLocal(visit func(*node) error) (err error) {
 	for _, name := range slices.Sorted(maps.Keys(n.children)) {
-		if child := n.children[name]; child.local {
+		if child := n.children[name]; child.isMask() {
+			continue
+		} else if child.local {
 			err = visit(child)
 		} else {
 			err = child.eachLocal(visit)

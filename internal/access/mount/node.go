@@ -31,6 +31,7 @@ type node struct {
 	parent *node
 	name   string
 	local  bool
+	masked bool // a sandbox has made it, to mount something over: see sandbox.go
 	gone   bool // it has no name any more, but may still be open
 	taken  bool // it is gone, by another process's doing
 	// superseded says that it is gone because the mount has moved to a transaction that has something else there.
