@@ -76,7 +76,7 @@ func (t *Task) describe(ctx context.Context, room int, atStop bool) *Notice {
 		if len(commands) > 0 && !slices.ContainsFunc(commands, func(c string) bool { return !t.told.in(tx.ID()).ranAgain[c] }) {
 			r.views, ranAgain = append(r.views, account.View()), ranAgain+1
 		} else if !r.show(account) {
-			key := quoted(commands)
+			key := r.toRun(commands)
 			r.left[key] = append(r.left[key], workspace.ByPath(account.Conflicts)[0])
 		}
 	}
@@ -149,6 +149,19 @@ func (r *report) author(txn workspace.TxnID) string {
 		}
 	}
 	return r.authors[txn]
+}
+
+// toRun names commands, with the directories of any that has run in several.
+func (r *report) toRun(commands []string) string {
+	var names []string
+	for _, command := range commands {
+		name := quoted([]string{command})
+		if dirs := r.yetToRunIn(command, r.tx.ID()); len(dirs) > 0 && len(r.ranIn[command]) > 1 {
+			name += " (in " + strings.Join(dirs, " and in ") + ")"
+		}
+		names = append(names, name)
+	}
+	return strings.Join(names, " and ")
 }
 
 // toDo lists what the agent must do before its work can land, as far as there is room.

@@ -53,7 +53,9 @@ type Task struct {
 	// began has the transaction in which each conversation but the main one made its first call.
 	began map[string]workspace.TxnID
 	// calls has the commands of the calls that each of the mount's credits stands for. There are several if they ran at once.
-	calls   map[string][]string
+	calls map[string][]string
+	// ranIn has the directories in which each command has run, with the transaction of its last run there.
+	ranIn   map[string]map[string]workspace.TxnID
 	told    told
 	landed  mount.Landing
 	stashed string // what the model was last told that git holds outside the work tree
@@ -79,7 +81,10 @@ type runningCall struct {
 
 // New returns the task that is done in m.
 func New(c *client.Client, m *mount.Mount, o Options) *Task {
-	return &Task{Options: o, mount: m, client: c, running: map[string]*runningCall{}, began: map[string]workspace.TxnID{}, calls: map[string][]string{}}
+	return &Task{
+		Options: o, mount: m, client: c, running: map[string]*runningCall{},
+		began: map[string]workspace.TxnID{}, calls: map[string][]string{}, ranIn: map[string]map[string]workspace.TxnID{},
+	}
 }
 
 // Started comes before a tool call. If it fails, the call must be denied, and the model told why.
@@ -96,6 +101,26 @@ func (t *Task) Started(call Call) error {
 	t.running[call.ID], t.idleStops = &runningCall{Call: call, txn: txn}, 0
 	t.credit(others)
 	return nil
+}
+
+// RanIn comes before Finished, if the call's directory is known and is not in its Command. The same
+// text reads other files elsewhere, so a command has run again only once it has in each of its directories.
+func (t *Task) RanIn(id, dir string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if call, running := t.running[id]; running {
+		name := client.CommandName(call.Command)
+		if t.ranIn[name] == nil {
+			t.ranIn[name] = map[string]workspace.TxnID{}
+		}
+		t.ranIn[name][dir] = call.txn
+	}
+}
+
+// yetToRunIn lists the directories in which a command has run, but not in this transaction.
+func (t *Task) yetToRunIn(command string, txn workspace.TxnID) []string {
+	dirs := t.ranIn[command]
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(dirs)), func(dir string) bool { return dirs[dir] == txn })
 }
 
 // Finished comes after a tool call, however it ended.
@@ -127,7 +152,8 @@ func (t *Task) finish(id string) {
 	t.credit(before)
 	// One that read nothing may have been denied, and one of another conversation shows the main one nothing.
 	if call.read && call.Conversation == "" && call.txn == t.mount.Txn().ID() {
-		t.told.in(call.txn).ranAgain[client.CommandName(call.Command)] = true
+		name := client.CommandName(call.Command)
+		t.told.in(call.txn).ranAgain[name] = len(t.yetToRunIn(name, call.txn)) == 0
 	}
 }
 
