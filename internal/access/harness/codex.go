@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// Codex crawls nothing unasked, so it has no scans to exempt.
+// codex is OpenAI's Codex. It crawls nothing unasked, so it has no scans to exempt.
 var codex = &Harness{Name: "codex", Tested: []string{"0.177.4"}, Attach: attachCodex}
 
 // codexRoom is what a stop hook may say. Codex cuts the middle out of more than 2,500 tokens, at four bytes each.
@@ -39,12 +39,8 @@ func attachCodex(l *Launch) (Hooks, error) {
 		approvals = append(approvals, fmt.Sprintf(`"/<session-flags>/config.toml:%s:0:0"={trusted_hash="sha256:%x"}`, event[1], sha256.Sum256([]byte(identity))))
 	}
 	flags = append(flags, "-c", "hooks.state={"+strings.Join(approvals, ",")+"}")
-	const noGit = "--skip-git-repo-check" // the check is there so that changes can be undone, as a transaction's can
-	if at := slices.IndexFunc(l.Args, func(arg string) bool { return arg == "exec" || arg == "e" }); at > 0 && !slices.Contains(l.Args, noGit) {
-		l.Args = slices.Insert(l.Args, at+1, noGit)
-	}
 	l.Args = slices.Insert(l.Args, 1, flags...)
-	c := &codexRun{transcript: Transcript{Root: l.Root}, rollout: newRollout(), subagents: map[string][]string{}}
+	c := &codexRun{Launch: l, transcript: Transcript{Root: l.Root}, rollout: newRollout(), subagents: map[string][]string{}}
 	return c.handle, nil
 }
 

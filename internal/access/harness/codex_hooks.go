@@ -4,14 +4,19 @@ import (
 	"context"
 	"encoding/json"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/internal/access/repair"
 )
 
 // A codexRun is what is remembered between the events of one run.
 type codexRun struct {
+	*Launch
+
 	mu         sync.Mutex // one event at a time
 	outbox     Outbox
 	transcript Transcript
@@ -74,6 +79,9 @@ func (c *codexRun) catchUp(task *repair.Task, path string) error {
 }
 
 func (c *codexRun) apply(task *repair.Task, p progress) {
+	if p.dir != "" {
+		task.RanIn(p.call, p.dir)
+	}
 	if !p.idle {
 		return
 	}
@@ -111,12 +119,26 @@ func (c *codexRun) news(ctx context.Context, task *repair.Task, e codexEvent) (a
 // stop lands the work. A command that is still running, such as a server, is one that the model has no more use for.
 func (c *codexRun) stop(ctx context.Context, task *repair.Task) (any, error) {
 	c.apply(task, c.rollout.settle())
+	c.awaitUsersHooks(ctx)
 	notice, err := task.Land(ctx, codexRoom)
 	if notice == nil {
 		return nil, err
 	}
 	c.outbox.Sent(notice)
 	return map[string]string{"decision": "block", "reason": notice.Text}, nil
+}
+
+// awaitUsersHooks keeps a commit from falling in the middle of the user's own stop hooks, such as a formatter,
+// which run alongside ours. They are the only other programs that Codex starts after the model's last word.
+func (c *codexRun) awaitUsersHooks(ctx context.Context) {
+	const longest, tick = 10 * time.Minute, 10 * time.Millisecond // the first is Codex's own default for a hook
+	now := mount.Now()
+	stopped := now - min(now, mount.Tick(time.Since(c.rollout.answeredAt)/tick)+2)
+	poll(ctx, longest, func() bool {
+		return c.rollout.answeredAt.IsZero() || !slices.ContainsFunc(children(c.PID()), func(p mount.Process) bool {
+			return p.Started >= stopped && p.Exe != "" && !strings.Contains(strings.Join(p.Args, " "), c.key)
+		})
+	})
 }
 
 func (e codexEvent) reply(output map[string]string) any {

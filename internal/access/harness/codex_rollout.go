@@ -5,6 +5,7 @@ import (
 	"html"
 	"slices"
 	"strings"
+	"time"
 )
 
 // A rollout follows Codex's record of the main conversation. That numbers each item of the context,
@@ -13,6 +14,7 @@ import (
 type rollout struct {
 	unanswered []contextItem
 	answered   int // the last item that the model's latest request held
+	answeredAt time.Time
 
 	sessions map[string]bool   // shell commands that are running though their calls have returned
 	scripts  map[string]bool   // the same for scripts, in which the newer models make their calls
@@ -29,8 +31,9 @@ type contextItem struct {
 }
 
 type rolloutLine struct {
-	Type     string
-	Metadata struct {
+	Type      string
+	Timestamp time.Time
+	Metadata  struct {
 		Number  int `json:"history_sequence"`
 		Sampled int `json:"sampled_through_sequence"`
 	}
@@ -38,6 +41,7 @@ type rolloutLine struct {
 		Type, Role, Name, Arguments string
 		CallID                      string `json:"call_id"`
 		Content, Output             itemText
+		Item                        struct{ ID, Cwd string }
 		State                       struct {
 			Commands struct {
 				Sessions map[string]struct{ Status string }
@@ -62,6 +66,8 @@ func (t *itemText) UnmarshalJSON(data []byte) error {
 
 // A progress is what a line of the rollout means for the task.
 type progress struct {
+	call, dir string // a command has ended, which ran there
+
 	idle  bool     // the model has answered anew, and all that it had started before has ended
 	heard []string // then, what it had been given since the last such answer
 }
@@ -80,6 +86,8 @@ func (r *rollout) read(data []byte) (p progress) {
 				r.sessions[id] = true
 			}
 		}
+	case item.Type == "item_completed":
+		p.call, p.dir = item.Item.ID, strings.TrimPrefix(item.Item.Cwd, "file://")
 	case line.Type != "response_item":
 	case item.Role == "assistant" || strings.HasSuffix(item.Type, "_call"):
 		var wait struct {
@@ -88,6 +96,7 @@ func (r *rollout) read(data []byte) (p progress) {
 		if item.Name == "wait" && json.Unmarshal([]byte(item.Arguments), &wait) == nil {
 			r.waits[item.CallID] = wait.Script
 		}
+		r.answeredAt = line.Timestamp
 		return r.answer(line.Metadata.Sampled)
 	case strings.HasSuffix(item.Type, "_call_output"):
 		delete(r.scripts, r.waits[item.CallID])

@@ -46,6 +46,8 @@ type Options struct {
 	Prompt string
 	// Hook is a shell command that the user has configured to run after each tool call.
 	Hook string
+	// StopHook is one to run when the model stops. Only Codex is given it.
+	StopHook string
 }
 
 // A Session is a running agent. One goroutine at a time may call Next, Do, Stop and Wait.

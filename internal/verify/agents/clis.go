@@ -3,6 +3,7 @@ package agents
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"path/filepath"
 )
 
@@ -52,24 +53,25 @@ func setUpClaude(opts Options, url string) setup {
 
 // setUpCodex leaves the model to Codex, since the model's name decides which tools are on offer.
 func setUpCodex(opts Options, url string) setup {
-	// Codex runs a hook only if the configuration has its hash, as it does once the user has reviewed it.
-	hash := sha256.Sum256([]byte(encode(object{
-		"event_name": "post_tool_use",
-		"hooks":      []object{{"type": "command", "command": opts.Hook, "timeout": 600, "async": false}},
-	})))
 	config := fmt.Sprintf(`model_provider = "scripted"
 sandbox_mode = "workspace-write"
 [model_providers.scripted]
 name = "scripted"
 base_url = "%s/v1"
 env_key = "SCRIPTED_KEY"
-[hooks.state.%q]
-trusted_hash = "sha256:%x"
-`, url, filepath.Join(opts.Home, ".codex/hooks.json")+":post_tool_use:0:0", hash)
+`, url)
+	// Codex runs a hook only if the configuration has its hash, as it does once the user has reviewed it.
+	for _, hook := range [][2]string{{"post_tool_use", opts.Hook}, {"stop", opts.StopHook}} {
+		identity := object{"event_name": hook[0], "hooks": []object{{"type": "command", "command": hook[1], "timeout": 600, "async": false}}}
+		config += fmt.Sprintf("[hooks.state.'%s:%s:0:0']\ntrusted_hash = 'sha256:%x'\n",
+			filepath.Join(opts.Home, ".codex/hooks.json"), hook[0], sha256.Sum256([]byte(encode(identity))))
+	}
+	all := hooks("PostToolUse", opts.Hook)
+	maps.Copy(all, hooks("Stop", opts.StopHook))
 	return setup{
 		args:  []string{"exec", opts.Prompt},
 		env:   []string{"SCRIPTED_KEY=dummy"},
-		files: map[string]string{".codex/config.toml": config, ".codex/hooks.json": encode(object{"hooks": hooks("PostToolUse", opts.Hook)})},
+		files: map[string]string{".codex/config.toml": config, ".codex/hooks.json": encode(object{"hooks": all})},
 	}
 }
 

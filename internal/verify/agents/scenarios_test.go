@@ -154,12 +154,14 @@ func readAndWriteAtOnce(w *world) {
 	}
 }
 
+var large = strings.Repeat("a line of no great interest\n", 20_000) + "limit is %s\n"
+
 // largeDiff is a change that no hook has room for. Only running the command again clears it.
 func largeDiff(w *world) {
 	const command = "tail -n 1 src/limit.txt"
 	s := w.run()
 	s.do(agents.Shell(command))
-	word := w.change("src/limit.txt", strings.Repeat("a line of no great interest\n", 20_000)+"limit is %s\n")
+	word := w.change("src/limit.txt", large)
 	w.tells(s.do(agents.Write("out.txt", "mine\n")), command, rival)
 	w.tells(s.stop(), command)
 	w.holds("out.txt", "")

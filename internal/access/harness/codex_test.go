@@ -1,0 +1,61 @@
+package harness
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// The scenarios of internal/verify/agents drive the real Codex. These are orders of events that they cannot force.
+func TestWhenCodexHasHeard(t *testing.T) {
+	item := func(number, sampled int, payload string) string {
+		return fmt.Sprintf(`{"type":"response_item","payload":{%s},"metadata":{"history_sequence":%d,"sampled_through_sequence":%d}}`, payload, number, sampled)
+	}
+	call := func(number, sampled int) string { return item(number, sampled, `"type":"custom_tool_call"`) }
+	notice := item(3, 1, `"type":"message","role":"developer","content":[{"text":"news"}]`)
+	session := func(status string) string {
+		return `{"type":"world_state","payload":{"state":{"command_sessions":{"sessions":{"7":{"status":"` + status + `"}}}}}}`
+	}
+	yielded := item(4, 1, `"type":"custom_tool_call_output","output":"Script running with cell ID 1\nWall time"`)
+	wait := item(5, 4, `"type":"function_call","name":"wait","call_id":"w","arguments":"{\"cell_id\":\"1\"}"`)
+	waited := item(6, 4, `"type":"function_call_output","call_id":"w","output":[{"text":"Script completed\n"}]`)
+
+	for name, c := range map[string]struct {
+		lines []string
+		heard bool
+	}{
+		"the model answers again":                 {[]string{notice, call(4, 3)}, true},
+		"the rest of the same answer comes late":  {[]string{notice, call(4, 1)}, false},
+		"the request was made before it was told": {[]string{notice, call(4, 2)}, false},
+		"a summary has taken its place":           {[]string{notice, `{"type":"compacted"}`, call(4, 3)}, false},
+		"an earlier command still runs":           {[]string{notice, session("Running"), call(4, 3)}, false},
+		"that command has ended":                  {[]string{notice, session("Running"), call(4, 3), session("Exited"), call(5, 4)}, true},
+		"an earlier script still runs":            {[]string{notice, yielded, wait}, false},
+		"that script has ended":                   {[]string{notice, yielded, wait, waited, call(7, 6)}, true},
+		"the items have no numbers":               {[]string{strings.ReplaceAll(notice, "history_sequence", "x"), call(4, 3)}, false},
+	} {
+		r, heard := newRollout(), false
+		for _, line := range slices.Insert(c.lines, 0, call(2, 1)) {
+			heard = slices.Contains(r.read([]byte(line)).heard, "news") || heard
+		}
+		if heard != c.heard {
+			t.Errorf("when %s: heard is %v", name, heard)
+		}
+	}
+}
+
+func TestFlagsThatLeaveCodexWithoutRepair(t *testing.T) {
+	for args, refused := range map[string]bool{
+		"exec|--ephemeral|x":                true,
+		"-c|hooks.Stop=[]|exec|x":           true,
+		"exec|--config=hooks={}|x":          true,
+		"exec|-c|model=a|x":                 false,
+		"exec|hooks.go should have x=1":     false,
+		"exec|--|--ephemeral is not a flag": false,
+	} {
+		if err := checkCodexFlags(strings.Split(args, "|")); (err != nil) != refused {
+			t.Errorf("%s: %v", args, err)
+		}
+	}
+}
