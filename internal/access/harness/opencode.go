@@ -1,0 +1,124 @@
+package harness
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/internal/access/repair"
+)
+
+// opencode takes a plugin from the environment, beside the user's own. No plugin can keep "opencode run" from
+// exiting when the model stops, so the work lands after that. If it cannot, the same conversation is resumed.
+var opencode = &Harness{Name: "opencode", Tested: []string{"1.19.5"}, Attach: attachOpencode, Needless: opencodeIndexes}
+
+// opencodeOwn is set by the plugin for the programs that opencode runs for itself, and cleared for those that the model runs.
+const opencodeOwn = "MEWS_OPENCODE_OWN"
+
+// opencodeIndexes recognises the listing of all files with which opencode completes the names that a person types.
+// Its glob tool runs the same command, but always with a second --glob.
+func opencodeIndexes(p mount.Process) bool {
+	return slices.Equal(p.Args[1:], []string{"--no-config", "--files", "--glob=!**/.git/**", "."}) && p.Getenv(opencodeOwn) != ""
+}
+
+func attachOpencode(l *Launch) (Hooks, error) {
+	const variable = "OPENCODE_CONFIG_CONTENT"
+	config := map[string]any{}
+	if err := json.Unmarshal([]byte(cmp.Or(os.Getenv(variable), "{}")), &config); err != nil || config == nil {
+		return nil, fmt.Errorf("a plugin cannot be added to %s; make it a plain JSON object, with no comments", variable)
+	}
+	others, _ := config["plugin"].([]any)
+	config["plugin"] = append(others, pluginURL(l, "opencode.mjs"))
+	config["snapshot"] = false // each would add the whole tree to a git repository of its own
+	content, err := json.Marshal(config)
+	if err != nil {
+		return nil, err
+	}
+	// Without FFF, the index of files is made by a process that can be told apart.
+	l.Env = append(l.Env, variable+"="+string(content), "OPENCODE_DISABLE_FFF=1", "OPENCODE_EXPERIMENTAL_DISABLE_FILEWATCHER=1")
+	// Before it loads any plugin, opencode waits for npm to install a package that ours does not need. With no registry, that would take 70 s.
+	var unset []string
+	if retries := "npm_config_fetch_retries"; os.Getenv(retries) == "" {
+		l.Env, unset = append(l.Env, retries+"=0"), []string{retries}
+	}
+	run := &opencodeRun{args: l.Args}
+	l.Resume = run.resume
+	return decoding(run.handle), installPlugins(l, opencodeOwn, unset...)
+}
+
+// An opencodeRun is one conversation, which may take several processes.
+type opencodeRun struct {
+	pluginHooks
+	args []string
+
+	mu      sync.Mutex
+	session string
+	notices []pluginNotice // all so far: opencode does not store them, so the plugin adds them to each request
+	resumed []pluginNotice // why the work did not land, until the next turn
+}
+
+func (r *opencodeRun) handle(ctx context.Context, task *repair.Task, e pluginEvent) (reply pluginReply, err error) {
+	if e.Kind != "turn" {
+		return r.pluginHooks.handle(ctx, task, e)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.session = e.Session
+	if r.resumed == nil {
+		reply, err = r.pluginHooks.handle(ctx, task, e)
+		r.notices = append(r.notices, reply.Notices...)
+		return reply, err
+	}
+	r.notices, r.resumed = append(r.notices, pluginNotice{r.resumed[0].Text, e.After}), nil
+	return pluginReply{Notices: r.notices}, nil
+}
+
+func (r *opencodeRun) resume(ctx context.Context, task *repair.Task) ([]string, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	args := opencodeResumption(r.args, r.session)
+	if args == nil {
+		return nil, nil
+	}
+	reply, err := r.pluginHooks.handle(ctx, task, pluginEvent{Kind: "stop"})
+	if r.resumed = reply.Notices; r.resumed == nil {
+		return nil, err
+	}
+	return args, nil
+}
+
+// The flags of "opencode run" that take a value, and those that say how a conversation starts.
+var (
+	opencodeValued   = strings.Fields("--log-level --command -s --session -m --model --agent --format -f --file --title --attach -p --password -u --username --dir --port --variant")
+	opencodeStarting = strings.Fields("--command -c --continue -s --session --fork -f --file --title --share")
+)
+
+// opencodeResumption returns the command that goes on with a session under the same flags, or nil if args are not those of "opencode run".
+func opencodeResumption(args []string, session string) []string {
+	if session == "" {
+		return nil
+	}
+	kept, run := args[:1:1], false
+	for rest := args[1:]; len(rest) > 0 && rest[0] != "--"; {
+		flag, _, joined := strings.Cut(rest[0], "=")
+		words := 1
+		if !joined && len(rest) > 1 && slices.Contains(opencodeValued, flag) {
+			words = 2
+		}
+		isFlag := strings.HasPrefix(flag, "-")
+		if isFlag && !slices.Contains(opencodeStarting, flag) || !isFlag && !run {
+			kept = append(kept, rest[:words]...)
+		}
+		run, rest = run || rest[0] == "run", rest[words:]
+	}
+	if !run {
+		return nil
+	}
+	return slices.Concat(kept, []string{"--session", session}, strings.Fields("Your work has not landed yet."))
+}

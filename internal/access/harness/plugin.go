@@ -1,0 +1,134 @@
+package harness
+
+import (
+	"context"
+	"embed"
+	"encoding/json"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/kestrel-works/mews/internal/access/repair"
+)
+
+// Gemini CLI and opencode are followed by a plugin: JavaScript that runs inside the harness. It sees each
+// request to the model, so it puts a notice there as a text of its own, where no limit on a tool's output
+// applies, and it knows which notices a request held when the answer comes. It runs the hook to say so.
+
+//go:embed plugins
+var plugins embed.FS
+
+// pluginRoom is the most that one notice may take of the model's context.
+const pluginRoom = 32 << 10
+
+// pluginConfig is what a plugin is told of its launch.
+type pluginConfig struct {
+	Hook   []string `json:"hook"`
+	Root   string   `json:"root"`
+	Dir    string   `json:"dir"`
+	Strict bool     `json:"strict"`
+	// Own is what the adapter has put in the environment for the harness alone, and Unset are variables of that kind.
+	Own   string   `json:"own"`
+	Unset []string `json:"unset"`
+}
+
+// installPlugins writes the plugins to the scratch directory.
+func installPlugins(l *Launch, own string, unset ...string) error {
+	files, err := fs.Sub(plugins, "plugins")
+	if err != nil {
+		return err
+	} else if err := os.CopyFS(l.Scratch, files); err != nil {
+		return err
+	}
+	config, err := json.Marshal(pluginConfig{l.Hook(), l.Root, l.Dir, l.Strict, own, unset})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(l.Scratch, "launch.json"), config, 0o600)
+}
+
+func pluginURL(l *Launch, name string) string {
+	return (&url.URL{Scheme: "file", Path: filepath.Join(l.Scratch, name)}).String()
+}
+
+// A pluginEvent is a "turn" of the main conversation that is about to be sent, the "answer" to one,
+// the "start" or "finish" of a tool call, or the model's "stop".
+type pluginEvent struct {
+	Kind        string
+	ID, Command string   // of a call
+	Session     string   // at a turn, the main conversation; at a start, any other
+	After       string   // at a turn, the conversation's last message
+	Heard       []string // the notices that were in a request which the model has answered
+}
+
+type pluginReply struct {
+	Notices []pluginNotice `json:"notices,omitempty"`
+	Denied  string         `json:"denied,omitempty"`
+}
+
+type pluginNotice struct {
+	Text  string `json:"text"`
+	After string `json:"after"`
+}
+
+// A pluginHooks answers the events of one run.
+type pluginHooks struct {
+	outbox Outbox
+
+	mu    sync.Mutex
+	calls []string // that have started since the last turn
+}
+
+func (p *pluginHooks) handle(ctx context.Context, task *repair.Task, e pluginEvent) (pluginReply, error) {
+	for _, text := range e.Heard {
+		p.outbox.Shown([]byte(text))
+	}
+	p.outbox.Answered(task)
+	switch e.Kind {
+	case "start":
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.calls = append(p.calls, e.ID)
+		if err := task.Started(repair.Call{ID: e.ID, Conversation: e.Session, Command: e.Command}); err != nil {
+			return pluginReply{Denied: err.Error()}, nil //nolint:nilerr // it is for the model
+		}
+	case "finish":
+		task.Finished(e.ID)
+	case "turn", "stop":
+		p.finishAll(task)
+		ask := task.News
+		if e.Kind == "stop" {
+			ask = task.Land
+		}
+		notice, err := ask(ctx, pluginRoom)
+		if notice == nil {
+			return pluginReply{}, err
+		}
+		p.outbox.Sent(notice)
+		return pluginReply{Notices: []pluginNotice{{notice.Text, e.After}}}, nil
+	}
+	return pluginReply{}, nil
+}
+
+// finishAll makes up for any hook that was lost. A plugin reports a turn or a stop only when no call is running, not even a subagent's.
+func (p *pluginHooks) finishAll(task *repair.Task) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, id := range p.calls {
+		task.Finished(id)
+	}
+	p.calls = nil
+}
+
+// decoding makes Hooks of a function that takes a plugin's events.
+func decoding(handle func(context.Context, *repair.Task, pluginEvent) (pluginReply, error)) Hooks {
+	return func(ctx context.Context, task *repair.Task, event []byte) (any, error) {
+		var e pluginEvent
+		if err := json.Unmarshal(event, &e); err != nil {
+			return nil, err
+		}
+		return handle(ctx, task, e)
+	}
+}

@@ -1,0 +1,51 @@
+// The part of a plugin that talks to `mews run`. See plugin.go for the other end.
+
+import { execFile } from "node:child_process";
+import { readFileSync } from "node:fs";
+
+export const launch = JSON.parse(readFileSync(new URL("launch.json", import.meta.url), "utf8"));
+
+// run resolves to the JSON that a program prints, or to undefined if it fails or is killed.
+export function run([program, ...args], input) {
+  return new Promise((resolve) => {
+    const child = execFile(program, args, { cwd: "/", maxBuffer: Infinity }, (error, output) => {
+      try {
+        resolve(error ? undefined : JSON.parse(output));
+      } catch {
+        resolve(undefined);
+      }
+    });
+    child.stdin.on("error", () => {}).end(JSON.stringify(input));
+  });
+}
+
+const unheard = new Set(); // notices that mews has sent
+const heard = new Set(); // those that the model has since answered, until mews has been told so
+
+// tell sends an event, and resolves to the reply. A hook that dies has said nothing, and the agent goes on.
+export async function tell(kind, details) {
+  const evidence = [...heard];
+  const reply = await run(launch.hook, { kind, ...details, heard: evidence });
+  if (!reply) return {};
+  for (const text of evidence) heard.delete(text);
+  for (const { text } of reply.notices ?? []) unheard.add(text);
+  return reply;
+}
+
+// answered is called when the model starts to answer a request of the main conversation, with the texts that were in it.
+export async function answered(texts) {
+  for (const notice of unheard) {
+    if (texts.some((text) => text?.includes(notice))) {
+      unheard.delete(notice);
+      heard.add(notice);
+    }
+  }
+  if (heard.size > 0) await tell("answer");
+}
+
+// describe names a tool call for the model and for `mews reads`: by its shell command, or else by what it looks at.
+export function describe(tool, args) {
+  if (typeof args?.command === "string" && /^(bash|run_shell_command)$/.test(tool)) return args.command;
+  const subjects = ["pattern", "include", "include_pattern", "path", "dir_path", "filePath", "file_path"].map((name) => args?.[name]);
+  return [tool, ...subjects.filter((subject) => typeof subject === "string")].join(" ").replaceAll(launch.dir + "/", "");
+}
