@@ -143,6 +143,9 @@ func (a *attempt) run(ctx context.Context, first workspace.TxnID) error {
 	}
 	defer in.close()
 	err = cmp.Or(a.execute(ctx, in.Reader), ctx.Err())
+	for err == nil && a.session != nil && in.failure() == nil && a.session.Again(ctx, a.task) {
+		err = cmp.Or(a.execute(ctx, nil), ctx.Err())
+	}
 	var unlanded error
 	if err == nil {
 		unlanded = awaitBackground(ctx, first, m.Txn())

@@ -61,7 +61,7 @@ var globEscaper = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`
 
 func (v *globView) find(tx *client.Txn, dir workspace.Path, globs []string) error {
 	glob, last := globs[0], len(globs) == 1
-	queries := []client.Query{{Glob: strings.TrimPrefix(globEscaper.Replace(dir.String())+"/"+glob, "/")}}
+	queries := []client.Query{{Glob: strings.TrimPrefix(globEscaper.Replace(string(dir))+"/"+glob, "/")}}
 	// The tool goes through links to directories, except at a ** that starts the pattern. It does that in the mount, once it knows of them.
 	if name := strings.TrimPrefix(glob, "**/"); strings.Contains(name, "/") || name != glob && len(v.globs) > 1 {
 		queries = append(queries, client.Query{Kind: workspace.Symlink})

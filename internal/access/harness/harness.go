@@ -38,9 +38,11 @@ type Harness struct {
 	// Needless recognises those scans whose output the task can do without, such as a count of files
 	// for telemetry. They are shown empty directories, so that they crawl nothing. It may be nil.
 	Needless func(mount.Process) bool
+	// Search returns the view of a process that searches for one of the harness's own tools, and nil for any other. It may be nil.
+	Search func(*Launch, mount.Process) mount.View
 }
 
-var all = []*Harness{claude, codex}
+var all = []*Harness{claude, codex, gemini, opencode}
 
 // Named returns the harness that has this command, or nil.
 func Named(command string) *Harness {
@@ -74,6 +76,10 @@ type Launch struct {
 	Dir     string   // where it starts, at or under Root
 	Scratch string   // a private directory outside the tree, which lasts as long as the run
 	Strict  bool     // no scan is exempt
+
+	// Resume is set by an adapter whose harness has no hook at the stop. It is called when the command has exited with 0,
+	// and lands the work. If the model must go on instead, it returns the arguments that resume the conversation.
+	Resume func(context.Context, *repair.Task) []string
 
 	mews, key string
 	pid       atomic.Int64

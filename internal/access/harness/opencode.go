@@ -79,18 +79,18 @@ func (r *opencodeRun) handle(ctx context.Context, task *repair.Task, e pluginEve
 	return pluginReply{Notices: r.notices}, nil
 }
 
-func (r *opencodeRun) resume(ctx context.Context, task *repair.Task) ([]string, error) {
+func (r *opencodeRun) resume(ctx context.Context, task *repair.Task) []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	args := opencodeResumption(r.args, r.session)
 	if args == nil {
-		return nil, nil
+		return nil
 	}
-	reply, err := r.pluginHooks.handle(ctx, task, pluginEvent{Kind: "stop"})
+	reply, _ := r.pluginHooks.handle(ctx, task, pluginEvent{Kind: "stop"}) // The last try to land will report a failure.
 	if r.resumed = reply.Notices; r.resumed == nil {
-		return nil, err
+		return nil
 	}
-	return args, nil
+	return args
 }
 
 // The flags of "opencode run" that take a value, and those that say how a conversation starts.

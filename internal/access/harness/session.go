@@ -53,12 +53,29 @@ func (s *Session) Scans(p mount.Process) bool {
 	return !s.Strict && s.harness.Scans != nil && s.harness.Scans(p)
 }
 
-// View returns how the tree is shown to a needless scan, and nil for any other process.
+// View returns how the tree is shown to a needless scan or a search of the harness's own, and nil for any other process.
 func (s *Session) View(p mount.Process) mount.View {
-	if s.Strict || s.harness.Needless == nil || !s.harness.Needless(p) {
-		return nil
+	switch h := s.harness; {
+	case s.Strict:
+	case h.Needless != nil && h.Needless(p):
+		return emptyView{}
+	case h.Search != nil:
+		return h.Search(s.Launch, p)
 	}
-	return emptyView{}
+	return nil
+}
+
+// Again is for when the command has exited with 0. It reports whether that is to be started again, with the Args that it then has.
+func (s *Session) Again(ctx context.Context, task *repair.Task) bool {
+	if s.Resume == nil {
+		return false
+	}
+	args := s.Resume(ctx, task)
+	if args != nil {
+		s.Args = args
+		s.pid.Store(0)
+	}
+	return args != nil
 }
 
 type emptyView struct{}
