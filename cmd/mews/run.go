@@ -144,6 +144,7 @@ func (a *attempt) run(ctx context.Context, first workspace.TxnID) error {
 	defer in.close()
 	err = cmp.Or(a.execute(ctx, in.Reader), ctx.Err())
 	for err == nil && a.session != nil && in.failure() == nil && a.session.Again(ctx, a.task) {
+		m.Resume()
 		err = cmp.Or(a.execute(ctx, nil), ctx.Err())
 	}
 	var unlanded error

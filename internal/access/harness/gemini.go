@@ -14,7 +14,7 @@ import (
 // Gemini CLI has hooks, but no flag that adds one: it takes them from the user's files, the project's, and
 // files that only root can write. Nor could a hook narrow its glob tool. So Node is asked to load a plugin first.
 // The user's settings and hooks, and what the CLI trusts, are as they would be without mews.
-var gemini = &Harness{Name: "gemini", Tested: []string{"0.72.0"}, Attach: attachGemini, Search: geminiGlob}
+var gemini = &Harness{Name: "gemini", Tested: []string{"0.72.0"}, Attach: attachGemini, View: geminiGlob}
 
 func attachGemini(l *Launch) (Hooks, error) {
 	option := "--import=" + pluginURL(l, "gemini.mjs")

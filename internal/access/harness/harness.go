@@ -38,8 +38,8 @@ type Harness struct {
 	// Needless recognises those scans whose output the task can do without, such as a count of files
 	// for telemetry. They are shown empty directories, so that they crawl nothing. It may be nil.
 	Needless func(mount.Process) bool
-	// Search returns the view of a process that searches for one of the harness's own tools, and nil for any other. It may be nil.
-	Search func(*Launch, mount.Process) mount.View
+	// View returns how the tree is shown to a thread that needs a view of its own, and nil for any other. It may be nil.
+	View func(*Launch, mount.Process) mount.View
 }
 
 var all = []*Harness{claude, codex, gemini, opencode}

@@ -6,17 +6,20 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/internal/access/repair"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // opencode takes a plugin from the environment, beside the user's own. No plugin can keep "opencode run" from
 // exiting when the model stops, so the work lands after that. If it cannot, the same conversation is resumed.
-var opencode = &Harness{Name: "opencode", Tested: []string{"1.19.5"}, Attach: attachOpencode, Needless: opencodeIndexes}
+var opencode = &Harness{Name: "opencode", Tested: []string{"1.19.5"}, Attach: attachOpencode, Needless: opencodeIndexes, View: opencodeStarts}
 
 // opencodeOwn is set by the plugin for the programs that opencode runs for itself, and cleared for those that the model runs.
 const opencodeOwn = "MEWS_OPENCODE_OWN"
@@ -25,6 +28,27 @@ const opencodeOwn = "MEWS_OPENCODE_OWN"
 // Its glob tool runs the same command, but always with a second --glob.
 func opencodeIndexes(p mount.Process) bool {
 	return slices.Equal(p.Args[1:], []string{"--no-config", "--files", "--glob=!**/.git/**", "."}) && p.Getenv(opencodeOwn) != ""
+}
+
+// opencodeStarts recognises the thread on which Bun, the runtime, lists the working directory and each above it, in case
+// a module is to be found there. That is before any plugin is loaded. The listings of opencode's tools are made on other threads.
+func opencodeStarts(l *Launch, p mount.Process) mount.View {
+	if p.TID != p.PID || l.PID() != 0 || !strings.HasPrefix(filepath.Base(p.Exe), "opencode") {
+		return nil
+	}
+	return startingView{l}
+}
+
+// A startingView does not rely on the listings of a launch's directory and those above it, until the first hook. Any file that is opened is a read.
+type startingView struct{ *Launch }
+
+func (startingView) Covers(workspace.Path) bool { return false }
+
+func (v startingView) List(tx *client.Txn, dir workspace.Path) ([]mount.Entry, bool, error) {
+	if v.PID() != 0 || !strings.HasPrefix(v.Dir+"/", filepath.Join(v.Root, string(dir))+"/") {
+		return nil, false, nil
+	}
+	return mount.Scan.List(tx, dir)
 }
 
 func attachOpencode(l *Launch) (Hooks, error) {

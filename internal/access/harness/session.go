@@ -53,14 +53,14 @@ func (s *Session) Scans(p mount.Process) bool {
 	return !s.Strict && s.harness.Scans != nil && s.harness.Scans(p)
 }
 
-// View returns how the tree is shown to a needless scan or a search of the harness's own, and nil for any other process.
+// View returns how the tree is shown to a process of the harness's own, or nil if it is shown as to any other.
 func (s *Session) View(p mount.Process) mount.View {
 	switch h := s.harness; {
 	case s.Strict:
 	case h.Needless != nil && h.Needless(p):
 		return emptyView{}
-	case h.Search != nil:
-		return h.Search(s.Launch, p)
+	case h.View != nil:
+		return h.View(s.Launch, p)
 	}
 	return nil
 }

@@ -25,6 +25,9 @@ type calls struct {
 	fencedTo  Tick
 	cached    []cachedName              // since the last call ended
 	readFor   map[workspace.Path]string // the command for which the harness last opened each file
+
+	// What starts from resumed, until the call that comes next, is the harness once more.
+	resumed, nextCall Tick
 }
 
 type cachedName struct {
@@ -43,6 +46,9 @@ func (m *Mount) Running(command string) (read bool) {
 	}
 	if c.firstCall == 0 && command != "" {
 		c.firstCall, c.readFor = c.since, map[workspace.Path]string{}
+	}
+	if c.nextCall == 0 && command != "" {
+		c.nextCall = c.since
 	}
 	cached, read := c.cached, c.read
 	c.command, c.cached, c.read = command, nil, false
@@ -80,7 +86,7 @@ func (m *Mount) as(v *viewer, p workspace.Path, lookup bool) *client.Txn {
 	c := &m.calls
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	harness := m.Agent && v.PID != 0 && v.Started < cmp.Or(c.firstCall, math.MaxUint64)
+	harness := m.Agent && v.PID != 0 && c.ofHarness(v.Started)
 	switch {
 	case c.command != "" && (v.Started >= c.since || p != workspace.Root && strings.Contains(c.command, p.Name())):
 		if c.read = true; harness && !lookup {
@@ -109,11 +115,23 @@ func (m *Mount) TxnFor(thread int) *client.Txn {
 	return m.as(v, workspace.Root, false)
 }
 
-// first is when the first call began, and the end of time before there has been one.
-func (c *calls) first() Tick {
+// Resume says that the harness has exited, and is about to be started again to go on with its conversation.
+func (m *Mount) Resume() {
+	m.calls.mu.Lock()
+	defer m.calls.mu.Unlock()
+	m.calls.resumed, m.calls.nextCall = Now(), 0
+}
+
+// ofHarness reports whether a process started before any call could have started it. The caller holds mu.
+func (c *calls) ofHarness(started Tick) bool {
+	return started < cmp.Or(c.firstCall, math.MaxUint64) || started >= c.resumed && started < cmp.Or(c.nextCall, math.MaxUint64)
+}
+
+// ofCall reports whether a call may have started a process.
+func (c *calls) ofCall(p Process) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return cmp.Or(c.firstCall, math.MaxUint64)
+	return !c.ofHarness(p.Started)
 }
 
 // Busy reports whether a program that a call has left running looks at the tree within a while.
@@ -147,7 +165,7 @@ func (c *calls) window() (from, to Tick) {
 
 func (c *calls) fences(p Process) bool {
 	for from, to := c.window(); to != 0 && p.PID != 0 && p.Started >= from; p = p.Parent() {
-		if p.Started <= to {
+		if p.Started <= to && c.ofCall(p) {
 			return true
 		}
 	}

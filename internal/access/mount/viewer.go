@@ -100,6 +100,9 @@ type Entry struct {
 // scan is the view of a process whose output never reaches the agent.
 type scan struct{}
 
+// Scan is the view that [Options.Scans] gives.
+var Scan View = scan{}
+
 func (scan) Covers(workspace.Path) bool { return true }
 
 func (scan) List(tx *client.Txn, dir workspace.Path) ([]Entry, bool, error) {
@@ -163,7 +166,7 @@ func (m *Mount) viewerOf(ctx context.Context) *viewer {
 		}
 		vs.byThread[thread] = v
 	}
-	if v.view != (scan{}) && v.Started >= m.calls.first() {
+	if v.view != (scan{}) && m.calls.ofCall(v.Process) {
 		vs.requests.Add(1)
 	}
 	return v
