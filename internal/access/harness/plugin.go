@@ -116,6 +116,7 @@ func (p *pluginHooks) handle(ctx context.Context, task *repair.Task, e pluginEve
 func (p *pluginHooks) finishAll(task *repair.Task) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	task.Idle()
 	for _, id := range p.calls {
 		task.Finished(id)
 	}

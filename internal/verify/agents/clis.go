@@ -82,6 +82,7 @@ func setUpGemini(opts Options, url string) setup {
 		files: map[string]string{".gemini/settings.json": encode(object{
 			"security": object{"auth": object{"selectedType": "gemini-api-key"}},
 			"privacy":  object{"usageStatisticsEnabled": false},
+			"model":    object{"disableLoopDetection": true}, // a script may repeat a call as no model would
 			"hooks":    hooks("AfterTool", opts.Hook),
 		})},
 	}
