@@ -126,7 +126,7 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, erro
 	tx.Doomed() // for its reservations
 	a.serveGit(tx.ID())
 	a.task = repair.New(r.conn, a.mount, repair.Options{
-		Dir: workspace.Path(r.dir), Verify: r.verify, Run: a.runVerify, Message: a.commitMessage, Git: a.git, Notef: r.notef,
+		Dir: workspace.Path(r.dir), Verify: r.verify, Silent: r.noRepair, Run: a.runVerify, Message: a.commitMessage, Git: a.git, Notef: r.notef,
 	})
 	if a.session != nil {
 		a.session.Serve(a.mount.Control, a.task)

@@ -12,14 +12,15 @@ import (
 
 // harnessFlags say which agent a run's command is.
 type harnessFlags struct {
-	harnessName string
-	strict      bool
-	harness     *harness.Harness // nil for any other program
+	harnessName      string
+	strict, noRepair bool
+	harness          *harness.Harness // nil for any other program
 }
 
 func (f *harnessFlags) addHarness(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.harnessName, "harness", "", "the `agent` that CMD is, if its name does not say: "+strings.Join(harness.Names(), ", ")+", or none")
 	cmd.Flags().BoolVar(&f.strict, "strict", false, "rely on an agent's background scans too")
+	cmd.Flags().BoolVar(&f.noRepair, "no-repair", false, "never tell an agent's model of a conflict: the task aborts, or with --retries starts again")
 }
 
 // chooseHarness goes by the flag, or else by the command's name. An agent follows, unless it is told not to.

@@ -34,7 +34,7 @@ func (e *VerifyError) Error() string {
 func (t *Task) Land(ctx context.Context, room int) (*Notice, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.running) > 0 || t.stops >= mostStops || t.idleStops >= mostIdleStops {
+	if t.Silent || len(t.running) > 0 || t.stops >= mostStops || t.idleStops >= mostIdleStops {
 		return nil, nil // what can land will when the harness exits
 	}
 	if notice, err := t.remindOfStash(ctx, room); notice != nil || err != nil {

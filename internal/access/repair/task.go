@@ -34,6 +34,8 @@ type Options struct {
 	// Verify, if set, is a command that must succeed before each commit. Run runs it, and returns the end of its output.
 	Verify string
 	Run    func(ctx context.Context, command string) (output string, ok bool, err error)
+	// Silent leaves everything to [Task.Finish], so the model is told nothing.
+	Silent bool
 	// Message is what the next commit is for.
 	Message func() string
 	// Git, if set, is the repository that the agent's git commands work in.
@@ -186,7 +188,7 @@ func (t *Task) commands() string {
 func (t *Task) News(ctx context.Context, room int) (*Notice, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.running) > 0 || t.inDoubt != nil || t.mount.Ended() {
+	if t.Silent || len(t.running) > 0 || t.inDoubt != nil || t.mount.Ended() {
 		return nil, nil
 	}
 	if err := t.catchUp(false); err != nil {
