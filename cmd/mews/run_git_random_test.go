@@ -71,7 +71,7 @@ var (
 		"REV":     {"HEAD", "@", "$OWN", "main"},
 		"STYLE":   {"--stat", "--name-only", "--name-status", "--numstat", "-U1", "--word-diff", "--exit-code", "--quiet", "-w", "--raw", "--summary", "--check", "--relative"},
 		"GREP":    {"-l", "-c", "-w", "-C1", "-v", "-L", "-E", "-F", "-o", "--cached", "--untracked", "-I", "-p", "--full-name"},
-		"PATTERN": {"LINE", "'line 1DIGIT'", "'^DIGIT$'", "'mai\\|lph'", "'util.*9$'", "'(a|b).txt line 3'", "'go line 7'"},
+		"PATTERN": {"LINE", "'line 1DIGIT'", "'^DIGIT$'", "'mai\\|lph'", "'util.*9$'", "'(a|b).txt line 3'", "'go line 7'", "file"},
 		"MODE":    {"--soft", "--mixed", "--hard", "--keep"},
 		"QUERY":   {"--show-toplevel", "--git-dir", "--show-prefix", "--show-cdup", "--is-inside-work-tree", "--abbrev-ref HEAD", "--absolute-git-dir"},
 		"LINE":    {"alpha", "beta", "gamma"},
@@ -164,7 +164,7 @@ func (g *gitGame) playGit(args string) {
 var commitHash = regexp.MustCompile(`(\[main |is now at |on main: |branch\.oid |Dropped \S+ \()[0-9a-f]{7,40}`)
 
 func (g *gitGame) compare() {
-	script := gitPrelude + "echo \"$TOP\"; reads() { mews reads --json 2>&1; }\n"
+	script := gitPrelude + "echo \"$TOP\"; reads() { mews reads --all --json; }\n"
 	for _, step := range g.steps {
 		script += "step " + quote(step) + "\n"
 	}

@@ -34,6 +34,11 @@ func (s *session) carryBack(m *miniature) error {
 		return err
 	}
 	state.Note(m.slice.Base, work.Over(m.slice.Base))
+	for _, f := range state.Under {
+		if repo.IsStandIn(f) {
+			return unchanged("git in a mews mount does that only to files that are named one by one")
+		}
+	}
 	write := func() error { return s.write(m, edits) }
 	if s.Name == "mv" {
 		write = func() error { return s.rename(m) }

@@ -26,6 +26,7 @@ var scenarios = map[string]func(*world){
 	"edited-by-both":     editedByBoth,
 	"read-write-at-once": readAndWriteAtOnce,
 	"large-diff":         largeDiff,
+	"git":                usesGit,
 	"verify":             verify,
 	"other-hooks":        otherHooks,
 	"hooks-killed-once":  hooksKilledOnce,

@@ -61,12 +61,17 @@ type Slice struct {
 	Rescued []string
 }
 
-// StandIn is for a file that matters only by being there. If git would copy it, that is refused, as for a large one.
+// StandIn is for a file that matters only by being there. Git must do nothing with it.
 var StandIn = mini.Large(filemode.Regular, nil)
+
+var linkStandIn = mini.File{Mode: filemode.Symlink, Data: []byte("mews: a link")}
+
+// IsStandIn reports whether f is [StandIn], or the like for a link.
+func IsStandIn(f mini.File) bool { return f.Equal(StandIn) || f.Equal(linkStandIn) }
 
 func standIn(kind workspace.Kind) mini.File {
 	if kind == workspace.Symlink {
-		return mini.File{Mode: filemode.Symlink, Data: []byte("unknown")}
+		return linkStandIn
 	}
 	return StandIn
 }
@@ -145,6 +150,9 @@ func (t tree) cut(r Request, chosen selection, state *State) (*Slice, error) {
 	}
 	maps.DeleteFunc(s.Work, func(p string, f mini.File) bool { return f.Equal(s.Base[p]) })
 	maps.DeleteFunc(s.Listed, func(p string, _ mini.File) bool { _, ok := s.Base[p]; return ok })
+	if r.Search != nil { // which would look into them
+		return s, nil
+	}
 	return s, snapshot.addWitnesses(r, paths, s)
 }
 
