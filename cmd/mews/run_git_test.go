@@ -126,6 +126,12 @@ var gitPlaceCases = map[string]runCase{
 		script: `export HOME=$T; for key in filter.x.clean diff.x.textconv; do git config --global $key $PWD/git; done; git config --global core.hooksPath hooks
 			echo 2 > f; git diff | grep -x +2; PATH=${PATH%%:*}:.:$PATH git -c core.hooksPath=hooks commit -am two; test ! -e $T/obeyed`,
 	},
+	"a sandbox that forbids writing holds for git, which needs no network": {
+		script: `unshare -rmn true || exit 0; echo 2 > f
+			boxed() { unshare -rmn sh -ec 'mount --bind $MEWS_ROOT $MEWS_ROOT; mount -o remount,bind,ro $MEWS_ROOT; cd $PWD; exec git "$@"' sh "$@"; }
+			prints ' M f' boxed status -s; fails 'read-only' boxed checkout f; fails 'Read-only' boxed diff --output=h; fails 'read-only' boxed stash
+			holds f 2; git stash drop`,
+	},
 	"nor what another caller has configured": {
 		script: "git config core.fsmonitor 'touch $T/obeyed'; prints 'touch $T/obeyed' git config core.fsmonitor; git status; test ! -e $T/obeyed",
 	},

@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -148,14 +149,14 @@ var commitID = regexp.MustCompile(`^[0-9a-f]{40}$`)
 
 // check is for a state from a caller, who may be in a sandbox. Others who are not will make files of its paths and IDs.
 func (s *State) check() error {
-	for _, p := range s.paths() {
+	for _, p := range append(s.paths(), s.Stranded...) {
 		if clean, err := workspace.ParsePath(p); err != nil || string(clean) != p || p == "" || gitrepo.InDotGit(p) {
 			return fmt.Errorf("git cannot hold the path %q", p)
 		}
 	}
 	if slices.ContainsFunc(s.Commits, func(c mini.Commit) bool { return !commitID.MatchString(c.ID) || len(c.Parents) > 0 }) ||
 		slices.ContainsFunc(s.Stashes, func(s Stash) bool { return !commitID.MatchString(s.ID) }) {
-		return fmt.Errorf("a commit has no proper ID")
+		return errors.New("a commit has no proper ID")
 	} else if len(s.message()) > workspace.MaxMessageBytes {
 		return fmt.Errorf("the task's commit messages come to more than %d bytes; shorten this one", workspace.MaxMessageBytes)
 	}

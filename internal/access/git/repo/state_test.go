@@ -1,0 +1,29 @@
+package repo
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-works/mews/internal/access/git/mini"
+)
+
+// A caller in a sandbox can send any state, and a git that is outside it will then lay that out on disk.
+func TestAStateCannotLeadOutOfAMiniature(t *testing.T) {
+	r, id := New(Options{Archive: filepath.Join(t.TempDir(), "archive")}), strings.Repeat("a", 40)
+	for _, p := range []string{"../x", "/x", "a/../../x", ".git/config", "a/.GIT/hooks/x", "", "fine"} {
+		files := mini.Files{p: StandIn}
+		for _, s := range []State{
+			{Index: files}, {Under: files}, {Commits: []mini.Commit{{ID: id, Files: files}}}, {Stashes: []Stash{{ID: id, Untracked: files}}}, {Stranded: []string{p}},
+		} {
+			if err := r.save(s); (err == nil) != (p == "fine") {
+				t.Errorf("saving %+v: got %v", s, err)
+			}
+		}
+	}
+	for _, s := range []State{{Commits: []mini.Commit{{ID: "../../config"}}}, {Stashes: []Stash{{ID: "../../config"}}}} {
+		if r.save(s) == nil {
+			t.Errorf("%+v was saved", s)
+		}
+	}
+}
