@@ -39,7 +39,7 @@ type app struct {
 
 	// Of a command that a program in a mount has forwarded: its command line, and its working directory in the tree.
 	command string
-	workDir *workspace.Path
+	place   place
 }
 
 // addFlags does not make the environment's values the flags' defaults, which

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -27,7 +28,7 @@ var errNotOurs = workspace.Errorf(workspace.Exist, "the mount has another transa
 // forward returns false if the command has to be carried out here.
 func (a *app) forward(args []string) (exit int, ok bool) {
 	root := os.Getenv("MEWS_ROOT")
-	if root == "" || a.txn == "" || !mayForward(args) {
+	if !mayForward(args) || (root == "" || a.txn == "") && !isSearch(args) {
 		return 0, false
 	}
 	request := forwardRequest{Txn: a.txn}
@@ -36,7 +37,7 @@ func (a *app) forward(args []string) (exit int, ok bool) {
 	}
 	out := &forwardedPrinter{app: a, raw: args[0] == "cat" || args[0] == "peek"}
 	err := control.Call(".", "mews", request, out)
-	if errors.Is(err, control.ErrNotMounted) {
+	if errors.Is(err, control.ErrNotMounted) && root != "" && a.txn != "" {
 		err = control.Call(root, "mews", request, out)
 	}
 	switch {
@@ -48,6 +49,9 @@ func (a *app) forward(args []string) (exit int, ok bool) {
 	a.notef("mews: %v", err)
 	return exitError, true
 }
+
+// isSearch reports a command that belongs to whichever mount it is run in, unless another transaction has been named.
+func isSearch(args []string) bool { return args[0] == "grep" || args[0] == "glob" }
 
 func mayForward(args []string) bool {
 	elsewhere := func(arg string) bool {
@@ -84,17 +88,18 @@ func (p *forwardedPrinter) Write(frame []byte) (_ int, err error) {
 	return len(frame), err
 }
 
-// serveForwarded carries out the commands of the programs in a mount.
-func (a *app) serveForwarded(mux *control.Mux, current func() *client.Txn) {
+// serveForwarded carries out the commands of the programs in the mount at dir.
+func (a *app) serveForwarded(mux *control.Mux, dir string, current func() *client.Txn) {
 	control.Handle(mux, "mews", func(ctx context.Context, from control.Caller, request forwardRequest, reply io.Writer) error {
 		var args []string
 		for _, arg := range request.Args {
 			args = append(args, string(arg))
 		}
+		request.Txn = cmp.Or(request.Txn, current().ID().String())
 		if id, err := workspace.ParseTxnID(request.Txn); err != nil || !current().Proxy().Answers(id) || !mayForward(args) {
 			return errNotOurs
 		}
-		inner := &app{stdin: strings.NewReader(""), stdout: control.Tagged(reply, toStdout), stderr: control.Tagged(reply, toStderr), conn: a.conn, workDir: &from.Dir}
+		inner := &app{stdin: strings.NewReader(""), stdout: control.Tagged(reply, toStdout), stderr: control.Tagged(reply, toStderr), conn: a.conn, place: place{dir, from.Dir}}
 		root := rootCommand(inner)
 		inner.addr, inner.txn, inner.token, inner.home = a.addr, request.Txn, a.token, a.home
 		inner.command = "mews " + strings.Join(args, " ")

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/internal/access/search"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -97,13 +98,28 @@ func (b *berth) link(names ...string) error {
 }
 
 func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f mountFlags) (*mount.Mount, error) {
+	resolved, err := filepath.EvalSymlinks(dir) // as the programs' working directories will have it
+	if err != nil {
+		return nil, err
+	}
+	warn := a.warner()
+	searches := search.Views(resolved, warn)
 	m, err := mount.New(ctx, a.conn, tx, dir, mount.Options{
 		Scratch: filepath.Join(b.dir, "scratch"), Ignore: f.ignore, UnsafeLinks: f.unsafeLinks,
-		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache}, Warn: a.warner(),
-		Supervised: f.supervised, Agent: f.agent, Scans: f.scans, Search: f.needless, Marker: f.marker,
+		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache}, Warn: warn,
+		Supervised: f.supervised, Agent: f.agent, Scans: f.scans, Marker: f.marker,
+		Search: func(p mount.Process) (v mount.View) {
+			if f.needless != nil {
+				v = f.needless(p)
+			}
+			if v == nil {
+				v = searches(p)
+			}
+			return v
+		},
 	})
 	if err == nil {
-		a.serveForwarded(m.Control, m.Txn)
+		a.serveForwarded(m.Control, resolved, m.Txn)
 	}
 	return m, err
 }

@@ -141,11 +141,11 @@ var conflictTable = map[string][]clash{
 		{mine: "mews swap $D/board one mine; holds board mine two", theirs: "sed -i s/two/2/ board", conflict: "board"},
 	},
 	"search": {
-		{mine: "mews grep 1 $D/d", theirs: "echo 1 > d/sub/h", conflict: "d/sub/h"},
-		{mine: "mews grep 1 $D/d", theirs: "echo 2 > d/a", conflict: "d/a"},
-		{mine: "mews grep 1 $D/d", theirs: "echo 2 >> d/a; echo 2 > d/sub/h"},
-		{mine: `mews glob "$D/d/**/c*"`, theirs: "echo 2 > d/cc", conflict: "d/cc"},
-		{mine: `mews glob "$D/d/**/c*"`, theirs: "echo 2 > d/sub/c; echo 2 > d/h"},
+		{mine: "mews grep 1 d", theirs: "echo 1 > d/sub/h", conflict: "d/sub/h"},
+		{mine: "mews grep 1 d", theirs: "echo 2 > d/a", conflict: "d/a"},
+		{mine: "mews grep 1 d", theirs: "echo 2 >> d/a; echo 2 > d/sub/h"},
+		{mine: `mews glob "d/**/c*"`, theirs: "echo 2 > d/cc", conflict: "d/cc"},
+		{mine: `mews glob "d/**/c*"`, theirs: "echo 2 > d/sub/c; echo 2 > d/h"},
 	},
 	"peek": {
 		{mine: "mews peek $D/f", theirs: "echo 2 > f"},

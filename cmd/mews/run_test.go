@@ -36,8 +36,17 @@ var runCases = map[string]runCase{
 	"a retry starts afresh": {
 		flags: "--retries 1", script: `n=$(cat f); echo $n >> log; [ $n = 2 ] || meanwhile 'echo 2 > f'`, then: "holds log 1 2",
 	},
-	"a recursive grep is told of a better one": {
-		script: "grep -r nothing d || true; meanwhile 'echo 2 > d/a'; echo 2 > f", code: exitConflict, says: "mews grep",
+	"a recursive grep relies on no more than its result": {script: "grep -r nothing d || true; meanwhile 'echo 2 > d/a'; echo 2 > f"},
+	"and on no less": {
+		script: "grep -r 2 d || true; meanwhile 'echo 2 > d/a'; echo 2 > f", code: exitConflict, says: `"why":"searched"`,
+	},
+	"one that is not understood is told so": {
+		script: "grep -rz nothing d || true; meanwhile 'echo 2 > d/a'; echo 2 > f", code: exitConflict, says: "the option -z",
+	},
+	"another program may be called grep": {script: `bash -c 'exec -a grep ls -r d d' | grep -x a`},
+	"mews grep and glob start at the working directory": {
+		script: `cd d; test "$(mews grep -l 1 a ../f $PWD/../g /$D/log)" = "$(printf 'a\n../f\n../g\n../log')"; test $(mews glob '../[f]') = ../f
+			test $(env -u MEWS_ROOT -u MEWS_TXN -u MEWS_ADDR mews grep -g ./a 1) = a:1`,
 	},
 
 	"following sees past what was read ahead": {
@@ -63,7 +72,7 @@ var runCases = map[string]runCase{
 		script: "holds log 1; exec 3>> log; echo a >&3; echo b | mews append $D/log; echo c >&3; holds log 1 a b c", then: "holds log 1 a b c",
 	},
 	"the mount and the commands see each other's work": {
-		script: "holds f 1; ls > /dev/null; mews swap $D/f 1 22; holds f 22; mews mv $D/d $D/e; test ! -e d; echo three > e/a; mews grep three $D; mews rm $D/g; test ! -e g",
+		script: "holds f 1; ls > /dev/null; mews swap $D/f 1 22; holds f 22; mews mv $D/d $D/e; test ! -e d; echo three > e/a; mews grep three; mews rm $D/g; test ! -e g",
 		says:   "e/a", then: "holds f 22; holds e/a three",
 	},
 	"a file follows its renames while it is open": {

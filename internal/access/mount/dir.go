@@ -88,7 +88,7 @@ func (n *node) fetchAs(ctx context.Context, tx *client.Txn, name string, unrelie
 		n.dropUnrelied(name)
 		return nil, err
 	}
-	child := &node{name: name, ino: n.inoOf(name), fingerprint: fingerprintOf(e), renewed: n.vacated[name] > 0 || e.Version > uint64(n.m.began)}
+	child := &node{name: name, ino: n.inoOf(name), fingerprint: fingerprintOf(e), committed: e.Version != 0, renewed: n.vacated[name] > 0 || e.Version > uint64(n.m.began)}
 	child.unreliedAt.Store(unreliedAt)
 	child.learn(e)
 	return n.adopt(ctx, child), nil
@@ -116,7 +116,7 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 		return nil, n.m.errno(p, err)
 	}
 	if (child == nil || child.tracked()) && v.covers(p) {
-		if inode, answered, err := n.lookupUnrelied(ctx, name, out); answered {
+		if inode, answered, err := n.lookupUnrelied(ctx, v, name, out); answered {
 			return inode, n.m.errnoFor(v, p, err)
 		}
 	}

@@ -62,7 +62,6 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 	}
 	if first && n.tracked() {
 		n.preload()
-		n.m.noteSearch(ctx, n.path())
 	}
 	return h, pages | fuse.FOPEN_NOFLUSH, 0
 }

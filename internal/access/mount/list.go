@@ -84,7 +84,12 @@ func (n *node) entries(v *viewer) ([]fuse.DirEntry, syscall.Errno) {
 	var ok bool
 	var err error
 	if tracked && v.view != nil {
-		found, ok, err = v.view.List(tx, n.path())
+		if v.view != (scan{}) && !v.listed.Swap(true) {
+			err = n.m.stageLocked() // so that it finds what has been written to files that are still open
+		}
+		if err == nil {
+			found, ok, err = v.view.List(tx, n.path())
+		}
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -92,12 +92,12 @@ type Mount struct {
 	takingIn  sync.Mutex    // so that a sync waits for a poll that got there first
 	released  chan struct{} // signalled when one of writers goes
 
-	mu                 sync.Mutex
-	unstaged           map[*node]bool
-	writers            map[*handle]*node
-	failure            error
-	untold             map[workspace.Path]error // taints that are not in the journal yet
-	searched, appended map[workspace.Path]bool  // for Advise
+	mu       sync.Mutex
+	unstaged map[*node]bool
+	writers  map[*handle]*node
+	failure  error
+	untold   map[workspace.Path]error // taints that are not in the journal yet
+	appended map[workspace.Path]bool  // for Advise
 }
 
 // New mounts tx at dir, which must be empty.
@@ -106,7 +106,7 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 		Options: o, Control: new(control.Mux), ctx: ctx, client: c, tx: tx.As(""), began: tx.Snapshot(), first: tx.ID(), dir: dir, released: make(chan struct{}, 1),
 		tentative: tentativeReads{byPath: map[workspace.Path]tentativeRead{}},
 		unstaged:  map[*node]bool{}, writers: map[*handle]*node{}, untold: map[workspace.Path]error{},
-		searched: map[workspace.Path]bool{}, appended: map[workspace.Path]bool{},
+		appended: map[workspace.Path]bool{},
 	}
 	m.root = &node{m: m, ino: 1, mode: syscall.S_IFDIR | 0o755, mtime: dirTime, known: true}
 	if m.Warn == nil {

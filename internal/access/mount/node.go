@@ -25,6 +25,7 @@ type node struct {
 	ino uint64
 
 	fingerprint string        // of the entry that it was made for
+	committed   bool          // and that entry was not a staged one
 	unreliedAt  atomic.Uint64 // the snapshot that it is of, while the transaction does not rely on it
 
 	// Mount.names guards these.
@@ -189,6 +190,7 @@ func (n *node) Getattr(ctx context.Context, _ fs.FileHandle, out *fuse.AttrOut) 
 		out.SetTimeout(forever)
 	}
 	n.fill(&out.Attr)
+	n.hideTime(v, &out.Attr)
 	return 0
 }
 

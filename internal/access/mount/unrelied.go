@@ -27,7 +27,7 @@ func (n *node) unrelied() bool { return n.unreliedAt.Load() != 0 }
 func fingerprintOf(e *api.Entry) string { return fmt.Sprint(e.Kind, e.Executable, string(e.Hash)) }
 
 // lookupUnrelied answers a lookup that a view covers. It returns false if that takes a read after all.
-func (n *node) lookupUnrelied(ctx context.Context, name string, out *fuse.EntryOut) (_ *fs.Inode, answered bool, err error) {
+func (n *node) lookupUnrelied(ctx context.Context, v *viewer, name string, out *fuse.EntryOut) (_ *fs.Inode, answered bool, err error) {
 	child, at := n.child(name), uint64(n.m.tx.Snapshot())
 	if child == nil || child.unrelied() && child.unreliedAt.Load() != at {
 		out.SetEntryTimeout(time.Nanosecond) // with none, go-fuse would have its absence cached
@@ -40,7 +40,17 @@ func (n *node) lookupUnrelied(ctx context.Context, name string, out *fuse.EntryO
 	if !child.known {
 		return nil, false, nil
 	}
-	return child.entry(out, false), true, nil
+	inode := child.entry(out, false)
+	child.hideTime(v, &out.Attr)
+	return inode, true, nil
+}
+
+// hideTime shows a search one time for all the committed files that it does not rely on, as a fresh clone has.
+// It may sort by time, and their order would then rest on commits that it will not conflict with.
+func (n *node) hideTime(v *viewer, a *fuse.Attr) {
+	if n.unrelied() && n.committed && v != nil && v.view != (scan{}) {
+		a.SetTimes(&dirTime, &dirTime, &dirTime)
+	}
 }
 
 // relyAfterAll is for a process that has come to an unrelied node without a lookup, by a descriptor or its working directory.

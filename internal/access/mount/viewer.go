@@ -116,6 +116,7 @@ type viewer struct {
 	view   View   // nil for an ordinary process
 	line   string // its command line
 	fenced bool
+	listed atomic.Bool // a directory, ever
 }
 
 func (v *viewer) covers(p workspace.Path) bool { return v.view != nil && v.view.Covers(p) }

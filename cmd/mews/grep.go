@@ -1,0 +1,275 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/search"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A grepRequest is what the flags of "mews grep" say.
+type grepRequest struct {
+	Query                       client.Query
+	Patterns, Globs, Types      []string
+	Word, Line, SmartCase       bool
+	Count, OnlyMatching         bool
+	Most, Before, After, Around int
+}
+
+func grepCommand(a *app) *cobra.Command {
+	var r grepRequest
+	cmd := &cobra.Command{
+		Use:   "grep PATTERN [PATH...]",
+		Short: "Search files on the servers, relying only on what is found",
+		Long: `Grep prints PATH:TEXT for each line that matches a regular expression (Go's syntax).
+Finding nothing is not an error. A transaction conflicts only with a change to what
+was printed, so with -n it also minds lines that move. With context, it reads each
+file that has a match. In a mount, paths are relative to the working directory.
+
+A file that is past a limit, such as one with a line of over 32 MiB, is named on stderr.
+The rest are searched, and the exit code is then 3.`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(r.Patterns) == 0 && len(args) == 0 {
+				return usagef("there is nothing to search for; give a pattern")
+			} else if len(r.Patterns) == 0 {
+				r.Patterns, args = args[:1], args[1:]
+			}
+			if len(args) == 0 {
+				args = []string{"."}
+			}
+			r.prepare()
+			return a.view(cmd.Context(), func(_ *client.Client, tx *client.Txn) error { return a.grep(tx, r, args) })
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringArrayVarP(&r.Patterns, "regexp", "e", nil, "a `pattern`, of which there may be several")
+	flags.BoolVarP(&r.Query.Fixed, "fixed-strings", "F", false, "the pattern is plain text")
+	flags.BoolVarP(&r.Query.IgnoreCase, "ignore-case", "i", false, "upper and lower case are alike")
+	flags.BoolVarP(&r.SmartCase, "smart-case", "S", false, "the same, unless the pattern has a capital")
+	flags.BoolVarP(&r.Word, "word-regexp", "w", false, "match whole words")
+	flags.BoolVarP(&r.Line, "line-regexp", "x", false, "match whole lines")
+	flags.BoolVarP(&r.Query.LineNumbers, "line-number", "n", false, "print PATH:LINE:TEXT")
+	flags.BoolVarP(&r.Query.FilesOnly, "files-with-matches", "l", false, "print only the paths")
+	flags.BoolVarP(&r.Count, "count", "c", false, "print PATH:COUNT")
+	flags.BoolVarP(&r.OnlyMatching, "only-matching", "o", false, "print only the parts that match")
+	flags.IntVarP(&r.Most, "max-count", "m", 0, "print at most this `number` of matches for each file")
+	flags.IntVarP(&r.After, "after-context", "A", 0, "print this `number` of lines after each match")
+	flags.IntVarP(&r.Before, "before-context", "B", 0, "print this `number` of lines before each match")
+	flags.IntVarP(&r.Around, "context", "C", 0, "print this `number` of lines on both sides")
+	flags.StringArrayVarP(&r.Globs, "glob", "g", nil, "only files that match a `pattern`: their names, or if it has a slash, their paths; after a !, not those")
+	flags.StringArrayVarP(&r.Types, "type", "t", nil, "only files of a `type`, such as go or py")
+	// These ask for what it does anyway.
+	flags.BoolP("with-filename", "H", false, "")
+	flags.Bool("no-heading", false, "")
+	flags.Bool("hidden", false, "")
+	flags.Bool("no-ignore", false, "")
+	flags.String("color", "", "")
+	for _, name := range []string{"with-filename", "no-heading", "hidden", "no-ignore", "color"} {
+		flags.Lookup(name).Hidden = true
+	}
+	return inThePast(a, cmd)
+}
+
+var escapes = regexp.MustCompile(`\\.`)
+
+// prepare makes one pattern of all that the flags say.
+func (r *grepRequest) prepare() {
+	q := &r.Query
+	if q.Pattern = r.Patterns[0]; len(r.Patterns) > 1 || r.Word || r.Line {
+		var branches []string
+		for _, pattern := range r.Patterns {
+			if q.Fixed {
+				pattern = regexp.QuoteMeta(pattern)
+			}
+			branches = append(branches, "(?:"+pattern+")")
+		}
+		q.Pattern, q.Fixed = strings.Join(branches, "|"), false
+	}
+	if r.Line {
+		q.Pattern = "^(?:" + q.Pattern + ")$"
+	} else if r.Word {
+		q.Pattern = `(?:^|\b|\W)(` + q.Pattern + `)(?:\b|\W|$)`
+	}
+	literals := q.Pattern
+	if !q.Fixed {
+		literals = escapes.ReplaceAllString(literals, "")
+	}
+	q.IgnoreCase = q.IgnoreCase || r.SmartCase && !strings.ContainsFunc(literals, unicode.IsUpper)
+	r.Before, r.After = max(cmp.Or(r.Before, r.Around), 0), max(cmp.Or(r.After, r.Around), 0)
+	if q.FilesOnly || r.Count || r.OnlyMatching {
+		r.Before, r.After = 0, 0
+	}
+}
+
+// query is for a search from a place.
+func (r grepRequest) query(from place) (client.Query, error) {
+	var only, except []string
+	for _, glob := range r.Globs {
+		glob, excludes := strings.CutPrefix(glob, "!")
+		if name := strings.TrimSuffix(glob, "/"); !strings.Contains(name, "/") {
+			glob = "**/" + name
+		} else {
+			glob = from.glob(glob)
+		}
+		if excludes {
+			except = append(except, strings.TrimSuffix(glob, "/**")+"/**")
+		} else {
+			only = append(only, glob)
+		}
+	}
+	if len(only) == 0 && len(r.Types) > 0 {
+		if only = search.TypeGlobs(r.Types); only == nil {
+			return r.Query, workspace.Errorf(workspace.Invalid, "mews does not know all of the types %q; name the files with -g '*.EXT'", r.Types)
+		}
+	}
+	q := r.Query
+	q.Glob, q.Except = search.AnyOf(only), search.AnyOf(except)
+	q.LineNumbers = q.LineNumbers || r.Before+r.After > 0
+	return q, nil
+}
+
+// grep has given its whole result once it has named the files that it passed over, so those do not keep a conflict open.
+func (a *app) grep(tx *client.Txn, r grepRequest, paths []string) error {
+	q, err := r.query(a.place)
+	if err != nil {
+		return err
+	}
+	out := &grepOutput{grepRequest: r, listing: a.startList(), tx: tx, from: a.place}
+	var given []client.View
+	var passed []client.PassedOver
+	for _, name := range paths {
+		path, err := a.place.find(name)
+		if err == nil {
+			err = tx.Grep(path.String(), q, out.take)
+		}
+		if some, ok := errors.AsType[*client.PassedOverError](err); ok {
+			passed, err = append(passed, some.Files...), nil
+		}
+		if err := cmp.Or(err, out.flush()); err != nil {
+			return err
+		}
+		given = append(given, client.View{Kind: client.Matches, Path: path, Query: q})
+	}
+	if err = out.end(); err == nil && !r.Count && !r.OnlyMatching && r.Most == 0 {
+		err = tx.Given(given...)
+	}
+	if err != nil || passed == nil {
+		return err
+	}
+	for _, f := range passed {
+		a.noteLeftOut(workspace.Path(a.place.show(f.Path)), errors.New(f.Why))
+	}
+	return workspace.Errorf(workspace.Incomplete, "left out %s, named above; all else is searched", count(len(passed), "file"))
+}
+
+// A grepOutput prints matches a file at a time.
+type grepOutput struct {
+	grepRequest
+	*listing
+	tx      *client.Txn
+	from    place
+	matches []client.Match // of one file
+	parts   *regexp.Regexp
+	grouped bool // a group of lines has been printed
+}
+
+func (o *grepOutput) take(m client.Match) error {
+	if len(o.matches) > 0 && o.matches[0].Path != m.Path {
+		if err := o.flush(); err != nil {
+			return err
+		}
+	}
+	if o.Most <= 0 || len(o.matches) < o.Most {
+		o.matches = append(o.matches, m)
+	}
+	return nil
+}
+
+func (o *grepOutput) flush() (err error) {
+	matches := o.matches
+	if o.matches = nil; len(matches) == 0 {
+		return nil
+	}
+	switch name := o.from.show(matches[0].Path); {
+	case o.Query.FilesOnly:
+		return o.add(object{"path": api.Escape(name)}, workspace.OneLine(name))
+	case o.Count:
+		return o.add(object{"path": api.Escape(name), "count": len(matches)}, fmt.Sprintf("%s:%d", workspace.OneLine(name), len(matches)))
+	case o.Before+o.After > 0:
+		return o.withContext(matches)
+	}
+	for _, m := range matches {
+		for _, m.Text = range o.shownOf(m.Text) {
+			err = cmp.Or(err, o.line(m, ":"))
+		}
+	}
+	return err
+}
+
+func (o *grepOutput) shownOf(text string) (parts []string) {
+	if !o.OnlyMatching {
+		return []string{text}
+	} else if o.parts == nil {
+		pattern := o.Query.Pattern
+		if o.Query.Fixed {
+			pattern = regexp.QuoteMeta(pattern)
+		}
+		if o.Query.IgnoreCase {
+			pattern = "(?i)" + pattern
+		}
+		o.parts = regexp.MustCompile(pattern) // or there would have been no match
+	}
+	if !o.Word || o.Line {
+		return slices.DeleteFunc(o.parts.FindAllString(text, -1), func(part string) bool { return part == "" })
+	}
+	for at := o.parts.FindStringSubmatchIndex(text); at != nil && at[3] > at[2]; at = o.parts.FindStringSubmatchIndex(text) {
+		parts, text = append(parts, text[at[2]:at[3]]), text[at[3]:] // what ends one word may start the next
+	}
+	return parts
+}
+
+func (o *grepOutput) withContext(matches []client.Match) error {
+	content, err := o.tx.ReadFile(matches[0].Path)
+	lines := strings.Split(trimNewline(string(content)), "\n")
+	for printed := 0; len(matches) > 0 && err == nil; matches = matches[1:] {
+		m := matches[0]
+		first, last := max(m.Line-o.Before, printed+1), min(m.Line+o.After, len(lines))
+		if len(matches) > 1 {
+			last = min(last, matches[1].Line-1)
+		}
+		if o.grouped && !o.json && (printed == 0 || first > printed+1) {
+			err = o.add(nil, "--")
+		}
+		for n := first; n <= last && err == nil; n++ {
+			separator := "-"
+			if n == m.Line {
+				separator = ":"
+			}
+			err = o.line(client.Match{Path: m.Path, Line: n, Text: lines[n-1]}, separator)
+		}
+		printed, o.grouped = last, true
+	}
+	return err
+}
+
+func (o *grepOutput) line(m client.Match, separator string) error {
+	name := o.from.show(m.Path)
+	item, line := object{"path": api.Escape(name), "text": api.Escape(m.Text)}, workspace.OneLine(name)
+	if o.Query.LineNumbers {
+		item["line"], line = m.Line, fmt.Sprint(line, separator, m.Line)
+	}
+	if separator != ":" {
+		item["context"] = true
+	}
+	return o.add(item, line+separator+m.Text)
+}

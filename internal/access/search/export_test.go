@@ -1,0 +1,4 @@
+package search
+
+// Extensions is for comparing with ripgrep's own list.
+var Extensions = extensions
