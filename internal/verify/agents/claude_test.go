@@ -13,19 +13,20 @@ import (
 func TestClaude(t *testing.T) {
 	t.Parallel()
 	for name, scenario := range map[string]func(*world){
-		"parallel-calls":    claudeParallelCalls,
-		"subagent":          claudeSubagent,
-		"background-shell":  claudeBackgroundShell,
-		"awkward-diff":      claudeAwkwardDiff,
-		"oversized-diff":    claudeOversizedDiff,
-		"checked-script":    claudeCheckedScript,
-		"users-stop-hook":   claudeUsersStopHook,
-		"nested":            claudeNested,
-		"no-hooks":          claudeWithoutHooks,
-		"no-transcript":     claudeWithoutTranscript,
-		"instructions":      claudeInstructions,
-		"file-count":        func(w *world) { claudeFileCount(w, false) },
-		"file-count-strict": func(w *world) { claudeFileCount(w, true) },
+		"parallel-calls":     claudeParallelCalls,
+		"subagent":           claudeSubagent,
+		"background-shell":   claudeBackgroundShell,
+		"awkward-diff":       claudeAwkwardDiff,
+		"oversized-diff":     claudeOversizedDiff,
+		"checked-script":     claudeCheckedScript,
+		"users-stop-hook":    claudeUsersStopHook,
+		"nested":             claudeNested,
+		"no-hooks":           claudeWithoutHooks,
+		"no-transcript":      claudeWithoutTranscript,
+		"instructions":       claudeInstructions,
+		"committed-settings": claudeCommittedSettings,
+		"file-count":         func(w *world) { claudeFileCount(w, false) },
+		"file-count-strict":  func(w *world) { claudeFileCount(w, true) },
 	} {
 		t.Run(name, func(t *testing.T) { scenario(newWorld(t, agents.Claude)) })
 	}
@@ -211,6 +212,16 @@ func claudeInstructions(w *world) {
 	s.do(agents.Shell("head -n 1 CLAUDE.md"))
 	w.tells(s.stop(), "mews cat")
 	w.holds("out.txt", "")
+}
+
+// claudeCommittedSettings asks git what Claude Code asks it at each start. The answer must be true, and must not take a walk of the tree.
+func claudeCommittedSettings(w *world) {
+	w.commit(map[string]string{".Claude/Settings.local.json": "{}\n"})
+	s := w.run()
+	s.do(agents.Write("out.txt", "mine\n"))
+	w.tells(s.do(agents.Shell("git ls-files ':(icase,glob).cl*/*.JSON'")), ".Claude/Settings.local.json")
+	w.change("src/new.txt", "%s")
+	w.lands(s)
 }
 
 // claudeFileCount turns telemetry on, so that Claude Code lists the whole tree as it starts.

@@ -12,6 +12,7 @@ type Pathspec struct {
 	Path     string // "" is the top
 	Wildcard bool
 	AnyCase  bool
+	ByName   bool // each of its parts matches one name, as in :(glob)a*/b*
 }
 
 // ParsePathspec reads one as it is written in the directory prefix: see gitglossary(7).
@@ -30,6 +31,7 @@ func ParsePathspec(prefix, spec string) (_ Pathspec, ok bool) {
 	}
 	s := Pathspec{Path: path.Join(prefix, spec), AnyCase: strings.Contains(magic, "icase")}
 	s.Wildcard = s.AnyCase || strings.ContainsAny(spec, wildcards) && !strings.Contains(magic, "literal")
+	s.ByName = s.Wildcard && (strings.Contains(magic, "glob") || !strings.ContainsAny(spec, wildcards)) && !spansNames.MatchString(s.Path)
 	if s.Path == "." {
 		s.Path = ""
 	}
@@ -37,6 +39,8 @@ func ParsePathspec(prefix, spec string) (_ Pathspec, ok bool) {
 }
 
 const wildcards = `*?[\`
+
+var spansNames = regexp.MustCompile(`\*\*|\[[^\]]*/|\\/`)
 
 // Dir is the deepest path that all of the selection is at or under.
 func (s Pathspec) Dir() string {

@@ -119,13 +119,37 @@ func (t tree) walk(spec Pathspec, fn func(p string, kind workspace.Kind) bool) (
 		}
 		return nil
 	}
-	if glob := t.glob(spec); glob != "" {
+	if spec.ByName {
+		err = t.descend(spec, spec.Dir(), strings.TrimPrefix(spec.Path[len(spec.Dir()):], "/"), visit)
+	} else if glob := t.glob(spec); glob != "" {
 		err = t.tx.Glob(glob, visit)
 	} else {
 		err = t.tx.Walk(t.name(spec.Dir()), visit)
 	}
 	if isAbsence(err) || errors.Is(err, fs.SkipAll) {
 		return nil
+	}
+	return err
+}
+
+// descend lists only the directories that the rest of a pathspec leads to. Claude Code asks about such a one whenever it starts.
+func (t tree) descend(spec Pathspec, dir, rest string, visit func(string, workspace.Kind) error) error {
+	if rest == "" {
+		return t.tx.Walk(t.name(dir), visit)
+	}
+	part, rest, _ := strings.Cut(rest, "/")
+	matches := Pathspec{Path: part, Wildcard: true, AnyCase: spec.AnyCase}.Matcher()
+	entries, err := t.tx.ReadDir(t.name(dir))
+	for _, e := range entries {
+		switch p := path.Join(dir, e.Name()); {
+		case err != nil || !matches(e.Name()):
+		case e.IsDir():
+			err = t.descend(spec, p, rest, visit)
+		case e.Type() == fs.ModeSymlink:
+			err = visit(t.name(p), workspace.Symlink)
+		default:
+			err = visit(t.name(p), workspace.File)
+		}
 	}
 	return err
 }
