@@ -137,7 +137,7 @@ func (m *Matcher) Wants(p workspace.Path, kind Kind) bool {
 	if m.Greps() {
 		only = Kind_FILE
 	}
-	return kind != Kind_NONE && (only == Kind_NONE || kind == only) && m.WantsPath(p)
+	return kind != Kind_NONE && (only == Kind_NONE || kind == only) && (kind != Kind_FILE || !p.IsHistory()) && m.WantsPath(p)
 }
 
 // WantsPath reports whether an entry of some kind could match at p.

@@ -11,10 +11,15 @@ import (
 // History yields the commits that changed anything at or under a path, from the newest back to the
 // oldest that the cluster keeps. It fetches only as many as are taken, give or take a page.
 func (c *Client) History(ctx context.Context, name string) iter.Seq2[Commit, error] {
+	return c.HistoryAt(ctx, name, 0)
+}
+
+// HistoryAt is like [Client.History], but starts from a snapshot, or from a commit, which it includes.
+func (c *Client) HistoryAt(ctx context.Context, name string, snapshot workspace.Timestamp) iter.Seq2[Commit, error] {
 	const firstPage, longestPage = 20, 500
 	return func(yield func(Commit, error) bool) {
 		p, err := parseName("log", name)
-		for until, limit := uint64(0), uint32(firstPage); err == nil; limit = min(2*limit, longestPage) {
+		for until, limit := uint64(snapshot), uint32(firstPage); err == nil; limit = min(2*limit, longestPage) {
 			var page *api.LogResponse
 			page, err = c.log(ctx, &api.LogRequest{Path: api.Escape(p), Until: until, Limit: limit})
 			for _, commit := range page.GetCommits() {

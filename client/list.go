@@ -47,7 +47,7 @@ func (t *Txn) readDir(dir workspace.Path) ([]fs.DirEntry, error) {
 // at its first error. A directory comes before what is in it; no other order is
 // promised. The transaction depends on the names and kinds, and not on content.
 func (t *Txn) Walk(name string, fn func(path string, kind workspace.Kind) error) error {
-	return t.walk("walk", name, api.ListRequest_NAMES, func(it item) error { return fn(string(it.path), kindOf(it.entry)) })
+	return t.walk("walk", name, listing{recursive: true}, func(it item) error { return fn(string(it.path), kindOf(it.entry)) })
 }
 
 // Scan is like [Txn.Walk], but shows entries, and content if asked, which makes it
@@ -58,15 +58,21 @@ func (t *Txn) Scan(name string, withContent bool, fn func(path string, e *api.En
 	if withContent {
 		detail = api.ListRequest_CONTENT
 	}
-	return t.walk("scan", name, detail, func(it item) error { return fn(string(it.path), it.entry, it.content) })
+	return t.walk("scan", name, listing{recursive: true, detail: detail}, func(it item) error { return fn(string(it.path), it.entry, it.content) })
 }
 
-func (t *Txn) walk(op, name string, detail api.ListRequest_Detail, fn func(item) error) error {
+// ScanAll is like [Txn.Scan] without content, but also shows the files called [workspace.HistoryName], as a backup must.
+func (t *Txn) ScanAll(name string, fn func(path string, e *api.Entry) error) error {
+	how := listing{recursive: true, detail: api.ListRequest_ENTRIES, all: true}
+	return t.walk("scan", name, how, func(it item) error { return fn(string(it.path), it.entry) })
+}
+
+func (t *Txn) walk(op, name string, how listing, fn func(item) error) error {
 	p, err := parseName(op, name)
 	if err != nil {
 		return err
 	}
-	for it, err := range t.list(p, listing{recursive: true, detail: detail}) {
+	for it, err := range t.list(p, how) {
 		if err != nil {
 			return failed(op, p, err)
 		}
@@ -82,6 +88,7 @@ type listing struct {
 	recursive    bool
 	detail       api.ListRequest_Detail
 	writtenAfter workspace.Timestamp // if set, only what has been
+	all          bool                // with imported histories
 }
 
 // list yields what the transaction sees in dir: first what shows through of the
@@ -107,7 +114,7 @@ type lister struct {
 }
 
 func (l *lister) emit(it item) error {
-	if !l.yield(it, nil) {
+	if hidden := !l.all && it.path.IsHistory() && kindOf(it.entry) == workspace.File; !hidden && !l.yield(it, nil) {
 		return fs.SkipAll
 	}
 	return nil

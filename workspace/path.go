@@ -16,6 +16,14 @@ type Path string
 // Root is the directory that always exists.
 const Root Path = ""
 
+// HistoryName is that of the file in which an import keeps a git repository's history, at the repository's top.
+// It is stored, guarded, moved and backed up like any file. But it is nobody's work, so no search finds it,
+// no listing shows it or conflicts over it, and it goes when its directory is removed.
+const HistoryName = ".mews-history"
+
+// IsHistory reports whether p is a file called [HistoryName].
+func (p Path) IsHistory() bool { return p.Name() == HistoryName }
+
 // ParsePath accepts a path as people write it. Every path starts at the root,
 // so "/a/b", "./a/b/" and "a//b" are all the same one.
 func ParsePath(s string) (Path, error) {

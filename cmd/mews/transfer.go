@@ -19,7 +19,7 @@ import (
 
 func importCommand(a *app) *cobra.Command {
 	var rev string
-	var noIgnore bool
+	var noIgnore, noHistory bool
 	cmd := &cobra.Command{
 		Use:   "import DIR [PATH]",
 		Short: "Copy what is in a local directory, or a git commit, into the tree under PATH",
@@ -28,6 +28,9 @@ nothing, and skips what is already identical, so running it again resumes it.
 
 It passes over what .gitignore, .git/info/exclude and .mewsignore name, unless git tracks
 it, and never takes .git itself. With --rev, DIR is a git repository, which may be bare.
+
+If DIR is the top of a git repository, the history of its HEAD, or of --rev, is kept for
+git log and git blame in a mount. Whoever may read all of PATH can read that, deleted files too.
 
 It is many commits, not one, and cannot be part of a transaction. If it has to leave
 anything out, such as a socket or a submodule, it names it, imports the rest and exits with 3.`,
@@ -45,7 +48,7 @@ anything out, such as a socket or a submodule, it names it, imports the rest and
 				return err
 			}
 			start := time.Now()
-			opts := transfer.Options{NoIgnore: noIgnore, Progress: exact(a.stderr), LeftOut: a.noteLeftOut}
+			opts := transfer.Options{NoIgnore: noIgnore, NoHistory: noHistory, Progress: exact(a.stderr), LeftOut: a.noteLeftOut}
 			var sum transfer.Summary
 			if cmd.Flags().Changed("rev") {
 				sum, err = transfer.ImportRevision(cmd.Context(), c, args[0], rev, to, opts)
@@ -57,6 +60,7 @@ anything out, such as a socket or a submodule, it names it, imports the rest and
 	}
 	cmd.Flags().StringVar(&rev, "rev", "", "import this git `revision`, such as HEAD or v1.2, and not the files on disk")
 	cmd.Flags().BoolVar(&noIgnore, "no-ignore", false, "import what ignore files name, too")
+	cmd.Flags().BoolVar(&noHistory, "no-history", false, "leave a git repository's history behind")
 	return cmd
 }
 
@@ -67,11 +71,14 @@ func (a *app) reportImport(sum transfer.Summary, start time.Time, err error) err
 		}
 		return err
 	}
-	ignored := ""
-	if sum.Ignored > 0 {
-		ignored = fmt.Sprintf("; %s ignored (--no-ignore takes them)", count(sum.Ignored, "path"))
+	more := ""
+	if sum.History > 0 {
+		more = fmt.Sprintf("; %s of history", count(sum.History, "git commit"))
 	}
-	if err := a.report(sum, "imported %s; %d unchanged%s", moved(sum, start), sum.Unchanged, ignored); err != nil || sum.LeftOut == 0 {
+	if sum.Ignored > 0 {
+		more += fmt.Sprintf("; %s ignored (--no-ignore takes them)", count(sum.Ignored, "path"))
+	}
+	if err := a.report(sum, "imported %s; %d unchanged%s", moved(sum, start), sum.Unchanged, more); err != nil || sum.LeftOut == 0 {
 		return err
 	}
 	return workspace.Errorf(workspace.Incomplete, "left out %s, named above; all else is imported", count(sum.LeftOut, "path"))

@@ -241,7 +241,17 @@ func (pl *Plan) checkEmpty(dir workspace.Path) error {
 	if !known {
 		return &Need{Path: at.Source, Names: true}
 	}
-	if slices.ContainsFunc(names, func(name string) bool { return !pl.staged.Hides(dir, dir.Join(name)) }) {
+	for _, name := range names {
+		p := dir.Join(name)
+		if pl.staged.Hides(dir, p) {
+			continue
+		} else if p.IsHistory() {
+			if seen, err := pl.look(p); err != nil {
+				return err
+			} else if seen.kind == workspace.File {
+				continue // no listing shows it, so nobody could remove it first
+			}
+		}
 		pl.saw = append(pl.saw, Read{Subject: Subject{Path: at.Source, How: api.Observation_LIST}})
 		return errNotEmpty
 	}

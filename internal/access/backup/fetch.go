@@ -47,7 +47,7 @@ func (f *fetcher) pass(ctx context.Context) (m manifest, _ error) {
 		}
 		at := tx.Snapshot()
 		m.Snapshot = at
-		return tx.Scan(".", false, func(path string, e *api.Entry, _ *api.Content) error {
+		return tx.ScanAll(".", func(path string, e *api.Entry) error {
 			if e.Kind == api.Kind_FILE {
 				m.Bytes += int64(e.Size)
 			}

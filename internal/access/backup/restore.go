@@ -69,7 +69,10 @@ func (m *manifest) admit(tx *client.Txn) error {
 }
 
 func (m *manifest) load(ctx context.Context, c *client.Client, s *store, progress io.Writer) error {
-	if _, err := transfer.Load(ctx, c, s.source(m.Pages), transfer.Options{Progress: progress}); err != nil {
+	// Imported histories go last, as in an import: git in a mount takes the commits before one for the loading of its files.
+	if _, err := transfer.Load(ctx, c, s.source(m.Pages, false), transfer.Options{Progress: progress}); err != nil {
+		return err
+	} else if _, err := transfer.Load(ctx, c, s.source(m.Pages, true), transfer.Options{}); err != nil {
 		return err
 	}
 	tx, err := c.Begin(ctx)
@@ -90,7 +93,7 @@ func (m *manifest) compare(tx *client.Txn, s *store) error {
 	}
 	next, stop := iter.Pull2(s.entries(m.Pages))
 	defer stop()
-	err := tx.Scan(".", false, func(path string, got *api.Entry, _ *api.Content) error {
+	err := tx.ScanAll(".", func(path string, got *api.Entry) error {
 		if path == marker+m.Name {
 			return nil
 		}
@@ -111,9 +114,13 @@ func (m *manifest) compare(tx *client.Txn, s *store) error {
 	return err
 }
 
-func (s *store) source(pages [][]byte) transfer.Source {
+// source yields either the imported histories, or all else.
+func (s *store) source(pages [][]byte, histories bool) transfer.Source {
 	return func(yield func(transfer.Entry, error) bool) {
 		for e, err := range s.entries(pages) {
+			if isHistory := e.path.IsHistory() && e.GetKind() == api.Kind_FILE; err == nil && isHistory != histories {
+				continue
+			}
 			out := transfer.Entry{Path: e.path, Kind: workspace.Kind(e.GetKind())}
 			switch hash := asHash(e.GetHash()); out.Kind {
 			case workspace.File:

@@ -30,15 +30,16 @@ func (w *Writer) Commit(c Commit) (Hash, error) {
 	}
 	commit := object.Commit{
 		TreeHash: c.Tree, Message: message + "\n" + c.Trailer + "\n",
-		Author: signature(c.Author, c.Time), Committer: signature("", c.Time),
+		Author: Signature(c.Author, c.Time), Committer: Signature("", c.Time),
 	}
 	if !c.Parent.IsZero() {
 		commit.ParentHashes = []Hash{c.Parent}
 	}
-	return w.encode(commit.Encode)
+	return encode(w, commit.Encode)
 }
 
-func signature(who string, when time.Time) object.Signature {
+// Signature makes an author, which may be any text, fit for git.
+func Signature(who string, when time.Time) object.Signature {
 	clean := func(s string) string {
 		return strings.Join(strings.FieldsFunc(s, func(r rune) bool {
 			return r == ' ' || r == '<' || r == '>' || unicode.IsControl(r)

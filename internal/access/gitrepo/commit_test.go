@@ -15,7 +15,7 @@ func TestAnyAuthorMakesASignatureThatGitCanParse(t *testing.T) {
 		" <> ":                    "unknown <>",
 		"":                        "mews <mews@localhost>",
 	} {
-		if s := signature(who, time.Time{}); s.String() != want {
+		if s := Signature(who, time.Time{}); s.String() != want {
 			t.Errorf("%q signs as %q, want %q", who, s.String(), want)
 		}
 	}

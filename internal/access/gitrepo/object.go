@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/go-git/go-git/v5/plumbing"
+	"github.com/go-git/go-git/v5/plumbing/object"
 	"github.com/klauspost/compress/zlib"
 	"golang.org/x/sync/errgroup"
 )
@@ -42,15 +43,17 @@ func (w *Writer) StreamBlob(size int64, fill func(io.Writer) error) (Hash, error
 }
 
 // encode adds a tree or a commit.
-func (w *Writer) encode(encode func(plumbing.EncodedObject) error) (Hash, error) {
+func encode(to treeStore, fill func(plumbing.EncodedObject) error) (Hash, error) {
 	var o plumbing.MemoryObject
-	if err := encode(&o); err != nil {
+	if err := fill(&o); err != nil {
 		return Hash{}, err
 	}
 	from, _ := o.Reader() // memory does not fail
 	data, _ := io.ReadAll(from)
-	return w.add(o.Type(), data), nil
+	return to.add(o.Type(), data), nil
 }
+
+func (w *Writer) entries(tree Hash) ([]object.TreeEntry, error) { return w.repo.Entries(tree) }
 
 func (w *Writer) add(kind plumbing.ObjectType, data []byte) Hash {
 	h := plumbing.ComputeHash(kind, data)

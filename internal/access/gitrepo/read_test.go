@@ -35,7 +35,11 @@ func TestLargeBlobsAreStreamedLooseWholeOrAsDeltas(t *testing.T) {
 		}
 		repo, err := Open(dir)
 		must(t, err)
-		tree, err := repo.Resolve("HEAD")
+		commit, err := repo.Resolve("HEAD")
+		if err != nil {
+			t.Fatal(err)
+		}
+		tree, err := repo.TreeOf(commit)
 		must(t, err)
 		entries, err := repo.Entries(tree)
 		if len(entries) != len(files) {

@@ -15,7 +15,7 @@ import (
 // shortestHash is the fewest digits that git takes for a hash.
 const shortestHash = 4
 
-// Resolve returns the tree of the commit that rev names.
+// Resolve returns the commit that rev names.
 func (r *Repo) Resolve(rev string) (Hash, error) {
 	if err := r.checkFormat(); err != nil {
 		return Hash{}, err
@@ -33,7 +33,7 @@ func (r *Repo) Resolve(rev string) (Hash, error) {
 	if err != nil {
 		return Hash{}, fmt.Errorf("%q names no commit in %s: %w", rev, r.Dir, err)
 	}
-	return r.TreeOf(*commit)
+	return *commit, nil
 }
 
 // lookUp reads a name as git does. go-git would take a tag such as 2024 for the start of a hash.
@@ -67,3 +67,21 @@ func (r *Repo) lookUp(name string) (Hash, error) {
 	}
 	return found[0], nil
 }
+
+// Tags returns what each tag names, by its name without "refs/tags/".
+func (r *Repo) Tags() (map[string]Hash, error) {
+	refs, err := r.newStore().IterReferences()
+	if err != nil {
+		return nil, err
+	}
+	tags := map[string]Hash{}
+	return tags, refs.ForEach(func(ref *plumbing.Reference) error {
+		if name, ok := strings.CutPrefix(ref.Name().String(), "refs/tags/"); ok && ref.Type() == plumbing.HashReference {
+			tags[name] = ref.Hash()
+		}
+		return nil
+	})
+}
+
+// Shallow returns the commits whose parents a shallow clone lacks.
+func (r *Repo) Shallow() ([]Hash, error) { return r.newStore().Shallow() }

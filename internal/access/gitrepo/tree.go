@@ -4,6 +4,7 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/go-git/go-git/v5/plumbing"
 	"github.com/go-git/go-git/v5/plumbing/filemode"
 	"github.com/go-git/go-git/v5/plumbing/object"
 )
@@ -11,8 +12,14 @@ import (
 // A Tree is a git tree that is being edited. It reads only the directories on the way
 // to a change, and writes only those again.
 type Tree struct {
-	writer *Writer
-	root   *node
+	store treeStore
+	root  *node
+}
+
+// A treeStore is where a [Tree] finds its directories, and puts them.
+type treeStore interface {
+	entries(tree Hash) ([]object.TreeEntry, error)
+	add(kind plumbing.ObjectType, data []byte) Hash
 }
 
 type node struct {
@@ -24,7 +31,7 @@ type node struct {
 // Edit starts from a stored tree, or from nothing if base is zero.
 func (w *Writer) Edit(base Hash) *Tree { return &Tree{w, &node{mode: filemode.Dir, hash: base}} }
 
-// Set puts a blob at path, in place of whatever is there or in the way.
+// Set puts a blob, or a stored tree, at path, in place of whatever is there or in the way.
 func (t *Tree) Set(path string, mode filemode.FileMode, blob Hash) error {
 	return t.edit(t.root, path, &node{mode: mode, hash: blob})
 }
@@ -34,7 +41,7 @@ func (t *Tree) Remove(path string) error { return t.edit(t.root, path, nil) }
 
 func (t *Tree) edit(dir *node, path string, leaf *node) error {
 	if dir.children == nil {
-		entries, err := t.writer.repo.Entries(dir.hash)
+		entries, err := t.store.entries(dir.hash)
 		if err != nil {
 			return err
 		}
@@ -65,7 +72,7 @@ func (t *Tree) Write() (Hash, error) {
 	if err := t.write(t.root); err != nil || !t.root.hash.IsZero() {
 		return t.root.hash, err
 	}
-	return t.writer.encode(new(object.Tree).Encode)
+	return encode(t.store, new(object.Tree).Encode)
 }
 
 func (t *Tree) write(dir *node) (err error) {
@@ -84,7 +91,7 @@ func (t *Tree) write(dir *node) (err error) {
 	}
 	if len(tree.Entries) > 0 {
 		sort.Sort(object.TreeEntrySorter(tree.Entries))
-		dir.hash, err = t.writer.encode(tree.Encode)
+		dir.hash, err = encode(t.store, tree.Encode)
 	}
 	return err
 }

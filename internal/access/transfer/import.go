@@ -18,7 +18,8 @@ import (
 
 // Import loads what is in the local directory dir, so that it lies under to. It keeps
 // executable bits, symbolic links and empty directories, and follows no link. It passes
-// over what package ignore says to, and anything called .git.
+// over what package ignore says to, and anything called .git. If dir is the top of a git
+// repository, the history of its HEAD goes with it.
 func Import(ctx context.Context, c *client.Client, dir string, to workspace.Path, opts Options) (Summary, error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
@@ -38,7 +39,9 @@ func Import(ctx context.Context, c *client.Client, dir string, to workspace.Path
 			w.walk(".", rules)
 		}
 	}, opts)
-	sum.Ignored = w.ignored
+	if sum.Ignored = w.ignored; err == nil && !opts.NoHistory {
+		sum.History, err = keepHistoryOf(ctx, c, dir, to)
+	}
 	return sum, err
 }
 

@@ -174,7 +174,7 @@ func (r *replay) nameOf(p workspace.Path) string { return string(p.Rebase(r.from
 // admit returns the name in git of what is at p, and whether git is to have it.
 func (r *replay) admit(p workspace.Path, kind workspace.Kind) (string, bool) {
 	name := r.nameOf(p)
-	if !isBlob(kind) || p == r.from {
+	if !isBlob(kind) || p == r.from || p.IsHistory() && kind == workspace.File {
 		return name, false
 	}
 	err := gitrepo.CheckPath(name, kind == workspace.Symlink)

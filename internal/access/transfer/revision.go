@@ -17,20 +17,29 @@ import (
 
 // ImportRevision loads the tree of a commit in the git repository at dir, so that it lies
 // under to. Files are as git stores them, whatever a checkout would convert. Submodules are left out.
+// The history of that commit goes with it.
 func ImportRevision(ctx context.Context, c *client.Client, dir, rev string, to workspace.Path, opts Options) (Summary, error) {
 	repo, err := gitrepo.Open(dir)
 	if err != nil {
 		return Summary{}, err
 	}
-	tree, err := repo.Resolve(rev)
+	commit, err := repo.Resolve(rev)
 	if err != nil {
 		return Summary{}, err
 	}
-	return Load(ctx, c, func(yield func(Entry, error) bool) {
+	tree, err := repo.TreeOf(commit)
+	if err != nil {
+		return Summary{}, err
+	}
+	sum, err := Load(ctx, c, func(yield func(Entry, error) bool) {
 		if yield(Entry{Path: to, Kind: workspace.Dir}, nil) {
 			walkTree(repo, tree, to, yield)
 		}
 	}, opts)
+	if err == nil && !opts.NoHistory {
+		sum.History, err = keepHistory(ctx, c, repo, commit, to)
+	}
+	return sum, err
 }
 
 // walkTree goes in the order of a [walker], and reports whether the consumer wants more.

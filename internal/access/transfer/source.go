@@ -41,6 +41,8 @@ type Source = iter.Seq2[Entry, error]
 type Options struct {
 	// NoIgnore makes [Import] take what ignore files name.
 	NoIgnore bool
+	// NoHistory makes an import leave a git repository's history behind.
+	NoHistory bool
 	// UnsafeLinks makes an export write links that lead out of its directory, and git repositories.
 	UnsafeLinks bool
 	// Progress gets a bar if it is a terminal, and otherwise a line now and then.
@@ -65,6 +67,8 @@ type Summary struct {
 	Commits   int64 `json:"commits"`
 	Cuts      int64 `json:"cuts"`    // the shards that a load asked for
 	Ignored   int64 `json:"ignored"` // a directory counts as one
+
+	History int64 `json:"history,omitempty"` // the git commits that an import keeps
 
 	Snapshot workspace.Timestamp `json:"snapshot,omitempty"` // that an export holds
 }

@@ -218,6 +218,7 @@ func (r *Reader) Breaks(g *statepb.Guard, k keys.Key, until workspace.Timestamp)
 		switch {
 		case effect == "":
 		case g.NamesOnly() && before.GetKind() == after.Kind:
+		case g.NamesOnly() && k.Path().IsHistory() && max(before.GetKind(), after.Kind) == api.Kind_FILE:
 		case why == workspace.MadeIn && effect == workspace.Created && after.Kind == api.Kind_DIR:
 		case why == workspace.Appended && after.Moved:
 			c, broken = conflict(g, k, workspace.Moved, after), true
