@@ -30,6 +30,7 @@ import (
 // A Header says what a history has.
 type Header struct {
 	Tip              gitrepo.Hash            // the commit that was imported
+	Root             gitrepo.Hash            // the first on its line of first parents, which forks and copies have in common
 	Tags             map[string]gitrepo.Hash // of it and its ancestors
 	Shallow          []gitrepo.Hash          // commits whose parents the repository lacked
 	Commits, Objects int64

@@ -13,12 +13,16 @@ import (
 	"strings"
 	"time"
 
+	"github.com/go-git/go-billy/v5/osfs"
 	"github.com/go-git/go-git/v5/plumbing"
 	"github.com/go-git/go-git/v5/plumbing/format/idxfile"
+	"github.com/go-git/go-git/v5/plumbing/format/packfile"
+	"github.com/go-git/go-git/v5/plumbing/object"
 	"github.com/gofrs/flock"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/git/mini"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -145,19 +149,45 @@ func sweep(cache string) {
 	}
 }
 
-// HasCommit reports whether the name of any commit or tag object starts with these digits.
-func (a *Archive) HasCommit(ctx context.Context, cache, digits string) (bool, error) {
+// commits returns the index of the first part, and the directory that its pack is in.
+func (a *Archive) commits(ctx context.Context, cache string) (_ *idxfile.MemoryIndex, dir string, _ error) {
 	objects, err := a.Fetch(ctx, cache, Commits)
 	if err != nil {
-		return false, err
+		return nil, "", err
 	}
-	f, err := os.Open(filepath.Join(objects, "pack", Commits.String()+".idx"))
+	dir = filepath.Join(objects, "pack")
+	f, err := os.Open(filepath.Join(dir, Commits.String()+".idx"))
 	if err != nil {
-		return false, err
+		return nil, "", err
 	}
 	defer f.Close()
 	index := idxfile.NewMemoryIndex()
-	if err := idxfile.NewDecoder(f).Decode(index); err != nil {
+	return index, dir, idxfile.NewDecoder(f).Decode(index)
+}
+
+// Commit returns a commit, without its files or parents.
+func (a *Archive) Commit(ctx context.Context, cache string, h gitrepo.Hash) (mini.Commit, error) {
+	index, dir, err := a.commits(ctx, cache)
+	if err != nil {
+		return mini.Commit{}, err
+	}
+	f, err := osfs.New(dir).Open(Commits.String() + ".pack")
+	if err != nil {
+		return mini.Commit{}, err
+	}
+	defer f.Close()
+	var c object.Commit
+	encoded, err := packfile.NewPackfile(index, nil, f, 0).Get(h)
+	if err == nil {
+		err = c.Decode(encoded)
+	}
+	return mini.Commit{ID: h.String(), Author: mini.Signature(c.Author), Committer: mini.Signature(c.Committer), Message: c.Message}, err
+}
+
+// HasCommit reports whether the name of any commit or tag object starts with these digits.
+func (a *Archive) HasCommit(ctx context.Context, cache, digits string) (bool, error) {
+	index, _, err := a.commits(ctx, cache)
+	if err != nil {
 		return false, err
 	}
 	entries, err := index.Entries()

@@ -35,6 +35,10 @@ func Write(ctx context.Context, w io.Writer, repo *gitrepo.Repo, tip gitrepo.Has
 	if h.Tags, err = b.tagsOf(repo, tip); err != nil {
 		return h, err
 	}
+	root, err := b.output("", "rev-list", "--first-parent", "--max-parents=0", tip.String())
+	if h.Root = plumbing.NewHash(strings.TrimSpace(root)); err != nil {
+		return h, err
+	}
 	var listing []Entry
 	var packs [Blobs + 1]string
 	var group errgroup.Group

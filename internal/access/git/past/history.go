@@ -1,0 +1,141 @@
+package past
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"io"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/control"
+	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// A Source is what a [History] is made from. Its files are overlays on the snapshot.
+type Source struct {
+	Client *client.Client
+	Txn    func() *client.Txn // the mount's current one
+	Top    workspace.Path
+	Cache  string // a directory in which this host keeps imported histories
+
+	Local       func() []mini.Commit       // the task's own, oldest first
+	Index, Work func() (mini.Files, error) // Work has only the files that git tracks
+}
+
+// A History is the past of one task. It is safe for concurrent use.
+type History struct {
+	Source
+	// shown has the kept commits that git has been given, since an abbreviation is usually of one of those.
+	shown *lru.Cache[string, workspace.Timestamp]
+
+	mu       sync.Mutex
+	archives map[workspace.Path]*archive // the imported histories that have been found, by directory
+	surveyed bool                        // they have been looked for everywhere under the top
+	settled  settled
+}
+
+// New returns the history of a task.
+func New(s Source) *History {
+	shown, _ := lru.New[string, workspace.Timestamp](10_000) // fails only for a size below one
+	return &History{Source: s, shown: shown, archives: map[workspace.Path]*archive{}}
+}
+
+// Head returns the commit that a snapshot is at, without its files or parents. It ignores the task's own commits.
+func (h *History) Head(ctx context.Context, snapshot workspace.Timestamp) (mini.Commit, error) {
+	l, err := h.look(ctx, snapshot)
+	if err != nil {
+		return mini.Commit{}, err
+	} else if c, ok, err := l.newestKept(snapshot); ok || err != nil {
+		return describe(c), err
+	}
+	p, err := l.head()
+	if err != nil || p.Layer == gap {
+		return l.standIn(p), err
+	}
+	return l.describeImported(p.Text)
+}
+
+const method = "git.past"
+
+// Handle has h answer [Run].
+func (h *History) Handle(mux *control.Mux) {
+	control.Handle(mux, method, func(ctx context.Context, _ control.Caller, request []byte, reply io.Writer) error {
+		return h.answer(ctx, request, reply)
+	})
+}
+
+// answer serves a request of [Run]'s. Both it and the reply are gobs, because names need not be UTF-8.
+func (h *History) answer(ctx context.Context, encoded []byte, reply io.Writer) (err error) {
+	var r request
+	if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&r); err != nil {
+		return err
+	}
+	var answer any
+	switch {
+	case r.Query != nil:
+		answer, err = h.miniature(ctx, *r.Query)
+	case r.Rely != nil:
+		answer, err = h.rely(ctx, *r.Rely)
+	default:
+		answer, err = h.resolve(ctx, r.Names)
+	}
+	if err != nil {
+		return err
+	}
+	return gob.NewEncoder(reply).Encode(answer)
+}
+
+func (h *History) rely(ctx context.Context, r reliance) (workspace.Timestamp, error) {
+	tx := h.Txn().As(r.Command)
+	err := inParallel(ctx, r.Paths, func(name string) error {
+		p, err := h.pathOf(name)
+		if err != nil {
+			return err
+		}
+		e, _, err := tx.Content(p.String())
+		if e.GetKind() == api.Kind_DIR || errors.Is(err, workspace.IsDir) {
+			_, err = tx.ReadDir(p.String())
+		}
+		if isAbsent(err) {
+			return nil
+		}
+		return err
+	})
+	return tx.Snapshot(), err
+}
+
+// pathOf is where a path from the top is in the tree. It cannot lead out of the top.
+func (h *History) pathOf(name string) (workspace.Path, error) {
+	p, err := workspace.ParsePath(name)
+	return p.Rebase(workspace.Root, h.Top), err
+}
+
+// nameOf is the inverse of pathOf, but empty for the top.
+func (h *History) nameOf(p workspace.Path) string { return string(p.Rebase(h.Top, workspace.Root)) }
+
+func isAbsent(err error) bool {
+	return errors.Is(err, workspace.NotExist) || errors.Is(err, workspace.NotDir)
+}
+
+// A look is one request's view of a history.
+type look struct {
+	*History
+	ctx      context.Context
+	snapshot workspace.Timestamp
+	archives []*archive // that bear on the request, sorted by directory
+	probed   map[workspace.Path]bool
+}
+
+func (h *History) look(ctx context.Context, snapshot workspace.Timestamp) (*look, error) {
+	l := &look{History: h, ctx: ctx, snapshot: snapshot, probed: map[workspace.Path]bool{}}
+	return l, l.findArchives()
+}
+
+// at is the tree at a timestamp. Git's past is not a read, so nothing is recorded.
+func (l *look) at(t workspace.Timestamp) *client.Txn { return l.Client.At(l.ctx, t).Proxy().Unrelied() }

@@ -1,0 +1,210 @@
+package past
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/internal/access/imported"
+)
+
+// A plan is an invocation whose revisions have been resolved.
+type plan struct {
+	*invocation
+	query query
+	args  []string // the options, and the revisions as a miniature knows them
+	paths []string // the pathspecs
+
+	commits  int      // how many operands name commits, and not files
+	positive bool     // some commit is to be shown, or walked back from
+	bounded  bool     // some commit is excluded, with its ancestors
+	shown    []string // the files whose content at HEAD git will print
+}
+
+// resolve asks which operands are revisions, and what they name.
+func (in *invocation) resolve(ask asker) (*plan, error) {
+	p := &plan{invocation: in, paths: slices.Clone(in.paths)}
+	words := slices.Clone(in.words)
+	if last := lastOperand(words); in.isBlame() && !in.hasDash && last >= 0 {
+		p.paths = []string{words[last].operand}
+		words = slices.Delete(words, last, last+1)
+	}
+	mayBePaths := !in.hasDash && len(p.paths) == 0
+	names := []name{{Word: indexName}, {Word: workName}}
+	for _, w := range words {
+		if w.option == nil {
+			names = append(names, in.namesIn(w.operand, mayBePaths)...)
+		}
+	}
+	var r resolution
+	if err := ask(request{Names: names}, &r); err != nil {
+		return nil, err
+	}
+	p.query.Snapshot = r.Snapshot
+	index, work := r.Points[0], r.Points[1]
+	points, isPath := r.Points[2:], r.IsPath[2:]
+	excluding := false
+	for _, w := range words {
+		if w.option != nil {
+			p.args, excluding = append(p.args, w.option...), excluding != (w.option[0] == "--not")
+			continue
+		}
+		n := len(in.namesIn(w.operand, false))
+		if err := p.addOperand(w.operand, points[:n], isPath[0], mayBePaths, excluding); err != nil {
+			return nil, err
+		}
+		points, isPath = points[n:], isPath[n:]
+	}
+	p.addDefaults(r, index, work)
+	for i, spec := range p.paths {
+		p.paths[i] = in.relative(spec)
+	}
+	p.choose()
+	return p, nil
+}
+
+func lastOperand(words []word) int {
+	for i, w := range slices.Backward(words) {
+		if w.option == nil {
+			return i
+		}
+	}
+	return -1
+}
+
+func (in *invocation) namesIn(operand string, mayBePath bool) (names []name) {
+	pieces, _ := in.split(operand)
+	for _, piece := range pieces {
+		if piece.isRevision {
+			names = append(names, name{Word: piece.text})
+		}
+	}
+	for i := range names {
+		if mayBePath {
+			names[i].Path = in.fromTop(operand)
+		}
+	}
+	return names
+}
+
+// addOperand follows git: an operand is a revision if it can be, and otherwise a path, as are all after it.
+func (p *plan) addOperand(operand string, points []point, exists, mayBePath, excluding bool) error {
+	if slices.ContainsFunc(points, func(p point) bool { return p.Layer == nowhere }) || mayBePath && len(p.paths) > 0 {
+		isPattern := strings.ContainsAny(operand, `*?[`) || strings.HasPrefix(operand, ":") && !strings.HasPrefix(operand, ":/") || operand == ":/"
+		if !mayBePath || !exists && !isPattern {
+			return p.unknown(operand)
+		}
+		p.paths = append(p.paths, operand)
+		return nil
+	}
+	pieces, file := p.split(operand)
+	var text string
+	for _, piece := range pieces {
+		if piece.isRevision {
+			if piece.text != "HEAD" { // which a miniature knows, and git may repeat
+				piece.text = points[0].Text
+			}
+			p.query.Points, points = append(p.query.Points, points[0]), points[1:]
+		}
+		text += piece.text
+	}
+	p.args = append(p.args, text)
+	switch last := p.query.Points[len(p.query.Points)-1]; {
+	case file != "":
+		if p.query.Files = append(p.query.Files, file); last.Current {
+			p.shown = append(p.shown, file)
+		}
+	case pieces[0].text == "^" || excluding:
+		p.commits, p.bounded = p.commits+1, true
+	case len(pieces) == 3:
+		p.commits, p.bounded, p.positive = p.commits+2, true, true
+	default:
+		p.commits, p.positive, p.query.Parents = p.commits+1, true, p.query.Parents || len(pieces) > 1
+	}
+	return nil
+}
+
+func (p *plan) unknown(operand string) error {
+	if p.Name == "rev-parse" && p.hasAny("-q", "--quiet") {
+		return mini.Exit(1)
+	}
+	return fmt.Errorf("ambiguous argument '%s': unknown revision or path not in the working tree.\n%w", operand, errKnown)
+}
+
+var errKnown = errors.New(`In a mews mount a revision is HEAD, main, origin/main, an imported tag, or a commit that git log still shows,
+with ~N or ^ if need be. Use '--' before a path that no longer exists.`) //nolint:staticcheck // it is prose
+
+// addDefaults adds the commits that a command means without naming them.
+func (p *plan) addDefaults(r resolution, index, work point) {
+	switch {
+	case p.Name == "diff" && p.commits == 1:
+		if p.hasAny("--cached", "--staged") {
+			p.args, work = slices.DeleteFunc(p.args, func(a string) bool { return a == "--cached" || a == "--staged" }), index
+		}
+		p.args, p.query.Points = append(p.args, work.Text), append(p.query.Points, work)
+	case p.isBlame() && !p.positive: // which starts from the work tree
+		p.query.Points = append(p.query.Points, r.Head)
+	case len(p.query.Points) == 0 && p.Name != "rev-list":
+		p.args, p.query.Points, p.commits = append(p.args, "HEAD"), append(p.query.Points, r.Head), 1
+	}
+	if !slices.ContainsFunc(p.query.Points, func(p point) bool { return p.Current }) {
+		return
+	} else if p.isBlame() && len(p.paths) > 0 {
+		p.shown = append(p.shown, p.fromTop(p.paths[0]))
+	}
+	p.query.Points, p.query.Head = append(p.query.Points, r.Head, r.Base), r.Head.Text
+}
+
+// walks reports whether the command goes back from its commits until it has enough.
+func (p *plan) walks() bool {
+	return slices.Contains([]string{"log", "whatchanged", "rev-list", "shortlog"}, p.Name) && !p.bounded
+}
+
+// choose describes the smallest miniature in which git will print what it would in a whole repository.
+func (p *plan) choose() {
+	q, lines := &p.query, p.lineRanges()
+	q.Parents = q.Parents || p.has(showsParent) || p.has(parentField)
+	q.Follow = p.hasAny("--follow") || len(lines) > 0
+	if !p.hasAny("--full-diff") {
+		q.Scope = p.scope(slices.Concat(p.paths, lines))
+	}
+	if len(q.Files) > 0 && (p.commits == 0 || len(q.Scope) > 0) {
+		q.Scope = append(q.Scope, q.Files...)
+	}
+	diffs := slices.ContainsFunc(p.options, func(o string) bool { return !needsNoDiff.MatchString(o) && !noPatch.MatchString(o) })
+	switch p.Name {
+	case "blame", "annotate":
+		diffs, q.Follow, q.Parents, q.Depth = true, true, q.Parents || p.hasAny("-p"), everything
+		q.Scope, q.Files = nil, nil
+		for _, name := range p.paths {
+			q.Scope = append(q.Scope, p.fromTop(name))
+		}
+		q.Files = q.Scope
+	case "show", "cat-file":
+		q.Sparse, q.Depth, q.Parents = !p.bounded, min(p.commits, 1), q.Parents || p.Name == "cat-file" && p.commits > 0
+		diffs = diffs || !p.has(noPatch) || len(q.Files) > 0
+	case "diff":
+		diffs, q.Sparse = true, true
+	case "rev-parse", "merge-base":
+		diffs, q.Sparse = len(q.Files) > 0, true
+	case "describe":
+		diffs, q.Depth = false, everything
+	case "rev-list", "shortlog":
+		diffs = false
+	case "whatchanged":
+		diffs = true
+	}
+	if p.bounded {
+		q.Depth = 0
+	}
+	if q.Parents {
+		q.Depth = max(q.Depth, 1)
+	}
+	if diffs {
+		q.Detail = imported.Blobs
+	} else if len(p.paths) > 0 {
+		q.Detail = imported.Trees
+	}
+}
