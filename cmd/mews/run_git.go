@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/control"
 	"github.com/kestrel-works/mews/internal/access/git"
-	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/internal/access/git/past"
 	"github.com/kestrel-works/mews/internal/access/git/repo"
 	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/workspace"
@@ -24,20 +24,18 @@ func (a *attempt) installGit(flags *mountFlags) error {
 
 // serveGit answers that git.
 func (a *attempt) serveGit(first workspace.TxnID) {
+	home := filepath.Dir(filepath.Dir(a.berth.dir))
 	a.git = repo.New(repo.Options{
 		Client: a.conn, Top: workspace.Path(a.dir), Author: a.who(),
-		Archive: filepath.Join(filepath.Dir(filepath.Dir(a.berth.dir)), "unlanded", first.String()+".tar"),
+		Archive: filepath.Join(home, "unlanded", first.String()+".tar"),
 		Txn:     func(from control.Caller) (*client.Txn, error) { return a.mount.TxnFor(from.PID), a.mount.Flush() },
-		Commit: func(ctx context.Context, snapshot workspace.Timestamp) (mini.Commit, error) {
-			for c, err := range a.conn.History(ctx, workspace.Path(a.dir).String()) {
-				if who := (mini.Signature{Name: c.Author, When: c.At.Time()}); err != nil || c.At <= snapshot {
-					return mini.Commit{ID: c.Txn.String() + "00000000", Author: who, Committer: who, Message: c.Message + "\n"}, err
-				}
-			}
-			return mini.Commit{}, nil
-		},
 	})
+	history := past.New(past.Source{
+		Client: a.conn, Top: a.git.Top, Cache: filepath.Join(home, "history"), Txn: a.git.Txn, Commits: a.git.Commits, Overlays: a.git.Overlays,
+	})
+	a.git.Commit = history.Head
 	a.git.Handle(a.mount.Control)
+	history.Handle(a.mount.Control)
 }
 
 // noteUnlanded tells of the work that git holds outside the work tree, which ends with the mount.

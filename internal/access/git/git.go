@@ -8,6 +8,8 @@
 //  3. runs the real git there, with the user's own arguments,
 //  4. and carries back what git changed: the index, commits and stashes to the mount, and files through it.
 //
+// Commands about older commits go the same way, but get their miniatures from package past.
+//
 // All of this runs in the caller's process, and so in its sandbox, if it has one. Nothing
 // that it can be made to do is more than the caller could have done by itself.
 //
@@ -25,6 +27,7 @@ import (
 	"syscall"
 
 	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/internal/access/git/past"
 )
 
 // Main runs git with the arguments after its name, and returns the exit status.
@@ -139,8 +142,8 @@ func dispatch(c mini.Command) error {
 		return err
 	} else if c.Name == "init" || c.Name == "clone" {
 		return errNotOurs
+	} else if slices.Contains(past.Commands, c.Name) {
+		return past.Run(c)
 	}
-	return askHistory(c)
+	return unsupported(c.Name)
 }
-
-func askHistory(c mini.Command) error { return unsupported(c.Name) }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/internal/access/git/past"
 	"github.com/kestrel-works/mews/internal/access/git/repo"
 )
 
@@ -37,7 +38,7 @@ func (cmd command) run(c mini.Command) error {
 		err = s.answer()
 	}
 	if errors.Is(err, errHistory) {
-		return askHistory(c)
+		return past.Run(c)
 	}
 	return err
 }

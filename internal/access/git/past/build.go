@@ -14,6 +14,7 @@ import (
 	"github.com/go-git/go-git/v5/plumbing/object"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/git/mini"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
 	"github.com/kestrel-works/mews/internal/access/imported"
@@ -31,7 +32,7 @@ type builder struct {
 	bottom point         // the parent of the last step, if the chain is whole
 }
 
-func (h *History) miniature(ctx context.Context, q query) (miniature, error) {
+func (h *History) miniature(ctx context.Context, tx *client.Txn, q query) (miniature, error) {
 	l, err := h.look(ctx, q.Snapshot)
 	if err != nil {
 		return miniature{}, err
@@ -45,7 +46,7 @@ func (h *History) miniature(ctx context.Context, q query) (miniature, error) {
 			h.shown.Add(s.ID, s.at)
 		}
 	}
-	if b.out.Work, err = h.guides(); err != nil {
+	if b.out.Work, err = h.guides(tx); err != nil {
 		return miniature{}, err
 	}
 	b.out.Refs = b.refs.String()
@@ -54,10 +55,10 @@ func (h *History) miniature(ctx context.Context, q query) (miniature, error) {
 }
 
 // guides returns the files at the top that bear on how git prints the past. With no configuration, they can name no program.
-func (h *History) guides() (mini.Files, error) {
+func (h *History) guides(tx *client.Txn) (mini.Files, error) {
 	files := mini.Files{}
 	for _, name := range []string{".gitattributes", ".mailmap"} {
-		e, content, err := h.Txn().Proxy().Unrelied().Content(string(h.Top.Join(name)))
+		e, content, err := tx.Content(string(h.Top.Join(name)))
 		if err != nil && !isAbsent(err) && !errors.Is(err, workspace.IsDir) {
 			return nil, err
 		} else if e.GetKind() == api.Kind_FILE && len(content.GetChunks()) == 0 {
@@ -125,15 +126,14 @@ func (b *builder) begin() error {
 }
 
 func (b *builder) addLocal() error {
-	b.local = slices.Clone(b.Local())
-	for name, files := range map[string]func() (mini.Files, error){indexName: b.Index, workName: b.Work} {
-		if id := b.madeUp(name); slices.ContainsFunc(b.Points, func(p point) bool { return p.Text == id }) {
-			overlay, err := files()
-			if err != nil {
-				return err
-			}
-			who := mini.Signature{Name: "mews", When: time.Now()}
-			b.local = append(b.local, mini.Commit{ID: id, Author: who, Committer: who, Files: overlay})
+	commits, index, work, err := b.Overlays(b.ctx)
+	if err != nil {
+		return err
+	}
+	b.local = slices.Clone(commits)
+	for name, files := range map[string]mini.Files{indexName: index, workName: work} {
+		if who := (mini.Signature{Name: "mews", When: time.Now()}); b.names(name) {
+			b.local = append(b.local, mini.Commit{ID: b.madeUp(name), Author: who, Committer: who, Files: files})
 		}
 	}
 	removed := map[workspace.Path]bool{}
@@ -144,7 +144,7 @@ func (b *builder) addLocal() error {
 			}
 		}
 	}
-	_, err := b.widen(slices.Sorted(maps.Keys(removed)))
+	_, err = b.widen(slices.Sorted(maps.Keys(removed)))
 	return err
 }
 

@@ -161,7 +161,7 @@ func (b *builder) writeGround(g ground, tree gitrepo.Hash, files versions) error
 	return err
 }
 
-// names reports whether a point of the query is the gap or the join, or is counted from it.
+// names reports whether a point of the query is a commit that stands for something, or is counted from it.
 func (b *builder) names(standIn string) bool {
 	return slices.ContainsFunc(b.Points, func(p point) bool { return strings.HasPrefix(p.Text, b.madeUp(standIn)) })
 }

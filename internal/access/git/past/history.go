@@ -20,12 +20,15 @@ import (
 // A Source is what a [History] is made from. Its files are overlays on the snapshot.
 type Source struct {
 	Client *client.Client
-	Txn    func() *client.Txn // the mount's current one
 	Top    workspace.Path
 	Cache  string // a directory in which this host keeps imported histories
 
-	Local       func() []mini.Commit       // the task's own, oldest first
-	Index, Work func() (mini.Files, error) // Work has only the files that git tracks
+	// Txn returns the mount's transaction, as a caller is to read it.
+	Txn func(control.Caller) (*client.Txn, error)
+	// Commits returns the task's own, from the oldest. Their files may be left out.
+	Commits func() []mini.Commit
+	// Overlays returns them with their files, and the index, and the files of the work tree that git tracks.
+	Overlays func(context.Context) (commits []mini.Commit, index, work mini.Files, _ error)
 }
 
 // A History is the past of one task. It is safe for concurrent use.
@@ -65,25 +68,27 @@ const method = "git.past"
 
 // Handle has h answer [Run].
 func (h *History) Handle(mux *control.Mux) {
-	control.Handle(mux, method, func(ctx context.Context, _ control.Caller, request []byte, reply io.Writer) error {
-		return h.answer(ctx, request, reply)
-	})
+	control.Handle(mux, method, h.answer)
 }
 
 // answer serves a request of [Run]'s. Both it and the reply are gobs, because names need not be UTF-8.
-func (h *History) answer(ctx context.Context, encoded []byte, reply io.Writer) (err error) {
+func (h *History) answer(ctx context.Context, from control.Caller, encoded []byte, reply io.Writer) error {
 	var r request
 	if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&r); err != nil {
+		return err
+	}
+	tx, err := h.Txn(from)
+	if err != nil {
 		return err
 	}
 	var answer any
 	switch {
 	case r.Query != nil:
-		answer, err = h.miniature(ctx, *r.Query)
+		answer, err = h.miniature(ctx, tx.Proxy().Unrelied(), *r.Query)
 	case r.Rely != nil:
-		answer, err = h.rely(ctx, *r.Rely)
+		answer, err = h.rely(ctx, tx, r.Rely)
 	default:
-		answer, err = h.resolve(ctx, r.Names)
+		answer, err = h.resolve(ctx, tx.Proxy().Unrelied(), r.Names)
 	}
 	if err != nil {
 		return err
@@ -91,9 +96,8 @@ func (h *History) answer(ctx context.Context, encoded []byte, reply io.Writer) (
 	return gob.NewEncoder(reply).Encode(answer)
 }
 
-func (h *History) rely(ctx context.Context, r reliance) (workspace.Timestamp, error) {
-	tx := h.Txn().As(r.Command)
-	err := inParallel(ctx, r.Paths, func(name string) error {
+func (h *History) rely(ctx context.Context, tx *client.Txn, names []string) (workspace.Timestamp, error) {
+	err := inParallel(ctx, names, func(name string) error {
 		p, err := h.pathOf(name)
 		if err != nil {
 			return err

@@ -106,15 +106,9 @@ type miniature struct {
 	Oldest   time.Time // of the commits above the boundary
 }
 
-// A reliance records that files were shown at HEAD.
-type reliance struct {
-	Command string
-	Paths   []string
-}
-
 // A request is one call to a [History]. It has one of its fields set.
 type request struct {
-	Names []name    // answered with a resolution
-	Query *query    // with a miniature
-	Rely  *reliance // with the snapshot, which reading may have advanced
+	Names []name   // answered with a resolution
+	Query *query   // with a miniature
+	Rely  []string // files that are about to be shown at HEAD; with the snapshot, which reading them may have advanced
 }

@@ -172,7 +172,7 @@ func TestALongLogStartsAtOnceAndRepeatsNothing(t *testing.T) {
 	head, queries := new(hangUp), 0
 	err := run(mini.Command{Top: k.dir, Name: "log", Args: []string{"--oneline"}, Stdout: head}, func(r []byte, reply io.Writer) error {
 		queries++
-		return k.answer(t.Context(), r, reply)
+		return k.send(r, reply)
 	})
 	if !errors.Is(err, mini.Exit(141)) || head.lines == 0 || head.lines > 50 || queries != 2 {
 		t.Errorf("for a reader who hung up, git log printed %d lines, made %d calls, and ended with %v", head.lines, queries, err)

@@ -61,18 +61,18 @@ type resolver struct {
 	base  point // the commit that the snapshot is at
 }
 
-func (h *History) resolve(ctx context.Context, names []name) (resolution, error) {
-	l, err := h.look(ctx, h.Txn().Snapshot())
+func (h *History) resolve(ctx context.Context, tx *client.Txn, names []name) (resolution, error) {
+	l, err := h.look(ctx, tx.Snapshot())
 	if err != nil {
 		return resolution{}, err
 	}
-	r := resolver{look: l, local: h.Local()}
+	r := resolver{look: l, local: h.Commits()}
 	if r.base, err = l.head(); err != nil {
 		return resolution{}, err
 	}
 	answer := resolution{Snapshot: l.snapshot, Head: r.own(len(r.local)), Base: r.base}
 	for _, n := range names {
-		isPath := n.Path != "" && r.exists(n.Path)
+		isPath := n.Path != "" && h.exists(tx, n.Path)
 		p, err := r.revision(n.Word, isPath)
 		if err != nil {
 			return resolution{}, err
@@ -83,10 +83,10 @@ func (h *History) resolve(ctx context.Context, names []name) (resolution, error)
 	return answer, nil
 }
 
-func (r resolver) exists(name string) bool {
-	p, err := r.pathOf(name)
+func (h *History) exists(tx *client.Txn, name string) bool {
+	p, err := h.pathOf(name)
 	if err == nil {
-		_, err = r.Txn().Proxy().Unrelied().Lstat(p.String())
+		_, err = tx.Lstat(p.String())
 	}
 	return err == nil
 }

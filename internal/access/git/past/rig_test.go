@@ -1,6 +1,7 @@
 package past
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"github.com/go-git/go-git/v5/plumbing/filemode"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/control"
 	"github.com/kestrel-works/mews/internal/access/git/mini"
 	"github.com/kestrel-works/mews/internal/access/transfer"
 	"github.com/kestrel-works/mews/workspace"
@@ -202,18 +204,25 @@ func newTask(t testing.TB, c *client.Client, top workspace.Path, opts ...client.
 	must(t, err)
 	k := &task{t: t, tx: tx, dir: t.TempDir()}
 	k.History = New(Source{
-		Client: c, Txn: func() *client.Txn { return k.tx }, Top: top, Cache: t.TempDir(),
-		Local: func() []mini.Commit { return k.local },
-		Index: func() (mini.Files, error) { return k.index, nil }, Work: func() (mini.Files, error) { return k.work, nil },
+		Client: c, Top: top, Cache: t.TempDir(),
+		Txn:     func(control.Caller) (*client.Txn, error) { return k.tx, nil },
+		Commits: func() []mini.Commit { return k.local },
+		Overlays: func(context.Context) ([]mini.Commit, mini.Files, mini.Files, error) {
+			return k.local, k.index, k.work, nil
+		},
 	})
 	return k
+}
+
+func (k *task) send(request []byte, reply io.Writer) error {
+	return k.answer(k.t.Context(), control.Caller{}, request, reply)
 }
 
 // run returns what git prints, and its exit status.
 func (k *task) run(prefix string, args ...string) (stdout, stderr string, status int) {
 	var out, complaint strings.Builder
 	c := mini.Command{Top: k.dir, Prefix: prefix, Name: args[0], Args: args[1:], Stdout: &out, Stderr: &complaint}
-	err := run(c, func(request []byte, reply io.Writer) error { return k.answer(k.t.Context(), request, reply) })
+	err := run(c, k.send)
 	if exit, ok := errors.AsType[mini.Exit](err); ok || err == nil {
 		return out.String(), complaint.String(), int(exit)
 	}

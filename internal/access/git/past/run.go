@@ -101,8 +101,7 @@ func (r *runner) rely(files []string) error {
 		return nil
 	}
 	snapshot := r.query.Snapshot
-	command := strings.Join(append([]string{"git", r.Name}, r.Args...), " ")
-	if err := r.ask(request{Rely: &reliance{command, files}}, &snapshot); err != nil {
+	if err := r.ask(request{Rely: files}, &snapshot); err != nil {
 		return err
 	}
 	for _, f := range files {

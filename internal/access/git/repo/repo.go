@@ -210,6 +210,13 @@ func (r *Repo) Landed() {
 	s.Commits, s.Index, s.Intended = nil, index, nil
 }
 
+// Commits returns the task's own, without their files.
+func (r *Repo) Commits() []mini.Commit {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.state.outline().Commits
+}
+
 // Overlays returns how the task's own commits, the index and the tracked files of the work tree differ from the snapshot. It relies on nothing.
 func (r *Repo) Overlays(ctx context.Context) (commits []mini.Commit, index, work mini.Files, _ error) {
 	s, err := r.Slice(ctx, control.Caller{}, Request{Extent: Changed})
