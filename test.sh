@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")"
 
 # Each program that the tests need, with the packages that have it: a compiler for the race
-# detector, npm for the official MCP client, the tools that are run in a mount or a recipe, and a browser.
+# detector, npm for the official MCP client and the coding agents, the tools that are run in a mount or a recipe, and a browser.
 missing=()
 for need in "$(go env CC):gcc" "npm:nodejs npm" git:git curl:curl jq:jq rg:ripgrep make:make patch:patch python3:python3 fusermount3:fuse3 chromium:chromium; do
   command -v "${need%:*}" >/dev/null || missing+=("${need#*:}")
