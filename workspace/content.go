@@ -32,6 +32,17 @@ func (k Kind) String() string {
 // MarshalText implements encoding.TextMarshaler.
 func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
 
+// UnmarshalText is the inverse of MarshalText.
+func (k *Kind) UnmarshalText(text []byte) error {
+	for _, kind := range []Kind{0, File, Dir, Symlink} {
+		if kind.String() == string(text) {
+			*k = kind
+			return nil
+		}
+	}
+	return Errorf(Invalid, "%q is not a kind of entry", text)
+}
+
 // A Hash is the BLAKE3 digest that names a piece of content.
 type Hash [32]byte
 

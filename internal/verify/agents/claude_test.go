@@ -14,6 +14,7 @@ func TestClaude(t *testing.T) {
 	t.Parallel()
 	for name, scenario := range map[string]func(*world){
 		"parallel-calls":     claudeParallelCalls,
+		"search-tools":       claudeSearchTools,
 		"subagent":           claudeSubagent,
 		"background-shell":   claudeBackgroundShell,
 		"awkward-diff":       claudeAwkwardDiff,
@@ -48,6 +49,21 @@ func claudeParallelCalls(w *world) {
 	}
 	w.tells(turn, "+"+word)
 	s.do(agents.Write("out.txt", "mine\n"))
+	w.lands(s)
+}
+
+// claudeSearchTools asks for Grep and Glob, without which the model searches in the shell.
+func claudeSearchTools(w *world) {
+	s := w.runWith(agents.Options{Args: []string{"--allowedTools", "Grep", "Glob"}})
+	w.tells(s.do(agents.Tool("Grep", map[string]any{"pattern": "frobnicate"})), "src/caller.txt")
+	w.tells(s.do(agents.Tool("Glob", map[string]any{"pattern": "**/ma*.txt"})), "src/main.txt")
+	w.commit(map[string]string{"src/limit.txt": "no match\n", "src/other.txt": "nor here\n"})
+	turn := s.do(agents.Shell("mews reads")) // which has to read both searches back from the journal
+	if w.tells(turn, `Glob {"pattern":"**/ma*.txt"}`); claudeTold(turn) {
+		w.Error("the task relied on files that were only scanned")
+	}
+	w.commit(map[string]string{"src/limit.txt": "frobnicate\n", "tests/make.txt": "new\n"})
+	w.tells(s.do(agents.Write("out.txt", "mine\n")), "src/limit.txt", "tests/make.txt")
 	w.lands(s)
 }
 
