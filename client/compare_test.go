@@ -96,7 +96,7 @@ func TestComparingAgainstAReplay(t *testing.T) {
 		check(t, err)
 		next, compared, err := tx.RetryByComparing()
 		check(t, err)
-		defer next.Discard()
+		defer func() { check(t, next.Discard()) }()
 		t.Logf("me %q\nvalidated:%s\ncompared:%s", shown, listed(validated), listed(compared))
 		checkAgreement(t, c.At(t.Context(), snapshot), begin(t, c), validated, compared)
 		if len(compared) > 0 {

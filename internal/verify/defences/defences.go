@@ -31,6 +31,12 @@ func onALine(test, says string) guard {
 	return guard{pkg: "internal/service/guard", test: test, says: says}
 }
 
+func outlasting(says string) guard {
+	return guard{pkg: "client", test: "TestTasksThatOutlastTheirSnapshots", says: says}
+}
+
+func comparing(says string) guard { return guard{pkg: "client", test: "TestComparing", says: says} }
+
 var defences = []defence{
 	// Validation.
 	{
@@ -438,5 +444,49 @@ var defences = []defence{
 		with:    " || seen.Syncs > stored.Syncs",
 		without: "",
 		guard:   simulation(wrongAnswer + "|stale-snapshot|changed-outcome"),
+	},
+
+	// Long tasks.
+	{
+		name: "renewal", file: "client/renew.go",
+		with:    "(&Txn{state: s}).glance(pause)",
+		without: "",
+		guard:   outlasting("FAIL: .*an_idle_follower"),
+	},
+	{
+		name: "renewal-uploads", file: "client/spare.go",
+		with:    "chunks = append(chunks, unstaged...)",
+		without: "_ = unstaged",
+		guard:   outlasting("there is no chunk"),
+	},
+	{
+		name: "renewal-set-aside", file: "client/advance.go",
+		with:    "err == nil && setAside != nil",
+		without: "err == nil && setAside != nil && !check.Advancing",
+		guard:   outlasting("overwritten a change that nobody was shown"),
+	},
+	{
+		name: "renewal-while-waiting", file: "client/commit.go",
+		with:    "mayRenew && t.renewalDue()",
+		without: "false",
+		guard:   outlasting("FAIL: .*a_commit_waits"),
+	},
+	{
+		name: "spare-chunks", file: "client/spare.go",
+		with:    "_ = inParallel(resp.GetMissing(), t.restoreChunk)",
+		without: "_ = resp",
+		guard:   outlasting("there is no chunk"),
+	},
+	{
+		name: "compare-after-retry", file: "client/internal/txn/seen.go",
+		with:    "if !changed[",
+		without: "if true || !changed[",
+		guard:   comparing("FAIL: .*a_change_that_is_undone"),
+	},
+	{
+		name: "compare-trees", file: "client/compare.go",
+		with:    "return pr.writtenUnder(p, since)",
+		without: "return nil, nil",
+		guard:   comparing("FAIL: .*an_empty_directory"),
 	},
 }
