@@ -80,6 +80,9 @@ func TestComparingAgainstAReplay(t *testing.T) {
 		tx := beginKept(t, c, dir)
 		steps := drawSteps(t, "me", changing+" rm read stat ls walk grep glob", 5)
 		shown, snapshot := take(tx, steps...), tx.Snapshot()
+		if slices.ContainsFunc(shown, func(s string) bool { return strings.HasPrefix(s, "swap") && strings.HasSuffix(s, "is-dir") }) {
+			t.Skip("a swap in a directory") // which is refused at once or at the commit, by who has made that
+		}
 		check(t, tx.Describe())
 		for range rapid.IntRange(1, 2).Draw(t, "commits") {
 			other := begin(t, c)

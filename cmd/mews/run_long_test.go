@@ -72,7 +72,7 @@ func TestLongRuns(t *testing.T) {
 
 var readsCases = map[string]runCase{
 	"reads sums up each command": {
-		script: `cat d/a d/b; ls d; mews grep 1 $D/d; mews reads > $T/out; cat $T/out
+		script: `cat d/a d/b; ls d; mews grep 1 d; mews reads > $T/out; cat $T/out
 			grep -Eq "^3 +0 +0 +$D/d +cat d/a d/b$" $T/out; grep -Eq "^0 +0 +1 +$D/d +mews grep" $T/out`,
 	},
 	"and names each path when asked": {
