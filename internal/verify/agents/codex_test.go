@@ -129,7 +129,7 @@ func codexSubagent(w *world) {
 // codexRunsMews runs the commands that a notice may ask for, in a sandbox that allows no socket.
 func codexRunsMews(w *world) {
 	s := w.run()
-	w.tells(s.do(agents.Shell("mews grep frobnicate")), "src/caller.txt")
+	w.tells(s.do(agents.Shell("mews grep frobnicate")), "\nsrc/caller.txt")
 	s.do(agents.Edit("src/main.txt", "first", "mine"), agents.Write("out.txt", "kept\n"))
 	word := w.change("src/main.txt", theirs)
 	w.tells(s.do(idle), word)
@@ -147,9 +147,13 @@ func codexDefaultSandbox(w *world) {
 	w.commit(map[string]string{"other/unread.txt": "1\n"})
 	s := w.runWith(agents.Options{Args: []string{"--sandbox", "read-only"}})
 	w.tells(s.do(agents.Grep("frobnicate", ".")), "src/caller.txt:1:call frobnicate")
-	w.tells(s.do(agents.Shell("mews grep frobnicate")), "src/caller.txt")
+	w.tells(s.do(agents.Shell("mews grep frobnicate")), "\nsrc/caller.txt")
 	w.tells(s.do(agents.Shell("git status")), "nothing to commit")
 	w.tells(s.do(agents.Shell("git ls-files")), "tests/run.sh")
+	word := w.change("other/unread.txt", "%s\n")
+	if s.do(idle); s.Sent(word) {
+		w.Error("the task relied on a file that it had no use for")
+	}
 	w.lands(s)
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 // adapted are the CLIs that mews knows.
-var adapted = []*agents.CLI{agents.Claude}
+var adapted = []*agents.CLI{agents.Claude, agents.Codex}
 
 // In each scenario the script is the whole conversation. A turn more or fewer than it has fails it.
 var scenarios = map[string]func(*world){
