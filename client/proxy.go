@@ -18,6 +18,21 @@ type Proxy struct{ tx *Txn }
 // Proxy returns t's.
 func (t *Txn) Proxy() Proxy { return Proxy{t} }
 
+// Task is the ID of the task's first attempt, which every retry and restart of it shares.
+func (x Proxy) Task() workspace.TxnID {
+	x.tx.mu.Lock()
+	defer x.tx.mu.Unlock()
+	return x.tx.draft.Task.First
+}
+
+// Cluster is [Client.Cluster], but needs no request if the transaction began in this process.
+func (x Proxy) Cluster() (string, error) {
+	if x.tx.cluster != "" {
+		return x.tx.cluster, nil
+	}
+	return x.tx.client.Cluster(x.tx.ctx)
+}
+
 // An Attachment is a proxy's claim on a kept transaction.
 type Attachment = attach.Attachment
 

@@ -27,6 +27,9 @@ func WithToken(token string) Option {
 	}
 }
 
+// Identity is whom the token names. It is empty on an open cluster.
+func (c *Client) Identity() string { return c.grant.GetIdentity() }
+
 // Scope is the paths that the token says may be read, and those that may also be written.
 // Both are empty for an admin, and on an open cluster.
 func (c *Client) Scope() (read, write []string) {

@@ -35,6 +35,7 @@ type state struct {
 	ctx      context.Context
 	id       workspace.TxnID
 	began    time.Time    // if it did in this process
+	cluster  string       // likewise
 	home     atomic.Int32 // the node that last answered, and so has caught up with the snapshot
 	attached atomic.Bool  // a mount works through this handle
 	waited   atomic.Int64 // for reservations, as a time.Duration
@@ -90,7 +91,7 @@ func (c *Client) begin(ctx context.Context, task txn.Task) (*Txn, error) {
 	task.First = cmp.Or(task.First, id)
 	task.Retention = time.Duration(resp.Issued.GetRetentionMs()) * time.Millisecond
 	task.OutcomeRetention = time.Duration(resp.Issued.GetOutcomeRetentionMs()) * time.Millisecond
-	t.began = time.Now()
+	t.began, t.cluster = time.Now(), resp.Cluster
 	t.draft.Apply(txn.Edit{Task: &task, Renewed: t.began})
 	return t, nil
 }

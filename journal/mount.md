@@ -11,7 +11,7 @@ and too many is a needless abort. Each request also costs a round trip through t
   one directory fetch its entries in one request, and each is recorded only when it is asked for.
 - **A name's first lookup is not cached.** It may be for a shell's `>>`, which [is no read](mount-relies.md), and is then withdrawn. That costs a second lookup of most files.
 - **A file is staged when it is closed**, in the transaction's journal, which is synced only at `fsync` and commit.
-- **A run takes the lowest free directory**, and not a new one, because Go's build cache goes by path.
+- **A run takes the lowest free directory**, and not a new one, because Go's build cache goes by path. That directory now comes with [a layer](local-layer.md).
 - **The cache has no index and no locks.** A file is checked against its hash when it is read. Each process trims by chance,
   on average once for every twentieth of the room, so the bound is not exact.
 
@@ -66,4 +66,4 @@ near 75, from a median of 7.7 s to 7.2 s, against 1.9 s on the disk, in five run
 - Every rename dropped all the ignore rules, which were then read from the cluster again.
 - `fallocate` with `KEEP_SIZE` was refused.
 
-Six of its 32 tests are left out. `TestPosix` gives the reason for each.
+Four of its 32 tests are left out. `TestPosix` gives the reason for each.

@@ -1,13 +1,11 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -26,6 +24,9 @@ type mountFlags struct {
 	marker              *mount.Marker
 	ignore              []string
 	cache               int64
+	allowOther, clean   bool
+	layer               string
+	layerSpace          int64
 
 	// What the command decides, and no flag does.
 	supervised, agent bool
@@ -34,70 +35,29 @@ type mountFlags struct {
 }
 
 func (f *mountFlags) add(cmd *cobra.Command) {
-	f.cache = 4 << 30
+	f.cache, f.layerSpace = 4<<30, 16<<30
 	cmd.Flags().BoolVar(&f.follow, "follow", false, followUsage)
 	cmd.Flags().StringArrayVar(&f.ignore, "ignore", nil, "keep new files that match this `pattern` local, as a line of .gitignore does")
 	cmd.Flags().BoolVar(&f.unsafeLinks, "unsafe-links", false, "let committed links lead out of the tree, and show a committed .git")
 	cmd.Flags().Var((*byteSize)(&f.cache), "cache", "disk for the content that all mounts under $MEWS_HOME share")
+	cmd.Flags().StringVar(&f.layer, "layer", "", "share ignored files with other tasks of this `name`, or with \"none\" (default: with those in the same directory)")
+	cmd.Flags().BoolVar(&f.clean, "clean", false, "start without the ignored files that earlier tasks have left")
+	cmd.Flags().Var((*byteSize)(&f.layerSpace), "layer-space", "disk for the ignored files that are kept under $MEWS_HOME between tasks")
+	cmd.Flags().BoolVar(&f.allowOther, "allow-other", false, "let every user and container on this machine read and write in the mount, with your token")
 }
 
-// A berth is a numbered directory under the home, held by one mount at a time. A run takes the
-// lowest that is free, so its path is seldom new, and build caches that go by path stay warm.
-//
-// Its programs inherit the lock. One that is left running still knows the path, and
-// must not find another transaction there.
-type berth struct {
-	dir  string
-	lock *os.File
-}
-
-func (a *app) takeBerth() (*berth, error) {
-	state, err := a.stateDir()
-	if err == nil {
-		state, err = filepath.Abs(state)
-	}
-	for i := 0; err == nil; i++ {
-		b := &berth{dir: filepath.Join(filepath.Dir(state), "run", strconv.Itoa(i))}
-		var free bool
-		if free, err = b.tryLock(); free {
-			mount.Detach(b.tree()) // in case its last holder crashed
-			return b, os.MkdirAll(b.tree(), 0o700)
-		}
-	}
-	return nil, err
-}
-
-func (b *berth) tryLock() (free bool, err error) {
-	if err := os.MkdirAll(b.dir, 0o700); err != nil {
-		return false, err
-	}
-	if b.lock, err = os.OpenFile(filepath.Join(b.dir, "lock"), os.O_RDONLY|os.O_CREATE, 0o600); err != nil {
-		return false, err
-	}
-	if err = syscall.Flock(int(b.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
-		return true, nil
-	} else if errors.Is(err, syscall.EWOULDBLOCK) {
-		err = nil
-	}
-	return false, errors.Join(err, b.lock.Close())
-}
-
-func (b *berth) tree() string { return filepath.Join(b.dir, "tree") }
-
-// bin comes first on the PATH of a run's programs.
-func (b *berth) bin() string { return filepath.Join(b.dir, "bin") }
-
-// link puts this program in bin, under some names.
-func (b *berth) link(names ...string) error {
-	self, err := os.Executable()
-	err = cmp.Or(err, os.RemoveAll(b.bin()), os.MkdirAll(b.bin(), 0o755))
-	for _, name := range names {
-		err = cmp.Or(err, os.Symlink(self, filepath.Join(b.bin(), name)))
-	}
-	return err
-}
+const noLayer = "none"
 
 func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f mountFlags) (*mount.Mount, error) {
+	lasting := b.layer()
+	if f.layer == noLayer {
+		lasting = ""
+	}
+	if closed, err := b.admit(f.allowOther && dir == b.tree()); err != nil {
+		return nil, err
+	} else if closed != "" {
+		a.notef("mews: other users cannot reach the mount by its path; set MEWS_HOME to somewhere that they can, or run: chmod o+x %s", closed)
+	}
 	resolved, err := filepath.EvalSymlinks(dir) // as the programs' working directories will have it
 	if err != nil {
 		return nil, err
@@ -105,7 +65,7 @@ func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f
 	warn := a.warner()
 	searches := search.Views(resolved, warn)
 	m, err := mount.New(ctx, a.conn, tx, dir, mount.Options{
-		Scratch: filepath.Join(b.dir, "scratch"), Ignore: f.ignore, UnsafeLinks: f.unsafeLinks,
+		Scratch: b.scratch(), Layer: lasting, Ignore: f.ignore, UnsafeLinks: f.unsafeLinks, AllowOther: f.allowOther,
 		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache}, Warn: warn,
 		Supervised: f.supervised, Agent: f.agent, Scans: f.scans, Marker: f.marker,
 		Search: func(p mount.Process) (v mount.View) {
@@ -189,11 +149,11 @@ func (a *app) keepMounted(ctx context.Context, tx *client.Txn, dir string, f mou
 	if err != nil {
 		return err
 	}
-	b, err := a.takeBerth()
+	b, err := a.takeBerth(tx, dir, f)
 	if err != nil {
 		return err
 	}
-	defer b.lock.Close()
+	defer b.release(f.layerSpace)
 	m, err := a.mount(context.WithoutCancel(ctx), tx, b, dir, f)
 	if err != nil {
 		return err

@@ -43,7 +43,7 @@ If CMD is a coding agent that mews knows, it follows, and a conflict is put befo
 model, which mends it in the same conversation. Its work lands when the model stops.
 
 CMD has MEWS_TXN set, so "mews grep", "swap" and "check" join its transaction.
-New files that a .gitignore or .mewsignore matches stay local, and go when it ends.
+New files that a .gitignore or .mewsignore matches stay local, and are there for the next run.
 With --retries, each run of CMD gets the same standard input, unless that is a terminal,
 and no other descriptor, since it could not be read twice.`,
 		Example: "  mews run -C repo -- claude -p 'Fix the flaky test'\n  mews run -C repo -- sh -c 'gofmt -w . && go test ./...'",
@@ -87,6 +87,7 @@ func (r *runner) run(ctx context.Context) error {
 			return errors.Join(r.conclude(tx, err), tx.Close())
 		}
 		r.notef("mews: %v\nmews: running it again", abort)
+		r.clean = false
 		tx, err = tx.Restart()
 	}
 	return err
@@ -106,11 +107,11 @@ type attempt struct {
 
 // attempt returns the mount's last transaction. It leaves that open if, and only if, it holds work that has not landed and might.
 func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, error) {
-	b, err := r.takeBerth()
+	b, err := r.takeBerth(tx, r.dir, r.mountFlags)
 	if err != nil {
 		return tx, errors.Join(err, tx.Discard())
 	}
-	defer b.lock.Close()
+	defer b.release(r.layerSpace)
 	a := &attempt{runner: r, berth: b, env: r.environment(tx, b)}
 	flags := r.mountFlags
 	if err = cmp.Or(b.link("mews"), a.installGit(&flags), a.openSession(ctx)); a.session != nil {
@@ -155,6 +156,9 @@ func (a *attempt) run(ctx context.Context, first workspace.TxnID) error {
 	finishes := a.supervised && !m.Ended()
 	if err = cmp.Or(in.failure(), err); finishes && err == nil && unlanded == nil {
 		unlanded = a.task.Finish(ctx)
+	}
+	if exit, _ := errors.AsType[passedExit](err); exit > 128 || ctx.Err() != nil { // a signal cut it short
+		m.AbandonLocal()
 	}
 	unlanded = cmp.Or(m.Close(), unlanded)
 	tx, landed := m.Txn(), a.task.Landed()

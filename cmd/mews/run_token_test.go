@@ -54,5 +54,15 @@ func TestRunWithANarrowToken(t *testing.T) {
 	if got = s.start(t, "sh", "-c", prelude+"export MEWS_TXN="+strings.Fields(kept)[0]+"; refused mews commit; mews drop $D/d/sub; mews commit"); got.code != exitDone {
 		t.Fatalf("with a new token: %s", got)
 	}
-	s.must(t, "holds d/a 3")
+	s.must(t, "holds d/a 3; holds f.tmp scratch", "--ignore", "*.tmp")
+
+	for _, grant := range []*api.Grant{
+		{Identity: "bob", Read: []string{s.dir}, Write: []string{s.dir + "/d"}},
+		{Identity: "ada", Read: []string{s.dir + "/g"}, Write: []string{s.dir + "/d"}},
+	} {
+		token, err := admin.CreateToken(t.Context(), grant, time.Hour)
+		check(t, err)
+		s.must(t, "echo built > d/private.tmp", "--ignore", "*.tmp")
+		s.must(t, "test -e d/a; test ! -e d/private.tmp", "--ignore", "*.tmp", "--token", token)
+	}
 }

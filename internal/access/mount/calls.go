@@ -54,7 +54,7 @@ func (m *Mount) Running(command string) (read bool) {
 	c.command, c.cached, c.read = command, nil, false
 	c.mu.Unlock()
 	for _, entry := range cached {
-		if child := entry.dir.child(entry.name); child == nil || !child.isOpen() { // or /proc would call it deleted
+		if child := entry.dir.child(entry.name); child == nil || !child.file().isOpen() { // or /proc would call it deleted
 			_ = entry.dir.NotifyEntry(entry.name)
 		}
 	}

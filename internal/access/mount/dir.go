@@ -38,8 +38,11 @@ func (n *node) child(name string) *node {
 func (n *node) inoOf(name string) uint64 {
 	h := fnv.New64a()
 	_, _ = fmt.Fprintf(h, "%x/%s/%d", n.ino, name, n.vacated[name])
-	return h.Sum64()>>2 | 1<<61
+	return h.Sum64()>>2 | treeInodes
 }
+
+// treeInodes is where those numbers start. What is made in a mount has a lower one.
+const treeInodes = 1 << 61
 
 // adopt gives n a child, unless it has one of that name by now that is relied on, or is the same.
 func (n *node) adopt(ctx context.Context, child *node) *node {
@@ -52,9 +55,14 @@ func (n *node) adopt(ctx context.Context, child *node) *node {
 		old.unreliedAt.CompareAndSwap(max(old.unreliedAt.Load(), 1), child.unreliedAt.Load())
 	} else if old == nil || old.unrelied() {
 		child.m, child.parent, n.children[child.name] = n.m, n, child
-		n.NewInode(ctx, child, fs.StableAttr{Mode: child.mode & syscall.S_IFMT, Ino: child.ino, Gen: n.m.serial.Add(1)})
+		n.m.register(ctx, child)
+		n.supersede(child)
 	}
 	return n.children[child.name]
+}
+
+func (m *Mount) register(ctx context.Context, n *node) {
+	m.root.NewInode(ctx, n, fs.StableAttr{Mode: n.mode & syscall.S_IFMT, Ino: n.ino, Gen: m.serial.Add(1)})
 }
 
 // changed notes that a name has come or gone.
@@ -88,14 +96,22 @@ func (n *node) fetchAs(ctx context.Context, tx *client.Txn, name string, unrelie
 		n.dropUnrelied(name)
 		return nil, err
 	}
-	child := &node{name: name, ino: n.inoOf(name), fingerprint: fingerprintOf(e), committed: e.Version != 0, renewed: n.vacated[name] > 0 || e.Version > uint64(n.m.began)}
+	child := &node{m: n.m, name: name, ino: n.inoOf(name), fingerprint: fingerprintOf(e), committed: e.Version != 0}
 	child.unreliedAt.Store(unreliedAt)
-	child.learn(e)
+	child.learn(n.path().Join(name), e)
 	return n.adopt(ctx, child), nil
 }
 
 // find is a lookup of the mount's own.
 func (n *node) find(ctx context.Context, name string) (*node, error) {
+	if err := n.revive(ctx, name); err != nil {
+		return nil, err
+	}
+	return n.findShown(ctx, name)
+}
+
+// findShown passes over what has yet to be revived.
+func (n *node) findShown(ctx context.Context, name string) (*node, error) {
 	if child, err := n.shown(name); child != nil || err != nil {
 		return child, err
 	}
@@ -110,6 +126,11 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	p := n.path().Join(name)
 	if err := n.plantMarker(ctx, name); err != nil {
 		return nil, n.m.errno(p, err)
+	}
+	if n.revivesFor(v) {
+		if err := n.revive(ctx, name); err != nil {
+			return nil, n.m.errno(p, err)
+		}
 	}
 	child, err := n.shown(name)
 	if err != nil {
@@ -130,6 +151,7 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	if err != nil {
 		return nil, n.m.errno(p, err)
 	}
+	child = child.file()
 	child.mu.Lock()
 	defer child.mu.Unlock()
 	return child.entry(out, cacheable || child.kind() != syscall.S_IFREG), 0
@@ -260,9 +282,4 @@ func (n *node) make(ctx context.Context, name string, mode uint32, target string
 		err = errors.Join(child.copyUp(nil, 0), child.release())
 	}
 	return child.entry(out, true), child.errno(err)
-}
-
-// Link fails as it does on other file systems that have no hard links, which programs know to work around.
-func (n *node) Link(context.Context, fs.InodeEmbedder, string, *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
-	return nil, syscall.EPERM
 }

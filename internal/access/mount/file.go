@@ -60,7 +60,7 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 	if h.writes() {
 		return h, pages, 0
 	}
-	if first && n.tracked() {
+	if first && (n.tracked() || n.lasting != "") {
 		n.preload()
 	}
 	return h, pages | fuse.FOPEN_NOFLUSH, 0
@@ -120,7 +120,7 @@ func (n *node) scratchPath() string {
 
 // content is what the file holds.
 func (n *node) content() (_ io.ReaderAt, err error) {
-	if n.hash == nil && n.size > 0 && !n.copied && n.source == nil {
+	if n.hash == nil && n.size > 0 && !n.copied && n.source == nil && n.lasting == "" {
 		n.known = false // it has been appended to
 	}
 	switch err = n.refresh(); {
@@ -128,6 +128,8 @@ func (n *node) content() (_ io.ReaderAt, err error) {
 	case n.copied && n.copy == nil:
 		n.copy, err = os.OpenFile(n.scratchPath(), os.O_RDWR, 0)
 	case n.copied || n.source != nil:
+	case n.lasting != "":
+		err = n.openLasting()
 	case !n.tracked():
 		err = syscall.ESTALE
 	default:
@@ -180,7 +182,7 @@ func (n *node) copyUp(from io.ReaderAt, size int64) error {
 		return errors.Join(err, file.Close())
 	}
 	n.closeFiles()
-	n.copied, n.copy, n.size, n.pending = true, file, size, nil
+	n.copied, n.copy, n.size, n.pending, n.lasting = true, file, size, nil, ""
 	return nil
 }
 
@@ -205,7 +207,7 @@ func (n *node) truncate(size int64) error {
 	if err := n.copy.Truncate(size); err != nil {
 		return err
 	}
-	n.size = size
+	n.size, n.torn = size, n.torn && size > 0
 	return nil
 }
 
@@ -293,7 +295,7 @@ func (n *node) stage() (err error) {
 	case n.dirty:
 		var file io.ReaderAt
 		if file, err = n.content(); err == nil {
-			err = n.m.put(name, io.NewSectionReader(file, 0, n.size), n.mode)
+			err = n.put(io.NewSectionReader(file, 0, n.size))
 		}
 	case len(n.pending) > 0:
 		err = n.m.tx.Append(name, n.pending)
@@ -303,17 +305,26 @@ func (n *node) stage() (err error) {
 	if err == nil {
 		n.dirty, n.pending = false, nil
 		n.m.markUnstaged(n, false)
-		n.m.ignores.changed(n.name)
+		for _, name := range n.trackedNames() {
+			n.m.ignores.changed(name.name)
+		}
 	}
 	return err
 }
 
-func (m *Mount) put(name string, data io.Reader, mode uint32) error {
-	content, err := m.tx.Upload(data)
+func (n *node) put(data io.Reader) error {
+	content, err := n.m.tx.Upload(data)
 	if err != nil {
 		return err
 	}
-	return m.tx.WriteContent(name, content, os.FileMode(mode&0o777))
+	for _, name := range n.trackedNames() {
+		if err := n.m.tx.WriteContent(name.path().String(), content, os.FileMode(n.mode&0o777)); err != nil {
+			return err
+		}
+	}
+	hash := content.Hash()
+	n.hash = hash[:]
+	return nil
 }
 
 func (n *node) Flush(ctx context.Context, fh fs.FileHandle) syscall.Errno {

@@ -30,7 +30,7 @@ func (m *Mount) sync(toCommit bool) error {
 
 // settle comes before a commit. It fails if anything is local that may not be, or if a file is still being written.
 func (m *Mount) settle() error {
-	m.awaitWriters()
+	m.awaitWriters(false)
 	m.names.Lock()
 	defer m.names.Unlock()
 	return m.checkSettled()
@@ -112,6 +112,7 @@ func (m *Mount) outdate(c client.Change) outdated {
 	if m.ignores.changed(c.Path.Name()); c.Op != client.Put && c.Op != client.Patch {
 		m.ignores.forget() // it may be a directory, with ignore files in it
 	}
+	m.changedBy(c)
 	var dir *node
 	n := m.root
 	for name := range strings.SplitSeq(string(c.Path), "/") {
@@ -127,7 +128,7 @@ func (m *Mount) outdate(c client.Change) outdated {
 		n.local, n.listing = false, nil // what was local in it stays so
 		n.unreliedAt.Store(0)
 		n = nil
-	case (c.Op == client.Put || c.Op == client.Patch) && n.kind() == syscall.S_IFREG && n.tracked() && !n.unrelied():
+	case (c.Op == client.Put || c.Op == client.Patch) && n.kind() == syscall.S_IFREG && n.tracked() && !n.unrelied() && n.linkTo == nil:
 		if !n.dirty { // or else it is being written here, and that comes later
 			n.closeFiles()
 			_ = os.Remove(n.scratchPath())
@@ -142,6 +143,11 @@ func (m *Mount) outdate(c client.Change) outdated {
 
 // checkNotTaken is for a write to an open file. If another process has moved that, it would go nowhere.
 func (n *node) checkNotTaken() error {
+	for _, name := range n.openedAs {
+		if err := name.checkNotTaken(); err != nil {
+			return err
+		}
+	}
 	for above := n; above != nil && !n.local; above = above.parent {
 		if above.taken {
 			return fmt.Errorf("%s was moved or removed from outside the mount while it was open; close it first, or use mv there", n.path())

@@ -45,7 +45,7 @@ func (h *dirHandle) Seekdir(_ context.Context, off uint64) syscall.Errno {
 
 func (h *dirHandle) Readdirent(ctx context.Context) (_ *fuse.DirEntry, errno syscall.Errno) {
 	if h.entries == nil {
-		h.entries, errno = h.dir.entries(h.dir.m.viewerOf(ctx))
+		h.entries, errno = h.dir.entries(ctx, h.dir.m.viewerOf(ctx))
 	}
 	if h.next >= uint64(len(h.entries)) {
 		return nil, errno
@@ -76,14 +76,17 @@ func (h *dirHandle) Releasedir(context.Context, uint32) {
 }
 
 // entries is what a process finds in the directory n. Only an ordinary listing is kept.
-func (n *node) entries(v *viewer) ([]fuse.DirEntry, syscall.Errno) {
+func (n *node) entries(ctx context.Context, v *viewer) ([]fuse.DirEntry, syscall.Errno) {
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
 	tx, tracked := n.m.as(v, n.path(), false), n.tracked()
 	var found []Entry
 	var ok bool
 	var err error
-	if tracked && v.view != nil {
+	if n.revivesFor(v) {
+		err = n.reviveAll(ctx)
+	}
+	if err == nil && tracked && v.view != nil {
 		if v.view != (scan{}) && !v.listed.Swap(true) {
 			err = n.m.stageLocked() // so that it finds what has been written to files that are still open
 		}

@@ -61,7 +61,9 @@ func (n *node) untrack(ctx context.Context) error {
 // fetchAll gives n and all that is under it what they need to do without the transaction, and returns them.
 func (n *node) fetchAll(ctx context.Context) ([]*node, error) {
 	nodes := []*node{n}
-	if err := n.rely(); err != nil {
+	if n.linkTo != nil {
+		return nodes, nil
+	} else if err := n.rely(); err != nil {
 		return nil, err
 	}
 	switch n.kind() {
@@ -93,38 +95,52 @@ func (n *node) fetchAll(ctx context.Context) ([]*node, error) {
 	return nodes, err
 }
 
-// track stages what was local, and whatever under it may not stay so.
-func (n *node) track() error {
+// track stages what was local, and whatever under it may not stay so. What is inherited
+// goes in only if a program has moved it there, and not because a rule has gone.
+func (n *node) track(moved bool) error {
 	name := n.path().String()
 	var err error
 	switch n.kind() {
 	case syscall.S_IFREG:
-		n.local, n.dirty = false, true
-		if n.m.markUnstaged(n, true); n.opens == 0 {
-			return n.release()
-		}
-		return n.stage()
+		return n.trackFile()
 	case syscall.S_IFLNK:
 		err = n.m.tx.Symlink(n.target, name)
 	default:
-		err = n.m.tx.Mkdir(name)
+		err = cmp.Or(n.reviveAll(n.m.ctx), n.m.tx.Mkdir(name))
 	}
 	if err != nil {
 		return err
 	}
 	n.local, n.listing = false, nil
-	return n.trackUnder()
+	return n.trackUnder(moved)
+}
+
+func (n *node) trackFile() error {
+	file := n.file()
+	if err := file.ensureCopy(file.size); err != nil {
+		return err
+	} else if file != n && !slices.Contains(file.treeNames, n) {
+		file.treeNames = append(file.treeNames, n)
+	}
+	n.local, n.inherited, file.dirty = false, false, true
+	if n.m.markUnstaged(file, true); file.opens == 0 {
+		return file.release()
+	}
+	return file.stage()
 }
 
 // trackUnder stages what is local under n, and may no longer be.
-func (n *node) trackUnder() error {
+func (n *node) trackUnder(moved bool) error {
 	return n.eachLocal(func(child *node) error {
 		if !storable(child.kind()) {
 			return nil
 		} else if local, err := child.parent.keepsLocal(child.name, child.kind()); err != nil || local {
 			return err
+		} else if !moved && child.leftover() {
+			child.passOver()
+			return nil
 		}
-		return child.track()
+		return child.track(moved)
 	})
 }
 
@@ -147,8 +163,8 @@ func (n *node) eachLocal(visit func(*node) error) (err error) {
 
 // applyNewRules stages what is no longer ignored, which may include more ignore files.
 func (m *Mount) applyNewRules() error {
-	for m.ignores.outdated.Swap(false) {
-		if err := cmp.Or(m.root.trackUnder(), m.moveMarkers()); err != nil {
+	for again := m.passedOver; m.ignores.outdated.Swap(false) || again; again = false {
+		if err := cmp.Or(m.root.trackUnder(false), m.moveMarkers()); err != nil {
 			m.ignores.outdated.Store(true)
 			return err
 		}

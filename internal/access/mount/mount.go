@@ -12,8 +12,9 @@
 // something in the same transaction (foreign.go), or another transaction takes over (inplace.go).
 // A search or a background scan is shown a view of its own, and that is not cached: see unrelied.go.
 //
-// A path that an ignore rule matches and the snapshot lacks is never staged: see local.go. Nor may
-// the tree lead a program out of it (links.go), or a half-written file be committed (writers.go).
+// A path that an ignore rule matches and the snapshot lacks is never staged: see local.go. It may last
+// to the next mount (inherit.go, save.go). The tree may not lead a program out of it (links.go),
+// nor a half-written file be committed (writers.go).
 package mount
 
 import (
@@ -35,6 +36,7 @@ import (
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/control"
+	"github.com/kestrel-works/mews/internal/access/layer"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -42,13 +44,17 @@ import (
 type Options struct {
 	// Scratch is a directory for files being written, and local ones. The mount empties it.
 	Scratch string
-	Cache   *Cache
+	// Layer, if set, is a directory beside it in which local entries last from one mount to the next.
+	Layer string
+	Cache *Cache
 	// Ignore is patterns besides those of the tree's ignore files.
 	Ignore []string
 	// UnsafeLinks lets the tree's links lead out of it, and shows a committed .git.
 	UnsafeLinks bool
 	// Marker, if set, is a .git to show.
 	Marker *Marker
+	// AllowOther lets every user enter.
+	AllowOther bool
 	// Warn is told why a request failed, since the program gets only an errno.
 	Warn func(error)
 	// Scans, if set, reports whether a thread's output never reaches the agent. Nothing that it reads is relied on.
@@ -69,8 +75,8 @@ type Mount struct {
 
 	ctx        context.Context
 	client     *client.Client
-	began      workspace.Timestamp // the first snapshot
-	first      workspace.TxnID     // and the first transaction
+	first      workspace.TxnID // its first transaction
+	layer      *layer.Layer
 	dir        string
 	root       *node
 	server     *fuse.Server
@@ -78,10 +84,11 @@ type Mount struct {
 
 	// names is held for reading by every request that uses a node's path, and for writing by those that change one.
 	names sync.RWMutex
-	// names guards these three.
+	// names guards these four.
 	tx          *client.Txn
 	provisional *client.Mark
 	closed      bool // and takes no more changes
+	passedOver  bool // an inherited entry is no longer ignored
 
 	viewers   viewers
 	calls     calls
@@ -89,6 +96,7 @@ type Mount struct {
 	ignores   ignores
 	serial    atomic.Uint64
 	touched   atomic.Bool
+	abandoned atomic.Bool
 	takingIn  sync.Mutex    // so that a sync waits for a poll that got there first
 	released  chan struct{} // signalled when one of writers goes
 
@@ -98,15 +106,16 @@ type Mount struct {
 	failure  error
 	untold   map[workspace.Path]error // taints that are not in the journal yet
 	appended map[workspace.Path]bool  // for Advise
+	shared   map[uint64]*node         // the inherited files that have hard links, by inode number
 }
 
 // New mounts tx at dir, which must be empty.
 func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Options) (_ *Mount, err error) {
 	m := &Mount{
-		Options: o, Control: new(control.Mux), ctx: ctx, client: c, tx: tx.As(""), began: tx.Snapshot(), first: tx.ID(), dir: dir, released: make(chan struct{}, 1),
+		Options: o, Control: new(control.Mux), ctx: ctx, client: c, tx: tx.As(""), first: tx.ID(), dir: dir, released: make(chan struct{}, 1),
 		tentative: tentativeReads{byPath: map[workspace.Path]tentativeRead{}},
 		unstaged:  map[*node]bool{}, writers: map[*handle]*node{}, untold: map[workspace.Path]error{},
-		appended: map[workspace.Path]bool{},
+		appended: map[workspace.Path]bool{}, shared: map[uint64]*node{},
 	}
 	m.root = &node{m: m, ino: 1, mode: syscall.S_IFDIR | 0o755, mtime: dirTime, known: true}
 	if m.Warn == nil {
@@ -119,20 +128,21 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 		m.attachment.Close(true)
 		return nil, err
 	}
+	m.openLayer()
 	options := &fs.Options{
 		MountOptions: fuse.MountOptions{
-			FsName: "mews", Name: "mews", DirectMount: true, MaxWrite: 1 << 20, MaxBackground: 64, Logger: log.New(os.Stderr, "mews: ", 0),
+			FsName: "mews", Name: "mews", DirectMount: true, AllowOther: o.AllowOther, MaxWrite: 1 << 20, MaxBackground: 64, Logger: log.New(os.Stderr, "mews: ", 0),
 			DisableReadDirPlus: true, DisableXAttrs: true, DisableSplice: true, ExplicitDataCacheControl: true, ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_IOCTL_DIR,
 		},
 		UID: uint32(os.Getuid()), GID: uint32(os.Getgid()), NullPermissions: true, NegativeTimeout: new(forever), RootStableAttr: &fs.StableAttr{Ino: 1},
 	}
-	if m.server, err = fuse.NewServer(markAppends{fs.NewNodeFS(m.root, options)}, dir, &options.MountOptions); err == nil {
+	if m.server, err = fuse.NewServer(asOwner{markAppends{fs.NewNodeFS(m.root, options)}}, dir, &options.MountOptions); err == nil {
 		go m.server.Serve()
 		err = m.server.WaitMount()
 	}
 	if err != nil {
 		m.attachment.Close(true)
-		return nil, withoutFUSE(err)
+		return nil, cmp.Or(o.checkAllowOther(), withoutFUSE(err))
 	}
 	go m.attachment.Serve(m.sync, func() error { return m.Retry(false) })
 	go m.pollForeign()
@@ -191,7 +201,7 @@ func (m *Mount) Close() error {
 	told := false // of every file that is unfinished
 	defer func() { m.attachment.Close(told) }()
 	lost := m.drainMappings()
-	m.awaitWriters()
+	m.awaitWriters(m.saves())
 	m.names.Lock()
 	m.closed = true
 	unfinished := m.beingWritten() // now, because a program whose next write is refused will close its file
@@ -213,6 +223,7 @@ func (m *Mount) Close() error {
 	if untold := m.retryTaints(); untold != nil {
 		return errors.Join(err, untold)
 	}
+	m.saveLayer(unfinished)
 	told, _ = true, os.RemoveAll(m.Scratch) // or the next mount will
 	return err
 }

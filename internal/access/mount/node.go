@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/access/layer"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -38,7 +40,13 @@ type node struct {
 	// superseded says that it is gone because the mount has moved to a transaction that has something else there.
 	superseded bool
 	// vacated counts, for a directory, how often each name has lost its entry.
-	vacated map[string]int
+	vacated   map[string]int
+	inherited bool // from an earlier mount
+
+	// Mount.names guards these too: see hardlinks.go.
+	linkTo    *node   // of a name: the file
+	links     int     // of the file: how many names it has...
+	treeNames []*node // ...and those that have been in the transaction
 
 	mu sync.Mutex
 	// known says that these are as the transaction has them, or newer. Of the mode only
@@ -49,8 +57,8 @@ type node struct {
 	mtime time.Time
 	atime time.Time
 	hash  []byte // nil after an append
-	// renewed says that it may differ from what programs here have built from, so it must look newer than their products.
-	renewed bool
+	// checkedOut is the time that it was given when it was read from the transaction.
+	checkedOut time.Time
 
 	// Of a link.
 	target   string // once read
@@ -60,6 +68,7 @@ type node struct {
 	opens     int
 	opened    bool        // ever, so that the kernel may have some of its content
 	source    io.ReaderAt // while it is open and has no copy
+	lasting   string      // its content is the layer's, under this name, and must be copied before a change
 	copied    bool        // its content is in scratch...
 	copy      *os.File    // ...and this is that, while it is needed
 	dirty     bool        // ...and has yet to be staged
@@ -73,12 +82,16 @@ type node struct {
 	writers    int
 	written    bool // through those that are open now
 	unfinished bool
+	flushed    bool           // since the last change
+	torn       bool           // a program was killed while it wrote, and none has started it afresh
+	openedAs   []*node        // its hard links in the transaction
 	marker     workspace.Path // what its marker says, if it has one
 
 	// Of a directory.
 	children map[string]*node
-	listing  []fuse.DirEntry // nil until listed
-	misses   int             // lookups since it last read ahead
+	saved    map[string]*layer.Entry // what it has inherited, and has yet to make nodes of
+	listing  []fuse.DirEntry         // nil until listed
+	misses   int                     // lookups since it last read ahead
 	readAt   time.Time
 	marked   atomic.Bool // it has been given the [Marker]
 }
@@ -99,12 +112,16 @@ const forever = 24 * time.Hour
 func (n *node) path() workspace.Path {
 	if n.parent == nil {
 		return workspace.Root
+	} else if i := slices.IndexFunc(n.treeNames, (*node).tracked); i >= 0 {
+		return n.treeNames[i].path()
 	}
 	return n.parent.path().Join(n.name)
 }
 
 // tracked reports whether n stands for something in the transaction.
-func (n *node) tracked() bool { return !n.local && !n.gone && (n.parent == nil || n.parent.tracked()) }
+func (n *node) tracked() bool {
+	return !n.local && !n.gone && (n.parent == nil || n.parent.tracked()) || slices.ContainsFunc(n.treeNames, (*node).tracked)
+}
 
 func (n *node) kind() uint32 { return n.StableAttr().Mode & syscall.S_IFMT }
 
@@ -125,7 +142,7 @@ func typeOf(kind workspace.Kind) uint32 {
 	return syscall.S_IFREG
 }
 
-func (n *node) learn(e *api.Entry) {
+func (n *node) learn(p workspace.Path, e *api.Entry) {
 	mode := typeOf(workspace.Kind(e.Kind)) | 0o755
 	if e.Kind == api.Kind_FILE && !e.Executable {
 		mode &^= 0o111
@@ -135,13 +152,12 @@ func (n *node) learn(e *api.Entry) {
 	if n.mode == 0 || (n.mode&0o111 == 0) != (mode&0o111 == 0) {
 		n.mode = mode
 	}
-	switch {
-	case e.Kind == api.Kind_DIR:
+	if e.Kind == api.Kind_DIR {
 		n.mtime = dirTime
-	case e.Version != 0 && !n.renewed:
-		n.mtime = workspace.Timestamp(e.Version).Time()
-	case n.mtime.IsZero():
-		n.mtime = time.Now()
+	} else if e.Version != 0 || n.mtime.IsZero() {
+		if n.checkedOut = n.m.layer.Times.Of(p, e.Hash, workspace.Timestamp(e.Version), n.m.tx.Snapshot()); n.checkedOut.After(n.mtime) {
+			n.mtime = n.checkedOut
+		}
 	}
 	n.outgrown = n.outgrown || n.withdrawn && n.size != int64(e.Size)
 	n.known, n.withdrawn, n.size, n.hash = true, false, int64(e.Size), e.Hash
@@ -157,13 +173,13 @@ func (n *node) refresh() error {
 	}
 	e, err := n.m.tx.Proxy().Lookup(n.path().String())
 	if err == nil {
-		n.learn(e)
+		n.learn(n.path(), e)
 	}
 	return err
 }
 
 func (n *node) fill(a *fuse.Attr) {
-	*a = fuse.Attr{Ino: n.ino, Mode: n.mode, Size: uint64(n.size), Blocks: uint64(n.size+511) / 512, Blksize: 64 << 10, Nlink: 1}
+	*a = fuse.Attr{Ino: n.ino, Mode: n.mode, Size: uint64(n.size), Blocks: uint64(n.size+511) / 512, Blksize: 64 << 10, Nlink: uint32(max(n.links, 1))}
 	if n.gone {
 		a.Nlink = 0
 	}
@@ -234,8 +250,10 @@ func (n *node) chmod(perm uint32) error {
 		if err := n.mayWrite(); err != nil {
 			return err
 		}
-		if err := n.m.tx.Chmod(n.path().String(), os.FileMode(perm&0o777)); err != nil {
-			return err
+		for _, name := range n.trackedNames() {
+			if err := n.m.tx.Chmod(name.path().String(), os.FileMode(perm&0o777)); err != nil {
+				return err
+			}
 		}
 	}
 	n.mode = n.mode&syscall.S_IFMT | perm&0o7777

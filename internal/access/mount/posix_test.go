@@ -17,9 +17,7 @@ import (
 
 // excluded is every test of go-fuse's suite that the mount does not pass, with the reason.
 var excluded = map[string]string{
-	"Link":                "the tree has no hard links",
-	"LinkUnlinkRename":    "the tree has no hard links",
-	"Tmpfile":             "O_TMPFILE needs a hard link to be of use; programs fall back to a named file",
+	"Tmpfile":             "there is no O_TMPFILE; programs fall back to a named file",
 	"XAttr":               "the tree has no extended attributes",
 	"XAttrLarge":          "the tree has no extended attributes",
 	"FcntlFlockLocksFile": "it wants a process to be refused its own lock, which POSIX grants; go-fuse leaves it out on a local disk too",

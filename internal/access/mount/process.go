@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -8,7 +9,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
@@ -35,6 +38,21 @@ func (p process) running() bool {
 	sizes, _ := os.ReadFile(p.file("statm"))
 	fields := strings.Fields(string(sizes))
 	return len(fields) > 3 && fields[3] != "0"
+}
+
+// killed reports whether p is exiting because of a signal. Only then is it safe to ask for its status: see running.
+func (p process) killed() bool {
+	if sizes, _ := os.ReadFile(p.file("statm")); !strings.HasPrefix(string(sizes), "0 ") {
+		return false
+	}
+	const exitCode = 52 - 3 // the fields after the name start with the third
+	line, _ := os.ReadFile(p.file("stat"))
+	fields := strings.Fields(string(line[bytes.LastIndexByte(line, ')')+1:]))
+	if len(fields) <= exitCode {
+		return false
+	}
+	status, _ := strconv.Atoi(fields[exitCode])
+	return syscall.WaitStatus(status).Signaled()
 }
 
 // name is what p calls itself.

@@ -37,6 +37,8 @@ func (n *node) remove() error {
 		return syscall.ENOENT
 	} else if n.m.closed {
 		return syscall.EROFS
+	} else if err := n.reviveAll(n.m.ctx); err != nil {
+		return err
 	}
 	maps.DeleteFunc(n.children, func(_ string, child *node) bool { return child.unrelied() }) // the transaction knows if they are there
 	if len(n.children) > 0 {
@@ -81,6 +83,9 @@ func (n *node) orphan() {
 		_ = n.release() // it has nothing to stage
 	}
 	_ = n.mark(false) // which cannot fail
+	if n.linkTo != nil {
+		n.linkTo.unlinked()
+	}
 }
 
 // OnForget is when a removed file's content can go. Until then, an open that had found its name may still come.
@@ -117,6 +122,10 @@ func (n *node) move(ctx context.Context, fenced error, dir *node, name string) e
 		return err
 	} else if fenced != nil && (n.tracked() || !local) {
 		return fenced
+	} else if n.tracked() {
+		if err := n.reviveDeep(ctx); err != nil {
+			return err
+		}
 	}
 	// Only a rename of a file or a link in the transaction, or a write of a file over a file, replaces its target by itself.
 	replaces := old != nil && !local && n.kind() != syscall.S_IFDIR && (n.tracked() || n.kind() == syscall.S_IFREG && old.kind() == n.kind())
@@ -161,9 +170,9 @@ func (n *node) checkMove(dir *node, name string) (local bool, err error) {
 // finishMove stages what may not be local at its new path. It is too late to refuse, so any error here taints.
 func (n *node) finishMove(local bool) (err error) {
 	if n.local && !local {
-		err = n.track()
+		err = n.track(true)
 	} else if !local {
-		err = n.trackUnder()
+		err = n.trackUnder(true)
 	}
 	if err = cmp.Or(err, n.m.moveMarkers()); err != nil {
 		n.m.ignores.outdated.Store(true)
@@ -180,6 +189,9 @@ func (n *node) reparent(dir *node, name string) {
 	if dir.children == nil {
 		dir.children = map[string]*node{}
 	}
-	n.parent, n.name, n.listing, dir.children[name] = dir, name, nil, n
+	n.parent, n.name, n.listing, n.inherited, dir.children[name] = dir, name, nil, false, n
+	if delete(dir.saved, name); n.kind() == syscall.S_IFDIR && n.tracked() {
+		n.m.layer.Times.Changed(n.path()) // its files have no record of their times at this path
+	}
 	dir.changed()
 }

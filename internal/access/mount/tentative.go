@@ -108,7 +108,7 @@ func (n *node) endBlind(b *blindAppend) {
 func (n *node) current(ctx context.Context, child *node) (*node, error) {
 	child.mu.Lock()
 	err := child.refresh()
-	fresh := &node{name: child.name, ino: child.ino, mode: child.mode, atime: child.atime}
+	fresh := &node{m: n.m, name: child.name, ino: child.ino, mode: child.mode, atime: child.atime}
 	stale := child.outgrown && child.tracked() && child.opens == 0 && !child.copied
 	child.mu.Unlock()
 	if err != nil || !stale {

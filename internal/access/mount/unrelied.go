@@ -35,6 +35,7 @@ func (n *node) lookupUnrelied(ctx context.Context, v *viewer, name string, out *
 			return nil, true, err
 		}
 	}
+	child = child.file()
 	child.mu.Lock()
 	defer child.mu.Unlock()
 	if !child.known {

@@ -35,7 +35,9 @@ func (n *node) attach(h *handle) error {
 	if n.opens, n.opened = n.opens+1, true; !h.writes() {
 		return nil
 	}
-	n.writers++
+	if n.writers++; n.links > 0 {
+		n.openedAs = append(n.openedAs, n.trackedNames()...)
+	}
 	n.m.mu.Lock()
 	if n.m.writers[h] = n; onlyAppends(h.flags) {
 		n.m.appended[n.path()] = true
@@ -58,7 +60,7 @@ func (n *node) detach(h *handle) (err error) {
 		return err
 	}
 	if n.writers--; n.writers == 0 && err == nil {
-		n.written, err = false, n.mark(false)
+		n.written, n.openedAs, err = false, nil, n.mark(false)
 	}
 	n.m.mu.Lock()
 	defer n.m.mu.Unlock()
@@ -75,13 +77,15 @@ func (n *node) beginChange() error {
 	if n.m.closed {
 		return syscall.EROFS
 	}
-	n.written = n.writers > 0
+	n.written, n.flushed = n.writers > 0, false
 	return n.mark(n.written)
 }
 
 // closedBy is told of a flush that succeeded. The release is what shows that a file is finished, but the
 // program does not wait for that. So the marker goes at once if the only writer has closed its last descriptor.
 func (n *node) closedBy(ctx context.Context, h *handle) error {
+	n.flushed = true
+	n.torn = n.torn || n.written && h.writes() && n.m.Layer != "" && callerOf(ctx).killed()
 	if n.marker == "" || n.writers != 1 || !h.writes() || h.mappable() || callerOf(ctx) != h.opener || h.opener.mayHold(n.name) {
 		return nil
 	}
@@ -121,12 +125,13 @@ func (m *Mount) openWriters() map[*handle]*node {
 // writerGrace is how long a commit waits for the kernel's releases, and for programs that are about to finish.
 const writerGrace = 3 * time.Second
 
-func (m *Mount) awaitWriters() {
+// awaitWriters waits for the files of the tree, and if asked, for the local ones whose release may be on its way.
+func (m *Mount) awaitWriters(local bool) {
 	busy := func(n *node) bool {
 		defer n.lock()()
-		return n.written && n.tracked()
+		return n.written && n.tracked() && !m.tx.Ended() || local && n.unfinished && n.flushed
 	}
-	for timeout := time.After(writerGrace); !m.Ended() && slices.ContainsFunc(slices.Collect(maps.Values(m.openWriters())), busy); {
+	for timeout := time.After(writerGrace); slices.ContainsFunc(slices.Collect(maps.Values(m.openWriters())), busy); {
 		select {
 		case <-m.released:
 		case <-timeout:

@@ -12,4 +12,5 @@
 //	round_test.go      runs many, while others commit
 //	plain_test.go      runs one on a plain directory
 //	check_test.go      compares the two
+//	layer_test.go      runs programs in turn, with hard links, and with the ignored files of the one before
 package differential

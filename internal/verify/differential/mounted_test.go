@@ -80,6 +80,9 @@ func (r *round) run(ctx context.Context, p *program) (*run, error) {
 
 func (p *program) runFlags(dir string) []string {
 	flags := []string{"--follow=" + strconv.FormatBool(p.follow), "--retries", strconv.Itoa(p.retries)}
+	if !p.inherits {
+		flags = append(flags, "--layer", "none")
+	}
 	if p.chdir {
 		flags = append(flags, "-C", dir)
 	}

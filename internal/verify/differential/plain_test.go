@@ -63,8 +63,13 @@ func (r *round) replay(ctx context.Context, p *program, before tree) (*replay, e
 	if err := before.writeTo(root); err != nil {
 		return nil, err
 	}
+	return r.replayIn(ctx, root, p, before)
+}
+
+// replayIn is for a directory that holds the tree already. The one above it is the program's own.
+func (r *round) replayIn(ctx context.Context, root string, p *program, before tree) (*replay, error) {
 	cmd := r.command(ctx, "sh", "-c", p.script())
-	cmd.Dir, cmd.Env, cmd.Stdin = filepath.Join(root, workDir), append(cmd.Env, "T="+dir), strings.NewReader(p.stdin)
+	cmd.Dir, cmd.Env, cmd.Stdin = filepath.Join(root, workDir), append(cmd.Env, "T="+filepath.Dir(root)), strings.NewReader(p.stdin)
 	printed, err := cmd.Output()
 	if err != nil && cmd.ProcessState.ExitCode() != ownFailure {
 		return nil, fmt.Errorf("running %s on a plain directory: %w", p.name, err)

@@ -30,6 +30,7 @@ type program struct {
 	bendsRules bool
 
 	mounted     bool // by "mews mount" and "mews commit", and not by "mews run"
+	inherits    bool // the ignored files of the program before it
 	follow      bool
 	retries     int
 	timeout     string // for each request

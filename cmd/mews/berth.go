@@ -1,0 +1,200 @@
+package main
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/layer"
+	"github.com/kestrel-works/mews/internal/access/mount"
+)
+
+// A berth is a directory under the home, held by one mount at a time. It has a run's mount point, and the layer
+// of ignored files that go with it. The two stay together because builds write absolute paths into their
+// products, and those must not lead a later task into another's tree.
+//
+// Its name is WHO-WHERE-NUMBER, and a mount takes the lowest number that is free. So its path is seldom new,
+// and build caches that go by path stay warm.
+//
+// Its programs inherit the lock. One that is left running still knows the path, and
+// must not find another transaction there.
+type berth struct {
+	dir  string
+	lock *os.File
+}
+
+func (b *berth) tree() string    { return filepath.Join(b.dir, "tree") }
+func (b *berth) scratch() string { return filepath.Join(b.dir, "scratch") }
+func (b *berth) layer() string   { return filepath.Join(b.dir, "layer") }
+
+// bin comes first on the PATH of a run's programs.
+func (b *berth) bin() string { return filepath.Join(b.dir, "bin") }
+
+// link puts this program in bin, under some names.
+func (b *berth) link(names ...string) error {
+	self, err := os.Executable()
+	err = cmp.Or(err, os.RemoveAll(b.bin()), os.MkdirAll(b.bin(), 0o755))
+	for _, name := range names {
+		err = cmp.Or(err, os.Symlink(self, filepath.Join(b.bin(), name)))
+	}
+	return err
+}
+
+// takeBerth finds a berth for work at a place: a run's directory in the tree, or the absolute path of a mount point.
+func (a *app) takeBerth(tx *client.Txn, place string, f mountFlags) (*berth, error) {
+	state, err := a.stateDir()
+	if err == nil {
+		state, err = filepath.Abs(state)
+	}
+	if err != nil {
+		return nil, err
+	}
+	berths := filepath.Join(filepath.Dir(state), "run")
+	if f.layer == noLayer {
+		return firstFree(nil, berths+"/")
+	}
+	cluster, err := tx.Proxy().Cluster()
+	if err != nil {
+		return nil, err
+	}
+	// Products hold what their builder could read, and what it was let follow or anyone else could write.
+	read, write := a.conn.Scope()
+	who := digest(6, cluster, a.conn.Identity(), read, write, f.unsafeLinks, f.allowOther)
+	task, earlier := tx.Proxy().Task().String(), []string(nil)
+	if f.layer != "" {
+		place = "\x00" + f.layer
+	} else if a.txn != "" || tx.Proxy().Task() != tx.ID() {
+		earlier = berthsOf(task, berths, who)
+	}
+	b, err := firstFree(earlier, filepath.Join(berths, who+"-"+digest(3, place)+"-"))
+	if err != nil {
+		return nil, err
+	}
+	if b.noteTask(task); f.clean {
+		err = layer.Remove(b.layer())
+	}
+	return b, err
+}
+
+func digest(bytes int, parts ...any) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%#v", parts))
+	return fmt.Sprintf("%x", sum[:bytes])
+}
+
+// firstFree takes one of the preferred berths, or else the lowest number after a prefix.
+func firstFree(preferred []string, prefix string) (*berth, error) {
+	for i := -len(preferred); ; i++ {
+		b := &berth{dir: fmt.Sprint(prefix, i)}
+		if i < 0 {
+			b.dir = preferred[len(preferred)+i]
+		}
+		if free, err := b.tryLock(); err != nil {
+			return nil, err
+		} else if free {
+			mount.Detach(b.tree()) // in case its last holder crashed
+			return b, os.MkdirAll(b.tree(), 0o700)
+		}
+	}
+}
+
+func (b *berth) tryLock() (free bool, err error) {
+	if err := os.MkdirAll(b.dir, 0o700); err != nil {
+		return false, err
+	}
+	if b.lock, err = os.OpenFile(filepath.Join(b.dir, "lock"), os.O_RDONLY|os.O_CREATE, 0o600); err != nil {
+		return false, err
+	}
+	if err = syscall.Flock(int(b.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+		return true, nil
+	} else if errors.Is(err, syscall.EWOULDBLOCK) {
+		err = nil
+	}
+	return false, errors.Join(err, b.lock.Close())
+}
+
+// tasks is those that have lately held the berth, so that a task's next attempt finds it from wherever that is mounted.
+func (b *berth) tasks() []string {
+	text, _ := os.ReadFile(filepath.Join(b.dir, "tasks"))
+	return strings.Fields(string(text))
+}
+
+func (b *berth) noteTask(task string) {
+	const remembered = 100
+	tasks := append(b.tasks(), task)
+	_ = os.WriteFile(filepath.Join(b.dir, "tasks"), []byte(strings.Join(tasks[max(0, len(tasks)-remembered):], "\n")), 0o600) // or it builds again
+}
+
+func berthsOf(task, berths, who string) (dirs []string) {
+	for _, b := range allBerths(berths) {
+		if strings.HasPrefix(filepath.Base(b.dir), who) && slices.Contains(b.tasks(), task) {
+			dirs = append(dirs, b.dir)
+		}
+	}
+	return dirs
+}
+
+func allBerths(dir string) (berths []*berth) {
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		berths = append(berths, &berth{dir: filepath.Join(dir, e.Name())})
+	}
+	return berths
+}
+
+// release gives the berth up. Then it removes the layers that have gone longest unused, until
+// all fit in the room, and what killed mounts have left. It passes over berths that are held.
+func (b *berth) release(room int64) {
+	_ = b.lock.Close() // it was only read
+	berths := allBerths(filepath.Dir(b.dir))
+	sizes, saved := map[*berth]int64{}, map[*berth]time.Time{}
+	for _, b := range berths {
+		sizes[b], saved[b] = layer.Usage(b.layer())
+	}
+	slices.SortFunc(berths, func(a, b *berth) int { return saved[b].Compare(saved[a]) })
+	for _, b := range berths {
+		if _, err := os.Lstat(b.scratch()); err == nil {
+			b.ifFree(os.RemoveAll, b.scratch())
+		}
+		if sizes[b] > room {
+			b.ifFree(layer.Remove, b.layer())
+		} else {
+			room -= sizes[b]
+		}
+	}
+}
+
+func (b *berth) ifFree(remove func(string) error, dir string) {
+	if free, _ := b.tryLock(); free {
+		_ = cmp.Or(remove(dir), b.lock.Close()) // the next mount to end will try again
+	}
+}
+
+// admit lets other users through to the mount point, or no longer. They can list nothing on the way, and
+// all else under the home is closed to them. It returns a directory above the home that still keeps them out, if any does.
+func (b *berth) admit(others bool) (closed string, err error) {
+	if !others {
+		return "", os.Chmod(b.dir, 0o700)
+	}
+	home := filepath.Dir(filepath.Dir(b.dir))
+	for dir := b.dir; dir != "/"; dir = filepath.Dir(dir) {
+		info, err := os.Stat(dir)
+		if err == nil && info.Mode()&0o001 == 0 {
+			if len(dir) < len(home) {
+				return dir, nil
+			}
+			err = os.Chmod(dir, info.Mode()|0o011)
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	return "", nil
+}

@@ -1,0 +1,203 @@
+// Package layer keeps a mount's local entries, such as node_modules, for the next mount.
+//
+// A layer is a directory that holds an index, and batches of files that never change:
+//
+//	index        every entry, with its attributes and the name of its content
+//	1207/...     the files that one mount wrote: its scratch directory, renamed
+//	4410/...
+//
+// A mount reads the index once and opens a file only when a program does. It copies a file before it changes it.
+// When it ends well, it adds its batch and replaces the index by a rename. So whenever a mount is killed, the
+// layer is as the last good one left it. Nothing is synced, so a layer does not outlast a restart of the machine.
+//
+// Products are only as good as the times of their sources, so a layer also decides those: see [Times].
+package layer
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/gob"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// An Entry is a local file, link or directory, or else a directory of the tree that has some under it.
+type Entry struct {
+	Name    string
+	InTree  bool
+	Ino     uint64 // the same for each hard link to a file
+	Links   int    // how many entries have that number, or zero if it has never had more than one
+	Mode    uint32
+	Size    int64
+	ModTime int64 // in nanoseconds
+
+	Content string // of a file: see [Layer.Path]. One that is new has its name in the scratch directory.
+	Target  string // of a link
+	Trusted bool   // a program made the link, so it may lead out of the tree
+
+	Children []Entry
+}
+
+// A Layer is in use by one mount, which the caller must see to.
+type Layer struct {
+	index
+	dir string
+}
+
+type index struct {
+	Boot    string
+	Entries []Entry
+	Serial  uint64 // no inode number is higher
+	Times   *Times
+	Batches map[string]int // how many files of each are in use
+}
+
+// Open returns the layer in dir, for a mount at a snapshot. One that is missing or damaged is empty.
+// With no dir, it is empty and must not be saved.
+func Open(dir string, snapshot workspace.Timestamp) *Layer {
+	l := &Layer{dir: dir}
+	if dir == "" || l.read() != nil || l.Boot != bootID() {
+		l.index = index{Boot: bootID(), Times: &Times{}}
+	}
+	l.Times.open(snapshot)
+	return l
+}
+
+func bootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id)
+}
+
+func (l *Layer) read() error {
+	file, err := os.Open(l.Path("index"))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return gob.NewDecoder(bufio.NewReader(file)).Decode(&l.index)
+}
+
+// Path is where an entry's content is. It must not be written.
+func (l *Layer) Path(content string) string { return filepath.Join(l.dir, content) }
+
+// Save makes the layer hold just these entries, and takes over the scratch directory.
+func (l *Layer) Save(entries []Entry, serial uint64, scratch string) error {
+	if len(entries) == 0 {
+		return Remove(l.dir)
+	}
+	before, batch := l.Batches, strconv.FormatUint(serial, 10)
+	l.Entries, l.Serial = entries, serial
+	size := l.count(batch)
+	err := os.MkdirAll(l.dir, 0o700)
+	if err == nil && l.Batches[batch] > 0 {
+		// One of that name can only be from a save that was cut short, or a layer that Open passed over.
+		err = cmp.Or(os.RemoveAll(l.Path(batch)), os.Rename(scratch, l.Path(batch)))
+	}
+	if err == nil {
+		err = os.WriteFile(l.Path("size"), strconv.AppendInt(nil, size, 10), 0o600)
+	}
+	if err == nil {
+		err = l.write()
+	}
+	if err != nil {
+		return err
+	}
+	return l.sweep(before)
+}
+
+// count puts new content in the batch, and works out Batches. It corrects Links, since the mount
+// may have dropped some names unseen. It returns the disk that the content takes.
+func (l *Layer) count(batch string) (size int64) {
+	links := map[uint64]int{}
+	l.Batches = map[string]int{}
+	walk(l.Entries, func(e *Entry) {
+		if e.Links > 0 {
+			links[e.Ino]++
+		}
+		if e.Content != "" && !strings.Contains(e.Content, "/") {
+			e.Content = batch + "/" + e.Content
+		}
+		if e.Content != "" && links[e.Ino] < 2 {
+			size += (e.Size + 4095) &^ 4095
+			l.Batches[e.batch()]++
+		}
+	})
+	walk(l.Entries, func(e *Entry) { e.Links = links[e.Ino] })
+	return size
+}
+
+func (e *Entry) batch() string {
+	batch, _, _ := strings.Cut(e.Content, "/")
+	return batch
+}
+
+func walk(entries []Entry, visit func(*Entry)) {
+	for i := range entries {
+		visit(&entries[i])
+		walk(entries[i].Children, visit)
+	}
+}
+
+func (l *Layer) write() error {
+	file, err := os.OpenFile(l.Path("index.new"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(gob.NewEncoder(file).Encode(&l.index), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), l.Path("index"))
+}
+
+// sweep removes the files that no entry uses. It lists only those batches that have lost some, or are new.
+func (l *Layer) sweep(before map[string]int) error {
+	used := map[string]bool{}
+	walk(l.Entries, func(e *Entry) {
+		if l.Batches[e.batch()] != before[e.batch()] {
+			used[e.Content] = true
+		}
+	})
+	batches, err := os.ReadDir(l.dir)
+	for _, b := range batches {
+		switch left := l.Batches[b.Name()]; {
+		case !b.IsDir():
+		case left == 0:
+			err = cmp.Or(err, os.RemoveAll(l.Path(b.Name())))
+		case left != before[b.Name()]:
+			files, listErr := os.ReadDir(l.Path(b.Name()))
+			err = cmp.Or(err, listErr)
+			for _, f := range files {
+				if content := b.Name() + "/" + f.Name(); !used[content] {
+					err = cmp.Or(err, os.Remove(l.Path(content)))
+				}
+			}
+		}
+	}
+	return err
+}
+
+// Remove deletes a layer that is not in use. The index goes first, so that no part is taken for the whole.
+func Remove(dir string) error {
+	if err := os.Remove(filepath.Join(dir, "index")); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.RemoveAll(dir)
+}
+
+// Usage says how much disk the layer in dir takes, and when it was last saved.
+func Usage(dir string) (size int64, saved time.Time) {
+	name := filepath.Join(dir, "size")
+	if info, err := os.Stat(name); err == nil {
+		text, _ := os.ReadFile(name)
+		size, _ = strconv.ParseInt(string(text), 10, 64)
+		saved = info.ModTime()
+	}
+	return size, saved
+}

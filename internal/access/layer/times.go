@@ -1,0 +1,171 @@
+package layer
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// Times says what modification time to show for each file of the tree, so that no stale product passes for fresh.
+//
+// The time of the file's commit will not do. Say that Ada begins at 10:00, Bob commits a.c at 10:01, and Ada builds a.o
+// from her snapshot at 10:02. To her next task, a.o would look newer than Bob's a.c. So it would after an edit that she abandoned.
+//
+// So a file's time is when its content came to this layer, as in a git work tree that is kept up to date.
+// That takes no record for each file: one for each move to a later snapshot, and one for each path that was edited here.
+type Times struct {
+	// Files that were committed up to Base keep the time of their commit, since every product came later.
+	Base      workspace.Timestamp
+	Checkouts []Checkout
+	Edits     map[workspace.Path]Edit
+	Snapshot  workspace.Timestamp // the last mount's, at its end
+	Latest    time.Time           // that any file has shown
+
+	mu        sync.Mutex
+	notBefore time.Time
+	touched   map[workspace.Path]bool
+}
+
+// A Checkout gives its time to the files that were committed after the one before it, and up to its snapshot.
+type Checkout struct {
+	Snapshot workspace.Timestamp
+	Time     time.Time
+}
+
+// An Edit is a path at which the layer's users saw something other than the snapshot.
+// With no Hash, nothing at or under the path is older than Time, which is set when it is first needed.
+type Edit struct {
+	Time time.Time
+	// A file with this hash keeps that time, so that a task's own commit leaves its products fresh.
+	// That holds for commits up to the next mount's snapshot, after which the content may have gone and come back.
+	Hash  []byte
+	Until workspace.Timestamp
+}
+
+// Past these, the records are dropped, which costs one full build.
+const mostCheckouts, mostEdits = 4096, 50_000
+
+func (t *Times) open(snapshot workspace.Timestamp) {
+	switch {
+	case t.Base == 0:
+		t.Base = snapshot
+	case snapshot < t.Snapshot, len(t.Checkouts) > mostCheckouts, len(t.Edits) > mostEdits:
+		t.Base, t.Checkouts, t.Edits = snapshot, nil, map[workspace.Path]Edit{workspace.Root: {}}
+	}
+	if t.Edits == nil {
+		t.Edits = map[workspace.Path]Edit{}
+	}
+	for p, e := range t.Edits {
+		if e.Until == 0 {
+			e.Until = snapshot
+			t.Edits[p] = e
+		}
+	}
+	// Python tells that a source has changed by its size, and its time in whole seconds.
+	t.notBefore, t.touched = t.Latest.Truncate(time.Second).Add(time.Second), map[workspace.Path]bool{}
+}
+
+// now may wait for up to a second after the layer is opened. A time in the future would instead make products look stale.
+func (t *Times) now() time.Time {
+	time.Sleep(min(time.Until(t.notBefore), time.Second))
+	t.notBefore = time.Time{}
+	return time.Now()
+}
+
+// Of returns the time for a file that the mount has read at a snapshot. The version of a staged one is zero.
+func (t *Times) Of(p workspace.Path, hash []byte, version, snapshot workspace.Timestamp) time.Time {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var at time.Time
+	if e := t.Edits[p]; e.Hash != nil && bytes.Equal(e.Hash, hash) && version <= e.Until {
+		at = e.Time
+	} else if version != 0 {
+		at = later(t.checkedOut(version, snapshot), t.replaced(p))
+	} else if at = t.replaced(p); at.IsZero() {
+		at = t.now()
+	}
+	for p != workspace.Root {
+		p = p.Parent()
+		at = later(at, t.replaced(p))
+	}
+	t.shown(at)
+	return at
+}
+
+func (t *Times) checkedOut(version, snapshot workspace.Timestamp) time.Time {
+	if version <= t.Base {
+		return version.Time()
+	}
+	i := slices.IndexFunc(t.Checkouts, func(c Checkout) bool { return c.Snapshot >= version })
+	if i < 0 {
+		i, t.Checkouts = len(t.Checkouts), append(t.Checkouts, Checkout{max(version, snapshot), t.now()})
+	}
+	return t.Checkouts[i].Time
+}
+
+// replaced is when the layer found that p no longer held what was left there, or zero if nothing was.
+func (t *Times) replaced(p workspace.Path) time.Time {
+	e, edited := t.Edits[p]
+	if edited && (e.Hash != nil || e.Time.IsZero()) {
+		e = Edit{Time: t.now()}
+		t.Edits[p] = e
+	}
+	return e.Time
+}
+
+func (t *Times) shown(at time.Time) {
+	if now := time.Now(); at.After(now) {
+		at = now
+	}
+	t.Latest = later(t.Latest, at)
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+// Changed says that what is at or under p is no longer what the mount has shown there.
+func (t *Times) Changed(p workspace.Path) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.Edits[p], t.touched[p] = Edit{}, true
+}
+
+// Staged says that a mount begins with a file staged at p, which may be the very edit that the last one left.
+func (t *Times) Staged(p workspace.Path) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.touched[p] = true; t.Edits[p].Hash == nil {
+		t.Edits[p] = Edit{}
+	}
+}
+
+// A File is what a mount leaves at a path.
+type File struct {
+	Hash    []byte // nil if that is not known
+	ModTime time.Time
+	Edited  bool // in the mount, so that its time is not the one that Of gave
+}
+
+// Close is told of each file of the tree that the mount has shown, and its last snapshot.
+func (t *Times) Close(files map[workspace.Path]File, snapshot workspace.Timestamp) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for p := range t.touched {
+		t.Edits[p] = Edit{}
+	}
+	for p, f := range files {
+		if t.shown(f.ModTime); f.Hash != nil && (f.Edited || t.touched[p]) {
+			t.Edits[p] = Edit{Time: f.ModTime, Hash: f.Hash}
+		} else if f.Edited {
+			t.Edits[p] = Edit{}
+		}
+	}
+	t.Snapshot = snapshot
+}

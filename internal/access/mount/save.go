@@ -1,0 +1,109 @@
+package mount
+
+import (
+	"fmt"
+	"path/filepath"
+	"syscall"
+
+	"github.com/kestrel-works/mews/internal/access/layer"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// AbandonLocal has the mount leave its layer as it found it. That is for a command that was cut short, perhaps in the middle of an install.
+func (m *Mount) AbandonLocal() { m.abandoned.Store(true) }
+
+// saves reports whether the local entries are to last. After a request has failed, a product may rest on a wrong answer.
+func (m *Mount) saves() bool { return m.Layer != "" && !m.abandoned.Load() && m.Failure() == nil }
+
+// A survey is one walk over all the nodes of a mount that has closed. It needs Mount.names for writing.
+type survey struct {
+	m          *Mount
+	unfinished map[*node]bool
+	files      map[workspace.Path]layer.File
+}
+
+// saveLayer only warns if it fails: the next task will have more to build.
+func (m *Mount) saveLayer(unfinished []*node) {
+	if !m.saves() {
+		return
+	}
+	s := survey{m, map[*node]bool{}, map[workspace.Path]layer.File{}}
+	for _, n := range unfinished {
+		s.unfinished[n] = true
+	}
+	entries := s.directory(m.root)
+	m.layer.Times.Close(s.files, m.tx.Snapshot())
+	if err := m.layer.Save(entries, m.serial.Add(2), m.Scratch); err != nil {
+		m.Warn(fmt.Errorf("the ignored files could not be kept for the next task: %w", err))
+	}
+}
+
+// directory returns what is to last under n. A .git never does: its hooks and settings would rule the next task's git.
+func (s survey) directory(n *node) (entries []layer.Entry) {
+	if n.tracked() {
+		for name := range n.vacated {
+			s.m.layer.Times.Changed(n.path().Join(name))
+		}
+	}
+	for _, e := range n.saved {
+		entries = s.appendUnseen(entries, *e)
+	}
+	for name, child := range n.children {
+		e, lasts := s.entry(child.file())
+		switch e.Name = name; {
+		case name == ".git", child.masked:
+			continue
+		case child.kind() == syscall.S_IFDIR:
+			e.InTree, e.Children = !child.local, s.directory(child)
+			lasts = child.local || len(e.Children) > 0
+		case !child.local:
+			s.noteTime(child)
+			continue
+		}
+		if lasts {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// appendUnseen is for an inherited entry that never became a node. A file under it may have been changed by another of its names.
+func (s survey) appendUnseen(entries []layer.Entry, e layer.Entry) []layer.Entry {
+	if len(s.m.shared) == 0 {
+		return append(entries, e)
+	} else if file := s.m.shared[e.Ino]; file != nil {
+		now, lasts := s.entry(file)
+		if now.Name = e.Name; lasts {
+			return append(entries, now)
+		}
+		return entries
+	}
+	children := e.Children
+	e.Children = nil
+	for _, child := range children {
+		e.Children = s.appendUnseen(e.Children, child)
+	}
+	return append(entries, e)
+}
+
+// entry describes n, but for its name and its children. A pipe does not last, and nor does a file that may be half written.
+func (s survey) entry(n *node) (_ layer.Entry, lasts bool) {
+	e := layer.Entry{Ino: n.ino, Links: n.links, Mode: n.mode, Size: n.size, ModTime: n.mtime.UnixNano(), Content: n.lasting, Target: n.target, Trusted: n.madeHere}
+	if n.copied {
+		e.Content = filepath.Base(n.scratchPath())
+	}
+	if n.ino >= treeInodes { // the next mount will give that number to the path that it came from
+		e.Ino = 1 + n.StableAttr().Gen
+	}
+	whole := e.Content != "" && !n.torn && !n.unfinished && !s.unfinished[n]
+	return e, n.kind() == syscall.S_IFLNK || n.kind() == syscall.S_IFREG && whole
+}
+
+func (s survey) noteTime(name *node) {
+	n := name.file()
+	f := layer.File{ModTime: n.mtime, Edited: name.linkTo != nil || !n.mtime.Equal(n.checkedOut)}
+	if n.known {
+		f.Hash = n.hash
+	}
+	s.files[name.path()] = f
+}

@@ -1,0 +1,43 @@
+# Ignored files last in a layer that is replaced whole
+
+**The problem.** Ignored files went with the mount, so every attempt and every task paid for `npm ci` and a full build again.
+Keeping them brings dangers that a throwaway directory did not have: a file that a crash cut short, a product that is stale but
+looks fresh, and an old file that hides, or gets into, the tree.
+
+## How it is stored
+
+| Option | Outcome |
+|---|---|
+| A real directory that mirrors the paths, changed in place | Lazy and has hard links for nothing. But after a kill nobody knows which files are whole, so all would have to go. Rejected on paper |
+| Files that never change, and an index that is replaced by a rename | Chosen. The mount copied files before a write already. Its scratch directory becomes the layer's newest batch by one rename, however many files it holds |
+
+The index is one `gob` value. For 100,000 files it takes 33 ms to read, and 85 ms to count and write (`BenchmarkLargeLayer`, load near 100
+on 32 cores; 188 ms before the count stopped putting every name in a map). No file is touched until a program asks for it. An index that
+decodes one directory at a time would save most of that, and was not worth its code.
+
+Nothing is synced, since that would cost more than many a task. The index records the boot ID instead, and a restart empties the layer.
+
+**A layer owns its mount point.** The first plan had layers and mount points in two pools. But a virtual environment or a CMake directory
+holds absolute paths, and those would have led into whichever transaction had that mount point next.
+
+## Times
+
+A file's time was that of its commit. That is wrong as soon as products outlive a snapshot: a commit made after a task began, but before
+it built, is older than the product. So is the file that comes back when an edit is abandoned.
+
+| Option | Outcome |
+|---|---|
+| Everything looks new in each mount | Safe, and no build is incremental |
+| A hash and a time for each file that was looked at | Large after one crawl. And a file with no record must look new, so `make` would remake a committed `configure` because an earlier task had run it but not looked at `configure.ac` |
+| The time at which the layer first moved past the file's commit, and a record only for paths edited here | Chosen. It is what a git work tree does. It also covers following and retries in place, with no code of their own |
+
+Python compares sizes and whole seconds, so the first changed file waits until the second of the last one shown has passed. That costs up to
+a second, only where a task follows at once on one that left both products and edits. A time in the future would have made `make` complain.
+
+A directory's time still does not show that a name has gone from it.
+
+## Hard links
+
+Links among local files were the need. But a rename or a new rule can carry one name into the tree. To copy the file then would leave the kernel
+with two names for one inode until it could be told, and a write in between would miss the tree. To refuse with `EXDEV` fails programs that
+call `rename` themselves. So a file may have names on both sides, and is staged at each one that is in the tree.
