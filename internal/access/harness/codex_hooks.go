@@ -74,6 +74,7 @@ func (c *codexRun) handle(ctx context.Context, task *repair.Task, data []byte) (
 func (c *codexRun) catchUp(task *repair.Task, path string) error {
 	if path != c.path { // another conversation, whose items are numbered afresh
 		c.path, c.rollout = path, newRollout()
+		defer c.rollout.settle() // if it is resumed, what it had running is long gone
 	}
 	return c.transcript.Read(path, func(line []byte) { c.apply(task, c.rollout.read(line)) })
 }

@@ -20,6 +20,7 @@ func TestCodex(t *testing.T) {
 		"failed-call":       codexFailedCall,
 		"long-command":      codexLongCommand,
 		"server":            codexServer,
+		"compaction":        codexCompacts,
 		"subagent":          codexSubagent,
 		"mews-in-sandbox":   codexRunsMews,
 		"default-sandbox":   codexDefaultSandbox,
@@ -199,4 +200,20 @@ func codexTrustsTheProject(w *world) {
 	if !ran("--dangerously-bypass-hook-trust") {
 		w.Error("this test is of no use, since Codex would not have run that hook in any case")
 	}
+}
+
+// codexCompacts has its context replaced by a summary, which leaves the notice out, just as the notice is added.
+func codexCompacts(w *world) {
+	s := w.runWith(agents.Options{Args: []string{"-c", "model_auto_compact_token_limit=20000"}})
+	s.do(agents.Read("src/limit.txt"))
+	s.do(agents.Write("out.txt", "mine\n"))
+	word := w.change("src/limit.txt", "limit is %s\n")
+	filler := agents.Shell("seq 7000")
+	w.tells(s.do(filler, filler, filler), word, "COMPACTION")
+	if turn := s.do(); strings.Contains(turn.Context, word) { // which gives the summary
+		w.Fatal("the notice has survived")
+	}
+	w.tells(s.stop(), word)
+	s.finish()
+	w.holds("out.txt", "mine\n")
 }
