@@ -38,6 +38,8 @@ func (c *codexRun) handle(ctx context.Context, task *repair.Task, data []byte) (
 	var e codexEvent
 	if err := json.Unmarshal(data, &e); err != nil {
 		return nil, err
+	} else if e.Transcript == "" && e.Agent == "" { // an aside that keeps no record, whose stop is not the task's
+		return nil, nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
