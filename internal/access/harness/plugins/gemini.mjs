@@ -65,7 +65,7 @@ const parts = (notices) => notices.map(({ text }) => ({ text }));
 // followCalls reports the start and the end of each tool call, however it ends.
 function followCalls(core) {
   around(core.BaseDeclarativeTool, "build", function (build, args) {
-    const invocation = build(args);
+    const invocation = noLinks.run(false, build, args);
     const execute = invocation.execute.bind(invocation);
     invocation.execute = async (...options) => {
       const id = randomUUID();
@@ -83,10 +83,10 @@ function followCalls(core) {
 
 function narrowed(tool, { config, params }, execute) {
   if (launch.strict) return execute();
-  if (tool === "grep_search") return noLinks.run(true, execute); // ripgrep follows none
-  if (tool !== "glob") return execute();
+  // ripgrep follows no links, and a subagent starts with a listing.
+  if (tool !== "glob") return noLinks.run(tool === "grep_search" || tool === "invoke_agent", execute);
   const dirs = params.dir_path ? [path.resolve(config.getTargetDir(), params.dir_path)] : config.getWorkspaceContext().getDirectories();
-  return withMatches(dirs, params.pattern, execute);
+  return noLinks.run(false, withMatches, dirs, params.pattern, execute);
 }
 
 // skipNeedlessStats stops the CLI from asking whether a path is a link where a listing or a search has
