@@ -14,9 +14,6 @@ import (
 	"github.com/kestrel-works/mews/internal/verify/agents"
 )
 
-// adapted are the CLIs that mews knows.
-var adapted = []*agents.CLI{agents.Claude, agents.Codex}
-
 // In each scenario the script is the whole conversation. A turn more or fewer than it has fails it.
 var scenarios = map[string]func(*world){
 	"unrelated-commits":  amongUnrelatedCommits,
@@ -35,7 +32,7 @@ var scenarios = map[string]func(*world){
 func TestScenarios(t *testing.T) {
 	table := sabotage()
 	maps.Copy(table, scenarios)
-	for _, cli := range adapted {
+	for _, cli := range agents.All {
 		t.Run(cli.Name, func(t *testing.T) {
 			t.Parallel()
 			for name, scenario := range table {

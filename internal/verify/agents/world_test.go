@@ -60,10 +60,14 @@ func (w *world) run(flags ...string) *session { return w.runWith(agents.Options{
 
 func (w *world) runWith(opts agents.Options, flags ...string) *session {
 	w.Helper()
+	return start(w.T, w.options(opts, flags...))
+}
+
+func (w *world) options(opts agents.Options, flags ...string) agents.Options {
 	opts.CLI = w.cli
 	opts.Wrap = slices.Concat([]string{filepath.Join(w.tmp, "mews"), "run", "-C", w.dir}, flags, []string{"--"})
 	opts.Env = append(opts.Env, "MEWS_ADDR="+strings.Join(addrs, ","), "MEWS_AUTHOR=the-agent", "GORACE="+gorace)
-	return start(w.T, opts)
+	return opts
 }
 
 // commit has the rival write these files, and remove those whose text is empty.
