@@ -31,7 +31,7 @@ type mountFlags struct {
 	// What the command decides, and no flag does.
 	supervised, agent bool
 	scans             func(mount.Process) bool
-	needless          func(mount.Process) mount.View
+	view              func(p mount.Process, search func(mount.Process) mount.View) mount.View
 }
 
 func (f *mountFlags) add(cmd *cobra.Command) {
@@ -68,14 +68,11 @@ func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f
 		Scratch: b.scratch(), Layer: lasting, Ignore: f.ignore, UnsafeLinks: f.unsafeLinks, AllowOther: f.allowOther,
 		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache}, Warn: warn,
 		Supervised: f.supervised, Agent: f.agent, Scans: f.scans, Marker: f.marker,
-		Search: func(p mount.Process) (v mount.View) {
-			if f.needless != nil {
-				v = f.needless(p)
+		Search: func(p mount.Process) mount.View {
+			if f.view != nil {
+				return f.view(p, searches)
 			}
-			if v == nil {
-				v = searches(p)
-			}
-			return v
+			return searches(p)
 		},
 	})
 	if err == nil {

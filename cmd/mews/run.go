@@ -116,7 +116,7 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, erro
 	flags := r.mountFlags
 	if err = cmp.Or(b.link("mews"), a.installGit(&flags), a.openSession(ctx)); a.session != nil {
 		defer a.session.Close()
-		flags.scans, flags.needless = a.session.Scans, a.session.View
+		flags.scans, flags.view = a.session.Scans, a.session.View
 	}
 	if err == nil {
 		a.mount, err = r.mount(context.WithoutCancel(ctx), tx, b, b.tree(), flags)

@@ -14,12 +14,17 @@ import (
 // Gemini CLI has hooks, but no flag that adds one: it takes them from the user's files, the project's, and
 // files that only root can write. Nor could a hook narrow its glob tool. So Node is asked to load a plugin first.
 // The user's settings and hooks, and what the CLI trusts, are as they would be without mews.
-var gemini = &Harness{Name: "gemini", Tested: []string{"0.72.0"}, Attach: attachGemini, View: geminiGlob}
+var gemini = &Harness{Name: "gemini", Tested: []string{"0.72.0"}, Attach: attachGemini, Greps: geminiGreps, View: geminiGlob}
 
 func attachGemini(l *Launch) (Hooks, error) {
 	option := "--import=" + pluginURL(l, "gemini.mjs")
 	l.Env = append(l.Env, "NODE_OPTIONS="+strings.TrimSpace(os.Getenv("NODE_OPTIONS")+" "+option))
 	return decoding(new(pluginHooks).handle), installPlugins(l, option)
+}
+
+// geminiGreps goes by a variable that Gemini sets for the commands of its shell tool alone.
+func geminiGreps(l *Launch, p mount.Process) bool {
+	return p.Args[1] == "--json" && p.Parent().PID == l.PID() && p.Getenv("GEMINI_CLI") == ""
 }
 
 // geminiGlob recognises the process that walks the tree for Gemini's glob tool: see plugins/gemini-glob.mjs.

@@ -38,6 +38,9 @@ type Harness struct {
 	// Needless recognises those scans whose output the task can do without, such as a count of files
 	// for telemetry. They are shown empty directories, so that they crawl nothing. It may be nil.
 	Needless func(mount.Process) bool
+	// Greps recognises the "rg --json" of the harness's grep tool, which shows the model only the lines and their numbers.
+	// The byte offsets are then not relied on, so an edit elsewhere in a file that matches is no conflict. It may be nil.
+	Greps func(*Launch, mount.Process) bool
 	// View returns how the tree is shown to a thread that needs a view of its own, and nil for any other. It may be nil.
 	View func(*Launch, mount.Process) mount.View
 }

@@ -19,7 +19,10 @@ import (
 
 // opencode takes a plugin from the environment, beside the user's own. No plugin can keep "opencode run" from
 // exiting when the model stops, so the work lands after that. If it cannot, the same conversation is resumed.
-var opencode = &Harness{Name: "opencode", Tested: []string{"1.19.5"}, Attach: attachOpencode, Needless: opencodeIndexes, View: opencodeStarts}
+var opencode = &Harness{
+	Name: "opencode", Tested: []string{"1.19.5"}, Attach: attachOpencode,
+	Needless: opencodeIndexes, Greps: opencodeGreps, View: opencodeStarts,
+}
 
 // opencodeOwn is set by the plugin for the programs that opencode runs for itself, and cleared for those that the model runs.
 const opencodeOwn = "MEWS_OPENCODE_OWN"
@@ -28,6 +31,10 @@ const opencodeOwn = "MEWS_OPENCODE_OWN"
 // Its glob tool runs the same command, but always with a second --glob.
 func opencodeIndexes(p mount.Process) bool {
 	return slices.Equal(p.Args[1:], []string{"--no-config", "--files", "--glob=!**/.git/**", "."}) && p.Getenv(opencodeOwn) != ""
+}
+
+func opencodeGreps(l *Launch, p mount.Process) bool {
+	return p.Parent().PID == l.PID() && p.Getenv(opencodeOwn) != ""
 }
 
 // opencodeStarts recognises the thread on which Bun, the runtime, lists the working directory and each above it, in case

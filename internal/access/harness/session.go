@@ -53,16 +53,21 @@ func (s *Session) Scans(p mount.Process) bool {
 	return !s.Strict && s.harness.Scans != nil && s.harness.Scans(p)
 }
 
-// View returns how the tree is shown to a process of the harness's own, or nil if it is shown as to any other.
-func (s *Session) View(p mount.Process) mount.View {
+// View returns how the tree is shown to a process, given how it is shown to any program that searches.
+func (s *Session) View(p mount.Process, search func(mount.Process) mount.View) mount.View {
 	switch h := s.harness; {
 	case s.Strict:
 	case h.Needless != nil && h.Needless(p):
 		return emptyView{}
+	case h.Greps != nil && slices.Contains(p.Args, "--json") && h.Greps(s.Launch, p):
+		p.Args = slices.Clone(p.Args)
+		p.Args[slices.Index(p.Args, "--json")] = "--line-number"
 	case h.View != nil:
-		return h.View(s.Launch, p)
+		if view := h.View(s.Launch, p); view != nil {
+			return view
+		}
 	}
-	return nil
+	return search(p)
 }
 
 // Again is for when the command has exited with 0. It reports whether that is to be started again, with the Args that it then has.

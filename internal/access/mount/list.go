@@ -3,7 +3,9 @@ package mount
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -93,6 +95,9 @@ func (n *node) entries(ctx context.Context, v *viewer) ([]fuse.DirEntry, syscall
 		if err == nil {
 			found, ok, err = v.view.List(tx, n.path())
 		}
+		if ok && v.view != (scan{}) {
+			found = n.withWaysToLocal(found)
+		}
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -124,6 +129,35 @@ func readDir(tx *client.Txn, dir workspace.Path) ([]Entry, error) {
 		}
 	}
 	return entries, err
+}
+
+// withWaysToLocal adds the directories that have local entries under them. The servers know nothing of those, so a view may have left them out.
+func (n *node) withWaysToLocal(found []Entry) []Entry {
+	found = slices.Clip(found)
+	for name, child := range n.copyOfChildren() {
+		if way := (Entry{name, workspace.Dir}); child.tracked() && child.holdsLocal() && !slices.Contains(found, way) {
+			found = append(found, way)
+		}
+	}
+	return found
+}
+
+func (n *node) holdsLocal() bool {
+	for name, child := range n.copyOfChildren() {
+		if child.local && !n.unlisted(name) || child.holdsLocal() {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *node) copyOfChildren() map[string]*node {
+	if n.kind() != syscall.S_IFDIR {
+		return nil
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return maps.Clone(n.children)
 }
 
 // withLocal makes a listing of what the transaction has in n.

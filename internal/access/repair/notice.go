@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -117,12 +118,28 @@ func (r *report) show(account diff.Account) bool {
 	if !complete {
 		return false
 	}
-	if text = r.headline(account) + r.shorten(text, account.Path); len(text) > r.room {
+	if text = r.headline(account) + r.shorten(text, account.Path); len(text) > r.room || r.readFound(account) != nil {
 		return false
 	}
 	r.room, r.views = r.room-len(text), append(r.views, account.View())
 	r.diffs.WriteString(text)
 	return true
+}
+
+// readFound relies on a file that a search for the names of matching files has come to find. A tool that
+// prints more than the matching lines is served by such a search, and would by now have read the file.
+func (r *report) readFound(account diff.Account) error {
+	for _, c := range account.Conflicts {
+		if c.Why != workspace.Searched || !strings.Contains(c.Search, " -l ") {
+			continue
+		}
+		for _, command := range r.tx.Readers(c) {
+			if _, err := r.tx.As(command).Lstat(account.Path.String()); err != nil && !errors.Is(err, workspace.NotExist) && !errors.Is(err, workspace.NotDir) {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (r *report) headline(account diff.Account) string {

@@ -80,14 +80,11 @@ func geminiGlobOutput(w *world) {
 
 // geminiRelies shows that searches are relied on by their results, and the listing that starts the conversation by its names.
 func geminiRelies(w *world) {
-	files := map[string]string{"src/deep/a.go": "a\nneedle\n", "src/deep/b.txt": "b\n"}
-	for range 200 { // so many that the listing does not reach src/deep
-		files["other/"+token()] = "filler\n"
-	}
-	w.commit(files)
+	w.commit(map[string]string{"src/deep/a.go": "a\nneedle\n", "src/deep/b.txt": "b\n", "listed.dat": "text\n"})
+	w.fillListing()
 	s := w.run()
 	w.tells(s.do(geminiGlob("SRC/**/*.go", "."), geminiGlob("**/*.md", "."), agents.Tool("grep_search", map[string]any{"pattern": "needle", "names_only": true})), "deep/a.go")
-	w.commit(map[string]string{"src/deep/a.go": "edited\nneedle\n", "src/deep/b.txt": "", "src/deep/er/c.txt": "c\n", "tests/want.txt": "edited\n"})
+	w.commit(map[string]string{"src/deep/a.go": "edited\nneedle\n", "src/deep/b.txt": "", "src/deep/er/c.txt": "c\n", "listed.dat": "edited\n"})
 	w.hearsNothing(s.do(idle))
 	w.commit(map[string]string{"src/deep/er/D.GO": "d\n", "listed.txt": "new\n"})
 	w.tells(s.do(idle), "src/deep/er/D.GO", "listed.txt")

@@ -12,6 +12,7 @@ func TestOpencode(t *testing.T) {
 	for name, scenario := range map[string]func(*world){
 		"scans":        opencodeScans,
 		"scans-strict": opencodeScansStrict,
+		"searches":     opencodeSearches,
 		"cut-notice":   opencodeCutNotice,
 	} {
 		t.Run(name, func(t *testing.T) { scenario(newWorld(t, agents.Opencode)) })
@@ -36,6 +37,17 @@ func opencodeScans(w *world) {
 	w.tells(s.do(agents.Shell("rg --no-config --files '--glob=!**/.git/**' .")), "src/"+planted)
 	w.commit(map[string]string{"src/deep.txt": "new\n"})
 	w.tells(s.do(idle), "src/deep.txt")
+	w.lands(s)
+}
+
+// opencodeSearches shows that its tools rely on their results, and not on the files that they name.
+func opencodeSearches(w *world) {
+	s := w.run()
+	w.tells(s.do(agents.Grep("^last", "."), agents.Glob("l*.txt")), "main.txt", "limit.txt")
+	w.commit(map[string]string{"src/main.txt": "the " + project["src/main.txt"], "src/limit.txt": "edited\n", "src/new.txt": "new\n"})
+	w.hearsNothing(s.do(idle))
+	w.commit(map[string]string{"src/main.txt": "moved\n" + project["src/main.txt"], "tests/late.txt": "new\n"})
+	w.tells(s.do(idle), "src/main.txt", "tests/late.txt")
 	w.lands(s)
 }
 

@@ -19,6 +19,7 @@ var scenarios = map[string]func(*world){
 	"unrelated-commits":  amongUnrelatedCommits,
 	"file-read":          conflictOver(agents.Read("src/limit.txt"), "src/limit.txt", "limit is %s\n"),
 	"search-result":      conflictOver(agents.Grep("frobnicate", "."), "lib/new.txt", "call frobnicate %s\n"),
+	"search-context":     conflictOver(agents.Shell("rg -C1 frobnicate ."), "lib/new.txt", "call frobnicate\n%s\n"),
 	"read-by-tests":      conflictOver(agents.Shell("sh tests/run.sh >/dev/null"), "tests/want.txt", "pass %s\n"),
 	"edited-by-both":     editedByBoth,
 	"read-write-at-once": readAndWriteAtOnce,
@@ -52,6 +53,7 @@ func amongUnrelatedCommits(w *world) {
 		files[fmt.Sprintf("other/%d/%s-%d.dat", i%10, planted, i)] = "filler\n"
 	}
 	w.commit(files)
+	w.fillListing()
 	stir := func(round int) error {
 		next := map[string]string{fmt.Sprintf("other/%d/%s-new%d.dat", round%10, planted, round): "new\n"}
 		for name := range files {

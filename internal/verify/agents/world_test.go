@@ -95,6 +95,16 @@ func (w *world) tryCommit(files map[string]string) error {
 	return err
 }
 
+// fillListing adds so many files that the listing with which Gemini starts a conversation goes no deeper than "other/".
+// What that listing shows does reach the model, and is rightly relied on.
+func (w *world) fillListing() {
+	files := map[string]string{}
+	for range 200 {
+		files["other/"+token()] = "filler\n"
+	}
+	w.commit(files)
+}
+
 // change has the rival put a new token in the place of %s, and returns it.
 func (w *world) change(name, text string) string {
 	w.Helper()
