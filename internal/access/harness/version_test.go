@@ -31,7 +31,7 @@ func TestOnlyATestedVersionHasItsScansExempted(t *testing.T) {
 			launch := &Launch{Args: []string{command}, Scratch: filepath.Join(dir, "scratch"), Strict: c.strict}
 			s, err := h.Open(t.Context(), launch, filepath.Join(dir, "cache"), func(err error) { warning = err })
 			check(t, err)
-			if p := (mount.Process{}); s.Scans(p) != c.exempt || (s.View(p) != nil) != c.exempt || (warning != nil) != c.warns {
+			if p := (mount.Process{}); s.Scans(p) != c.exempt || (s.View(p, func(mount.Process) mount.View { return nil }) != nil) != c.exempt || (warning != nil) != c.warns {
 				t.Errorf("%+v: scans are exempt: %v, with the warning %v", c, s.Scans(p), warning)
 			}
 		}
