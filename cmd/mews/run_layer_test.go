@@ -26,6 +26,10 @@ var lastingCases = map[string]layerCase{
 		{script: ": > empty/x.o; mkdir -p build/a build/b; : > build/a/x"},
 		{script: rename + "refused rmdir empty; refused rename build/b build/a"},
 	},
+	"a search finds it": {
+		{script: "echo needle > d/sub/x.o; grep -rl needle . > $T/out; holds $T/out ./d/sub/x.o"},
+		{script: "grep -rl needle . > $T/out; holds $T/out ./d/sub/x.o"}, {script: "find . -name '*.o' > $T/out; holds $T/out ./d/sub/x.o"},
+	},
 	"a second attempt finds it": {
 		{flags: "--retries 1", script: "if test -e build; then echo 2 > g; else " + built + "cat f; theirs 'echo 2 > f'; : > g; fi", then: "holds g 2"},
 	},

@@ -21,6 +21,7 @@ type view struct {
 	*plan
 	tool, mount, cwd string
 	warn             func(error)
+	holders          func(workspace.Path) ([]workspace.Path, error)
 
 	searching sync.Mutex
 	refusal   error // what was not understood, or why the servers would not search; guarded by searching
@@ -69,6 +70,9 @@ func (v *view) listed(dir workspace.Path) ([]mount.Entry, bool) {
 	}
 	return nil, false
 }
+
+// UseLocal implements [mount.Pruning].
+func (v *view) UseLocal(holders func(workspace.Path) ([]workspace.Path, error)) { v.holders = holders }
 
 // Covers implements [mount.View].
 func (v *view) Covers(p workspace.Path) (covered bool) {
@@ -124,6 +128,17 @@ func (v *view) search(tx *client.Txn, r root) (*tree, error) {
 	for _, q := range queries {
 		if err := v.ask(tx, t, q); err != nil {
 			return nil, err
+		}
+	}
+	if v.holders != nil && v.ignoreFiles == nil { // the servers know nothing of local files, which this tool does not pass over
+		dirs, err := v.holders(r.dir)
+		if err != nil {
+			return nil, err
+		}
+		for _, dir := range dirs {
+			if dir != r.dir {
+				t.add(dir, finding{kind: workspace.Dir})
+			}
 		}
 	}
 	if v.sample != nil {
