@@ -2,8 +2,8 @@ package agents_test
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path"
@@ -24,6 +24,7 @@ func TestGemini(t *testing.T) {
 		"what-it-relies": geminiRelies,
 		"users-hooks":    geminiUsersHooks,
 		"cut-notice":     geminiCutNotice,
+		"no-ripgrep":     geminiWithoutRipgrep,
 		"untrusted":      geminiUntrusted,
 	} {
 		t.Run(name, func(t *testing.T) { scenario(newWorld(t, agents.Gemini)) })
@@ -91,10 +92,22 @@ func geminiRelies(w *world) {
 	w.lands(s)
 }
 
+// geminiWithoutRipgrep has the grep tool that Gemini falls back on, which runs git grep.
+func geminiWithoutRipgrep(w *world) {
+	w.commit(map[string]string{".gemini/settings.json": `{"tools": {"useRipgrep": false}}`})
+	s := w.run()
+	w.tells(s.do(agents.Grep("frobni+cate", ".")), "call frobnicate")
+	w.change("src/limit.txt", "%s\n")
+	w.hearsNothing(s.do(idle))
+	word := w.change("src/limit.txt", "frobnicate %s\n")
+	w.tells(s.do(idle), word)
+	w.lands(s)
+}
+
+// geminiHook gives the project a hook. It also turns the detection of loops back on.
 func (w *world) geminiHook(event, command string) {
-	settings, err := json.Marshal(map[string]any{"hooks": map[string]any{event: []any{map[string]any{"hooks": []any{map[string]any{"type": "command", "command": command}}}}}})
-	check(w.T, err)
-	w.commit(map[string]string{".gemini/settings.json": string(settings)})
+	const settings = `{"model": {"disableLoopDetection": false}, "hooks": {%q: [{"hooks": [{"type": "command", "command": %q}]}]}}`
+	w.commit(map[string]string{".gemini/settings.json": fmt.Sprintf(settings, event, command)})
 }
 
 // geminiUsersHooks shows that nothing lands until the user's own hook lets the model stop, and that what the hook wrote lands too.
@@ -102,6 +115,10 @@ func geminiUsersHooks(w *world) {
 	w.geminiHook("AfterAgent", `if [ -e more.txt ]; then echo tidy >hook.txt; else echo '{"decision": "deny", "reason": "Not yet."}'; fi`)
 	s := w.run()
 	s.do(agents.Write("out.txt", "mine\n"))
+	for range 4 {
+		s.do(idle)
+	}
+	w.tells(s.do(idle), "loop detected") // so that the stop ends a turn within a turn, and the hook runs after the outer one
 	w.tells(s.stop(), "Not yet.")
 	w.holds("out.txt", "")
 	s.do(agents.Write("more.txt", "mine\n"))
