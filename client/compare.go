@@ -182,12 +182,12 @@ func (pr *probe) writtenUnder(p txn.Premise, since workspace.Timestamp) (found [
 func (t *Txn) results(s txn.Subject, at workspace.Timestamp, fn func(api.Kind, []*api.Match) error) error {
 	if s.Patches != "" {
 		matches, refusal, err := t.searchPatched(s.Path, s.Encode().Patches, s.Query, at)
-		if kind := workspace.KindOf(err); kind == workspace.Invalid || kind == workspace.TooLarge || refusal != nil {
-			return fn(api.Kind_NONE, nil) // the patches do not apply to what is there
+		if kind := workspace.KindOf(err); kind == workspace.Invalid || kind == workspace.TooLarge {
+			refusal = err // what is there now cannot be patched
 		} else if err != nil {
 			return err
 		}
-		return fn(api.Kind_FILE, matches)
+		return fn(api.Kind_FILE, patchedResult(matches, refusal))
 	}
 	for after, more := []byte(nil), true; more; more = len(after) > 0 {
 		var err error
@@ -207,6 +207,14 @@ func (t *Txn) results(s txn.Subject, at workspace.Timestamp, fn func(api.Kind, [
 		}
 	}
 	return nil
+}
+
+// patchedResult makes it part of a search's result that the patches do not apply.
+func patchedResult(matches []*api.Match, refusal error) []*api.Match {
+	if refusal != nil {
+		return []*api.Match{{PassedOver: refusal.Error()}}
+	}
+	return matches
 }
 
 // Result calls fn with all that a snapshot has for the listing, the walk or the search that a conflict is over. If the conflict

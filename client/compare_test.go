@@ -161,6 +161,7 @@ func TestComparing(t *testing.T) {
 		"a search":                    {mine: "grep 1 a", theirs: "put a/y 1", want: `a: changed after you searched a for "1"`},
 		"no new match":                {mine: "grep 1 a", theirs: "put a/y 2"},
 		"an empty directory, removed": {mine: "rm-r a", theirs: "mkdir a/d", want: "a/d: changed after you removed or renamed a"},
+		"a swap that did not apply":   {mine: "swap a/x 2 3; grep 1 a/x; drop a/x", theirs: "put a/y 2"},
 		"an append":                   {mine: "append a/x 3", theirs: "append a/x 2"},
 		"a change that is undone":     {mine: "read a/x", theirs: "put a/x 2", later: "put a/x 1", want: "a/x: changed after you read it"},
 		"a name that comes and goes":  {mine: "ls a", theirs: "put a/y 2", later: "rm a/y", want: "a: may have changed after you listed it"},

@@ -185,7 +185,7 @@ func (s *searcher) patched(c *Change) error {
 		return false, err
 	}, func() error {
 		read := txn.Read{Subject: txn.Subject{Path: c.Path, How: api.Observation_SEARCH, Query: s.query, Patches: encodePatches(c.Patches)}}
-		read.Seen = s.sumUp(new(txn.Digest), &api.SearchResponse{Kind: api.Kind_FILE, Matches: matches})
+		read.Seen = s.sumUp(new(txn.Digest), &api.SearchResponse{Kind: api.Kind_FILE, Matches: patchedResult(matches, refusal)})
 		return s.tx.observe(read)
 	}); err != nil || refusal != nil {
 		return cmp.Or(err, refusal)

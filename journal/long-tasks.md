@@ -46,6 +46,7 @@ the journal is 14 MB, a check takes 0.45 s, and a retry by comparing 3.2 s.
 
 **What we got wrong.** The first comparison took a file in a directory that the transaction had made to rest on nothing in the snapshot.
 `TestComparingAgainstAReplay` found, after 956 cases, another commit making the same directory and the same file: only the directory was named.
+Later runs found that a search under a swap that did not apply was summed up in one way when made, and in another when compared.
 
 **Not done.** The history checker has no event for a snapshot that moves between calls. So the followers of the simulation and of `mews chaos` turn
 renewal off (`client.Expiring`), and behave as they did. `TestLongTasksUnderFaults` covers it with counters and restarts, which is much less.
