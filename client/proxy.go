@@ -133,6 +133,14 @@ func (x Proxy) Withdraw(name string) error {
 	}))
 }
 
+// Untouched reports whether the transaction shows at p what its snapshot has there.
+func (x Proxy) Untouched(p workspace.Path) bool {
+	x.tx.mu.Lock()
+	defer x.tx.mu.Unlock()
+	at := x.tx.draft.Find(p)
+	return at.Shows && at.Staged == nil && at.Source == p
+}
+
 // MayWrite fails if a change to name would be refused: by the token, or because of a conflict that is still open.
 func (x Proxy) MayWrite(name string) error {
 	t := x.tx

@@ -92,8 +92,10 @@ func (n *node) shown(name string) (*node, error) {
 func (n *node) fetchAs(ctx context.Context, tx *client.Txn, name string, unreliedAt uint64) (*node, error) {
 	n.readAhead(tx)
 	e, err := tx.Proxy().Lookup(n.path().Join(name).String())
-	if err != nil {
+	if errors.Is(err, workspace.NotExist) {
 		n.dropUnrelied(name)
+	}
+	if err != nil {
 		return nil, err
 	}
 	child := &node{m: n.m, name: name, ino: n.inoOf(name), fingerprint: fingerprintOf(e), committed: e.Version != 0}

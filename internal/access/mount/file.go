@@ -81,6 +81,9 @@ func (n *node) prepare(h *handle) error {
 		// Even if it writes nothing, the shell counts on there being a file.
 		return cmp.Or(n.beginChange(), n.m.tx.Append(n.path().String(), nil))
 	} else if h.covered && n.unrelied() {
+		if err := n.checkNoSketch(); err != nil {
+			return err
+		}
 		_, err := n.content()
 		return err
 	} else if err := n.rely(); err != nil {

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -84,6 +83,9 @@ func (n *node) revive(ctx context.Context, name string) error {
 }
 
 func (n *node) savedNames() []string {
+	if n.kind() != syscall.S_IFDIR {
+		return nil
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return slices.Collect(maps.Keys(n.saved))
@@ -96,42 +98,6 @@ func (n *node) reviveAll(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// holders returns the directories of the tree, at or under n, that have local entries. It revives all of those entries.
-func (n *node) holders(ctx context.Context) (dirs []workspace.Path, _ error) {
-	for _, name := range n.savedNames() {
-		if _, err := n.find(ctx, name); err != nil && !isDeadEnd(err) {
-			return nil, err
-		}
-	}
-	n.mu.Lock()
-	children := slices.Collect(maps.Values(n.children))
-	n.mu.Unlock()
-	if slices.ContainsFunc(children, func(child *node) bool { return child.local }) {
-		dirs = append(dirs, n.path())
-	}
-	for _, child := range children {
-		if !child.local && child.kind() == syscall.S_IFDIR {
-			under, err := child.holders(ctx)
-			if err != nil {
-				return nil, err
-			}
-			dirs = append(dirs, under...)
-		}
-	}
-	return dirs, nil
-}
-
-// localHolders is for a directory that is being listed, and so is a node already.
-func (m *Mount) localHolders(dir workspace.Path) ([]workspace.Path, error) {
-	n := m.root
-	for name := range strings.FieldsFuncSeq(string(dir), func(r rune) bool { return r == '/' }) {
-		if n = n.child(name); n == nil {
-			return nil, nil
-		}
-	}
-	return n.holders(m.ctx)
 }
 
 func (m *Mount) nodeOf(ctx context.Context, e *layer.Entry) *node {
@@ -161,6 +127,23 @@ func (n *node) openLasting() error {
 }
 
 // From here on, each function needs Mount.names for writing.
+
+// reviveDeep is for a directory that is about to move, and finds the inherited entries in all that the tree has of it.
+func (n *node) reviveDeep(ctx context.Context) error {
+	for name := range n.saved {
+		if _, err := n.find(ctx, name); err != nil && !isDeadEnd(err) {
+			return err
+		}
+	}
+	for _, child := range n.children {
+		if !child.local {
+			if err := child.reviveDeep(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
 
 // leftover reports whether n and all that is under it are as an earlier mount left them.
 func (n *node) leftover() bool {

@@ -95,8 +95,8 @@ func (n *node) entries(ctx context.Context, v *viewer) ([]fuse.DirEntry, syscall
 		if err == nil {
 			found, ok, err = v.view.List(tx, n.path())
 		}
-		if ok && v.view != (scan{}) {
-			found = n.withWaysToLocal(found)
+		if ok && err == nil && v.view != (scan{}) {
+			found, err = n.withWaysToLocal(ctx, found)
 		}
 	}
 	n.mu.Lock()
@@ -132,14 +132,19 @@ func readDir(tx *client.Txn, dir workspace.Path) ([]Entry, error) {
 }
 
 // withWaysToLocal adds the directories that have local entries under them. The servers know nothing of those, so a view may have left them out.
-func (n *node) withWaysToLocal(found []Entry) []Entry {
+func (n *node) withWaysToLocal(ctx context.Context, found []Entry) ([]Entry, error) {
+	for _, name := range n.savedNames() { // which by now are directories of the tree that had some
+		if _, err := n.findShown(ctx, name); err != nil && !isDeadEnd(err) {
+			return nil, err
+		}
+	}
 	found = slices.Clip(found)
 	for name, child := range n.copyOfChildren() {
 		if way := (Entry{name, workspace.Dir}); child.tracked() && child.holdsLocal() && !slices.Contains(found, way) {
 			found = append(found, way)
 		}
 	}
-	return found
+	return found, nil
 }
 
 func (n *node) holdsLocal() bool {
@@ -148,7 +153,7 @@ func (n *node) holdsLocal() bool {
 			return true
 		}
 	}
-	return false
+	return len(n.savedNames()) > 0
 }
 
 func (n *node) copyOfChildren() map[string]*node {

@@ -123,7 +123,7 @@ func (n *node) move(ctx context.Context, fenced error, dir *node, name string) e
 	} else if fenced != nil && (n.tracked() || !local) {
 		return fenced
 	} else if n.tracked() {
-		if _, err := n.holders(ctx); err != nil { // so that what is inherited under it is judged by the rules of its old path
+		if err := n.reviveDeep(ctx); err != nil {
 			return err
 		}
 	}

@@ -29,7 +29,11 @@ func fingerprintOf(e *api.Entry) string { return fmt.Sprint(e.Kind, e.Executable
 // lookupUnrelied answers a lookup that a view covers. It returns false if that takes a read after all.
 func (n *node) lookupUnrelied(ctx context.Context, v *viewer, name string, out *fuse.EntryOut) (_ *fs.Inode, answered bool, err error) {
 	child, at := n.child(name), uint64(n.m.tx.Snapshot())
-	if child == nil || child.unrelied() && child.unreliedAt.Load() != at {
+	kind := n.m.sketchOf(v, n.path().Join(name))
+	if kind != workspace.None && child == nil {
+		child = n.sketch(ctx, name, kind)
+	}
+	if child == nil || child.unrelied() && child.unreliedAt.Load() != at && (kind == workspace.None || child.kind() != typeOf(kind)) {
 		out.SetEntryTimeout(time.Nanosecond) // with none, go-fuse would have its absence cached
 		if child, err = n.fetchAs(ctx, n.m.tx.Proxy().Unrelied(), name, at); err != nil {
 			return nil, true, err
@@ -42,7 +46,9 @@ func (n *node) lookupUnrelied(ctx context.Context, v *viewer, name string, out *
 		return nil, false, nil
 	}
 	inode := child.entry(out, false)
-	child.hideTime(v, &out.Attr)
+	if child.hideTime(v, &out.Attr); kind == workspace.Dir {
+		n.m.cacheSketch(out)
+	}
 	return inode, true, nil
 }
 

@@ -91,13 +91,6 @@ type View interface {
 	Covers(p workspace.Path) bool
 }
 
-// A Pruning view leaves directories out, and so needs to know which of them lead to local entries.
-type Pruning interface {
-	View
-	// UseLocal is given a function that finds those at or under a path. Only List may call it.
-	UseLocal(holders func(workspace.Path) ([]workspace.Path, error))
-}
-
 // An Entry is a name in a directory.
 type Entry struct {
 	Name string
@@ -190,9 +183,6 @@ func (m *Mount) newViewer(p Process) *viewer {
 		v.view = scan{}
 	} else if m.Search != nil {
 		v.view = m.Search(p)
-	}
-	if view, ok := v.view.(Pruning); ok {
-		view.UseLocal(m.localHolders)
 	}
 	return v
 }

@@ -3,6 +3,7 @@ package search_test
 import (
 	"flag"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -18,6 +19,7 @@ import (
 var (
 	searches = flag.Int("searches", 100, "how many random invocations to try")
 	seed     = flag.Uint64("seed", 1, "of the random trees and invocations")
+	source   = flag.String("source", "", "a `directory` of real source, to put in each random tree")
 )
 
 // A tally counts invocations, and then pairs of an invocation and a later commit.
@@ -62,8 +64,8 @@ type round struct {
 }
 
 func newRound(w *world, n *tally, m maker) *round {
-	r := &round{world: w, tally: n, clone: w.home + "/0", files: map[string]string{}}
-	r.land(m.tree()...)
+	r := &round{world: w, tally: n, clone: w.home + "/000000", files: map[string]string{}}
+	r.land(append(m.tree(), realSource(w.T)...)...)
 	for range m.IntN(4) {
 		if c := m.change(r.files); !r.edited(c.path) {
 			r.edit(c)
@@ -73,6 +75,21 @@ func newRound(w *world, n *tally, m maker) *round {
 		r.edit(change{"move", "vendor", "lib/moved"})
 	}
 	return r
+}
+
+func realSource(t *testing.T) (files []change) {
+	if *source == "" {
+		return nil
+	}
+	must(t, fs.WalkDir(os.DirFS(*source), ".", func(name string, d fs.DirEntry, err error) error {
+		if err == nil && d.Type().IsRegular() {
+			var text []byte
+			text, err = os.ReadFile(*source + "/" + name)
+			files = append(files, change{path: "lib/src/" + name, text: string(text)})
+		}
+		return err
+	}))
+	return files
 }
 
 func (r *round) edit(c change) {
@@ -177,8 +194,8 @@ func (r *round) judge(x *trial, c change) {
 // difference shows a few of the lines that only one side has.
 func difference(mounted, cloned string) (text string) {
 	only := func(side, a, b string) {
-		theirs := strings.SplitAfter(b, "\n")
-		lines := slices.DeleteFunc(strings.SplitAfter(a, "\n"), func(line string) bool { return slices.Contains(theirs, line) })
+		theirs := slices.Sorted(strings.Lines(b))
+		lines := slices.DeleteFunc(slices.Collect(strings.Lines(a)), func(line string) bool { _, found := slices.BinarySearch(theirs, line); return found })
 		for _, line := range lines[:min(len(lines), 3)] {
 			text += fmt.Sprintf("  only in the %s: %.150q\n", side, line)
 		}

@@ -48,13 +48,13 @@ func findQueries(args []string, r root) []client.Query {
 			q.Kind = kind
 		}
 	}
-	if r.known() && !e.unpruned { // what cannot be among the directories that escape -prune has been pruned
+	if !e.unpruned { // what cannot be among the directories that escape -prune has been pruned
 		f.pruned = evaluate(args, r, set{kinds: 1 << workspace.Dir}, true).left.except
 	}
 	if r.known() && e.depth >= 0 {
 		f = f.within(e.depth)
 	}
-	return []client.Query{f.apply(r.dir, q)}
+	return []client.Query{f.apply(r, q)}
 }
 
 // A set has at least the entries that can come to some point of an expression. It is empty if it has no kinds.

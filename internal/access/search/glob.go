@@ -49,16 +49,16 @@ func (f filter) within(depth int) filter {
 	return filter{only: names, except: f.except}
 }
 
-// apply narrows a search of dir.
-func (f filter) apply(dir workspace.Path, q client.Query) client.Query {
+// apply narrows a search from r.
+func (f filter) apply(r root, q client.Query) client.Query {
 	under := func(globs []string) string {
 		if len(globs) == 0 {
 			return ""
 		}
-		return string(workspace.Path(EscapeGlob(string(dir))).Join(AnyOf(globs)))
+		return string(workspace.Path(EscapeGlob(string(r.dir))).Join(AnyOf(globs)))
 	}
 	except := slices.Clone(f.except)
-	if len(f.pruned) > 0 {
+	if len(f.pruned) > 0 && r.known() { // or a link or another operand might lead into one
 		except = append(except, AnyOf(f.pruned)+"/**/*")
 	}
 	if !slices.Contains(f.only, anything) {

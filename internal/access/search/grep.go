@@ -67,7 +67,7 @@ func (g *grep) plan(operands []string, files func(root) filter) (_ *plan, err er
 		onlyNames := g.names && !g.lines
 		q.FilesOnly, q.LineNumbers, q.Binary = g.whole || onlyNames && exact, g.numbers && !g.whole && !onlyNames, g.binary
 	}
-	p.queries = func(r root) []client.Query { return []client.Query{files(r).apply(r.dir, q)} }
+	p.queries = func(r root) []client.Query { return []client.Query{files(r).apply(r, q)} }
 	return p, nil
 }
 

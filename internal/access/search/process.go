@@ -28,11 +28,10 @@ type plan struct {
 	operands []string
 	queries  func(root) []client.Query
 
-	follows     bool     // links
-	readsFiles  bool     // what it prints for a file that is found is not settled by the queries
-	ignoreFiles []string // the names of those that it obeys
-	// sample, if set, finds files that it would search. It fails unless it is shown one, whether or not any has a match.
-	sample func(root) client.Query
+	follows     bool              // links
+	readsFiles  bool              // what it prints for a file that is found is not settled by the queries
+	ignoreFiles []string          // the names of those that it obeys
+	sample      func(root) sample // nil if it needs none
 }
 
 var planners = map[string]func(invocation) (*plan, error){

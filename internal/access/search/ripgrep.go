@@ -63,15 +63,17 @@ func planRipgrep(in invocation) (*plan, error) {
 		p.ignoreFiles = []string{".gitignore", ".ignore", ".rgignore"}
 	}
 	if len(operands) == 0 && count["files"] == 0 {
-		p.sample = func(r root) client.Query {
-			f := ripgrepFilter(options, r)
-			if f.only == nil {
-				f.only = TypeGlobs(valuesOf(options, "type"))
-			}
-			return f.apply(r.dir, client.Query{Kind: workspace.File})
-		}
+		p.sample = func(r root) sample { return ripgrepSample(options, r) }
 	}
 	return p, nil
+}
+
+func ripgrepSample(options []option, r root) sample {
+	f, types := ripgrepFilter(options, r), valuesOf(options, "type")
+	if f.only == nil {
+		f.only = TypeGlobs(types)
+	}
+	return sample{f.apply(r, client.Query{Kind: workspace.File}), f.only == nil && types != nil || slices.Contains(f.only, anything)}
 }
 
 // ripgrepArguments puts the lines of the configuration file before the command's own.

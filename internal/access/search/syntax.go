@@ -15,6 +15,7 @@ type translation struct {
 	folds bool
 	rest  string // what is yet to be read
 	expr  string
+	depth int // of groups
 
 	refused, inexact bool
 	special          bool // it is more than plain text
@@ -93,7 +94,7 @@ func (t *translation) repeated(atom string, repeatable bool) string {
 			return atom
 		case !repeatable, n > 0 && t.ugrep && count != "?":
 			return t.refuse()
-		case t.posix() && atom[0] >= utf8.RuneSelf: // in the C locale, only its last byte is repeated
+		case t.Dialect != Rust && atom[0] >= utf8.RuneSelf: // in the C locale, only its last byte is repeated
 			atom = t.widen(".")
 		case n == 1 && !t.posix() && count == "?": // it is lazy, which changes what matches but not whether
 			continue
@@ -147,13 +148,16 @@ func (t *translation) atom(first bool) (expr string, repeatable bool) {
 	case t.eat("["):
 		return t.bracket(), true
 	case t.eat("."):
+		if t.ugrep && basic && t.eat("+") { // which it may take for a repeat, though it does so after nothing else
+			return t.widen(".+"), false
+		}
 		return ".", true
 	case t.eat("^"), t.eat("$"):
-		if !basic || c == "^" && first || c == "$" && t.atBranchEnd() {
+		if atEdge := c == "^" && first || c == "$" && t.atBranchEnd(); atEdge && t.depth == 0 || (atEdge || !basic) && !t.ugrep {
 			return c, false
 		}
 		return t.widen(`\` + c + "?"), false // the tools differ on where it is an anchor
-	case c == "*" && (!basic || t.ugrep), !basic && (c == "+" || c == "?" || c == "{" && !plainBrace.MatchString(t.rest)):
+	case c == "*" && (!basic || t.ugrep), !basic && (c == "+" || c == "?" || c == "{" && (first || !plainBrace.MatchString(t.rest))):
 		return t.refuse(), false
 	case c == `\`:
 		if expr, repeatable, ok := t.escape(); ok {
@@ -195,7 +199,9 @@ func (t *translation) group() (expr string, repeatable bool) {
 			looks = t.take(lookaround) != nil
 		}
 	}
-	if expr = t.alternatives(); !t.eat(t.operator(")")) {
+	t.depth++
+	expr = t.alternatives()
+	if t.depth--; !t.eat(t.operator(")")) {
 		return t.refuse(), false
 	} else if looks {
 		return t.widen(""), false
@@ -226,7 +232,7 @@ func (t *translation) escape() (expr string, repeatable, ok bool) {
 		expr = t.rest[:2]
 	case in("<>") && t.Dialect != Perl && !t.ugrep:
 		expr = t.widen(`\b`)
-	case in("bB"), in("<>") && t.Dialect != Perl, in("AzK") && !t.posix(), in("`'") && !perlish:
+	case in("bB"), in("<>") && (t.Dialect != Perl || t.ugrep), in("AzK") && !t.posix(), in("`'") && !perlish:
 		expr = t.widen("")
 	case in("123456789") && (!perlish || t.Dialect == Perl) && strings.IndexAny(t.rest[2:], "0123456789") != 0:
 		expr, repeatable = t.widen("(?:.*)"), true

@@ -3,13 +3,8 @@ package search
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"path"
 	"slices"
-	"strings"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/mount"
@@ -21,108 +16,86 @@ type view struct {
 	*plan
 	tool, mount, cwd string
 	warn             func(error)
-	holders          func(workspace.Path) ([]workspace.Path, error)
 
 	searching sync.Mutex
 	refusal   error // what was not understood, or why the servers would not search; guarded by searching
 
 	mu    sync.RWMutex
-	trees []*tree // one for each root
+	trees []*tree // one for each root. None changes once it is here
 }
 
 // List implements [mount.View].
 func (v *view) List(tx *client.Txn, dir workspace.Path) ([]mount.Entry, bool, error) {
-	if entries, ok := v.listed(dir); ok {
-		return entries, true, nil
-	}
-	v.searching.Lock()
-	defer v.searching.Unlock()
-	if entries, ok := v.listed(dir); ok {
-		return entries, true, nil
-	} else if v.refusal != nil {
-		return v.refuse()
-	}
-	t, err := v.search(tx, v.rootAt(tx, dir))
-	if kind := workspace.KindOf(err); kind == workspace.TooLarge || kind == workspace.Invalid || kind == workspace.Denied {
-		v.refusal = err
-		return v.refuse()
-	} else if err != nil {
+	t, err := v.treeOf(tx, dir)
+	if t == nil || err != nil {
 		return nil, false, err
 	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.trees = append(v.trees, t)
-	return t.entries(dir), true, nil
+	entries, err := t.list(tx, dir, v.ignoreFiles)
+	return entries, true, err
 }
-
-func (v *view) refuse() ([]mount.Entry, bool, error) {
-	v.warn(fmt.Errorf("%s goes through all the files itself, and so the transaction relies on them all: %w", v.tool, v.refusal))
-	return nil, false, nil
-}
-
-func (v *view) listed(dir workspace.Path) ([]mount.Entry, bool) {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	for _, t := range v.trees {
-		if t.dirs[dir] != nil {
-			return t.entries(dir), true
-		}
-	}
-	return nil, false
-}
-
-// UseLocal implements [mount.Pruning].
-func (v *view) UseLocal(holders func(workspace.Path) ([]workspace.Path, error)) { v.holders = holders }
 
 // Covers implements [mount.View].
 func (v *view) Covers(p workspace.Path) (covered bool) {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	for _, t := range v.trees {
-		names := t.dirs[p.Parent()]
-		if found, shown := names[p.Name()]; shown && found.read {
+	for _, t := range v.searched() {
+		found, shown := t.dirs[p.Parent()][p.Name()]
+		if !t.root.Contains(p.Parent()) {
+			continue
+		} else if slices.Contains(v.ignoreFiles, p.Name()) {
+			return t.ignoreFiles != nil && t.ignoreFiles[p] == workspace.None // a search has shown that there is none
+		} else if found.read {
 			return false
-		} else if shown || names != nil && slices.Contains(v.ignoreFiles, p.Name()) { // whose absence is relied on already
-			covered = true
 		}
+		covered = covered || shown
 	}
 	return covered
 }
 
-// A tree is what has been found under one root, with the directories that lead there.
-type tree struct {
-	root workspace.Path
-	dirs map[workspace.Path]map[string]finding
+// Sketch implements [mount.Sketcher].
+func (v *view) Sketch(p workspace.Path) workspace.Kind {
+	if t := v.treeOver(p.Parent()); t != nil && t.dirs[p.Parent()][p.Name()].sketch {
+		return t.dirs[p.Parent()][p.Name()].kind
+	}
+	return workspace.None
 }
 
-type finding struct {
-	kind workspace.Kind
-	read bool // if the process looks at it, that is a read
+func (v *view) searched() []*tree {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.trees
 }
 
-func (t *tree) add(p workspace.Path, f finding) {
-	if dir := p.Parent(); t.dirs[dir] == nil {
-		t.add(dir, finding{kind: workspace.Dir})
+func (v *view) treeOver(dir workspace.Path) *tree {
+	for _, t := range v.searched() {
+		if t.root.Contains(dir) {
+			return t
+		}
 	}
-	if f.kind == workspace.Dir && t.dirs[p] == nil {
-		t.dirs[p] = map[string]finding{}
-	}
-	names := t.dirs[p.Parent()]
-	names[p.Name()] = finding{f.kind, f.read || names[p.Name()].read}
+	return nil
 }
 
-func (t *tree) entries(dir workspace.Path) []mount.Entry {
-	entries := make([]mount.Entry, 0, len(t.dirs[dir]))
-	for _, name := range slices.Sorted(maps.Keys(t.dirs[dir])) {
-		entries = append(entries, mount.Entry{Name: name, Kind: t.dirs[dir][name].kind})
+// treeOf searches dir, unless it has been searched already. It returns nil if the process has to see everything.
+func (v *view) treeOf(tx *client.Txn, dir workspace.Path) (*tree, error) {
+	if t := v.treeOver(dir); t != nil {
+		return t, nil
 	}
-	return entries
+	v.searching.Lock()
+	defer v.searching.Unlock()
+	t, err := v.treeOver(dir), error(nil)
+	if t == nil && v.refusal == nil {
+		t, err = v.search(tx, v.rootAt(tx, dir))
+	}
+	if kind := workspace.KindOf(err); kind == workspace.TooLarge || kind == workspace.Invalid || kind == workspace.Denied {
+		v.refusal, err = err, nil
+	}
+	if t == nil && err == nil {
+		v.warn(fmt.Errorf("%s goes through all the files itself, and so the transaction relies on them all: %w", v.tool, v.refusal))
+	}
+	return t, err
 }
 
 func (v *view) search(tx *client.Txn, r root) (*tree, error) {
-	t := &tree{root: r.dir, dirs: map[workspace.Path]map[string]finding{r.dir: {}}}
-	queries := v.queries(r)
-	if v.follows { // the process reads each link, and searches afresh where that leads out of what has been found
+	t, queries := newTree(r.dir), v.queries(r)
+	if v.follows { // the process reads each link, and what that leads to is searched in its turn
 		queries = append(queries, client.Query{Kind: workspace.Symlink})
 	}
 	for _, q := range queries {
@@ -130,28 +103,25 @@ func (v *view) search(tx *client.Txn, r root) (*tree, error) {
 			return nil, err
 		}
 	}
-	if v.holders != nil && v.ignoreFiles == nil { // the servers know nothing of local files, which this tool does not pass over
-		dirs, err := v.holders(r.dir)
-		if err != nil {
-			return nil, err
-		}
-		for _, dir := range dirs {
-			if dir != r.dir {
-				t.add(dir, finding{kind: workspace.Dir})
-			}
-		}
-	}
 	if v.sample != nil {
-		if err := t.addSample(tx, v.sample(r)); err != nil {
+		if err := v.sample(r).addTo(tx, t); err != nil {
 			return nil, err
 		}
 	}
-	return t, t.addIgnoreFiles(tx, v.ignoreFiles)
+	if err := t.findIgnoreFiles(tx, v.ignoreFiles); err != nil {
+		return nil, err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.trees = append(v.trees, t)
+	return t, nil
 }
 
 func (v *view) ask(tx *client.Txn, t *tree, q client.Query) error {
 	found := func(name string, kind workspace.Kind) error {
-		t.add(workspace.Path(name), finding{kind, kind != workspace.Dir && v.readsFiles || kind == workspace.Symlink && v.follows})
+		read := kind != workspace.Dir && v.readsFiles || kind == workspace.Symlink && v.follows
+		sketch := kind == workspace.Dir || kind == workspace.File && q.Pattern == "" && !read && !v.follows
+		t.add(workspace.Path(name), finding{kind, read, sketch}, true)
 		return nil
 	}
 	if q.Pattern == "" {
@@ -160,68 +130,9 @@ func (v *view) ask(tx *client.Txn, t *tree, q client.Query) error {
 	err := tx.Grep(t.root.String(), q, func(m client.Match) error { return found(m.Path, workspace.File) })
 	if passed, ok := errors.AsType[*client.PassedOverError](err); ok {
 		for _, file := range passed.Files {
-			t.add(workspace.Path(file.Path), finding{workspace.File, true})
+			t.add(workspace.Path(file.Path), finding{kind: workspace.File, read: true}, true)
 		}
 		return nil
 	}
 	return err
-}
-
-// addSample shows a few files for which the tool prints nothing, since a ripgrep that has searched none calls that an error.
-// They are of different directories and types, in case an ignore file rules some out. Which they are is not relied on.
-func (t *tree) addSample(tx *client.Txn, q client.Query) error {
-	const enough, mostSeen = 8, 5000
-	errEnough, seen := errors.New("enough"), 0
-	sorts := map[string]bool{}
-	err := tx.Proxy().Unrelied().Find(t.root.String(), q, func(name string, kind workspace.Kind) error {
-		rest := "/" + string(workspace.Path(name).Rebase(t.root, workspace.Root))
-		top, _, _ := strings.Cut(path.Dir(rest)[1:], "/")
-		if sort := fmt.Sprint(top, path.Ext(rest), strings.Contains(rest, "/.")); !sorts[sort] && (len(sorts) < enough/2 || !strings.Contains(rest, "/.")) {
-			sorts[sort] = true
-			t.add(workspace.Path(name), finding{kind: kind})
-		}
-		if seen++; len(sorts) >= enough || seen >= mostSeen {
-			return errEnough
-		}
-		return nil
-	})
-	if errors.Is(err, errEnough) {
-		return nil
-	}
-	return err
-}
-
-// addIgnoreFiles shows those of each directory in t, and relies on there being no others. Newer ripgreps do not look
-// for them, but learn of them from the listing. For many directories one more search is quicker than asking of each.
-func (t *tree) addIgnoreFiles(tx *client.Txn, names []string) error {
-	const fewDirs, atOnce = 100, 16
-	var mu sync.Mutex
-	found := func(name string, kind workspace.Kind) error {
-		mu.Lock()
-		defer mu.Unlock()
-		if p := workspace.Path(name); t.dirs[p.Parent()] != nil && kind != workspace.Dir {
-			t.add(p, finding{kind, true})
-		}
-		return nil
-	}
-	if len(t.dirs) > fewDirs && names != nil {
-		return tx.Find(t.root.String(), client.Query{Glob: "**/" + AnyOf(names)}, found)
-	}
-	var lookups errgroup.Group
-	lookups.SetLimit(atOnce)
-	for _, dir := range slices.Collect(maps.Keys(t.dirs)) {
-		for _, name := range names {
-			lookups.Go(func() error {
-				p := dir.Join(name).String()
-				entry, err := tx.Proxy().Lookup(p)
-				if errors.Is(err, workspace.NotExist) {
-					return nil
-				} else if err != nil {
-					return err
-				}
-				return found(p, workspace.Kind(entry.Kind))
-			})
-		}
-	}
-	return lookups.Wait()
 }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -108,7 +109,7 @@ type world struct {
 	home   string
 	cache  *mount.Cache
 	before func(*task) // each mount, if set
-	marker *mount.Marker
+	layer  string
 }
 
 func newWorld(t *testing.T) *world {
@@ -116,7 +117,8 @@ func newWorld(t *testing.T) *world {
 	home, err := filepath.EvalSymlinks(t.TempDir())
 	must(t, err)
 	must(t, os.Mkdir(home+"/.git", 0o777)) // without which ripgrep obeys no .gitignore
-	return &world{t, nodetest.Start(t, nodetest.Options{Nodes: 1, Cuts: []string{"lib"}}).Client(), home, &mount.Cache{Dir: home + "/cache", Bytes: 1 << 30}, nil, nil}
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Cuts: []string{"lib"}}).Client()
+	return &world{T: t, client: c, home: home, cache: &mount.Cache{Dir: home + "/cache", Bytes: 1 << 30}}
 }
 
 // A change writes a file, unless it says otherwise.
@@ -178,10 +180,12 @@ type task struct {
 	understood bool
 }
 
+var mounts atomic.Int64
+
 // mounted calls fn with a mount of a new transaction that has some edits.
 func (w *world) mounted(edits []change, fn func(root string)) *task {
-	dir, err := os.MkdirTemp(w.home, "")
-	must(w, err)
+	dir := fmt.Sprintf("%s/%06d", w.home, mounts.Add(1)) // as long as the clone's path, since --json counts the bytes that it prints
+	must(w, os.Mkdir(dir, 0o777))
 	tx, err := w.client.BeginIn(w.Context(), w.home+"/txn", client.Follow())
 	must(w, err)
 	for _, c := range edits {
@@ -193,7 +197,7 @@ func (w *world) mounted(edits []change, fn func(root string)) *task {
 	}
 	var mu sync.Mutex
 	m, err := mount.New(w.Context(), w.client, tx, dir, mount.Options{
-		Scratch: dir + ".scratch", Cache: w.cache, Marker: w.marker, Warn: func(err error) { w.Log(err) },
+		Scratch: dir + ".scratch", Cache: w.cache, Layer: w.layer, Warn: func(err error) { w.Log(err) },
 		Search: search.Views(dir, func(error) { mu.Lock(); defer mu.Unlock(); k.understood = false }),
 	})
 	must(w, err)
