@@ -267,6 +267,9 @@ func (l *lister) subject(at txn.Place) txn.Subject {
 func (t *Txn) page(dir workspace.Path, how listing, at workspace.Timestamp, after []byte) (page *api.ListResponse, err error) {
 	req := &api.ListRequest{Snapshot: uint64(at), Path: api.Escape(dir), Recursive: how.recursive, Detail: how.detail, After: after}
 	req.WrittenAfter = uint64(how.writtenAfter)
+	if how.recursive && how.detail == api.ListRequest_NAMES && after == nil {
+		req.Limit = 100 // since a walk may be stopped at its first file
+	}
 	do := func(ctx context.Context, n *node) (err error) {
 		if page, err = t.client.list(ctx, n, req); err != nil || how.detail != api.ListRequest_CONTENT {
 			return err

@@ -33,9 +33,9 @@ func TestGitPrintsWhatTheRealOneDoes(t *testing.T) {
 			g := newGitGame(t, cluster, seed)
 			for range perRound {
 				for g.IntN(5) < 3 {
-					g.play("{ " + g.expand(g.pick(randomEdits)) + "; } 2> /dev/null")
+					g.play("{ " + g.oneOf(randomEdits...) + "; } 2> /dev/null")
 				}
-				g.playGit(g.expand(g.pick(randomGit)))
+				g.playGit(g.oneOf(randomGit...))
 			}
 			g.play(`find . -name .git -prune -o -type f -printf '%p %m\n' -exec cksum {} \; -o -type l -printf '%p %l\n' | sort`)
 			g.compare()
@@ -43,10 +43,10 @@ func TestGitPrintsWhatTheRealOneDoes(t *testing.T) {
 	}
 }
 
-// In these, each capitalised word stands for a random choice from gitWords, and [...] is there half the time.
+// These are for expandRandomly.
 var (
 	randomEdits = []string{
-		"echo LINE >> FILE", "echo LINE >> FILE", "sed -i '/DIGIT$/s/^/LINE /' FILE", "sed -i DIGITd FILE", "seq DIGIT 30 > FILE", "printf LINE > FILE",
+		"echo LINE >> FILE", "echo LINE >> FILE", "sed -i '/DIGIT$/s/^/LINE /' FILE", "sed -i DIGIT'd' FILE", "seq DIGIT 30 > FILE", "printf LINE > FILE",
 		"rm FILE", "rm -r DIR", "mv -T FILE FILE", "mv -T DIR DIR", "cp FILE FILE", "chmod +x FILE", "chmod -x FILE", "ln -sfn b.txt FILE",
 		"d=DIR/fresh; mkdir -p $d && seq DIGIT > $d/NAME", "mkdir DIR", "printf 'a\\0LINE' > FILE", "echo LINE > x.o", "rm -r DIR && echo LINE > lib",
 	}
@@ -115,17 +115,23 @@ func newGitGame(t *testing.T, cluster *runCluster, seed uint64) *gitGame {
 	return g
 }
 
-func (g *gitGame) pick(from []string) string { return from[g.IntN(len(from))] }
+var choice = regexp.MustCompile(`\[[^] ][^]]*\]|[A-Z]+`)
 
-var gitChoice = regexp.MustCompile(`\[[^]]+\]|FILE|DIR|GREP|PATTERN|NAME|SPEC|REV|STYLE|MODE|QUERY|LINE|DIGIT`)
-
-func (g *gitGame) expand(template string) string {
-	return gitChoice.ReplaceAllStringFunc(template, func(word string) string {
-		if word[0] != '[' {
-			return g.expand(g.pick(gitWords[word]))
+// expandRandomly puts one of its meanings for each of the words, and keeps each [part] half the time.
+func expandRandomly(r *rand.Rand, words map[string][]string, template string) string {
+	return choice.ReplaceAllStringFunc(template, func(word string) string {
+		meanings := words[word]
+		if word[0] == '[' {
+			meanings = []string{"", word[1 : len(word)-1]}
+		} else if meanings == nil {
+			return word
 		}
-		return g.expand(g.pick([]string{"", word[1 : len(word)-1]}))
+		return expandRandomly(r, words, meanings[r.IntN(len(meanings))])
 	})
+}
+
+func (g *gitGame) oneOf(templates ...string) string {
+	return expandRandomly(g.Rand, gitWords, templates[g.IntN(len(templates))])
 }
 
 func (g *gitGame) inClone(script string) string {
@@ -150,7 +156,7 @@ func (g *gitGame) playGit(args string) {
 		script = `before=$(reads); ` + script + `; code=$?; [ "$before" = "$(reads)" ] || echo it added reads; exit $code`
 	}
 	if g.IntN(4) == 0 {
-		script = g.expand("cd DIR 2> /dev/null; ") + script
+		script = g.oneOf("cd DIR 2> /dev/null; ") + script
 	}
 	// A few commands count a file as changed if only its times have, until the index has been refreshed.
 	g.inClone(`git update-index -q --refresh; rm -rf "$T/saved"; cp -a . "$T/saved"`)

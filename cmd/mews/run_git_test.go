@@ -59,7 +59,9 @@ var gitMovingCases = map[string]runCase{
 		then: "holds f theirs mine",
 	},
 	"nor under a new name": {
-		script: "git mv f h; theirs 'echo theirs > f'; mv f h; git checkout -- .; holds h theirs; rm -f f", then: "holds h theirs",
+		script: `git mv f h; theirs 'echo theirs > f'; mv f h; git checkout -- .; holds h theirs; rm -f f
+			mv g i; git add i; theirs 'echo theirs > g'; mv g i; git checkout -- .; holds i theirs`,
+		then: "holds h theirs",
 	},
 	"nor a commit that has ceased to be HEAD": {
 		flags:  "--follow",

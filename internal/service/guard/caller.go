@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"regexp"
 	"slices"
+	"sync"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/workspace"
@@ -17,10 +18,11 @@ type Caller struct {
 	read, write prefixes
 }
 
-var identities = regexp.MustCompile(`^[\pL\pN][\pL\pN@._/+-]{0,63}$`)
+// identities takes milliseconds to compile, which every command would otherwise pay at its start.
+var identities = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[\pL\pN][\pL\pN@._/+-]{0,63}$`) })
 
 func newCaller(a *Authority, g *api.Grant) (*Caller, error) {
-	if !identities.MatchString(g.Identity) {
+	if !identities().MatchString(g.Identity) {
 		return nil, workspace.Errorf(workspace.Invalid, "%.80q cannot be an identity; use 1 to 64 letters, digits and @._/+-", g.Identity)
 	}
 	c := &Caller{authority: a, grant: g}

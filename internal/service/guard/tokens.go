@@ -37,7 +37,7 @@ func (g *Guard) RevokeToken(ctx context.Context, r *api.RevokeTokenRequest) (*ap
 	const slack = 24 * time.Hour // for clocks that disagree
 	revocation := &statepb.Revocation{Identity: r.Identity, Issued: uint64(now), Moot: g.wall().Add(LongestTTL + slack).Unix()}
 	switch c, err := g.authority.verify(r.Token); {
-	case r.Token == "" && identities.MatchString(r.Identity):
+	case r.Token == "" && identities().MatchString(r.Identity):
 	case r.Token == "" || r.Identity != "":
 		return nil, workspace.Errorf(workspace.Invalid, "give either a token, or the identity that tokens were made for")
 	case err != nil:

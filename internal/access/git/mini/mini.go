@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/go-git/go-git/v5/plumbing/filemode"
@@ -120,13 +122,26 @@ const (
 `
 )
 
-// New makes an empty miniature in the temporary directory, or in memory if a sandbox forbids that.
-func New() (*Repo, error) {
-	dir, err := os.MkdirTemp("", "mews-git-")
-	if err != nil {
-		if dir, _ = os.MkdirTemp("/dev/shm", "mews-git-"); dir == "" {
-			return nil, fmt.Errorf("git in a mount needs a temporary directory; set TMPDIR to one that may be written: %w", err)
+// makeTemp prefers memory, in which a miniature takes half the time, if there is plenty. A sandbox may allow only one of the two.
+func makeTemp() (dir string, err error) {
+	const memory, plenty = "/dev/shm", 1 << 30
+	places, room := []string{os.TempDir(), memory}, syscall.Statfs_t{}
+	if syscall.Statfs(memory, &room) == nil && room.Bavail*uint64(room.Bsize) >= plenty {
+		slices.Reverse(places)
+	}
+	for _, place := range places {
+		if dir, err = os.MkdirTemp(place, "mews-git-"); err == nil {
+			return dir, nil
 		}
+	}
+	return "", fmt.Errorf("git in a mount needs a temporary directory; set TMPDIR to one that may be written: %w", err)
+}
+
+// New makes an empty miniature.
+func New() (*Repo, error) {
+	dir, err := makeTemp()
+	if err != nil {
+		return nil, err
 	}
 	r := &Repo{Dir: dir}
 	if real, err := filepath.EvalSymlinks(dir); err == nil {

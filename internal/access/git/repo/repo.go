@@ -12,7 +12,6 @@ import (
 	"io"
 	"maps"
 	"path"
-	"slices"
 	"sync"
 
 	"github.com/kestrel-works/mews/client"
@@ -199,15 +198,11 @@ func (r *Repo) Landed() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := &r.state
-	index := mini.Files{}
-	for p := range s.Under {
-		if !slices.Contains(s.Stranded, p) {
-			delete(s.Under, p)
-		} else {
-			index[p] = s.staged(p)
-		}
+	index, under := mini.Files{}, mini.Files{}
+	for _, p := range s.Stranded {
+		index[p], under[p] = s.staged(p), s.Under[p]
 	}
-	s.Commits, s.Index, s.Intended = nil, index, nil
+	s.Commits, s.Index, s.Intended, s.Under = nil, index, nil, under
 }
 
 // Commits returns the task's own, without their files.

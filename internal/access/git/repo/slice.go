@@ -141,17 +141,29 @@ func (t tree) cut(r Request, chosen selection, state *State) (*Slice, error) {
 	}
 	snapshot := t.through(t.client.At(t.ctx, at))
 	s := &Slice{Snapshot: at, Base: mini.Files{}, Work: mini.Files{}, Dirs: chosen.dirs, Listed: chosen.names}
-	if err := snapshot.replay(changes, s); err != nil {
+	held := state.paths()
+	slices.Sort(held)
+	// Status needs only the name of a new file that git has never been given, however large it is.
+	unneeded := func(p string) bool {
+		_, isHeld := slices.BinarySearch(held, p)
+		return r.Extent == Changed && !r.Shows && !isHeld && path.Base(p) != ".gitignore"
+	}
+	if err := snapshot.replay(changes, s, unneeded); err != nil {
 		return nil, err
 	}
-	paths := slices.Concat(slices.Collect(maps.Keys(s.Work)), state.paths(), chosen.named, chosen.matched, chosen.read)
-	if err := snapshot.readAll(slices.Concat(paths, rulesFor(paths)), s.Base); err != nil {
+	paths := slices.Concat(slices.Collect(maps.Keys(s.Work)), held, chosen.named, chosen.matched, chosen.read)
+	if err := snapshot.readAll(paths, s.Base); err != nil {
 		return nil, err
 	}
 	maps.DeleteFunc(s.Work, func(p string, f mini.File) bool { return f.Equal(s.Base[p]) })
+	if r.Extent == Changed && !r.Shows { // which looks around only those files that may be untracked
+		index := s.Base.With(state.Index)
+		paths = slices.DeleteFunc(paths, func(p string) bool { return index[p].Exists() && s.Base[p].Exists() })
+	}
+	err := snapshot.readAll(rulesFor(paths), s.Base)
 	maps.DeleteFunc(s.Listed, func(p string, _ mini.File) bool { _, ok := s.Base[p]; return ok })
-	if r.Search != nil { // which would look into them
-		return s, nil
+	if err != nil || r.Search != nil { // a search would look into the witnesses
+		return s, err
 	}
 	return s, snapshot.addWitnesses(r, paths, s)
 }
@@ -183,7 +195,10 @@ func (t tree) addWitnesses(r Request, paths []string, s *Slice) error {
 		}
 		return found, f, err
 	}
-	dirs := append(slices.Clone(s.Dirs), r.Dir)
+	var dirs []string
+	if r.Extent > Changed {
+		dirs = append(slices.Clone(s.Dirs), r.Dir)
+	}
 	for _, p := range paths {
 		dirs = append(dirs, parent(p))
 	}

@@ -20,7 +20,8 @@ type State struct {
 	Commits  []mini.Commit // the task's own, oldest first, with no Parents
 	Index    mini.Files
 	Intended []string   // the entries of the index from "git add --intent-to-add"
-	Under    mini.Files // what the snapshot had at each path of those overlays, when they were made
+	Under    mini.Files // what the snapshot had at each path that those overlays rest on, when they were made
+	Removed  []string   // those of the paths whose file the task has removed, even if only from the work tree
 	Stranded []string   // those of the paths at which the work tree had no change, when last seen
 	Stashes  []Stash    // newest first
 }
@@ -52,7 +53,7 @@ func (s *State) staged(p string) mini.File {
 
 // Note records what the overlays rest on. Work is the work tree's overlay on base, the snapshot.
 func (s *State) Note(base, work mini.Files) {
-	s.Under, s.Stranded = mini.Files{}, nil
+	s.Under, s.Removed, s.Stranded = mini.Files{}, nil, nil
 	for _, files := range s.overlays() {
 		for p := range files {
 			s.Under[p] = base[p]
@@ -63,6 +64,13 @@ func (s *State) Note(base, work mini.Files) {
 		_, committed := s.Head()[p]
 		if _, staged := s.Index[p]; !changed && (staged || committed) && !slices.Contains(s.Intended, p) {
 			s.Stranded = append(s.Stranded, p)
+		}
+	}
+	for _, files := range append(s.overlays(), work) {
+		for p, f := range files {
+			if !f.Exists() && len(s.Under) > 0 {
+				s.Under[p], s.Removed = base[p], append(s.Removed, p)
+			}
 		}
 	}
 }
@@ -88,20 +96,18 @@ func (s *State) rebase(base mini.Files) (stashed []string) {
 	return stashed
 }
 
-// outdated returns the paths at which the snapshot has changed. If one of them had been removed,
+// outdated returns the paths at which the snapshot has changed. If the task had removed one of them,
 // it may have been renamed, so then every new file counts too: any could hold the old version.
 func (s *State) outdated(base mini.Files) (paths []string) {
 	var added []string
-	var removed bool
 	for _, p := range slices.Sorted(maps.Keys(s.Under)) {
 		if was := s.Under[p]; !was.Equal(base[p]) {
 			paths = append(paths, p)
-			removed = removed || slices.ContainsFunc(s.overlays(), func(files mini.Files) bool { f, ok := files[p]; return ok && !f.Exists() })
 		} else if !was.Exists() {
 			added = append(added, p)
 		}
 	}
-	if removed {
+	if slices.ContainsFunc(paths, func(p string) bool { return slices.Contains(s.Removed, p) }) {
 		return append(paths, added...)
 	}
 	return paths

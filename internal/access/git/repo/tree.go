@@ -179,7 +179,7 @@ func (t tree) scan(dir workspace.Path) (map[workspace.Path]mini.File, error) {
 
 // replay works out from a transaction's changes how its files differ from those of t, its snapshot, and which
 // directories it has made. That is all that status needs, which is why it never looks at the rest of the tree.
-func (t tree) replay(changes []client.Change, s *Slice) error {
+func (t tree) replay(changes []client.Change, s *Slice, unneeded func(p string) bool) error {
 	for _, c := range changes { // a directory comes before what is in it
 		if c.SetAside || !t.top.Contains(c.Path) && !c.Path.Contains(t.top) {
 			continue
@@ -187,6 +187,12 @@ func (t tree) replay(changes []client.Change, s *Slice) error {
 		if c.Was == workspace.Dir && !c.IsMissingParent() {
 			if err := t.empty(c.Path, s); err != nil {
 				return err
+			}
+		}
+		if p, ok := t.relative(c.Path); ok && c.Op == client.Put && c.Was == workspace.None && !s.Base[p].Exists() {
+			if s.Base[p] = (mini.File{}); unneeded(p) {
+				s.Work[p] = StandIn
+				continue
 			}
 		}
 		files, err := t.leftBy(c)
