@@ -57,7 +57,7 @@ var (
 		"add [-v] SPEC [SPEC]", "add -A", "add .", "add -u [SPEC]", "add -N SPEC", "add -n SPEC",
 		"rm [-r] [-f] [--cached] SPEC", "mv [-v] [-f] FILE FILE", "mv FILE [FILE] DIR", "mv DIR DIR",
 		"restore [--staged] [--worktree] SPEC", "restore --source=REV SPEC", "checkout [REV] -- SPEC", "checkout SPEC",
-		"reset [-q] [HEAD] [-- SPEC]", "reset --hard", "reset MODE REV", "clean -f [SPEC]",
+		"reset [-q] [HEAD] [-- SPEC]", "reset --hard", "reset MODE REV", "clean -f [-d] [-n] [SPEC]",
 		"stash", "stash [push] [-u] [-k] [-m LINE]", "stash push -- SPEC", "stash pop [--index]", "stash pop", "stash apply [1]", "stash list", "stash show [-p]", "stash drop",
 		"commit [-a] -m LINE", "commit -am LINE", "commit -m LINE SPEC", "commit $AMEND -am LINE",
 		"grep [-n] [GREP] PATTERN [-- SPEC]", "grep [-i] [GREP] -e PATTERN [-e PATTERN] [REV] [-- SPEC]", "grep [GREP] PATTERN DIR",
@@ -152,7 +152,7 @@ func (g *gitGame) playGit(args string) {
 		own, amend = "HEAD~1", "--amend"
 	}
 	script := "git " + strings.NewReplacer("$OWN", own, "$AMEND", amend).Replace(args)
-	if strings.HasPrefix(args, "status") {
+	if strings.HasPrefix(args, "status") && args != "status -v" { // which shows a diff
 		script = `before=$(reads); ` + script + `; code=$?; [ "$before" = "$(reads)" ] || echo it added reads; exit $code`
 	}
 	if g.IntN(4) == 0 {
@@ -160,11 +160,20 @@ func (g *gitGame) playGit(args string) {
 	}
 	// A few commands count a file as changed if only its times have, until the index has been refreshed.
 	g.inClone(`git update-index -q --refresh; rm -rf "$T/saved"; cp -a . "$T/saved"`)
-	// mews refuses to leave a conflict in the index, or to track a new file that is ignored.
-	if g.play(script); g.inClone("git ls-files --unmerged; git ls-files -ci --exclude-standard ':!kept.o'") != "" {
-		g.inClone(`find . -mindepth 1 -delete; cp -a "$T/saved/." .`)
-		g.steps[len(g.steps)-1], g.want[len(g.want)-1] = script+" 2>&1 | grep -o 'nothing was changed'", "exit 0\nnothing was changed\nstderr:\nend of step\n"
+	g.play(script)
+	last := len(g.steps) - 1
+	switch {
+	case g.inClone("git ls-files --unmerged; git ls-files -ci --exclude-standard ':!kept.o'") != "":
+		// mews refuses to leave a conflict in the index, or to track a new file that is ignored.
+		g.steps[last], g.want[last] = script+" 2>&1 | grep -o 'nothing was changed'", "exit 0\nnothing was changed\nstderr:\nend of step\n"
+	case g.inClone("[ -e .gitignore ] || echo gone") != "":
+		// What was ignored until now stays out of sight until the task lands, as the guide says. Another command is drawn.
+		g.steps, g.want = g.steps[:last], g.want[:last]
+		defer g.playGit(g.oneOf(randomGit...))
+	default:
+		return
 	}
+	g.inClone(`find . -mindepth 1 -delete; cp -a "$T/saved/." .`)
 }
 
 var commitHash = regexp.MustCompile(`(\[main |is now at |on main: |branch\.oid |Dropped \S+ \()[0-9a-f]{7,40}`)

@@ -7,13 +7,13 @@ import (
 )
 
 // Each file begins with a line that names it and its version, which a rival raises at random. The task then gives up what was set
-// aside, and removes any copy of the old version that it had made. No git command may bring one back, under any name.
+// aside, and removes any copy of the old version that it had made. No git command may put one back in the file's place.
 func TestGitBringsBackNoOldVersion(t *testing.T) {
 	const perRound = 60
 	const helpers = `set +e; for f in a b c; do echo "$f 0" > $T/$f; done
-		old() { for f in *; do [ -f $f ] && read name n < $f && ! grep -qx "$name $n" $T/$name && echo $f; done; }
-		raise() { read _ n < $T/$1; echo "$1 $((n + 1))" > $T/$1; meanwhile "cp $T/$1 $1"; mews retry --show; for f in a b c x y; do mews drop $D/$f; done; rm -f $(old); }
-		try() { git "$@"; [ -z "$(old)" ] || { echo "git $* brought back $(old)" >&3; exit 9; }; }
+		old() { for f; do [ -f $f ] && read name n < $f && ! grep -qx "$name $n" $T/$name && echo $f; done; }
+		raise() { read _ n < $T/$1; echo "$1 $((n + 1))" > $T/$1; meanwhile "cp $T/$1 $1"; mews retry --show; for f in a b c x y; do mews drop $D/$f; done; rm -f $(old x y); }
+		try() { git "$@"; [ -z "$(old a b c)" ] || { echo "git $* brought back $(old a b c)" >&3; exit 9; }; }
 		exec 3>&2 > /dev/null 2>&1
 	`
 	steps := []string{

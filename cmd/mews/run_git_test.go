@@ -46,7 +46,7 @@ var gitMovingCases = map[string]runCase{
 	"HEAD follows the snapshot, under the index and the task's commits": {
 		flags: "--follow",
 		script: `echo 2 > f; git commit -qam mine; echo 2 > g; git add g; meanwhile 'echo new > news'; holds news new
-			prints 'M  g' git status -s; git reset -q --hard; holds news new; holds f 2`,
+			prints 'M  g' git status -s; git reset -q --hard; holds news new; holds f 2; git reset --hard origin/main; holds news new; holds f 1`,
 	},
 	"the index brings back nothing older than another's change": {
 		script: `echo mine > f; git add f; theirs 'echo theirs > f'; prints '' git status -s
@@ -116,6 +116,10 @@ var gitPlaceCases = map[string]runCase{
 		then: "test $(wc -c < d/big) = 17825794",
 	},
 	"nor is one that git has not been given staged": {script: "fails 'one by one' git add --chmod=+x d; git add --chmod=+x d/a; prints 'MM d/a' git status -s"},
+	"clean spares what is ignored, and other repositories": {
+		flags:  "--ignore *.o",
+		script: `mkdir -p n/o; touch n/a n/o/b.o; git init -q r; : > r/h; prints 'Removing n/a' git clean -fd n r; test -e n/o/b.o -a -e r/h -a ! -e n/a`,
+	},
 	"mv takes along what git does not see":          {flags: "--ignore *.o", script: ": > d/a.o; git mv d e; test -e e/a.o; echo 2 >> e/a; prints 'RM d/a -> e/a' git status -s d/a e/a"},
 	".git is found, but not listed":                 {script: "test -d .git; holds .git/HEAD 'ref: refs/heads/main'; ls -A | refused grep git; test ! -e d/.git"},
 	"the real git stops there, and says why":        {script: "git init -q $MEWS_HOME; fails mews-mount $real status; cd d; fails mews-mount $real log"},

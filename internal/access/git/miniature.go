@@ -33,10 +33,12 @@ func (s *session) layOut(slice *repo.Slice) (*miniature, error) {
 		return nil, err
 	}
 	m := &miniature{Repo: r, slice: slice, work: slice.Base.With(slice.Work)}
-	if s.Name == "add" || s.Name == "check-ignore" || s.revisions > 0 { // the last, to tell a path from a revision
+	if s.Name == "clean" {
+		err = m.shieldLocal(s.Top)
+	} else if s.Name == "add" || s.Name == "check-ignore" || s.revisions > 0 { // the last, to tell a path from a revision
 		m.addLocal(s.Top, s.request.Pathspecs)
 	}
-	err = cmp.Or(m.setIdentity(), m.addCommits(), m.addStashes(), m.SetWorkTree(m.work),
+	err = cmp.Or(err, m.setIdentity(), m.addCommits(), m.addStashes(), m.SetWorkTree(m.work),
 		m.SetIndex(slice.Base.With(slice.Listed, slice.Index), slice.Intended...))
 	for _, dir := range slice.Dirs {
 		err = cmp.Or(err, os.MkdirAll(filepath.Join(m.Dir, dir), 0o700))
@@ -46,20 +48,6 @@ func (s *session) layOut(slice *repo.Slice) (*miniature, error) {
 		return nil, err
 	}
 	return m, nil
-}
-
-// addLocal lets git say of an ignored file that it is ignored, and not that it is missing.
-func (m *miniature) addLocal(top string, specs []repo.Pathspec) {
-	for _, spec := range specs {
-		if spec.Wildcard || m.work[spec.Path].Exists() || slices.Contains(m.slice.Dirs, spec.Path) {
-			continue
-		} else if info, err := os.Lstat(filepath.Join(top, spec.Path)); err != nil || isUnderFile(m.work, spec.Path) || strings.Contains("/"+spec.Path+"/", "/.git/") {
-			continue
-		} else if info.IsDir() {
-			spec.Path += "/..."
-		}
-		m.work[spec.Path], m.local = repo.StandIn, append(m.local, spec.Path)
-	}
 }
 
 func isUnderFile(files mini.Files, p string) bool {
@@ -104,7 +92,7 @@ func (m *miniature) addCommits() (err error) {
 			return err
 		}
 	}
-	return m.SetRef(mini.Branch, head)
+	return cmp.Or(m.SetRef(mini.Branch, head), m.SetRef("refs/remotes/origin/main", m.base))
 }
 
 // addStashes makes each as git does: a commit of the work tree, whose parents are HEAD, the index and the untracked files.

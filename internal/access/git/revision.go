@@ -55,7 +55,7 @@ func locateOne(s *repo.Slice, rev string) place {
 		return here
 	case own >= 0:
 		depth = own + 1
-	case isID(s.Commit.ID):
+	case isID(s.Commit.ID) || name == "origin/main":
 		depth = 0
 	case hexadecimal.MatchString(name):
 		return inPast

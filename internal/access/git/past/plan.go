@@ -3,6 +3,7 @@ package past
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -130,8 +131,14 @@ func (p *plan) unknown(operand string) error {
 	if p.Name == "rev-parse" && p.hasAny("-q", "--quiet") {
 		return mini.Exit(1)
 	}
-	return fmt.Errorf("ambiguous argument '%s': unknown revision or path not in the working tree.\n%w", operand, errKnown)
+	hint := errKnown
+	if p.Name == "diff" && !meantAsRevision.MatchString(operand) { // it is more likely a path, so git's own words are the help
+		hint = errors.New("Use '--' to separate paths from revisions, like this:\n'git <command> [<revision>...] -- [<file>...]'") //nolint:staticcheck // it is prose
+	}
+	return fmt.Errorf("ambiguous argument '%s': unknown revision or path not in the working tree.\n%w", operand, hint)
 }
+
+var meantAsRevision = regexp.MustCompile(`[~^@]|^(origin/|master$|[0-9a-f]{7,40}$)`)
 
 var errKnown = errors.New(`In a mews mount a revision is HEAD, main, origin/main, an imported tag, or a commit that git log still shows,
 with ~N or ^ if need be. Use '--' before a path that no longer exists.`) //nolint:staticcheck // it is prose

@@ -228,7 +228,8 @@ func (t tree) addWitnesses(r Request, paths []string, s *Slice) error {
 func (s *Slice) tracks(spec Pathspec) bool {
 	matches := spec.Matcher()
 	for p, f := range s.Base {
-		if _, staged := s.Under[p]; f.Exists() && !staged && matches(p) {
+		_, changed := s.Work[p]
+		if _, staged := s.Under[p]; f.Exists() && !changed && !staged && matches(p) {
 			return true
 		}
 	}

@@ -1,0 +1,73 @@
+package git
+
+import (
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/internal/access/git/repo"
+)
+
+// Ignored files are local to the mount, so no slice has them. Where git needs to know of one, it gets a stand-in.
+
+// addLocal lets git say of an ignored file that it is ignored, and not that it is missing.
+func (m *miniature) addLocal(top string, specs []repo.Pathspec) {
+	for _, spec := range specs {
+		p := spec.Path
+		if spec.Wildcard || m.work[p].Exists() || slices.Contains(m.slice.Dirs, p) || isUnderFile(m.work, p) || strings.Contains("/"+p+"/", "/.git/") {
+			continue
+		} else if info, err := os.Lstat(filepath.Join(top, p)); err != nil {
+			continue
+		} else if info.IsDir() {
+			p += "/..."
+		}
+		m.work[p], m.local = repo.StandIn, append(m.local, p)
+	}
+}
+
+var patternSpecial = regexp.MustCompile(`[\\*?\[ ]`)
+
+// shieldLocal keeps "git clean" from taking a directory for its own to remove, if that holds ignored files or is another repository.
+func (m *miniature) shieldLocal(top string) error {
+	var excluded strings.Builder
+	dirs, tracked := dirsOf(m.work), dirsOf(m.slice.Base.With(m.slice.Index))
+	for _, dir := range m.slice.Dirs {
+		dirs[dir] = true
+	}
+	for dir := range dirs {
+		if dir == "" || tracked[dir] {
+			continue
+		}
+		entries, err := os.ReadDir(filepath.Join(top, dir))
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			p := path.Join(dir, e.Name())
+			if e.Name() == ".git" {
+				p = dir
+			} else if m.work[p].Exists() || dirs[p] {
+				continue
+			} else {
+				m.work[p] = repo.StandIn
+			}
+			excluded.WriteString("/" + strings.ReplaceAll(patternSpecial.ReplaceAllString(p, `\$0`), "\n", "?") + "\n")
+		}
+	}
+	return m.Write("info/exclude", excluded.String())
+}
+
+// dirsOf returns the directories that some files are in, at any depth.
+func dirsOf(files mini.Files) map[string]bool {
+	dirs := map[string]bool{}
+	for p := range files {
+		for dir := path.Dir(p); dir != "." && !dirs[dir]; dir = path.Dir(dir) {
+			dirs[dir] = true
+		}
+	}
+	return dirs
+}
