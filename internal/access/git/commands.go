@@ -208,9 +208,10 @@ func prepareApply(s *session) (err error) {
 	}
 	strip, root := 1, ""
 	for _, o := range s.options {
-		if o.name == "-p" {
+		switch o.name {
+		case "-p":
 			strip, _ = strconv.Atoi(o.value)
-		} else if o.name == "--directory" {
+		case "--directory":
 			root = o.value
 		}
 	}

@@ -4,7 +4,7 @@
 // A transaction already knows what it has changed. So for each command, this package
 //
 //  1. asks the mount for the slice of the repository that the command is about (package repo),
-//  2. lays that out as a miniature repository in the temporary directory (package mini),
+//  2. lays that out as a miniature repository in a temporary directory (package mini),
 //  3. runs the real git there, with the user's own arguments,
 //  4. and carries back what git changed: the index, commits and stashes to the mount, and files through it.
 //

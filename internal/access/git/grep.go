@@ -28,8 +28,8 @@ var (
 
 // takePattern leaves only revisions and paths among the operands.
 func takePattern(a *args) {
-	for i := len(a.operands) - 1; i >= 0; i-- {
-		if (a.operand(i) == "(" || a.operand(i) == ")") && (a.dashes < 0 || i < a.dashes) {
+	for i, word := range slices.Backward(a.from(0)) {
+		if (word == "(" || word == ")") && (a.dashes < 0 || i < a.dashes) {
 			a.dropOperand(i)
 		}
 	}
