@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/control"
@@ -34,6 +35,11 @@ func (a *attempt) serveGit(first workspace.TxnID) {
 		Client: a.conn, Top: a.git.Top, Cache: filepath.Join(home, "history"), Txn: a.git.Txn, Commits: a.git.Commits, Overlays: a.git.Overlays,
 	})
 	a.git.Commit = history.Head
+	a.mount.Control.Failed = func(method string, err error) {
+		if strings.HasPrefix(method, "git.") { // a script knows nothing of outages, and takes git's failure for "no"
+			a.mount.Unanswered(err)
+		}
+	}
 	a.git.Handle(a.mount.Control)
 	history.Handle(a.mount.Control)
 }

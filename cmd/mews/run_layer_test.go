@@ -30,6 +30,12 @@ var lastingCases = map[string]layerCase{
 		{script: "echo needle > d/sub/x.o; grep -rl needle . > $T/out; holds $T/out ./d/sub/x.o"},
 		{script: "grep -rl needle . > $T/out; holds $T/out ./d/sub/x.o"}, {script: "find . -name '*.o' > $T/out; holds $T/out ./d/sub/x.o"},
 	},
+	"git applies a patch to it": {
+		{script: built}, {script: "echo 2 | diff -u -L a/d/a.o -L b/d/a.o d/a.o - | git apply; holds d/a.o 2; test -z \"$(git status -s)\""},
+	},
+	"a file that comes from the tree gets a number of its own": {
+		{script: "mv f f.o; echo 2 > f"}, {script: "test ! f -ef f.o"},
+	},
 	"a second attempt finds it": {
 		{flags: "--retries 1", script: "if test -e build; then echo 2 > g; else " + built + "cat f; theirs 'echo 2 > f'; : > g; fi", then: "holds g 2"},
 	},
@@ -77,6 +83,9 @@ var lastingCases = map[string]layerCase{
 	},
 	"but all of it does if it is moved into the tree": {
 		{script: built}, {script: "rename build dist"}, {flags: "--layer none", script: "holds dist/sub/y 1"},
+	},
+	"or out from under its rule": {
+		{script: "echo /d/sub/out >> .gitignore; echo 1 > d/sub/out"}, {script: "rename d e"}, {flags: "--layer none", script: "holds e/sub/out 1"},
 	},
 	"a .git does not last, and nor does a pipe": {
 		{script: built + "mkdir d/.git build/.git; mkfifo p.o"}, {script: "test -e build/x; test ! -e d/.git; test ! -e build/.git; test ! -e p.o"},
@@ -126,6 +135,9 @@ var staleCases = map[string]layerCase{
 	},
 	"a directory that was swapped for another": {
 		{script: copies + "mkdir e; echo 2 > e/a"}, {script: "mv d old; mv e d; make d/a.o; exit 3", code: 3}, {script: "make d/a.o; holds d/a.o 1"},
+	},
+	"one that was built, and moved with its product": {
+		{script: "echo 2 > d/a; cp d/a d/a.o; exit 3", code: 3}, {script: "mv d e; test e/a -nt e/a.o"},
 	},
 	"a file that was missing": {
 		{script: `printf 'all.o: $(wildcard d/?)\n\tcat $^ > all.o\n' > Makefile`}, {script: "rm d/b; make; exit 3", code: 3}, {script: "make; holds all.o 1 1"},
@@ -179,6 +191,16 @@ func TestTheLocalLayer(t *testing.T) {
 			})
 		}
 	}
+	t.Run("an edit that was staged before the mount, and abandoned", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		layerCase{{script: copies}}.check(t, s)
+		if got := s.start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews begin); echo 2 | mews put $D/f; mkfifo ready
+			mews mount --layer l m > ready & read _ < ready; (cd m/$D; cp f f.o); mews abort; wait`); got.code != exitDone {
+			t.Fatal(got)
+		}
+		s.must(t, "holds f.o 2; test f -nt f.o", "--layer", "l")
+	})
 	t.Run("a retry finds it from another mount", func(t *testing.T) {
 		t.Parallel()
 		s := cluster.newShell(t)
@@ -188,6 +210,14 @@ func TestTheLocalLayer(t *testing.T) {
 			t.Fatal(got)
 		}
 	})
+}
+
+func TestALayerKeepsNothingThatWasBuiltOnAFailedRequest(t *testing.T) {
+	cluster := startForRuns(t)
+	layerCase{
+		{flags: "--timeout 3s", script: ": > a.o; cd d/sub; " + cluster.whileStopped("test -e c || true") + "; until mews peek $D/f; do :; done", code: exitError},
+		{script: "test ! -e a.o"},
+	}.check(t, cluster.newShell(t))
 }
 
 func (runs layerCase) check(t *testing.T, s *shell) {

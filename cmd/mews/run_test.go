@@ -218,4 +218,10 @@ func TestARunThatWasRefusedAnAnswerDoesNotCommit(t *testing.T) {
 		t.Errorf("want an error, got %s", got)
 	}
 	shell.must(t, "holds g 1")
+
+	got = shell.run(t, "git status; "+cluster.whileStopped("git ls-files --error-unmatch d/a || gone=yes")+
+		"; until mews peek $D/f; do :; done; echo $gone > g", "--timeout", "3s")
+	if got.code != exitError || !strings.Contains(got.stderr, "the work is kept") {
+		t.Errorf("want an error after git's, got %s", got)
+	}
 }

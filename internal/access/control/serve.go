@@ -19,7 +19,12 @@ type Caller struct {
 }
 
 // A Mux has the handlers of one mount. The zero value has none.
-type Mux struct{ handlers sync.Map }
+type Mux struct {
+	// Failed, if set, is told of each error that a handler returns, before its caller is.
+	Failed func(method string, err error)
+
+	handlers sync.Map
+}
 
 type handler func(context.Context, Caller, json.RawMessage, io.Writer) error
 
@@ -113,6 +118,9 @@ func (x *Exchange) run(from Caller) {
 	}
 	if h, ok := x.mux.handlers.Load(call.Method); ok {
 		x.err = h.(handler)(x.ctx, from, call.Request, &replyWriter{x: x})
+		if x.err != nil && x.ctx.Err() == nil && x.mux.Failed != nil {
+			x.mux.Failed(call.Method, x.err)
+		}
 	} else {
 		x.err = workspace.Errorf(workspace.Invalid, `this mount does not answer %q; start the program with "mews run"`, call.Method)
 	}

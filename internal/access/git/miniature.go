@@ -28,6 +28,9 @@ type miniature struct {
 const stashLog = "logs/refs/stash"
 
 func (s *session) layOut(slice *repo.Slice) (*miniature, error) {
+	if s.Name == "apply" {
+		s.addPatched(slice)
+	}
 	r, err := mini.New()
 	if err != nil {
 		return nil, err

@@ -58,6 +58,16 @@ func (m *Mount) errnoFor(v *viewer, p workspace.Path, err error) syscall.Errno {
 	return m.errno(p, err)
 }
 
+// Unanswered taints the transaction if a call that was made for a program got no answer from the cluster.
+// The program may carry on without it, as after any other request that fails.
+func (m *Mount) Unanswered(err error) {
+	m.names.RLock()
+	defer m.names.RUnlock()
+	if errors.Is(err, workspace.Unavailable) || errors.Is(err, workspace.Overloaded) {
+		_ = m.errno(pathOf(err), err)
+	}
+}
+
 // taint keeps the transaction from committing, in any process, until p is dropped. Many programs take
 // any error to mean that a file is missing or empty, and go on, so their success says nothing of their work.
 func (m *Mount) taint(p workspace.Path, cause error) {
