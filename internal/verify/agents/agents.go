@@ -109,7 +109,7 @@ func (s *Session) launch(ctx context.Context, opts Options, url string) (*exec.C
 		"HOME=" + opts.Home, "TMPDIR=" + filepath.Join(opts.Home, "tmp"), "PWD=" + cmd.Dir,
 		"SHELL=/bin/bash", "LANG=C.UTF-8", "PATH=" + os.Getenv("PATH"),
 	}, opts.Env)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.SysProcAttr = ownGroup()
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) } // so that a mount is undone
 	cmd.WaitDelay = 20 * time.Second
 	return cmd, cmd.Start()

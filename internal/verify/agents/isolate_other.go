@@ -2,5 +2,9 @@
 
 package agents
 
+import "syscall"
+
 // Isolate can do nothing here. Only a dead proxy in their environment keeps the agents from the network.
 func Isolate() (bool, error) { return false, nil }
+
+func ownGroup() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
