@@ -38,6 +38,7 @@ const (
 type Archive struct {
 	Header
 	hash workspace.Hash
+	size int64
 	zip  *zip.Reader
 }
 
@@ -52,7 +53,7 @@ func Open(tx *client.Txn, dir workspace.Path) (*Archive, error) {
 	if err != nil || !isFile {
 		return nil, damaged(dir, errors.Join(err, workspace.IsDir))
 	}
-	a := new(Archive)
+	a := &Archive{size: info.Size()}
 	copy(a.hash[:], info.Sys().(*api.Entry).Hash)
 	if a.zip, err = zip.NewReader(content, info.Size()); err == nil {
 		err = a.decode(headerName, &a.Header)
@@ -105,12 +106,16 @@ func (a *Archive) Fetch(ctx context.Context, cache string, last Part) (objects s
 	return objects, nil
 }
 
+// extract takes no more than the size of the archive, so a small one cannot fill the disk.
 func (a *Archive) extract(name string, w io.Writer) error {
 	member, err := a.zip.Open(name)
 	if err != nil {
 		return err
 	}
 	defer member.Close()
+	if info, err := member.Stat(); err != nil || info.Size() < 0 || info.Size() > a.size {
+		return errors.New(name + " is larger than the whole history; import the repository again")
+	}
 	_, err = io.Copy(w, member)
 	return err
 }

@@ -68,16 +68,9 @@ func (h *History) guides(tx *client.Txn) (mini.Files, error) {
 	return files, nil
 }
 
-// build starts again if the oldest commits expire while it reads them, and leaves more of them to the gap each time.
-func (l *look) build(q query) (b *builder, err error) {
-	var floor workspace.Timestamp
-	for margin := time.Second; ; margin *= 4 {
-		b = &builder{chain: chain{look: l, query: q, floor: floor}, store: store{look: l, detail: q.Detail, pack: gitrepo.NewPack()}}
-		if err = b.run(); !errors.Is(err, workspace.Expired) || b.store.expired == 0 || margin > time.Minute {
-			return b, err
-		}
-		floor = b.store.expired.Add(margin)
-	}
+func (l *look) build(q query) (*builder, error) {
+	b := &builder{chain: chain{look: l, query: q}, store: store{look: l, detail: q.Detail, pack: gitrepo.NewPack()}}
+	return b, b.run()
 }
 
 func (b *builder) run() error {
@@ -178,8 +171,7 @@ func (b *builder) write() error {
 	if tree.err != nil {
 		return tree.err
 	} else if !b.whole {
-		last := commits[len(commits)-1]
-		b.out.Boundary, b.out.Oldest = last.ID, last.Committer.When
+		b.out.Boundary, b.out.Oldest = commits[len(commits)-1].ID, b.oldest
 	} else if err := b.writeGround(under, trees[len(trees)-1], now); err != nil {
 		return err
 	}

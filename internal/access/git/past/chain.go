@@ -29,7 +29,6 @@ type chain struct {
 	query
 	scope []workspace.Path
 	start workspace.Timestamp // the snapshot that has the tree of the first step
-	floor workspace.Timestamp // older commits are about to expire, and are left to the gap
 
 	steps  []*step
 	oldest workspace.Timestamp // of any step
@@ -61,12 +60,9 @@ func (c *chain) collect() error {
 		pinned := len(pins) > 0 && pins[len(pins)-1] >= at
 		if pinned {
 			at, pins = pins[len(pins)-1], pins[:len(pins)-1]
-		} else if at <= c.floor {
-			if c.whole = len(pins) == 0; c.whole {
-				return c.addParents()
-			}
-			_, _ = w.take(at)
-			continue
+		} else if at == 0 {
+			c.whole = true
+			break
 		}
 		s, err := c.step(w, at, pinned)
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/go-git/go-git/v5/plumbing/object"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/git/mini"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
 	"github.com/kestrel-works/mews/internal/access/imported"
@@ -70,9 +71,10 @@ func (b *builder) recall() point {
 	if last.at == 0 || last.at > b.end() || !slices.Equal(last.archives, b.archives) || !b.inScope(b.Top) {
 		return point{}
 	}
-	for range b.Client.Log(b.ctx, b.Top.String(), last.at, b.end()) {
-		return point{} // a commit has expired since, or it is too long ago to tell
-	}
+	b.Client.Log(b.ctx, b.Top.String(), last.at, b.end())(func(client.Commit, error) bool {
+		last.bottom = point{} // a commit has expired since, or it is too long ago to tell
+		return false
+	})
 	return last.bottom
 }
 

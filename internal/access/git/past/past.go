@@ -103,7 +103,7 @@ type miniature struct {
 
 	// Boundary, if set, is the commit at which the miniature stops short. It is there only as a parent.
 	Boundary string
-	Oldest   time.Time // of the commits above the boundary
+	Oldest   workspace.Timestamp // of the commits above the boundary
 }
 
 // A request is one call to a [History]. It has one of its fields set.

@@ -71,7 +71,8 @@ func TestExpiredCommitsAreSaidToBeMissing(t *testing.T) {
 	expired := newTask(t, c, "repo").git("rev-parse HEAD")
 	for kept := true; kept; time.Sleep(50 * time.Millisecond) {
 		kept = false
-		for range c.History(t.Context(), ".") {
+		for _, err := range c.History(t.Context(), ".") {
+			must(t, err)
 			kept = true
 		}
 	}

@@ -1,7 +1,6 @@
 package past
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -14,9 +13,10 @@ import (
 // A plan is an invocation whose revisions have been resolved.
 type plan struct {
 	*invocation
-	query query
-	args  []string // the options, and the revisions as a miniature knows them
-	paths []string // the pathspecs
+	query     query
+	args      []string // the options, and the revisions as a miniature knows them
+	revisions []string // only those
+	paths     []string // the pathspecs
 
 	commits  int      // how many operands name commits, and not files
 	positive bool     // some commit is to be shown, or walked back from
@@ -101,7 +101,7 @@ func (p *plan) addOperand(operand string, points []point, exists, mayBePath, exc
 		return nil
 	}
 	pieces, file := p.split(operand)
-	var text string
+	var text strings.Builder
 	for _, piece := range pieces {
 		if piece.isRevision {
 			if piece.text != "HEAD" { // which a miniature knows, and git may repeat
@@ -109,9 +109,9 @@ func (p *plan) addOperand(operand string, points []point, exists, mayBePath, exc
 			}
 			p.query.Points, points = append(p.query.Points, points[0]), points[1:]
 		}
-		text += piece.text
+		text.WriteString(piece.text)
 	}
-	p.args = append(p.args, text)
+	p.addRevision(text.String())
 	switch last := p.query.Points[len(p.query.Points)-1]; {
 	case file != "":
 		if p.query.Files = append(p.query.Files, file); last.Current {
@@ -127,21 +127,23 @@ func (p *plan) addOperand(operand string, points []point, exists, mayBePath, exc
 	return nil
 }
 
+func (p *plan) addRevision(text string) {
+	p.args, p.revisions = append(p.args, text), append(p.revisions, text)
+}
+
 func (p *plan) unknown(operand string) error {
 	if p.Name == "rev-parse" && p.hasAny("-q", "--quiet") {
 		return mini.Exit(1)
 	}
-	hint := errKnown
+	hint := "In a mews mount a revision is HEAD, main, origin/main, an imported tag, or a commit that git log still shows,\n" +
+		"with ~N or ^ if need be. Use '--' before a path that no longer exists."
 	if p.Name == "diff" && !meantAsRevision.MatchString(operand) { // it is more likely a path, so git's own words are the help
-		hint = errors.New("Use '--' to separate paths from revisions, like this:\n'git <command> [<revision>...] -- [<file>...]'") //nolint:staticcheck // it is prose
+		hint = "Use '--' to separate paths from revisions, like this:\n'git <command> [<revision>...] -- [<file>...]'"
 	}
-	return fmt.Errorf("ambiguous argument '%s': unknown revision or path not in the working tree.\n%w", operand, hint)
+	return fmt.Errorf("ambiguous argument '%s': unknown revision or path not in the working tree.\n%s", operand, hint)
 }
 
 var meantAsRevision = regexp.MustCompile(`[~^@]|^(origin/|master$|[0-9a-f]{7,40}$)`)
-
-var errKnown = errors.New(`In a mews mount a revision is HEAD, main, origin/main, an imported tag, or a commit that git log still shows,
-with ~N or ^ if need be. Use '--' before a path that no longer exists.`) //nolint:staticcheck // it is prose
 
 // addDefaults adds the commits that a command means without naming them.
 func (p *plan) addDefaults(r resolution, index, work point) {
@@ -150,11 +152,13 @@ func (p *plan) addDefaults(r resolution, index, work point) {
 		if p.hasAny("--cached", "--staged") {
 			p.args, work = slices.DeleteFunc(p.args, func(a string) bool { return a == "--cached" || a == "--staged" }), index
 		}
-		p.args, p.query.Points = append(p.args, work.Text), append(p.query.Points, work)
+		p.addRevision(work.Text)
+		p.query.Points = append(p.query.Points, work)
 	case p.isBlame() && !p.positive: // which starts from the work tree
 		p.query.Points = append(p.query.Points, r.Head)
 	case len(p.query.Points) == 0 && p.Name != "rev-list":
-		p.args, p.query.Points, p.commits = append(p.args, "HEAD"), append(p.query.Points, r.Head), 1
+		p.addRevision("HEAD")
+		p.query.Points, p.commits = append(p.query.Points, r.Head), 1
 	}
 	if !slices.ContainsFunc(p.query.Points, func(p point) bool { return p.Current }) {
 		return

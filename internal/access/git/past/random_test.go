@@ -56,7 +56,7 @@ var layouts = map[string]func(w *twin) workspace.Path{
 		w.grow(source, 26)
 		importTo(w.t, w.client, source, "below")
 		w.clone.sh("git reset -q --hard " + w.reroot(source, "git rev-parse $1:lib", "lib"))
-		for _, tag := range strings.Fields(source.sh("git tag")) {
+		for tag := range strings.FieldsSeq(source.sh("git tag")) {
 			if id := w.theirs[source.sh("git rev-parse $1^{commit}", tag)]; id != "" {
 				w.clone.sh("git tag $1 $2", tag, id)
 			}
@@ -118,7 +118,8 @@ func newTwin(t *testing.T, cluster *nodetest.Cluster, layout string) *twin {
 		must(t, err)
 		m.Author.When = land(t, author, top, m.Message, overlay).Time().UTC()
 		land(t, author, "elsewhere", "not seen", text(layout, w.line()))
-		for c := range author.HistoryAt(t.Context(), string(top), 0) {
+		for c, err := range author.History(t.Context(), string(top)) {
+			must(t, err)
 			w.clone.write(overlay)
 			w.theirs[idOf(c.Txn)] = w.clone.commit(m)
 			break
@@ -157,7 +158,7 @@ func (w *twin) survey() {
 	for id, theirs := range w.theirs {
 		ours[theirs] = id
 	}
-	for _, id := range strings.Fields(w.clone.sh("git rev-list HEAD")) {
+	for id := range strings.FieldsSeq(w.clone.sh("git rev-list HEAD")) {
 		if ours[id] == "" {
 			ours[id], w.theirs[id] = id, id
 		}
@@ -212,7 +213,7 @@ func (w *twin) command(from string) []string {
 		return slices.Concat([]string{"blame"}, w.maybe(2, "-L|2,4", "-L3,+2", "-w", "-s", "-e", "-l", "-n|-f", "--date=short", "--porcelain|HEAD", "--line-porcelain|HEAD~1"),
 			w.maybe(4, w.revision()), w.maybe(3, "--"), []string{w.file(from)})
 	case 5:
-		return slices.Concat([]string{"diff"}, w.maybe(2, "--stat", "--name-status", "-U1", "--cached"), []string{w.revision()}, w.pathspecs(from))
+		return slices.Concat([]string{"diff"}, w.maybe(2, "--stat", "--name-status", "-U1", "--cached", "--check"), []string{w.revision()}, w.pathspecs(from))
 	case 6:
 		return pick(w.Rand,
 			slices.Concat([]string{"diff"}, w.maybe(2, diffs...), w.maybe(1, w.revision()+"|"+w.revision(), ranges[2], ranges[3]), w.pathspecs(from)),

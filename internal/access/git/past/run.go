@@ -119,7 +119,9 @@ func (r *runner) relyOnDiff() error {
 		return nil
 	}
 	var names strings.Builder
-	if err := r.git(&names, "--name-only", "-z", "--no-renames", "--no-relative", "--no-exit-code"); err != nil {
+	cmd := r.repo.Git(r.Command, slices.Concat([]string{"diff", "--name-only", "-z", "--no-renames"}, r.revisions, []string{"--"}, r.paths)...)
+	cmd.Stdout = &names
+	if err := mini.Run(cmd); err != nil {
 		return err
 	}
 	return r.rely(strings.FieldsFunc(names.String(), func(r rune) bool { return r == 0 }))
@@ -157,6 +159,9 @@ func (r *runner) deepen() error {
 		}); err != nil {
 			return err
 		}
+		if inOrder { // the next run must repeat what has been printed, or fail if that has expired
+			r.query.Points = append(r.query.Points, point{Layer: kept, At: r.miniature.Oldest})
+		}
 	}
 	return out.finish()
 }
@@ -169,7 +174,7 @@ func (r *runner) hasEnough(limit int) bool {
 		cmd.Stdout = &age
 		_ = cmd.Run() // which leaves no number if it fails
 		seconds, err := strconv.ParseInt(strings.TrimSpace(strings.TrimPrefix(age.String(), "--max-age=")), 10, 64)
-		if err == nil && r.miniature.Oldest.Before(time.Unix(seconds, 0)) {
+		if err == nil && r.miniature.Oldest.Time().Before(time.Unix(seconds, 0)) {
 			return true
 		}
 	}
@@ -183,7 +188,7 @@ func (r *runner) hasEnough(limit int) bool {
 	return cmd.Run() != nil || strings.Count(marks.String(), mark) >= limit
 }
 
-func (r *runner) git(out io.Writer, more ...string) error { return mini.Run(r.command(out, more...)) }
+func (r *runner) git(out io.Writer) error { return mini.Run(r.command(out)) }
 
 // command is the caller's, in the miniature and with some more options.
 func (r *runner) command(out io.Writer, more ...string) *exec.Cmd {

@@ -44,9 +44,8 @@ type store struct {
 	detail   imported.Part
 	listings []*listing // that the trees start from; a later one is laid over an earlier
 
-	mu      sync.Mutex
-	pack    *gitrepo.Pack
-	expired workspace.Timestamp // the newest snapshot that has been refused
+	mu   sync.Mutex
+	pack *gitrepo.Pack
 }
 
 // A want is a version to be fetched.
@@ -78,9 +77,7 @@ func (s *store) fetch(wants []want) error {
 		v, err := s.version(w)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if errors.Is(err, workspace.Expired) {
-			s.expired = max(s.expired, w.at)
-		} else if s.pack.Size() > mostBytes {
+		if s.pack.Size() > mostBytes {
 			err = errTooMuch
 		}
 		w.into[w.name] = v
