@@ -18,6 +18,7 @@ func TestGitInAMountGoesBackThroughAnImportedHistory(t *testing.T) {
 	s.must(t, `echo 4 >>lib/a; git commit -qam fourth; echo 5 >>lib/a; cd lib
 		git log --format=%s >$T/out; holds $T/out fourth third second first
 		git blame --line-porcelain a | sed -n 's/^summary //p' >$T/out; holds $T/out first second third fourth "Version of lib/a from lib/a"
+		git tag >$T/out; git tag -l "v*" >>$T/out; holds $T/out v1 v1
 		git diff v1 | grep '^+[0-9]' >$T/out; holds $T/out +2 +3 +4 +5
 		git show $(git rev-parse --short HEAD~2):./a >$T/out; holds $T/out 1 2
 		test $(git rev-parse HEAD~1) = $(git log -1 --format=%H --grep third)`)

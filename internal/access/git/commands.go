@@ -67,7 +67,7 @@ var commands = map[string]command{
 	},
 
 	"branch":       query,
-	"tag":          query,
+	"tag":          {head: true, prepare: prepareTag},
 	"symbolic-ref": query,
 	"show-ref":     query,
 	"for-each-ref": query,
@@ -141,6 +141,14 @@ func prepareShow(s *session) error {
 		}
 	}
 	s.request.Shows = true
+	return nil
+}
+
+// prepareTag leaves listing to the history, since the only tags are imported ones.
+func prepareTag(s *session) error {
+	if len(s.operands) == 0 || s.has("-l", "--list") {
+		return errHistory
+	}
 	return nil
 }
 

@@ -26,6 +26,7 @@ var advice = map[string][]string{
 	`to apply or undo a commit, pipe "git show REV" to "git apply" or "git apply -R"`: {"cherry-pick", "revert", "am"},
 	`use "git log", or "git stash list"`:                                              {"reflog"},
 	`use "git diff"`:                                                                  {"difftool", "format-patch"},
+	`use "git ls-files", or "git show REV:dir"`:                                       {"ls-tree"},
 	`copy the files with cp or tar`:                                                   {"archive", "bundle"},
 	`there is nothing to maintain`:                                                    {"gc", "fsck", "prune", "repack", "maintenance"},
 }

@@ -71,6 +71,9 @@ func parse(c mini.Command) (*invocation, error) {
 		case arg == "--":
 			in.hasDash, in.paths = true, args[1:]
 			return in, nil
+		case c.Name == "tag": // whose operands are patterns
+			in.words = append(in.words, word{option: args[:1]})
+			continue
 		case allBranches.MatchString(arg) && c.Name != "describe": // there is only one, and every tag is on it
 			arg = "HEAD"
 		case c.Name == "cat-file" && slices.Contains([]string{"blob", "tree", "commit", "tag"}, arg):

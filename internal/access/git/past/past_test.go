@@ -1,7 +1,9 @@
 package past
 
 import (
+	"archive/zip"
 	"context"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +20,7 @@ import (
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/backup"
 	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/internal/access/imported"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -29,7 +32,6 @@ const (
 
 // start returns a cluster that has a repository of two commits imported as "repo".
 func start(t *testing.T, o nodetest.Options) (*nodetest.Cluster, *client.Client, clone) {
-	t.Parallel()
 	source := newClone(t)
 	source.sh(`mkdir lib; echo secret >password; echo 1 >lib/a; echo 1 >lib/b; git add -A; git commit -qm first
 		git rm -q password; echo 2 >>lib/a; git commit -qam second`)
@@ -40,6 +42,7 @@ func start(t *testing.T, o nodetest.Options) (*nodetest.Cluster, *client.Client,
 }
 
 func TestThePastIsNotAReadButWhatIsShownAtHeadIs(t *testing.T) {
+	t.Parallel()
 	_, c, _ := start(t, nodetest.Options{})
 	land(t, c, "repo", "third", text("lib/a", "3\n"))
 	for line, isRead := range map[string]bool{
@@ -57,6 +60,7 @@ func TestThePastIsNotAReadButWhatIsShownAtHeadIs(t *testing.T) {
 }
 
 func TestATaskThatFollowsIsShownTheVersionThatItReliesOn(t *testing.T) {
+	t.Parallel()
 	_, c, _ := start(t, nodetest.Options{})
 	k := newTask(t, c, "repo", client.Follow())
 	land(t, c, "repo", "third", text("lib/a", "3\n"))
@@ -64,6 +68,7 @@ func TestATaskThatFollowsIsShownTheVersionThatItReliesOn(t *testing.T) {
 }
 
 func TestExpiredCommitsAreSaidToBeMissing(t *testing.T) {
+	t.Parallel()
 	_, c, source := start(t, nodetest.Options{Settings: &api.Settings{RetentionMs: 3000}})
 	importTo(t, c, source, "untouched")
 	land(t, c, "repo", "third", text("lib/a", "1\n2\n3\n"))
@@ -88,6 +93,7 @@ func TestExpiredCommitsAreSaidToBeMissing(t *testing.T) {
 }
 
 func TestCommitsHaveTheSameIDsForEveryTask(t *testing.T) {
+	t.Parallel()
 	_, c, _ := start(t, nodetest.Options{})
 	land(t, c, "repo", "third", text("lib/a", "3\n"))
 	id := newTask(t, c, "repo").git("rev-parse HEAD")
@@ -99,6 +105,7 @@ func TestCommitsHaveTheSameIDsForEveryTask(t *testing.T) {
 }
 
 func TestCopiesOfARepositoryEachHaveItsHistory(t *testing.T) {
+	t.Parallel()
 	_, c, source := start(t, nodetest.Options{})
 	importTo(t, c, source, "second")
 	k := newTask(t, c, workspace.Root)
@@ -109,6 +116,7 @@ func TestCopiesOfARepositoryEachHaveItsHistory(t *testing.T) {
 }
 
 func TestATokenSeesOnlyTheHistoryOfWhatItMayRead(t *testing.T) {
+	t.Parallel()
 	cluster, c, source := start(t, nodetest.Options{Secure: true})
 	admin := newTask(t, c, "repo")
 	admin.expect("show HEAD~1:password", "secret")
@@ -124,6 +132,7 @@ func TestATokenSeesOnlyTheHistoryOfWhatItMayRead(t *testing.T) {
 }
 
 func TestHistorySurvivesABackupAndAMove(t *testing.T) {
+	t.Parallel()
 	_, c, source := start(t, nodetest.Options{})
 	many := mini.Files{}
 	for i := range 1500 { // so that a restore is several commits
@@ -142,6 +151,7 @@ func TestHistorySurvivesABackupAndAMove(t *testing.T) {
 }
 
 func TestOnlyWhatACommandNeedsIsFetched(t *testing.T) {
+	t.Parallel()
 	_, c, _ := start(t, nodetest.Options{})
 	land(t, c, "repo", "third", text("lib/a", "3\n"))
 	k := newTask(t, c, "repo")
@@ -162,6 +172,7 @@ func (h *hangUp) Write(p []byte) (int, error) {
 }
 
 func TestALongLogStartsAtOnceAndRepeatsNothing(t *testing.T) {
+	t.Parallel()
 	_, c, _ := start(t, nodetest.Options{})
 	want := []string{"first", "second"}
 	for i := range 150 {
@@ -189,6 +200,8 @@ func TestNothingCommittedMakesGitRunAnything(t *testing.T) {
 	land(t, c, "repo", "third", text(".git/config", config).With(text(".gitconfig", config), text(".gitattributes", "* diff=x filter=x\n"), text("lib/a", "3\n")))
 	k := newTask(t, c, "repo")
 	home.write(text("lib/a", "4\n"))
+	home.write(text("config", config))
+	t.Setenv("GIT_CONFIG_GLOBAL", filepath.Join(home.dir, "config")) // a driver of the user's, which the tree selects
 	k.dir = home.dir
 	for _, line := range []string{"log -p --ext-diff --textconv", "show", "blame lib/a", "diff HEAD~2"} {
 		if out := k.git(line); strings.Contains(out, ".git/config") {
@@ -202,7 +215,23 @@ func TestNothingCommittedMakesGitRunAnything(t *testing.T) {
 	newTask(t, c, "repo").refuses("log", "import the repository again")
 }
 
+func TestASmallHistoryCannotFillTheDisk(t *testing.T) {
+	t.Parallel()
+	_, c, _ := start(t, nodetest.Options{})
+	var bomb strings.Builder
+	archive := zip.NewWriter(&bomb)
+	header, _ := archive.Create("header")
+	must(t, gob.NewEncoder(header).Encode(imported.Header{Commits: 1}))
+	pack, _ := archive.Create("commits.pack")
+	_, err := pack.Write(make([]byte, 10<<20))
+	must(t, errors.Join(err, archive.Close()))
+	land(t, c, "repo", "third", text(workspace.HistoryName, bomb.String()))
+	land(t, c, "repo", "fourth", text("lib/a", ""))
+	newTask(t, c, "repo").refuses("show 1234567", "commits.pack is larger")
+}
+
 func TestWhatCannotBeAnsweredSaysWhatToDo(t *testing.T) {
+	t.Parallel()
 	_, c, _ := start(t, nodetest.Options{})
 	land(t, c, "repo", "third", text("large", strings.Repeat("x", mini.MaxFile+1)))
 	k := newTask(t, c, "repo")

@@ -148,6 +148,8 @@ var meantAsRevision = regexp.MustCompile(`[~^@]|^(origin/|master$|[0-9a-f]{7,40}
 // addDefaults adds the commits that a command means without naming them.
 func (p *plan) addDefaults(r resolution, index, work point) {
 	switch {
+	case p.Name == "tag":
+		p.query.Points = []point{{Layer: older}}
 	case p.Name == "diff" && p.commits == 1:
 		if p.hasAny("--cached", "--staged") {
 			p.args, work = slices.DeleteFunc(p.args, func(a string) bool { return a == "--cached" || a == "--staged" }), index
@@ -202,7 +204,7 @@ func (p *plan) choose() {
 		diffs, q.Sparse = len(q.Files) > 0, true
 	case "describe":
 		diffs, q.Depth = false, everything
-	case "rev-list", "shortlog":
+	case "rev-list", "shortlog", "tag":
 		diffs = false
 	case "whatchanged":
 		diffs = true

@@ -24,7 +24,7 @@ import (
 	"github.com/kestrel-works/mews/internal/access/git/mini"
 )
 
-// Commands are those that [Run] answers. It answers diff and rev-parse too, if they name a revision.
+// Commands are those that [Run] answers. It answers diff and rev-parse too, if they name a revision, and lists tags.
 var Commands = []string{"log", "whatchanged", "shortlog", "rev-list", "show", "cat-file", "blame", "annotate", "describe", "merge-base"}
 
 // An asker puts a request to the [History], and decodes the answer.
