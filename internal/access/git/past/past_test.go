@@ -144,6 +144,12 @@ func TestHistorySurvivesABackupAndAMove(t *testing.T) {
 	must(t, err)
 	_, err = backup.Restore(t.Context(), restored, dir, "", io.Discard)
 	must(t, err)
+	for last, err := range restored.History(t.Context(), "repo") {
+		if err != nil || len(last.Changes) != 1 || !last.Changes[0].Path.IsHistory() {
+			t.Errorf("the history was not restored last, and alone (%v)", err)
+		}
+		break
+	}
 	newTask(t, restored, "repo").expect(subjects, gapSubject+"\nsecond\nfirst")
 
 	must(t, restored.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error { return tx.Rename("repo", "moved") }))
