@@ -63,6 +63,7 @@ A full window of 180,000 commits was not measured.
 
 - The comparison with a clone found that a file's first commit passed for the root (`^` in blame), that `--parents` showed the
   miniature's boundary, and that leaving out a repository which a path does not reach changed the join's first parent.
+- With more seeds it found that `show -s` reads blobs, which a warm cache had hidden, and that `blame` lost a file that was renamed in the gap.
 - It also found that `--follow` detects copies from any file of the tree, and that with `--skip` it counts commits to other files.
   The first is a documented difference, and the test makes no copies. The second is refused.
 - The builder at first started again when the oldest commit expired under it. In 103 logs across the horizon that never happened, because

@@ -215,6 +215,9 @@ func (b *builder) fetch(under ground) (now versions, undos []versions, _ error) 
 			wantNow(name)
 		}
 	}
+	for _, p := range under.renamed {
+		now[b.nameOf(p)] = version{}
+	}
 	if err := b.store.fetch(wants); err != nil {
 		return nil, nil, err
 	}

@@ -124,21 +124,26 @@ func (c *chain) follow(w *walk, commit client.Commit) ([]client.Changed, error) 
 	return commit.Changes, err
 }
 
-// widen adds removed files to the scope, and returns those that it has added. Many are usually
-// a directory that has moved, so then it takes only those that are named like a file in scope.
-func (c *chain) widen(removed []workspace.Path) (added []workspace.Path, _ error) {
-	const many = 64
-	for _, p := range removed {
-		alike := slices.ContainsFunc(c.scope, func(q workspace.Path) bool { return q.Name() == p.Name() })
-		if !c.inScope(p) && (alike || len(removed) <= many) {
-			if err := c.probeTo(p); err != nil {
-				return nil, err
-			}
-			added = append(added, p)
+// widen adds to the scope the removed files that may have been renamed into it, and returns them.
+func (c *chain) widen(removed []workspace.Path) ([]workspace.Path, error) {
+	added := c.sources(removed)
+	for _, p := range added {
+		if err := c.probeTo(p); err != nil {
+			return nil, err
 		}
 	}
 	c.scope = append(c.scope, added...)
 	return added, nil
+}
+
+// sources chooses among removed files those that may have been renamed into the scope. Many are
+// usually a directory that has moved, so then it takes only those that are named like a file in scope.
+func (c *chain) sources(removed []workspace.Path) []workspace.Path {
+	const many = 64
+	return slices.DeleteFunc(slices.Clone(removed), func(p workspace.Path) bool {
+		alike := slices.ContainsFunc(c.scope, func(q workspace.Path) bool { return q.Name() == p.Name() })
+		return c.inScope(p) || !alike && len(removed) > many
+	})
 }
 
 func (c *chain) inScope(p workspace.Path) bool {

@@ -46,6 +46,7 @@ type ground struct {
 	known   point                 // the bottom, if that has been settled
 	files   map[string]*api.Entry // otherwise, all in scope at the start
 	changed []string              // and the paths that differ from the imported histories there
+	renamed []workspace.Path      // imported files, out of scope, that the gap may have renamed into it
 }
 
 // settled remembers the bottom of the whole top's history, because finding it takes a listing of every file.
@@ -107,7 +108,34 @@ func (b *builder) findGround() (g ground, err error) {
 	if g.known.Layer == nowhere {
 		g.changed = b.compare(g.files)
 	}
-	return g, nil
+	if b.Follow && len(b.store.listings) > 0 {
+		g.renamed, err = b.renamedInGap()
+	}
+	return g, err
+}
+
+// renamedInGap lists the whole top, but only if the gap has made a file that is in scope.
+func (b *builder) renamedInGap() ([]workspace.Path, error) {
+	files, err := b.scan(b.end(), b.scope)
+	made := false
+	for name := range files {
+		was, _ := b.store.imported(name, nil)
+		made = made || was.Path == ""
+	}
+	if !made || err != nil {
+		return nil, err
+	} else if files, err = b.scan(b.end(), []workspace.Path{b.Top}); err != nil {
+		return nil, err
+	}
+	var removed []workspace.Path
+	for _, l := range b.store.listings {
+		for name := range l.files {
+			if files[name] == nil {
+				removed = append(removed, b.Top.Join(name))
+			}
+		}
+	}
+	return b.sources(removed), nil
 }
 
 func (b *builder) compare(files map[string]*api.Entry) (changed []string) {

@@ -104,6 +104,16 @@ func TestCommitsHaveTheSameIDsForEveryTask(t *testing.T) {
 	}
 }
 
+func TestBlameFollowsARenameInTheGap(t *testing.T) {
+	t.Parallel()
+	_, c, source := start(t, nodetest.Options{})
+	source.sh("mv lib/a renamed")
+	importTo(t, c, source, "dirty")
+	if blamed := newTask(t, c, "dirty").git("blame -s HEAD renamed"); strings.Count(blamed, " lib/a ") != 2 {
+		t.Errorf("git blame printed\n%s", blamed)
+	}
+}
+
 func TestCopiesOfARepositoryEachHaveItsHistory(t *testing.T) {
 	t.Parallel()
 	_, c, source := start(t, nodetest.Options{})

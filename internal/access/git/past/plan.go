@@ -186,6 +186,7 @@ func (p *plan) choose() {
 	if len(q.Files) > 0 && (p.commits == 0 || len(q.Scope) > 0) {
 		q.Scope = append(q.Scope, q.Files...)
 	}
+	q.Files = append(q.Files, p.scope(lines)...)
 	diffs := slices.ContainsFunc(p.options, func(o string) bool { return !needsNoDiff.MatchString(o) && !noPatch.MatchString(o) })
 	switch p.Name {
 	case "blame", "annotate":
@@ -197,7 +198,7 @@ func (p *plan) choose() {
 		q.Files = q.Scope
 	case "show", "cat-file":
 		q.Sparse, q.Depth, q.Parents = !p.bounded, min(p.commits, 1), q.Parents || p.Name == "cat-file" && p.commits > 0
-		diffs = diffs || !p.has(noPatch) || len(q.Files) > 0
+		diffs = true // even with -s, it looks for renames
 	case "diff":
 		diffs, q.Sparse = true, true
 	case "rev-parse", "merge-base":

@@ -35,6 +35,7 @@ type twin struct {
 	commits []string          // the task's
 	tags    []string
 	paths   []string // that have ever been
+	ran     int
 }
 
 // layouts each import something, and leave the clone with the history that should be seen from the top that they return.
@@ -249,6 +250,9 @@ func (w *twin) compare() bool {
 	from := pick(w.Rand, "", "", "", "lib")
 	if _, err := os.Stat(filepath.Join(w.dir, from)); err != nil {
 		from = ""
+	}
+	if w.ran++; w.ran%2 == 0 { // or a command could do with what another had fetched
+		must(w.t, os.RemoveAll(w.Cache))
 	}
 	args := w.command(from)
 	got, complaint, status := w.run(from, args...)
