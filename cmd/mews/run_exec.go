@@ -52,12 +52,14 @@ func (a *attempt) execute(ctx context.Context, stdin io.Reader) error {
 	args, env := a.command, a.env
 	if a.session != nil {
 		args, env = a.session.Args, slices.Concat(env, a.session.Env)
-		defer a.warnIfUnhooked()
 	}
 	cmd := a.program(ctx, args...)
 	cmd.Env = env
 	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = stdin, exact(a.stdout), exact(a.stderr), a.extraFiles(a.berth.lock)
 	err := cmd.Run()
+	if err == nil && a.session != nil && a.session.PID() == 0 {
+		a.notef("mews: %s ran no hook, so its model could not be told of conflicts; see whether a flag or a setting turns hooks off", a.harness.Name)
+	}
 	exit, ok := errors.AsType[*exec.ExitError](err)
 	if !ok {
 		return err

@@ -48,12 +48,6 @@ func (a *attempt) openSession(ctx context.Context) (err error) {
 	return err
 }
 
-func (a *attempt) warnIfUnhooked() {
-	if a.session.PID() == 0 {
-		a.notef("mews: %s ran no hook, so its model could not be told of conflicts; see whether a flag or a setting turns hooks off", a.harness.Name)
-	}
-}
-
 func hookCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:    "hook ROOT KEY",

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -16,7 +17,7 @@ import (
 )
 
 // claude is Claude Code. It has a hook for the end of a whole batch of tool calls, which is exactly when there can be news.
-var claude = &Harness{Name: "claude", Tested: []string{"2.1.358"}, Attach: attachClaude, Needless: claudeCountsFiles}
+var claude = &Harness{Name: "claude", Tested: []string{"2.1.358"}, Attach: attachClaude, Scans: claudeIndexes, Needless: claudeCountsFiles}
 
 // claudeRoom is under the 10,000 characters past which Claude Code gives the model only the start of a hook's text.
 const claudeRoom = 9900
@@ -26,6 +27,13 @@ const claudeRoom = 9900
 // No tool of the model's has these arguments, and a shell stands between Claude Code and any command.
 func claudeCountsFiles(p mount.Process) bool {
 	return len(p.Args) == 5 && slices.Equal(p.Args[:4], []string{"rg", "--no-config", "--files", "--hidden"}) && p.Exe == p.Parent().Exe
+}
+
+// claudeIndexes recognises the listing from which Claude Code, at a terminal, completes the names that a person types.
+// Its parent is the run's own command. A tool's shell could become such a process by exec, but would have CLAUDE_PID.
+func claudeIndexes(p mount.Process) bool {
+	return slices.Equal(p.Args[max(0, len(p.Args)-2):], []string{"ls-files", "--recurse-submodules"}) &&
+		p.Parent().Parent().PID == os.Getpid() && p.Getenv("CLAUDE_PID") != strconv.Itoa(p.Parent().PID)
 }
 
 // attachClaude brings the hook in as a plugin for this session. Unlike --settings, that flag may be given

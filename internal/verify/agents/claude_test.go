@@ -27,6 +27,8 @@ func TestClaude(t *testing.T) {
 		"instructions":       claudeInstructions,
 		"committed-settings": claudeCommittedSettings,
 		"file-count":         func(w *world) { claudeFileCount(w, false) },
+		"file-index":         func(w *world) { claudeFileIndex(w, false) },
+		"file-index-strict":  func(w *world) { claudeFileIndex(w, true) },
 		"file-count-strict":  func(w *world) { claudeFileCount(w, true) },
 	} {
 		t.Run(name, func(t *testing.T) { scenario(newWorld(t, agents.Claude)) })
@@ -242,11 +244,29 @@ func claudeCommittedSettings(w *world) {
 
 // claudeFileCount turns telemetry on, so that Claude Code lists the whole tree as it starts.
 func claudeFileCount(w *world, strict bool) {
+	w.lands(claudeScan(w, agents.Options{Env: []string{"CLAUDE_CODE_DISABLE_NONESSENTIAL_TRAFFIC="}}, strict))
+}
+
+// claudeFileIndex starts Claude Code without -p, at a terminal, where it lists the whole tree for completion.
+func claudeFileIndex(w *world, strict bool) {
+	const atTerminal = `
+		printf '{"hasCompletedOnboarding": true, "customApiKeyResponses": {"approved": ["dummy"]}, "projects": {"%s": {"hasTrustDialogAccepted": true}}}' \
+			~/.mews/run/0/tree/$0 >~/.claude.json
+		for arg; do [ "$arg" = -p ] || command+=" ${arg@Q}"; done
+		exec script -qefc "exec $command" /dev/null < <(sleep 600)`
+	s := claudeScan(w, agents.Options{Wrap: []string{"bash", "-c", atTerminal, w.dir}, Env: []string{"TERM=xterm"}}, strict)
+	s.do(agents.Shell("exec git ls-files --recurse-submodules")) // what the model lists is relied on, however like the scan it looks
+	w.change("deep/down/last", "%s")
+	w.tells(s.do(idle), "deep/down/last")
+}
+
+// claudeScan shows that a scan of the whole tree is relied on only under --strict, and that the model learns nothing from it.
+func claudeScan(w *world, opts agents.Options, strict bool) *session {
 	planted := token()
 	w.change("deep/down/"+planted, planted)
-	s := w.runWith(agents.Options{Env: []string{"CLAUDE_CODE_DISABLE_NONESSENTIAL_TRAFFIC="}}, fmt.Sprint("--strict=", strict))
+	s := w.runWith(opts, fmt.Sprint("--strict=", strict))
 	s.do(agents.Write("out.txt", "mine\n"))
-	told, rounds := false, map[bool]int{false: 5, true: 200}[strict] // nothing says when the scan is done
+	told, rounds := false, map[bool]int{false: 10, true: 200}[strict] // nothing says when the scan is done
 	for ; !told && rounds > 0; rounds-- {
 		w.change("deep/down/"+token(), "%s")
 		told = claudeTold(s.do(idle))
@@ -254,7 +274,8 @@ func claudeFileCount(w *world, strict bool) {
 	if told != strict {
 		w.Errorf("the task relied on the scan: %v, want %v", told, strict)
 	}
-	if w.lands(s); !strict && s.Sent(planted) {
+	if s.Sent(planted) {
 		w.Error("a name that only the scan could have seen reached the model")
 	}
+	return s
 }

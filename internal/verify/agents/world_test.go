@@ -65,7 +65,7 @@ func (w *world) runWith(opts agents.Options, flags ...string) *session {
 
 func (w *world) options(opts agents.Options, flags ...string) agents.Options {
 	opts.CLI = w.cli
-	opts.Wrap = slices.Concat([]string{filepath.Join(w.tmp, "mews"), "run", "-C", w.dir}, flags, []string{"--"})
+	opts.Wrap = slices.Concat(opts.Wrap, []string{filepath.Join(w.tmp, "mews"), "run", "-C", w.dir}, flags, []string{"--"})
 	// The mount point outlasts the test, since removing it could stop another's sandbox from starting: see agents.Isolate.
 	opts.Env = append(opts.Env, "MEWS_HOME="+filepath.Join(w.tmp, "home"), "MEWS_ADDR="+strings.Join(addrs, ","), "MEWS_AUTHOR=the-agent", "GORACE="+gorace)
 	return opts
