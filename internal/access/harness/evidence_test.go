@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/kestrel-works/mews/internal/access/repair"
 )
@@ -13,11 +15,13 @@ type heard []*repair.Notice
 
 func (h *heard) Heard(n *repair.Notice) { *h = append(*h, n) }
 
+// These are rows of Claude Code's transcript.
+const (
+	whole  = `{"type":"attachment","attachment":{"type":"hook_additional_context","content":["a \u003c diff\n[mark]"]}}` + "\n"
+	answer = `{"type":"assistant","message":{"model":"m"}}` + "\n"
+)
+
 func TestOnlyAWholeNoticeThatWasAnsweredIsHeard(t *testing.T) {
-	const (
-		whole  = `{"type":"attachment","attachment":{"type":"hook_additional_context","content":["a \u003c diff\n[mark]"]}}` + "\n"
-		answer = `{"type":"assistant","message":{"model":"m"}}` + "\n"
-	)
 	edit := func(row, old, text string) string { return strings.Replace(row, old, text, 1) }
 	for name, c := range map[string]struct {
 		transcript string
@@ -48,6 +52,20 @@ func TestOnlyAWholeNoticeThatWasAnsweredIsHeard(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACallWaitsForATranscriptThatLags(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "transcript")
+	check(t, os.WriteFile(path, nil, 0o600))
+	synctest.Test(t, func(t *testing.T) {
+		var run claudeRun
+		var got heard
+		run.outbox.Sent(&repair.Notice{Text: "a < diff\n[mark]"})
+		time.AfterFunc(time.Second, func() { _ = os.WriteFile(path, []byte(whole+answer), 0o600) })
+		if check(t, run.awaitEvidence(t.Context(), &got, path)); len(got) != 1 {
+			t.Error("the call went ahead before the notice was known to have been heard")
+		}
+	})
 }
 
 func TestATranscriptInTheTreeIsRefused(t *testing.T) {
