@@ -17,7 +17,10 @@ import (
 )
 
 // claude is Claude Code. It has a hook for the end of a whole batch of tool calls, which is exactly when there can be news.
-var claude = &Harness{Name: "claude", Tested: []string{"2.1.358"}, Attach: attachClaude, Scans: claudeIndexes, Needless: claudeCountsFiles}
+var claude = &Harness{
+	Name: "claude", Tested: []string{"2.1.358"}, Attach: attachClaude,
+	Scans: claudeIndexes, Needless: claudeCountsFiles, Greps: claudeGreps,
+}
 
 // claudeRoom is under the 10,000 characters past which Claude Code gives the model only the start of a hook's text.
 const claudeRoom = 9900
@@ -30,11 +33,16 @@ func claudeCountsFiles(p mount.Process) bool {
 }
 
 // claudeIndexes recognises the listing from which Claude Code, at a terminal, completes the names that a person types.
-// Its parent is the run's own command. A tool's shell could become such a process by exec, but would have CLAUDE_PID.
+// That may be before any hook has run, so Claude Code is known here as the run's own command.
 func claudeIndexes(p mount.Process) bool {
 	return slices.Equal(p.Args[max(0, len(p.Args)-2):], []string{"ls-files", "--recurse-submodules"}) &&
-		p.Parent().Parent().PID == os.Getpid() && p.Getenv("CLAUDE_PID") != strconv.Itoa(p.Parent().PID)
+		p.Parent().Parent().PID == os.Getpid() && claudesOwn(p)
 }
+
+func claudeGreps(l *Launch, p mount.Process) bool { return p.Parent().PID == l.PID() && claudesOwn(p) }
+
+// claudesOwn tells a child that Claude Code has started for itself from a tool's shell that has become another program.
+func claudesOwn(p mount.Process) bool { return p.Getenv("CLAUDE_PID") != strconv.Itoa(p.Parent().PID) }
 
 // attachClaude brings the hook in as a plugin for this session. Unlike --settings, that flag may be given
 // many times, so it displaces nothing of the user's. It has no bearing on which other hooks are trusted.

@@ -87,7 +87,7 @@ func children(pid int) (all []mount.Process) {
 	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
 	for _, list := range lists {
 		pids, _ := os.ReadFile(list)
-		for _, field := range strings.Fields(string(pids)) {
+		for field := range strings.FieldsSeq(string(pids)) {
 			child, _ := strconv.Atoi(field)
 			all = append(all, mount.ProcessOf(child))
 		}

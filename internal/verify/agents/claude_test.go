@@ -3,6 +3,7 @@ package agents_test
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -59,8 +60,10 @@ func claudeSearchTools(w *world) {
 	s := w.runWith(agents.Options{Args: []string{"--allowedTools", "Grep", "Glob"}})
 	w.tells(s.do(agents.Tool("Grep", map[string]any{"pattern": "frobnicate"})), "src/caller.txt")
 	w.tells(s.do(agents.Tool("Glob", map[string]any{"pattern": "**/ma*.txt"})), "src/main.txt")
+	w.tells(s.do(agents.Tool("Grep", map[string]any{"pattern": "^last", "output_mode": "content"})), "src/main.txt:10:last")
+	w.change("src/main.txt", strings.Replace(project["src/main.txt"], "first", "%s", 1)) // which moves that line's bytes, but not the line
 	w.commit(map[string]string{"src/limit.txt": "no match\n", "src/other.txt": "nor here\n"})
-	turn := s.do(agents.Shell("mews reads")) // which has to read both searches back from the journal
+	turn := s.do(agents.Shell("mews reads")) // which has to read the searches back from the journal
 	if w.tells(turn, `Glob {"pattern":"**/ma*.txt"}`); claudeTold(turn) {
 		w.Error("the task relied on files that were only scanned")
 	}
@@ -249,12 +252,17 @@ func claudeFileCount(w *world, strict bool) {
 
 // claudeFileIndex starts Claude Code without -p, at a terminal, where it lists the whole tree for completion.
 func claudeFileIndex(w *world, strict bool) {
+	// The wrapper answers the questions of a first start, one of which is about the mount's path.
+	const wrapper = `#!/bin/sh
+		echo '{"hasCompletedOnboarding": true, "customApiKeyResponses": {"approved": ["dummy"]},
+			"projects": {"'$PWD'": {"hasTrustDialogAccepted": true}}}' >~/.claude.json
+		exec %s/claude "$@"`
 	const atTerminal = `
-		printf '{"hasCompletedOnboarding": true, "customApiKeyResponses": {"approved": ["dummy"]}, "projects": {"%s": {"hasTrustDialogAccepted": true}}}' \
-			~/.mews/run/0/tree/$0 >~/.claude.json
-		for arg; do [ "$arg" = -p ] || command+=" ${arg@Q}"; done
+		for arg; do case $arg in -p) ;; */claude) command+=" $0" ;; *) command+=" ${arg@Q}" ;; esac; done
 		exec script -qefc "exec $command" /dev/null < <(sleep 600)`
-	s := claudeScan(w, agents.Options{Wrap: []string{"bash", "-c", atTerminal, w.dir}, Env: []string{"TERM=xterm"}}, strict)
+	claude := filepath.Join(w.tmp, "claude")
+	check(w.T, os.WriteFile(claude, fmt.Appendf(nil, wrapper, bin), 0o777))
+	s := claudeScan(w, agents.Options{Wrap: []string{"bash", "-c", atTerminal, claude}, Env: []string{"TERM=xterm"}}, strict)
 	s.do(agents.Shell("exec git ls-files --recurse-submodules")) // what the model lists is relied on, however like the scan it looks
 	w.change("deep/down/last", "%s")
 	w.tells(s.do(idle), "deep/down/last")
