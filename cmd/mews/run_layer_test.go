@@ -31,7 +31,7 @@ var lastingCases = map[string]layerCase{
 		{script: "grep -rl needle . > $T/out; holds $T/out ./d/sub/x.o"}, {script: "find . -name '*.o' > $T/out; holds $T/out ./d/sub/x.o"},
 	},
 	"git applies a patch to it": {
-		{script: built}, {script: "echo 2 | diff -u -L a/d/a.o -L b/d/a.o d/a.o - | git apply; holds d/a.o 2; test -z \"$(git status -s)\""},
+		{script: built}, {script: "ln d/a.o b.o; echo 2 | diff -u -L a/d/a.o -L b/d/a.o d/a.o - | git apply; holds d/a.o 2; holds b.o 1; test -z \"$(git status -s)\""},
 	},
 	"a file that comes from the tree gets a number of its own": {
 		{script: "mv f f.o; echo 2 > f"}, {script: "test ! f -ef f.o"},
@@ -80,6 +80,9 @@ var lastingCases = map[string]layerCase{
 		{script: built + ": > b.o; : > c.o"},
 		{script: "ls -R > /dev/null; : > .gitignore; mews check; echo 2 >> build/x; echo 2 > new.o; mv b.o h", says: "c.o is no longer ignored, but an earlier task made it"},
 		{flags: "--layer none", script: "holds build/x 1 2; holds new.o 2; test -e h; test ! -e build/sub; test ! -e d/a.o; test ! -e c.o"},
+	},
+	"even if it is made again after it was passed over": {
+		{script: built}, {flags: "--verify true", script: "cat d/a.o; : > .gitignore; mv d/b d/c; mews retry; echo 2 > d/a.o"}, {flags: "--layer none", script: "holds d/a.o 2"},
 	},
 	"but all of it does if it is moved into the tree": {
 		{script: built}, {script: "rename build dist"}, {flags: "--layer none", script: "holds dist/sub/y 1"},

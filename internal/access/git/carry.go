@@ -141,6 +141,10 @@ func writeFile(name string, f mini.File) error {
 		return err
 	} else if isDir(name) {
 		_ = syscall.Rmdir(name) // or the write will say what is wrong
+	} else if stat := new(syscall.Stat_t); syscall.Lstat(name, stat) == nil && stat.Nlink > 1 {
+		if err := os.Remove(name); err != nil { // as git does, so that its hard links keep what they hold
+			return err
+		}
 	}
 	if f.Mode == filemode.Symlink {
 		return os.Symlink(string(f.Data), name)
