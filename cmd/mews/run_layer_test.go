@@ -33,6 +33,9 @@ var lastingCases = map[string]layerCase{
 	"git applies a patch to it": {
 		{script: built}, {script: "ln d/a.o b.o; echo 2 | diff -u -L a/d/a.o -L b/d/a.o d/a.o - | git apply; holds d/a.o 2; holds b.o 1; test -z \"$(git status -s)\""},
 	},
+	"but not through a link": {
+		{script: built + "ln -s d l"}, {script: "echo 2 | diff -u -L a/l/a.o -L b/l/a.o l/a.o - | git apply", code: 1, then: "holds d/a.o 1"},
+	},
 	"a file that comes from the tree gets a number of its own": {
 		{script: "mv f f.o; echo 2 > f"}, {script: "test ! f -ef f.o"},
 	},
@@ -82,7 +85,7 @@ var lastingCases = map[string]layerCase{
 		{flags: "--layer none", script: "holds build/x 1 2; holds new.o 2; test -e h; test ! -e build/sub; test ! -e d/a.o; test ! -e c.o"},
 	},
 	"even if it is made again after it was passed over": {
-		{script: built}, {flags: "--verify true", script: "cat d/a.o; : > .gitignore; mv d/b d/c; mews retry; echo 2 > d/a.o"}, {flags: "--layer none", script: "holds d/a.o 2"},
+		{script: built}, {script: "cat d/a.o; : > .gitignore; mkfifo p; refused mews commit; rm p; echo 2 > d/a.o"}, {flags: "--layer none", script: "holds d/a.o 2"},
 	},
 	"but all of it does if it is moved into the tree": {
 		{script: built}, {script: "rename build dist"}, {flags: "--layer none", script: "holds dist/sub/y 1"},

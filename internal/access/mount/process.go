@@ -55,12 +55,6 @@ func (p process) killed() bool {
 	return syscall.WaitStatus(status).Signaled()
 }
 
-// name is what p calls itself.
-func (p process) name() string {
-	name, _ := os.ReadFile(p.file("comm"))
-	return strings.TrimSpace(string(name))
-}
-
 // runs reports whether p is one of the system's own programs. It compares
 // the paths before the files, since to stat a program in the mount would be to wait for ourselves.
 func (p process) runs(programs ...string) bool {
