@@ -15,6 +15,9 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
+// NamesLike starts the words of a query that has no pattern.
+const NamesLike = "names like"
+
 // Words describes q. No two queries have the same words, and nil has none.
 func (q *Query) Words() string {
 	if q == nil {
@@ -27,17 +30,18 @@ func (q *Query) Words() string {
 		}
 	}
 	if q.Pattern == "" {
-		words = []string{"names like", strconv.Quote(q.Glob)}
+		words = []string{NamesLike, strconv.Quote(q.Glob)}
 		say(q.Kind != Kind_NONE, "of kind "+strings.ToLower(q.Kind.String()))
 	} else {
 		words = []string{strconv.Quote(q.Pattern)}
-		for i, set := range []bool{q.Fixed, q.IgnoreCase, q.LineNumbers, q.FilesOnly, q.Binary} {
-			say(set, "-"+"Finla"[i:i+1])
+		for i, set := range []bool{q.Fixed, q.IgnoreCase, q.LineNumbers, q.FilesOnly} {
+			say(set, "-"+"Finl"[i:i+1])
 		}
-		say(q.Superset, "as a tool would")
 		say(q.Glob != "", "in files like "+strconv.Quote(q.Glob))
 	}
 	say(q.Except != "", "except "+strconv.Quote(q.Except))
+	say(q.Superset, "in any encoding")
+	say(q.Binary, "and in binary files")
 	return strings.Join(words, " ")
 }
 

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"slices"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -50,7 +52,8 @@ func (a Account) Diff(ctx context.Context, c *client.Client, now workspace.Times
 	namesOnly := true
 	for _, conflict := range a.Conflicts {
 		now = max(now, conflict.At)
-		namesOnly = namesOnly && (conflict.Why == workspace.Listed || conflict.Why == workspace.Walked)
+		globbed := conflict.Why == workspace.Searched && conflict.More == "" && strings.HasPrefix(conflict.Search, api.NamesLike)
+		namesOnly = namesOnly && (conflict.Why == workspace.Listed || conflict.Why == workspace.Walked || globbed)
 	}
 	after, err := sideAt(ctx, c, a.Path, now)
 	if err != nil {

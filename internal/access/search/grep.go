@@ -83,7 +83,7 @@ var grepOptions = []string{
 }
 
 var (
-	gnuGrepOptions = tableOf(append(grepOptions, "whole -0 -1 -2 -3 -4 -5 -6 -7 -8 -9", "- -Z")...)
+	gnuGrepOptions = tableOf(append(grepOptions, "whole -0 -1 -2 -3 -4 -5 -6 -7 -8 -9", "- -Z -d= --directories= -D= --devices=")...)
 	ugrepOptions   = tableOf(append(grepOptions, "ignores --ignore-files", "encoding --encoding=", "- --hidden")...)
 
 	dialects = map[string]Dialect{"basic": Basic, "extended": Extended, "fixed": Fixed, "perl": Perl}

@@ -20,12 +20,14 @@ var ripgrepOptions = tableOf(
 	"lines -c --count --count-matches", "every -v --invert-match --include-zero --files-without-match",
 	"whole -A= -B= -C= --after-context= --before-context= --context= -b --byte-offset --json",
 	"binary -a --text --binary", "unrestricted -u --unrestricted", "follow -L --follow", "no-config --no-config", "no-ignore --no-ignore",
-	"glob -g= --glob=", "iglob --iglob=", "type -t= --type=", "depth -d= --max-depth= --maxdepth=", "sized --max-filesize=",
+	"glob -g= --glob=", "iglob --iglob=", "type -t= --type=", "retype --type-add= --type-clear=",
+	"depth -d= --max-depth= --maxdepth=", "sized --max-filesize=",
 	"- -H --with-filename -I --no-filename -N --no-line-number --heading --no-heading -0 --null -o --only-matching -r= --replace= --trim",
 	"- -m= --max-count= -M= --max-columns= --max-columns-preview --color= --colors= --context-separator= --no-context-separator",
 	"- --sort= --sortr= --sort-files -j= --threads= --no-messages --no-ignore-messages --line-buffered --block-buffered --no-mmap",
 	"- -. --hidden --no-hidden --no-ignore-vcs --no-ignore-dot --no-ignore-parent --no-ignore-global --no-ignore-exclude --no-require-git",
 	"- -T= --type-not= --no-follow --no-follow-any --one-file-system --multiline-dotall --path-separator= --field-match-separator=",
+	"- --ignore-file= --no-ignore-files",
 )
 
 func planRipgrep(in invocation) (*plan, error) {
@@ -70,7 +72,7 @@ func planRipgrep(in invocation) (*plan, error) {
 
 func ripgrepSample(options []option, r root) sample {
 	f, types := ripgrepFilter(options, r), valuesOf(options, "type")
-	if f.only == nil {
+	if f.only == nil && valuesOf(options, "retype") == nil {
 		f.only = TypeGlobs(types)
 	}
 	return sample{f.apply(r, client.Query{Kind: workspace.File}), f.only == nil && types != nil || slices.Contains(f.only, anything)}
@@ -93,10 +95,12 @@ func ripgrepArguments(in invocation) ([]option, []string, error) {
 			args = append(args, line)
 		}
 	}
-	if options, operands, err = ripgrepOptions.parse(append(args, in.args...)); err != nil {
-		return nil, nil, fmt.Errorf("the configuration in %s", name) // and not its text, which the caller may not be allowed to read
+	// The caller may have named a file that it is not allowed to read, so none of its text may get into a query or a warning.
+	settings, stray, err := ripgrepOptions.parse(args)
+	if err != nil || len(stray) > 0 || slices.Contains(args, "--") || valuesOf(settings, "pattern") != nil {
+		return nil, nil, fmt.Errorf("the configuration in %s", name)
 	}
-	return options, operands, nil
+	return append(settings, options...), operands, nil
 }
 
 func valuesOf(options []option, name string) (values []string) {
@@ -120,7 +124,7 @@ func ripgrepFilter(options []option, r root) (f filter) {
 			}
 		}
 	}
-	if f.only == nil {
+	if f.only == nil && valuesOf(options, "retype") == nil {
 		f.except = append(f.except, otherTypes(valuesOf(options, "type"))...)
 	}
 	if depths := valuesOf(options, "depth"); depths != nil && r.known() {

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"os/exec"
 	"path"
+	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-works/mews/internal/access/search"
@@ -45,6 +48,7 @@ func TestWhatASearchMinds(t *testing.T) {
 		{`rg --files -g 'lib/**'`, write("lib/log.go", "x"), used("lib/new")},
 		{`echo '--glob=*.go' > ../rc; RIPGREP_CONFIG_PATH=$(realpath ../rc) rg dial --ignore-case`, used("a.py"), used("a.go")},
 		{`echo --smart-case > ../rc; RIPGREP_CONFIG_PATH=$(realpath ../rc) rg dial`, edited, used("a.py")},
+		{`rg --type-add 'go:*.py' -t go --ignore-file .gitignore Dial`, edited, used("a.py")},
 		{`rg -U 'Dial\(\)\nreturn'`, write("lib/log.go", ""), edited},
 		{claudeGrep + `-l --null Dial .`, moved, used("lib/log.go")},
 		{claudeGrep + `--json -n Dial --type go .`, write("lib/log.go", ""), moved},
@@ -107,14 +111,19 @@ func TestSortingByTimePutsOnlyTheTasksOwnEditsLast(t *testing.T) {
 	for _, name := range []string{"c", "a", "d", "b"} {
 		w.commit(change{"", name, "1"})
 	}
-	w.mounted(nil, func(root string) { w.prints(root, "echo 2 > a; rg --files --sort=modified", "b c d a") })
+	w.mounted(nil, func(root string) {
+		w.prints(root, "echo 1 > a; rg -l --sort=modified 1", "b c d a")
+		w.prints(root, "rg --files --sort=modified", "b c d a")
+	})
 }
 
 func TestASearchFindsWhatIsLocalOrStillBeingWritten(t *testing.T) {
 	w := newWorld(t)
 	w.commit(smallTree...)
 	w.mounted(nil, func(root string) {
-		w.prints(root, `mkdir -p a/b; echo pin > a/b/x.o; exec 3> log; python3 -c 'import os; os.write(3, b"pin"); os.system("grep -rl pin 3>&-")' | sort`, "a/b/x.o log")
+		w.prints(root, `mkdir -p a/b; echo pin > a/b/x.o
+			coproc python3 -uc 'f = open("log", "wb", 0); f.write(b"pin"); print(); open(0).read()'
+			read -u ${COPROC[0]}; grep -rl pin | sort`, "a/b/x.o log")
 	})
 }
 
@@ -139,6 +148,46 @@ func TestNoOtherProcessIsShownASketch(t *testing.T) {
 	})
 	if w.commit(change{"", "lib/net.go", ""}); len(k.conflicts(t)) == 0 {
 		t.Error("the read of a file that had been sketched is not relied on")
+	}
+}
+
+func TestAFileThatIsNoConfigurationStaysOutOfTheQuery(t *testing.T) {
+	w := newWorld(t)
+	w.commit(smallTree...)
+	k := w.mounted(nil, func(root string) {
+		w.prints(root, "echo Log > ../secret; RIPGREP_CONFIG_PATH=$(realpath ../secret) rg -l .", "./lib/log.go")
+	})
+	if k.understood {
+		t.Error("the file's text was searched for")
+	}
+}
+
+// Each search moves the snapshot on under the others, past changes to the very files that they are reading.
+func TestSearchesAtOnceBesideCommitsToTheirFiles(t *testing.T) {
+	w := newWorld(t)
+	rewrite := func(round int) {
+		var files []change
+		for i := range 40 {
+			files = append(files, change{"", fmt.Sprintf("d%d/f%d", i%5, i), strings.Repeat("~", round%50) + "\npin\n" + strconv.Itoa(round)})
+		}
+		w.commit(files...)
+	}
+	rewrite(0)
+	var writer sync.WaitGroup
+	var done atomic.Bool
+	writer.Go(func() {
+		for round := 1; !done.Load(); round++ {
+			rewrite(round)
+		}
+	})
+	defer writer.Wait()
+	defer done.Store(true)
+	k := w.mounted(nil, func(root string) {
+		w.prints(root, `again() { for i in {1..15}; do "$@" 2>&1; done | sed 's/.*f[0-9]*:2:pin$/ok/;s/.*f[0-9]*$/ok/' | sort | uniq -c | xargs; }
+			(again rg -n pin & again rg -n pin . & again grep -rn pin & again find . -type f & wait) | sort -u`, "600 ok")
+	})
+	if conflicts := k.conflicts(t); len(conflicts) > 0 {
+		t.Errorf("conflicts: %v", conflicts)
 	}
 }
 

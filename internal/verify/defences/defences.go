@@ -37,6 +37,10 @@ func outlasting(says string) guard {
 
 func comparing(says string) guard { return guard{pkg: "client", test: "TestComparing", says: says} }
 
+func searching(test, says string) guard {
+	return guard{pkg: "internal/access/search", test: test, says: says}
+}
+
 var defences = []defence{
 	// Validation.
 	{
@@ -488,5 +492,49 @@ var defences = []defence{
 		with:    "return pr.writtenUnder(p, since)",
 		without: "return nil, nil",
 		guard:   comparing("FAIL: .*an_empty_directory"),
+	},
+
+	// Searches in a mount.
+	{
+		name: "search-context", file: "internal/access/search/grep.go",
+		with:    "readsFiles: g.whole || g.every}",
+		without: "readsFiles: g.every}",
+		guard:   searching("TestWhatASearchMinds", "no conflict with"),
+	},
+	{
+		name: "search-ignore-files", file: "internal/access/search/ripgrep.go",
+		with:    "if count[\"no-ignore\"]+count[\"unrestricted\"] == 0 {",
+		without: "if false {",
+		guard:   searching("TestManyDirectoriesKeepTheirIgnoreFiles", "printed \"150"),
+	},
+	{
+		name: "search-sample", file: "internal/access/search/view.go",
+		with:    "if v.sample != nil {",
+		without: "if false {",
+		guard:   searching("TestWhatASearchMinds", "No files were searched"),
+	},
+	{
+		name: "search-times", file: "internal/access/mount/unrelied.go",
+		with:    "a.SetTimes(&dirTime, &dirTime, &dirTime)",
+		without: "_ = a",
+		guard:   searching("TestSortingByTimePutsOnlyTheTasksOwnEditsLast", "printed"),
+	},
+	{
+		name: "search-open-files", file: "internal/access/mount/list.go",
+		with:    "&& !v.listed.Swap(true) {",
+		without: "&& false {",
+		guard:   searching("TestASearchFindsWhatIsLocalOrStillBeingWritten", "printed"),
+	},
+	{
+		name: "sketch-for-one-view", file: "internal/access/mount/unrelied.go",
+		with:    "child.unreliedAt.Load() != at &&",
+		without: "child.unreliedAt.Load() != at && child.unreliedAt.Load() != sketched &&",
+		guard:   searching("TestNoOtherProcessIsShownASketch", "printed"),
+	},
+	{
+		name: "sketch-of-the-snapshot", file: "internal/access/mount/sketch.go",
+		with:    " && m.tx.Proxy().Untouched(p) {",
+		without: " {",
+		guard:   searching("TestNoOtherProcessIsShownASketch", "printed"),
 	},
 }
