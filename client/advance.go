@@ -115,6 +115,11 @@ func (t *Txn) validate(work *api.CommitRequest, check, setAside *api.CheckReques
 func (t *Txn) consult(ask func(workspace.Timestamp) (outdated bool, err error), keep func() error) error {
 	for followed, outlived := false, false; ; {
 		at := t.Snapshot()
+		if t.pinned != 0 && t.pinned != at { // nothing is kept of an answer from the past
+			if _, err := ask(t.pinned); !errors.Is(err, workspace.Expired) {
+				return err
+			}
+		}
 		outdated, err := ask(at)
 		if errors.Is(err, workspace.Expired) && !outlived {
 			if outlived = true; t.outlive(at) {

@@ -34,7 +34,7 @@ func (t *Txn) Readers(c workspace.Conflict) []string {
 
 // As returns the same transaction, with its reads credited to a command.
 func (t *Txn) As(command string) *Txn {
-	return &Txn{state: t.state, command: CommandName(command), unrelied: t.unrelied}
+	return &Txn{state: t.state, command: CommandName(command), unrelied: t.unrelied, pinned: t.pinned}
 }
 
 // CommandName is how a command is credited: as it stands, unless it is long. Different commands keep different names.
@@ -49,6 +49,11 @@ func CommandName(command string) string {
 // Unrelied returns the same transaction, but what is read through it is not recorded, and never advances the snapshot.
 // It is for what will not reach the agent, or is covered by something else that is relied on.
 func (x Proxy) Unrelied() *Txn { return &Txn{state: x.tx.state, unrelied: true} }
+
+// UnreliedAt is [Proxy.Unrelied], but reads a snapshot that the transaction has had, even once it has advanced, until that expires.
+func (x Proxy) UnreliedAt(snapshot workspace.Timestamp) *Txn {
+	return &Txn{state: x.tx.state, unrelied: true, pinned: snapshot}
+}
 
 // Reread credits this handle's command with the entry or the listing at name, which it was shown from a cache.
 func (x Proxy) Reread(name workspace.Path, listing bool) error {

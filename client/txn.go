@@ -27,6 +27,7 @@ type Txn struct {
 	*state
 	command  string // to which its reads are credited
 	unrelied bool
+	pinned   workspace.Timestamp // see [Proxy.UnreliedAt]
 }
 
 // state is what the handles of [Txn.As] share.

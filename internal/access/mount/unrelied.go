@@ -35,7 +35,7 @@ func (n *node) lookupUnrelied(ctx context.Context, v *viewer, name string, out *
 	}
 	if child == nil || child.unrelied() && child.unreliedAt.Load() != at && (kind == workspace.None || child.kind() != typeOf(kind)) {
 		out.SetEntryTimeout(time.Nanosecond) // with none, go-fuse would have its absence cached
-		if child, err = n.fetchAs(ctx, n.m.tx.Proxy().Unrelied(), name, at); err != nil {
+		if child, err = n.fetchAs(ctx, n.m.tx.Proxy().UnreliedAt(workspace.Timestamp(at)), name, at); err != nil {
 			return nil, true, err
 		}
 	}
@@ -87,7 +87,7 @@ func (n *node) fetchContent(fetch func(*client.Txn) error) error {
 	if at == 0 {
 		return fetch(n.m.tx)
 	}
-	tx := n.m.tx.Proxy().Unrelied()
+	tx := n.m.tx.Proxy().UnreliedAt(workspace.Timestamp(at)) // another search may have advanced the snapshot since the lookup
 	err := fetch(tx)
 	if uint64(tx.Snapshot()) != at {
 		err = cmp.Or(n.checkSame(tx), err)
