@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"

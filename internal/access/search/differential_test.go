@@ -155,8 +155,8 @@ func (r *round) try(trials []*trial, next func() change) {
 }
 
 func (r *round) search(x *trial) {
-	x.task = r.mounted(r.edits, func(root string) { x.saw = x.invocation.run(r.T, root) })
-	want := x.invocation.run(r.T, r.clone)
+	x.task = r.mounted(r.edits, func(root string) { x.saw = x.run(r.T, root) })
+	want := x.run(r.T, r.clone)
 	if slices.Contains(x.args, "-q") { // which stops at the first match, wherever it comes to that
 		want.stderr = x.saw.stderr
 	}
@@ -173,7 +173,7 @@ func (r *round) search(x *trial) {
 }
 
 func (r *round) judge(x *trial, c change) {
-	now, conflicts := x.invocation.run(r.T, r.clone), x.task.conflicts(r.T)
+	now, conflicts := x.run(r.T, r.clone), x.task.conflicts(r.T)
 	if slices.Contains(x.args, "-q") {
 		now.stderr = x.saw.stderr
 	}

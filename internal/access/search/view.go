@@ -118,16 +118,15 @@ func (v *view) search(tx *client.Txn, r root) (*tree, error) {
 }
 
 func (v *view) ask(tx *client.Txn, t *tree, q client.Query) error {
-	found := func(name string, kind workspace.Kind) error {
+	found := func(name string, kind workspace.Kind) {
 		read := kind != workspace.Dir && v.readsFiles || kind == workspace.Symlink && v.follows
 		sketch := kind == workspace.Dir || kind == workspace.File && q.Pattern == "" && !read && !v.follows
 		t.add(workspace.Path(name), finding{kind, read, sketch}, true)
-		return nil
 	}
 	if q.Pattern == "" {
-		return tx.Find(t.root.String(), q, found)
+		return tx.Find(t.root.String(), q, func(name string, kind workspace.Kind) error { found(name, kind); return nil })
 	}
-	err := tx.Grep(t.root.String(), q, func(m client.Match) error { return found(m.Path, workspace.File) })
+	err := tx.Grep(t.root.String(), q, func(m client.Match) error { found(m.Path, workspace.File); return nil })
 	if passed, ok := errors.AsType[*client.PassedOverError](err); ok {
 		for _, file := range passed.Files {
 			t.add(workspace.Path(file.Path), finding{kind: workspace.File, read: true}, true)

@@ -232,7 +232,7 @@ func TestTypesAgreeWithRipgrep(t *testing.T) {
 			name, globs, _ := strings.Cut(strings.TrimSpace(line), ": ")
 			own := search.Extensions[name]
 			for _, others := range search.Extensions {
-				for _, extension := range strings.Fields(others) {
+				for extension := range strings.FieldsSeq(others) {
 					for glob := range strings.SplitSeq(globs, ", ") {
 						suffix := glob[max(strings.LastIndexByte(glob, '.'), 0):]
 						if has, _ := path.Match(suffix, "."+extension); has && own != "" && !strings.Contains(" "+own+" ", " "+extension+" ") {
