@@ -54,3 +54,38 @@ and one listing, and a conversation of one turn took 1.2 s beside 0.3 s in an em
 Two things were found only by running it. Once there was a git, a question about `.claude/settings.local.json` in any case of letters
 walked the whole tree; such a pathspec now lists only where it leads. And Claude Code stats the files beside any script that it is to run,
 so the first notices asked the model to "run `claude` again". Now only the model's own calls are asked for.
+
+## Codex
+
+Measured on 0.177.4, in the same way.
+
+**Getting in.** `--dangerously-bypass-hook-trust` also runs a hook committed to a trusted project, and a test shows it. A second
+`CODEX_HOME` would have split the user's sessions and login in two. But the command line is a layer of configuration, each layer's hooks
+run, and that layer may hold the hashes of reviewed hooks. So mews passes its hook and that hook's hash.
+
+**The model's name decides the tools.** With a made-up name, Codex offers `exec_command` and the rest one by one. Thirteen of the fourteen
+models that it ships with get one tool instead, `exec`, whose JavaScript calls the others. Hooks fire for the inner calls, under IDs that the
+model never sees. A test with a made-up name would have tested what almost nobody runs, so the tests leave the choice to Codex.
+
+**Evidence.** There is no event for the end of a batch, so news follows any call that leaves none running, and another call of the same
+answer may come after it. The transcript settles that exactly: it numbers each item, and gives with each answer the last number that its
+request held. It is written before each hook, so nothing waits. A stop hook's text is escaped as XML there, and loses its middle past
+2,500 tokens. The request for a summary has the notice, but does not count, so a notice that the summary replaced is sent again.
+
+**Calls with no end.** A patch that fails, or a command that is denied, has no hook after it. Nor has a command that outlives its call,
+as any does after 30 s, unless the model polls it. The transcript lists those that still run, so a new answer with none running ends
+all calls. While one from before a notice runs, the notice is not yet heard, or that command's writes would pass for the repair.
+
+**Wrong guesses.**
+
+- That the same text is the same command. Codex passes the directory apart from it, and leaves it out of the hook's event. `tail limit.txt` in
+  another directory cleared a conflict that the model had not seen. Now it must run again in each directory where it has run.
+- That the sandbox only reads. It makes `.agents`, `.aws` and `.codex` to mount over, and leaves them when a command is killed, so a task
+  with a server running committed them. Removing them at the commit would have lifted the sandbox's protection, so they are local.
+  The first version knew bubblewrap by its name, and missed the copy that Codex brings, which is started by a descriptor.
+- That one failed patch on a busy machine was the mount's fault. Bubblewrap copies every mount, and fails if the directory of one is removed
+  meanwhile: 13 starts of 500 beside a loop that did so, and none for a loop that only unmounted. Tests were removing their homes. They now
+  have a mount namespace, and keep their homes to the end. The error of that one failure was not kept, so this is the likely cause, not a proven one.
+
+**Not solved.** Codex records the verdict of the user's stop hooks only once all have ended, ours too, so the commit cannot wait for it.
+And a script may run a command again without printing its output, which counts as if it had.

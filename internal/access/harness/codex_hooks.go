@@ -159,11 +159,11 @@ func (e codexEvent) command() string {
 	case e.Tool == "Bash":
 		return input.Command
 	case e.Tool == "apply_patch":
-		name := e.Tool
+		words := []string{e.Tool}
 		for _, match := range patchedFile.FindAllStringSubmatch(input.Command, -1) {
-			name += " " + match[1]
+			words = append(words, match[1])
 		}
-		return name
+		return strings.Join(words, " ")
 	case strings.HasSuffix(e.Tool, "_agent"):
 		return "" // the subagent's own calls do the reading
 	}

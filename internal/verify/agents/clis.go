@@ -61,11 +61,12 @@ base_url = "%s/v1"
 env_key = "SCRIPTED_KEY"
 `, url)
 	// Codex runs a hook only if the configuration has its hash, as it does once the user has reviewed it.
-	for _, hook := range [][2]string{{"post_tool_use", opts.Hook}, {"stop", opts.StopHook}} {
-		identity := object{"event_name": hook[0], "hooks": []object{{"type": "command", "command": hook[1], "timeout": 600, "async": false}}}
-		config += fmt.Sprintf("[hooks.state.'%s:%s:0:0']\ntrusted_hash = 'sha256:%x'\n",
-			filepath.Join(opts.Home, ".codex/hooks.json"), hook[0], sha256.Sum256([]byte(encode(identity))))
+	reviewed := func(event, command string) string {
+		identity := object{"event_name": event, "hooks": []object{{"type": "command", "command": command, "timeout": 600, "async": false}}}
+		return fmt.Sprintf("[hooks.state.'%s:%s:0:0']\ntrusted_hash = 'sha256:%x'\n",
+			filepath.Join(opts.Home, ".codex/hooks.json"), event, sha256.Sum256([]byte(encode(identity))))
 	}
+	config += reviewed("post_tool_use", opts.Hook) + reviewed("stop", opts.StopHook)
 	all := hooks("PostToolUse", opts.Hook)
 	maps.Copy(all, hooks("Stop", opts.StopHook))
 	return setup{
