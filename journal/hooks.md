@@ -89,3 +89,44 @@ all calls. While one from before a notice runs, the notice is not yet heard, or 
 
 **Not solved.** Codex records the verdict of the user's stop hooks only once all have ended, ours too, so the commit cannot wait for it.
 And a script may run a command again without printing its output, which counts as if it had.
+
+## Gemini CLI: a module, and not a hook
+
+The plan was a hook in a settings file. Reading version 0.72.0 ruled that out, one part at a time.
+
+| Need | What its hooks offer |
+|---|---|
+| To be added for one run | The system's settings can be named by a variable, but are skipped unless root owns them and every directory above. Another `GEMINI_CLI_HOME` would have to mirror the user's logins and sessions |
+| A notice that arrives whole | `AfterTool` adds to a tool's result, so it is cut with a long one and lost with a failed one. `BeforeModel` changes one request, and not the history |
+| To know whose call it is | An event has no ID for the call, and none for a subagent |
+| A `glob` that does not crawl | It walks in the CLI's own process. A hook can change the pattern, but the result then quotes the new one |
+
+So Node loads a module of ours first, which wraps seven methods of the classes that the core exports. The evidence is then the request itself,
+as it leaves after compression and the user's hooks. The price is that these are not a promised interface. If one is gone, the module says so,
+and the task still cannot land on an open conflict.
+
+For `glob`, a child process walks a view that has only what the servers found, and the real tool runs with that walk in the place of four
+functions of `fs`. If the child dies, the tool walks the mount, and relies on more. Showing the view to the CLI's own process was the first
+idea, but a `list_directory` in the same turn would have seen it too. A test compares 29 calls with the same on a disk.
+
+We guessed that the listing at the start was only a listing. It also asks of each of its 200 files whether that is a link, as `grep_search` does
+of each match, and to the mount that is a read. The module gives the answer that the listing has already given.
+
+## opencode: a plugin, and a second process at the stop
+
+A plugin is awaited before each request, and may change its messages. A notice goes there as a message of its own, and counts as heard when
+text or a tool call comes back for a request that held it. Stored through the API, it would have come after the answer that is being prepared, and cost a turn.
+
+Nothing is awaited between the model's last word and the exit. The hook at the end of a text cannot know whether a call follows, so a
+commit there could land half a task. A message that is added on the event for the end of a step races with the loop that looks for one. By
+`dispose`, nothing prints the output or answers a request for permission. So the work lands after the exit, and if it cannot, the session is resumed.
+That costs one more start of opencode, and no turn. The mount took the new process for one that a call had left running, and refused its writes, until it was told.
+
+Three surprises. With any plugin at all, opencode first waits for npm to install its own package: 70 s with no registry in reach, and
+nothing to speak of once npm is told not to retry. Its index of files is built by threads of its own unless `OPENCODE_DISABLE_FFF` is set, and then by an `rg` that
+can be told apart. And Bun lists every directory above the one that it starts in, so each new project at the top of the tree was news to every agent.
+
+Both CLIs search with `rg --json`, which prints byte offsets, so any edit of a file with a match was a conflict. Neither passes the offsets
+on, so their own `rg` is taken for one that prints lines and their numbers.
+
+With `-every-hook`, no unseen work landed in any of the 130 conversations of these two.
