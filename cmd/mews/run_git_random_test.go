@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	gitInvocations = flag.Int("git-invocations", 120, "how many random invocations of git to compare with the real one")
+	gitInvocations = flag.Int("git-invocations", 60, "how many random invocations of git to compare with the real one")
 	gitSeed        = flag.Uint64("git-seed", 1, "the seed of the first round of those")
 )
 

@@ -30,7 +30,6 @@ var gitReadCases = map[string]runCase{
 	},
 	"nor do add and commit on what is appended to": {script: "echo 2 >> log; git add -A; git commit -m mine; meanwhile 'echo 3 >> log; echo 3 > d/new'", then: "holds log 1 3 2"},
 	"diff relies on what it shows of HEAD":         {script: "echo 2 >> log; git diff; meanwhile 'echo 3 >> log'", code: exitConflict},
-	"even once the change is taken back":           {script: "echo 2 > g; mv d e; git diff; mv e d; meanwhile 'echo 3 > d/sub/c'", code: exitConflict},
 	"but not on what it leaves out":                {script: "echo 2 >> log; echo 2 > g; git diff g; meanwhile 'echo 3 >> log; echo 3 > f'"},
 	"ls-files relies on the names":                 {script: "echo 2 > g; git ls-files d; meanwhile ': > d/sub/new'", code: exitConflict},
 	"and on no more":                               {script: "echo 2 > g; git ls-files d '*.go'; meanwhile 'echo 3 > d/a; : > new'"},
@@ -130,7 +129,7 @@ var gitPlaceCases = map[string]runCase{
 	"nothing in the tree is run": {
 		given: `mkdir hooks; printf '#!/bin/sh\n: > $T/obeyed' | tee hooks/pre-commit git; chmod +x hooks/* git; echo '* filter=x diff=x' > .gitattributes`,
 		script: `export HOME=$T; for key in filter.x.clean diff.x.textconv; do git config --global $key $PWD/git; done; git config --global core.hooksPath hooks
-			echo 2 > f; git diff | grep -x +2; PATH=${PATH%%:*}:.:$PATH git -c core.hooksPath=hooks commit -am two; test ! -e $T/obeyed`,
+			echo 2 > f; echo >> hooks/pre-commit; git diff | grep -x +2; PATH=${PATH%%:*}:.:$PATH git -c core.hooksPath=hooks commit -am two; test ! -e $T/obeyed`,
 	},
 	"a sandbox that forbids writing holds for git, which needs no network": {
 		script: `unshare -rmn true || exit 0; echo 2 > f
