@@ -41,7 +41,7 @@ With 12 changed files, a miniature on disk took 127 to 159 ms, and in memory 75.
 where a walk used to begin with 5,000. A large change is still slow, since each of its files is fetched and written out each time.
 
 **What the random comparison found.** `git mv` of a tracked file onto an ignored name took it out of the tree; that is now refused.
-`git clean` took a directory of ignored files for empty, and would have emptied a nested repository. A deleted file was taken for
+`git clean` and `git stash -u` took a directory of ignored files for empty, and `git clean` missed one that the task had emptied. A deleted file was taken for
 a pathspec's witness. It also showed that real git's counts depend on whether its index is fresh, so the test refreshes it.
 
 **Left as it is.** Files that a removed ignore rule lets go are not in `status`. Staging them then would be for good, and

@@ -31,7 +31,7 @@ func (m *miniature) addLocal(top string, specs []repo.Pathspec) {
 
 var patternSpecial = regexp.MustCompile(`[\\*?\[ ]`)
 
-// shieldLocal keeps "git clean" from taking a directory for its own to remove, if that holds ignored files or is another repository.
+// shieldLocal keeps git from removing an untracked directory that holds ignored files, or is another repository.
 func (m *miniature) shieldLocal(top string) error {
 	var excluded strings.Builder
 	dirs, tracked := dirsOf(m.work), dirsOf(m.slice.Base.With(m.slice.Index))

@@ -36,7 +36,7 @@ func (s *session) layOut(slice *repo.Slice) (*miniature, error) {
 		return nil, err
 	}
 	m := &miniature{Repo: r, slice: slice, work: slice.Base.With(slice.Work)}
-	if s.Name == "clean" {
+	if s.Name == "clean" || s.Name == "stash" && s.changes && s.has("-u", "--include-untracked") {
 		err = m.shieldLocal(s.Top)
 	} else if s.Name == "add" || s.Name == "check-ignore" || s.revisions > 0 { // the last, to tell a path from a revision
 		m.addLocal(s.Top, s.request.Pathspecs)

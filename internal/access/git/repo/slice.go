@@ -140,7 +140,7 @@ func (t tree) cut(r Request, chosen selection, state *State) (*Slice, error) {
 		at = changes[0].Since
 	}
 	snapshot := t.through(t.client.At(t.ctx, at))
-	s := &Slice{Snapshot: at, Base: mini.Files{}, Work: mini.Files{}, Dirs: chosen.dirs, Listed: chosen.names}
+	s := &Slice{Snapshot: at, Base: mini.Files{}, Work: mini.Files{}, Dirs: slices.Clone(chosen.dirs), Listed: chosen.names}
 	held := state.paths()
 	slices.Sort(held)
 	// Status needs only the name of a new file that git has never been given, however large it is.

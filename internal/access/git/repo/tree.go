@@ -206,8 +206,12 @@ func (t tree) replay(changes []client.Change, s *Slice, unneeded func(p string) 
 		}
 		if p, ok := t.relative(c.Path); ok && c.Kind == workspace.Dir {
 			s.Dirs = append(s.Dirs, p)
+		} else if ok && c.Op == client.Remove { // which may leave its directory empty
+			s.Dirs = append(s.Dirs, parent(p))
 		}
 	}
+	slices.Sort(s.Dirs)
+	s.Dirs = slices.Compact(s.Dirs)
 	return nil
 }
 
