@@ -41,3 +41,26 @@ A directory's time still does not show that a name has gone from it.
 Links among local files were the need. But a rename or a new rule can carry one name into the tree. To copy the file then would leave the kernel
 with two names for one inode until it could be told, and a write in between would miss the tree. To refuse with `EXDEV` fails programs that
 call `rename` themselves. So a file may have names on both sides, and is staged at each one that is in the tree.
+
+## Measured
+
+`bench/layer`, with 380 packages and 14,295 files. Other work kept the load near 100 on 32 cores, so trust only the large ratios. Medians, with the range.
+
+| | Disk | Mount |
+|---|---|---|
+| `npm ci` from npm's cache, which every attempt used to pay | 24 s (11 to 26) | 28 s (24 to 42) |
+| A second attempt: `npm install`, which finds all there, and `tsc --version` | 1.4 s (1.1 to 1.5) | 1.7 s (1.7 to 1.8) |
+| Reading every file of `node_modules` once | 0.4 s | 12 s (10.5 to 13.6) |
+| A run that reads one file of 100,000, with the save | | 296 ms (255 to 357), against 90 ms for an empty layer |
+
+**Reading all of a layer is thirty times slower than on a disk.** Each file costs several requests to a new mount. That has not been profiled.
+`npm ci` removes `node_modules` first, so an agent that insists on it gains nothing.
+
+By hand, cargo and `tsc -b` built again after another's earlier commit and after an abandoned edit, and not otherwise. pnpm and ccache made hard links.
+
+## What the tests found
+
+- A search left out directories in which only local files matched.
+- `git apply` could not patch an ignored file, wrote through hard links, and had the wrong status for a path beyond a link.
+- Under faults, `git apply` once failed and the run still reported success. A request of git's that got no answer did not taint the transaction. It does now.
+- One step of the new differential test made a hard link to a committed symbolic link, which is refused on purpose. It now has the guard that the other steps had.

@@ -19,7 +19,7 @@ import (
 // A committed symbolic link can have no hard links, so these are for regular files.
 var hardLinkSteps = []string{
 	`test ! -L <file> && ln -T <same> <file>`, `test ! -L <file> && ln -fT <same> <file>`, `test ! -L <file> && ln -fT <same> y.lock`,
-	`echo <text> > build/out; ln -fT build/out <file>`, `mkdir -p build/sub && find . -maxdepth 1 -type f ! -name '.*' -exec ln -f -t build/sub {} +`,
+	`echo <text> > build/out; test ! -L build/out && ln -fT build/out <file>`, `mkdir -p build/sub && find . -maxdepth 1 -type f ! -name '.*' -exec ln -f -t build/sub {} +`,
 	`test <file> -ef <file> && echo same`, `find . -type f -printf '%p %n %s %m\n' | sort`, `find . -type f | sort | xargs cksum`,
 }
 
