@@ -194,8 +194,11 @@ func (r *round) judge(x *trial, c change) {
 // difference shows a few of the lines that only one side has.
 func difference(mounted, cloned string) (text string) {
 	only := func(side, a, b string) {
-		theirs := slices.Sorted(strings.Lines(b))
-		lines := slices.DeleteFunc(slices.Collect(strings.Lines(a)), func(line string) bool { _, found := slices.BinarySearch(theirs, line); return found })
+		theirs := map[string]int{}
+		for line := range strings.Lines(b) {
+			theirs[line]++
+		}
+		lines := slices.DeleteFunc(slices.Collect(strings.Lines(a)), func(line string) bool { theirs[line]--; return theirs[line] >= 0 })
 		for _, line := range lines[:min(len(lines), 3)] {
 			text += fmt.Sprintf("  only in the %s: %.150q\n", side, line)
 		}

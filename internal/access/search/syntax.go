@@ -90,7 +90,7 @@ func (t *translation) repeated(atom string, repeatable bool) string {
 	for n := 0; ; n++ {
 		count := t.quantifier()
 		switch {
-		case count == "":
+		case count == "" && (repeatable || !strings.HasPrefix(t.rest, "{")): // GNU drops a brace after an anchor
 			return atom
 		case !repeatable, n > 0 && t.ugrep && count != "?":
 			return t.refuse()

@@ -93,6 +93,7 @@ func (in invocation) run(t *testing.T, root string) output {
 		t.Error(err)
 	}
 	tidy := func(text string, ordered bool) string {
+		text = strings.TrimPrefix(text, "--\n") // GNU grep starts with a separator if the directory's order brings a binary match first
 		lines := strings.SplitAfter(effort.ReplaceAllString(strings.NewReplacer(root, "$ROOT", "\x00", "\x00\n").Replace(text), ""), "\n")
 		if !ordered {
 			slices.Sort(lines)
