@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	searches = flag.Int("searches", 100, "how many random invocations to try")
+	searches = flag.Int("searches", 50, "how many random invocations to try")
 	seed     = flag.Uint64("seed", 1, "of the random trees and invocations")
 	source   = flag.String("source", "", "a `directory` of real source, to put in each random tree")
 )

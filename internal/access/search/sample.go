@@ -16,14 +16,14 @@ import (
 // They are of several sorts, since ripgrep may pass some over. Which they are is not relied on.
 type sample struct {
 	query client.Query // of files that it might search
-	loose bool         // it may search few of them, so one of every sort is needed
+	loose bool         // it may search few of them, so some of every sort are needed
 }
 
 var errEnough = errors.New("the sample is large enough")
 
 func (s sample) addTo(tx *client.Txn, t *tree) error {
-	const enough, mostSeen = 8, 5000
-	sorts, visible, seen := map[[2]string]bool{}, 0, 0
+	const enough, ofEachSort, mostSeen = 8, 5, 5000
+	sorts, visible, seen := map[[2]string]int{}, 0, 0
 	err := tx.Proxy().Unrelied().Find(t.root.String(), s.query, func(name string, kind workspace.Kind) error {
 		rest := string(workspace.Path(name).Rebase(t.root, workspace.Root))
 		top, _, _ := strings.Cut(path.Dir(rest), "/")
@@ -31,9 +31,9 @@ func (s sample) addTo(tx *client.Txn, t *tree) error {
 		if hidden {
 			top = "/"
 		}
-		if sort := [2]string{top, cmp.Or(path.Ext(rest), path.Base(rest))}; !sorts[sort] {
-			sorts[sort] = true
-			if t.add(workspace.Path(name), finding{kind: kind}, false); !hidden {
+		if sort := [2]string{top, cmp.Or(path.Ext(rest), path.Base(rest))}; sorts[sort] < ofEachSort {
+			t.add(workspace.Path(name), finding{kind: kind}, false)
+			if sorts[sort]++; sorts[sort] == 1 && !hidden {
 				visible++
 			}
 		}
