@@ -38,7 +38,8 @@ it is an ordinary read. An index can still rule files out by literal text, but m
 
 - ripgrep 16 learns of ignore files from the listing when it has several threads, and from `stat` when it has one. So a view lists them, and relies on their absence itself.
 - ripgrep with no path exits with 2 if it has searched no file, which a view with no matches would cause. It is shown a sample. That is the one
-  place where an answer can differ from a clone's, and the documents say so.
+  place where an answer can differ from a clone's, and the documents say so. Random runs met it five times, and all but the last led to a better
+  sample. The last is a commit that removes the only file searched; to rely on the sample would make many needless conflicts to catch that.
 - `-L` and `grep -c` looked settled by the names and the matches. They are not: a file with no match drops out of the list when it gains a NUL.
 - Random patterns found that ugrep takes `-G '.+'` for a repeat, `^` anywhere for the start of the line, and `\<` under `-P` for a word's start; and that GNU grep drops a `{` after an anchor.
 - The servers know nothing of ignored local files, so the mount adds the directories that lead to them.

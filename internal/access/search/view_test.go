@@ -68,7 +68,7 @@ func TestWhatASearchMinds(t *testing.T) {
 		{`find lib -name net.go -exec cat {} +`, write("lib/log.go", ""), write("lib/net.go", "")},
 	} {
 		t.Run(c.command, func(t *testing.T) {
-			w := &world{T: t, client: w.client, home: w.home, cache: w.cache}
+			w := &world{T: t, client: w.client, options: w.options, home: w.home, cache: w.cache}
 			w.reset(smallTree)
 			k := w.mounted(nil, func(root string) {
 				if got := script(t, c.command).run(t, root); got.exit != 0 || got.stderr != "" {
@@ -207,6 +207,7 @@ func TestManyDirectoriesKeepTheirIgnoreFiles(t *testing.T) {
 func TestPastTheLimitOnSearchesTheTreeIsRead(t *testing.T) {
 	w := newWorld(t)
 	w.commit(smallTree...)
+	w.options = nil // to follow, each search would validate all those before it
 	w.before = func(k *task) {
 		for i := range workspace.MaxSearches {
 			must(t, k.Glob(fmt.Sprint(i), nil))

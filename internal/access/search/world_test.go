@@ -3,6 +3,7 @@ package search_test
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -78,6 +80,9 @@ type output struct {
 // What ripgrep's --json says of the work that it did is no result of the search.
 var effort = regexp.MustCompile(`"elapsed":\{[^}]*\}|(?m)^.*"type":"summary".*$`)
 
+// In --json, a path that is not UTF-8 is encoded, with the root that has to be taken out of it.
+var encoded = regexp.MustCompile(`"path":\{"bytes":"([\w+/=]*)"\}`)
+
 // run leaves it to a shell to enter the directory: this process must not wait for its own mount.
 func (in invocation) run(t *testing.T, root string) output {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
@@ -94,6 +99,10 @@ func (in invocation) run(t *testing.T, root string) output {
 	}
 	tidy := func(text string, ordered bool) string {
 		text = strings.TrimPrefix(text, "--\n") // GNU grep starts with a separator if the directory's order brings a binary match first
+		text = encoded.ReplaceAllStringFunc(text, func(field string) string {
+			raw, _ := base64.StdEncoding.DecodeString(encoded.FindStringSubmatch(field)[1])
+			return strconv.Quote(string(raw))
+		})
 		lines := strings.SplitAfter(effort.ReplaceAllString(strings.NewReplacer(root, "$ROOT", "\x00", "\x00\n").Replace(text), ""), "\n")
 		if !ordered {
 			slices.Sort(lines)
@@ -106,11 +115,12 @@ func (in invocation) run(t *testing.T, root string) output {
 // A world is a cluster, and a directory for a clone of its tree and for mounts.
 type world struct {
 	*testing.T
-	client *client.Client
-	home   string
-	cache  *mount.Cache
-	before func(*task) // each mount, if set
-	layer  string
+	client  *client.Client
+	home    string
+	cache   *mount.Cache
+	before  func(*task) // each mount, if set
+	options []client.TxnOption
+	layer   string
 }
 
 func newWorld(t *testing.T) *world {
@@ -119,7 +129,7 @@ func newWorld(t *testing.T) *world {
 	must(t, err)
 	must(t, os.Mkdir(home+"/.git", 0o777)) // without which ripgrep obeys no .gitignore
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Cuts: []string{"lib"}}).Client()
-	return &world{T: t, client: c, home: home, cache: &mount.Cache{Dir: home + "/cache", Bytes: 1 << 30}}
+	return &world{T: t, client: c, options: []client.TxnOption{client.Follow()}, home: home, cache: &mount.Cache{Dir: home + "/cache", Bytes: 1 << 30}}
 }
 
 // A change writes a file, unless it says otherwise.
@@ -187,7 +197,7 @@ var mounts atomic.Int64
 func (w *world) mounted(edits []change, fn func(root string)) *task {
 	dir := fmt.Sprintf("%s/%06d", w.home, mounts.Add(1)) // as long as the clone's path, since --json counts the bytes that it prints
 	must(w, os.Mkdir(dir, 0o777))
-	tx, err := w.client.BeginIn(w.Context(), w.home+"/txn", client.Follow())
+	tx, err := w.client.BeginIn(w.Context(), w.home+"/txn", w.options...)
 	must(w, err)
 	for _, c := range edits {
 		must(w, c.stage(tx))
