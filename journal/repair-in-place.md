@@ -38,6 +38,3 @@ tasks would hold all that they had read against everyone, to save a turn that th
 **Each turn advances the snapshot.** Checking without advancing validates from the start every time, which with a search from the root
 costs more with every turn. Advancing validates each interval once.
 
-## Figures
-
-FIGURES

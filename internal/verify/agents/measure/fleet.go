@@ -148,7 +148,7 @@ func (l *lab) breakages(way string, since workspace.Timestamp) (versions, broken
 
 func (l *lab) gitVersions() (checkouts []func(dir string) error, _ error) {
 	hashes, err := l.shell(origin(), "git rev-list --reverse shop..main")
-	for _, hash := range strings.Fields(hashes) {
+	for hash := range strings.FieldsSeq(hashes) {
 		checkouts = append(checkouts, func(dir string) error {
 			_, err := l.shell(dir, `git --git-dir="$1" archive --prefix=`+shop+`/ $2:`+shop+` | tar -x`, origin(), hash)
 			return err
