@@ -13,4 +13,5 @@
 //	plain_test.go      runs one on a plain directory
 //	check_test.go      compares the two
 //	layer_test.go      runs programs in turn, with hard links, and with the ignored files of the one before
+//	inplace_test.go    keeps one mount through retries, commits and runs of --verify, beside a background scan
 package differential

@@ -137,26 +137,31 @@ func (r *round) reached() workspace.Timestamp {
 
 func (r *round) treeAt(ctx context.Context, at workspace.Timestamp) (t tree, err error) {
 	err = persist(ctx, func() error {
-		t = tree{}
 		tx := r.client.At(ctx, at)
 		defer tx.Close()
-		return tx.Scan(r.dir, true, func(name string, e *api.Entry, content *api.Content) error {
-			name, ok := strings.CutPrefix(name, r.dir+"/")
-			if !ok {
-				return nil
-			} else if e.Kind == api.Kind_DIR {
-				t[name] = entry{mode: fs.ModeDir}
-				return nil
-			}
-			var data bytes.Buffer
-			err := r.client.Download(ctx, content, &data)
-			if t[name] = fileEntry(data.String(), e.Executable); e.Kind == api.Kind_SYMLINK {
-				t[name] = entry{fs.ModeSymlink, data.String()}
-			}
-			return err
-		})
+		t, err = r.treeIn(ctx, tx)
+		return err
 	})
 	return t, err
+}
+
+func (r *round) treeIn(ctx context.Context, tx *client.Txn) (tree, error) {
+	t := tree{}
+	return t, tx.Scan(r.dir, true, func(name string, e *api.Entry, content *api.Content) error {
+		name, ok := strings.CutPrefix(name, r.dir+"/")
+		if !ok {
+			return nil
+		} else if e.Kind == api.Kind_DIR {
+			t[name] = entry{mode: fs.ModeDir}
+			return nil
+		}
+		var data bytes.Buffer
+		err := r.client.Download(ctx, content, &data)
+		if t[name] = fileEntry(data.String(), e.Executable); e.Kind == api.Kind_SYMLINK {
+			t[name] = entry{fs.ModeSymlink, data.String()}
+		}
+		return err
+	})
 }
 
 // persist waits out a fault.
