@@ -2246,6 +2246,7 @@ type CheckRequest struct {
 	// The previous page's next. Set until to that page's at, and leave the rest as it was.
 	After         []byte   `protobuf:"bytes,10,opt,name=after,proto3" json:"after,omitempty"`
 	Crawls        []*Crawl `protobuf:"bytes,11,rep,name=crawls,proto3" json:"crawls,omitempty"`
+	Repairs       bool     `protobuf:"varint,12,opt,name=repairs,proto3" json:"repairs,omitempty"`
 	FirstTxn      string   `protobuf:"bytes,15,opt,name=first_txn,json=firstTxn,proto3" json:"first_txn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2358,6 +2359,13 @@ func (x *CheckRequest) GetCrawls() []*Crawl {
 	return nil
 }
 
+func (x *CheckRequest) GetRepairs() bool {
+	if x != nil {
+		return x.Repairs
+	}
+	return false
+}
+
 func (x *CheckRequest) GetFirstTxn() string {
 	if x != nil {
 		return x.FirstTxn
@@ -2460,6 +2468,9 @@ type CommitRequest struct {
 	Issued  *Issued `protobuf:"bytes,9,opt,name=issued,proto3" json:"issued,omitempty"`
 	// Optional, and only for advice: see Observation.crawl.
 	Crawls []*Crawl `protobuf:"bytes,10,rep,name=crawls,proto3" json:"crawls,omitempty"`
+	// Only for Hot and the metrics. The caller will mend a conflict without starting
+	// again, so what that costs is the time since its snapshot, and not since it began.
+	Repairs bool `protobuf:"varint,11,opt,name=repairs,proto3" json:"repairs,omitempty"`
 	// The ID of the task's first transaction, if this is not the first. It proves the age: on a
 	// secured cluster, a task whose age is not proved counts as no older than this transaction.
 	FirstTxn      string `protobuf:"bytes,15,opt,name=first_txn,json=firstTxn,proto3" json:"first_txn,omitempty"`
@@ -2565,6 +2576,13 @@ func (x *CommitRequest) GetCrawls() []*Crawl {
 		return x.Crawls
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetRepairs() bool {
+	if x != nil {
+		return x.Repairs
+	}
+	return false
 }
 
 func (x *CommitRequest) GetFirstTxn() string {
@@ -4177,7 +4195,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x06search\x18\b \x01(\tR\x06search\x12%\n" +
 	"\x04also\x18\t \x03(\v2\x11.mews.v1.ConflictR\x04also\x12\x12\n" +
 	"\x04more\x18\n" +
-	" \x01(\tR\x04more\"\xf7\x02\n" +
+	" \x01(\tR\x04more\"\x91\x03\n" +
 	"\fCheckRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12*\n" +
 	"\x05reads\x18\x02 \x03(\v2\x14.mews.v1.ObservationR\x05reads\x12)\n" +
@@ -4190,14 +4208,15 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x06issued\x18\t \x01(\v2\x0f.mews.v1.IssuedR\x06issued\x12\x14\n" +
 	"\x05after\x18\n" +
 	" \x01(\fR\x05after\x12&\n" +
-	"\x06crawls\x18\v \x03(\v2\x0e.mews.v1.CrawlR\x06crawls\x12\x1b\n" +
+	"\x06crawls\x18\v \x03(\v2\x0e.mews.v1.CrawlR\x06crawls\x12\x18\n" +
+	"\arepairs\x18\f \x01(\bR\arepairs\x12\x1b\n" +
 	"\tfirst_txn\x18\x0f \x01(\tR\bfirstTxn\"\xa9\x01\n" +
 	"\rCheckResponse\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12/\n" +
 	"\tconflicts\x18\x02 \x03(\v2\x11.mews.v1.ConflictR\tconflicts\x12\x1a\n" +
 	"\breserved\x18\x03 \x01(\bR\breserved\x12'\n" +
 	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\x12\x12\n" +
-	"\x04next\x18\x05 \x01(\fR\x04next\"\xe0\x02\n" +
+	"\x04next\x18\x05 \x01(\fR\x04next\"\xfa\x02\n" +
 	"\rCommitRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12*\n" +
@@ -4209,7 +4228,8 @@ const file_api_mews_proto_rawDesc = "" +
 	"\acluster\x18\b \x01(\tR\acluster\x12'\n" +
 	"\x06issued\x18\t \x01(\v2\x0f.mews.v1.IssuedR\x06issued\x12&\n" +
 	"\x06crawls\x18\n" +
-	" \x03(\v2\x0e.mews.v1.CrawlR\x06crawls\x12\x1b\n" +
+	" \x03(\v2\x0e.mews.v1.CrawlR\x06crawls\x12\x18\n" +
+	"\arepairs\x18\v \x01(\bR\arepairs\x12\x1b\n" +
 	"\tfirst_txn\x18\x0f \x01(\tR\bfirstTxn\"\x97\x01\n" +
 	"\x0eCommitResponse\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x10.mews.v1.OutcomeR\aoutcome\x12/\n" +

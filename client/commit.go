@@ -35,7 +35,7 @@ func (t *Txn) Check() (conflicts []workspace.Conflict, err error) {
 // request needs the lock.
 func (t *Txn) request(message string) (_ *api.CommitRequest, err error) {
 	req := &api.CommitRequest{Txn: t.id.String(), Snapshot: uint64(t.draft.Snapshot), Message: message, Author: t.client.author, Age: uint64(t.draft.Task.Age)}
-	req.FirstTxn = t.firstTxn()
+	req.FirstTxn, req.Repairs = t.firstTxn(), t.draft.Task.Repairs
 	req.Reads, req.Changes, err = t.draft.Request()
 	req.Crawls = t.draft.Crawls(req.Reads)
 	return req, err
@@ -62,7 +62,7 @@ func (t *Txn) ask(ctx context.Context, commit *api.CommitRequest, req *api.Check
 }
 
 func (t *Txn) askPage(ctx context.Context, commit *api.CommitRequest, req *api.CheckRequest) (resp *api.CheckResponse, err error) {
-	req.FirstTxn, req.Crawls = commit.FirstTxn, commit.Crawls
+	req.FirstTxn, req.Crawls, req.Repairs = commit.FirstTxn, commit.Crawls, commit.Repairs
 	_, err = t.client.call(ctx, int(t.home.Load()), paceOf(commit), func(ctx context.Context, n *node) (err error) {
 		resp, err = n.mews.Check(ctx, req)
 		t.client.witness(resp.GetIssued())

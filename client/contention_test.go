@@ -206,6 +206,30 @@ func TestTransactIsCutShortWhenDoomed(t *testing.T) {
 	}
 }
 
+func TestARepairCostsOnlyTheTimeSinceItsSnapshot(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	land(t, c, "a/x", "old")
+	tx, err := c.Begin(t.Context(), client.Repairing())
+	check(t, err)
+	_, err = tx.ReadFile("a/x")
+	check(t, err)
+	const earlier = 500 * time.Millisecond
+	for began := tx.Snapshot().Time(); err == nil && tx.Snapshot().Time().Sub(began) < earlier; {
+		_, err = tx.Advance()
+	}
+	land(t, c, "a/x", "new")
+	conflicts, err := tx.Check()
+	check(t, err)
+	hot, err := c.Hot(t.Context())
+	check(t, err)
+	now, err := c.Begin(t.Context())
+	check(t, err)
+	if since := now.Snapshot().Time().Sub(tx.Snapshot().Time()); len(conflicts) != 1 || len(hot.Paths) != 1 || int64(hot.Paths[0].LostMs) > since.Milliseconds() {
+		t.Errorf("%v after the snapshot, the hot paths are %v", since, hot.Paths)
+	}
+}
+
 // hold reads a/x in a transaction that reserves, and returns once the cluster has heard.
 func hold(t *testing.T, cluster *nodetest.Cluster, c *client.Client) *client.Txn {
 	holder, err := c.Begin(t.Context(), client.Reserving(1))

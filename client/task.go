@@ -24,6 +24,10 @@ func Follow() TxnOption { return func(t *txn.Task) { t.Follow = true } }
 // The snapshot then moves only during a call, which suits a caller that has to account for each move.
 func Expiring() TxnOption { return func(t *txn.Task) { t.Expiring = true } }
 
+// Repairing says that the task advances before each of its steps, and mends a conflict without starting again.
+// So [Client.Hot] counts as lost only the time since its snapshot.
+func Repairing() TxnOption { return func(t *txn.Task) { t.Repairs = true } }
+
 // Plain turns off following, reserving, and [Client.Transact]'s early notice.
 func Plain() TxnOption {
 	return func(t *txn.Task) { t.Follow, t.Plain, t.ReserveFrom = false, true, 0 }

@@ -71,6 +71,7 @@ type Task struct {
 	Follow      bool `json:"follow,omitempty"`
 	Expiring    bool `json:"expiring,omitempty"`
 	Plain       bool `json:"plain,omitempty"`
+	Repairs     bool `json:"repairs,omitempty"`
 	ReserveFrom int  `json:"reserve_from,omitempty"`
 }
 

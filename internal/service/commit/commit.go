@@ -124,8 +124,12 @@ func (c *Coordinator) Check(ctx context.Context, t *Txn, r *api.CheckRequest) (*
 
 // lost counts what conflicts have cost, and adds any advice to them.
 func (c *Coordinator) lost(ctx context.Context, t *Txn, conflicts []workspace.Conflict) {
+	since := t.birth
+	if t.repairs {
+		since = max(since, t.snapshot)
+	}
 	if len(conflicts) > 0 && t.birth != 0 {
-		c.Relay.Report(ctx, t.id, cmp.Or(t.first, t.birth), c.Clock.Known().Time().Sub(t.birth.Time()), conflicts, t.blameCrawls)
+		c.Relay.Report(ctx, t.id, cmp.Or(t.first, t.birth), c.Clock.Known().Time().Sub(since.Time()), conflicts, t.blameCrawls)
 	}
 }
 

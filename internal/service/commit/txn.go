@@ -30,6 +30,7 @@ type Txn struct {
 	// inConflict says that the client has a conflict from an earlier attempt still open.
 	inConflict bool
 	crawls     []*api.Crawl
+	repairs    bool
 
 	reads    []*dependency
 	searches int                   // not counting those of patched files
@@ -72,7 +73,7 @@ func Parse(ctx context.Context, r *api.CommitRequest, identity string) (*Txn, er
 	}
 	digest := blake3.Sum256(statepb.Encode(r))
 	t.message, t.author, t.identity, t.digest = r.Message, r.Author, identity, digest[:16]
-	t.crawls = r.Crawls
+	t.crawls, t.repairs = r.Crawls, r.Repairs
 	t.id, t.birth, t.age = id, id.Birth(), cmp.Or(workspace.Timestamp(r.Age), id.Birth())
 	return t, t.parseFirst(r.FirstTxn)
 }
@@ -84,7 +85,7 @@ func ParseCheck(ctx context.Context, r *api.CheckRequest) (*Txn, error) {
 		return t, err
 	}
 	t.id, err = workspace.ParseTxnID(r.Txn)
-	t.birth, t.age, t.crawls = t.id.Birth(), workspace.Timestamp(r.Age), r.Crawls
+	t.birth, t.age, t.crawls, t.repairs = t.id.Birth(), workspace.Timestamp(r.Age), r.Crawls, r.Repairs
 	return t, cmp.Or(err, t.parseFirst(r.FirstTxn))
 }
 
