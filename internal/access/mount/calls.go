@@ -8,6 +8,7 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-works/mews/client"
@@ -54,24 +55,33 @@ func (m *Mount) Running(command string) (read bool) {
 	c.command, c.cached, c.read = command, nil, false
 	c.mu.Unlock()
 	for _, entry := range cached {
-		if child := entry.dir.child(entry.name); child == nil || !child.file().isOpen() { // or /proc would call it deleted
+		if !m.inUse(entry) {
 			_ = entry.dir.NotifyEntry(entry.name)
 		}
 	}
 	return read
 }
 
-func (n *node) isOpen() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.opens > 0
+// inUse reports whether a name may be a program's open file or working directory, which /proc and getcwd would then call deleted.
+func (m *Mount) inUse(entry cachedName) bool {
+	m.names.RLock()
+	defer m.names.RUnlock()
+	child := entry.dir.child(entry.name)
+	if child == nil {
+		return false
+	}
+	child = child.file()
+	child.mu.Lock()
+	defer child.mu.Unlock()
+	return child.opens > 0 || child.kind() == syscall.S_IFDIR
 }
 
 // noteCached is told of each file and absence of the transaction that the kernel may cache.
-func (c *calls) noteCached(dir *node, name string) {
+func (m *Mount) noteCached(dir *node, name string) {
+	c := &m.calls
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.command != "" {
+	if c.command != "" || m.Agent { // what a harness looks up between calls would hide the next call's look
 		c.cached = append(c.cached, cachedName{dir, name})
 	}
 }

@@ -126,15 +126,17 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
 	p := n.path().Join(name)
-	if err := n.plantMarker(ctx, name); err != nil {
+	if err := n.checkCurrent(); err != nil {
+		return nil, n.errno(err)
+	} else if err := n.plantMarker(ctx, name); err != nil {
 		return nil, n.m.errno(p, err)
 	}
-	if n.revivesFor(v) {
-		if err := n.revive(ctx, name); err != nil {
-			return nil, n.m.errno(p, err)
+	child, err := n.shown(name)
+	if child == nil && n.revivesFor(v) {
+		if err = n.revive(ctx, name); err == nil {
+			child, err = n.shown(name)
 		}
 	}
-	child, err := n.shown(name)
 	if err != nil {
 		return nil, n.m.errno(p, err)
 	}
@@ -148,15 +150,25 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 		out.SetEntryTimeout(time.Nanosecond) // with none, go-fuse would have its absence cached
 	}
 	if child, err = n.lookupAs(ctx, n.m.as(v, p, true), name, child); child == nil || child.tracked() && child.kind() != syscall.S_IFDIR {
-		n.m.calls.noteCached(n, name)
+		n.m.noteCached(n, name)
 	}
 	if err != nil {
+		n.noteAbsent(name)
 		return nil, n.m.errno(p, err)
 	}
 	child = child.file()
 	child.mu.Lock()
 	defer child.mu.Unlock()
 	return child.entry(out, cacheable || child.kind() != syscall.S_IFREG), 0
+}
+
+func (n *node) noteAbsent(name string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.absent == nil {
+		n.absent = map[string]bool{}
+	}
+	n.absent[name] = true
 }
 
 // lookupAs reads a name, for which shown has given child.
@@ -197,7 +209,7 @@ func (n *node) add(ctx context.Context, fenced error, name string, mode uint32, 
 	p, kind := n.path().Join(name), mode&syscall.S_IFMT
 	local, masked, err := true, false, error(nil)
 	switch {
-	case n.gone:
+	case n.cutOff():
 		return nil, syscall.ENOENT
 	case n.m.closed:
 		return nil, syscall.EROFS

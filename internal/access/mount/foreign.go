@@ -113,13 +113,9 @@ func (m *Mount) outdate(c client.Change) outdated {
 		m.ignores.forget() // it may be a directory, with ignore files in it
 	}
 	m.changedBy(c)
-	var dir *node
-	n := m.root
-	for name := range strings.SplitSeq(string(c.Path), "/") {
-		if dir = n; dir == nil || m.hides(name) {
-			return outdated{}
-		}
-		n = dir.children[name]
+	dir, n := m.nodeAt(c.Path)
+	if dir == nil {
+		return outdated{}
 	}
 	switch dir.listing = nil; {
 	case n == nil:
@@ -139,6 +135,18 @@ func (m *Mount) outdate(c client.Change) outdated {
 		n.taken = true
 	}
 	return outdated{dir, n, c.Path.Name()}
+}
+
+// nodeAt returns the nodes of p and its directory, as far as there are any. It needs Mount.names for writing.
+func (m *Mount) nodeAt(p workspace.Path) (dir, n *node) {
+	n = m.root
+	for name := range strings.SplitSeq(string(p), "/") {
+		if dir = n; dir == nil || m.hides(name) {
+			return nil, nil
+		}
+		n = dir.children[name]
+	}
+	return dir, n
 }
 
 // checkNotTaken is for a write to an open file. If another process has moved that, it would go nowhere.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -152,15 +153,62 @@ func (m *Mount) alone(fn func() error) error {
 	// A file comes before its directory, through which it is found.
 	slices.SortStableFunc(changes, func(a, b client.Change) int { return cmp.Compare(b.Path, a.Path) })
 	for _, c := range changes {
-		o := m.outdate(c)
-		if stale = append(stale, o); o.node != nil && o.node.gone {
-			o.node.superseded = true
-		}
+		stale = append(stale, m.outdateAll(c)...)
 	}
 	return err
 }
 
-// checkCurrent refuses a read through a descriptor or a mapping from before a retry, which would give old bytes.
+// outdateAll forgets what was shown at and under a change's path. It needs Mount.names for writing.
+func (m *Mount) outdateAll(c client.Change) (stale []outdated) {
+	if _, n := m.nodeAt(c.Path); n != nil && c.Op == "" && n.lasts() {
+		if n.local {
+			return nil
+		}
+		m.changedBy(c)
+		for name := range n.absent {
+			stale = append(stale, outdated{dir: n, name: name})
+		}
+		for name := range n.children {
+			stale = append(stale, m.outdateAll(client.Change{Path: c.Path.Join(name)})...)
+		}
+		m.ignores.forget()
+		n.changed()
+		n.absent, n.parent.listing = nil, nil
+		return append(stale, outdated{node: n})
+	}
+	o := m.outdate(c)
+	if o.node == nil || !o.node.gone {
+		return []outdated{o}
+	}
+	o.node.superseded = true
+	return append(o.node.openBelow(), o)
+}
+
+// lasts reports whether n can still stand for its path: a directory if one is there, and what is local if nothing is.
+// A directory that kept its name but not its node would be lost to the programs that work in it, with its local files.
+func (n *node) lasts() bool {
+	if !n.local && (n.kind() != syscall.S_IFDIR || n.unrelied()) {
+		return false
+	}
+	e, err := n.m.tx.Proxy().Lookup(n.path().String())
+	if n.local {
+		return errors.Is(err, workspace.NotExist)
+	}
+	return err == nil && e.Kind == api.Kind_DIR
+}
+
+// openBelow returns the files under n whose pages the kernel may keep for a descriptor or a mapping.
+func (n *node) openBelow() (files []outdated) {
+	for _, child := range n.children {
+		if files = append(files, child.openBelow()...); child.opened && !child.local {
+			files = append(files, outdated{node: child})
+		}
+	}
+	return files
+}
+
+// checkCurrent refuses a request through a descriptor, a mapping or a working directory
+// from before a retry, which would show what is no longer there, or take work that went nowhere.
 func (n *node) checkCurrent() error {
 	for above := n; above != nil && !n.local; above = above.parent {
 		if above.superseded {

@@ -84,8 +84,8 @@ func (n *node) entries(ctx context.Context, v *viewer) ([]fuse.DirEntry, syscall
 	tx, tracked := n.m.as(v, n.path(), false), n.tracked()
 	var found []Entry
 	var ok bool
-	var err error
-	if n.revivesFor(v) {
+	err := n.checkCurrent()
+	if err == nil && n.revivesFor(v) {
 		err = n.reviveAll(ctx)
 	}
 	if err == nil && tracked && v.view != nil {

@@ -193,6 +193,9 @@ func (n *node) touch() {
 	}
 }
 
+// Dir is where the tree is mounted.
+func (m *Mount) Dir() string { return m.dir }
+
 // Wait returns once the directory has been unmounted, by anyone.
 func (m *Mount) Wait() { m.server.Wait() }
 

@@ -90,6 +90,7 @@ type node struct {
 	// Of a directory.
 	children map[string]*node
 	saved    map[string]*layer.Entry // what it has inherited, and has yet to make nodes of
+	absent   map[string]bool         // the names whose absence the kernel may have cached
 	listing  []fuse.DirEntry         // nil until listed
 	misses   int                     // lookups since it last read ahead
 	readAt   time.Time
@@ -122,6 +123,9 @@ func (n *node) path() workspace.Path {
 func (n *node) tracked() bool {
 	return !n.local && !n.gone && (n.parent == nil || n.parent.tracked()) || slices.ContainsFunc(n.treeNames, (*node).tracked)
 }
+
+// cutOff reports whether the directory n has lost its name, or is one of the tree's under a directory that has.
+func (n *node) cutOff() bool { return n.gone || !n.local && !n.tracked() }
 
 func (n *node) kind() uint32 { return n.StableAttr().Mode & syscall.S_IFMT }
 

@@ -110,7 +110,7 @@ func (n *node) Rename(ctx context.Context, name string, newParent fs.InodeEmbedd
 }
 
 func (n *node) move(ctx context.Context, fenced error, dir *node, name string) error {
-	if n == nil || dir.gone {
+	if n == nil || dir.cutOff() {
 		return syscall.ENOENT
 	}
 	old := dir.children[name]
