@@ -54,22 +54,22 @@ func (x Proxy) Sequel() (*Txn, error) {
 	t := x.tx
 	t.mu.Lock()
 	old, landed, first := t.draft.Task, t.draft.Landed, t.draft.Sequel()
-	var patched []workspace.Path
+	foreign := t.foreign // which the mount has yet to take in
 	for c := range t.draft.Under(workspace.Root) {
 		if c.Op == Patch {
-			patched = append(patched, c.Path)
+			foreign = append(foreign, Change{Path: c.Path})
 		}
 	}
 	t.mu.Unlock()
 	if landed == 0 {
 		return nil, workspace.Errorf(workspace.Invalid, "transaction %s has not committed", t.id)
 	}
-	next, err := t.client.begin(t.ctx, txn.Task{Follow: old.Follow, Expiring: old.Expiring, Plain: old.Plain, ReserveFrom: old.ReserveFrom})
+	next, err := t.client.begin(t.ctx, txn.Task{Follow: old.Follow, Expiring: old.Expiring, Plain: old.Plain, Repairs: old.Repairs, ReserveFrom: old.ReserveFrom})
 	if err != nil {
 		return nil, err
 	}
 	t.passMount(next)
-	next.draft.Snapshot, next.draft.Task.Earlier, next.foreign = landed, next.draft.Task.Aliases, unknownAt(patched)
+	next.draft.Snapshot, next.draft.Task.Earlier, next.foreign = landed, next.draft.Task.Aliases, append(next.foreign, foreign...)
 	if err := next.keep(t.journal.Dir(), first); err != nil {
 		return nil, failed("begin", workspace.Root, err)
 	}
@@ -98,6 +98,13 @@ func (t *Txn) passEar(next *Txn) {
 	if listened {
 		next.Doomed()
 	}
+}
+
+// Aborted reports whether a commit of the transaction is known to have aborted, so that only a retry can carry its work on.
+func (x Proxy) Aborted() bool {
+	x.tx.mu.Lock()
+	defer x.tx.mu.Unlock()
+	return x.tx.aborted
 }
 
 // Answers reports whether an ID is this transaction's, or leads to it.

@@ -40,6 +40,9 @@ type app struct {
 	// Of a command that a program in a mount has forwarded: its command line, and its working directory in the tree.
 	command string
 	place   place
+	unheard bool // its output is for a subagent
+
+	aside func() bool // of a run: see [repair.Task.Aside]
 }
 
 // addFlags does not make the environment's values the flags' defaults, which

@@ -124,7 +124,7 @@ If retry fails, it prints the old ID, which still has the work.`,
 				if err != nil || !show {
 					return err
 				}
-				return next.Given(shown...)
+				return a.give(next, shown...)
 			})
 		},
 	}

@@ -100,6 +100,11 @@ func (a *app) serveForwarded(mux *control.Mux, dir string, current func() *clien
 			return errNotOurs
 		}
 		inner := &app{stdin: strings.NewReader(""), stdout: control.Tagged(reply, toStdout), stderr: control.Tagged(reply, toStderr), conn: a.conn, place: place{dir, from.Dir}}
+		if inner.unheard = a.aside != nil && a.aside(); inner.unheard && (args[0] == "retry" || args[0] == "drop") {
+			inner.notef("mews: a subagent is running a command, and only the main conversation can deal with conflicts; leave them to it")
+			_, err := reply.Write([]byte{toExit, exitError})
+			return err
+		}
 		root := rootCommand(inner)
 		inner.addr, inner.txn, inner.token, inner.home = a.addr, request.Txn, a.token, a.home
 		inner.command = "mews " + strings.Join(args, " ")
@@ -109,4 +114,12 @@ func (a *app) serveForwarded(mux *control.Mux, dir string, current func() *clien
 		_, err := reply.Write([]byte{toExit, byte(inner.execute(ctx, root))})
 		return err
 	})
+}
+
+// give clears the conflicts whose changes a command has printed, unless that was for a subagent.
+func (a *app) give(tx *client.Txn, views ...client.View) error {
+	if a.unheard {
+		return nil
+	}
+	return tx.Given(views...)
 }

@@ -161,7 +161,7 @@ func (a *app) grep(tx *client.Txn, r grepRequest, paths []string) error {
 		given = append(given, client.View{Kind: client.Matches, Path: path, Query: q})
 	}
 	if err = out.end(); err == nil && !r.Count && !r.OnlyMatching && r.Most == 0 {
-		err = tx.Given(given...)
+		err = a.give(tx, given...)
 	}
 	if err != nil || passed == nil {
 		return err

@@ -97,7 +97,7 @@ func (a *app) warner() func(error) {
 }
 
 // beginKept starts a transaction that outlasts ctx, so that its work can still be staged after an interrupt.
-func (a *app) beginKept(ctx context.Context, follow bool) (*client.Txn, error) {
+func (a *app) beginKept(ctx context.Context, options []client.TxnOption) (*client.Txn, error) {
 	dir, err := a.stateDir()
 	if err != nil {
 		return nil, err
@@ -108,7 +108,7 @@ func (a *app) beginKept(ctx context.Context, follow bool) (*client.Txn, error) {
 	}
 	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, cancel)()
-	return c.BeginIn(lasting, dir, following(follow)...)
+	return c.BeginIn(lasting, dir, options...)
 }
 
 func mountCommand(a *app) *cobra.Command {
@@ -125,7 +125,7 @@ or aborted. Interrupting it, or unmounting DIR, leaves the transaction open.`,
 			if a.txn != "" && f.follow {
 				return usagef(`a transaction follows from its start, so give --follow to "mews begin"`)
 			} else if a.txn == "" {
-				tx, err := a.beginKept(cmd.Context(), f.follow)
+				tx, err := a.beginKept(cmd.Context(), following(f.follow))
 				if err != nil {
 					return err
 				}

@@ -24,7 +24,7 @@ func peekCommand(a *app) *cobra.Command {
 			path, err = a.printNewest(cmd.Context(), path)
 			if a.txn != "" && err == nil { // a peek is outside the transaction, so it does not fail for that having ended
 				_ = a.inTxn(cmd.Context(), func(_ *client.Client, tx *client.Txn) error {
-					return tx.Given(client.View{Kind: client.Newest, Path: path})
+					return a.give(tx, client.View{Kind: client.Newest, Path: path})
 				})
 			}
 			return err

@@ -28,6 +28,8 @@ type runner struct {
 	command      []string
 	input        input
 	inherited    map[int]*os.File
+	// landed is the last commit at an agent's stop. After one the command is not started again, or it would do that work twice.
+	landed mount.Landing
 }
 
 func runCommand(a *app) *cobra.Command {
@@ -67,7 +69,7 @@ and no other descriptor, since it could not be read twice.`,
 	r.addHarness(cmd)
 	cmd.Flags().UintVar(&r.retries, "retries", 0, "after a conflict, run CMD again from the start, up to `N` times")
 	cmd.Flags().StringVar(&r.verify, "verify", "", "a shell `command` that must succeed before the commit; it is run again if only what it read has changed")
-	cmd.Flags().StringVarP(&r.message, "message", "m", "", "what the commit is for (default: the command)")
+	cmd.Flags().StringVarP(&r.message, "message", "m", "", "what the commit is for (default: the command, or an agent's prompt)")
 	cmd.Flags().StringVarP(&r.dir, "directory", "C", "", "start CMD at this `path` of the tree")
 	cmd.Flags().SetInterspersed(false)
 	return cmd
@@ -79,11 +81,15 @@ func (r *runner) run(ctx context.Context) error {
 	if r.input, err = r.openInput(); err != nil {
 		return err
 	}
-	tx, err := r.beginKept(ctx, r.follow)
+	options := following(r.follow)
+	if r.harness != nil && !r.noRepair {
+		options = append(options, client.Repairing())
+	}
+	tx, err := r.beginKept(ctx, options)
 	for left := r.retries; err == nil; left-- {
 		tx, err = r.attempt(ctx, tx)
 		abort, aborted := errors.AsType[*workspace.AbortError](err)
-		if !aborted || left == 0 || ctx.Err() != nil {
+		if !aborted || left == 0 || r.landed.At != 0 || ctx.Err() != nil {
 			return errors.Join(r.conclude(tx, err), tx.Close())
 		}
 		r.notef("mews: %v\nmews: running it again", abort)
@@ -129,7 +135,7 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, erro
 	a.task = repair.New(r.conn, a.mount, repair.Options{
 		Dir: workspace.Path(r.dir), Verify: r.verify, Silent: r.noRepair, Run: a.runVerify, Message: a.commitMessage, Git: a.git, Notef: r.notef,
 	})
-	if a.session != nil {
+	if r.aside = a.task.Aside; a.session != nil {
 		a.session.Serve(a.mount.Control, a.task)
 	}
 	err = a.run(ctx, tx.ID())
@@ -161,33 +167,47 @@ func (a *attempt) run(ctx context.Context, first workspace.TxnID) error {
 		m.AbandonLocal()
 	}
 	unlanded = cmp.Or(m.Close(), unlanded)
-	tx, landed := m.Txn(), a.task.Landed()
-	if landed.At != 0 && (err != nil || unlanded != nil) {
-		a.notef("mews: committed %s at %d, but nothing after that", landed.Txn, landed.At)
+	a.landed = a.task.Landed()
+	if err = a.end(ctx, finishes, err, unlanded); err != nil && a.landed.At != 0 {
+		a.notef("mews: committed %s at %d, but nothing after that", a.landed.Txn, a.landed.At)
 	}
-	switch failure := m.Failure(); {
+	return err
+}
+
+// end says what has come of a run whose mount has closed, and commits unless the task has seen to that.
+// The command itself ended with err, and unlanded is whatever else stands in the way of its work.
+func (a *attempt) end(ctx context.Context, finished bool, err, unlanded error) error {
+	switch tx, failure := a.mount.Txn(), a.mount.Failure(); {
+	case a.task.InDoubt() != nil: // however the command ended, its work may have landed
+		return a.task.InDoubt()
 	case err != nil && errors.Is(failure, workspace.Unauthenticated): // through no fault of the work's
 		return errors.Join(fmt.Errorf("nothing was committed: %w", failure), unlanded)
 	case err != nil:
 		return cmp.Or(tx.Discard(), err)
 	case unlanded != nil:
 		return unlanded
-	case finishes && len(tx.Changes()) > 0 && !tx.Ended():
+	case finished && len(tx.Changes()) > 0 && !tx.Ended():
 		return errors.New("a program that was left running went on making changes, and those were not committed")
-	case landed.At != 0:
-		return cmp.Or(tx.Discard(), a.announce(verdictOf(landed.Txn, workspace.Outcome{Committed: true, At: landed.At})))
-	case finishes:
+	case !finished && a.landed.At != 0 && (failure != nil || tx.ID() != a.landed.Txn):
+		return cmp.Or(failure, endedByCommand(tx)) // no transaction could follow that commit, or the one that did was aborted
+	case a.landed.At != 0:
+		return cmp.Or(tx.Discard(), a.announce(verdictOf(a.landed.Txn, workspace.Outcome{Committed: true, At: a.landed.At})))
+	case finished:
 		return cmp.Or(tx.Discard(), a.announce(verdict{Txn: tx.ID(), Outcome: "unchanged"}))
 	case tx.Ended():
 		return endedByCommand(tx)
 	case failure != nil:
 		return fmt.Errorf("nothing was committed, because the command may have taken a failure for an answer: %w", failure)
+	default:
+		return a.commit(ctx, tx)
 	}
-	return a.commit(ctx, tx)
 }
 
 func (a *attempt) commitMessage() string {
 	command := strings.Join(a.command, " ")
+	if a.harness != nil {
+		command = cmp.Or(promptOf(a.command[1:]), a.harness.Name)
+	}
 	return cmp.Or(a.git.Message(), a.message, command[:min(len(command), 1000)])
 }
 

@@ -48,6 +48,17 @@ func (a *attempt) openSession(ctx context.Context) (err error) {
 	return err
 }
 
+// promptOf guesses which of an agent's arguments is its prompt: the longest that reads as words, and not as a setting.
+func promptOf(args []string) (prompt string) {
+	for _, arg := range args {
+		arg = strings.TrimPrefix(arg, "--prompt=")
+		if first, _, words := strings.Cut(arg, " "); words && !strings.ContainsAny(first, "={") && len(arg) > len(prompt) {
+			prompt = arg
+		}
+	}
+	return prompt
+}
+
 func hookCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:    "hook ROOT KEY",

@@ -26,6 +26,20 @@ var repairCases = map[string]runCase{
 	"a directory that both made shows the other's files": {
 		script: "mkdir n; test ! -e n/h; meanwhile 'mkdir n; echo 2 > n/h'; mews retry --show; holds n/h 2; mews drop $D/n",
 	},
+	"a working directory lasts through a retry that has a directory there": {
+		flags: "--ignore *.o",
+		script: `mkdir -p d/sub/x; rm -r d; mkdir d d/sub; cd d/sub; test ! -e c; : > h.o; test ! -e c; ls > /dev/null
+			meanwhile 'echo 2 > d/sub/c'; (cd /; mews retry --show; mews drop $D/d); holds c 2; test -e h.o; ls | grep -x c; /bin/pwd -P; echo mine > h`,
+		then: "holds d/sub/h mine",
+	},
+	"one that has gone shows nothing old, and takes no work in silence": {
+		script: `top=$PWD; mv d e; cd e/sub; holds c 1; ls; meanwhile 'echo 2 > d/a'; mews retry --show; mews drop $D/d
+			refused test -e c; test -z "$(ls)"; refused sh -c 'echo mine > h'; refused mkdir n; echo mine > $top/f; refused mv $top/f .`,
+	},
+	"nor does one that a command has moved": {script: "cd d/sub; mews mv $D/d $D/e; refused sh -c 'echo mine > h'; refused mkdir n"},
+	"a descriptor under a rename that is set aside gives no old bytes": {
+		script: "mv d e; exec 7< e/a; holds e/a 1; meanwhile 'echo 2 > d/a'; mews retry --show; refused cat <&7; mv d e",
+	},
 	"a descriptor from before a retry gives no old bytes": {
 		script: "exec 7< f; holds f 1; meanwhile 'echo 2 > f'; mews retry --show; refused cat <&7; echo mine > g", then: "holds g mine",
 	},
@@ -56,4 +70,13 @@ os.system("cd /; echo 2 | MEWS_TXN= mews put $D/f; mews retry --show"); m[0]'; h
 	},
 }
 
-func TestRepairInPlace(t *testing.T) { checkRuns(t, startForRuns(t), repairCases) }
+func TestRepairInPlace(t *testing.T) {
+	cluster := startForRuns(t)
+	checkRuns(t, cluster, repairCases)
+	t.Run("a program with the same command line does not pass for verify", func(t *testing.T) {
+		t.Parallel()
+		if got := cluster.newShell(t).run(t, "cat g > f; meanwhile 'echo 2 > g'", "--verify", "cat g"); got.code != exitConflict {
+			t.Fatalf("want a conflict, got %s", got)
+		}
+	})
+}

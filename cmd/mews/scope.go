@@ -90,7 +90,7 @@ func (a *app) show(ctx context.Context, print func(*client.Txn) (client.View, er
 		if err != nil || shown == (client.View{}) {
 			return err
 		}
-		return tx.Given(shown)
+		return a.give(tx, shown)
 	})
 }
 

@@ -23,6 +23,11 @@ func (s *readSet) lacks(c Credit) bool {
 	return c.Command != "" && len(commands) < MostCredits && !slices.Contains(commands, c.Command)
 }
 
+// wants is false for a subject that was first read by no known command. A later one would pass for its only reader.
+func (s *readSet) wants(c Credit) bool {
+	return s.lacks(c) && !s.overflowed && (s.marks[c.Subject] == 0 || len(s.commands[c.Subject]) > 0)
+}
+
 func (s *readSet) credit(c Credit) {
 	if s.commands == nil {
 		s.commands = map[Subject][]string{}
@@ -47,7 +52,7 @@ func (d *Draft) Observe(command string, reads ...Read) (e Edit, isNew bool) {
 		if !d.Has(r) {
 			e.Reads = append(e.Reads, r)
 		}
-		if c := (Credit{r.Subject, command}); d.reads.lacks(c) && !d.reads.overflowed {
+		if c := (Credit{r.Subject, command}); d.reads.wants(c) {
 			e.Credits = append(e.Credits, c)
 		}
 	}
@@ -56,7 +61,7 @@ func (d *Draft) Observe(command string, reads ...Read) (e Edit, isNew bool) {
 
 // Reread is the edit that credits a command with a subject, if that is relied on already.
 func (d *Draft) Reread(c Credit) (e Edit, isNew bool) {
-	return Edit{Credits: []Credit{c}}, d.ReliesOn(c.Subject) && d.reads.lacks(c)
+	return Edit{Credits: []Credit{c}}, d.ReliesOn(c.Subject) && d.reads.wants(c)
 }
 
 // A Reliance is a subject that has been read, with the first few commands that did.

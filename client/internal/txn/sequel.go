@@ -35,7 +35,8 @@ func (d *Draft) Sequel() (e Edit) {
 			}
 		}
 	}
-	e.Credits = d.reads.credits()
+	// The agent knows what it wrote without having read it, so to run a reader of that again would not show it enough.
+	e.Credits = slices.DeleteFunc(d.reads.credits(), func(c Credit) bool { return c.How == api.Observation_READ && d.Get(c.Path) != nil })
 	return e
 }
 

@@ -17,8 +17,11 @@ import (
 type Account struct {
 	Path      workspace.Path
 	Conflicts []workspace.Conflict
-	since     workspace.Timestamp // the last snapshot at which the path is as the transaction knew it
-	tx        *client.Txn
+	// Name, if set, gives the name under which the reader knows a path.
+	Name func(workspace.Path) workspace.Path
+
+	since workspace.Timestamp // the last snapshot at which the path is as the transaction knew it
+	tx    *client.Txn
 }
 
 // Accounts groups a transaction's conflicts, which are sorted, by their paths.
@@ -46,6 +49,25 @@ func Accounts(tx *client.Txn, conflicts []workspace.Conflict) (accounts []Accoun
 // View is what the agent has been given, once it has the account's conflicts and its complete diff.
 func (a Account) View() client.View { return client.View{Kind: client.Diff, Path: a.Path} }
 
+func (a Account) name(p workspace.Path) workspace.Path {
+	if a.Name == nil {
+		return p
+	}
+	return a.Name(p)
+}
+
+// Reason is [workspace.Conflict.Reason] in the reader's names.
+func (a Account) Reason(c workspace.Conflict) string {
+	c.Path, c.Via = a.name(c.Path), a.name(c.Via)
+	return c.Reason()
+}
+
+func (a Account) sideAt(ctx context.Context, c *client.Client, at workspace.Timestamp) (side, error) {
+	s, err := sideAt(ctx, c, a.Path, at)
+	s.path = a.name(a.Path)
+	return s, err
+}
+
 // Diff shows the changes, from just before the first of them up to a snapshot.
 // It is complete if it leaves out nothing that the transaction had relied on.
 func (a Account) Diff(ctx context.Context, c *client.Client, now workspace.Timestamp) (text string, complete bool) {
@@ -55,7 +77,7 @@ func (a Account) Diff(ctx context.Context, c *client.Client, now workspace.Times
 		globbed := conflict.Why == workspace.Searched && conflict.More == "" && strings.HasPrefix(conflict.Search, api.NamesLike)
 		namesOnly = namesOnly && (conflict.Why == workspace.Listed || conflict.Why == workspace.Walked || globbed)
 	}
-	after, err := sideAt(ctx, c, a.Path, now)
+	after, err := a.sideAt(ctx, c, now)
 	if err != nil {
 		return fmt.Sprintf("No diff: %v\n", err), false
 	}
@@ -64,7 +86,7 @@ func (a Account) Diff(ctx context.Context, c *client.Client, now workspace.Times
 	} else if namesOnly || after.content == nil {
 		return state(after), true
 	}
-	before, err := sideAt(ctx, c, a.Path, a.since)
+	before, err := a.sideAt(ctx, c, a.since)
 	if errors.Is(err, workspace.Expired) {
 		return a.afterExpiry(ctx, c, after)
 	}

@@ -45,9 +45,9 @@ func (a Account) results(now workspace.Timestamp) (text string, complete bool) {
 		if !conflict.OfResult() {
 			continue
 		}
-		fmt.Fprintf(&b, "The whole result now, where %s:\n", conflict.Reason())
+		fmt.Fprintf(&b, "The whole result now, where %s:\n", a.Reason(conflict))
 		known, err := a.tx.Result(conflict, now, func(m *api.Match) error {
-			if b.WriteString(matchLine(m)); b.Len() > mostBytes {
+			if b.WriteString(a.matchLine(m)); b.Len() > mostBytes {
 				return errTooLong
 			}
 			return nil
@@ -55,14 +55,14 @@ func (a Account) results(now workspace.Timestamp) (text string, complete bool) {
 		if err != nil {
 			return fmt.Sprintf("No result: %v\n", err), false
 		} else if !known {
-			fmt.Fprintf(&b, "Now %s is a dir.\n", a.Path) // the search was of a file
+			fmt.Fprintf(&b, "Now %s is a dir.\n", a.name(a.Path)) // the search was of a file
 		}
 	}
 	return b.String(), true
 }
 
-func matchLine(m *api.Match) string {
-	line := "  " + workspace.OneLine(api.Unescape(m.Path))
+func (a Account) matchLine(m *api.Match) string {
+	line := "  " + workspace.OneLine(string(a.name(workspace.Path(api.Unescape(m.Path)))))
 	switch {
 	case m.PassedOver != "":
 		line += " (not searched)"

@@ -81,7 +81,7 @@ func (t *Task) Finish(ctx context.Context) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	clear(t.running)
-	t.mount.Running("")
+	t.credit(nil)
 	err := t.land(ctx)
 	if errors.Is(err, errOpen) {
 		tx := t.mount.Txn()
@@ -96,6 +96,13 @@ func (t *Task) Landed() mount.Landing {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.landed
+}
+
+// InDoubt returns the error of a commit whose outcome is unknown, if there has been one.
+func (t *Task) InDoubt() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.inDoubt
 }
 
 func (t *Task) land(ctx context.Context) error {
@@ -132,7 +139,7 @@ func (t *Task) verify(ctx context.Context) error {
 	} else if err := t.mount.Provisionally(); err != nil {
 		return err
 	}
-	t.mount.Running(t.Verify)
+	t.mount.Running(t.verifier())
 	output, ok, err := t.Run(ctx, t.Verify)
 	if t.mount.Running(""); err == nil && !ok {
 		err = &VerifyError{t.Verify, output}
@@ -146,8 +153,11 @@ func (t *Task) verify(ctx context.Context) error {
 func (t *Task) commit(ctx context.Context) error {
 	for doubts := 0; ; {
 		landed, err := t.mount.Commit(t.Message())
+		// Only the cluster's verdict ends a doubt. Any other error came before the commit could be sent again.
 		if errors.Is(err, workspace.Unknown) {
-			doubts++
+			t.inDoubt, doubts = err, doubts+1
+		} else if err == nil || mount.NeedsRetry(err) || t.mount.Txn().Proxy().Aborted() {
+			t.inDoubt = nil
 		}
 		switch {
 		case err == nil && landed.At != 0:
@@ -155,12 +165,11 @@ func (t *Task) commit(ctx context.Context) error {
 				t.Git.Landed()
 			}
 			return nil
-		case errors.Is(err, workspace.Unknown) && (doubts == mostRounds || ctx.Err() != nil):
-			t.inDoubt = err
-			return err
 		case ctx.Err() == nil && errors.Is(err, workspace.Reserved): // the client has said for whom it waits
-		case ctx.Err() == nil && errors.Is(err, workspace.Unknown):
+		case ctx.Err() == nil && errors.Is(err, workspace.Unknown) && doubts < mostRounds:
 			t.Notef("mews: waiting: %v", err)
+		case t.inDoubt != nil:
+			return t.inDoubt
 		case err != nil:
 			return errors.Join(err, t.mount.TakeBack())
 		default:

@@ -114,11 +114,12 @@ func (r *report) show(account diff.Account) bool {
 	if r.room < smallest || misses > mostMisses || r.told.in(r.tx.ID()).shown[account.Path] {
 		return false
 	}
+	account.Name = r.name
 	text, complete := account.Diff(r.ctx, r.client, r.tx.Snapshot())
 	if !complete {
 		return false
 	}
-	if text = r.headline(account) + r.shorten(text, account.Path); len(text) > r.room || r.readFound(account) != nil {
+	if text = r.headline(account) + text; len(text) > r.room || r.readFound(account) != nil {
 		return false
 	}
 	r.room, r.views = r.room-len(text), append(r.views, account.View())
@@ -150,7 +151,7 @@ func (r *report) headline(account diff.Account) string {
 	}
 	commands = slices.DeleteFunc(commands, func(c string) bool { return strings.HasSuffix(c, mount.Glance) })
 	slices.Sort(commands)
-	line := fmt.Sprintf("\n%s: %s after %s", r.relative(path.Path), path.Deed(r.author(path.By)), path.Reason())
+	line := fmt.Sprintf("\n%s: %s after %s", r.relative(path.Path), path.Deed(r.author(path.By)), account.Reason(path.Conflict))
 	if len(commands) > 0 {
 		line += ", through " + quoted(slices.Compact(commands))
 	}
@@ -228,8 +229,13 @@ func (r *report) ownChanges(room int) (text string) {
 }
 
 func (r *report) relative(p workspace.Path) string {
+	return workspace.OneLine(string(r.name(p)))
+}
+
+// name is what the agent calls a path.
+func (r *report) name(p workspace.Path) workspace.Path {
 	relative, _ := filepath.Rel("/"+string(r.Dir), "/"+string(p)) // which cannot fail for two absolute paths
-	return workspace.OneLine(relative)
+	return workspace.Path(relative)
 }
 
 // shorten gives the two header lines of a diff the path that the agent knows.

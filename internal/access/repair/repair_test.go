@@ -3,6 +3,7 @@ package repair_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -78,7 +79,7 @@ func (s *stage) shell(script string) *exec.Cmd {
 }
 
 // call makes a tool call, which must succeed.
-func (s *stage) call(script string) string {
+func (s *stage) call(script string) {
 	s.Helper()
 	s.must(s.task.Started(repair.Call{ID: "1", Command: script}))
 	defer s.task.Finished("1")
@@ -86,7 +87,23 @@ func (s *stage) call(script string) string {
 	if err != nil {
 		s.Fatalf("%s: %v\n%s", script, err, out)
 	}
-	return string(out)
+}
+
+// leaveRunning starts a program, and returns once it has done the first part. It does the rest when it is told to finish.
+func (s *stage) leaveRunning(first, rest string) (finish func() error) {
+	job := s.shell(first + "; echo; read _; " + rest)
+	in, _ := job.StdinPipe()
+	out, _ := job.StdoutPipe()
+	s.must(job.Start())
+	_, _ = out.Read(make([]byte, 1))
+	return func() error { fmt.Fprintln(in); return job.Wait() }
+}
+
+func (s *stage) verifyWith(command string) {
+	s.task.Verify, s.task.Run = command, func(context.Context, string) (string, bool, error) {
+		out, err := s.shell(command).CombinedOutput()
+		return string(out), err == nil, nil
+	}
 }
 
 // told checks that a notice says all those things, or with none, that there is no notice.
@@ -162,15 +179,11 @@ var scripts = map[string]func(*stage){
 	},
 	"a-program-left-running-cannot-write-what-it-knew": func(s *stage) {
 		s.must(s.task.Started(repair.Call{ID: "job", Command: "job &"}))
-		job := s.shell(`old=$(cat a); echo; read _; sh -c "echo $old > b" || echo $old > new`)
-		in, _ := job.StdinPipe()
-		out, _ := job.StdoutPipe()
-		s.must(job.Start())
-		_, _ = out.Read(make([]byte, 1))
+		finish := s.leaveRunning("old=$(cat a)", `sh -c "echo $old > b" || echo $old > new`)
 		s.task.Finished("job")
 		s.theyWrite("a", "2\n")
 		s.hears("+2")
-		if fmt.Fprintln(in); job.Wait() == nil {
+		if finish() == nil {
 			s.Fatal("it wrote")
 		}
 		s.call("grep 1 b; test ! -e new; cp a b")
@@ -196,6 +209,58 @@ var scripts = map[string]func(*stage){
 		s.call("cat a b e/c n/x > all")
 		s.lands()
 		s.treeHolds("all", "2\n2\n2\n2\n")
+	},
+	"what-it-knows-is-not-left-to-verify": func(s *stage) {
+		s.verifyWith("cat e/c; ls n")
+		s.call("cat d/c; mv d e; mkdir n")
+		s.lands()
+		s.call("echo mine > b")
+		s.lands()
+		s.theyWrite("e/c", "2\n", "n/x", "2\n")
+		s.hears("e/c: modified", "n/x: created")
+	},
+	"nor-is-what-the-same-command-read-elsewhere": func(s *stage) {
+		s.verifyWith("cat c || true")
+		s.must(s.task.Started(repair.Call{ID: "1", Command: s.task.Verify}))
+		s.must(s.shell("cd d; cat c").Run())
+		s.task.RanIn("1", s.dir+"/d")
+		s.task.Finished("1")
+		s.theyWrite("d/c", "2\n")
+		s.hears("d/c: modified")
+	},
+	"a-program-keeps-its-new-working-directory-between-calls": func(s *stage) {
+		s.must(s.task.Started(repair.Call{ID: "job", Command: "job &"}))
+		finish := s.leaveRunning("mkdir n; cd n", "readlink /proc/self/cwd | grep -v deleted")
+		s.task.Finished("job")
+		s.must(finish())
+	},
+	"a-notice-names-paths-as-the-agent-does": func(s *stage) {
+		s.call("ls d; grep -r 2 d || true")
+		s.theyWrite("d/new", "2\n")
+		if n := s.told(s.task.News, "you listed d", "Now d/new is"); strings.Contains(n.Text, s.top) {
+			s.Fatal(n.Text)
+		}
+	},
+	"a-harness-hides-no-look-of-a-later-call": func(s *stage) {
+		s.mount.Agent = true
+		s.call("echo mine > b")
+		for range 2 { // after which the kernel may cache it
+			_, err := os.Stat(s.dir + "/a")
+			s.must(err)
+		}
+		s.call("test -s a")
+		s.theyWrite("a", "2\n")
+		s.hears("`test -s a`")
+	},
+	"an-abort-is-repaired-even-if-no-retry-followed-it": func(s *stage) {
+		s.call("cat a; echo mine > b")
+		s.theyWrite("a", "2\n")
+		if _, err := s.mount.Txn().Commit(""); !mount.NeedsRetry(err) {
+			s.Fatal(err)
+		}
+		s.hears("+2")
+		s.lands()
+		s.treeHolds("b", "mine\n")
 	},
 	"a-scan-is-not-relied-on-and-hides-no-later-read": func(s *stage) {
 		const scan = `perl -e 'opendir D, "d"; readdir D; for (qw(a b d/c none later)) { open F, $_; <F>; stat }' scan`

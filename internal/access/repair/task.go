@@ -16,9 +16,11 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-works/mews/client"
@@ -49,6 +51,8 @@ type Task struct {
 	Options
 	mount  *mount.Mount
 	client *client.Client
+
+	aside atomic.Bool // a command of another conversation than the main one is running
 
 	mu      sync.Mutex // held while the transaction moves, so that no call starts meanwhile
 	running map[string]*runningCall
@@ -165,7 +169,11 @@ func (t *Task) credit(before []*runningCall) {
 	for _, call := range before {
 		call.read = call.read || read
 	}
+	t.aside.Store(slices.ContainsFunc(slices.Collect(maps.Values(t.running)), func(c *runningCall) bool { return c.Conversation != "" && c.Command != "" }))
 }
+
+// Aside reports whether what a program prints now may go to another conversation than the main one, and so must clear no conflict.
+func (t *Task) Aside() bool { return t.aside.Load() }
 
 // commands names all the running calls at once, since the mount cannot tell which of them reads what.
 func (t *Task) commands() string {
@@ -204,12 +212,10 @@ func (t *Task) News(ctx context.Context, room int) (*Notice, error) {
 // catchUp advances the snapshot, or else retries in place. Short of the stop, it waits for a program that a call has left at work.
 func (t *Task) catchUp(atStop bool) error {
 	const moment = 100 * time.Millisecond
-	tx := t.mount.Txn()
-	conflicts, err := tx.Advance()
-	if err == nil && !slices.ContainsFunc(conflicts, func(c workspace.Conflict) bool { return !tx.Clearable(c) }) {
-		return t.excuseVerify()
-	} else if err != nil && !errors.Is(err, workspace.Expired) {
+	if holds, err := advance(t.mount.Txn()); err != nil {
 		return err
+	} else if holds {
+		return t.excuseVerify()
 	} else if !atStop && t.mount.Busy(moment) && t.mount.Busy(moment) && t.mount.Busy(moment) {
 		return nil
 	}
@@ -220,6 +226,18 @@ func (t *Task) catchUp(atStop bool) error {
 	return t.excuseVerify()
 }
 
+// advance reports whether the transaction can go on without a retry.
+func advance(tx *client.Txn) (holds bool, _ error) {
+	if tx.Proxy().Aborted() { // and the retry that followed its commit has failed
+		return false, nil
+	}
+	conflicts, err := tx.Advance()
+	if errors.Is(err, workspace.Expired) {
+		return false, nil
+	}
+	return !slices.ContainsFunc(conflicts, func(c workspace.Conflict) bool { return !tx.Clearable(c) }), err
+}
+
 // excuseVerify clears the conflicts over what only the verifying command has read, since it runs again before any commit.
 func (t *Task) excuseVerify() error {
 	if t.Verify == "" {
@@ -228,11 +246,25 @@ func (t *Task) excuseVerify() error {
 	tx := t.mount.Txn()
 	var views []client.View
 	for _, path := range workspace.ByPath(tx.Ungiven()) {
-		if commands := readers(tx, path); len(commands) == 1 && commands[0] == client.CommandName(t.Verify) {
+		if commands := readers(tx, path); len(commands) > 0 && !slices.ContainsFunc(commands, func(c string) bool { return !t.verifies(c) }) {
 			views = append(views, client.View{Kind: client.Diff, Path: path.Path})
 		}
 	}
 	return tx.Given(views...)
+}
+
+// verifier is who is credited with what mews's own runs of the verifying command read. It is
+// not the command itself, since a program with that command line may be writing its output anywhere.
+func (t *Task) verifier() string { return "--verify " + t.Verify }
+
+// verifies reports whether a reader is such a run, or a call of the model's that is the very same.
+func (t *Task) verifies(reader string) bool {
+	for dir := range t.ranIn[reader] {
+		if dir != filepath.Join(t.mount.Dir(), string(t.Dir)) {
+			return false
+		}
+	}
+	return reader == client.CommandName(t.verifier()) || reader == client.CommandName(t.Verify) && t.calls[reader] != nil
 }
 
 // reruns returns the calls to make again to be given a path's change, or none if that is not enough.
@@ -241,7 +273,7 @@ func (t *Task) reruns(tx *client.Txn, path workspace.PathConflict) (commands []s
 		switch {
 		case t.calls[reader] != nil:
 			commands = append(commands, t.calls[reader]...)
-		case reader != client.CommandName(t.Verify) && !strings.HasSuffix(reader, mount.Glance):
+		case !t.verifies(reader) && !strings.HasSuffix(reader, mount.Glance):
 			return nil // it was no call of the model's
 		}
 	}

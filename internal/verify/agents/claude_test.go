@@ -31,6 +31,9 @@ func TestClaude(t *testing.T) {
 		"file-index":         func(w *world) { claudeFileIndex(w, false) },
 		"file-index-strict":  func(w *world) { claudeFileIndex(w, true) },
 		"file-count-strict":  func(w *world) { claudeFileCount(w, true) },
+		"after-landing":      claudeAfterLanding,
+		"abort-when-landed":  claudeAbortAfterLanding,
+		"subagent-reads":     claudeSubagentReads,
 	} {
 		t.Run(name, func(t *testing.T) { scenario(newWorld(t, agents.Claude)) })
 	}
@@ -90,7 +93,7 @@ func claudeSubagent(w *world) {
 	sub = do(sub, agents.Read("src/limit.txt"))
 	word := w.change("src/limit.txt", "limit is %s\n")
 	main = do(main, idle)
-	sub = do(sub, agents.Shell("cat src/limit.txt"))
+	sub = do(sub, agents.Shell("mews retry --show; cat src/limit.txt"))
 	if w.tells(sub, "limit is 10"); s.Sent(word) {
 		w.Fatal("the tree moved while a subagent was at work")
 	}
@@ -107,6 +110,50 @@ func claudeSubagent(w *world) {
 	check(w.T, s.Wait())
 	w.holds("out.txt", "mine\n")
 }
+
+// claudeSubagentReads has a subagent print a change that was too long for the main conversation's notice.
+func claudeSubagentReads(w *world) {
+	s := w.run()
+	s.do(agents.Shell("wc src/limit.txt"), agents.Write("out.txt", "mine\n"))
+	w.change("src/limit.txt", strings.Repeat("%s\n", 2000))
+	w.tells(s.do(idle), "Run `wc src/limit.txt` again")
+	s.do(agents.Tool("Agent", map[string]any{"description": "Look", "prompt": "Look around.", "run_in_background": false}))
+	s.do(agents.Shell("mews cat /" + w.dir + "/src/limit.txt"))
+	s.stop()
+	w.tells(s.stop(), "`wc src/limit.txt` again")
+	s.do(agents.Shell("mews cat /" + w.dir + "/src/limit.txt"))
+	s.finish()
+	w.holds("out.txt", "mine\n")
+}
+
+// claudeEndsWith lands a task, after which a hook of the user's goes on working. The run must fail, and say what has landed.
+func claudeEndsWith(w *world, command string) {
+	settings, err := json.Marshal(map[string]any{"hooks": map[string]any{"SessionEnd": []any{
+		map[string]any{"hooks": []any{map[string]any{"type": "command", "command": command, "timeout": 120}}},
+	}}})
+	check(w.T, err)
+	s := w.runWith(agents.Options{Prompt: "Add a line.", Args: []string{"--settings", string(settings)}}, "--retries", "1")
+	s.do(agents.Shell("cat src/limit.txt; echo once >>out.txt"))
+	if s.Stop() != nil {
+		w.Fatal("the task was started again")
+	} else if err := s.Wait(); err == nil || !strings.Contains(s.Output(), "but nothing after that") {
+		w.Errorf("the run ended with %v", err)
+	}
+	w.holds("out.txt", "once\n")
+	now, err := w.client.Begin(w.Context())
+	check(w.T, err)
+	for commit, err := range w.client.Log(w.Context(), w.dir+"/out.txt", 0, now.Snapshot()) {
+		if check(w.T, err); commit.Message != "Add a line." {
+			w.Errorf("the commit's message is %q", commit.Message)
+		}
+	}
+}
+
+func claudeAfterLanding(w *world) {
+	claudeEndsWith(w, "echo more >late.txt; echo 2 | MEWS_TXN= mews put /"+w.dir+"/src/limit.txt")
+}
+
+func claudeAbortAfterLanding(w *world) { claudeEndsWith(w, "echo more >late.txt; mews abort") }
 
 // claudeBackgroundShell stops while a command is half done. That is no reason to hold back news, but nothing may land.
 func claudeBackgroundShell(w *world) {
