@@ -1,6 +1,9 @@
 package main
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 var repairCases = map[string]runCase{
 	"a retry goes on in the same mount, under the inherited ID": {
@@ -73,6 +76,18 @@ os.system("cd /; echo 2 | MEWS_TXN= mews put $D/f; mews retry --show"); m[0]'; h
 func TestRepairInPlace(t *testing.T) {
 	cluster := startForRuns(t)
 	checkRuns(t, cluster, repairCases)
+	t.Run("a file that was half written at a retry is still so once the mount is killed", func(t *testing.T) {
+		t.Parallel()
+		shell := cluster.newShell(t)
+		got := shell.start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews begin); mkfifo ready
+			mews mount m > ready & read _ < ready; trap 'umount -l m || fusermount3 -uz m' EXIT
+			exec 7> m/$D/f; printf half >&7; MEWS_TXN=$(mews retry); kill -9 $!; wait $! || true
+			MEWS_TXN=$(mews retry); mews commit`)
+		if got.code != exitError || !strings.Contains(got.stderr, "half written") {
+			t.Fatalf("got %s", got)
+		}
+		shell.must(t, "holds f 1")
+	})
 	t.Run("a program with the same command line does not pass for verify", func(t *testing.T) {
 		t.Parallel()
 		if got := cluster.newShell(t).run(t, "cat g > f; meanwhile 'echo 2 > g'", "--verify", "cat g"); got.code != exitConflict {
