@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,7 +20,11 @@ import (
 // installGit gives the run's programs a git on their PATH, and a .git where they start.
 func (a *attempt) installGit(flags *mountFlags) error {
 	env, err := git.Install(a.berth.bin())
-	a.env, flags.marker = append(a.env, env...), &mount.Marker{Dir: workspace.Path(a.dir), Files: git.Marker}
+	files := maps.Clone(git.Marker)
+	if a.harness != nil && a.harness.InGit != nil {
+		maps.Copy(files, a.harness.InGit(a.dir))
+	}
+	a.env, flags.marker = append(a.env, env...), &mount.Marker{Dir: workspace.Path(a.dir), Files: files}
 	return err
 }
 

@@ -32,6 +32,9 @@ type Harness struct {
 	// Attach edits the launch so that the hook is run. There is no mount yet.
 	Attach func(*Launch) (Hooks, error)
 
+	// InGit returns the files that the harness should find in .git, for the repository at a directory of the tree. It may be nil.
+	InGit func(top string) map[string]string
+
 	// Scans recognises the harness's background scans, whose output never reaches the model.
 	// They are served from the snapshot, and not relied on. It may be nil.
 	Scans func(mount.Process) bool

@@ -3,6 +3,7 @@ package harness
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -20,8 +21,14 @@ import (
 // opencode takes a plugin from the environment, beside the user's own. No plugin can keep "opencode run" from
 // exiting when the model stops, so the work lands after that. If it cannot, the same conversation is resumed.
 var opencode = &Harness{
-	Name: "opencode", Tested: []string{"1.19.5"}, Attach: attachOpencode,
+	Name: "opencode", Tested: []string{"1.19.5"}, Attach: attachOpencode, InGit: opencodeProject,
 	Needless: opencodeIndexes, Greps: opencodeGreps, View: opencodeStarts,
+}
+
+// opencodeProject is where opencode remembers the ID of a project. Without it, it would ask for
+// the root commit at each start, and so walk through all that the cluster keeps of a busy tree.
+func opencodeProject(top string) map[string]string {
+	return map[string]string{"opencode": fmt.Sprintf("%.20x", sha256.Sum256([]byte(top)))}
 }
 
 // opencodeOwn is set by the plugin for the programs that opencode runs for itself, and cleared for those that the model runs.
