@@ -2,8 +2,6 @@ package mount
 
 import (
 	"cmp"
-	"context"
-	"fmt"
 	"math"
 	"path"
 	"strings"
@@ -23,12 +21,13 @@ type calls struct {
 	since     Tick   // when the first of those began
 	read      bool
 	firstCall Tick
-	fencedTo  Tick
 	cached    []cachedName              // since the last call ended
 	readFor   map[workspace.Path]string // the command for which the harness last opened each file
 
 	// What starts from resumed, until the call that comes next, is the harness once more.
 	resumed, nextCall Tick
+
+	retried, verifying fence
 }
 
 type cachedName struct {
@@ -150,52 +149,3 @@ func (m *Mount) Busy(while time.Duration) bool {
 	time.Sleep(while)
 	return m.viewers.requests.Load() != before
 }
-
-// Fence keeps the programs that calls have started so far, and their children, from changing the tree any more.
-// It is for a retry that they know nothing of: they may hold what was read before it, and no diff reaches them.
-func (m *Mount) Fence() {
-	now := Now()
-	m.calls.mu.Lock()
-	m.calls.fencedTo = now
-	m.calls.mu.Unlock()
-	m.viewers.forget()
-	for now != 0 && Now() == now { // so that no later program is taken for one of them
-		time.Sleep(time.Millisecond)
-	}
-}
-
-func (c *calls) window() (from, to Tick) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.firstCall == 0 {
-		return 0, 0
-	}
-	return c.firstCall, c.fencedTo
-}
-
-func (c *calls) fences(p Process) bool {
-	for from, to := c.window(); to != 0 && p.PID != 0 && p.Started >= from; p = p.Parent() {
-		if p.Started <= to && c.ofCall(p) {
-			return true
-		}
-	}
-	return false
-}
-
-// checkFence is for a request that may change the tree. Like viewerOf, it comes before any lock.
-func (m *Mount) checkFence(ctx context.Context) error {
-	if _, to := m.calls.window(); to == 0 {
-		return nil
-	} else if v := m.viewerOf(ctx); v.fenced {
-		return &fencedError{v.line}
-	}
-	return nil
-}
-
-type fencedError struct{ command string }
-
-func (e *fencedError) Error() string {
-	return fmt.Sprintf("%.100q was started before the tree last changed, and may hold old content, so it may not write there; start it again", e.command)
-}
-
-func (*fencedError) Unwrap() error { return workspace.Conflicted }

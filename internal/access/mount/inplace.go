@@ -71,7 +71,7 @@ func (m *Mount) Commit(message string) (landed Landing, err error) {
 		}
 		// If it cannot be pruned, because it has been sent or has expired, Commit will say so.
 		if changed, _ := m.tx.Proxy().Prune(); !changed && !m.Touched() {
-			m.provisional = nil
+			m.endProvisional()
 			return nil
 		}
 		at, err := m.tx.Commit(message)
@@ -98,7 +98,7 @@ func (m *Mount) carryOn() {
 	m.mu.Lock()
 	m.failure = nil // or it has been accepted, since no commit is sent before
 	m.mu.Unlock()
-	m.provisional = nil
+	m.endProvisional()
 	if next, err := m.tx.Proxy().Sequel(); err != nil {
 		m.Warn(err)
 	} else {
@@ -107,24 +107,32 @@ func (m *Mount) carryOn() {
 }
 
 // Provisionally makes what is written from now on last only if the next Commit lands. A retry takes it back.
+// Until then, only the programs that start from now on may write.
 func (m *Mount) Provisionally() error {
+	to := endOfTick()
 	return m.alone(func() error {
+		m.fenceForVerify(to)
 		err := m.applyNewRules() // first, or what it stages would be taken back with the rest
 		m.provisional = m.tx.Proxy().Mark()
 		return err
 	})
 }
 
+func (m *Mount) endProvisional() {
+	m.provisional = nil
+	m.fenceForVerify(0)
+}
+
 // TakeBack undoes what has been written since [Mount.Provisionally], but for local files.
 func (m *Mount) TakeBack() error { return m.alone(m.takeBack) }
 
 func (m *Mount) takeBack() error {
-	if m.provisional == nil {
-		return nil
+	var err error
+	if m.provisional != nil {
+		err = m.tx.Proxy().TakeBack(m.provisional)
 	}
-	err := m.tx.Proxy().TakeBack(m.provisional)
 	if err == nil {
-		m.provisional = nil
+		m.endProvisional()
 	}
 	return err
 }

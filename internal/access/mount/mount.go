@@ -76,6 +76,7 @@ type Mount struct {
 	ctx        context.Context
 	client     *client.Client
 	first      workspace.TxnID // its first transaction
+	began      Tick
 	layer      *layer.Layer
 	dir        string
 	root       *node
@@ -113,7 +114,7 @@ type Mount struct {
 // New mounts tx at dir, which must be empty.
 func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Options) (_ *Mount, err error) {
 	m := &Mount{
-		Options: o, Control: new(control.Mux), ctx: ctx, client: c, tx: tx.As(""), first: tx.ID(), dir: dir, released: make(chan struct{}, 1),
+		Options: o, Control: new(control.Mux), ctx: ctx, client: c, tx: tx.As(""), first: tx.ID(), began: Now(), dir: dir, released: make(chan struct{}, 1),
 		tentative: tentativeReads{byPath: map[workspace.Path]tentativeRead{}},
 		unstaged:  map[*node]bool{}, writers: map[*handle]*node{}, untold: map[workspace.Path]error{},
 		appended: map[workspace.Path]bool{}, shared: map[uint64]*node{},
@@ -145,7 +146,7 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 		m.attachment.Close(true)
 		return nil, cmp.Or(o.checkAllowOther(), withoutFUSE(err))
 	}
-	go m.attachment.Serve(m.sync, func() error { return m.Retry(false) })
+	go m.attachment.Serve(m.sync, m.retryOnRequest)
 	go m.pollForeign()
 	return m, nil
 }

@@ -115,7 +115,7 @@ type viewer struct {
 	Process
 	view   View   // nil for an ordinary process
 	line   string // its command line
-	fenced bool
+	fenced error
 	listed atomic.Bool // a directory, ever
 }
 
@@ -178,7 +178,8 @@ func (m *Mount) newViewer(p Process) *viewer {
 	if p.PID == 0 {
 		return v
 	}
-	v.line, v.fenced = strings.Join(append([]string{path.Base(p.Args[0])}, p.Args[1:]...), " "), m.calls.fences(p)
+	v.line = strings.Join(append([]string{path.Base(p.Args[0])}, p.Args[1:]...), " ")
+	v.fenced = m.calls.whyFenced(p, v.line)
 	if m.Scans != nil && m.Scans(p) {
 		v.view = scan{}
 	} else if m.Search != nil {

@@ -137,7 +137,7 @@ func (t *Task) verify(ctx context.Context) error {
 	if t.Verify == "" {
 		return nil
 	} else if err := t.mount.Provisionally(); err != nil {
-		return err
+		return errors.Join(err, t.mount.TakeBack())
 	}
 	t.mount.Running(t.verifier())
 	output, ok, err := t.Run(ctx, t.Verify)

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -26,14 +27,15 @@ type stage struct {
 	client *client.Client
 	top    string // in the tree
 	dir    string // the same, in the mount
+	state  string // where the transaction is kept
 	mount  *mount.Mount
 	task   *repair.Task
 }
 
 func newStage(t *testing.T, c *client.Client) *stage {
-	s := &stage{T: t, client: c, top: filepath.Base(t.Name())}
+	s := &stage{T: t, client: c, top: filepath.Base(t.Name()), state: filepath.Join(t.TempDir(), "txn")}
 	s.theyWrite("a", "1\n", "b", "1\n", "d/c", "1\n")
-	tx, err := c.BeginIn(t.Context(), filepath.Join(t.TempDir(), "txn"), client.Follow())
+	tx, err := c.BeginIn(t.Context(), s.state, client.Follow())
 	s.must(err)
 	root := t.TempDir()
 	s.dir = filepath.Join(root, s.top)
@@ -189,6 +191,36 @@ var scripts = map[string]func(*stage){
 		s.call("grep 1 b; test ! -e new; cp a b")
 		s.lands()
 		s.treeHolds("b", "2\n")
+	},
+	"nor-after-a-retry-that-the-model-asks-for": func(s *stage) {
+		s.must(s.task.Started(repair.Call{ID: "job", Command: "job &"}))
+		finish := s.leaveRunning("old=$(cat a); sleep 0.02", "echo $old > b")
+		s.task.Finished("job")
+		s.theyWrite("a", "2\n")
+		s.must(s.task.Started(repair.Call{ID: "retry", Command: "mews retry --show; cp a c"}))
+		same := s.leaveRunning(":", "cp a c")
+		tx, err := s.client.Resume(s.Context(), s.state, s.mount.Txn().ID())
+		s.must(err)
+		tx, _, err = tx.Retry()
+		s.must(err)
+		if s.must(cmp.Or(tx.Close(), same())); finish() == nil {
+			s.Fatal("it wrote")
+		}
+	},
+	"nor-while-the-work-is-verified": func(s *stage) {
+		s.must(s.task.Started(repair.Call{ID: "job", Command: "job &"}))
+		finish := s.leaveRunning("echo mine > b", `sh -c "echo late > b"`)
+		later := s.leaveRunning(":", "echo later > b")
+		s.task.Finished("job")
+		s.task.Verify, s.task.Run = "check", func(context.Context, string) (string, bool, error) {
+			err := s.shell("grep mine b > checked").Run()
+			_ = finish()
+			return "", err == nil, nil
+		}
+		s.lands()
+		s.treeHolds("b", "mine\n")
+		s.treeHolds("checked", "mine\n")
+		s.must(later())
 	},
 	"another-conversation-may-not-go-on-across-a-retry": func(s *stage) {
 		side := repair.Call{ID: "side", Conversation: "side", Command: "cat a"}
