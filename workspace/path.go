@@ -19,7 +19,8 @@ const Root Path = ""
 // HistoryName is that of the file in which an import keeps a git repository's history, at the repository's top.
 // It is stored, guarded, moved and backed up like any file. But it is nobody's work, so no search finds it,
 // no listing shows it or conflicts over it, and it goes when its directory is removed.
-const HistoryName = ".mews-history"
+// A tree may have any name in it, so this one ends in random digits that nobody would choose for a file of their own.
+const HistoryName = ".mews-history-7c1f9a4e52d8b360"
 
 // IsHistory reports whether p is a file called [HistoryName].
 func (p Path) IsHistory() bool { return p.Name() == HistoryName }

@@ -32,7 +32,7 @@ func (a *attempt) installGit(flags *mountFlags) error {
 func (a *attempt) serveGit(first workspace.TxnID) {
 	home := filepath.Dir(filepath.Dir(a.berth.dir))
 	a.git = repo.New(repo.Options{
-		Client: a.conn, Top: workspace.Path(a.dir), Author: a.who(),
+		Client: a.conn, Top: workspace.Path(a.dir), Author: a.who(), Began: a.mount.Txn().Snapshot(), Unignored: a.mount.Unignored,
 		Archive: filepath.Join(home, "unlanded", first.String()+".tar"),
 		Txn:     func(from control.Caller) (*client.Txn, error) { return a.mount.TxnFor(from.PID), a.mount.Flush() },
 	})
@@ -53,6 +53,6 @@ func (a *attempt) serveGit(first workspace.TxnID) {
 func (a *attempt) noteUnlanded(ctx context.Context) {
 	what, _ := a.git.Unlanded(ctx) // if that fails, the archive is as it was after the last git command
 	if _, err := os.Stat(a.git.Archive); !errors.Is(err, os.ErrNotExist) {
-		a.notef("mews: git held work that was not in the work tree, and so has not landed. Its files are in %s\n%s", a.git.Archive, what)
+		a.notef("mews: git held work that was not in the work tree, and so has not landed. Its files are kept for 30 days in %s\n%s", a.git.Archive, what)
 	}
 }

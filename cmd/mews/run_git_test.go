@@ -64,7 +64,13 @@ var gitMovingCases = map[string]runCase{
 	},
 	"nor a commit that has ceased to be HEAD": {
 		flags:  "--follow",
-		script: `old=$(git rev-parse HEAD); meanwhile 'echo 2 > f'; holds f 2; fails 'git show' git reset --hard $old; fails 'git show' git checkout $old -- f; fails 'git show' git restore -s HEAD~ f`,
+		script: `old=$(git rev-parse HEAD); meanwhile 'echo 2 > f'; holds f 2; fails 'own commits' git reset --hard $old; fails 'would undo' git checkout $old -- f; fails 'would undo' git restore -s HEAD~ f; holds f 2`,
+	},
+	"but files come from a commit that is older than the task": {
+		given: "echo 2 > f; chmod +x f; echo 2 > d/a; rm g; : > d/new",
+		script: `git checkout HEAD~ -- f g; prints 'M  f\nA  g' git status -s; test ! -x f
+			cd d; git restore --source=HEAD^ .; prints ' M a\n D new' git status -s .; fails 'did not match' git checkout HEAD~ -- none`,
+		then: "holds f 1; holds g 1; holds d/a 1; test ! -e d/new",
 	},
 	"a stash is not merged into another's change": {
 		given: "seq 20 > f",
@@ -90,6 +96,9 @@ var gitMovingCases = map[string]runCase{
 	"work that is left in a stash is named": {script: "echo mine > f; git stash", says: `stash@{0}: ["f"]`},
 	"and kept, even if mews is killed": {
 		script: "echo mine > f; git stash; prints mine tar -xOf $MEWS_HOME/unlanded/*.tar stash-0/f; git stash pop; prints '' ls $MEWS_HOME/unlanded",
+	},
+	"but not for ever": {
+		script: "u=$MEWS_HOME/unlanded; mkdir -p $u; touch -d '31 days ago' $u/old; touch -d '29 days ago' $u/new; echo mine > f; git stash; git stash pop; prints new ls $u",
 	},
 	"so is work that is only in the index": {
 		script: "echo mine > f; git add f; echo 1 > f", says: `not in the work tree: ["f"]`, then: "tar -xOf $MEWS_HOME/unlanded/*.tar index/f | grep -x mine",
@@ -118,6 +127,15 @@ var gitPlaceCases = map[string]runCase{
 	"clean spares what is ignored, and other repositories": {
 		flags:  "--ignore *.o",
 		script: `mkdir -p n/o; touch n/a n/o/b.o; git init -q r; : > r/h; prints 'Removing n/a' git clean -fd n r; test -e n/o/b.o -a -e r/h -a ! -e n/a`,
+	},
+	"a file whose rule has gone is seen, and stays local if the rule comes back": {
+		given: `printf '*.o\nout\n' > .gitignore`,
+		script: `mkdir out; echo 2 | tee d/a.o out/b; : > .gitignore; prints ' M .gitignore\n?? d/a.o\n?? out/' git status -s
+			git add d; git diff --cached | grep -x +2; prints 'A  d/a.o' git status -s d; echo out > .gitignore; prints '' git status -s out`,
+		then: "holds d/a.o 2; refused mews stat $D/out",
+	},
+	"a bare repository is not answered for": {
+		flags: "--ignore local", script: "for r in d/r local/r; do git init -q --bare $r; for c in log status push; do fails 'bare repository' git -C $r/refs $c; done; done",
 	},
 	"mv takes along what git does not see":      {flags: "--ignore *.o", script: ": > d/a.o; git mv d e; test -e e/a.o; echo 2 >> e/a; prints 'RM d/a -> e/a' git status -s d/a e/a"},
 	".git is found, but not listed":             {script: "test -d .git; holds .git/HEAD 'ref: refs/heads/main'; ls -A | refused grep git; test ! -e d/.git"},

@@ -84,6 +84,7 @@ var errHistory = errors.New("it needs the history")
 func prepareStatus(s *session) error {
 	s.request.Shows = s.has("-v", "--verbose")
 	s.request.Head = slices.ContainsFunc(s.values("--porcelain"), func(version string) bool { return strings.HasSuffix(version, "2") })
+	s.request.Brief = !s.request.Shows && !s.request.Head
 	if slices.ContainsFunc(s.values("--ignored"), func(mode string) bool { return mode != "no" }) {
 		return refuse(noIgnored, "--ignored")(s)
 	}

@@ -28,6 +28,7 @@ import (
 
 	"github.com/kestrel-works/mews/internal/access/git/mini"
 	"github.com/kestrel-works/mews/internal/access/git/past"
+	"github.com/kestrel-works/mews/internal/access/git/repo"
 )
 
 // Main runs git with the arguments after its name, and returns the exit status.
@@ -132,11 +133,29 @@ func findTop(dir string) string {
 	}
 }
 
+// checkNested returns errNotOurs in another repository that has no .git to be found by, such as a bare one.
+func checkNested(c mini.Command) error {
+	if c.Prefix == "" {
+		return nil
+	}
+	where, err := repo.Locate(c.Dir, c.Prefix)
+	isBare := func(dir string) bool {
+		_, err := os.Lstat(filepath.Join(c.Top, dir, "HEAD"))
+		return err == nil && isDir(filepath.Join(c.Top, dir, "objects"))
+	}
+	if where.Nested || slices.ContainsFunc(where.Local, isBare) {
+		return errNotOurs
+	}
+	return err
+}
+
 func dispatch(c mini.Command) error {
-	if cmd, ok := commands[c.Name]; ok {
-		return cmd.run(c)
-	} else if slices.Contains(selfContained, c.Name) {
+	if slices.Contains(selfContained, c.Name) {
 		return errNoRepository
+	} else if err := checkNested(c); err != nil {
+		return err
+	} else if cmd, ok := commands[c.Name]; ok {
+		return cmd.run(c)
 	} else if c.Name == "init" && c.Prefix == "" && len(parse(c.Args, []string{"-b", "--initial-branch"}).operands) == 0 {
 		_, err := fmt.Fprintf(c.Stdout, "Reinitialized existing Git repository in %s/.git/\n", c.Top)
 		return err

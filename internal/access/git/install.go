@@ -19,7 +19,7 @@ const markerFile = "mews"
 var Marker = map[string]string{
 	markerFile:       "This repository is a mews transaction. Only the git that \"mews run\" puts on PATH can work in it.\n",
 	"HEAD":           "ref: " + mini.Branch + "\n",
-	"config":         "[core]\n\trepositoryformatversion = 1\n[extensions]\n\tthis-is-a-mews-mount--use-the-git-on-its-path = true\n",
+	"config":         "[core]\n\trepositoryformatversion = 1\n[extensions]\n\tthis-is-a-mews-mount--run-plain-git-in-bash--not-by-full-path-or-under-sh-l = true\n",
 	"objects/none":   "",
 	"refs/none.lock": "",
 }

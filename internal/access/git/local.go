@@ -34,7 +34,7 @@ var patternSpecial = regexp.MustCompile(`[\\*?\[ ]`)
 // shieldLocal keeps git from removing an untracked directory that holds ignored files, or is another repository.
 func (m *miniature) shieldLocal(top string) error {
 	var excluded strings.Builder
-	dirs, tracked := dirsOf(m.work), dirsOf(m.slice.Base.With(m.slice.Index))
+	dirs, tracked := m.work.Dirs(), m.slice.Base.With(m.slice.Index).Dirs()
 	for _, dir := range m.slice.Dirs {
 		dirs[dir] = true
 	}
@@ -61,13 +61,15 @@ func (m *miniature) shieldLocal(top string) error {
 	return m.Write("info/exclude", excluded.String())
 }
 
-// dirsOf returns the directories that some files are in, at any depth.
-func dirsOf(files mini.Files) map[string]bool {
-	dirs := map[string]bool{}
-	for p := range files {
-		for dir := path.Dir(p); dir != "." && !dirs[dir]; dir = path.Dir(dir) {
-			dirs[dir] = true
+// addUnignored gives a slice the files that a change to the ignore rules has uncovered. The mount stages them only as the work lands.
+func (s *session) addUnignored(slice *repo.Slice) (err error) {
+	for _, p := range slice.Unignored {
+		if slice.Work[p] = repo.StandIn; slice.Needs(s.request, p) {
+			slice.Work[p], err = mini.ReadFile(filepath.Join(s.Top, p))
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return dirs
+	return nil
 }

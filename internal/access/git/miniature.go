@@ -28,7 +28,12 @@ type miniature struct {
 const stashLog = "logs/refs/stash"
 
 func (s *session) layOut(slice *repo.Slice) (*miniature, error) {
-	if s.Name == "apply" {
+	if slice.Work == nil { // as gob leaves an empty map
+		slice.Work = mini.Files{}
+	}
+	if err := s.addUnignored(slice); err != nil {
+		return nil, err
+	} else if s.Name == "apply" {
 		s.addPatched(slice)
 	}
 	r, err := mini.New()

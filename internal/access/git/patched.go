@@ -17,9 +17,6 @@ func (s *session) addPatched(slice *repo.Slice) {
 	for _, spec := range s.request.Pathspecs {
 		if p := s.firstFile(spec.Path); p != "" && !work[p].Exists() && !isUnderFile(work, p) {
 			if f, err := mini.ReadFile(filepath.Join(s.Top, p)); err == nil { // or else git says that it is missing
-				if slice.Work == nil {
-					slice.Work = mini.Files{}
-				}
 				slice.Work[p] = f
 			}
 		}

@@ -15,7 +15,6 @@ var selfContained = []string{"version", "help", "ls-remote", "check-ref-format",
 const (
 	noBranches    = "a mews mount has no branches, and needs none: nobody else sees this task's work until it lands. Edit the files where they are"
 	noRemotes     = "a mews mount has no remote: the work tree lands by itself when the task ends, and others' commits come in by themselves"
-	pastIsFixed   = `only this task's own commits can be changed or restored from in a mews mount. For an older version of a file, use "git show REV:path > path"`
 	headHasLanded = "HEAD has already landed, and cannot be changed; make a new commit"
 	noIgnored     = `git in a mews mount does not see ignored files; use ls, find or rm for those`
 )
@@ -25,6 +24,7 @@ var advice = map[string][]string{
 	noRemotes:  {"push", "pull", "fetch", "request-pull", "send-email"},
 	`to apply or undo a commit, pipe "git show REV" to "git apply" or "git apply -R"`: {"cherry-pick", "revert", "am"},
 	`use "git log", or "git stash list"`:                                              {"reflog"},
+	`use "git show --name-status"`:                                                    {"diff-tree"},
 	`use "git diff"`:                                                                  {"difftool", "format-patch"},
 	`use "git ls-files", or "git show REV:dir"`:                                       {"ls-tree"},
 	`copy the files with cp or tar`:                                                   {"archive", "bundle"},

@@ -25,8 +25,9 @@ type session struct {
 	command
 	*args
 	request      repo.Request
-	input        []byte // its standard input, if that had to be read first
-	restoresFrom string // a revision that it takes files from
+	input        []byte     // its standard input, if that had to be read first
+	restoresFrom string     // a revision that it takes files from
+	older        mini.Files // how that differs from the snapshot in the paths that are named, if it is in the past
 }
 
 func (cmd command) run(c mini.Command) error {
@@ -144,8 +145,6 @@ func (s *session) load() (*repo.Slice, error) {
 	slice, err := repo.Load(s.Dir, s.request)
 	if err != nil {
 		return nil, err
-	} else if slice.Nested {
-		return nil, errNotOurs
 	}
 	if len(slice.Rescued) > 0 {
 		fmt.Fprintf(s.Stderr, "mews: somebody else has changed %q. What you had staged there is now in stash@{%d}; see it with \"git stash show -p %[2]d\"\n",
@@ -178,8 +177,8 @@ func (s *session) isPath(word string) bool {
 
 // checkSource refuses to take files from where they may be older than somebody else's change.
 func (s *session) checkSource(slice *repo.Slice) error {
-	if locate(slice, s.restoresFrom) == inPast {
-		return errors.New(pastIsFixed)
+	if s.older == nil && s.isOlder(slice) {
+		return errOlder
 	} else if s.has("--amend") && len(slice.Commits) == 0 {
 		return unchanged(headHasLanded)
 	} else if stash := stashNamed(slice, s.restoresFrom); stash != nil {
@@ -242,6 +241,9 @@ func (s *session) change() error {
 
 func (s *session) tryChange() error {
 	slice, err := s.load()
+	if errors.Is(err, errOlder) {
+		slice, err = s.loadOlder()
+	}
 	if err != nil {
 		return err
 	}
@@ -267,6 +269,11 @@ func (s *session) git(m *miniature, stdout, stderr io.Writer) error {
 	for _, at := range s.operands {
 		if p, ok := fromTop(s.Top, words[at]); ok && s.extent != repo.Nothing {
 			words[at] = m.Dir + p[1:]
+		}
+	}
+	if s.older != nil {
+		if err := s.substituteOlder(m, words); err != nil {
+			return err
 		}
 	}
 	cmd := m.Git(s.Command, append([]string{s.Name}, words...)...)

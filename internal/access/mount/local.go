@@ -172,6 +172,29 @@ func (m *Mount) applyNewRules() error {
 	return nil
 }
 
+// Unignored returns the files that the next commit will stage because a rule has gone. They are not staged
+// before that, since the rule may come back, as it does when the change that added it has only been stashed.
+func (m *Mount) Unignored() (files []workspace.Path, _ error) {
+	if !m.ignores.outdated.Load() {
+		return nil, nil
+	}
+	m.names.Lock()
+	defer m.names.Unlock()
+	var visit func(*node) error
+	visit = func(n *node) error {
+		if !storable(n.kind()) || m.hides(n.name) {
+			return nil
+		} else if ignored, err := m.ignored(n.path(), n.kind() == syscall.S_IFDIR); err != nil || ignored || n.leftover() {
+			return err
+		} else if n.kind() != syscall.S_IFDIR {
+			files = append(files, n.path())
+		}
+		return n.eachLocal(visit)
+	}
+	err := m.root.eachLocal(visit)
+	return files, err
+}
+
 func (n *node) checkPipe() error {
 	if storable(n.kind()) {
 		return nil

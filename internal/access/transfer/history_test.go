@@ -56,6 +56,18 @@ func TestAnImportedHistoryIsInNobodysWay(t *testing.T) {
 	}
 }
 
+func TestAnImportedHistoryTakesNoFilesPlace(t *testing.T) {
+	ctx, c := t.Context(), nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	_, err := transfer.Import(ctx, c, newRepo(t, "echo mine >.mews-history").dir, "repo", transfer.Options{})
+	must(t, err)
+	out := newDisk(t)
+	tx, err := c.Begin(ctx)
+	must(t, err)
+	_, err = transfer.Export(ctx, c, tx, "repo", out.dir, transfer.Options{})
+	must(t, err)
+	out.expect("cat .mews-history", "mine")
+}
+
 func TestAnImportRunsNothingThatARepositoryNames(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
 	origin := newRepo(t, "echo 1 >a")

@@ -73,6 +73,17 @@ func (fs Files) Over(base Files) Files {
 	return overlay
 }
 
+// Dirs returns the directories that the files are in, at any depth.
+func (fs Files) Dirs() map[string]bool {
+	dirs := map[string]bool{}
+	for p := range fs {
+		for dir := filepath.Dir(p); dir != "." && !dirs[dir]; dir = filepath.Dir(dir) {
+			dirs[dir] = true
+		}
+	}
+	return dirs
+}
+
 // A Signature says who made a commit, and when.
 type Signature struct {
 	Name, Email string

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-git/go-git/v5/plumbing"
@@ -20,24 +22,39 @@ var longAgo = time.Unix(1e9, 0)
 
 // SetWorkTree fills the empty work tree.
 func (r *Repo) SetWorkTree(files Files) error {
-	r.work = files
-	root, err := os.OpenRoot(r.Dir) // so that no link in the miniature leads a write out of it
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	for path, f := range files.With() {
-		err := root.MkdirAll(filepath.Dir(path), 0o700)
-		if f.Mode == filemode.Symlink {
-			err = errors.Join(err, root.Symlink(string(f.Data), path))
-		} else {
-			err = errors.Join(err, root.WriteFile(path, f.Data, fs.FileMode(f.Mode)&0o700), root.Chtimes(path, longAgo, longAgo))
+	r.work = files.With()
+	for p := range r.work {
+		if !fs.ValidPath(strings.ToValidUTF8(p, "?")) { // or two spellings could name one file
+			return fmt.Errorf("git cannot hold the path %q", p)
 		}
-		if err != nil {
+	}
+	// The directories come first, so that no link can take the place of one and lead a write out of the miniature.
+	for _, dir := range slices.Sorted(maps.Keys(r.work.Dirs())) {
+		if err := os.Mkdir(filepath.Join(r.Dir, dir), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	var standIn, first string
+	for p, f := range r.work {
+		name := filepath.Join(r.Dir, p)
+		if f.IsLarge() && f.Mode == filemode.Regular { // there may be thousands alike, and a hard link is the cheapest file
+			if standIn == string(f.Data) && os.Link(first, name) == nil {
+				continue
+			}
+			standIn, first = string(f.Data), name
+		}
+		if err := create(name, f); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func create(name string, f File) error {
+	if f.Mode == filemode.Symlink {
+		return os.Symlink(string(f.Data), name)
+	}
+	return errors.Join(os.WriteFile(name, f.Data, fs.FileMode(f.Mode)&0o700), os.Chtimes(name, longAgo, longAgo))
 }
 
 // WorkTree returns what git has left in the work tree.
@@ -64,11 +81,15 @@ func ReadFile(name string) (File, error) {
 		target, err := os.Readlink(name)
 		return File{filemode.Symlink, []byte(target)}, err
 	}
-	data, err := os.ReadFile(name)
+	mode := filemode.Regular
 	if info.Mode()&0o100 != 0 {
-		return File{filemode.Executable, data}, err
+		mode = filemode.Executable
 	}
-	return File{filemode.Regular, data}, err
+	if info.Size() > MaxFile {
+		return Large(mode, fmt.Append(nil, info.Size())), nil
+	}
+	data, err := os.ReadFile(name)
+	return File{mode, data}, err
 }
 
 // SetIndex comes after [Repo.SetWorkTree], if there is to be a work tree. Intended names the
@@ -81,8 +102,8 @@ func (r *Repo) SetIndex(files Files, intended ...string) error {
 			return err
 		}
 		e := &index.Entry{Name: path, Mode: f.Mode, Hash: blob, IntentToAdd: slices.Contains(intended, path)}
-		if f.Equal(r.work[path]) && !e.IntentToAdd {
-			e.ModifiedAt, e.Size = r.timeOf(path, f), uint32(len(f.Data))
+		if e.Size = uint32(len(f.Data)); f.Equal(r.work[path]) && !e.IntentToAdd {
+			e.ModifiedAt = r.timeOf(path, f)
 		}
 		idx.Entries = append(idx.Entries, e)
 	}

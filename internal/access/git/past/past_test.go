@@ -47,8 +47,9 @@ func TestThePastIsNotAReadButWhatIsShownAtHeadIs(t *testing.T) {
 	land(t, c, "repo", "third", text("lib/a", "3\n"))
 	for line, isRead := range map[string]bool{
 		"log -p": false, "log -p -- lib/a": false, "show": false, "show HEAD~1:lib/a": false, "blame HEAD~1 lib/a": false,
-		"diff HEAD~1 HEAD": false, "diff --stat HEAD~1": false, "show HEAD:lib/b": false, "show HEAD:lib": false,
+		"diff HEAD~2 HEAD~1": false, "diff --stat HEAD~1": false, "show HEAD:lib/b": false, "show HEAD:lib": false,
 		"show HEAD:lib/a": true, "cat-file -p origin/main:lib/a": true, "blame HEAD -- lib/a": true, "diff HEAD~1": true, "diff --cached HEAD~1": true,
+		"diff HEAD~1 HEAD": true, "diff HEAD..HEAD~2": true,
 	} {
 		k := newTask(t, c, "repo")
 		k.git(line)

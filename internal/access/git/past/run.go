@@ -113,9 +113,9 @@ func (r *runner) rely(files []string) error {
 	return nil
 }
 
-// relyOnDiff relies on the files whose present lines are about to be printed by a diff with the work tree or the index.
+// relyOnDiff relies on the files whose present lines are about to be printed by a diff with HEAD, the index or the work tree.
 func (r *runner) relyOnDiff() error {
-	if r.Name != "diff" || r.commits != 1 || r.has(summary) && !r.has(patch) {
+	if r.Name != "diff" || r.commits == 0 || r.query.Head == "" || r.has(summary) && !r.has(patch) {
 		return nil
 	}
 	var names strings.Builder

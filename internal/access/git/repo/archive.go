@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-git/go-git/v5/plumbing/filemode"
 
@@ -70,6 +71,7 @@ func (s *State) archive(name string) error {
 		}
 		return nil
 	}
+	sweep(filepath.Dir(name))
 	var archive bytes.Buffer
 	w := tar.NewWriter(&archive)
 	for dir, files := range dirs {
@@ -83,6 +85,19 @@ func (s *State) archive(name string) error {
 		return err
 	}
 	return os.Rename(name+".new", name)
+}
+
+// keptFor is how long an archive lasts after its last change.
+const keptFor = 30 * 24 * time.Hour
+
+// sweep removes the archives in a directory that are older than that.
+func sweep(dir string) {
+	archives, _ := os.ReadDir(dir) // there may be none yet
+	for _, a := range archives {
+		if info, err := a.Info(); err == nil && time.Since(info.ModTime()) > keptFor {
+			_ = os.Remove(filepath.Join(dir, a.Name()))
+		}
+	}
 }
 
 func writeEntry(w *tar.Writer, name string, f mini.File) error {

@@ -6,12 +6,12 @@ package repo
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
 	"io"
 	"maps"
-	"path"
 	"sync"
 
 	"github.com/kestrel-works/mews/client"
@@ -29,6 +29,10 @@ type Options struct {
 	Txn func(control.Caller) (*client.Txn, error)
 	// Commit returns the one that a snapshot is known by.
 	Commit func(context.Context, workspace.Timestamp) (mini.Commit, error)
+	// Unignored returns the local files that no ignore rule matches any more.
+	Unignored func() ([]workspace.Path, error)
+	// Began is the task's first snapshot.
+	Began workspace.Timestamp
 	// Archive is the file in which to keep a copy of any work that is not in the work tree.
 	Archive string
 }
@@ -46,13 +50,15 @@ type Repo struct {
 func New(o Options) *Repo { return &Repo{Options: o} }
 
 const (
+	locateMethod    = "git.locate"
 	loadMethod      = "git.load"
 	saveMethod      = "git.save"
 	configureMethod = "git.configure"
 )
 
-// Handle makes r answer [Load], [Save] and [Configure].
+// Handle makes r answer [Locate], [Load], [Save] and [Configure].
 func (r *Repo) Handle(mux *control.Mux) {
+	handle(mux, locateMethod, r.locate)
 	handle(mux, loadMethod, r.Slice)
 	handle(mux, saveMethod, func(_ context.Context, _ control.Caller, s State) (bool, error) { return true, r.save(s) })
 	handle(mux, configureMethod, func(_ context.Context, _ control.Caller, config string) (bool, error) {
@@ -121,16 +127,25 @@ func (r *Repo) slice(ctx context.Context, from control.Caller, req Request) (*Sl
 		return nil, err
 	}
 	t := tree{ctx, r.Client, tx, r.Top}
-	if nested, err := t.through(tx.Proxy().Unrelied()).isNested(req.Dir); nested || err != nil {
-		return &Slice{Nested: true}, err
-	}
 	chosen, err := t.choose(req)
 	if err != nil {
 		return nil, err
 	}
+	unignored, err := r.Unignored()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range unignored {
+		if p, ok := t.relative(name); ok {
+			chosen.unignored = append(chosen.unignored, p)
+		}
+	}
 	s, err := r.cut(t, req, chosen)
 	if err == nil {
-		err = t.rely(req, chosen, s)
+		err = cmp.Or(t.rely(req, chosen, s), t.through(r.Client.At(ctx, r.Began)).checkReverts(req.Reverts, s))
+	}
+	if err == nil && req.Brief {
+		s.abridge(req)
 	}
 	if err == nil && req.Head {
 		s.Commit, err = r.Commit(ctx, s.Snapshot)
@@ -147,29 +162,13 @@ func (r *Repo) cut(t tree, req Request, chosen selection) (s *Slice, err error) 
 		return nil, err
 	}
 	r.rescued = append(r.rescued, r.state.rebase(s.Base)...)
-	r.state.Note(s.Base, s.Work)
-	s.State, s.Author = r.state.clone(), r.Author
-	return s, nil
-}
-
-// isNested reports whether dir is in a directory that git would take for another repository.
-func (t tree) isNested(dir string) (bool, error) {
-	var signs []string
-	for ; dir != ""; dir = parent(dir) {
-		signs = append(signs, path.Join(dir, ".git"), path.Join(dir, "HEAD"))
+	work := maps.Clone(s.Work)
+	for _, p := range chosen.unignored {
+		work[p] = StandIn
 	}
-	found := mini.Files{}
-	err := collect(signs, found, func(p string) (string, mini.File, error) {
-		_, err := t.tx.Lstat(t.name(p))
-		if err == nil && path.Base(p) == "HEAD" {
-			_, err = t.tx.Lstat(t.name(path.Join(parent(p), "objects")))
-		}
-		if isAbsence(err) || errors.Is(err, workspace.Denied) {
-			return "", mini.File{}, nil
-		}
-		return p, mini.File{}, err
-	})
-	return len(found) > 0, err
+	r.state.Note(s.Base, work)
+	s.State, s.Author, s.Unignored = r.state.clone(), r.Author, chosen.unignored
+	return s, nil
 }
 
 func (r *Repo) save(s State) error {

@@ -39,6 +39,8 @@ type Request struct {
 	Shows     bool       // it prints the content of the changed files that match, or of all if there is no pathspec
 	Rules     bool       // what it prints rests on .gitignore and .gitattributes
 	Head      bool       // it may print the ID or the message of the snapshot's commit
+	Brief     bool       // it prints of a file only whether it has changed
+	Reverts   []string   // files that it would take from an older commit, which must be as they were when the task began
 	Tells     bool       // it passes on [Slice.Rescued]
 }
 
@@ -55,10 +57,28 @@ type Slice struct {
 	// Config is what "git config" has set. Only that command may be given it, since a setting can name a
 	// program, and the next git may be run from outside the sandbox of the one that made the setting.
 	Config string
-	// Nested says that the command was run in another repository, which has been committed to the tree. The rest is then empty.
-	Nested bool
+	// Unignored is the files that are not in Work, since they were ignored when they were made, but that no rule matches now.
+	Unignored []string
 	// Rescued is the paths whose staged versions have just moved to the last stash.
 	Rescued []string
+}
+
+// Needs reports whether the content of a file in the work tree matters to a request, and not only that it is there.
+// It does not to status if git has never been given the file, however large that is.
+func (s *State) Needs(r Request, p string) bool {
+	holds := func(stash Stash) bool { _, ok := stash.Under[p]; return ok }
+	_, held := s.Under[p]
+	return r.Extent != Changed || r.Shows || held || path.Base(p) == ".gitignore" || slices.ContainsFunc(s.Stashes, holds)
+}
+
+// abridge gives stand-ins for both versions of each edited file whose content does not matter.
+func (s *Slice) abridge(r Request) {
+	isPlain := func(f mini.File) bool { return f.Mode.IsRegular() || f.Mode == filemode.Executable }
+	for p, f := range s.Work {
+		if isPlain(f) && isPlain(s.Base[p]) && !s.Needs(r, p) {
+			s.Base[p], s.Work[p] = mini.Large(filemode.Regular, []byte("before")), StandIn
+		}
+	}
 }
 
 // StandIn is for a file that matters only by being there. Git must do nothing with it.
@@ -82,6 +102,7 @@ type selection struct {
 	matched     []string   // whose content it needs
 	read        []string   // the same, and these are to be read in any case
 	names       mini.Files // of which it needs no more
+	unignored   []string   // see [Slice.Unignored]
 }
 
 // choose finds the selection in the transaction, which relies on that. The snapshot may move, so this comes first.
@@ -141,17 +162,10 @@ func (t tree) cut(r Request, chosen selection, state *State) (*Slice, error) {
 	}
 	snapshot := t.through(t.client.At(t.ctx, at))
 	s := &Slice{Snapshot: at, Base: mini.Files{}, Work: mini.Files{}, Dirs: slices.Clone(chosen.dirs), Listed: chosen.names}
-	held := state.paths()
-	slices.Sort(held)
-	// Status needs only the name of a new file that git has never been given, however large it is.
-	unneeded := func(p string) bool {
-		_, isHeld := slices.BinarySearch(held, p)
-		return r.Extent == Changed && !r.Shows && !isHeld && path.Base(p) != ".gitignore"
-	}
-	if err := snapshot.replay(changes, s, unneeded); err != nil {
+	if err := snapshot.replay(changes, s, func(p string) bool { return !state.Needs(r, p) }); err != nil {
 		return nil, err
 	}
-	paths := slices.Concat(slices.Collect(maps.Keys(s.Work)), held, chosen.named, chosen.matched, chosen.read)
+	paths := slices.Concat(slices.Collect(maps.Keys(s.Work)), state.paths(), chosen.unignored, chosen.named, chosen.matched, chosen.read)
 	if err := snapshot.readAll(paths, s.Base); err != nil {
 		return nil, err
 	}
@@ -260,6 +274,21 @@ func (t tree) rely(r Request, chosen selection, s *Slice) error {
 		if !f.Equal(shown) && !f.IsLarge() { // whose stand-in differs after an append
 			return errMoved
 		}
+	}
+	return nil
+}
+
+// checkReverts is for the task's first snapshot. A change since then may never have been seen, so no older version may replace it.
+func (t tree) checkReverts(paths []string, s *Slice) error {
+	then := mini.Files{}
+	err := t.readAll(paths, then)
+	for _, p := range paths {
+		if err == nil && !then[p].Equal(s.Base[p]) {
+			err = fmt.Errorf("another commit has changed %s since this task began, and an older version would undo that", p)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf(`nothing was changed: %v. See "git log -p -- path", and if you mean it, use "git show REV:path > path"`, err) //nolint:errorlint // that the first snapshot has expired is no outage
 	}
 	return nil
 }
