@@ -79,10 +79,13 @@ func (t *Txn) askPage(ctx context.Context, commit *api.CommitRequest, req *api.C
 //   - of the kind Reserved: it has waited for an older task for the client's timeout. Call Commit again.
 //   - any other: it did not land, and the transaction is still open.
 func (t *Txn) Commit(message string) (workspace.Timestamp, error) {
-	for began := time.Now(); ; {
+	for began, restorable := time.Now(), t.journal != nil; ; {
 		t.renewIfDue()
 		at, err := t.commit(message, began)
-		if !errors.Is(err, workspace.Reserved) || time.Since(began) >= t.client.timeout || t.ctx.Err() != nil {
+		if errors.Is(err, workspace.MissingChunk) && restorable {
+			t.keepChunks(t.Changes())
+			restorable = false
+		} else if !errors.Is(err, workspace.Reserved) || time.Since(began) >= t.client.timeout || t.ctx.Err() != nil {
 			return at, err
 		}
 	}

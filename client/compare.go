@@ -42,12 +42,14 @@ func (t *Txn) compare(premises []txn.Premise, since, until workspace.Timestamp) 
 // describes reports whether reads say what they hold. Only a transaction that is kept pays for that.
 func (t *Txn) describes() bool { return t.journal != nil && !t.unrelied }
 
-// describe records what the reads hold that do not say so yet, such as those that a retry found changed.
-// It has to be done while the snapshot lasts. If it is not, a comparison takes them for conflicts.
-func (t *Txn) describe() error {
+// describe records what some subjects hold, such as the reads that a retry found changed. It has to be done while
+// the snapshot lasts. If it fails, a comparison takes them for conflicts, so nobody else need hear of that.
+func (t *Txn) describe(which func() []txn.Subject) error {
 	var subjects []txn.Subject
 	pr := &probe{tx: t}
-	if err := t.locked(func() error { subjects, pr.at = t.draft.Undescribed(), t.draft.Snapshot; return nil }); err != nil {
+	if t.journal == nil {
+		return nil
+	} else if err := t.locked(func() error { subjects, pr.at = which(), t.draft.Snapshot; return nil }); err != nil {
 		return err
 	} else if err := pr.fetchEntries(subjects); err != nil {
 		return err
@@ -58,10 +60,10 @@ func (t *Txn) describe() error {
 			return err
 		}
 		return t.locked(func() error {
-			if r, relied := t.draft.Describe(subject, seen); relied && t.draft.Snapshot == pr.at {
-				return t.record(txn.Edit{Reads: []txn.Read{r}})
+			if t.draft.Snapshot != pr.at {
+				return nil
 			}
-			return nil
+			return t.record(t.draft.Describe(subject, seen))
 		})
 	})
 }
@@ -132,8 +134,8 @@ func (pr *probe) see(subject txn.Subject) (txn.Seen, error) {
 }
 
 func (pr *probe) judge(p txn.Premise, since workspace.Timestamp) ([]workspace.Conflict, error) {
-	if p.Why == workspace.TookTree && p.How == api.Observation_WALK {
-		return pr.writtenUnder(p, since)
+	if p.OfTree() {
+		return pr.judgeTree(p, since)
 	}
 	now, err := pr.see(p.Subject)
 	var entry *api.Entry
@@ -164,7 +166,14 @@ func (pr *probe) trySwaps(p txn.Premise, kind workspace.Kind) (workspace.Effect,
 	return workspace.Changed, nil
 }
 
-func (pr *probe) writtenUnder(p txn.Premise, since workspace.Timestamp) (found []workspace.Conflict, _ error) {
+// judgeTree names what has been written under a directory, and the directory itself if the names there differ.
+func (pr *probe) judgeTree(p txn.Premise, since workspace.Timestamp) (found []workspace.Conflict, _ error) {
+	now, err := pr.see(p.Subject)
+	if err != nil || now.Kind != workspace.Dir { // which breaks the premise of its entry
+		return nil, err
+	} else if effect := p.Effect(now, 0, since); effect != "" {
+		found = append(found, p.Conflict(p.Path, effect, since))
+	}
 	for after, more := []byte(nil), true; more; more = len(after) > 0 {
 		page, err := pr.tx.page(p.Path, listing{recursive: true, detail: api.ListRequest_ENTRIES, writtenAfter: since}, pr.at, after)
 		if err != nil {

@@ -137,6 +137,9 @@ func checkAgreement(t *rapid.T, before, now *client.Txn, validated, compared []w
 		if differs && minded && !slices.ContainsFunc(compared, func(d workspace.Conflict) bool { return d.Path == c.Path }) {
 			t.Fatalf("the comparison has missed this conflict: %v", c)
 		}
+		if gone := was.GetKind() != api.Kind_NONE && is.GetKind() == api.Kind_NONE; gone && minded && len(compared) == 0 {
+			t.Fatalf("the comparison has missed this removal: %v", c)
+		}
 	}
 }
 
@@ -161,6 +164,9 @@ func TestComparing(t *testing.T) {
 		"a search":                    {mine: "grep 1 a", theirs: "put a/y 1", want: `a: changed after you searched a for "1"`},
 		"no new match":                {mine: "grep 1 a", theirs: "put a/y 2"},
 		"an empty directory, removed": {mine: "rm-r a", theirs: "mkdir a/d", want: "a/d: changed after you removed or renamed a"},
+		"a removal under a rename":    {mine: "mv a b", theirs: "rm a/x", want: "a: changed after you removed or renamed it"},
+		"a move out of a removal":     {mine: "rm-r a", theirs: "mv a/x b", want: "a: changed after you removed or renamed it"},
+		"a rename, retried":           {mine: "mv a b", theirs: "put c 1", later: "put c 2"},
 		"a swap that did not apply":   {mine: "swap a/x 2 3; grep 1 a/x; drop a/x", theirs: "put a/y 2"},
 		"an append":                   {mine: "append a/x 3", theirs: "append a/x 2"},
 		"a change that is undone":     {mine: "read a/x", theirs: "put a/x 2", later: "put a/x 1", want: "a/x: changed after you read it"},

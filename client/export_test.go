@@ -1,6 +1,10 @@
 package client
 
-import "github.com/kestrel-works/mews/workspace"
+import (
+	"time"
+
+	"github.com/kestrel-works/mews/workspace"
+)
 
 // RetryByComparing is Retry as it goes once the snapshot has expired, without the wait for that.
 func (t *Txn) RetryByComparing() (*Txn, []workspace.Conflict, error) {
@@ -16,4 +20,10 @@ func (t *Txn) RetryByComparing() (*Txn, []workspace.Conflict, error) {
 }
 
 // Describe does what a renewal does besides advancing.
-func (t *Txn) Describe() error { return t.describe() }
+func (t *Txn) Describe() error { return t.describe(t.draft.Undescribed) }
+
+// Glance is a tick of the timer of a transaction that follows.
+func (t *Txn) Glance() { t.glance(time.Hour) }
+
+// Renew is a renewal, whether or not one is due.
+func (t *Txn) Renew() bool { return t.renew(t.Snapshot()) }

@@ -36,9 +36,9 @@ func (t *Txn) glance(pause time.Duration) {
 	if t.ctx.Err() != nil || t.client.open.Err() != nil {
 		return
 	}
-	if t.catchUp(); t.renewIfDue() && t.journal != nil {
-		_ = t.describe() // the next renewal tries again
-	}
+	t.catchUp()
+	t.renewIfDue()
+	_ = t.describe(t.draft.Undescribed) // the next glance tries again
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.renewal != nil {
@@ -70,10 +70,10 @@ type refusal struct {
 	compared bool // the snapshot had expired
 }
 
-// renewIfDue reports whether it has moved the snapshot.
-func (t *Txn) renewIfDue() bool {
-	from := t.Snapshot()
-	return t.renewalDue() && t.renew(from)
+func (t *Txn) renewIfDue() {
+	if from := t.Snapshot(); t.renewalDue() {
+		t.renew(from)
+	}
 }
 
 // outlive is for a read that has found a snapshot expired. It reports whether there is now a newer one to ask about.

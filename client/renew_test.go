@@ -116,6 +116,26 @@ func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
 				wantFile(t, begin(t, c), name+"/large", string(data))
 			}
 		},
+		"however much it has uploaded before": func(name string) func(*testing.T) {
+			tx, data := beginKept(t, c, dir, client.Follow()), large()
+			draft := large()[:workspace.MaxChunkBytes]
+			for range 1<<28/len(draft) + 1 {
+				check(t, tx.WriteFile(name+"/large", draft, 0o644))
+			}
+			check(t, errors.Join(tx.WriteFile(name+"/large", data, 0o644), tx.Close()))
+			return func(t *testing.T) {
+				tx, err := c.Resume(t.Context(), dir, tx.ID())
+				check(t, err)
+				commit(t, tx)
+				wantFile(t, begin(t, c), name+"/large", string(data))
+			}
+		},
+		"a commit restores an upload that no renewal has kept": func(name string) func(*testing.T) {
+			tx := beginKept(t, c, dir, client.Follow())
+			content, err := tx.Upload(bytes.NewReader(large()))
+			check(t, err)
+			return func(t *testing.T) { check(t, tx.WriteContent(name+"/large", content, 0o644)); commit(t, tx) }
+		},
 		"expired work is retried": func(name string) func(*testing.T) {
 			tx := beginKept(t, c, dir)
 			take(tx, "read "+name+"/x", "ls "+name, "put "+name+"/y 3")
@@ -216,6 +236,23 @@ func TestAnIDThatIsTooOldIsRetried(t *testing.T) {
 	check(t, err)
 }
 
+// An agent that is at work advances by itself, so that no renewal is ever due.
+func TestABusyFollowerNotesWhatARetryFoundChanged(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	plant(t, c, "a/x=1")
+	tx := beginKept(t, c, t.TempDir(), client.Follow())
+	take(tx, "ls a")
+	others(t, c, "put a/y 1")
+	tx = retry(t, tx, "a/y")
+	take(tx, "given listing a")
+	tx.Glance()
+	_, conflicts, err := tx.RetryByComparing()
+	if check(t, err); len(conflicts) > 0 {
+		t.Fatalf("nothing has changed, and yet:%s", listed(conflicts))
+	}
+}
+
 func TestADroppedFollowerIsFreed(t *testing.T) {
 	t.Parallel()
 	_, c := start(t)
@@ -266,19 +303,8 @@ func TestLongTasksUnderFaults(t *testing.T) {
 
 func increment(ctx context.Context, c *client.Client, dir, name string, paused bool, over <-chan struct{}) error {
 	tx, err := c.BeginIn(ctx, dir, client.Follow(), client.Reserving(0))
-	add := func() error {
-		old, err := tx.ReadFile(name)
-		n, _ := strconv.Atoi(string(old))
-		if err == nil {
-			err = tx.Given(client.View{Kind: client.Content, Path: workspace.Path(name)})
-		}
-		if err == nil {
-			err = tx.WriteFile(name, []byte(strconv.Itoa(n+1)), 0o644)
-		}
-		return err
-	}
 	if err == nil {
-		err = add()
+		err = bump(tx, name)
 	}
 	if err == nil && paused {
 		err = tx.Close()
@@ -292,8 +318,20 @@ func increment(ctx context.Context, c *client.Client, dir, name string, paused b
 		}
 		var conflicts []workspace.Conflict
 		if tx, conflicts, err = tx.Retry(); len(conflicts) > 0 {
-			err = add()
+			err = bump(tx, name)
 		}
+	}
+	return err
+}
+
+func bump(tx *client.Txn, name string) error {
+	old, err := tx.ReadFile(name)
+	n, _ := strconv.Atoi(string(old))
+	if err == nil {
+		err = tx.Given(client.View{Kind: client.Content, Path: workspace.Path(name)})
+	}
+	if err == nil {
+		err = tx.WriteFile(name, []byte(strconv.Itoa(n+1)), 0o644)
 	}
 	return err
 }

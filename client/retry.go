@@ -29,6 +29,8 @@ func (t *Txn) Retry() (*Txn, []workspace.Conflict, error) {
 	if err != nil {
 		return nil, nil, failed("retry", workspace.Root, err)
 	}
+	next.mu.Lock() // it may be renewing already
+	defer next.mu.Unlock()
 	return next, next.draft.Conflicts(), nil
 }
 

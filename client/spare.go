@@ -15,8 +15,8 @@ import (
 // So a transaction has them kept again whenever it gets a new snapshot. A kept one also has spare copies beside
 // its journal, since its machine may be paused for longer than that.
 
-// mostSpareBytes bounds the copies that one process makes for one transaction.
-const mostSpareBytes = 256 << 20
+// leastRoom is what the copies leave free on their disk, since the journal matters more.
+const leastRoom = 256 << 20
 
 // Upload is [Client.Upload] for content that the transaction will stage, which then lasts as long as the transaction.
 func (t *Txn) Upload(r io.Reader) (*api.Content, error) {
@@ -56,13 +56,15 @@ func (t *Txn) putChunk(data []byte) (*api.Chunk, error) {
 
 // spare needs no sync, and no report of a failure: the copy is checked before it is used, and is seldom needed.
 func (t *Txn) spare(chunk *api.Chunk, data []byte) {
-	if t.journal == nil || t.spared.Add(int64(len(data))) > mostSpareBytes {
+	if t.journal == nil || isNearlyFull(t.journal.Dir(), leastRoom) {
 		return
 	}
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !t.draft.Ended && os.MkdirAll(t.spareDir(), 0o700) == nil {
-		_ = os.WriteFile(filepath.Join(t.spareDir(), workspace.Hash(chunk.Hash).String()), data, 0o600)
+	dir := t.spareDir()
+	wanted := !t.draft.Ended && os.MkdirAll(dir, 0o700) == nil
+	t.mu.Unlock()
+	if wanted {
+		_ = os.WriteFile(filepath.Join(dir, workspace.Hash(chunk.Hash).String()), data, 0o600)
 	}
 }
 
@@ -71,7 +73,7 @@ func (t *Txn) spareDir() string {
 	return filepath.Join(t.journal.Dir(), t.draft.Task.First.String()+".chunks")
 }
 
-// keepChunks makes uploads last as long as a new snapshot does. If it fails, Commit may find one missing.
+// keepChunks makes uploads last as long as a new snapshot does. If it fails, Commit finds one missing, and calls it again.
 func (t *Txn) keepChunks(changes []Change) {
 	var chunks []*api.Chunk
 	for _, c := range changes {

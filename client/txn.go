@@ -40,7 +40,6 @@ type state struct {
 	home     atomic.Int32 // the node that last answered, and so has caught up with the snapshot
 	attached atomic.Bool  // a mount works through this handle
 	waited   atomic.Int64 // for reservations, as a time.Duration
-	spared   atomic.Int64 // bytes of chunks
 
 	mu       sync.Mutex // never held across a request
 	draft    *txn.Draft

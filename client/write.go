@@ -175,7 +175,11 @@ func (t *Txn) change(op, name string, work func(*txn.Plan, workspace.Path) error
 	if err != nil {
 		return err
 	}
-	return failed(op, p, t.stage(func(pl *txn.Plan) error { return work(pl, p) }))
+	var last *txn.Plan
+	if err = t.stage(func(pl *txn.Plan) error { last = pl; return work(pl, p) }); err == nil && last.Took() != nil {
+		_ = t.describe(last.Took)
+	}
+	return failed(op, p, err)
 }
 
 // stage runs a plan, fetching what it needs outside the lock, until it has an answer.

@@ -30,15 +30,19 @@ The snapshot was not the only thing that expired.
 2. *Record nothing, and go by versions.* A file that was last written at or before the snapshot is unchanged. But nothing tells of a removal.
 3. *Both.* Chosen. A kept transaction notes a hash with each read, and a digest with each listing and search. Changes go by the kind that they
    cover, and by versions. For a directory that is removed or renamed, a listing can ask for only what was written after the snapshot.
+   That missed a removal under it. The result was still serializable, but the table of conflicts says that it aborts, and a paused follower
+   landed it without a word. So a kept transaction now walks the names of such a directory when it takes it, and keeps a digest.
 
 A digest says that a result differs and not where, so the agent is given the whole result. Every name would have cost as much as the results
 themselves, in each journal, for a path that is seldom taken.
 
 A retry must forget what it had noted for whatever is in conflict. The agent is given the new content, so if the old one came back during
-a pause, a comparison would miss that. Looking again at once would double the cost of each conflicted search, so the next renewal does it.
+a pause, a comparison would miss that. Looking again at once would double the cost of each conflicted search, so the next tick of the timer does it.
 Until then such a read counts as "may have changed".
 
 The cluster also lets go of uploads, so a pause lost every staged file over 64 KiB. Hence the spare copies beside the journal.
+They first had a limit of 256 MiB, which counted versions since overwritten, so a task that rebuilt one file often enough lost its last one.
+Now only the disk limits them.
 
 **Measured**, with three nodes in one process, on a busy machine. A plain transaction that follows, reads 20 files, lists and checks made
 1,906 to 1,907 allocations before, and 1,902 to 1,910 after, of 1% more bytes. Its time differed by less than the noise. With 100,000 files read,

@@ -103,8 +103,9 @@ func (c Conflict) Deed(author string) string {
 }
 
 // OfResult reports whether the conflict says only that the result of a listing or a search differs, and not where.
+// The names under a directory that was removed or renamed count as such a result.
 func (c Conflict) OfResult() bool {
-	return c.Compared && (c.Why == Listed || c.Why == Walked || c.Why == Searched)
+	return c.Compared && (c.Why == Listed || c.Why == Walked || c.Why == Searched || c.Why == TookTree && c.Path == c.Via)
 }
 
 // Reason says what the transaction had done, as in "you read it".

@@ -47,6 +47,7 @@ type Draft struct {
 	Landed workspace.Timestamp // if committed
 
 	reads    readSet
+	trees    map[workspace.Path]Seen // the walks of directories that are removed or renamed
 	open     openConflicts
 	setAside map[workspace.Path]SetAside
 	taints   map[workspace.Path]string
@@ -90,6 +91,7 @@ type Edit struct {
 	// Advance is a new snapshot, up to which everything has been validated.
 	Advance workspace.Timestamp
 	Renewed time.Time
+	Trees   map[workspace.Path]Seen
 
 	Reads    []Read
 	Credits  []Credit
@@ -127,6 +129,7 @@ func (d *Draft) Apply(e Edit) {
 	if !e.Renewed.IsZero() {
 		d.Renewed = e.Renewed
 	}
+	d.applyToTrees(e)
 	d.reads.apply(e)
 	for _, p := range e.Unstage {
 		d.drop(p)

@@ -15,6 +15,7 @@ type storedEdit struct {
 	Task     *Task               `json:"task,omitempty"`
 	Advance  workspace.Timestamp `json:"advance,omitempty"`
 	Renewed  time.Time           `json:"renewed,omitzero"`
+	Trees    map[string][]byte   `json:"trees,omitempty"`
 	Reads    []storedRead        `json:"reads,omitempty"`
 	Credits  []storedCredit      `json:"credits,omitempty"`
 	Withdraw []string            `json:"withdraw,omitempty"`
@@ -51,25 +52,30 @@ type storedRead struct {
 	storedSubject
 	Extent  Extent `json:"extent,omitempty"`
 	Carried bool   `json:"carried,omitempty"`
-	Seen    []byte `json:"seen,omitempty"` // the kind, the executable bit and any hash
+	Seen    []byte `json:"seen,omitempty"`
 }
 
 func storeRead(r Read) storedRead {
-	stored := storedRead{storedSubject: storeSubject(r.Subject), Extent: r.Extent, Carried: r.Carried}
-	if r.Seen.Known {
-		if stored.Seen = append([]byte{byte(r.Seen.Kind), 0}, storeHash(r.Seen.Hash)...); r.Seen.Executable {
-			stored.Seen[1] = 1
-		}
-	}
-	return stored
+	return storedRead{storeSubject(r.Subject), r.Extent, r.Carried, storeSeen(r.Seen)}
 }
 
-func loadRead(r storedRead) Read {
-	read := Read{Subject: r.load(), Extent: r.Extent, Carried: r.Carried}
-	if len(r.Seen) >= 2 {
-		read.Seen = Seen{true, workspace.Kind(r.Seen[0]), r.Seen[1] == 1, loadHash(r.Seen[2:])}
+func loadRead(r storedRead) Read { return Read{r.load(), r.Extent, r.Carried, loadSeen(r.Seen)} }
+
+// storeSeen gives the kind, the executable bit and any hash.
+func storeSeen(s Seen) (b []byte) {
+	if s.Known {
+		if b = append([]byte{byte(s.Kind), 0}, storeHash(s.Hash)...); s.Executable {
+			b[1] = 1
+		}
 	}
-	return read
+	return b
+}
+
+func loadSeen(b []byte) Seen {
+	if len(b) < 2 {
+		return Seen{}
+	}
+	return Seen{true, workspace.Kind(b[0]), b[1] == 1, loadHash(b[2:])}
 }
 
 func storeHash(h workspace.Hash) []byte {
@@ -123,6 +129,7 @@ type storedSetAside struct {
 func (e Edit) Marshal() ([]byte, error) {
 	return json.Marshal(storedEdit{
 		Task: e.Task, Advance: e.Advance, Renewed: e.Renewed, Sends: e.Sends, End: e.End, Landed: e.Landed,
+		Trees:    mappedPairs(e.Trees, api.Escape, storeSeen),
 		Reads:    mapped(e.Reads, storeRead),
 		Credits:  mapped(e.Credits, func(c Credit) storedCredit { return storedCredit{storeSubject(c.Subject), c.Command} }),
 		Withdraw: mapped(e.Withdraw, api.Escape), Unread: mapped(e.Unread, api.Escape),
@@ -168,6 +175,7 @@ func UnmarshalEdit(payload []byte) (e Edit, err error) {
 	}
 	e = Edit{
 		Task: in.Task, Advance: in.Advance, Renewed: in.Renewed, Sends: in.Sends, End: in.End, Landed: in.Landed,
+		Trees:    mappedPairs(in.Trees, decodePath, loadSeen),
 		Reads:    mapped(in.Reads, loadRead),
 		Credits:  mapped(in.Credits, func(c storedCredit) Credit { return Credit{c.load(), c.Command} }),
 		Withdraw: mapped(in.Withdraw, decodePath), Unread: mapped(in.Unread, decodePath),
@@ -192,4 +200,14 @@ func mapped[A, B any](as []A, fn func(A) B) (bs []B) {
 		bs = append(bs, fn(a))
 	}
 	return bs
+}
+
+func mappedPairs[K, L comparable, V, W any](in map[K]V, key func(K) L, value func(V) W) (out map[L]W) {
+	if len(in) > 0 {
+		out = make(map[L]W, len(in))
+	}
+	for k, v := range in {
+		out[key(k)] = value(v)
+	}
+	return out
 }

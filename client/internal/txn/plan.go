@@ -21,6 +21,7 @@ type Plan struct {
 
 	edit Edit
 	saw  []Read
+	took []Subject
 }
 
 // A Need is a fact about the snapshot that a plan cannot go on without.
@@ -327,6 +328,7 @@ func (pl *Plan) carry(from, to workspace.Path, kind, covers workspace.Kind) erro
 // vacate removes p. The one change answers for all that was staged under it.
 func (pl *Plan) vacate(p workspace.Path, kind workspace.Kind) *Change {
 	gone := pl.set(Change{Path: p, Op: Remove}, kind)
+	pl.noteTaken(gone)
 	for c := range pl.staged.Under(p) {
 		pl.edit.Unstage = append(pl.edit.Unstage, c.Path)
 	}

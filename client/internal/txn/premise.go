@@ -11,11 +11,10 @@ import (
 // that, the present is compared with the draft's premises. Two things are known without the history:
 //
 //   - a file that was last written at or before the snapshot is as it was;
-//   - what was [Seen] when a subject was read, and what kind of entry each change covers.
+//   - what was [Seen] when a subject was read, what kind of entry each change covers, and what names were
+//     under each directory that the draft removes or renames.
 //
-// So a change that was undone goes unnoticed, and so does the removal of something unread from a directory
-// that the draft removes or renames. Neither makes the work wrong, since it would be the same if done now.
-// Where neither fact settles the matter, it is a conflict.
+// So a change that was undone goes unnoticed. Where neither fact settles the matter, it is a conflict.
 
 // A Premise is something that the draft needs to be as it was at the snapshot.
 type Premise struct {
@@ -28,13 +27,21 @@ type Premise struct {
 	Swaps *api.Patches
 }
 
-// Premises returns those of the reads, of the changes, and of what a retry has left to do. Those whose Why
-// is TookTree and whose How is WALK are broken by anything under their path that has been written since.
-func (d *Draft) Premises() (all []Premise) {
+// OfTree reports whether the premise is of a directory that is removed or renamed.
+// Anything under it that has been written since breaks it too.
+func (p Premise) OfTree() bool { return p.Why == workspace.TookTree && p.How == api.Observation_WALK }
+
+// Premises returns those of the changes, of what a retry has left to do, and of the reads.
+func (d *Draft) Premises() []Premise {
+	all := d.premisesOfChanges()
 	for s := range d.reads.marks {
 		all = append(all, Premise{Subject: s, Was: d.reads.seen[s], Why: dependencyOf[s.How], Via: s.Path})
 	}
-	p := premises{Draft: d, all: all, taken: map[workspace.Path]bool{}}
+	return all
+}
+
+func (d *Draft) premisesOfChanges() []Premise {
+	p := premises{Draft: d, taken: map[workspace.Path]bool{}}
 	for c := range d.Under(workspace.Root) { // parents come first
 		p.ofChange(c)
 	}
@@ -102,7 +109,7 @@ func (p *premises) entry(path workspace.Path, why workspace.Dependency, kind wor
 }
 
 func (p *premises) tree(dir workspace.Path) {
-	p.all = append(p.all, Premise{Subject: Subject{Path: dir, How: api.Observation_WALK}, Why: workspace.TookTree, Via: dir})
+	p.all = append(p.all, Premise{Subject: Subject{Path: dir, How: api.Observation_WALK}, Was: p.trees[dir], Why: workspace.TookTree, Via: dir})
 }
 
 // taker is the removed or renamed directory above path, or else the root.

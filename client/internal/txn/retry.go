@@ -11,7 +11,7 @@ import (
 // Retry is the first edit of the draft that takes over from d at a later snapshot, up to which d has met
 // these conflicts. It carries everything over, but sets aside the changes that are in conflict.
 func (d *Draft) Retry(found []workspace.Conflict) Edit {
-	e := Edit{Reads: d.reads.carried(), Credits: d.reads.credits(), Open: Merge(d.open.all(), found)}
+	e := Edit{Reads: d.reads.carried(), Credits: d.reads.credits(), Trees: d.validatedTrees(found), Open: Merge(d.open.all(), found)}
 	d.stillSeen(e.Reads, found)
 	for p, cause := range d.taints {
 		e.Taints = append(e.Taints, Taint{p, cause})

@@ -74,26 +74,34 @@ func (f *Facts) Describe(reads []Read) {
 	}
 }
 
-// Undescribed returns the reads of which it is not known what they hold.
+// Undescribed returns the reads, and the walks of what is removed or renamed, of which it is not known what they hold.
 func (d *Draft) Undescribed() (subjects []Subject) {
 	for s := range d.reads.marks {
 		if !d.reads.seen[s].Known {
 			subjects = append(subjects, s)
 		}
 	}
+	for _, p := range d.premisesOfChanges() {
+		if p.OfTree() && !p.Was.Known {
+			subjects = append(subjects, p.Subject)
+		}
+	}
 	return subjects
 }
 
-// Describe is the read that says what a subject holds, and relies on it in no new way. It is false if nothing relies on it.
-func (d *Draft) Describe(s Subject, seen Seen) (Read, bool) {
+// Describe is the edit that says what a subject holds, and relies on it in no new way.
+func (d *Draft) Describe(s Subject, seen Seen) (e Edit) {
+	if s.How == api.Observation_WALK {
+		e.Trees = map[workspace.Path]Seen{s.Path: seen}
+	}
 	for _, carried := range []bool{false, true} {
 		for _, extent := range []Extent{Whole, StatOnly, Tentative} {
 			if r := (Read{s, extent, carried, seen}); d.reads.marks[s]&r.mark() != 0 {
-				return r, true
+				e.Reads = []Read{r}
 			}
 		}
 	}
-	return Read{}, false
+	return e
 }
 
 // stillSeen adds to the reads that a retry carries over what they hold, unless that has changed. The agent will be
@@ -135,12 +143,12 @@ var dependencyOf = map[api.Observation_How]workspace.Dependency{
 // Words is a search as a conflict names it. It is empty for any other subject.
 func (s Subject) Words() string { return EncodeQuery(s.Query).Words() }
 
-// Subject returns the listing, the walk or the search that a conflict is over, if it is over one.
+// Subject returns the listing, the walk or the search that shows what a conflict is over, if one does.
 func (d *Draft) Subject(c workspace.Conflict) (Subject, bool) {
 	switch c.Why {
 	case workspace.Listed:
 		return Subject{Path: c.Via, How: api.Observation_LIST}, true
-	case workspace.Walked:
+	case workspace.Walked, workspace.TookTree:
 		return Subject{Path: c.Via, How: api.Observation_WALK}, true
 	case workspace.Searched:
 		for _, s := range d.reads.searches {

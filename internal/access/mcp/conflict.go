@@ -83,7 +83,7 @@ func chore(c workspace.Conflict) string {
 		return fmt.Sprintf("search %s again for %s, with the same arguments", c.Via, c.Search)
 	case c.Why == workspace.Listed && (!gone || c.Path != c.Via):
 		return fmt.Sprintf("list %s again", c.Via)
-	case gone || c.Why == workspace.Walked: // no tool walks, and an error shows nothing
+	case gone || c.Why == workspace.Walked || c.OfResult(): // no tool walks, and an error shows nothing
 		return fmt.Sprintf("call retry with show set, to see what became of %s", c.Path)
 	case c.Why == workspace.Swapped:
 		return fmt.Sprintf("peek at %s", c.Path)

@@ -489,9 +489,15 @@ var defences = []defence{
 	},
 	{
 		name: "compare-trees", file: "client/compare.go",
-		with:    "return pr.writtenUnder(p, since)",
+		with:    "return pr.judgeTree(p, since)",
 		without: "return nil, nil",
 		guard:   comparing("FAIL: .*an_empty_directory"),
+	},
+	{
+		name: "compare-removals", file: "client/compare.go",
+		with:    "found = append(found, p.Conflict(p.Path, effect, since))",
+		without: "",
+		guard:   comparing("FAIL: .*a_removal_under_a_rename"),
 	},
 
 	// Searches in a mount.
