@@ -78,18 +78,22 @@ func TestComparingAgainstAReplay(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		plant(t, c, "a/a=[1]", "a/sub/b=[1]", "b/b=[1]", "sub=[1]")
 		tx := beginKept(t, c, dir)
-		steps := drawSteps(t, "me", changing+" rm read stat ls walk grep glob", 5)
-		shown, snapshot := take(tx, steps...), tx.Snapshot()
+		const verbs = changing + " rm read stat ls walk grep glob"
+		steps := drawSteps(t, "me", verbs, 5)
+		shown := take(tx, steps...)
+		if rapid.Bool().Draw(t, "renews") {
+			meddle(t, c)
+			tx.Renew()
+			more := drawSteps(t, "me", verbs, 2)
+			steps, shown = append(steps, more...), append(shown, take(tx, more...)...)
+		}
+		snapshot := tx.Snapshot()
 		if slices.ContainsFunc(shown, func(s string) bool { return strings.HasPrefix(s, "swap") && strings.HasSuffix(s, "is-dir") }) {
 			t.Skip("a swap in a directory") // which is refused at once or at the commit, by who has made that
 		}
 		check(t, tx.Describe())
 		for range rapid.IntRange(1, 2).Draw(t, "commits") {
-			other := begin(t, c)
-			t.Log(take(other, drawSteps(t, "other", changing, 2)...))
-			if _, err := other.Commit(""); !misswapped(other, err) {
-				check(t, err)
-			}
+			meddle(t, c)
 		}
 		tx = resumed(t, c, dir, tx)
 		validated, err := tx.Check()
@@ -117,6 +121,15 @@ func TestComparingAgainstAReplay(t *testing.T) {
 			}
 		}
 	})
+}
+
+// meddle commits a few changes at random.
+func meddle(t *rapid.T, c *client.Client) {
+	other := begin(t, c)
+	t.Log(take(other, drawSteps(t, "other", changing, 2)...))
+	if _, err := other.Commit(""); !misswapped(other, err) {
+		check(t, err)
+	}
 }
 
 // checkAgreement demands that a comparison makes up no conflict, and misses no file whose new content the work would cover or rest on.

@@ -39,6 +39,12 @@ var longCases = map[string]runCase{
 			ls | grep -q new; mews diff | grep -qx +mine; echo mine >> a`,
 		then: "holds d/a theirs mine",
 	},
+	"a removal under a directory that it has renamed is a conflict": {
+		flags: "--follow",
+		script: `mv d e; paused 'rm d/a'; refused mews commit
+			mews retry --show 2> $T/told; cat $T/told; grep -q '^  .*/d/b' $T/told; test ! -e e; test ! -e d/a; mv d e`,
+		then: "test -e e/b; test ! -e e/a; test ! -e d",
+	},
 	"expired work is verified and lands, even if it does not follow": {
 		flags: "--verify true", script: "holds f 1; echo 2 > g; outlast", then: "holds g 2",
 	},
