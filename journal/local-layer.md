@@ -34,7 +34,15 @@ it built, is older than the product. So is the file that comes back when an edit
 Python compares sizes and whole seconds, so the first changed file waits until the second of the last one shown has passed. That costs up to
 a second, only where a task follows at once on one that left both products and edits. A time in the future would have made `make` complain.
 
-A directory's time still does not show that a name has gone from it.
+No file's time shows that a name has gone. With `app: $(wildcard *.c)`, `make` found nothing to do after a source had been removed, and `--verify` passed
+without building. A git work tree has the same flaw, but it promises nothing. So the layer keeps hashes of the names that programs were shown, and compares them
+when a directory is next looked up, at the cost of one listing. If one has gone, all under the directory looks new. To renew only the files beside it
+would be cheaper, and would miss `$(shell find src)`. Within a mount that waits until a verification, because harnesses take a new time for an edit.
+
+## When a rule goes
+
+An inherited file that the task could see was at first left out with a warning. Then a task that stopped ignoring a generated file, and found it fresh,
+passed its tests and exited with 0, and the tree lacked the file. To commit it could publish an earlier task's `.env`. So the commit is refused.
 
 ## Hard links
 
@@ -53,7 +61,8 @@ call `rename` themselves. So a file may have names on both sides, and is staged 
 | Reading every file of `node_modules` once | 0.4 s | 12 s (10.5 to 13.6) |
 | A run that reads one file of 100,000, with the save | | 296 ms (255 to 357), against 90 ms for an empty layer |
 
-**Reading all of a layer is thirty times slower than on a disk.** Each file costs several requests to a new mount. That has not been profiled.
+**Reading all of a layer is thirty times slower than on a disk.** Each file costs several requests to a new mount. Reading `/proc` took 22% of the samples, and is now
+skipped for local files: 14,000 took 7.2 and 8.0 s, against 8.6 and 10.8 s before, at a load near 120. Most of the rest is the kernel's switching between the two processes.
 `npm ci` removes `node_modules` first, so an agent that insists on it gains nothing.
 
 By hand, cargo and `tsc -b` built again after another's earlier commit and after an abandoned edit, and not otherwise. pnpm and ccache made hard links.

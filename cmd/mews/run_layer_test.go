@@ -81,8 +81,16 @@ var lastingCases = map[string]layerCase{
 	},
 	"only what this task made goes in when a rule goes": {
 		{script: built + ": > b.o; : > c.o"},
-		{script: "ls -R > /dev/null; : > .gitignore; mews check; echo 2 >> build/x; echo 2 > new.o; mv b.o h", says: "c.o is no longer ignored, but an earlier task made it"},
-		{flags: "--layer none", script: "holds build/x 1 2; holds new.o 2; test -e h; test ! -e build/sub; test ! -e d/a.o; test ! -e c.o"},
+		{script: "ls > /dev/null; cat build/x; : > .gitignore; mews check; echo 2 >> build/x; echo 2 > new.o; mv b.o h; touch c.o; rm -r build/sub; test ! -e d/a.o"},
+		{flags: "--layer none", script: "holds build/x 1 2; holds new.o 2; test -e h; test ! -e build/sub; test ! -e d/a.o; test -e c.o"},
+	},
+	"one that the task can still see is neither committed nor left out": {
+		{script: built}, {script: "cat d/a.o; : > .gitignore", code: exitError, says: "no longer ignored, but an earlier task made it"},
+		{flags: "--verify true", script: "cat d/a.o; : > .gitignore", code: exitError, says: "d/a.o"},
+		{script: "holds d/a.o 1; test -s .gitignore; refused mews stat $D/d/a.o"},
+	},
+	"all of a directory goes in if it was moved before its rule went": {
+		{script: built}, {script: "mv build vendor.o; : > .gitignore; rm -f d/a.o"}, {flags: "--layer none", script: "holds vendor.o/sub/y 1"},
 	},
 	"even if it is made again after it was passed over": {
 		{script: built}, {script: "cat d/a.o; : > .gitignore; mkfifo p; refused mews commit; rm p; echo 2 > d/a.o"}, {flags: "--layer none", script: "holds d/a.o 2"},
@@ -122,6 +130,8 @@ var lastingCases = map[string]layerCase{
 
 const copies = `printf 'f.o: f\n\tcp f f.o\nd/a.o: d/a\n\tcp d/a d/a.o\n' > Makefile; `
 
+const wildcard = `printf 'all.o: $(wildcard d/?)\n\tcat $^ > all.o\n' > Makefile`
+
 var staleCases = map[string]layerCase{
 	"another's commit, from before the build": {
 		{script: copies}, {script: "theirs 'echo 2 > f'; make f.o d/a.o; holds f.o 1"},
@@ -146,7 +156,24 @@ var staleCases = map[string]layerCase{
 		{script: "echo 2 > d/a; cp d/a d/a.o; exit 3", code: 3}, {script: "mv d e; test e/a -nt e/a.o"},
 	},
 	"a file that was missing": {
-		{script: `printf 'all.o: $(wildcard d/?)\n\tcat $^ > all.o\n' > Makefile`}, {script: "rm d/b; make; exit 3", code: 3}, {script: "make; holds all.o 1 1"},
+		{script: wildcard}, {script: "rm d/b; make; exit 3", code: 3}, {script: "make; holds all.o 1 1"},
+	},
+	"a source that another has removed": {
+		{script: wildcard}, {script: "make; theirs 'rm d/b'"}, {script: "cat d/a; make; holds all.o 1"}, {script: "make -q"},
+	},
+	"or that an earlier task did, after its build": {
+		{script: wildcard}, {script: "make; rm d/b"}, {script: "make; holds all.o 1"},
+	},
+	"or that goes between a build and the verification": {
+		{script: wildcard}, {flags: "--verify make", script: "make; rm d/b"}, {script: "holds all.o 1; echo 2 > d/b"},
+		{flags: "--verify make", script: "make; theirs 'rm d/b'; mews retry --show; : > h"}, {script: "holds all.o 1"},
+	},
+	"or that only a search had shown": {
+		{script: `printf 'all.o: $(shell find d -type f)\n\tcat $^ > all.o\n' > Makefile`}, {script: "make; theirs 'rm -r d/sub'"}, {script: "grep -r 1 d; make; holds all.o 1 1"},
+	},
+	"a directory that has gained a name": {
+		{script: `printf 'ls.o: empty\n\tls empty > ls.o\n' > Makefile`}, {script: "make; theirs ': > empty/n'"},
+		{script: "find . -name n; make; holds ls.o n"}, {script: "make -q"},
 	},
 	"a task's own commit leaves its products fresh": {
 		{script: copies + "sed -i s/1/2/ f; echo 2 > d/a; make f.o d/a.o"}, {flags: "--verify make", script: "make -q f.o d/a.o; echo 3 > f"}, {script: "make -q f.o d/a.o"},

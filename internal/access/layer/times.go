@@ -21,12 +21,14 @@ type Times struct {
 	Base      workspace.Timestamp
 	Checkouts []Checkout
 	Edits     map[workspace.Path]Edit
+	Listings  map[workspace.Path]Listing
 	Snapshot  workspace.Timestamp // the last mount's, at its end
 	Latest    time.Time           // that any file has shown
 
 	mu        sync.Mutex
 	notBefore time.Time
 	touched   map[workspace.Path]bool
+	compared  map[workspace.Path]bool
 }
 
 // A Checkout gives its time to the files that were committed after the one before it, and up to its snapshot.
@@ -46,17 +48,20 @@ type Edit struct {
 }
 
 // Past these, the records are dropped, which costs one full build.
-const mostCheckouts, mostEdits = 4096, 50_000
+const mostCheckouts, mostEdits, mostListings = 4096, 50_000, 100_000
 
 func (t *Times) open(snapshot workspace.Timestamp) {
 	switch {
 	case t.Base == 0:
 		t.Base = snapshot
-	case snapshot < t.Snapshot, len(t.Checkouts) > mostCheckouts, len(t.Edits) > mostEdits:
-		t.Base, t.Checkouts, t.Edits = snapshot, nil, map[workspace.Path]Edit{workspace.Root: {}}
+	case snapshot < t.Snapshot, len(t.Checkouts) > mostCheckouts, len(t.Edits) > mostEdits, len(t.Listings) > mostListings:
+		t.Base, t.Checkouts, t.Listings, t.Edits = snapshot, nil, nil, map[workspace.Path]Edit{workspace.Root: {}}
 	}
 	if t.Edits == nil {
 		t.Edits = map[workspace.Path]Edit{}
+	}
+	if t.compared = map[workspace.Path]bool{}; t.Listings == nil {
+		t.Listings = map[workspace.Path]Listing{}
 	}
 	for p, e := range t.Edits {
 		if e.Until == 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -97,6 +98,11 @@ func (n *node) fetchAs(ctx context.Context, tx *client.Txn, name string, unrelie
 	}
 	if err != nil {
 		return nil, err
+	}
+	if e.Kind == api.Kind_DIR {
+		n.m.compareNames(n.path().Join(name))
+	} else {
+		n.m.compareNames(n.path())
 	}
 	child := &node{m: n.m, name: name, ino: n.inoOf(name), fingerprint: fingerprintOf(e), committed: e.Version != 0}
 	child.unreliedAt.Store(unreliedAt)

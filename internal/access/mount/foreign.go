@@ -38,7 +38,7 @@ func (m *Mount) settle() error {
 
 // checkSettled needs Mount.names for writing.
 func (m *Mount) checkSettled() error {
-	err := cmp.Or(m.applyNewRules(), m.root.eachLocal((*node).checkPipe))
+	err := cmp.Or(m.applyNewRules(), m.checkLocal())
 	for _, n := range m.beingWritten() {
 		err = cmp.Or(err, n.checkFinished())
 	}

@@ -31,6 +31,8 @@ func (m *Mount) openLayer() {
 			m.changedBy(c)
 		}
 	}
+	m.compareNames(workspace.Root)
+	m.root.mtime = m.timeOfDir(workspace.Root)
 }
 
 // changedBy is for a change that was not made through the mount. A directory that is made has no files to outdate.
@@ -152,11 +154,14 @@ func (n *node) leftover() bool {
 			return false
 		}
 	}
-	return n.inherited && (n.kind() != syscall.S_IFREG || n.file().lasting != "")
+	return n.inherited && n.file().inherited && (n.kind() != syscall.S_IFREG || n.file().lasting != "")
 }
 
-// passOver is for a leftover that no rule matches any more. It stays local, unless the task goes on to change it.
-func (n *node) passOver() {
-	n.m.passedOver = true
-	n.m.Warn(fmt.Errorf("%s is no longer ignored, but an earlier task made it, so it is not committed; to commit it, make it again", n.path()))
+// checkLeftover fails while a program can see a leftover that no rule matches any more. To commit that could publish
+// what this task knows nothing of, and to leave it out would land a tree that the task and its tests never had.
+func (m *Mount) checkLeftover() error {
+	if m.passedOver == nil {
+		return nil
+	}
+	return workspace.Errorf(workspace.Invalid, "it is no longer ignored, but an earlier task made it; touch it to commit it, or else remove it, or start with --clean").At(m.passedOver.path())
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
@@ -110,10 +111,12 @@ func (m *Mount) carryOn() {
 // Until then, only the programs that start from now on may write.
 func (m *Mount) Provisionally() error {
 	to := endOfTick()
+	var renewed []outdated
+	defer func() { m.tellKernel(renewed) }()
 	return m.alone(func() error {
 		m.fenceForVerify(to)
 		err := m.applyNewRules() // first, or what it stages would be taken back with the rest
-		m.provisional = m.tx.Proxy().Mark()
+		m.provisional, renewed = m.tx.Proxy().Mark(), m.root.renew(time.Now(), false)
 		return err
 	})
 }

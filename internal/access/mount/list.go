@@ -96,6 +96,7 @@ func (n *node) entries(ctx context.Context, v *viewer) ([]fuse.DirEntry, syscall
 			found, ok, err = v.view.List(tx, n.path())
 		}
 		if ok && err == nil && v.view != (scan{}) {
+			n.m.noteNames(n.path(), found)
 			found, err = n.withWaysToLocal(ctx, found)
 		}
 	}
@@ -109,6 +110,7 @@ func (n *node) entries(ctx context.Context, v *viewer) ([]fuse.DirEntry, syscall
 		err = tx.Proxy().Reread(n.path(), true)
 	case tracked:
 		found, err = readDir(tx, n.path())
+		n.m.noteNames(n.path(), found)
 	}
 	if err != nil {
 		return nil, n.m.errnoFor(v, n.path(), err)

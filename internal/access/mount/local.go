@@ -112,7 +112,7 @@ func (n *node) track(moved bool) error {
 		return err
 	}
 	n.local, n.listing = false, nil
-	return n.trackUnder(moved)
+	return n.trackUnder(moved || !n.inherited)
 }
 
 func (n *node) trackFile() error {
@@ -137,7 +137,7 @@ func (n *node) trackUnder(moved bool) error {
 		} else if local, err := child.parent.keepsLocal(child.name, child.kind()); err != nil || local {
 			return err
 		} else if !moved && child.leftover() {
-			child.passOver()
+			n.m.passedOver = cmp.Or(n.m.passedOver, child)
 			return nil
 		}
 		return child.track(moved)
@@ -163,7 +163,8 @@ func (n *node) eachLocal(visit func(*node) error) (err error) {
 
 // applyNewRules stages what is no longer ignored, which may include more ignore files.
 func (m *Mount) applyNewRules() error {
-	for again := m.passedOver; m.ignores.outdated.Swap(false) || again; again = false {
+	for again := m.passedOver != nil; m.ignores.outdated.Swap(false) || again; again = false {
+		m.passedOver = nil
 		if err := cmp.Or(m.root.trackUnder(false), m.moveMarkers()); err != nil {
 			m.ignores.outdated.Store(true)
 			return err
@@ -193,6 +194,11 @@ func (m *Mount) Unignored() (files []workspace.Path, _ error) {
 	}
 	err := m.root.eachLocal(visit)
 	return files, err
+}
+
+// checkLocal follows applyNewRules, and fails if anything is still local that may not be.
+func (m *Mount) checkLocal() error {
+	return cmp.Or(m.checkLeftover(), m.root.eachLocal((*node).checkPipe))
 }
 
 func (n *node) checkPipe() error {

@@ -88,8 +88,8 @@ type Mount struct {
 	// names guards these four.
 	tx          *client.Txn
 	provisional *client.Mark
-	closed      bool // and takes no more changes
-	passedOver  bool // an inherited entry is no longer ignored
+	closed      bool  // and takes no more changes
+	passedOver  *node // an inherited entry that is no longer ignored
 
 	viewers    viewers
 	calls      calls
@@ -223,7 +223,7 @@ func (m *Mount) Close() error {
 		return m.saveScratch(err)
 	}
 	if !m.tx.Ended() {
-		err = cmp.Or(m.taintUnfinished(unfinished), m.checkPipes())
+		err = cmp.Or(m.taintUnfinished(unfinished), m.taintLocal())
 	}
 	if untold := m.retryTaints(); untold != nil {
 		return errors.Join(err, untold)
@@ -233,9 +233,9 @@ func (m *Mount) Close() error {
 	return err
 }
 
-// checkPipes is for a mount that has closed.
-func (m *Mount) checkPipes() error {
-	err := m.root.eachLocal((*node).checkPipe)
+// taintLocal is for a mount that has closed.
+func (m *Mount) taintLocal() error {
+	err := m.checkLocal()
 	if err != nil {
 		m.taint(pathOf(err), err)
 	}

@@ -157,7 +157,7 @@ func (n *node) learn(p workspace.Path, e *api.Entry) {
 		n.mode = mode
 	}
 	if e.Kind == api.Kind_DIR {
-		n.mtime = dirTime
+		n.mtime = n.m.timeOfDir(p)
 	} else if e.Version != 0 || n.mtime.IsZero() {
 		if n.checkedOut = n.m.layer.Times.Of(p, e.Hash, workspace.Timestamp(e.Version), n.m.tx.Snapshot()); n.checkedOut.After(n.mtime) {
 			n.mtime = n.checkedOut
@@ -240,7 +240,7 @@ func (n *node) Setattr(ctx context.Context, _ fs.FileHandle, in *fuse.SetAttrIn,
 		err = n.release()
 	}
 	if mtime, ok := in.GetMTime(); ok {
-		n.mtime = mtime
+		n.mtime, n.inherited = mtime, false
 	}
 	if atime, ok := in.GetATime(); ok {
 		n.atime = atime
