@@ -128,8 +128,7 @@ func (n *node) findShown(ctx context.Context, name string) (*node, error) {
 }
 
 func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
-	v := n.m.viewerOf(ctx)
-	n.m.names.RLock()
+	v := n.lockFor(ctx)
 	defer n.m.names.RUnlock()
 	p := n.path().Join(name)
 	if err := n.checkCurrent(); err != nil {

@@ -29,8 +29,10 @@ var _ interface {
 } = (*node)(nil)
 
 func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
-	v, fenced := n.m.viewerOf(ctx), n.m.checkFence(ctx)
-	defer n.lock()()
+	fenced, v := n.m.checkFence(ctx), n.lockFor(ctx)
+	defer n.m.names.RUnlock()
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	h, first := &handle{flags: flags, opener: callerOf(ctx)}, !n.opened
 	h.covered = !h.writes() && v.covers(n.path())
 	if err := cmp.Or(n.checkCurrent(), n.credit(v, h)); err != nil {

@@ -30,6 +30,19 @@ func callerOf(ctx context.Context) process {
 
 func (p process) file(name string) string { return fmt.Sprintf("/proc/%d/%s", p, name) }
 
+// read is for the files that each request needs, of which a short read is the whole. It takes a third of the system calls of os.ReadFile.
+func (p process) read(name string) []byte {
+	var buffer [1024]byte
+	if fd, err := syscall.Open(p.file(name), syscall.O_RDONLY|syscall.O_CLOEXEC, 0); err == nil {
+		n, err := syscall.Read(fd, buffer[:])
+		if _ = syscall.Close(fd); err == nil && n < len(buffer) {
+			return bytes.Clone(buffer[:n])
+		}
+	}
+	text, _ := os.ReadFile(p.file(name))
+	return text
+}
+
 // Much of /proc takes locks that a process may hold while it waits for the mount, so the order of the questions matters.
 
 // running is false for a process that is exiting, or in the middle of an exec, when it has no code.

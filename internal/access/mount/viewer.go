@@ -57,7 +57,7 @@ func ProcessOf(tid int) Process {
 
 // stat reads the line "pid (name) state parent ...", whose 22nd field is the start.
 func (p process) stat() (name string, parent int, started Tick) {
-	line, _ := os.ReadFile(p.file("stat"))
+	line := p.read("stat")
 	from, to := bytes.IndexByte(line, '('), bytes.LastIndexByte(line, ')')
 	fields := strings.Fields(string(line[to+1:]))
 	if from < 0 || len(fields) < 20 {
@@ -142,12 +142,24 @@ func (vs *viewers) forget() {
 	vs.byThread, vs.byProcess = nil, nil
 }
 
+// lockFor takes Mount.names for reading, and returns who has made a request about n. All processes are shown
+// the same of what is local, so there it spares itself the trip to /proc, which is a third of a request's work.
+func (n *node) lockFor(ctx context.Context) *viewer {
+	if n.m.names.RLock(); n.local && !n.tracked() {
+		return &viewer{}
+	}
+	n.m.names.RUnlock()
+	v := n.m.viewerOf(ctx)
+	n.m.names.RLock()
+	return v
+}
+
 // viewerOf must be called before any lock is taken: see [ProcessOf].
 func (m *Mount) viewerOf(ctx context.Context) *viewer {
 	const mostKept = 4096
 	caller, vs := callerOf(ctx), &m.viewers
 	name, _, started := caller.stat()
-	args, _ := os.ReadFile(caller.file("cmdline"))
+	args := caller.read("cmdline")
 	thread := identity{int(caller), started, name, string(args)}
 	vs.mu.Lock()
 	v := vs.byThread[thread]
