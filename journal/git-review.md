@@ -16,7 +16,9 @@ Each was reproduced first, by hand or on Django's repository.
   is as it was at the task's first snapshot, so that is the test.
 - **`status` with 822 edited files** took 1,000 ms on a loaded machine, two thirds of it in laying out the miniature. Status prints
   nothing of an edited file's content, so both versions are now stand-ins: one blob, and hard links. Comparing hashes would save the reads
-  too, but the same bytes have two hashes, inline and in a chunk.
+  too, but the same bytes have two hashes, inline and in a chunk. It now takes 330 to 480 ms at a load average of 145 on 32 cores,
+  over half of it in those reads. The aim of 200 ms is not shown for so many changes.
+- **`add -p` and `commit -v`** printed lines of a file that had only been appended to, and did not rely on it.
 
 The random test of rivals looked only at a file's first name. Widened to every name, it failed in 3 rounds of 40. Each time git had brought
 back the task's own copy beside the rival's version, which it left alone. The test now also fails if the copy takes that version's place.

@@ -28,17 +28,19 @@ var gitReadCases = map[string]runCase{
 			"; meanwhile 'for f in f log board d/a d/sub/c d/other other; do echo 3 >> $f; done; echo x > .gitattributes'",
 		then: "holds log 1 3 2",
 	},
-	"nor do add and commit on what is appended to": {script: "echo 2 >> log; git add -A; git commit -m mine; meanwhile 'echo 3 >> log; echo 3 > d/new'", then: "holds log 1 3 2"},
-	"diff relies on what it shows of HEAD":         {script: "echo 2 >> log; git diff; meanwhile 'echo 3 >> log'", code: exitConflict},
-	"but not on what it leaves out":                {script: "echo 2 >> log; echo 2 > g; git diff g; meanwhile 'echo 3 >> log; echo 3 > f'"},
-	"ls-files relies on the names":                 {script: "echo 2 > g; git ls-files d; meanwhile ': > d/sub/new'", code: exitConflict},
-	"and on no more":                               {script: "echo 2 > g; git ls-files d '*.go'; meanwhile 'echo 3 > d/a; : > new'"},
-	"a path that git finds missing is relied on":   {script: "echo 2 > g; refused git add h; meanwhile ': > h'", code: exitConflict},
-	"rm does not rely on the directory's listing":  {script: "git rm d/a; meanwhile ': > d/new'"},
-	"grep relies on its result":                    {script: "echo 2 > g; git grep two; meanwhile 'echo two > d/new'", code: exitConflict},
-	"and not on the files":                         {script: "echo 2 > g; prints board:two git grep two; meanwhile 'echo three >> board; echo 3 > d/a; : > new'"},
-	"unless it prints other lines":                 {script: "echo 2 > g; git grep -C1 two; meanwhile 'echo three >> board'", code: exitConflict},
-	"or those that do not match":                   {script: "echo 2 > g; git grep -v two -- d; meanwhile 'echo 3 > d/a'", code: exitConflict},
+	"nor do add and commit on what is appended to":      {script: "echo 2 >> log; git add -A; git commit -m mine; meanwhile 'echo 3 >> log; echo 3 > d/new'", then: "holds log 1 3 2"},
+	"diff relies on what it shows of HEAD":              {script: "echo 2 >> log; git diff; meanwhile 'echo 3 >> log'", code: exitConflict},
+	"so do the commands that show hunks to choose from": {script: "echo 2 >> log; echo n | git add -p; meanwhile 'echo 3 >> log'", code: exitConflict},
+	"and commit -v":                               {script: "echo 2 >> log; git commit -av --dry-run; meanwhile 'echo 3 >> log'", code: exitConflict},
+	"but not on what it leaves out":               {script: "echo 2 >> log; echo 2 > g; git diff g; meanwhile 'echo 3 >> log; echo 3 > f'"},
+	"ls-files relies on the names":                {script: "echo 2 > g; git ls-files d; meanwhile ': > d/sub/new'", code: exitConflict},
+	"and on no more":                              {script: "echo 2 > g; git ls-files d '*.go'; meanwhile 'echo 3 > d/a; : > new'"},
+	"a path that git finds missing is relied on":  {script: "echo 2 > g; refused git add h; meanwhile ': > h'", code: exitConflict},
+	"rm does not rely on the directory's listing": {script: "git rm d/a; meanwhile ': > d/new'"},
+	"grep relies on its result":                   {script: "echo 2 > g; git grep two; meanwhile 'echo two > d/new'", code: exitConflict},
+	"and not on the files":                        {script: "echo 2 > g; prints board:two git grep two; meanwhile 'echo three >> board; echo 3 > d/a; : > new'"},
+	"unless it prints other lines":                {script: "echo 2 > g; git grep -C1 two; meanwhile 'echo three >> board'", code: exitConflict},
+	"or those that do not match":                  {script: "echo 2 > g; git grep -v two -- d; meanwhile 'echo 3 > d/a'", code: exitConflict},
 }
 
 var gitMovingCases = map[string]runCase{
@@ -131,8 +133,12 @@ var gitPlaceCases = map[string]runCase{
 	"a file whose rule has gone is seen, and stays local if the rule comes back": {
 		given: `printf '*.o\nout\n' > .gitignore`,
 		script: `mkdir out; echo 2 | tee d/a.o out/b; : > .gitignore; prints ' M .gitignore\n?? d/a.o\n?? out/' git status -s
-			git add d; git diff --cached | grep -x +2; prints 'A  d/a.o' git status -s d; echo out > .gitignore; prints '' git status -s out`,
+			git add d; git diff --cached | grep -x +2; prints 'A  d/a.o' git status -s d; git commit -qm mine; git diff origin/main~ | grep -x +2
+			echo '*.x' > d/.gitignore; echo 2 > d/c.x; rm d/.gitignore; git stash -u -- d; test ! -e d/c.x; git stash pop; holds d/c.x 2; echo out > .gitignore; prints '' git status -s out`,
 		then: "holds d/a.o 2; refused mews stat $D/out",
+	},
+	"an ignored file does not land because its rule was stashed for a while": {
+		given: "echo '*.a' > .gitignore", script: "echo '*.o' >> .gitignore; : > a.o; git stash; prints '?? a.o' git status -s; git stash pop", then: "refused mews stat $D/a.o",
 	},
 	"a bare repository is not answered for": {
 		flags: "--ignore local", script: "for r in d/r local/r; do git init -q --bare $r; for c in log status push; do fails 'bare repository' git -C $r/refs $c; done; done",

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/kestrel-works/mews/client"
@@ -158,7 +159,11 @@ func (r *Repo) cut(t tree, req Request, chosen selection) (s *Slice, err error) 
 	defer r.mu.Unlock()
 	if req.Extent == Nothing {
 		return &Slice{Snapshot: t.tx.Snapshot(), State: r.state.outline(), Author: r.Author, Config: r.config}, nil
-	} else if s, err = t.cut(req, chosen, &r.state); err != nil {
+	}
+	if !req.Untracked { // there may be a whole node_modules of them while its rule is stashed
+		chosen.unignored = slices.DeleteFunc(slices.Clone(chosen.unignored), func(p string) bool { return !r.state.Needs(Request{Extent: Changed}, p) })
+	}
+	if s, err = t.cut(req, chosen, &r.state); err != nil {
 		return nil, err
 	}
 	r.rescued = append(r.rescued, r.state.rebase(s.Base)...)
@@ -218,6 +223,9 @@ func (r *Repo) Overlays(ctx context.Context) (commits []mini.Commit, index, work
 		return nil, nil, nil, err
 	}
 	tracked, work := s.Base.With(s.Index), s.Base.With(s.Work)
+	for _, p := range s.Unignored { // which only a caller can read
+		work[p] = tracked[p]
+	}
 	maps.DeleteFunc(work, func(p string, _ mini.File) bool { return !tracked[p].Exists() })
 	return s.Commits, s.Index, work.Over(s.Base), nil
 }

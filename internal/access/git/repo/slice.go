@@ -39,6 +39,7 @@ type Request struct {
 	Shows     bool       // it prints the content of the changed files that match, or of all if there is no pathspec
 	Rules     bool       // what it prints rests on .gitignore and .gitattributes
 	Head      bool       // it may print the ID or the message of the snapshot's commit
+	Untracked bool       // it looks at untracked files
 	Brief     bool       // it prints of a file only whether it has changed
 	Reverts   []string   // files that it would take from an older commit, which must be as they were when the task began
 	Tells     bool       // it passes on [Slice.Rescued]

@@ -95,7 +95,7 @@ func (t tree) readAll(paths []string, into mini.Files) error {
 func collect(keys []string, into mini.Files, fetch func(key string) (string, mini.File, error)) error {
 	var mu sync.Mutex
 	var group errgroup.Group
-	group.SetLimit(32)
+	group.SetLimit(256)
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
 		group.Go(func() error {
 			p, f, err := fetch(key)
