@@ -61,7 +61,9 @@ func (m *model) do(steps ...agents.Step) string {
 	if m.turn = m.Do(steps...); m.turn == nil {
 		return ""
 	}
-	result, notice, _ := strings.Cut(m.turn.News, "mews: ")
+	_, notice, _ := strings.Cut(m.turn.News, "mews: ")
+	notice, _, _ = strings.Cut(notice, "[mews ")
+	result := strings.Replace(strings.Join(m.turn.Results, "\n"), notice, "", 1)
 	if *verbose {
 		fmt.Printf("--- task %d (%s)\n%.3000s\n", m.id, m.kind, m.turn.News)
 	}
