@@ -155,7 +155,9 @@ func (a *attempt) run(ctx context.Context, first workspace.TxnID) error {
 		err = cmp.Or(a.execute(ctx, nil), ctx.Err())
 	}
 	var unlanded error
-	if err == nil {
+	if err == nil && a.session != nil && a.session.Interrupted != nil && a.session.Interrupted(a.task) {
+		unlanded = errors.New("nothing was committed, because the agent exited before its model had finished")
+	} else if err == nil {
 		unlanded = awaitBackground(ctx, first, m.Txn())
 	}
 	a.noteUnlanded(ctx)
@@ -196,8 +198,6 @@ func (a *attempt) end(ctx context.Context, finished bool, err, unlanded error) e
 		return cmp.Or(tx.Discard(), a.announce(verdict{Txn: tx.ID(), Outcome: "unchanged"}))
 	case tx.Ended():
 		return endedByCommand(tx)
-	case failure != nil:
-		return fmt.Errorf("nothing was committed, because the command may have taken a failure for an answer: %w", failure)
 	default:
 		return a.commit(ctx, tx)
 	}

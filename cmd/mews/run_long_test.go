@@ -45,6 +45,13 @@ var longCases = map[string]runCase{
 			mews retry --show 2> $T/told; cat $T/told; grep -q '^  .*/d/b' $T/told; test ! -e e; test ! -e d/a; mv d e`,
 		then: "test -e e/b; test ! -e e/a; test ! -e d",
 	},
+	"a write that the expired snapshot could not take does not stop the retry": {
+		flags: "--follow",
+		script: `holds f 1; holds g 1; mkdir n; echo 1 > n/h; meanwhile 'echo 2 > g'; mews retry --show; holds n/h 1; holds log 1
+			meanwhile 'echo 2 > f'; outlast; echo 2 > n/h || true; echo 2 > log || true; mews retry --show; holds f 2; holds n/h 2
+			echo 3 > log; mews drop $D || true`,
+		then: "holds log 3; holds n/h 2",
+	},
 	"expired work is verified and lands, even if it does not follow": {
 		flags: "--verify true", script: "holds f 1; echo 2 > g; outlast", then: "holds g 2",
 	},

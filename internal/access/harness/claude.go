@@ -58,6 +58,7 @@ func attachClaude(l *Launch) (Hooks, error) {
 	dir := filepath.Join(l.Scratch, ".claude-plugin")
 	l.Args = slices.Insert(l.Args, 1, "--plugin-dir", l.Scratch)
 	c := &claudeRun{Launch: l, transcript: Transcript{Root: l.Root}, subagents: map[string][]string{}}
+	l.Interrupted = c.interrupted
 	return c.handle, errors.Join(err, os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "plugin.json"), manifest, 0o600))
 }
 
@@ -72,6 +73,10 @@ type claudeRun struct {
 	outbox     Outbox
 	transcript Transcript
 	objected   bool // one of the user's hooks has refused to let the model stop
+
+	transcriptPath string
+	// Either of these shows that the model has finished: the last event was a stop, or the last answer in the transcript ended its turn.
+	stopped, endedTurn bool
 }
 
 type claudeEvent struct {
@@ -98,6 +103,9 @@ func (c *claudeRun) handle(ctx context.Context, task *repair.Task, data []byte) 
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if e.Agent == "" {
+		c.transcriptPath, c.stopped = e.Transcript, e.Name == "Stop"
+	}
 	if e.Agent == "" && e.Name != "UserPromptSubmit" { // any other event follows an answer from the model
 		if err := c.awaitEvidence(ctx, task, e.Transcript); err != nil {
 			return nil, err
@@ -164,6 +172,7 @@ func (c *claudeRun) betweenTurns(ctx context.Context, task *repair.Task, e claud
 	if notice == nil {
 		return nil, err
 	}
+	c.stopped = false
 	c.outbox.Sent(notice)
 	text := notice.Text
 	if _, missing := os.Stat(e.Transcript); missing != nil && e.Name != "UserPromptSubmit" {
@@ -171,6 +180,13 @@ func (c *claudeRun) betweenTurns(ctx context.Context, task *repair.Task, e claud
 	}
 	// At the stop, this keeps the model going just as "decision": "block" does, which would show it the text twice.
 	return claudeReply(e, map[string]string{"additionalContext": text}), nil
+}
+
+// interrupted is needed because Claude Code exits with 0 on SIGINT, even in the middle of a tool call.
+func (c *claudeRun) interrupted(task *repair.Task) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.transcriptPath != "" && !c.stopped && (c.readTranscript(task, c.transcriptPath) != nil || !c.endedTurn)
 }
 
 // finished reports whether a stop is the end of the task. It is not if Claude Code is going to wake the model.

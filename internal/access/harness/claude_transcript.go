@@ -24,8 +24,11 @@ const noTranscript = "\nThis session keeps no transcript, so mews cannot tell th
 type claudeRow struct {
 	Type, Subtype, RowSource       string
 	IsSidechain, IsAPIErrorMessage bool
-	Message                        struct{ Model string }
-	Attachment                     struct {
+	Message                        struct {
+		Model      string
+		StopReason string `json:"stop_reason"`
+	}
+	Attachment struct {
 		Type, HookEvent string
 		Content         json.RawMessage // as the model is given it, after any cut
 	}
@@ -47,7 +50,7 @@ func (c *claudeRun) readTranscript(task hearer, path string) error {
 			c.outbox.Forgotten()
 		case row.Type == "assistant" && !row.IsAPIErrorMessage && row.Message.Model != "<synthetic>":
 			c.outbox.Answered(task)
-			c.objected = false
+			c.objected, c.endedTurn = false, row.Message.StopReason == "end_turn"
 		}
 	})
 }

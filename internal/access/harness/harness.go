@@ -87,6 +87,9 @@ type Launch struct {
 	// and lands the work. If the model must go on instead, it returns the arguments that resume the conversation.
 	Resume func(context.Context, *repair.Task) []string
 
+	// Interrupted is set by an adapter whose harness may exit with 0 before its model has finished. It is called after such an exit.
+	Interrupted func(*repair.Task) bool
+
 	mews, key string
 	pid       atomic.Int64
 }

@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -30,7 +31,13 @@ func (m *Mount) Ended() bool {
 }
 
 // Retry carries the work to a new transaction at the present: see [client.Proxy.Retry]. What is provisional is taken back.
-func (m *Mount) Retry(finished bool) error { return m.alone(func() error { return m.retry(finished) }) }
+func (m *Mount) Retry(finished bool) error {
+	err := m.alone(func() error { return m.retry(finished) })
+	if err == nil {
+		err = m.Flush() // what an expired snapshot could not take
+	}
+	return err
+}
 
 func (m *Mount) retry(finished bool) error {
 	if err := m.takeBack(); err != nil {
@@ -48,7 +55,9 @@ func (m *Mount) retry(finished bool) error {
 func (m *Mount) NeedsCommit() (bool, error) {
 	if m.Ended() {
 		return false, nil
-	} else if err := cmp.Or(m.Flush(), m.settle()); err != nil {
+	} else if err := cmp.Or(m.Flush(), m.settle()); errors.Is(err, workspace.Expired) {
+		return true, nil // and a retry first
+	} else if err != nil {
 		return false, err
 	}
 	return m.Touched() || m.Failure() != nil || len(m.Txn().Changes()) > 0, nil
@@ -155,8 +164,12 @@ func (m *Mount) alone(fn func() error) error {
 	if m.closed {
 		return workspace.Errorf(workspace.Unavailable, "the mount is ending; try again in a moment")
 	}
-	err := cmp.Or(m.stageLocked(), m.retryTaints())
-	if err == nil {
+	err := m.stageLocked()
+	if errors.Is(err, workspace.Expired) { // which only a retry mends, so it must not stand in the way of one
+		m.taintUnstaged(err)
+		err = nil
+	}
+	if err = cmp.Or(err, m.retryTaints()); err == nil {
 		err = fn()
 	}
 	m.viewers.forget()
@@ -167,6 +180,16 @@ func (m *Mount) alone(fn func() error) error {
 		stale = append(stale, m.outdateAll(c)...)
 	}
 	return err
+}
+
+// taintUnstaged is for writes that may now be lost: if a retry finds their paths changed, there is nothing to set aside.
+func (m *Mount) taintUnstaged(cause error) {
+	m.mu.Lock()
+	nodes := slices.Collect(maps.Keys(m.unstaged))
+	m.mu.Unlock()
+	for _, n := range nodes {
+		m.taint(n.path(), cause)
+	}
 }
 
 // outdateAll forgets what was shown at and under a change's path. It needs Mount.names for writing.

@@ -33,6 +33,7 @@ func TestClaude(t *testing.T) {
 		"file-count-strict":  func(w *world) { claudeFileCount(w, true) },
 		"after-landing":      claudeAfterLanding,
 		"abort-when-landed":  claudeAbortAfterLanding,
+		"interrupted":        claudeInterrupted,
 		"subagent-reads":     claudeSubagentReads,
 	} {
 		t.Run(name, func(t *testing.T) { scenario(newWorld(t, agents.Claude)) })
@@ -333,4 +334,14 @@ func claudeScan(w *world, opts agents.Options, strict bool) *session {
 		w.Error("a name that only the scan could have seen reached the model")
 	}
 	return s
+}
+
+// claudeInterrupted has Claude Code exit with 0 between the two halves of a change.
+func claudeInterrupted(w *world) {
+	s := w.run()
+	s.do(agents.Write("first-half.txt", "written\n"))
+	if s.Do(agents.Shell("kill -INT $CLAUDE_PID; sleep 60")) != nil || s.Wait() == nil || !strings.Contains(s.Output(), "the work is kept") {
+		w.Fatal("the run did not fail and keep the work")
+	}
+	w.holds("first-half.txt", "")
 }
