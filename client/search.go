@@ -104,7 +104,7 @@ func (t *Txn) search(op string, p workspace.Path, q Query, found func(*api.Match
 	if s.matcher, err = txn.EncodeQuery(q).Compile(); err != nil {
 		return failed(op, workspace.Root, err)
 	}
-	if t.follows() { // something under a large directory has always changed, so it does not wait to be told
+	if t.hold == nil && t.follows() { // something under a large directory has always changed, so it does not wait to be told
 		t.tryAdvance(t.Snapshot())
 	}
 	if err = t.inStep(func() error { s.staged = t.draft.Clone(); return nil }); err == nil {

@@ -28,6 +28,7 @@ type Txn struct {
 	command  string // to which its reads are credited
 	unrelied bool
 	pinned   workspace.Timestamp // see [Proxy.UnreliedAt]
+	hold     *Hold               // that its searches go to, if any
 }
 
 // state is what the handles of [Txn.As] share.
@@ -55,6 +56,7 @@ type state struct {
 	renewal        *time.Timer                // nil unless it is renewing
 	refused        refusal                    // the last renewal that was
 	uploading      map[*uploader][]*api.Chunk // not yet staged
+	holders        map[txn.Subject]int        // how many holds have each search
 }
 
 // Begin starts a transaction that sees every commit acknowledged so far.
@@ -209,6 +211,9 @@ func (t *Txn) apply(e txn.Edit) {
 
 // observe adds to the reads. It needs the lock, and comes before the caller is shown anything.
 func (t *Txn) observe(reads ...txn.Read) error {
+	for i := 0; t.hold != nil && i < len(reads); i++ {
+		t.hold.take(&reads[i])
+	}
 	if e, isNew := t.draft.Observe(t.command, reads...); isNew && !t.unrelied {
 		return t.record(e)
 	}

@@ -37,14 +37,24 @@ it is an ordinary read. An index can still rule files out by literal text, but m
 ## What the real tools taught
 
 - ripgrep 16 learns of ignore files from the listing when it has several threads, and from `stat` when it has one. So a view lists them, and relies on their absence itself.
-- ripgrep with no path exits with 2 if it has searched no file, which a view with no matches would cause. It is shown a sample. That is the one
-  place where an answer can differ from a clone's, and the documents say so. Random runs met it five times, and all but the last led to a better
-  sample. The last is a commit that removes the only file searched; to rely on the sample would make many needless conflicts to catch that.
+- It learns of `.git` in the same way. The mount's is unlisted, so Codex's ripgrep obeyed no `.gitignore`. The tests had missed that, since they had a `.git` above the mount.
+- `grep -T` pads line numbers to suit the size of the file, and GNU grep complains when it comes to its own output.
 - `-L` and `grep -c` looked settled by the names and the matches. They are not: a file with no match drops out of the list when it gains a NUL.
 - Random patterns found that ugrep takes `-G '.+'` for a repeat, `^` anywhere for the start of the line, and `\<` under `-P` for a word's start; and that GNU grep drops a `{` after an anchor.
 - The servers know nothing of ignored local files, so the mount adds the directories that lead to them.
 - Four searches at once, beside commits to the files that they read, got `ESTALE` in two runs of five: one advanced the snapshot between another's
   lookup and its open. Such a file is now read at the snapshot of its lookup, and 25 runs had none.
+
+## "No files were searched"
+
+ripgrep with no path exits with 2 if it has searched no file, which a view with no matches would cause.
+
+| Option | Outcome |
+|---|---|
+| Show it a few files of several sorts, and do not rely on them | Built first. Wrong about once in 3,000 random runs: ignore files ruled out all of them, or a commit removed the last |
+| Work out which file it will search | Needs a copy of its rules for each version, and the ignore files outside the mount |
+| Show and rely on every name | Right, but each `rg pin` would conflict with every new file |
+| Show it all of each directory until it opens a file | Chosen. The names are relied on from the start, so there is no moment at which a commit could slip by, and are withdrawn at that open (`client.Hold`) |
 
 ## Numbers
 
@@ -62,9 +72,10 @@ On the 35,000 files, with a load above 100 on 32 cores, so the times are rough:
 | `rg -l import` | 12,335 | | 19 s | 5 to 7 s | |
 | `find . -type f` | 35,400 | | 38 s | 11 to 15 s | 0.5 s |
 
-A *sketch* is a lookup that the view answers by itself, where the process needs only the kind. The kernel may keep a sketched directory for
-100 ms. What is left is the cost of FUSE for each entry, and a trip to the servers for each file whose content is not in the cache. A view could
+A *sketch* is a lookup that the view answers by itself, where the process needs only the kind. The last column of the mount was measured while
+the kernel kept a sketched directory for 100 ms. Another process's `test -d` then went unrecorded, and a retry had to sleep, so it keeps none now.
+What is left is the cost of FUSE for each entry, and a trip to the servers for each file whose content is not in the cache. A view could
 serve only the matching lines, with no trip, but the kernel shares a file's pages among processes, so that was not tried.
 
-`--json` prints byte offsets, so it relies on all of each matching file, though no harness shows those to its model. Nothing in the
-arguments proves who will read the output.
+`--json` prints byte offsets, so it relies on all of each matching file. Nothing in the arguments proves who will read the output,
+so it is narrowed only for a process that a harness knows for its own grep tool, which shows the model no offsets.

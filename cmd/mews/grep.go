@@ -82,9 +82,12 @@ The rest are searched, and the exit code is then 3.`,
 
 var escapes = regexp.MustCompile(`\\.`)
 
+// noWord is a character that is no part of a word to ripgrep. Go's \W takes every letter beyond ASCII.
+const noWord = `[^\pL\pM\p{Nd}\p{Pc}]`
+
 // prepare makes one pattern of all that the flags say.
 func (r *grepRequest) prepare() {
-	q := &r.Query
+	q, fixed := &r.Query, r.Query.Fixed
 	if q.Pattern = r.Patterns[0]; len(r.Patterns) > 1 || r.Word || r.Line {
 		var branches []string
 		for _, pattern := range r.Patterns {
@@ -98,10 +101,10 @@ func (r *grepRequest) prepare() {
 	if r.Line {
 		q.Pattern = "^(?:" + q.Pattern + ")$"
 	} else if r.Word {
-		q.Pattern = `(?:^|\b|\W)(` + q.Pattern + `)(?:\b|\W|$)`
+		q.Pattern = `(?:^|` + noWord + `)(` + q.Pattern + `)(?:` + noWord + `|$)`
 	}
-	literals := q.Pattern
-	if !q.Fixed {
+	literals := strings.Join(r.Patterns, "\n")
+	if !fixed {
 		literals = escapes.ReplaceAllString(literals, "")
 	}
 	q.IgnoreCase = q.IgnoreCase || r.SmartCase && !strings.ContainsFunc(literals, unicode.IsUpper)

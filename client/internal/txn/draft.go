@@ -96,6 +96,7 @@ type Edit struct {
 	Reads    []Read
 	Credits  []Credit
 	Withdraw []workspace.Path // the tentative reads of these
+	Unsearch []Subject        // these searches, as far as they are tentative
 	Unread   []workspace.Path // the reads and listings of these that a retry carried over
 
 	Unstage []workspace.Path
@@ -148,7 +149,7 @@ func (d *Draft) Apply(e Edit) {
 
 func (d *Draft) retracts(e Edit) bool {
 	replacesPatch := func(c *Change) bool { return c.Op != Patch && d.Get(c.Path) != nil && d.Get(c.Path).Op == Patch }
-	return len(e.Withdraw)+len(e.Unread)+len(e.Unstage) > 0 || slices.ContainsFunc(e.Stage, replacesPatch)
+	return len(e.Withdraw)+len(e.Unsearch)+len(e.Unread)+len(e.Unstage) > 0 || slices.ContainsFunc(e.Stage, replacesPatch)
 }
 
 // Forget lets go of the changes of a draft that has ended.

@@ -19,6 +19,7 @@ type storedEdit struct {
 	Reads    []storedRead        `json:"reads,omitempty"`
 	Credits  []storedCredit      `json:"credits,omitempty"`
 	Withdraw []string            `json:"withdraw,omitempty"`
+	Unsearch []storedSubject     `json:"unsearch,omitempty"`
 	Unread   []string            `json:"unread,omitempty"`
 	Unstage  []string            `json:"unstage,omitempty"`
 	Stage    []storedChange      `json:"stage,omitempty"`
@@ -132,7 +133,7 @@ func (e Edit) Marshal() ([]byte, error) {
 		Trees:    mappedPairs(e.Trees, api.Escape, storeSeen),
 		Reads:    mapped(e.Reads, storeRead),
 		Credits:  mapped(e.Credits, func(c Credit) storedCredit { return storedCredit{storeSubject(c.Subject), c.Command} }),
-		Withdraw: mapped(e.Withdraw, api.Escape), Unread: mapped(e.Unread, api.Escape),
+		Withdraw: mapped(e.Withdraw, api.Escape), Unsearch: mapped(e.Unsearch, storeSubject), Unread: mapped(e.Unread, api.Escape),
 		Unstage: mapped(e.Unstage, api.Escape), Stage: mapped(e.Stage, storeChange),
 		Open: mapped(e.Open, storeConflict), Close: mapped(e.Close, storeConflict),
 		SetAside: mapped(e.SetAside, func(s SetAside) storedSetAside {
@@ -178,7 +179,7 @@ func UnmarshalEdit(payload []byte) (e Edit, err error) {
 		Trees:    mappedPairs(in.Trees, decodePath, loadSeen),
 		Reads:    mapped(in.Reads, loadRead),
 		Credits:  mapped(in.Credits, func(c storedCredit) Credit { return Credit{c.load(), c.Command} }),
-		Withdraw: mapped(in.Withdraw, decodePath), Unread: mapped(in.Unread, decodePath),
+		Withdraw: mapped(in.Withdraw, decodePath), Unsearch: mapped(in.Unsearch, storedSubject.load), Unread: mapped(in.Unread, decodePath),
 		Unstage: mapped(in.Unstage, decodePath), Stage: mapped(in.Stage, loadChange),
 		Open: mapped(in.Open, loadConflict), Close: mapped(in.Close, loadConflict),
 		SetAside: mapped(in.SetAside, func(s storedSetAside) SetAside {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"maps"
+	"slices"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/workspace"
@@ -118,6 +119,10 @@ func (s *readSet) apply(e Edit) {
 	}
 	for _, p := range e.Withdraw {
 		s.unmark(Subject{Path: p}, Read{Extent: Tentative}.mark())
+	}
+	for _, subject := range e.Unsearch {
+		s.unmark(subject, Read{Extent: Tentative}.mark())
+		s.searches = slices.DeleteFunc(s.searches, func(search Subject) bool { return s.marks[search] == 0 })
 	}
 	for _, p := range e.Unread {
 		for _, how := range []api.Observation_How{api.Observation_READ, api.Observation_LIST, api.Observation_WALK} {

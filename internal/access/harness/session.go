@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-works/mews/internal/access/control"
 	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/internal/access/repair"
+	"github.com/kestrel-works/mews/internal/access/search"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -54,20 +55,19 @@ func (s *Session) Scans(p mount.Process) bool {
 }
 
 // View returns how the tree is shown to a process, given how it is shown to any program that searches.
-func (s *Session) View(p mount.Process, search func(mount.Process) mount.View) mount.View {
+func (s *Session) View(p mount.Process, otherwise func(mount.Process) mount.View) mount.View {
 	switch h := s.harness; {
 	case s.Strict:
 	case h.Needless != nil && h.Needless(p):
 		return emptyView{}
 	case h.Greps != nil && slices.Contains(p.Args, "--json") && h.Greps(s.Launch, p):
-		p.Args = slices.Clone(p.Args)
-		p.Args[slices.Index(p.Args, "--json")] = "--line-number"
+		p.Args = search.WithoutJSON(p.Args)
 	case h.View != nil:
 		if view := h.View(s.Launch, p); view != nil {
 			return view
 		}
 	}
-	return search(p)
+	return otherwise(p)
 }
 
 // Again is for when the command has exited with 0. It reports whether that is to be started again, with the Args that it then has.

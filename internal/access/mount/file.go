@@ -49,7 +49,7 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 	if n.tracked() && n.known && !n.copied {
 		h.blind = n.m.claimAppend(ctx, n.path(), flags)
 	}
-	if err := cmp.Or(n.attach(h), n.prepare(h)); err != nil {
+	if err := cmp.Or(n.attach(h), n.prepare(v, h), n.tellOpened(v)); err != nil {
 		h.blind = nil // the shell has learned something, so the read stands
 		return nil, 0, n.m.errnoFor(v, n.path(), cmp.Or(err, n.detach(h)))
 	} else if h.blind != nil {
@@ -78,16 +78,12 @@ func (n *node) credit(v *viewer, h *handle) error {
 }
 
 // prepare does what an open has to before the first read or write.
-func (n *node) prepare(h *handle) error {
+func (n *node) prepare(v *viewer, h *handle) error {
 	if h.blind != nil {
 		// Even if it writes nothing, the shell counts on there being a file.
 		return cmp.Or(n.beginChange(), n.m.tx.Append(n.path().String(), nil))
 	} else if h.covered && n.unrelied() {
-		if err := n.checkNoSketch(); err != nil {
-			return err
-		}
-		_, err := n.content()
-		return err
+		return n.openCovered(v)
 	} else if err := n.rely(); err != nil {
 		return err
 	} else if h.flags&syscall.O_TRUNC != 0 {

@@ -46,7 +46,6 @@ func (m *Mount) retry(finished bool) error {
 	next, err := m.tx.Proxy().Retry(finished)
 	if err == nil {
 		m.tx = next
-		m.outliveSketches()
 	}
 	return err
 }

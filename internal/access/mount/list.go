@@ -47,7 +47,10 @@ func (h *dirHandle) Seekdir(_ context.Context, off uint64) syscall.Errno {
 
 func (h *dirHandle) Readdirent(ctx context.Context) (_ *fuse.DirEntry, errno syscall.Errno) {
 	if h.entries == nil {
-		h.entries, errno = h.dir.entries(ctx, h.dir.m.viewerOf(ctx))
+		v := h.dir.m.viewerOf(ctx)
+		if h.entries, errno = h.dir.entries(ctx, v); errno == 0 {
+			h.entries, errno = h.dir.withMarker(ctx, v, h.entries)
+		}
 	}
 	if h.next >= uint64(len(h.entries)) {
 		return nil, errno

@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kestrel-works/mews/workspace"
 )
 
 // A Marker is a .git that tells programs where the top of their repository is. It is local, and is found by its
-// name but never listed, so a program that copies or walks the tree meets only what is in the tree.
+// name but not listed, so a program that copies or walks the tree meets only what is in the tree.
 type Marker struct {
 	Dir   workspace.Path
 	Files map[string]string // by their paths in it
@@ -46,3 +49,21 @@ func (n *node) adoptLocal(ctx context.Context, name string, mode uint32) *node {
 
 // unlisted reports whether n's local entry of that name is the marker, or has taken its place.
 func (n *node) unlisted(name string) bool { return name == ".git" && n.marked.Load() }
+
+// A MarkerSeeker is a [View] whose process may look for the marker in a listing, and not by its name.
+type MarkerSeeker interface{ SeeksMarker() bool }
+
+// withMarker adds the marker to a listing of n, for a process that would otherwise take the tree for no repository.
+func (n *node) withMarker(ctx context.Context, v *viewer, listing []fuse.DirEntry) ([]fuse.DirEntry, syscall.Errno) {
+	if view, ok := v.view.(MarkerSeeker); !ok || !view.SeeksMarker() {
+		return listing, 0
+	}
+	n.m.names.RLock()
+	defer n.m.names.RUnlock()
+	if err := n.plantMarker(ctx, ".git"); err != nil {
+		return nil, n.errno(err)
+	} else if marker := n.child(".git"); marker != nil && marker.local && n.unlisted(".git") {
+		listing = append(slices.Clip(listing), fuse.DirEntry{Name: ".git", Mode: marker.kind(), Ino: marker.ino})
+	}
+	return listing, 0
+}

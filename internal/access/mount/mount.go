@@ -91,16 +91,15 @@ type Mount struct {
 	closed      bool  // and takes no more changes
 	passedOver  *node // an inherited entry that is no longer ignored
 
-	viewers    viewers
-	calls      calls
-	tentative  tentativeReads
-	ignores    ignores
-	serial     atomic.Uint64
-	sketchedAt atomic.Int64 // when the kernel was last let cache a sketch
-	touched    atomic.Bool
-	abandoned  atomic.Bool
-	takingIn   sync.Mutex    // so that a sync waits for a poll that got there first
-	released   chan struct{} // signalled when one of writers goes
+	viewers   viewers
+	calls     calls
+	tentative tentativeReads
+	ignores   ignores
+	serial    atomic.Uint64
+	touched   atomic.Bool
+	abandoned atomic.Bool
+	takingIn  sync.Mutex    // so that a sync waits for a poll that got there first
+	released  chan struct{} // signalled when one of writers goes
 
 	mu       sync.Mutex
 	unstaged map[*node]bool

@@ -3,27 +3,22 @@ package mount
 import (
 	"context"
 	"syscall"
-	"time"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
 
 // A Sketcher is a [View] that can answer some lookups by itself, so that a walk of many entries needs no trip to the servers for each.
 type Sketcher interface {
-	// Sketch returns the kind of p, if the process needs no more of it and the transaction conflicts unless that is there. Otherwise it is None.
+	// Sketch returns the kind of p, if the process needs no more of it, and may find a file there empty. Otherwise it is None.
 	Sketch(p workspace.Path) workspace.Kind
+	// Opened says that the process has opened a file of the transaction.
+	Opened(tx *client.Txn, p workspace.Path) error
 }
 
-const (
-	// sketched stands in for a snapshot in the node of a sketch. It is none, so any other view fetches the entry for itself.
-	sketched = 1
-	// sketchLife is how long the kernel may keep a sketched directory, and so spare itself a lookup of it for each
-	// path below. Another process may find it there meanwhile, but learns nothing that is not relied on already.
-	sketchLife = 100 * time.Millisecond
-)
+// sketched stands in for a snapshot in the node of a sketch. It is none, so any other view fetches the entry for itself.
+const sketched = 1
 
 // sketchOf is None for what the transaction has changed, which it may have done since the search.
 func (m *Mount) sketchOf(v *viewer, p workspace.Path) workspace.Kind {
@@ -45,21 +40,19 @@ func (n *node) sketch(ctx context.Context, name string, kind workspace.Kind) *no
 	return n.adopt(ctx, child)
 }
 
-// checkNoSketch has the kernel look a file up again, if it is about to be opened as a sketch.
-func (n *node) checkNoSketch() error {
-	if n.unreliedAt.Load() == sketched {
+// openCovered opens an unrelied file. The kernel has to look it up again, if it is a sketch that was made for another process.
+func (n *node) openCovered(v *viewer) error {
+	if n.unreliedAt.Load() == sketched && n.m.sketchOf(v, n.path()) != workspace.File {
 		return syscall.ESTALE
 	}
+	_, err := n.content()
+	return err
+}
+
+// tellOpened tells a view of each file that its process opens.
+func (n *node) tellOpened(v *viewer) error {
+	if view, ok := v.view.(Sketcher); ok && n.tracked() {
+		return view.Opened(n.m.as(v, n.path(), false), n.path())
+	}
 	return nil
-}
-
-func (m *Mount) cacheSketch(out *fuse.EntryOut) {
-	m.sketchedAt.Store(time.Now().UnixNano())
-	out.SetEntryTimeout(sketchLife)
-	out.SetAttrTimeout(sketchLife)
-}
-
-// outliveSketches is for a transaction that is taking over, in which those directories may be gone. It needs Mount.names for writing.
-func (m *Mount) outliveSketches() {
-	time.Sleep(min(time.Until(time.Unix(0, m.sketchedAt.Load()).Add(2*sketchLife)), 2*sketchLife))
 }

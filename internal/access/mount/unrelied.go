@@ -29,11 +29,10 @@ func fingerprintOf(e *api.Entry) string { return fmt.Sprint(e.Kind, e.Executable
 // lookupUnrelied answers a lookup that a view covers. It returns false if that takes a read after all.
 func (n *node) lookupUnrelied(ctx context.Context, v *viewer, name string, out *fuse.EntryOut) (_ *fs.Inode, answered bool, err error) {
 	child, at := n.child(name), uint64(n.m.tx.Snapshot())
-	kind := n.m.sketchOf(v, n.path().Join(name))
-	if kind != workspace.None && child == nil {
+	kind, stale := n.m.sketchOf(v, n.path().Join(name)), child == nil || child.unrelied() && child.unreliedAt.Load() != at
+	if stale && kind != workspace.None {
 		child = n.sketch(ctx, name, kind)
-	}
-	if child == nil || child.unrelied() && child.unreliedAt.Load() != at && (kind == workspace.None || child.kind() != typeOf(kind)) {
+	} else if stale {
 		out.SetEntryTimeout(time.Nanosecond) // with none, go-fuse would have its absence cached
 		if child, err = n.fetchAs(ctx, n.m.tx.Proxy().UnreliedAt(workspace.Timestamp(at)), name, at); err != nil {
 			return nil, true, err
@@ -46,9 +45,7 @@ func (n *node) lookupUnrelied(ctx context.Context, v *viewer, name string, out *
 		return nil, false, nil
 	}
 	inode := child.entry(out, false)
-	if child.hideTime(v, &out.Attr); kind == workspace.Dir {
-		n.m.cacheSketch(out)
-	}
+	child.hideTime(v, &out.Attr)
 	return inode, true, nil
 }
 
@@ -84,7 +81,7 @@ func (n *node) checkSame(tx *client.Txn) error {
 // fetchContent calls fetch with the transaction in which to read what n holds.
 func (n *node) fetchContent(fetch func(*client.Txn) error) error {
 	at := n.unreliedAt.Load()
-	if at == 0 {
+	if at == 0 || at == sketched { // a sketch has nothing to fetch
 		return fetch(n.m.tx)
 	}
 	tx := n.m.tx.Proxy().UnreliedAt(workspace.Timestamp(at)) // another search may have advanced the snapshot since the lookup

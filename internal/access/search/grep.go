@@ -76,10 +76,11 @@ var grepOptions = []string{
 	"pattern -e= --regexp=", "fold -i --ignore-case", "word -w --word-regexp", "line -x --line-regexp",
 	"numbers -n --line-number", "names -l --files-with-matches -q --quiet --silent", "every -v --invert-match -L --files-without-match -c --count",
 	"whole -A= -B= -C= --after-context= --before-context= --context= -b --byte-offset",
+	"whole -T --initial-tab", // which pads numbers to suit the size of the file
 	"text -a --text", "skip -I", "binary --binary-files=", "follow -R --dereference-recursive",
 	"include --include=", "exclude --exclude=", "exclude-dir --exclude-dir=",
 	"- -r --recursive -H -h --with-filename --no-filename -o --only-matching -s --no-messages -m= --max-count=",
-	"- --color? --colour? --line-buffered --null -T --initial-tab --group-separator= --no-group-separator",
+	"- --color? --colour? --line-buffered --null --group-separator= --no-group-separator",
 }
 
 var (
@@ -136,7 +137,7 @@ func planGrep(in invocation) (*plan, error) {
 	f := grepFilter(options, ignoreFiles == nil)
 	p, err := g.plan(operands, func(root) filter { return f })
 	if err == nil {
-		p.ignoreFiles = ignoreFiles
+		p.ignoreFiles, p.meetsOutput = ignoreFiles, true
 	}
 	return p, err
 }

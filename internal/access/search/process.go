@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"path"
-	"regexp"
 	"strings"
 	"syscall"
 
@@ -28,10 +27,11 @@ type plan struct {
 	operands []string
 	queries  func(root) []client.Query
 
-	follows     bool              // links
-	readsFiles  bool              // what it prints for a file that is found is not settled by the queries
-	ignoreFiles []string          // the names of those that it obeys
-	sample      func(root) sample // nil if it needs none
+	follows     bool                    // links
+	readsFiles  bool                    // what it prints for a file that is found is not settled by the queries
+	meetsOutput bool                    // it complains if it comes to the file that it writes
+	ignoreFiles []string                // the names of those that it obeys
+	searches    func(root) client.Query // at least the files that it would search, if it needs a [sample]
 }
 
 var planners = map[string]func(invocation) (*plan, error){
@@ -41,9 +41,10 @@ var planners = map[string]func(invocation) (*plan, error){
 // Views returns the [mount.Options.Search] of a mount at dir, which must have no links in it.
 // Each search that has to do without a view is explained to warn.
 func Views(dir string, warn func(error)) func(mount.Process) mount.View {
+	var known programs
 	return func(p mount.Process) mount.View {
-		name := toolOf(p)
-		if name == "" || inside(dir, p.Exe) { // one that has been built in the mount could do anything
+		name := path.Base(p.Args[0])
+		if planners[name] == nil || inside(dir, p.Exe) || !known.is(p, name) { // one that has been built in the mount could do anything
 			return nil
 		}
 		proc := fmt.Sprintf("/proc/%d/", p.PID)
@@ -55,29 +56,13 @@ func Views(dir string, warn func(error)) func(mount.Process) mount.View {
 			}
 			return readSmallFile(proc + "root" + name)
 		}
-		v := &view{tool: name, mount: dir, warn: warn}
+		v := &view{tool: name, mount: dir, output: output, warn: warn}
 		v.cwd, _ = os.Readlink(proc + "cwd")
 		if v.plan, err = planners[name](in); err != nil {
 			v.plan, v.refusal = new(plan), fmt.Errorf("mews does not understand %w", err)
 		}
 		return v
 	}
-}
-
-// claudeCode is where that program is installed. It acts as one of three tools if it is started under its name.
-var claudeCode = regexp.MustCompile(`/claude(\.exe|/versions/[^/]+)?$`)
-
-// toolOf goes by the program as well as the name that it was given, since a script may be called anything.
-func toolOf(p mount.Process) string {
-	name, exe := path.Base(p.Args[0]), strings.TrimSuffix(p.Exe, " (deleted)")
-	switch {
-	case planners[name] == nil:
-	case path.Base(exe) == name:
-		return name
-	case claudeCode.MatchString(exe) && (name == "rg" || name == "ugrep" || name == "bfs"):
-		return name
-	}
-	return ""
 }
 
 func inside(dir, name string) bool { return name == dir || strings.HasPrefix(name, dir+"/") }

@@ -57,6 +57,8 @@ func planRipgrep(in invocation) (*plan, error) {
 			return nil, err
 		}
 	}
+	// A sample cannot tell whether such a search finds any file to search.
+	g.every = g.every || len(operands) == 0 && count["files"] == 0 && count["sized"]+count["follow"] > 0
 	p, err := g.plan(operands, func(r root) filter { return ripgrepFilter(options, r) })
 	if err != nil {
 		return nil, err
@@ -64,18 +66,23 @@ func planRipgrep(in invocation) (*plan, error) {
 	if count["no-ignore"]+count["unrestricted"] == 0 {
 		p.ignoreFiles = []string{".gitignore", ".ignore", ".rgignore"}
 	}
-	if len(operands) == 0 && count["files"] == 0 {
-		p.sample = func(r root) sample { return ripgrepSample(options, r) }
+	if len(operands) == 0 && count["files"] == 0 && !g.every {
+		p.searches = func(r root) client.Query {
+			return ripgrepFilter(options, r).apply(r, client.Query{Kind: workspace.File})
+		}
 	}
 	return p, nil
 }
 
-func ripgrepSample(options []option, r root) sample {
-	f, types := ripgrepFilter(options, r), valuesOf(options, "type")
-	if f.only == nil && valuesOf(options, "retype") == nil {
-		f.only = TypeGlobs(types)
+// WithoutJSON returns the arguments of a ripgrep that prints the same lines and numbers, but not where their bytes are.
+// It leaves alone a "--json" that is a pattern or a path.
+func WithoutJSON(args []string) []string {
+	for i, arg := range args {
+		if _, _, err := ripgrepOptions.parse(args[:i]); arg == "--json" && err == nil && !slices.Contains(args[:i], "--") {
+			return slices.Concat(args[:i], []string{"--line-number"}, args[i+1:])
+		}
 	}
-	return sample{f.apply(r, client.Query{Kind: workspace.File}), f.only == nil && types != nil || slices.Contains(f.only, anything)}
+	return args
 }
 
 // ripgrepArguments puts the lines of the configuration file before the command's own.

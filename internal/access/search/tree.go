@@ -18,23 +18,24 @@ type tree struct {
 	dirs map[workspace.Path]map[string]finding
 	// ignoreFiles is all those under the root, or nil if each directory is asked for its own.
 	ignoreFiles map[workspace.Path]workspace.Kind
+	sample      *sample // nil if it needs none
 }
 
 type finding struct {
 	kind   workspace.Kind
 	read   bool // if the process looks at it, that is a read
-	sketch bool // its kind is all that the process needs, and a result that is relied on says so
+	sketch bool // its kind is all that the process needs
 }
 
 func newTree(root workspace.Path) *tree {
 	return &tree{root: root, dirs: map[workspace.Path]map[string]finding{root: {}}}
 }
 
-func (t *tree) add(p workspace.Path, f finding, relied bool) {
+func (t *tree) add(p workspace.Path, f finding) {
 	dir := p.Parent()
 	if t.dirs[dir] == nil {
 		t.dirs[dir] = map[string]finding{}
-		t.add(dir, finding{kind: workspace.Dir, sketch: relied}, relied)
+		t.add(dir, finding{kind: workspace.Dir, sketch: true})
 	}
 	if old, known := t.dirs[dir][p.Name()]; known {
 		f.read, f.sketch = f.read || old.read, old.sketch
@@ -83,6 +84,10 @@ func (t *tree) list(tx *client.Txn, dir workspace.Path, ignoreFiles []string) ([
 		}
 	}
 	entries = slices.DeleteFunc(entries, func(e mount.Entry) bool { return e.Kind == workspace.None })
+	var err error
+	if t.sample != nil {
+		entries, err = t.sample.widen(tx, dir, entries)
+	}
 	slices.SortFunc(entries, func(a, b mount.Entry) int { return strings.Compare(a.Name, b.Name) })
-	return entries, nil
+	return entries, err
 }

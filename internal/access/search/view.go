@@ -15,6 +15,7 @@ import (
 type view struct {
 	*plan
 	tool, mount, cwd string
+	output           string // the path of its standard output
 	warn             func(error)
 
 	searching sync.Mutex
@@ -45,18 +46,34 @@ func (v *view) Covers(p workspace.Path) (covered bool) {
 		} else if found.read {
 			return false
 		}
-		covered = covered || shown
+		covered = covered || shown || t.sample.kindOf(p) != workspace.None
 	}
 	return covered
 }
 
 // Sketch implements [mount.Sketcher].
 func (v *view) Sketch(p workspace.Path) workspace.Kind {
-	if t := v.treeOver(p.Parent()); t != nil && t.dirs[p.Parent()][p.Name()].sketch {
-		return t.dirs[p.Parent()][p.Name()].kind
+	t := v.treeOver(p.Parent())
+	if t == nil {
+		return workspace.None
+	} else if found := t.dirs[p.Parent()][p.Name()]; found.sketch {
+		return found.kind
 	}
-	return workspace.None
+	return t.sample.kindOf(p)
 }
+
+// Opened implements [mount.Sketcher]. An ignore file may have been opened only for its rules.
+func (v *view) Opened(tx *client.Txn, p workspace.Path) error {
+	t := v.treeOver(p.Parent())
+	if t == nil || t.sample == nil || slices.Contains(v.ignoreFiles, p.Name()) {
+		return nil
+	}
+	_, inResult := t.dirs[p.Parent()][p.Name()]
+	return t.sample.searches(tx, p, inResult)
+}
+
+// SeeksMarker implements [mount.MarkerSeeker]. Newer ripgreps obey no .gitignore unless a listing has shown them a .git.
+func (v *view) SeeksMarker() bool { return v.tool == "rg" }
 
 func (v *view) searched() []*tree {
 	v.mu.RLock()
@@ -84,13 +101,19 @@ func (v *view) treeOf(tx *client.Txn, dir workspace.Path) (*tree, error) {
 	if t == nil && v.refusal == nil {
 		t, err = v.search(tx, v.rootAt(tx, dir))
 	}
-	if kind := workspace.KindOf(err); kind == workspace.TooLarge || kind == workspace.Invalid || kind == workspace.Denied {
+	if refused(err) {
 		v.refusal, err = err, nil
 	}
 	if t == nil && err == nil {
 		v.warn(fmt.Errorf("%s goes through all the files itself, and so the transaction relies on them all: %w", v.tool, v.refusal))
 	}
 	return t, err
+}
+
+// refused tells a search that the servers will not make from one that has failed.
+func refused(err error) bool {
+	kind := workspace.KindOf(err)
+	return kind == workspace.TooLarge || kind == workspace.Invalid || kind == workspace.Denied
 }
 
 func (v *view) search(tx *client.Txn, r root) (*tree, error) {
@@ -103,12 +126,14 @@ func (v *view) search(tx *client.Txn, r root) (*tree, error) {
 			return nil, err
 		}
 	}
-	if v.sample != nil {
-		if err := v.sample(r).addTo(tx, t); err != nil {
-			return nil, err
-		}
+	if p, ok := v.locate(v.output); ok && v.meetsOutput && r.dir.Contains(p) && kindOf(tx, p) == workspace.File {
+		t.add(p, finding{kind: workspace.File, read: true})
 	}
-	if err := t.findIgnoreFiles(tx, v.ignoreFiles); err != nil {
+	err := t.findIgnoreFiles(tx, v.ignoreFiles)
+	if err == nil && v.searches != nil { // last, since the snapshot may be unable to advance while a sample holds all the names
+		t.sample, err = newSample(tx, r.dir, v.searches(r))
+	}
+	if err != nil {
 		return nil, err
 	}
 	v.mu.Lock()
@@ -121,7 +146,7 @@ func (v *view) ask(tx *client.Txn, t *tree, q client.Query) error {
 	found := func(name string, kind workspace.Kind) {
 		read := kind != workspace.Dir && v.readsFiles || kind == workspace.Symlink && v.follows
 		sketch := kind == workspace.Dir || kind == workspace.File && q.Pattern == "" && !read && !v.follows
-		t.add(workspace.Path(name), finding{kind, read, sketch}, true)
+		t.add(workspace.Path(name), finding{kind, read, sketch})
 	}
 	if q.Pattern == "" {
 		return tx.Find(t.root.String(), q, func(name string, kind workspace.Kind) error { found(name, kind); return nil })
@@ -129,7 +154,7 @@ func (v *view) ask(tx *client.Txn, t *tree, q client.Query) error {
 	err := tx.Grep(t.root.String(), q, func(m client.Match) error { found(m.Path, workspace.File); return nil })
 	if passed, ok := errors.AsType[*client.PassedOverError](err); ok {
 		for _, file := range passed.Files {
-			t.add(workspace.Path(file.Path), finding{kind: workspace.File, read: true}, true)
+			t.add(workspace.Path(file.Path), finding{kind: workspace.File, read: true})
 		}
 		return nil
 	}

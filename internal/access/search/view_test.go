@@ -58,6 +58,7 @@ func TestWhatASearchMinds(t *testing.T) {
 		{`rg --json --ignore-case --regexp dial --glob '!**/node_modules/**' --glob '!*.log' --threads 4 $PWD`, used("node_modules/x/i.js"), used("a")},
 		{`rg --no-config --json --hidden --no-messages '--glob=*.go' '--glob=!**/.git/**' -- Dial .`, used("a.py"), used("a.go")},
 		{`egrep -r 'Dial|Log' --exclude-dir=node_modules`, used("node_modules/x/i.js"), used("a")},
+		{`grep -rnT Dial`, write("lib/log.go", ""), write("lib/net.go", "func Dial() {}\n"+strings.Repeat("\n", 100))},
 		{`grep -r Dial`, write("a.bin", "\x00"), write("b.bin", "\x00Dial")},
 		{`grep -rI Dial`, write("a.bin", "\x00Dial"), write("lib/net.go", "func Dial() {}\n\x00")},
 		{`find . -name node_modules -prune -o -type f -print`, used("node_modules/y"), used("lib/y")},

@@ -97,8 +97,12 @@ func (in invocation) run(t *testing.T, root string) output {
 	if err := cmd.Run(); err != nil && !errors.As(err, new(*exec.ExitError)) {
 		t.Error(err)
 	}
+	// With context, GNU grep starts with a separator if the directory's order brings a binary match first.
+	grouped := slices.Contains(in.args, "-A1") || slices.Contains(in.args, "-C")
+	if in.exe == "grep" && grouped && strings.Contains(stderr.String(), "binary file matches") && strings.HasPrefix(stdout.String(), "--\n") {
+		stdout.Next(len("--\n"))
+	}
 	tidy := func(text string, ordered bool) string {
-		text = strings.TrimPrefix(text, "--\n") // GNU grep starts with a separator if the directory's order brings a binary match first
 		text = encoded.ReplaceAllStringFunc(text, func(field string) string {
 			raw, _ := base64.StdEncoding.DecodeString(encoded.FindStringSubmatch(field)[1])
 			return strconv.Quote(string(raw))
@@ -121,6 +125,8 @@ type world struct {
 	before  func(*task) // each mount, if set
 	options []client.TxnOption
 	layer   string
+	marker  *mount.Marker
+	cluster *nodetest.Cluster
 }
 
 func newWorld(t *testing.T) *world {
@@ -128,8 +134,8 @@ func newWorld(t *testing.T) *world {
 	home, err := filepath.EvalSymlinks(t.TempDir())
 	must(t, err)
 	must(t, os.Mkdir(home+"/.git", 0o777)) // without which ripgrep obeys no .gitignore
-	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Cuts: []string{"lib"}}).Client()
-	return &world{T: t, client: c, options: []client.TxnOption{client.Follow()}, home: home, cache: &mount.Cache{Dir: home + "/cache", Bytes: 1 << 30}}
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Cuts: []string{"lib"}})
+	return &world{T: t, cluster: c, client: c.Client(), options: []client.TxnOption{client.Follow()}, home: home, cache: &mount.Cache{Dir: home + "/cache", Bytes: 1 << 30}}
 }
 
 // A change writes a file, unless it says otherwise.
@@ -208,7 +214,7 @@ func (w *world) mounted(edits []change, fn func(root string)) *task {
 	}
 	var mu sync.Mutex
 	m, err := mount.New(w.Context(), w.client, tx, dir, mount.Options{
-		Scratch: dir + ".scratch", Cache: w.cache, Layer: w.layer, Warn: func(err error) { w.Log(err) },
+		Scratch: dir + ".scratch", Cache: w.cache, Layer: w.layer, Marker: w.marker, Warn: func(err error) { w.Log(err) },
 		Search: search.Views(dir, func(error) { mu.Lock(); defer mu.Unlock(); k.understood = false }),
 	})
 	must(w, err)

@@ -515,9 +515,21 @@ var defences = []defence{
 	},
 	{
 		name: "search-sample", file: "internal/access/search/view.go",
-		with:    "if v.sample != nil {",
+		with:    "if err == nil && v.searches != nil {",
 		without: "if false {",
 		guard:   searching("TestWhatASearchMinds", "No files were searched"),
+	},
+	{
+		name: "sample-of-its-own", file: "internal/access/mount/unrelied.go",
+		with:    "child = n.sketch(ctx, name, kind)",
+		without: "if child == nil { child = n.sketch(ctx, name, kind) }",
+		guard:   searching("TestASampleHasNoOldContent", "printed"),
+	},
+	{
+		name: "search-marker", file: "internal/access/search/view.go",
+		with:    "return v.tool == \"rg\"",
+		without: "return false",
+		guard:   searching("TestRipgrepKnowsThatAMountIsARepository", "printed"),
 	},
 	{
 		name: "search-times", file: "internal/access/mount/unrelied.go",
@@ -533,8 +545,8 @@ var defences = []defence{
 	},
 	{
 		name: "sketch-for-one-view", file: "internal/access/mount/unrelied.go",
-		with:    "child.unreliedAt.Load() != at &&",
-		without: "child.unreliedAt.Load() != at && child.unreliedAt.Load() != sketched &&",
+		with:    "child.unreliedAt.Load() != at\n",
+		without: "child.unreliedAt.Load() != at && child.unreliedAt.Load() != sketched\n",
 		guard:   searching("TestNoOtherProcessIsShownASketch", "printed"),
 	},
 	{
