@@ -52,6 +52,8 @@ func (g *grep) takePattern(operands []string) ([]string, error) {
 		return operands, nil
 	} else if len(operands) == 0 {
 		return nil, errors.New("a search with no pattern")
+	} else if g.ugrep && operands[0] == "-" { // which it takes for its input, and the next operand for the pattern
+		return nil, errors.New(`the pattern "-"`)
 	}
 	g.Texts = operands[:1]
 	return operands[1:], nil

@@ -40,6 +40,12 @@ func TestGrepMeetsItsOwnOutput(t *testing.T) {
 	})
 }
 
+func TestADashIsNoPatternToUgrep(t *testing.T) {
+	w := newWorld(t)
+	w.commit(smallTree...)
+	w.mounted(nil, func(root string) { w.prints(root, "claude ugrep -rl -- - Log .", "lib/log.go") })
+}
+
 func TestOnlyTheOptionJSONIsTakenOut(t *testing.T) {
 	for args, want := range map[string]string{
 		"rg --hidden --json -e --json": "rg --hidden --line-number -e --json",
@@ -56,7 +62,7 @@ func TestWhatASearchLeavesInTheKernelHidesNoRead(t *testing.T) {
 	w := newWorld(t)
 	w.commit(smallTree...)
 	k := w.mounted(nil, func(root string) {
-		w.prints(root, "find . -name i.js > /dev/null; test -d node_modules/x; echo $?", "0")
+		w.prints(root, "find . -maxdepth 2 -name x > /dev/null; test -d node_modules/x; echo $?", "0")
 	})
 	reads := k.Reads()
 	if !slices.ContainsFunc(reads, func(r client.Reliance) bool { return r.Path == "node_modules/x" }) {
