@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/internal/access/repair"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -42,7 +43,7 @@ type app struct {
 	place   place
 	unheard bool // its output is for a subagent
 
-	aside func() bool // of a run: see [repair.Task.Aside]
+	running atomic.Pointer[repair.Task] // of a run, which sets it while its mount is already serving
 }
 
 // addFlags does not make the environment's values the flags' defaults, which

@@ -100,7 +100,8 @@ func (a *app) serveForwarded(mux *control.Mux, dir string, current func() *clien
 			return errNotOurs
 		}
 		inner := &app{stdin: strings.NewReader(""), stdout: control.Tagged(reply, toStdout), stderr: control.Tagged(reply, toStderr), conn: a.conn, place: place{dir, from.Dir}}
-		if inner.unheard = a.aside != nil && a.aside(); inner.unheard && (args[0] == "retry" || args[0] == "drop") {
+		task := a.running.Load()
+		if inner.unheard = task != nil && task.Aside(); inner.unheard && (args[0] == "retry" || args[0] == "drop") {
 			inner.notef("mews: a subagent is running a command, and only the main conversation can deal with conflicts; leave them to it")
 			_, err := reply.Write([]byte{toExit, exitError})
 			return err

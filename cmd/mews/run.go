@@ -135,7 +135,7 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, erro
 	a.task = repair.New(r.conn, a.mount, repair.Options{
 		Dir: workspace.Path(r.dir), Verify: r.verify, Silent: r.noRepair, Run: a.runVerify, Message: a.commitMessage, Git: a.git, Notef: r.notef,
 	})
-	if r.aside = a.task.Aside; a.session != nil {
+	if r.running.Store(a.task); a.session != nil {
 		a.session.Serve(a.mount.Control, a.task)
 	}
 	err = a.run(ctx, tx.ID())
