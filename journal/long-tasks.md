@@ -54,6 +54,8 @@ Later runs found that a search under a swap that did not apply was summed up in 
 
 **Not done.** The history checker has no event for a snapshot that moves between calls. So the followers of the simulation and of `mews chaos` turn
 renewal off (`client.Expiring`), and behave as they did. `TestLongTasksUnderFaults` covers it with counters and restarts, which is much less.
+A trial, which was not kept, turned renewal on and recorded each move between calls as an event of its own. The checker had to let that event
+pass open conflicts, excuse it from freshness, and never take it for part of a peek. Then 130 seeds, with 646 such moves, broke no promise.
 
 ## Blaming a crawl
 
