@@ -74,6 +74,8 @@ On the 35,000 files, with a load above 100 on 32 cores, so the times are rough:
 
 A *sketch* is a lookup that the view answers by itself, where the process needs only the kind. The last column of the mount was measured while
 the kernel kept a sketched directory for 100 ms. Another process's `test -d` then went unrecorded, and a retry had to sleep, so it keeps none now.
+That costs a lookup for each name of each path. On 12,000 files in 5,000 directories, four deep, under a like load, `rg --files` went from 2.2 s
+to 3.2 s, and with `--sort=modified`, where one thread looks up every file and ignore file in turn, from 55 s to 124 s.
 What is left is the cost of FUSE for each entry, and a trip to the servers for each file whose content is not in the cache. A view could
 serve only the matching lines, with no trip, but the kernel shares a file's pages among processes, so that was not tried.
 
