@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"slices"
 
@@ -32,12 +33,26 @@ func (x Proxy) Retry(finished bool) (*Txn, error) {
 	err = t.carryTo(next, func(found []workspace.Conflict) {
 		stale := append(mapped(found, stalePath), t.draft.Differences(&next.draft.Overlay)...)
 		next.foreign = slices.Concat(t.foreign, unknownAt(stale), next.foreign)
+		next.shownFrom = map[workspace.Path]int{}
+		maps.Copy(next.shownFrom, t.shownFrom)
+		for _, c := range found {
+			next.shownFrom[c.Path] = len(next.draft.Task.Aliases)
+		}
 	})
 	if err != nil {
 		return nil, failed("retry", workspace.Root, err)
 	}
 	t.passEar(next)
 	return next, nil
+}
+
+// Showed reports whether a transaction of this mount, this one or an earlier, showed a path that is in conflict as it is now.
+func (x Proxy) Showed(id workspace.TxnID, p workspace.Path) bool {
+	t := x.tx
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	first, known := t.shownFrom[p]
+	return id == t.id || known && slices.Index(t.draft.Task.Aliases, id) >= first
 }
 
 // stalePath is the path that no longer shows what it did. If all that is known is that some

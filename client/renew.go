@@ -63,6 +63,14 @@ func (t *Txn) renewalDue() bool {
 	return t.draft.Task.Renews() && !recent(t.draft.Renewed) && (t.refused.snapshot != t.draft.Snapshot || !recent(t.refused.at))
 }
 
+// Overdue reports whether the snapshot has missed its renewals, for a conflict or a pause, and has expired or soon will.
+func (x Proxy) Overdue() bool {
+	t := x.tx
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.draft.Task.Renews() && time.Since(t.draft.Renewed.Round(0)) > t.draft.Task.Retention*3/4
+}
+
 // A refusal is a renewal that met a conflict. That is likely to last, so the next one waits.
 type refusal struct {
 	snapshot workspace.Timestamp

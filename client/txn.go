@@ -53,6 +53,7 @@ type state struct {
 	stuck, aborted bool
 	ear            *ear                       // nil until someone asks for Doomed
 	foreign        []Change                   // nil until someone asks for Foreign
+	shownFrom      map[workspace.Path]int     // see Showed: the first of its mount's transactions, by number, to show each path as it is
 	renewal        *time.Timer                // nil unless it is renewing
 	refused        refusal                    // the last renewal that was
 	uploading      map[*uploader][]*api.Chunk // not yet staged

@@ -74,10 +74,11 @@ func (t *Task) describe(ctx context.Context, room int, atStop bool) *Notice {
 	ranAgain := 0
 	for _, account := range r.accounts() {
 		commands := t.reruns(tx, workspace.ByPath(account.Conflicts)[0])
-		if len(commands) > 0 && !slices.ContainsFunc(commands, func(c string) bool { return !t.told.in(tx.ID()).ranAgain[c] }) {
+		due := slices.DeleteFunc(slices.Clone(commands), func(c string) bool { return t.ranAgain(tx, c, account.Path) })
+		if len(commands) > 0 && len(due) == 0 {
 			r.views, ranAgain = append(r.views, account.View()), ranAgain+1
 		} else if !r.show(account) {
-			key := r.toRun(commands)
+			key := r.toRun(due, account.Path)
 			r.left[key] = append(r.left[key], workspace.ByPath(account.Conflicts)[0])
 		}
 	}
@@ -170,11 +171,11 @@ func (r *report) author(txn workspace.TxnID) string {
 }
 
 // toRun names commands, with the directories of any that has run in several.
-func (r *report) toRun(commands []string) string {
+func (r *report) toRun(commands []string, p workspace.Path) string {
 	var names []string
 	for _, command := range commands {
 		name := quoted([]string{command})
-		if dirs := r.yetToRunIn(command, r.tx.ID()); len(dirs) > 0 && len(r.ranIn[command]) > 1 {
+		if dirs := r.yetToRunIn(r.tx, command, p); len(dirs) > 0 && len(r.ranIn[command]) > 1 {
 			name += " (in " + strings.Join(dirs, " and in ") + ")"
 		}
 		names = append(names, name)

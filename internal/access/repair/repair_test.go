@@ -170,6 +170,29 @@ var scripts = map[string]func(*stage){
 		s.hears("you have seen")
 		s.lands()
 	},
+	"that-holds-across-a-retry-over-another-path": func(s *stage) {
+		s.call("wc a d/c")
+		s.call("echo mine > b")
+		s.theyWrite("a", tooLong)
+		s.hears("Run `wc a d/c` again")
+		s.call("wc a d/c")
+		s.theyWrite("d/c", "2\n")
+		s.hears("+2", "you have seen")
+		s.lands()
+		s.treeHolds("b", "mine\n")
+	},
+	"but-not-if-the-same-path-has-changed-again": func(s *stage) {
+		s.call("wc a d/c")
+		s.call("echo mine > b")
+		s.theyWrite("a", tooLong)
+		s.hears("Run `wc a d/c` again")
+		s.call("wc a d/c")
+		s.theyWrite("a", tooLong+tooLong, "d/c", "2\n")
+		s.hears("+2", "Run `wc a d/c` again")
+		s.theyWrite("d/c", "3\n")
+		s.hears("+3", "Run `wc a d/c` again")
+		s.told(s.task.Land, "Run `wc a d/c` again")
+	},
 	"but-not-if-another-command-has-looked-at-the-file": func(s *stage) {
 		s.call("wc a; wc a")
 		s.call("test -s a")

@@ -60,7 +60,9 @@ type Task struct {
 	began map[string]workspace.TxnID
 	// calls has the commands of the calls that each of the mount's credits stands for. There are several if they ran at once.
 	calls map[string][]string
-	// ranIn has the directories in which each command has run, with the transaction of its last run there.
+	// ran has the transaction in which each command last showed the main conversation something.
+	ran map[string]workspace.TxnID
+	// ranIn has the same for each directory in which any conversation has run it.
 	ranIn   map[string]map[string]workspace.TxnID
 	told    told
 	landed  mount.Landing
@@ -82,14 +84,16 @@ type Call struct {
 type runningCall struct {
 	Call
 	txn  workspace.TxnID
-	read bool // something has been read while it ran
+	dir  string // if it is known
+	read bool   // something has been read while it ran
 }
 
 // New returns the task that is done in m.
 func New(c *client.Client, m *mount.Mount, o Options) *Task {
 	return &Task{
 		Options: o, mount: m, client: c, running: map[string]*runningCall{},
-		began: map[string]workspace.TxnID{}, calls: map[string][]string{}, ranIn: map[string]map[string]workspace.TxnID{},
+		began: map[string]workspace.TxnID{}, calls: map[string][]string{},
+		ran: map[string]workspace.TxnID{}, ranIn: map[string]map[string]workspace.TxnID{},
 	}
 }
 
@@ -97,6 +101,10 @@ func New(c *client.Client, m *mount.Mount, o Options) *Task {
 func (t *Task) Started(call Call) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	// After a pause, each read would fail, and a harness may give up at that. The model hears what has changed when the call ends.
+	if call.Conversation == "" && t.mayMove() && t.mount.Txn().Proxy().Overdue() {
+		_ = t.catchUp(false) // the next News tries again, and reports a failure
+	}
 	txn := t.mount.Txn().ID()
 	if began, known := t.began[call.Conversation]; known && began != txn {
 		return errors.New("mews: the tree has changed since this conversation last read it, and only the main conversation is told how; stop, and say that a new one must do this")
@@ -119,14 +127,22 @@ func (t *Task) RanIn(id, dir string) {
 		if t.ranIn[name] == nil {
 			t.ranIn[name] = map[string]workspace.TxnID{}
 		}
-		t.ranIn[name][dir] = call.txn
+		if _, known := t.ranIn[name][dir]; !known {
+			t.ranIn[name][dir] = workspace.TxnID{}
+		}
+		call.dir = dir
 	}
 }
 
-// yetToRunIn lists the directories in which a command has run, but not in this transaction.
-func (t *Task) yetToRunIn(command string, txn workspace.TxnID) []string {
+// ranAgain reports whether a command has run everywhere since a path last changed. A retry over some other path does not undo that.
+func (t *Task) ranAgain(tx *client.Txn, command string, p workspace.Path) bool {
+	return tx.Proxy().Showed(t.ran[command], p) && len(t.yetToRunIn(tx, command, p)) == 0
+}
+
+// yetToRunIn lists the directories in which a command has run, but not since a path last changed.
+func (t *Task) yetToRunIn(tx *client.Txn, command string, p workspace.Path) []string {
 	dirs := t.ranIn[command]
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(dirs)), func(dir string) bool { return dirs[dir] == txn })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(dirs)), func(dir string) bool { return tx.Proxy().Showed(dirs[dir], p) })
 }
 
 // Finished comes after a tool call, however it ended.
@@ -159,7 +175,9 @@ func (t *Task) finish(id string) {
 	// One that read nothing may have been denied, and one of another conversation shows the main one nothing.
 	if call.read && call.Conversation == "" && call.txn == t.mount.Txn().ID() {
 		name := client.CommandName(call.Command)
-		t.told.in(call.txn).ranAgain[name] = len(t.yetToRunIn(name, call.txn)) == 0
+		if t.ran[name] = call.txn; call.dir != "" {
+			t.ranIn[name][call.dir] = call.txn
+		}
 	}
 }
 
@@ -196,7 +214,7 @@ func (t *Task) commands() string {
 func (t *Task) News(ctx context.Context, room int) (*Notice, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.Silent || len(t.running) > 0 || t.inDoubt != nil || t.mount.Ended() {
+	if !t.mayMove() {
 		return nil, nil
 	}
 	if err := t.catchUp(false); err != nil {
@@ -207,6 +225,10 @@ func (t *Task) News(ctx context.Context, room int) (*Notice, error) {
 		return nil, nil
 	}
 	return notice, nil
+}
+
+func (t *Task) mayMove() bool {
+	return !t.Silent && len(t.running) == 0 && t.inDoubt == nil && !t.mount.Ended()
 }
 
 // catchUp advances the snapshot, or else retries in place. Short of the stop, it waits for a program that a call has left at work.
@@ -312,15 +334,14 @@ func (t *Task) Heard(n *Notice) {
 
 // told is what the model has been given in one transaction.
 type told struct {
-	txn      workspace.TxnID
-	shown    map[workspace.Path]bool // whose diffs it has heard
-	ranAgain map[string]bool
-	rest     bool // it has heard what is left for it to do
+	txn   workspace.TxnID
+	shown map[workspace.Path]bool // whose diffs it has heard
+	rest  bool                    // it has heard what is left for it to do
 }
 
 func (k *told) in(txn workspace.TxnID) *told {
 	if k.txn != txn {
-		*k = told{txn: txn, shown: map[workspace.Path]bool{}, ranAgain: map[string]bool{}}
+		*k = told{txn: txn, shown: map[workspace.Path]bool{}}
 	}
 	return k
 }
