@@ -25,6 +25,9 @@ var claude = &Harness{
 // claudeRoom is under the 10,000 characters past which Claude Code gives the model only the start of a hook's text.
 const claudeRoom = 9900
 
+// claudeMark is a variable that Claude Code is started with, and the verifying command is not.
+const claudeMark = "MEWS_CLAUDE"
+
 // claudeCountsFiles recognises the search with which Claude Code measures a project for its telemetry.
 // To turn telemetry off would stop it, but would also turn off feature flags, and so change the model's prompt.
 // No tool of the model's has these arguments, and a shell stands between Claude Code and any command.
@@ -33,10 +36,10 @@ func claudeCountsFiles(p mount.Process) bool {
 }
 
 // claudeIndexes recognises the listing from which Claude Code, at a terminal, completes the names that a person types.
-// That may be before any hook has run, so Claude Code is known here as the run's own command.
-func claudeIndexes(p mount.Process) bool {
+// That may be before any hook has run, so Claude Code is known here as a process that has the launch's mark, and is no tool's.
+func claudeIndexes(l *Launch, p mount.Process) bool {
 	return slices.Equal(p.Args[max(0, len(p.Args)-2):], []string{"ls-files", "--recurse-submodules"}) &&
-		p.Parent().Parent().PID == os.Getpid() && claudesOwn(p)
+		p.Parent().Getenv(claudeMark) == l.Scratch && p.Parent().Getenv("CLAUDE_PID") == "" && claudesOwn(p)
 }
 
 func claudeGreps(l *Launch, p mount.Process) bool { return p.Parent().PID == l.PID() && claudesOwn(p) }
@@ -56,8 +59,9 @@ func attachClaude(l *Launch) (Hooks, error) {
 	}
 	manifest, err := json.Marshal(object{"name": "mews-run", "hooks": hooks})
 	dir := filepath.Join(l.Scratch, ".claude-plugin")
-	l.Args = slices.Insert(l.Args, 1, "--plugin-dir", l.Scratch)
-	c := &claudeRun{Launch: l, transcript: Transcript{Root: l.Root}, subagents: map[string][]string{}}
+	l.addFlags("--plugin-dir", l.Scratch)
+	l.Env = append(l.Env, claudeMark+"="+l.Scratch)
+	c := &claudeRun{Launch: l, transcript: Transcript{Root: l.Root}, subagents: subagents{}}
 	l.Interrupted = c.interrupted
 	return c.handle, errors.Join(err, os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "plugin.json"), manifest, 0o600))
 }
@@ -66,8 +70,8 @@ func attachClaude(l *Launch) (Hooks, error) {
 type claudeRun struct {
 	*Launch
 
-	mu        sync.Mutex          // one event at a time
-	subagents map[string][]string // those at work, with the calls that they have started
+	mu        sync.Mutex // one event at a time
+	subagents subagents
 	turnBegan mount.Tick
 
 	outbox     Outbox
@@ -80,10 +84,9 @@ type claudeRun struct {
 }
 
 type claudeEvent struct {
-	Name       string `json:"hook_event_name"`
-	Transcript string `json:"transcript_path"`
-	Agent      string `json:"agent_id"` // empty in the main conversation
+	hookEvent
 	claudeCall
+	Cwd        string
 	Batch      []claudeCall     `json:"tool_calls"`
 	Background []backgroundTask `json:"background_tasks"`
 }
@@ -113,15 +116,17 @@ func (c *claudeRun) handle(ctx context.Context, task *repair.Task, data []byte) 
 	}
 	switch {
 	case e.Name == "PreToolUse":
-		if err := c.started(task, e); err != nil {
-			return claudeReply(e, map[string]string{"permissionDecision": "deny", "permissionDecisionReason": err.Error()}), nil
+		if err := c.subagents.started(task, repair.Call{ID: e.ID, Conversation: e.Agent, Command: e.command(c.Dir)}); err != nil {
+			return e.deny(err), nil
+		} else if e.Tool == "Bash" || e.Tool == "Grep" || e.Tool == "Glob" { // which start where the last command left the shell
+			task.RanIn(e.ID, e.Cwd)
 		}
 	case e.Name == "PostToolUse", e.Name == "PostToolUseFailure":
 		task.Finished(e.ID)
 	case e.Name == "SubagentStart":
-		return nil, c.subagentRuns(task, e.Agent)
+		return nil, c.subagents.running(task, e.Agent)
 	case e.Name == "SubagentStop":
-		c.subagentStopped(task, e.Agent)
+		c.subagents.stopped(task, e.Agent)
 	case e.Agent != "": // the end of a subagent's batch, and all that is heard of a call that was denied
 		for _, call := range e.Batch {
 			task.Finished(call.ID)
@@ -130,33 +135,6 @@ func (c *claudeRun) handle(ctx context.Context, task *repair.Task, data []byte) 
 		return c.betweenTurns(ctx, task, e)
 	}
 	return nil, nil
-}
-
-func claudeReply(e claudeEvent, output map[string]string) any {
-	output["hookEventName"] = e.Name
-	return map[string]any{"hookSpecificOutput": output}
-}
-
-func (c *claudeRun) started(task *repair.Task, e claudeEvent) error {
-	if e.Agent != "" { // its start may have been missed, or a hook of the user's may have refused its stop
-		if err := c.subagentRuns(task, e.Agent, e.ID); err != nil {
-			return err
-		}
-	}
-	return task.Started(repair.Call{ID: e.ID, Conversation: e.Agent, Command: e.command(c.Dir)})
-}
-
-// subagentRuns counts a subagent as a running call, even while it thinks, since no notice would reach it.
-func (c *claudeRun) subagentRuns(task *repair.Task, agent string, calls ...string) error {
-	c.subagents[agent] = append(c.subagents[agent], calls...)
-	return task.Started(repair.Call{ID: agent, Conversation: agent})
-}
-
-func (c *claudeRun) subagentStopped(task *repair.Task, agent string) {
-	for _, id := range append(c.subagents[agent], agent) {
-		task.Finished(id)
-	}
-	delete(c.subagents, agent)
 }
 
 // betweenTurns gives the main conversation its news, or at the stop, lands its work.
@@ -179,7 +157,7 @@ func (c *claudeRun) betweenTurns(ctx context.Context, task *repair.Task, e claud
 		text += noTranscript
 	}
 	// At the stop, this keeps the model going just as "decision": "block" does, which would show it the text twice.
-	return claudeReply(e, map[string]string{"additionalContext": text}), nil
+	return e.add(text), nil
 }
 
 // interrupted is needed because Claude Code exits with 0 on SIGINT, even in the middle of a tool call.
@@ -193,7 +171,7 @@ func (c *claudeRun) interrupted(task *repair.Task) bool {
 func (c *claudeRun) finished(ctx context.Context, task *repair.Task, e claudeEvent) bool {
 	for agent := range c.subagents { // one that was killed has no event of its own
 		if !slices.Contains(e.Background, backgroundTask{agent}) {
-			c.subagentStopped(task, agent)
+			c.subagents.stopped(task, agent)
 		}
 	}
 	return len(e.Background) == 0 && !c.usersHooksObject(ctx, task, e.Transcript)

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 )
@@ -28,7 +27,7 @@ var codexEvents = [][2]string{
 // attachCodex adds the hooks as a layer of configuration on the command line. Codex runs the hooks of every
 // layer, but only those whose hash the user has approved. So the same layer approves these, and no others.
 func attachCodex(l *Launch) (Hooks, error) {
-	if err := checkCodexFlags(l.Args[1:]); err != nil {
+	if err := checkCodexFlags(l.Args[l.words:]); err != nil {
 		return nil, err
 	}
 	command, timeout := codexString(l.HookCommand()), int(HookTimeout/time.Second)
@@ -39,8 +38,8 @@ func attachCodex(l *Launch) (Hooks, error) {
 		approvals = append(approvals, fmt.Sprintf(`"/<session-flags>/config.toml:%s:0:0"={trusted_hash="sha256:%x"}`, event[1], sha256.Sum256([]byte(identity))))
 	}
 	flags = append(flags, "-c", "hooks.state={"+strings.Join(approvals, ",")+"}")
-	l.Args = slices.Insert(l.Args, 1, flags...)
-	c := &codexRun{Launch: l, transcript: Transcript{Root: l.Root}, rollout: newRollout(), subagents: map[string][]string{}}
+	l.addFlags(flags...)
+	c := &codexRun{Launch: l, transcript: Transcript{Root: l.Root}, rollout: newRollout(), subagents: subagents{}}
 	return c.handle, nil
 }
 

@@ -21,17 +21,15 @@ type codexRun struct {
 	outbox     Outbox
 	transcript Transcript
 	rollout    *rollout
-	path       string              // of the rollout
-	subagents  map[string][]string // those at work, with the calls that they have started
+	path       string // of the rollout
+	subagents  subagents
 }
 
 type codexEvent struct {
-	Name       string          `json:"hook_event_name"`
-	Transcript string          `json:"transcript_path"`
-	Agent      string          `json:"agent_id"` // empty in the main conversation
-	Call       string          `json:"tool_use_id"`
-	Tool       string          `json:"tool_name"`
-	Input      json.RawMessage `json:"tool_input"`
+	hookEvent
+	Call  string          `json:"tool_use_id"`
+	Tool  string          `json:"tool_name"`
+	Input json.RawMessage `json:"tool_input"`
 }
 
 func (c *codexRun) handle(ctx context.Context, task *repair.Task, data []byte) (any, error) {
@@ -50,8 +48,8 @@ func (c *codexRun) handle(ctx context.Context, task *repair.Task, data []byte) (
 	}
 	switch e.Name {
 	case "PreToolUse":
-		if err := c.started(task, e); err != nil {
-			return e.reply(map[string]string{"permissionDecision": "deny", "permissionDecisionReason": err.Error()}), nil
+		if err := c.subagents.started(task, repair.Call{ID: e.Call, Conversation: e.Agent, Command: e.command()}); err != nil {
+			return e.deny(err), nil
 		}
 	case "PostToolUse", "UserPromptSubmit":
 		task.Finished(e.Call)
@@ -60,12 +58,9 @@ func (c *codexRun) handle(ctx context.Context, task *repair.Task, data []byte) (
 			return c.news(ctx, task, e)
 		}
 	case "SubagentStart":
-		return nil, c.subagentRuns(task, e.Agent)
+		return nil, c.subagents.running(task, e.Agent)
 	case "SubagentStop":
-		for _, id := range append(c.subagents[e.Agent], e.Agent) {
-			task.Finished(id)
-		}
-		delete(c.subagents, e.Agent)
+		c.subagents.stopped(task, e.Agent)
 	case "Stop":
 		return c.stop(ctx, task)
 	}
@@ -95,28 +90,13 @@ func (c *codexRun) apply(task *repair.Task, p progress) {
 	c.outbox.Answered(task)
 }
 
-func (c *codexRun) started(task *repair.Task, e codexEvent) error {
-	if e.Agent != "" { // one that is given a second task does not start again
-		if err := c.subagentRuns(task, e.Agent, e.Call); err != nil {
-			return err
-		}
-	}
-	return task.Started(repair.Call{ID: e.Call, Conversation: e.Agent, Command: e.command()})
-}
-
-// subagentRuns counts a subagent as a running call, even while it thinks, since no notice would reach it.
-func (c *codexRun) subagentRuns(task *repair.Task, agent string, calls ...string) error {
-	c.subagents[agent] = append(c.subagents[agent], calls...)
-	return task.Started(repair.Call{ID: agent, Conversation: agent})
-}
-
 func (c *codexRun) news(ctx context.Context, task *repair.Task, e codexEvent) (any, error) {
 	notice, err := task.News(ctx, codexRoom)
 	if notice == nil || c.rollout.awaitsAnswer(strings.TrimSuffix(notice.Text, notice.Mark)) { // an earlier call of this turn has said it
 		return nil, err
 	}
 	c.outbox.Sent(notice)
-	return e.reply(map[string]string{"additionalContext": notice.Text}), nil
+	return e.add(notice.Text), nil
 }
 
 // stop lands the work. A command that is still running, such as a server, is one that the model has no more use for.
@@ -142,11 +122,6 @@ func (c *codexRun) awaitUsersHooks(ctx context.Context) {
 			return p.Started >= stopped && p.Exe != "" && !strings.Contains(strings.Join(p.Args, " "), c.key)
 		})
 	})
-}
-
-func (e codexEvent) reply(output map[string]string) any {
-	output["hookEventName"] = e.Name
-	return map[string]any{"hookSpecificOutput": output}
 }
 
 var patchedFile = regexp.MustCompile(`(?m)^\*\*\* (?:\w+ File|Move to): (.+)$`)

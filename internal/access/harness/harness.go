@@ -37,7 +37,7 @@ type Harness struct {
 
 	// Scans recognises the harness's background scans, whose output never reaches the model.
 	// They are served from the snapshot, and not relied on. It may be nil.
-	Scans func(mount.Process) bool
+	Scans func(*Launch, mount.Process) bool
 	// Needless recognises those scans whose output the task can do without, such as a count of files
 	// for telemetry. They are shown empty directories, so that they crawl nothing. It may be nil.
 	Needless func(mount.Process) bool
@@ -90,9 +90,13 @@ type Launch struct {
 	// Interrupted is set by an adapter whose harness may exit with 0 before its model has finished. It is called after such an exit.
 	Interrupted func(*repair.Task) bool
 
+	words     int // how many of Args start the harness: more than one behind a program such as env or npx
 	mews, key string
 	pid       atomic.Int64
 }
+
+// addFlags gives the harness these flags, before the user's own.
+func (l *Launch) addFlags(flags ...string) { l.Args = slices.Insert(l.Args, l.words, flags...) }
 
 // Hook is the command that passes an event from its standard input to the adapter's Hooks.
 func (l *Launch) Hook() []string { return []string{l.mews, "hook", l.Root, l.key} }

@@ -85,7 +85,7 @@ func attachOpencode(l *Launch) (Hooks, error) {
 	if retries := "npm_config_fetch_retries"; os.Getenv(retries) == "" {
 		l.Env, unset = append(l.Env, retries+"=0"), []string{retries}
 	}
-	run := &opencodeRun{args: l.Args}
+	run := &opencodeRun{wrapper: l.Args[:l.words-1], args: l.Args[l.words-1:]}
 	l.Resume = run.resume
 	return decoding(run.handle), installPlugins(l, opencodeOwn, unset...)
 }
@@ -93,7 +93,7 @@ func attachOpencode(l *Launch) (Hooks, error) {
 // An opencodeRun is one conversation, which may take several processes.
 type opencodeRun struct {
 	pluginHooks
-	args []string
+	wrapper, args []string // whatever goes before opencode, and its own command line
 
 	mu      sync.Mutex
 	session string
@@ -128,7 +128,7 @@ func (r *opencodeRun) resume(ctx context.Context, task *repair.Task) []string {
 	if r.resumed = reply.Notices; r.resumed == nil {
 		return nil
 	}
-	return args
+	return slices.Concat(r.wrapper, args)
 }
 
 // The flags of "opencode run" that take a value, and those that say how a conversation starts.

@@ -58,6 +58,7 @@ func pluginURL(l *Launch, name string) string {
 type pluginEvent struct {
 	Kind        string
 	ID, Command string   // of a call
+	Dir         string   // where a shell command runs
 	Session     string   // at a turn, the main conversation; at a start, any other
 	After       string   // at a turn, the conversation's last message
 	Heard       []string // the notices that were in a request which the model has answered
@@ -93,6 +94,8 @@ func (p *pluginHooks) handle(ctx context.Context, task *repair.Task, e pluginEve
 		p.calls = append(p.calls, e.ID)
 		if err := task.Started(repair.Call{ID: e.ID, Conversation: e.Session, Command: e.Command}); err != nil {
 			return pluginReply{Denied: err.Error()}, nil //nolint:nilerr // it is for the model
+		} else if e.Dir != "" {
+			task.RanIn(e.ID, e.Dir)
 		}
 	case "finish":
 		task.Finished(e.ID)

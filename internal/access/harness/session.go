@@ -29,7 +29,9 @@ type Session struct {
 // Open prepares a launch, of which it may change the arguments and the environment. It makes the
 // scratch directory, and keeps versions in the cache directory. An untested version makes the launch strict.
 func (h *Harness) Open(ctx context.Context, l *Launch, cache string, warn func(error)) (_ *Session, err error) {
-	if err := h.checkVersion(ctx, l.Args[0], cache); err != nil {
+	// A command line that does not name the harness is a wrapper's, which is trusted to pass its arguments on.
+	l.words = 1 + max(0, slices.IndexFunc(l.Args, func(word string) bool { return Named(word) == h }))
+	if err := h.checkVersion(ctx, l.Args[:l.words], cache); err != nil {
 		l.Strict = true
 		warn(fmt.Errorf("%w, so all that it looks at is relied on, as with --strict", err))
 	}
@@ -51,7 +53,7 @@ func (s *Session) Close() error { return os.RemoveAll(s.Scratch) }
 
 // Scans is for [mount.Options].
 func (s *Session) Scans(p mount.Process) bool {
-	return !s.Strict && s.harness.Scans != nil && s.harness.Scans(p)
+	return !s.Strict && s.harness.Scans != nil && s.harness.Scans(s.Launch, p)
 }
 
 // View returns how the tree is shown to a process, given how it is shown to any program that searches.

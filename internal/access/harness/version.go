@@ -20,7 +20,7 @@ const versionLife = 10 * time.Minute
 var versionNumber = regexp.MustCompile(`\d+\.\d+\.\d+\S*`)
 
 // checkVersion returns nil if command is a version of the harness that has been tested.
-func (h *Harness) checkVersion(ctx context.Context, command, cache string) error {
+func (h *Harness) checkVersion(ctx context.Context, command []string, cache string) error {
 	version, err := versionOf(ctx, command, cache)
 	if err != nil {
 		return fmt.Errorf("cannot tell which version of %s this is (%w)", h.Name, err)
@@ -31,20 +31,19 @@ func (h *Harness) checkVersion(ctx context.Context, command, cache string) error
 }
 
 // versionOf asks a command for its version. Some take a second to say, so answers are kept in the cache directory.
-func versionOf(ctx context.Context, command, cache string) (string, error) {
-	program, err := exec.LookPath(command)
-	if strings.Contains(command, "/") && !filepath.IsAbs(command) {
-		err = errors.New("it is in the tree")
+func versionOf(ctx context.Context, command []string, cache string) (string, error) {
+	if strings.Contains(command[0], "/") && !filepath.IsAbs(command[0]) {
+		return "", errors.New("it is in the tree")
 	}
-	if err != nil {
-		return "", err
+	identity := fmt.Append(nil, command)
+	for _, word := range []string{command[0], command[len(command)-1]} {
+		program, _ := exec.LookPath(word) // if the first is missing, running it will say so
+		if info, err := os.Stat(program); err == nil {
+			target, _ := filepath.EvalSymlinks(program)
+			identity = fmt.Append(identity, target, info.Size(), info.ModTime().UnixNano())
+		}
 	}
-	info, err := os.Stat(program)
-	if err != nil {
-		return "", err
-	}
-	target, _ := filepath.EvalSymlinks(program)
-	record := filepath.Join(cache, fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, target, info.Size(), info.ModTime().UnixNano()))))
+	record := filepath.Join(cache, fmt.Sprintf("%x", sha256.Sum256(identity)))
 	if known, err := os.Stat(record); err == nil && time.Since(known.ModTime()) < versionLife {
 		if version, _ := os.ReadFile(record); len(version) > 0 { // it is empty while another run writes it
 			return string(version), nil
@@ -53,7 +52,7 @@ func versionOf(ctx context.Context, command, cache string) (string, error) {
 
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, program, "--version")
+	cmd := exec.CommandContext(ctx, command[0], slices.Concat(command[1:], []string{"--version"})...)
 	cmd.Dir, cmd.WaitDelay = "/", time.Second
 	out, err := cmd.Output()
 	version := versionNumber.Find(out)

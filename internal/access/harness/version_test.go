@@ -13,7 +13,8 @@ func TestOnlyATestedVersionHasItsScansExempted(t *testing.T) {
 	dir := t.TempDir()
 	command, asked := filepath.Join(dir, "agent"), filepath.Join(dir, "asked")
 	every := func(mount.Process) bool { return true }
-	h := &Harness{Name: "agent", Tested: []string{"1.2.3"}, Scans: every, Needless: every, Attach: func(*Launch) (Hooks, error) { return nil, nil }}
+	h := &Harness{Name: "agent", Tested: []string{"1.2.3"}, Needless: every, Attach: func(*Launch) (Hooks, error) { return nil, nil }}
+	h.Scans = func(*Launch, mount.Process) bool { return true }
 	for _, c := range []struct {
 		prints                string
 		strict, exempt, warns bool

@@ -44,6 +44,9 @@ type Options struct {
 	Args   []string // more flags for the CLI
 	Env    []string // more variables, which win
 	Prompt string
+	// Command, if set, rewrites the CLI's command line, which ends with Args.
+	Command func(usual []string) []string
+	Stdin   string
 	// Hook is a shell command that the user has configured to run after each tool call.
 	Hook string
 	// StopHook is one to run when the model stops. Only Codex is given it.
@@ -56,6 +59,7 @@ type Session struct {
 	turns  chan *Turn
 	last   *Turn
 	kill   context.CancelFunc
+	group  int // of its processes
 	exited chan struct{}
 	err    error // how it exited
 	home   string
@@ -79,6 +83,7 @@ func Start(ctx context.Context, opts Options) (*Session, error) {
 		kill()
 		return nil, errors.Join(fmt.Errorf("start %s: %w", opts.CLI.Name, err), listener.Close())
 	}
+	s.group = cmd.Process.Pid
 	server := &http.Server{Handler: http.HandlerFunc(s.serve)}
 	go func() { _ = server.Serve(listener) }()
 	go func() {
@@ -102,8 +107,15 @@ func (s *Session) launch(ctx context.Context, opts Options, url string) (*exec.C
 		return nil, err
 	}
 	defer log.Close()
-	args := slices.Concat(opts.Wrap, []string{filepath.Join(opts.Bin, opts.CLI.Name)}, setup.args, opts.Args)
+	args := slices.Concat([]string{filepath.Join(opts.Bin, opts.CLI.Name)}, setup.args, opts.Args)
+	if opts.Command != nil {
+		args = opts.Command(args)
+	}
+	args = slices.Concat(opts.Wrap, args)
 	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
+	if opts.Stdin != "" {
+		cmd.Stdin = strings.NewReader(opts.Stdin)
+	}
 	cmd.Dir, cmd.Stdout, cmd.Stderr = cmp.Or(opts.Dir, opts.Home), log, log
 	cmd.Env = slices.Concat(deadProxies(), setup.env, []string{
 		"HOME=" + opts.Home, "TMPDIR=" + filepath.Join(opts.Home, "tmp"), "PWD=" + cmd.Dir,
@@ -146,6 +158,9 @@ func (s *Session) Do(steps ...Step) *Turn {
 
 // Stop answers the latest turn by saying that the task is done. It returns nil if the agent then exits.
 func (s *Session) Stop() *Turn { return s.Do() }
+
+// Signal signals the command, and each process that has stayed in its group.
+func (s *Session) Signal(signal syscall.Signal) error { return syscall.Kill(-s.group, signal) }
 
 // Wait returns how the command exited. If it has yet to, it is killed first.
 func (s *Session) Wait() error {

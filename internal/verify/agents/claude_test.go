@@ -27,6 +27,8 @@ func TestClaude(t *testing.T) {
 		"no-transcript":      claudeWithoutTranscript,
 		"instructions":       claudeInstructions,
 		"committed-settings": claudeCommittedSettings,
+		"compaction":         claudeCompacts,
+		"verify-lists-files": claudeVerifyListsFiles,
 		"file-count":         func(w *world) { claudeFileCount(w, false) },
 		"file-index":         func(w *world) { claudeFileIndex(w, false) },
 		"file-index-strict":  func(w *world) { claudeFileIndex(w, true) },
@@ -291,6 +293,34 @@ func claudeCommittedSettings(w *world) {
 	w.tells(s.do(agents.Shell("git ls-files ':(icase,glob).cl*/*.JSON'")), ".Claude/Settings.local.json")
 	w.change("src/new.txt", "%s")
 	w.lands(s)
+}
+
+// claudeCompacts has its context replaced by a summary just as a notice is added. To write the summary is no answer to that.
+func claudeCompacts(w *world) {
+	s := w.runWith(agents.Options{Env: []string{"CLAUDE_AUTOCOMPACT_PCT_OVERRIDE=2"}})
+	s.do(agents.Read("src/limit.txt"))
+	s.do(agents.Write("out.txt", "mine\n"))
+	word := w.change("src/limit.txt", "limit is %s\n")
+	const summarize = "create a detailed summary"
+	filler := agents.Shell("seq 6000")
+	last := s.do(filler, filler, filler, filler)
+	w.tells(last, summarize)
+	for turn := last; turn != nil; turn = s.Stop() {
+		last = turn
+	}
+	if strings.Contains(last.News, summarize) || !strings.Contains(last.Context, word) {
+		w.Error("the model stopped without the change in its context")
+	}
+	w.holds("out.txt", "mine\n")
+}
+
+// claudeVerifyListsFiles has --verify run the very command of a scan that is exempt. A file that comes after that must be verified too.
+func claudeVerifyListsFiles(w *world) {
+	const script = `git ls-files --recurse-submodules | grep bad && exit 1; [ -e %s/put ] || { touch %[1]s/put; echo new | MEWS_TXN= mews put /%s/tests/bad; }`
+	s := w.run("--verify", fmt.Sprintf(script, w.tmp, w.dir))
+	s.do(agents.Write("out.txt", "mine\n"))
+	w.tells(s.stop(), "tests/bad")
+	w.holds("out.txt", "")
 }
 
 // claudeFileCount turns telemetry on, so that Claude Code lists the whole tree as it starts.

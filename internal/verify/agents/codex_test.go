@@ -16,17 +16,16 @@ import (
 func TestCodex(t *testing.T) {
 	t.Parallel()
 	for name, scenario := range map[string]func(*world){
-		"older-model":       codexOlderModel,
-		"failed-call":       codexFailedCall,
-		"long-command":      codexLongCommand,
-		"server":            codexServer,
-		"compaction":        codexCompacts,
-		"subagent":          codexSubagent,
-		"mews-in-sandbox":   codexRunsMews,
-		"default-sandbox":   codexDefaultSandbox,
-		"another-directory": codexRunsElsewhere,
-		"users-stop-hook":   codexFormatsAtTheStop,
-		"trusted-project":   codexTrustsTheProject,
+		"older-model":     codexOlderModel,
+		"failed-call":     codexFailedCall,
+		"long-command":    codexLongCommand,
+		"server":          codexServer,
+		"compaction":      codexCompacts,
+		"subagent":        codexSubagent,
+		"mews-in-sandbox": codexRunsMews,
+		"default-sandbox": codexDefaultSandbox,
+		"users-stop-hook": codexFormatsAtTheStop,
+		"trusted-project": codexTrustsTheProject,
 	} {
 		t.Run(name, func(t *testing.T) { scenario(newWorld(t, agents.Codex)) })
 	}
@@ -155,22 +154,6 @@ func codexDefaultSandbox(w *world) {
 	if s.do(idle); s.Sent(word) {
 		w.Error("the task relied on a file that it had no use for")
 	}
-	w.lands(s)
-}
-
-// codexRunsElsewhere repeats a command's text in another directory, which shows the model nothing of what has changed.
-func codexRunsElsewhere(w *world) {
-	in := func(dir string) agents.Step {
-		return agents.CodexTool("exec_command", map[string]any{"cmd": "tail -n 1 limit.txt", "workdir": dir, "yield_time_ms": 30_000})
-	}
-	w.commit(map[string]string{"lib/limit.txt": "another\n"})
-	s := w.run()
-	s.do(in("src"))
-	word := w.change("src/limit.txt", large)
-	s.do(agents.Write("out.txt", "mine\n"))
-	s.do(in("lib"))
-	w.tells(s.stop(), "tail -n 1 limit.txt")
-	w.tells(s.do(in("src")), word)
 	w.lands(s)
 }
 

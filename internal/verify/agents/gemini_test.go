@@ -89,6 +89,19 @@ func geminiRelies(w *world) {
 	w.hearsNothing(s.do(idle))
 	w.commit(map[string]string{"src/deep/er/D.GO": "d\n", "listed.txt": "new\n"})
 	w.tells(s.do(idle), "src/deep/er/D.GO", "listed.txt")
+
+	// Each of these changes what the tool has printed, and nothing else that the task has seen.
+	w.commit(map[string]string{"src/deep/er/gone.ts": "a\n", "src/deep/er/dir.ts": "b\n", "src/deep/er/ignored.ts": "c\n"})
+	w.tells(s.do(geminiGlob("**/*.ts", "src")), "gone.ts", "dir.ts", "ignored.ts")
+	w.commit(map[string]string{"src/deep/er/gone.ts": ""})
+	w.tells(s.do(idle), "gone.ts")
+	check(w.T, w.client.Transact(w.Context(), func(_ context.Context, tx *client.Txn) error {
+		name := path.Join(w.dir, "src/deep/er/dir.ts")
+		return errors.Join(tx.Remove(name), tx.MkdirAll(name))
+	}))
+	w.tells(s.do(idle), "dir.ts")
+	w.commit(map[string]string{"src/deep/er/.gitignore": "ignored.ts\n"})
+	w.tells(s.do(idle), "er/.gitignore")
 	w.lands(s)
 }
 

@@ -1,6 +1,7 @@
 package agents_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,7 +94,8 @@ func start(t *testing.T, opts agents.Options) *session {
 	t.Helper()
 	const hung = 5 * time.Minute
 	ctx, cancel := context.WithTimeout(t.Context(), hung)
-	opts.Bin, opts.Home = bin, t.TempDir()
+	opts.Bin, opts.Home = bin, cmp.Or(opts.Home, t.TempDir())
+	opts.Env = append(opts.Env, "NODE_COMPILE_CACHE="+filepath.Join(work, "compiled"))
 	agent, err := agents.Start(ctx, opts)
 	t.Cleanup(cancel)
 	check(t, err)

@@ -20,12 +20,19 @@ type Turn struct {
 	Tools   []string // the names of the tools on offer
 	Body    []byte   // the request as it came
 
-	steps chan []Step
+	steps   chan []Step
+	failure int
 }
 
 // Answer makes the model call these tools, all in one turn. With none, it says that it is done.
 // Only a script that holds several turns at once, as for subagents, needs more than Session.Do.
 func (t *Turn) Answer(steps ...Step) { t.steps <- steps }
+
+// Fail answers with an HTTP status, as the vendor's API does when it is overloaded, or refuses a request.
+func (t *Turn) Fail(status int) {
+	t.failure = status
+	t.Answer()
+}
 
 // An object is a piece of JSON.
 type object = map[string]any
@@ -55,6 +62,11 @@ func (s *Session) serve(w http.ResponseWriter, r *http.Request) {
 	if len(turn.Tools) > 0 {
 		steps, ok := s.ask(turn, r.Context().Done())
 		if !ok {
+			return
+		} else if turn.failure != 0 {
+			w.Header().Set("Content-Type", "application/json")
+			w.WriteHeader(turn.failure)
+			fmt.Fprint(w, encode(object{"type": "error", "error": object{"type": "api_error", "code": turn.failure, "message": "Scripted."}}))
 			return
 		}
 		for _, step := range steps {

@@ -37,6 +37,7 @@ func opencodeScans(w *world) {
 	w.tells(s.do(agents.Shell("rg --no-config --files '--glob=!**/.git/**' .")), "src/"+planted)
 	w.commit(map[string]string{"src/deep.txt": "new\n"})
 	w.tells(s.do(idle), "src/deep.txt")
+	w.tells(s.do(agents.Tool("glob", map[string]any{"pattern": "*", "path": "tests"})), "want.txt")
 	w.lands(s)
 }
 

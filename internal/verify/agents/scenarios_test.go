@@ -24,6 +24,9 @@ var scenarios = map[string]func(*world){
 	"edited-by-both":     editedByBoth,
 	"read-write-at-once": readAndWriteAtOnce,
 	"large-diff":         largeDiff,
+	"lesser-call":        lesserCall,
+	"model-fails":        modelFails,
+	"piped-and-resumed":  pipedAndResumed,
 	"git":                usesGit,
 	"verify":             verify,
 	"other-hooks":        otherHooks,
@@ -53,7 +56,9 @@ func amongUnrelatedCommits(w *world) {
 		files[fmt.Sprintf("other/%d/%s-%d.dat", i%10, planted, i)] = "filler\n"
 	}
 	w.commit(files)
-	w.fillListing()
+	if w.cli == agents.Gemini { // for any other, the filler could hide a listing that was cut short
+		w.fillListing()
+	}
 	stir := func(round int) error {
 		next := map[string]string{fmt.Sprintf("other/%d/%s-new%d.dat", round%10, planted, round): "new\n"}
 		for name := range files {

@@ -35,19 +35,27 @@ type world struct {
 	*testing.T
 	cli    *agents.CLI
 	client *client.Client
+	addrs  []string
 	dir    string // in the tree
 	tmp    string // outside it; has this world's own link to mews
 }
 
 func newWorld(t *testing.T, cli *agents.CLI) *world {
-	nodetest.NeedFUSE(t)
 	t.Parallel()
+	return newWorldOn(t, cli, addrs)
+}
+
+func newWorldOn(t *testing.T, cli *agents.CLI, addrs []string) *world {
+	nodetest.NeedFUSE(t)
 	c, err := client.Dial(addrs, client.WithAuthor(rival))
 	check(t, err)
 	t.Cleanup(func() { c.Close() })
-	w := &world{T: t, cli: cli, client: c, dir: token()}
+	w := &world{T: t, cli: cli, client: c, addrs: addrs, dir: token()}
 	w.tmp = filepath.Join(work, w.dir)
 	check(t, errors.Join(os.Mkdir(w.tmp, 0o777), os.Link(filepath.Join(work, "mews"), filepath.Join(w.tmp, "mews"))))
+	// Some CLIs take seconds to say their version, so the worlds share what mews remembers of that.
+	check(t, errors.Join(os.Mkdir(filepath.Join(w.tmp, "home"), 0o700), os.MkdirAll(filepath.Join(work, "versions"), 0o700),
+		os.Symlink(filepath.Join(work, "versions"), filepath.Join(w.tmp, "home/versions"))))
 	w.commit(project)
 	return w
 }
@@ -67,7 +75,7 @@ func (w *world) options(opts agents.Options, flags ...string) agents.Options {
 	opts.CLI = w.cli
 	opts.Wrap = slices.Concat(opts.Wrap, []string{filepath.Join(w.tmp, "mews"), "run", "-C", w.dir}, flags, []string{"--"})
 	// The mount point outlasts the test, since removing it could stop another's sandbox from starting: see agents.Isolate.
-	opts.Env = append(opts.Env, "MEWS_HOME="+filepath.Join(w.tmp, "home"), "MEWS_ADDR="+strings.Join(addrs, ","), "MEWS_AUTHOR=the-agent", "GORACE="+gorace)
+	opts.Env = append(opts.Env, "MEWS_HOME="+filepath.Join(w.tmp, "home"), "MEWS_ADDR="+strings.Join(w.addrs, ","), "MEWS_AUTHOR=the-agent", "GORACE="+gorace)
 	return opts
 }
 

@@ -72,7 +72,7 @@ function followCalls(core) {
     const execute = invocation.execute.bind(invocation);
     invocation.execute = async (...options) => {
       const id = randomUUID();
-      const { denied } = await tell("start", { id, session: running.getStore(), command: describe(this.name, args) });
+      const { denied } = await tell("start", { id, session: running.getStore(), ...describe(this.name, args) });
       if (denied) throw new Error(denied);
       try {
         return await running.run(id, () => narrowed(this.name, invocation, () => execute(...options)));

@@ -2,6 +2,7 @@
 
 import { execFile } from "node:child_process";
 import { readFileSync } from "node:fs";
+import path from "node:path";
 
 export const launch = JSON.parse(readFileSync(new URL("launch.json", import.meta.url), "utf8"));
 
@@ -43,9 +44,14 @@ export async function answered(texts) {
   if (heard.size > 0) await tell("answer");
 }
 
-// describe names a tool call for the model and for `mews reads`: by its shell command, or else by what it looks at.
-export function describe(tool, args) {
-  if (typeof args?.command === "string" && /^(bash|run_shell_command)$/.test(tool)) return args.command;
-  const subjects = ["pattern", "include", "include_pattern", "path", "dir_path", "filePath", "file_path"].map((name) => args?.[name]);
-  return [tool, ...subjects.filter((subject) => typeof subject === "string")].join(" ").replaceAll(launch.dir + "/", "");
+// describe names a tool call for the model and for `mews reads`. To make a call again stands in for
+// a diff, so two have the same name and directory only if they show the model the same things.
+export function describe(tool, args = {}) {
+  if (/^(bash|run_shell_command)$/.test(tool)) {
+    return { command: String(args.command), dir: path.resolve(launch.dir, String(args.workdir ?? args.dir_path ?? "")) };
+  }
+  const file = args.filePath ?? args.file_path;
+  const isWhole = file && (!/^read/.test(tool) || Object.keys(args).length === 1);
+  const subject = isWhole ? file : JSON.stringify(Object.fromEntries(Object.entries(args).sort()));
+  return { command: `${tool} ${subject}`.replaceAll(launch.dir + "/", "") };
 }

@@ -38,7 +38,7 @@ export const Mews = async () => {
     "experimental.text.complete": ({ sessionID }) => onAnswer(sessionID),
     "tool.execute.before": async ({ tool, sessionID, callID }, { args }) => {
       await onAnswer(sessionID);
-      const { denied } = await tell("start", { id: callID, session: sessionID === main ? "" : sessionID, command: describe(tool, args) });
+      const { denied } = await tell("start", { id: callID, session: sessionID === main ? "" : sessionID, ...describe(tool, args) });
       if (denied) throw new Error(denied);
     },
     "tool.execute.after": async ({ callID }) => {
