@@ -130,3 +130,16 @@ Both CLIs search with `rg --json`, which prints byte offsets, so any edit of a f
 on, so their own `rg` is taken for one that prints lines and their numbers.
 
 With `-every-hook`, no unseen work landed in any of the 130 conversations of these two.
+
+## What a review found
+
+Two ways to land unseen work, each shown with the real CLIs. Running a call again stands in for a diff, and calls were told apart too
+coarsely: the same command in another directory passed for it on all but Codex, and Gemini's and opencode's reads were named without their range of lines.
+And Claude Code was known as "the child of `mews run`", which the verifying command also is, so its `git ls-files --recurse-submodules` was taken for a scan.
+
+After a pause of three retention times, with a conflict, the first call read from a snapshot that had expired. Codex's sandbox then failed to
+start, Codex exited with 1, and the work was discarded. Now a call that finds the snapshot overdue is preceded by the retry. To deny
+the call would not do, since Codex has no hook after a denied call in which to give the news.
+
+To have run a command again used to be forgotten at each retry, so in a busy tree a large diff might never be cleared. A conflict's timestamp
+cannot say whether a run saw the latest change, since it names the first. So the mount's transactions note at which retry each path last changed.
