@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -33,7 +34,10 @@ type calls struct {
 type cachedName struct {
 	dir  *node
 	name string
+	held bool // it has stayed open after the calls ended
 }
+
+func (n cachedName) isNew() bool { return !n.held }
 
 // Running says which command is at work from now on, or with none, that the calls have ended. The kernel then
 // forgets the files that it has looked up, so that the mount learns of it if another command looks at them too.
@@ -53,26 +57,49 @@ func (m *Mount) Running(command string) (read bool) {
 	cached, read := c.cached, c.read
 	c.command, c.cached, c.read = command, nil, false
 	c.mu.Unlock()
-	for _, entry := range cached {
-		if !m.inUse(entry) {
-			_ = entry.dir.NotifyEntry(entry.name)
-		}
+	open := m.uncache(cached)
+	// The kernel tells of a close a little after the program has exited.
+	for deadline := time.Now().Add(releaseLag); command == "" && slices.ContainsFunc(open, cachedName.isNew) && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+		open = m.uncache(open)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, entry := range open {
+		entry.held = entry.held || command == ""
+		c.cached = append(c.cached, entry)
 	}
 	return read
 }
 
-// inUse reports whether a name may be a program's open file or working directory, which /proc and getcwd would then call deleted.
-func (m *Mount) inUse(entry cachedName) bool {
+const releaseLag = 100 * time.Millisecond
+
+// uncache has the kernel forget these names, and returns those of open files, which are left for later.
+// If it forgot a program's open file or working directory, /proc and getcwd would call that deleted.
+func (m *Mount) uncache(entries []cachedName) (open []cachedName) {
+	for _, entry := range entries {
+		switch isDir, isOpen := m.use(entry); {
+		case isDir:
+		case isOpen:
+			open = append(open, entry)
+		default:
+			_ = entry.dir.NotifyEntry(entry.name)
+		}
+	}
+	return open
+}
+
+func (m *Mount) use(entry cachedName) (isDir, isOpen bool) {
 	m.names.RLock()
 	defer m.names.RUnlock()
 	child := entry.dir.child(entry.name)
 	if child == nil {
-		return false
+		return false, false
 	}
 	child = child.file()
 	child.mu.Lock()
 	defer child.mu.Unlock()
-	return child.opens > 0 || child.kind() == syscall.S_IFDIR
+	return child.kind() == syscall.S_IFDIR, child.opens > 0
 }
 
 // noteCached is told of each file and absence of the transaction that the kernel may cache.
@@ -81,7 +108,7 @@ func (m *Mount) noteCached(dir *node, name string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.command != "" || m.Agent { // what a harness looks up between calls would hide the next call's look
-		c.cached = append(c.cached, cachedName{dir, name})
+		c.cached = append(c.cached, cachedName{dir: dir, name: name})
 	}
 }
 

@@ -193,6 +193,16 @@ var scripts = map[string]func(*stage){
 		s.hears("+3", "Run `wc a d/c` again")
 		s.told(s.task.Land, "Run `wc a d/c` again")
 	},
+	"nor-if-that-command-followed-one-that-left-the-file-open": func(s *stage) {
+		s.must(s.task.Started(repair.Call{ID: "job", Command: "job &"}))
+		finish := s.leaveRunning("exec 3<a; wc a >/dev/null; wc a >/dev/null", "true")
+		s.task.Finished("job")
+		s.must(finish())
+		s.call("echo mine > b")
+		s.call("test -s a")
+		s.theyWrite("a", tooLong)
+		s.hears("`test -s a`")
+	},
 	"but-not-if-another-command-has-looked-at-the-file": func(s *stage) {
 		s.call("wc a; wc a")
 		s.call("test -s a")
