@@ -48,6 +48,7 @@ func TestAnExpiredSnapshotIsAnOrdinaryRetry(t *testing.T) {
 	}
 
 	must(call("cat d/read; ls d; echo mine > mine"))
+	must(task.Started(repair.Call{ID: "long", Command: "make"}))
 	put("d/read", "one\nthree\n")
 	put("d/new", "")
 	for now := c.At(t.Context(), tx.Snapshot()); !errors.Is(err, workspace.Expired); time.Sleep(50 * time.Millisecond) {
@@ -56,6 +57,7 @@ func TestAnExpiredSnapshotIsAnOrdinaryRetry(t *testing.T) {
 	if call("cat d/later") == nil {
 		t.Fatal("it has read from a snapshot that has expired")
 	}
+	task.Finished("long")
 
 	notice, err := task.News(t.Context(), 8000)
 	must(err)
