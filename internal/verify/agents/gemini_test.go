@@ -20,6 +20,7 @@ import (
 func TestGemini(t *testing.T) {
 	t.Parallel()
 	for name, scenario := range map[string]func(*world){
+		"halted":         geminiHalted,
 		"glob-output":    geminiGlobOutput,
 		"what-it-relies": geminiRelies,
 		"users-hooks":    geminiUsersHooks,
@@ -155,4 +156,20 @@ func geminiUntrusted(w *world) {
 	if _, err := os.Stat(w.tmp + "/project"); err == nil {
 		w.Error("the tree's hook ran")
 	}
+}
+
+// geminiHalted has Gemini give up on a model that is half way through its task.
+func geminiHalted(w *world) {
+	w.commit(map[string]string{".gemini/settings.json": `{"model": {"disableLoopDetection": false}}`})
+	s := w.run()
+	s.do(agents.Write("first-half.txt", "written\n"))
+	for turns := 0; s.Do(idle) != nil; turns++ {
+		if turns > 30 {
+			w.Fatal("the model was never halted")
+		}
+	}
+	if s.Wait() == nil || !strings.Contains(s.Output(), "before its model had finished") {
+		w.Fatal("the run did not fail")
+	}
+	w.holds("first-half.txt", "")
 }

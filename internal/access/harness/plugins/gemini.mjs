@@ -25,8 +25,10 @@ function around({ prototype }, name, wrapper) {
 // followTurns adds news to each message of the main conversation, and commits when the model is done.
 // A subagent has no GeminiClient, and so gets no news.
 function followTurns(core) {
+  const working = new URL("working", import.meta.url); // See attachGemini.
   let keptGoing = false; // The next message is itself the news.
   around(core.GeminiClient, "processTurn", async function* (processTurn, request, ...rest) {
+    fs.writeFileSync(working, "");
     const { notices = [] } = keptGoing ? {} : await tell("turn");
     keptGoing = false;
     return yield* processTurn(notices.length > 0 ? [request, parts(notices)].flat() : request, ...rest);
@@ -38,6 +40,7 @@ function followTurns(core) {
     try {
       let turn = yield* send(request, signal, prompt, ...rest);
       while (depth === 1 && turn.finishReason === "STOP" && turn.pendingToolCalls.length === 0 && !signal.aborted) {
+        fs.rmSync(working, { force: true });
         const { notices } = await tell("stop");
         if (!notices) break;
         keptGoing = true;
