@@ -65,6 +65,8 @@ call `rename` themselves. So a file may have names on both sides, and is staged 
 skipped for local files: 14,000 took 7.2 and 8.0 s, against 8.6 and 10.8 s before, at a load near 120. Most of the rest is the kernel's switching between the two processes.
 `npm ci` removes `node_modules` first, so an agent that insists on it gains nothing.
 
+Against the mount from before agents were served, a `go build` with nothing to do in a new mount (`bench/mount noop`, both run at once under load) takes 2.9 s for 2.2 s.
+
 By hand, cargo and `tsc -b` built again after another's earlier commit and after an abandoned edit, and not otherwise. pnpm and ccache made hard links.
 
 ## What the tests found
