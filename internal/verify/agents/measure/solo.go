@@ -30,7 +30,7 @@ func (l *lab) solo() error {
 			m := module{team(n), i % modulesEach}
 			err = errors.Join(err, l.timeTask(cli, "in mews", "", m), l.timeTask(cli, "in a clone", scratch("clone"), m))
 		}
-		err = errors.Join(err, l.meetConflicts(cli, team(n+len(agents.All))))
+		err = errors.Join(err, l.timeWideGlob(cli, "in mews", ""), l.timeWideGlob(cli, "in a clone", scratch("clone")), l.meetConflicts(cli, team(n+len(agents.All))))
 	}
 	return err
 }
@@ -99,6 +99,18 @@ func (l *lab) timeTask(cli *agents.CLI, where, dir string, m module) error {
 		err = errors.Join(err, l.holds(m.file(), added))
 	}
 	fmt.Printf("%-8s %-10s %5.1f s: %s\n", cli.Name, where, time.Since(began).Seconds(), strings.Join(s.laps, ", "))
+	return err
+}
+
+// timeWideGlob finds thousands of names, each of which costs the real tool some requests to the mount.
+func (l *lab) timeWideGlob(cli *agents.CLI, where, dir string) error {
+	s, err := l.script(cli, dir)
+	if err != nil {
+		return err
+	}
+	s.lap("*.py", s.Do(agents.Glob("*.py")), ".py")
+	err = s.end()
+	fmt.Printf("%-8s %-10s a wide glob: %s\n", cli.Name, where, s.laps[1])
 	return err
 }
 
