@@ -88,8 +88,11 @@ func TestComparingAgainstAReplay(t *testing.T) {
 			steps, shown = append(steps, more...), append(shown, take(tx, more...)...)
 		}
 		snapshot := tx.Snapshot()
-		if slices.ContainsFunc(shown, func(s string) bool { return strings.HasPrefix(s, "swap") && strings.HasSuffix(s, "is-dir") }) {
-			t.Skip("a swap in a directory") // which is refused at once or at the commit, by who has made that
+		// A swap in a directory is refused at once or at the commit, by who has made that. It changed nothing, so the replay leaves it out.
+		for i, s := range slices.Backward(slices.Clone(shown)) {
+			if strings.HasPrefix(s, "swap") && strings.HasSuffix(s, "is-dir") {
+				steps, shown = slices.Delete(steps, i, i+1), slices.Delete(shown, i, i+1)
+			}
 		}
 		check(t, tx.Describe())
 		for range rapid.IntRange(1, 2).Draw(t, "commits") {
