@@ -21,4 +21,5 @@ Each was reproduced first, by hand or on Django's repository.
 - **`add -p` and `commit -v`** printed lines of a file that had only been appended to, and did not rely on it.
 
 The random test of rivals looked only at a file's first name. Widened to every name, it failed in 3 rounds of 40. Each time git had brought
-back the task's own copy beside the rival's version, which it left alone. The test now also fails if the copy takes that version's place.
+back the task's own copy beside the rival's version, which it left alone. The test now allows that alone: it fails if the old version
+was never held as a copy, or if it takes the new one's place.

@@ -8,15 +8,16 @@ import (
 
 // Each file begins with a line that names it and its version, which a rival raises at random. The task then gives up what was set
 // aside, and removes any copy of the old version that it had made. No git command may put one back in the file's place.
-// Under another name an old copy may come back, as from a stash, but not by a command that takes away the last copy of the new version.
+// Under another name one may come back, as from a stash, only if the task had it beside the file itself, and so as a copy and not a
+// rename. Even then, the command may not take away the last copy of the new version.
 func TestGitBringsBackNoOldVersion(t *testing.T) {
 	const perRound = 60
 	const helpers = `set +e; for f in a b c; do echo "$f 0" > $T/$f; done
 		old() { for f; do [ -f $f ] && read name n < $f && ! grep -qx "$name $n" $T/$name && echo $f; done; }
 		raise() { read _ n < $T/$1; echo "$1 $((n + 1))" > $T/$1; meanwhile "cp $T/$1 $1"; mews retry --show; for f in a b c x y; do mews drop $D/$f; done; rm -f $(old x y); }
 		held() { for f in a b c x y; do [ -n "$(old $f)" ] || head -n 1 $f; done; }
-		ousted() { for f in $(old x y); do echo "$stale" | grep -qx $f || { read name _ < $f; grep -qxf $T/$name $T/held && ! held | grep -qxf $T/$name && echo $f; }; done; }
-		try() { held > $T/held; stale=$(old x y); git "$@"; bad=$(old a b c; ousted); [ -z "$bad" ] || { echo "git $* brought back $bad" >&3; exit 9; }; }
+		ousted() { for f in $(old x y); do echo "$stale" | grep -qx $f || { read name n < $f; ! grep -qx "$name $n" $T/copied || { grep -qxf $T/$name $T/held && ! held | grep -qxf $T/$name; } && echo $f; }; done; }
+		try() { held > $T/held; stale=$(old x y); git "$@"; held | sort | uniq -d >> $T/copied; bad=$(old a b c; ousted); [ -z "$bad" ] || { echo "git $* brought back $bad" >&3; exit 9; }; }
 		exec 3>&2 > /dev/null 2>&1
 	`
 	steps := []string{
