@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/diff"
 	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/internal/access/repair"
 	"github.com/kestrel-works/mews/internal/access/search"
@@ -207,7 +208,7 @@ func (a *agent) hear() error {
 	return a.heard(notice)
 }
 
-// heard gives up whatever a notice leaves to do.
+// heard gives up whatever a notice leaves to do. It must have shown every change but a binary file's.
 func (a *agent) heard(notice *repair.Notice) error {
 	if notice == nil {
 		return a.nothingItSawHasChanged()
@@ -222,9 +223,12 @@ func (a *agent) heard(notice *repair.Notice) error {
 			_ = tx.Drop(c.Path.String()) // it may have gone with another
 		}
 	}
-	var unshown []client.View // as a binary file's change is
-	for _, c := range tx.Ungiven() {
-		unshown = append(unshown, client.View{Kind: client.Diff, Path: c.Path})
+	var unshown []client.View
+	for _, account := range diff.Accounts(tx, tx.Ungiven()) {
+		if text, _ := account.Diff(a.ctx, a.client, tx.Snapshot()); !strings.HasPrefix(text, "Binary files") {
+			return fmt.Errorf("the notice had room for the change to %s, but did not show it:\n%s", account.Path, indent(text))
+		}
+		unshown = append(unshown, client.View{Kind: client.Diff, Path: account.Path})
 	}
 	return tx.Given(unshown...)
 }
