@@ -32,7 +32,7 @@ var repairCases = map[string]runCase{
 	"a working directory lasts through a retry that has a directory there": {
 		flags: "--ignore *.o",
 		script: `mkdir -p d/sub/x; rm -r d; mkdir d d/sub; cd d/sub; test ! -e c; : > h.o; test ! -e c; ls > /dev/null
-			meanwhile 'echo 2 > d/sub/c'; (cd /; mews retry --show; mews drop $D/d); holds c 2; test -e h.o; ls | grep -x c; /bin/pwd -P; echo mine > h`,
+			meanwhile 'echo 2 > d/sub/c'; (cd /; mews retry --show; mews drop $D/d); holds c 2; test -e h.o; ls | grep -x c; /bin/pwd -P; readlink /proc/self/cwd | grep -v deleted; echo mine > h`,
 		then: "holds d/sub/h mine",
 	},
 	"one that has gone shows nothing old, and takes no work in silence": {

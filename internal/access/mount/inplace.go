@@ -199,7 +199,9 @@ func (m *Mount) outdateAll(c client.Change) (stale []outdated) {
 		}
 		m.changedBy(c)
 		for name := range n.absent {
-			stale = append(stale, outdated{dir: n, name: name})
+			if n.children[name] == nil { // or it has been made since, and may be a working directory
+				stale = append(stale, outdated{dir: n, name: name})
+			}
 		}
 		for name := range n.children {
 			stale = append(stale, m.outdateAll(client.Change{Path: c.Path.Join(name)})...)
