@@ -2,6 +2,7 @@
 //
 //	measure -mews BINARY -tree SOURCE -dir WORK solo    each CLI does one task, in mews and in a local clone, and repairs each kind of conflict
 //	measure -mews BINARY -tree SOURCE -dir WORK fleet   many do overlapping tasks: repaired in place, restarted, and on git worktrees
+//	measure -mews BINARY -tree SOURCE -dir WORK shell SCRIPT   anything else, beside the same commits
 //
 // WORK keeps the cluster and the git repository, so only the first run has to load the tree.
 package main
@@ -62,9 +63,9 @@ func main() {
 
 func run() (err error) {
 	l := &lab{ctx: context.Background()}
-	measure := map[string]func() error{"solo": l.solo, "fleet": l.fleet}[flag.Arg(0)]
+	measure := map[string]func() error{"solo": l.solo, "fleet": l.fleet, "shell": l.shellBesideCommits}[flag.Arg(0)]
 	if measure == nil || !filepath.IsAbs(*mews) || !filepath.IsAbs(*tree) || !filepath.IsAbs(*work) {
-		return errors.New("give -mews, -tree and -dir as absolute paths, and then solo or fleet")
+		return errors.New("give -mews, -tree and -dir as absolute paths, and then solo, fleet or shell")
 	}
 	for _, cli := range agents.All {
 		if slices.Contains(strings.Split(*names, ","), cli.Name) {
@@ -119,6 +120,17 @@ func (l *lab) shell(dir, script string, args ...string) (string, error) {
 		err = fmt.Errorf("%.60s: %w\n%s", script, err, out)
 	}
 	return string(out), err
+}
+
+func (l *lab) shellBesideCommits() error {
+	stop, err := l.stir()
+	if err != nil {
+		return err
+	}
+	defer stop()
+	out, err := l.shell(scratch(), flag.Arg(1))
+	fmt.Print(out)
+	return err
 }
 
 // megabytes is the disk that some directories take.
