@@ -139,6 +139,15 @@ var scripts = map[string]func(*stage){
 		s.lands()
 		s.treeHolds("b", "mine\n")
 	},
+	"a-model-that-only-has-to-hear-is-not-let-go": func(s *stage) {
+		s.call("cat a; echo mine > b")
+		for i := range 5 {
+			s.theyWrite("a", fmt.Sprintln(i+2))
+			s.task.Heard(s.told(s.task.Land, fmt.Sprint("+", i+2)))
+		}
+		s.lands()
+		s.treeHolds("b", "mine\n")
+	},
 	"an-old-notice-clears-no-later-change": func(s *stage) {
 		s.call("cat a; echo mine > b")
 		s.theyWrite("a", "2\n")

@@ -69,7 +69,7 @@ type Task struct {
 	stashed string // what the model was last told that git holds outside the work tree
 	inDoubt error  // of a commit that may have landed
 
-	stops, idleStops int // at which the model was kept going: in all, and since its last call
+	stops, idleStops int // at which the model was kept going: in all, and since it last made a call or heard a diff
 }
 
 // A Call is one use of a tool.
@@ -330,6 +330,9 @@ func (t *Task) Heard(n *Notice) {
 		told.shown[view.Path] = true
 	}
 	told.rest = true
+	if len(n.views) > 0 { // to have read a diff, and found nothing to mend, is not idle
+		t.idleStops = 0
+	}
 }
 
 // told is what the model has been given in one transaction.
