@@ -153,6 +153,7 @@ func (a *app) reportRetry(ctx context.Context, c *client.Client, tx *client.Txn,
 		var complete bool
 		if diffs--; diffs >= 0 && room > 0 {
 			text, complete = account.Diff(ctx, c, tx.Snapshot())
+			account = account.AsOf(ctx, c, tx.Snapshot())
 		}
 		if room -= len(text); complete {
 			shown = append(shown, account.View())

@@ -11,6 +11,10 @@ var repairCases = map[string]runCase{
 			mews retry --show; holds f 22; holds h 2; ls d | grep -q new; test ! -e d/a; holds g mine; mews check`,
 		says: "+22", then: "holds g mine",
 	},
+	"a name that has come and gone is not said to be created, nor one that is back to be deleted": {
+		script: `ls d; meanwhile ': > d/new; rm d/a'; meanwhile 'rm d/new; : > d/a'; mews retry --show 2> $T/told; cat $T/told
+			grep -q 'd/new: deleted' $T/told; grep -q 'd/a: created' $T/told`,
+	},
 	"a plain retry clears nothing": {
 		script: "holds f 1; echo mine > g; meanwhile 'echo 2 > f'; mews retry; holds f 2", code: exitConflict, then: "holds g 1",
 	},

@@ -68,6 +68,33 @@ func (a Account) sideAt(ctx context.Context, c *client.Client, at workspace.Time
 	return s, err
 }
 
+// AsOf is the account to put above a diff. A conflict names the first change to its path, and "created" would
+// mislead a reader if the path has gone again by the snapshot, as "deleted" would if it is back. Then this names the last change.
+func (a Account) AsOf(ctx context.Context, c *client.Client, now workspace.Timestamp) Account {
+	misleads := func(exists bool) bool {
+		return slices.ContainsFunc(a.Conflicts, func(c workspace.Conflict) bool {
+			return c.At <= now && (c.Effect == workspace.Created && !exists || (c.Effect == workspace.Deleted || c.Effect == workspace.Moved) && exists)
+		})
+	}
+	if !misleads(true) && !misleads(false) {
+		return a
+	} else if _, err := c.At(ctx, now).Lstat(a.Path.String()); err != nil && !errors.Is(err, workspace.NotExist) || !misleads(err == nil) {
+		return a
+	}
+	for commit, err := range c.HistoryAt(ctx, a.Path.String(), now) {
+		if err != nil || commit.At <= a.since {
+			break // the diff says how things stand all the same
+		} else if i := slices.IndexFunc(commit.Changes, func(c client.Changed) bool { return c.Path == a.Path && c.Kind != c.Was }); i >= 0 {
+			a.Conflicts = slices.Clone(a.Conflicts)
+			for j := range a.Conflicts {
+				a.Conflicts[j].Effect, a.Conflicts[j].By, a.Conflicts[j].At = commit.Changes[i].Effect, commit.Txn, commit.At
+			}
+			break
+		}
+	}
+	return a
+}
+
 // Diff shows the changes, from just before the first of them up to a snapshot.
 // It is complete if it leaves out nothing that the transaction had relied on.
 func (a Account) Diff(ctx context.Context, c *client.Client, now workspace.Timestamp) (text string, complete bool) {

@@ -120,7 +120,7 @@ func (r *report) show(account diff.Account) bool {
 	if !complete {
 		return false
 	}
-	if text = r.headline(account) + text; len(text) > r.room || r.readFound(account) != nil {
+	if text = r.headline(account.AsOf(r.ctx, r.client, r.tx.Snapshot())) + text; len(text) > r.room || r.readFound(account) != nil {
 		return false
 	}
 	r.room, r.views = r.room-len(text), append(r.views, account.View())
