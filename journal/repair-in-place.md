@@ -38,3 +38,21 @@ tasks would hold all that they had read against everyone, to save a turn that th
 **Each turn advances the snapshot.** Checking without advancing validates from the start every time, which with a search from the root
 costs more with every turn. Advancing validates each interval once.
 
+## What it saves, and what the fleet found
+
+Fifty real CLI processes did 100 overlapping tasks on 349,842 files, beside 100 commits a second ([how](../docs/performance.md#real-agents)).
+Starting again from nothing repeated 3,313 turns. Repair in place repeated 134, 142 and 139 in three runs, a twenty-fourth of that.
+The machine was shared with other work in all of them, so trust the turns more than the times.
+
+- **The first run broke the main line once.** The scripted model had lost a tool's result, because Codex puts a notice before it,
+  and wrote a syntax error. It saw its tests fail, and stopped all the same. That is what `--verify` is for, and the fleet ran without it.
+- **The second landed 99 of 100.** We let a model go after three stops in a row with no tool call. But in a busy package a model can
+  rightly read three diffs, find nothing to mend, and stop each time. A diff that has been heard now counts as progress.
+- **opencode took 85 s to start.** It asks git for the root commit, to name the project, which walked all the commits that the
+  cluster keeps. No small tree showed that. It now finds the name in `.git`, where it would have saved it.
+
+An independent record of faults under load found three more, each in a place where we had trusted a signal:
+
+- Claude Code exits with 0 on SIGINT, so half a change landed. Gemini does the same when it halts a loop. An exit with 0 now lands only if the model had stopped.
+- A write that an expired snapshot could not take made every retry fail, since a retry first staged all writes.
+- A name that had come and gone was announced as "created", above a line that said that nothing was there. The reader believed the first.
