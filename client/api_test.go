@@ -111,7 +111,9 @@ func TestBadRequests(t *testing.T) {
 		{"bad page", "List", &api.ListRequest{Snapshot: uint64(now), Path: "a", After: []byte("\xffjunk")}, invalid, ""},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			err := conn.Invoke(t.Context(), "/mews.v1.Mews/"+test.method, test.req, &api.BeginRequest{})
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute) // the node's own 30 s would make this a test of speed
+			defer cancel()
+			err := conn.Invoke(ctx, "/mews.v1.Mews/"+test.method, test.req, &api.BeginRequest{})
 			wantError(t, api.FromStatus(err), test.kind, test.mentions)
 		})
 	}
