@@ -65,9 +65,12 @@ type Coordinator struct {
 func (c *Coordinator) Commit(ctx context.Context, t *Txn) (workspace.Outcome, Page, error) {
 	j := &job{Coordinator: c, Txn: t}
 	record, err := j.run(ctx)
-	if errors.Is(err, workspace.Expired) {
+	switch {
+	case err == nil:
+	case errors.Is(err, workspace.Unavailable), errors.Is(err, workspace.Overloaded), errors.Is(err, ctx.Err()): // the client is left in doubt
+	case errors.Is(err, workspace.Expired):
 		record, err = c.abort(ctx, t.id, workspace.Expired)
-	} else if errors.Is(err, workspace.NoSpace) {
+	default:
 		record, err = c.refuseUnlessDecided(ctx, t.id, err)
 	}
 	if err != nil {

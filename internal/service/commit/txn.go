@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/zeebo/blake3"
 
@@ -66,6 +67,9 @@ func Parse(ctx context.Context, r *api.CommitRequest, identity string) (*Txn, er
 	}
 	if len(r.Author) > workspace.MaxAuthorBytes {
 		return nil, workspace.Errorf(workspace.TooLarge, "an author of %d bytes is over the limit of %d", len(r.Author), workspace.MaxAuthorBytes)
+	}
+	if !utf8.ValidString(r.Message) || !utf8.ValidString(r.Author) { // JSON could not carry it to the readers of the log
+		return nil, workspace.Errorf(workspace.Invalid, "the message and the author must be UTF-8")
 	}
 	t, err := parseWork(ctx, workspace.Timestamp(r.Snapshot), r.Reads, r.Changes)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -156,7 +157,9 @@ func (g *Gateway) addMessages(ctx context.Context, commits []*api.Commit) error 
 		response, err := g.Router.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Recall{Recall: recall}})
 		for i, record := range response.GetOutcomes() {
 			c, d := commits[i], record.GetDecision()
-			c.Message, c.Author, c.Identity = d.GetMessage(), d.GetAuthor(), d.GetIdentity()
+			// Earlier versions stored any bytes, which JSON cannot carry.
+			c.Message, c.Author = strings.ToValidUTF8(d.GetMessage(), "\uFFFD"), strings.ToValidUTF8(d.GetAuthor(), "\uFFFD")
+			c.Identity = d.GetIdentity()
 		}
 		return err
 	})
