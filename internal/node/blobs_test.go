@@ -98,6 +98,7 @@ func dueForRewrite(t *testing.T, c Config) (name string) {
 		t.Fatal(err)
 	}
 	key := func(i int) []byte { return keys.Node(string(rune('A' + i))) }
+	err = db.Set(keys.Node("format"), []byte(format), nil)
 	for i := range 50 {
 		err = errors.Join(err, db.Set(key(i), make([]byte, 8<<10), nil))
 	}

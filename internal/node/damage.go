@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -57,8 +58,11 @@ func inspect(disk vfs.FS, dir string) error {
 	if err != nil && strings.Contains(err.Error(), "format major version") { // Pebble has no other way to say it
 		return workspace.Errorf(workspace.Invalid, "%s has data in a format that this mews does not read; use the version that wrote it (%v)", dir, err)
 	}
-	if err != nil || !store.Exists {
+	if err != nil {
 		return unreadable(err)
+	}
+	if err := checkFiles(disk, dir, store.Exists); err != nil || !store.Exists {
+		return err
 	}
 	file, err := disk.Open(store.ManifestFilename)
 	if err != nil {
@@ -83,6 +87,23 @@ func inspect(disk vfs.FS, dir string) error {
 			return fmt.Errorf("%w: %s, at byte %d: %w", workspace.Corrupt, store.ManifestFilename, start, err)
 		}
 	}
+}
+
+// checkFiles finds two losses that Pebble passes over. With no manifest it makes a new store, deletes the
+// tables, and replays the log on nothing. With no log it opens without the latest writes. A store has
+// its manifest before its first log, and from before its first table it is never without a log.
+func checkFiles(disk vfs.FS, dir string, hasManifest bool) error {
+	names, err := disk.List(dir)
+	has := func(suffix string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, suffix) })
+	}
+	switch hasTables := has(".sst") || has(".blob"); {
+	case !hasManifest && (hasTables || has(".log")):
+		return fmt.Errorf("%w: %s has data, but no marker.manifest file", workspace.Corrupt, dir)
+	case hasTables && !has(".log"):
+		return fmt.Errorf("%w: %s has tables, but no log", workspace.Corrupt, dir)
+	}
+	return err
 }
 
 // torn reports whether the record that starts at an offset runs off the end of the file.

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kestrel-works/mews/internal/service/oracle"
@@ -11,3 +13,6 @@ func (n *Node) Clock() *oracle.Clock { return n.gateway.Clock }
 
 // Store is all that the node keeps.
 func (n *Node) Store() pebble.Reader { return n.store.DB }
+
+// Sweep is that of the node's steward, in office or not.
+func (n *Node) Sweep(ctx context.Context) error { return n.steward.Sweep(ctx) }

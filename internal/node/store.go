@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-works/mews/internal/replication"
 	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -128,18 +129,22 @@ type noRecycling struct {
 
 type archiver struct{ pebble.ArchiveCleaner }
 
+// checkFormat gives a new store its format. That is its first key, so one that has only others has lost its beginning.
 func (s *store) checkFormat(dir string) error {
-	found, closer, err := s.Get(keys.Node("format"))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return s.Set(keys.Node("format"), []byte(format), pebble.Sync)
-	} else if err != nil {
+	var stored string
+	found, err := statepb.Get(s, keys.Node("format"), func(value []byte) error { stored = string(value); return nil })
+	switch {
+	case err != nil || stored == format:
+		return err
+	case found:
+		return workspace.Errorf(workspace.Invalid, "%s has data in format %q, and this mews reads only %q; use the version that wrote it", dir, stored, format)
+	}
+	if err := statepb.Each(s, keys.Extent{}, func(_, _ []byte) error {
+		return fmt.Errorf("%w: the beginning of the store's history is missing", workspace.Corrupt)
+	}); err != nil {
 		return err
 	}
-	defer closer.Close()
-	if string(found) != format {
-		return workspace.Errorf(workspace.Invalid, "%s has data in format %q, and this mews reads only %q; use the version that wrote it", dir, found, format)
-	}
-	return nil
+	return s.Set(keys.Node("format"), []byte(format), pebble.Sync)
 }
 
 // close is told why the node has stopped.

@@ -29,7 +29,11 @@ const (
 
 // Send returns the answer of a replica that owns all of span, or ErrSplit.
 func (r *Router) Send(ctx context.Context, span keys.Span, request *peerpb.Request) (*peerpb.Response, error) {
-	c := &call{Router: r, span: span, request: request}
+	return (&call{Router: r, span: span, request: request}).send(ctx)
+}
+
+func (c *call) send(ctx context.Context) (*peerpb.Response, error) {
+	r, span, request := c.Router, c.span, c.request
 	request.Span, request.Account = statepb.FromSpan(span), account.Of(ctx)
 	request.Cluster, c.self = r.Directory.Self()
 	delay := hedgeCommand
@@ -88,12 +92,14 @@ type call struct {
 	span        keys.Span
 	request     *peerpb.Request
 	needsLeader bool
-	anyOne      bool // ask a replica picked at random
+	anyOne      bool           // ask a replica picked at random
+	except      statepb.NodeID // is not to be asked
 	cancel      context.CancelFunc
 
 	mu       sync.Mutex
 	inFlight []statepb.NodeID // oldest first
 	answered bool
+	answerer statepb.NodeID
 	response *peerpb.Response
 	err      error // the answer, or until there is one, the latest failure
 }
@@ -139,7 +145,7 @@ func (c *call) claim(route *directory.Route, tried []statepb.NodeID) (best state
 	lowest := 0
 	for _, replica := range route.Shard.Electors() {
 		node := statepb.NodeOf(replica)
-		if slices.Contains(tried, node) || slices.Contains(c.inFlight, node) {
+		if node == c.except || slices.Contains(tried, node) || slices.Contains(c.inFlight, node) {
 			continue
 		}
 		if cost := c.cost(node, route); best == 0 || cost < lowest {
@@ -234,7 +240,7 @@ func (c *call) finish(node statepb.NodeID, response *peerpb.Response, err error)
 	if c.answered {
 		return
 	}
-	c.answered, c.response, c.err = true, response, err
+	c.answered, c.answerer, c.response, c.err = true, node, response, err
 	c.cancel()
 	if response.GetOutdated() {
 		return // every replica may have been waiting for the same commit

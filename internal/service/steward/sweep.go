@@ -34,7 +34,7 @@ func (s *Steward) sweepForever(ctx context.Context) {
 //
 //  1. Raise every tree shard's floor, so that no commit can come to name a chunk
 //     touched before it. Close the outcomes, so that no old transaction can commit.
-//  2. Note the chunks that versions and intents name, and the oldest intent.
+//  2. Note the chunks that versions and intents name, and the oldest intent, on two replicas of each shard.
 //  3. Drop the other chunks, each unless it has been touched since the floor.
 //     Forget the outcomes that are closed, and older than every intent.
 //
@@ -89,17 +89,7 @@ func (s *Steward) collect(ctx context.Context, section keys.Span, c *statepb.Col
 
 func (s *Steward) census(ctx context.Context, section keys.Span, below workspace.Timestamp, fn func(context.Context, keys.Span, *peerpb.Response) error) error {
 	return s.each(ctx, section, func(ctx context.Context, span keys.Span) error {
-		for span.Start != "" {
-			page, err := s.Router.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Census{Census: &peerpb.Census{Below: uint64(below)}}})
-			if err == nil {
-				err = fn(ctx, span, page)
-			}
-			if err != nil {
-				return err
-			}
-			span.Start = keys.Key(page.Next)
-		}
-		return nil
+		return s.Router.Census(ctx, span, &peerpb.Census{Below: uint64(below)}, func(part keys.Span, page *peerpb.Response) error { return fn(ctx, part, page) })
 	})
 }
 
