@@ -121,7 +121,8 @@ func (s *step) collectOutcomes() error {
 		if budget--; budget < 0 {
 			return errEnough
 		}
-		s.Freed.Add(int64(len(it.Key()) + len(it.Value())))
+		value := it.LazyValue() // which knows its length without being read
+		s.Freed.Add(int64(len(it.Key()) + value.Len()))
 		_ = s.batch.Delete(it.Key(), nil)
 		ok = it.Next()
 	}

@@ -11,15 +11,25 @@ import (
 
 // Load reads the message stored at key into m, and reports whether there was one.
 func Load(r pebble.Reader, key []byte, m Message) (bool, error) {
+	return Get(r, key, m.UnmarshalVT)
+}
+
+// Get calls decode with the value at key, if there is one. The value lasts only for the call.
+//
+// Use it in place of Pebble's Get. When that cannot read a long value it returns an
+// empty one and no error, and only the closer tells.
+func Get(r pebble.Reader, key []byte, decode func(value []byte) error) (found bool, _ error) {
 	value, closer, err := r.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	defer closer.Close()
-	if err := m.UnmarshalVT(value); err != nil {
-		return false, fmt.Errorf("decoding %q: %w", key, err)
+	decodeErr := decode(value)
+	if err := closer.Close(); err != nil {
+		return false, fmt.Errorf("reading %q: %w", key, err)
+	} else if decodeErr != nil {
+		return false, fmt.Errorf("decoding %q: %w", key, decodeErr)
 	}
 	return true, nil
 }
