@@ -44,6 +44,10 @@ func TestRunWithANarrowToken(t *testing.T) {
 		t.Fatalf("what was refused kept the rest from landing: %s", got)
 	}
 
+	// What may only be read can be given another name, and what may not be listed does not keep a program reading.
+	s.must(t, readsOn+`ln f d/linked; ln g g.tmp; mv g.tmp d/moved; refused sh -c 'echo 2 >> d/linked'; git status -s; reads_on ..`, "--ignore", "*.tmp")
+	s.must(t, "holds d/linked 1; holds d/moved 1")
+
 	got = s.run(t, "holds d/a 2; echo 3 > d/a; mews token revoke $MEWS_TOKEN --token "+cluster.Token()+" >&2; cat d/sub/c")
 	_, kept, _ := strings.Cut(got.stderr, "export MEWS_TXN=")
 	if got.code != exitError || kept == "" || !strings.Contains(got.stderr, "revoked") {

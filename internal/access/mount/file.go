@@ -296,7 +296,7 @@ func (n *node) stage() (err error) {
 	case n.dirty:
 		var file io.ReaderAt
 		if file, err = n.content(); err == nil {
-			err = n.put(io.NewSectionReader(file, 0, n.size))
+			err = n.put(io.NewSectionReader(file, 0, n.size), n.trackedNames()...)
 		}
 	case len(n.pending) > 0:
 		err = n.m.tx.Append(name, n.pending)
@@ -313,12 +313,12 @@ func (n *node) stage() (err error) {
 	return err
 }
 
-func (n *node) put(data io.Reader) error {
+func (n *node) put(data io.Reader, names ...*node) error {
 	content, err := n.m.tx.Upload(data)
 	if err != nil {
 		return err
 	}
-	for _, name := range n.trackedNames() {
+	for _, name := range names {
 		if err := n.m.tx.WriteContent(name.path().String(), content, os.FileMode(n.mode&0o777)); err != nil {
 			return err
 		}

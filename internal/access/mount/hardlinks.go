@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"context"
+	"io"
 	"slices"
 	"syscall"
 
@@ -99,4 +100,21 @@ func (n *node) unlinked() {
 	n.links--
 	n.gone = n.links == 0
 	_ = n.mark(n.unfinished) // if its marker cannot follow, that stays at the old name
+}
+
+// stageAt stages a file at a new name alone. Its other names hold that content already, and the token may not be allowed to write them.
+func (n *node) stageAt(name *node) error {
+	content, err := n.content()
+	if err == nil {
+		err = n.put(io.NewSectionReader(content, 0, n.size), name)
+	}
+	if n.opens == 0 {
+		n.closeFiles()
+	}
+	if err != nil {
+		name.local = true
+		return err
+	}
+	n.m.ignores.changed(name.name)
+	return nil
 }

@@ -22,6 +22,7 @@ type dirHandle struct {
 	dir     *node
 	entries []fuse.DirEntry
 	next    uint64
+	failed  bool              // at the last read
 	call    *control.Exchange // if it was opened to make one
 	from    control.Caller
 	calling sync.Once
@@ -46,11 +47,15 @@ func (h *dirHandle) Seekdir(_ context.Context, off uint64) syscall.Errno {
 }
 
 func (h *dirHandle) Readdirent(ctx context.Context) (_ *fuse.DirEntry, errno syscall.Errno) {
-	if h.entries == nil {
+	if h.failed { // some programs read on after an error until they are given the end
+		h.failed = false
+		return nil, 0
+	} else if h.entries == nil {
 		v := h.dir.m.viewerOf(ctx)
 		if h.entries, errno = h.dir.entries(ctx, v); errno == 0 {
 			h.entries, errno = h.dir.withMarker(ctx, v, h.entries)
 		}
+		h.failed = errno != 0
 	}
 	if h.next >= uint64(len(h.entries)) {
 		return nil, errno

@@ -122,7 +122,10 @@ func (n *node) trackFile() error {
 	} else if file != n && !slices.Contains(file.treeNames, n) {
 		file.treeNames = append(file.treeNames, n)
 	}
-	n.local, n.inherited, file.dirty = false, false, true
+	if n.local, n.inherited = false, false; !file.dirty && len(file.trackedNames()) > 1 {
+		return file.stageAt(n)
+	}
+	file.dirty = true
 	if n.m.markUnstaged(file, true); file.opens == 0 {
 		return file.release()
 	}

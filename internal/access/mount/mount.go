@@ -79,6 +79,7 @@ type Mount struct {
 	began      Tick
 	layer      *layer.Layer
 	dir        string
+	point      mountPoint
 	root       *node
 	server     *fuse.Server
 	attachment *client.Attachment
@@ -110,7 +111,7 @@ type Mount struct {
 	shared   map[uint64]*node         // the inherited files that have hard links, by inode number
 }
 
-// New mounts tx at dir, which must be empty.
+// New mounts tx at dir, which must be empty. This process should not go there itself: see [Mount.AllowOwnUse].
 func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Options) (_ *Mount, err error) {
 	m := &Mount{
 		Options: o, Control: new(control.Mux), ctx: ctx, client: c, tx: tx.As(""), first: tx.ID(), began: Now(), dir: dir, released: make(chan struct{}, 1),
@@ -122,6 +123,9 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 	if m.Warn == nil {
 		m.Warn = func(error) {}
 	}
+	if m.point, err = newMountPoint(dir); err != nil {
+		return nil, err
+	}
 	if m.attachment, err = tx.Proxy().Attach(); err != nil {
 		return nil, err
 	}
@@ -132,14 +136,14 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 	m.openLayer()
 	options := &fs.Options{
 		MountOptions: fuse.MountOptions{
-			FsName: "mews", Name: "mews", DirectMount: true, AllowOther: o.AllowOther, MaxWrite: 1 << 20, MaxBackground: 64, Logger: log.New(os.Stderr, "mews: ", 0),
+			FsName: m.point.source, Name: "mews", DirectMount: true, AllowOther: o.AllowOther, MaxWrite: 1 << 20, MaxBackground: 64, Logger: log.New(os.Stderr, "mews: ", 0),
 			DisableReadDirPlus: true, DisableXAttrs: true, DisableSplice: true, ExplicitDataCacheControl: true, ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_IOCTL_DIR,
 		},
-		UID: uint32(os.Getuid()), GID: uint32(os.Getgid()), NullPermissions: true, NegativeTimeout: new(forever), RootStableAttr: &fs.StableAttr{Ino: 1},
+		NullPermissions: true, NegativeTimeout: new(forever), RootStableAttr: &fs.StableAttr{Ino: 1},
 	}
-	if m.server, err = fuse.NewServer(asOwner{markAppends{fs.NewNodeFS(m.root, options)}}, dir, &options.MountOptions); err == nil {
+	if m.server, err = fuse.NewServer(asOwner{markAppends{fs.NewNodeFS(m.root, options)}}, m.point.dir, &options.MountOptions); err == nil {
+		keepDeviceFromChildren()
 		go m.server.Serve()
-		err = m.server.WaitMount()
 	}
 	if err != nil {
 		m.attachment.Close(true)
@@ -210,7 +214,7 @@ func (m *Mount) Close() error {
 	m.closed = true
 	unfinished := m.beingWritten() // now, because a program whose next write is refused will close its file
 	m.names.Unlock()
-	Detach(m.dir)
+	m.point.detach()
 	m.names.Lock()
 	defer m.names.Unlock()
 	err := cmp.Or(m.stageLocked(), lost)

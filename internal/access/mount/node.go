@@ -184,6 +184,7 @@ func (n *node) refresh() error {
 
 func (n *node) fill(a *fuse.Attr) {
 	*a = fuse.Attr{Ino: n.ino, Mode: n.mode, Size: uint64(n.size), Blocks: uint64(n.size+511) / 512, Blksize: 64 << 10, Nlink: uint32(max(n.links, 1))}
+	a.Owner = owner // go-fuse fills it in for some answers, but not for that to a change of attributes
 	if n.gone {
 		a.Nlink = 0
 	}

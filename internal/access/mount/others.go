@@ -11,11 +11,14 @@ import (
 // The kernel lets only the user who mounted enter, unless Options.AllowOther is set. The tree has no owners,
 // so whoever may enter has the owner's rights to everything, whatever their user is here or in a container.
 
+// owner is whom every entry is shown to belong to.
+var owner = fuse.Owner{Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())}
+
 // asOwner answers access(2) as it would for the user who mounted. Otherwise "test -w" would deny to others what an open grants them.
 type asOwner struct{ fuse.RawFileSystem }
 
 func (o asOwner) Access(cancel <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	in.Uid = uint32(os.Getuid())
+	in.Uid = owner.Uid
 	return o.RawFileSystem.Access(cancel, in)
 }
 

@@ -42,6 +42,7 @@ func TestPosix(t *testing.T) {
 			})
 			must(t, err)
 			t.Cleanup(func() { mount.Detach(dir) })
+			must(t, m.AllowOwnUse())
 			for _, kind := range []string{"tracked", "ignored"} {
 				must(t, os.MkdirAll(filepath.Join(dir, name, kind), 0o755))
 				t.Run(kind, func(t *testing.T) {

@@ -45,6 +45,7 @@ func newStage(t *testing.T, c *client.Client) *stage {
 	})
 	s.must(err)
 	t.Cleanup(func() { _ = s.mount.Close() })
+	s.must(s.mount.AllowOwnUse())
 	s.task = repair.New(c, s.mount, repair.Options{Dir: workspace.Path(s.top), Message: func() string { return "" }, Notef: t.Logf})
 	for started := mount.Now(); mount.Now() == started; { // so that this process is older than the first call
 		time.Sleep(time.Millisecond)

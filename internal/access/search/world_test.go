@@ -219,6 +219,7 @@ func (w *world) mounted(edits []change, fn func(root string)) *task {
 	})
 	must(w, err)
 	defer func() { must(w, m.Close()) }()
+	must(w, m.AllowOwnUse())
 	fn(dir)
 	return k
 }

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// Root may do what others may not, and mounts without fusermount. So as root, the tests of a mount prove too little.
+const nobody = "setpriv --reuid 65534 --regid 65534 --clear-groups "
+
+// runAsUser is [shell.run] for a user who is not root.
+func (s *shell) runAsUser(t *testing.T, script string, flags ...string) ran {
+	if os.Geteuid() != 0 {
+		return s.run(t, script, flags...)
+	}
+	return s.startAsUser(t, append(append([]string{"mews", "run", "-C", s.dir}, flags...), "--", "sh", "-c", prelude+script)...)
+}
+
+func (s *shell) startAsUser(t *testing.T, command ...string) ran {
+	if os.Geteuid() != 0 {
+		return s.start(t, command[0], command[1:]...)
+	}
+	for _, tool := range []string{"setpriv", "fusermount3"} {
+		if _, err := exec.LookPath(tool); err != nil {
+			t.Skip(err)
+		}
+	}
+	check(t, os.Chmod(filepath.Dir(s.temp), 0o755))
+	check(t, os.Chown(s.temp, 65534, 65534))
+	start := []string{"sh", "-ec", `[ -e bin ] || { mkdir bin; ln $(command -v mews) bin || cp $(command -v mews) bin; }
+		export HOME=$T PATH=$T/bin:/usr/local/bin:/usr/bin:/bin; exec ` + nobody + `"$@"`, "sh"}
+	if info, err := os.Stat("/dev/fuse"); err == nil && info.Mode().Perm()&0o006 != 0o006 {
+		// Distributions let everyone open the device. Where this machine does not, the test has one that only it sees.
+		start = append([]string{"unshare", "-m", "sh", "-ec", `mkdir -p dev; mount -t tmpfs dev dev; mknod -m 666 dev/fuse c 10 229
+			mount --bind dev/fuse /dev/fuse; exec "$@"`, "sh"}, start...)
+	}
+	return s.start(t, start[0], append(start[1:], command...)...)
+}
+
+var userCases = map[string]runCase{
+	"copies keep their modes and times": {
+		script: `echo 2 > $T/new; { cp -p f p; cp -a d e; cp -al d l; install -p g i; sed -i s/1/2/ f; cp -p $T/new new; } 2> $T/errors; test ! -s $T/errors`,
+		then:   "holds p 1; holds e/sub/c 1; holds l/a 1; holds i 1; holds f 2; holds new 2",
+	},
+	"a file is still its user's after a change of mode": {
+		script: `chmod 600 f; touch -d 2020-01-01 f; chgrp $(id -g) f; dd if=f iflag=noatime status=none; ln -s f l; touch -h l; ln l again`,
+	},
+}
+
+func TestAnOrdinaryUserWorksInAMount(t *testing.T) {
+	cluster := startForRuns(t)
+	cases := maps.Clone(userCases)
+	for _, name := range []string{
+		"the mount and the commands see each other's work", "a file follows its renames while it is open", "what leaves an ignored name is committed",
+		"the command may commit by itself", "a retry starts afresh", "a recursive grep relies on no more than its result",
+	} {
+		cases[name] = runCases[name]
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			if got := s.runAsUser(t, c.script, strings.Fields(c.flags)...); c.script == "" || got.code != c.code {
+				t.Fatalf("want exit code %d, got %s", c.code, got)
+			} else if got = s.runAsUser(t, c.then); got.code != exitDone {
+				t.Fatalf("%s: %s", c.then, got)
+			}
+		})
+	}
+	t.Run("a mount point may be a link", func(t *testing.T) {
+		t.Parallel()
+		if got := cluster.newShell(t).startAsUser(t, "sh", "-c", prelude+`mkdir real; ln -s real m; mkfifo ready
+			mews mount m > ready & read _ < ready; holds m/$D/f 1; kill $!; wait $!; test -z "$(ls real)"`); got.code != exitDone {
+			t.Fatal(got)
+		}
+	})
+}
