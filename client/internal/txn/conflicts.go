@@ -15,11 +15,13 @@ type openConflicts struct {
 	within, via map[workspace.Path]int
 	// halves counts those that belong to summaries.
 	halves map[half]int
+	// somewhereIn counts those that say only that something has changed under a directory.
+	somewhereIn map[workspace.Path]int
 }
 
 func (o *openConflicts) add(c workspace.Conflict) {
 	if o.byPath == nil {
-		*o = openConflicts{map[workspace.Path][]workspace.Conflict{}, map[workspace.Path]int{}, map[workspace.Path]int{}, map[half]int{}}
+		*o = openConflicts{map[workspace.Path][]workspace.Conflict{}, map[workspace.Path]int{}, map[workspace.Path]int{}, map[half]int{}, map[workspace.Path]int{}}
 	}
 	o.byPath[c.Path] = append(o.byPath[c.Path], c)
 	o.count(c, +1)
@@ -38,7 +40,9 @@ func (o *openConflicts) remove(c workspace.Conflict) {
 
 func (o *openConflicts) count(c workspace.Conflict, n int) {
 	o.halves[half{c.Why, c.More}] += n
-	o.via[c.Via] += n
+	if o.via[c.Via] += n; c.OfResult() {
+		o.somewhereIn[c.Path] += n
+	}
 	o.within[c.Path] += n
 	for dir := range c.Path.Ancestors() {
 		o.within[dir] += n
@@ -118,11 +122,17 @@ func overChange(c workspace.Conflict) bool {
 }
 
 // MayChange refuses a change at p if that would cover another's change which the agent has not been given.
+// Where it is known only that a directory's listing or search differs, that change may be at any path under it.
 func (d *Draft) MayChange(p workspace.Path) error {
-	if d.open.within[p] == 0 {
+	open := d.open.byPath[p]
+	for dir := p; len(open) == 0 && dir != workspace.Root; {
+		if dir = dir.Parent(); d.open.somewhereIn[dir] > 0 {
+			open = d.open.byPath[dir]
+		}
+	}
+	if len(open) == 0 && d.open.within[p] == 0 {
 		return nil
 	}
-	open := d.open.byPath[p]
 	if len(open) == 0 {
 		open = slices.DeleteFunc(d.Ungiven(), func(c workspace.Conflict) bool { return !p.Contains(c.Path) })
 	}

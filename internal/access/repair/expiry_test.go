@@ -66,6 +66,11 @@ func TestAnExpiredSnapshotIsAnOrdinaryRetry(t *testing.T) {
 			t.Errorf("the notice lacks %q:\n%s", want, notice.Text)
 		}
 	}
+	for _, blind := range []string{"echo mine > d/new", "rm d/new", "mv mine d/new"} { // nothing says which name in d is the new one
+		if call(blind) == nil {
+			t.Errorf("%q has covered a file that the model does not know of", blind)
+		}
+	}
 	task.Heard(notice)
 	must(call("cat d/later >> mine; ls d | grep new"))
 	if notice, err = task.Land(t.Context(), 8000); err != nil || notice != nil || task.Landed().At == 0 {
