@@ -42,7 +42,8 @@ If CMD exits with 0, what it changed is committed. If not, that is discarded, an
 exits as CMD did. After a conflict (exit 75) the work is kept, for "mews retry".
 
 If CMD is a coding agent that mews knows, it follows, and a conflict is put before the
-model, which mends it in the same conversation. Its work lands when the model stops.
+model, which mends it in the same conversation. Its work lands when the model stops,
+and is kept if the agent ends in any other way.
 
 CMD has MEWS_TXN set, so "mews grep", "swap" and "check" join its transaction.
 New files that a .gitignore or .mewsignore matches stay local, and are there for the next run.
@@ -184,6 +185,8 @@ func (a *attempt) end(ctx context.Context, finished bool, err, unlanded error) e
 		return a.task.InDoubt()
 	case err != nil && errors.Is(failure, workspace.Unauthenticated): // through no fault of the work's
 		return errors.Join(fmt.Errorf("nothing was committed: %w", failure), unlanded)
+	case err != nil && a.session != nil && len(tx.Changes()) > 0: // a rate limit or Ctrl-C is no verdict on an agent's work
+		return err
 	case err != nil:
 		return cmp.Or(tx.Discard(), err)
 	case unlanded != nil:
@@ -252,6 +255,8 @@ func (r *runner) conclude(tx *client.Txn, err error) error {
 		return err
 	}
 	r.notef("mews: the work is kept; to carry on with it: export MEWS_TXN=%s", tx.ID())
-	r.txn = tx.ID().String()
+	if r.txn = tx.ID().String(); r.harness != nil {
+		r.notef(`mews: "mews diff" then shows it, "mews commit" lands it as it is, and "mews abort" discards it`)
+	}
 	return r.reportFailure(tx.ID(), err)
 }
