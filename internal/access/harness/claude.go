@@ -187,7 +187,7 @@ func (call claudeCall) command(dir string) string {
 	case call.Tool == "Agent":
 		return "" // the subagent's own calls do the reading
 	case path != "" && (call.Tool != "Read" || len(call.Input) == 1):
-		return call.Tool + " " + path
+		return call.Tool + " " + repair.ShellWord(path)
 	}
 	input, _ := json.Marshal(call.Input) // it came from JSON, and the keys are sorted
 	return call.Tool + " " + strings.ReplaceAll(string(input), `"`+dir+"/", `"`)

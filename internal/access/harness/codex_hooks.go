@@ -136,7 +136,7 @@ func (e codexEvent) command() string {
 	case e.Tool == "apply_patch":
 		words := []string{e.Tool}
 		for _, match := range patchedFile.FindAllStringSubmatch(input.Command, -1) {
-			words = append(words, match[1])
+			words = append(words, repair.ShellWord(match[1]))
 		}
 		return strings.Join(words, " ")
 	case strings.HasSuffix(e.Tool, "_agent"):

@@ -58,6 +58,7 @@ func pluginURL(l *Launch, name string) string {
 type pluginEvent struct {
 	Kind        string
 	ID, Command string   // of a call
+	File        string   // the whole of which it works on, if its Command is only the tool's name
 	Dir         string   // where a shell command runs
 	Session     string   // at a turn, the main conversation; at a start, any other
 	After       string   // at a turn, the conversation's last message
@@ -91,7 +92,9 @@ func (p *pluginHooks) handle(ctx context.Context, task *repair.Task, e pluginEve
 	case "start":
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.calls = append(p.calls, e.ID)
+		if p.calls = append(p.calls, e.ID); e.File != "" {
+			e.Command += " " + repair.ShellWord(e.File)
+		}
 		if err := task.Started(repair.Call{ID: e.ID, Conversation: e.Session, Command: e.Command}); err != nil {
 			return pluginReply{Denied: err.Error()}, nil //nolint:nilerr // it is for the model
 		} else if e.Dir != "" {

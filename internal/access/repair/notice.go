@@ -176,6 +176,9 @@ func (r *report) toRun(commands []string, p workspace.Path) string {
 	for _, command := range commands {
 		name := quoted([]string{command})
 		if dirs := r.yetToRunIn(r.tx, command, p); len(dirs) > 0 && len(r.ranIn[command]) > 1 {
+			for i, dir := range dirs {
+				dirs[i] = ShellWord(dir)
+			}
 			name += " (in " + strings.Join(dirs, " and in ") + ")"
 		}
 		names = append(names, name)
@@ -189,7 +192,7 @@ func (r *report) toDo(room int) string {
 	for _, c := range r.tx.Changes() {
 		if c.SetAside {
 			items = append(items, fmt.Sprintf("Your own change to %s is no longer there. Read it, and make that change again on top of theirs. "+
-				"(`mews cat --mine %[2]s` prints your version, and `mews drop %[2]s` gives the change up.)", r.relative(c.Path), workspace.OneLine(string(c.Path))))
+				"(`mews cat --mine %[2]s` prints your version, and `mews drop %[2]s` gives the change up.)", r.relative(c.Path), argument(c.Path)))
 		}
 	}
 	for _, commands := range slices.Sorted(maps.Keys(r.left)) {
@@ -200,7 +203,7 @@ func (r *report) toDo(room int) string {
 	}
 	for _, c := range r.left[""] {
 		items = append(items, fmt.Sprintf("The change to %s by %s is not shown here. Run `mews cat %s`, or `mews retry --show` for all the diffs.",
-			r.relative(c.Path), r.author(c.By), workspace.OneLine(string(c.Path))))
+			r.relative(c.Path), r.author(c.By), argument(c.Path)))
 	}
 	var text string
 	for i, item := range items {

@@ -52,6 +52,7 @@ export function describe(tool, args = {}) {
   }
   const file = args.filePath ?? args.file_path;
   const isWhole = file && (!/^read/.test(tool) || Object.keys(args).length === 1);
-  const subject = isWhole ? file : JSON.stringify(Object.fromEntries(Object.entries(args).sort()));
-  return { command: `${tool} ${subject}`.replaceAll(launch.dir + "/", "") };
+  const relative = (text) => String(text).replaceAll(launch.dir + "/", "");
+  if (isWhole) return { command: tool, file: relative(file) };
+  return { command: relative(`${tool} ${JSON.stringify(Object.fromEntries(Object.entries(args).sort()))}`) };
 }
