@@ -205,8 +205,10 @@ func (m *Matcher) mostFileMiB() int {
 	if _, plain := m.line.LiteralPrefix(); plain {
 		return 4 << 10
 	}
-	return 256
+	return leastFileLimitMiB
 }
+
+const leastFileLimitMiB = 256
 
 // A grep is a search of one file.
 type grep struct {

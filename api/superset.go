@@ -24,6 +24,10 @@ type doubts struct {
 // wideMarks start a file that tools transcode before they search it.
 var wideMarks = [][]byte{[]byte("\xff\xfe"), []byte("\xfe\xff"), []byte("\x00\x00\xfe\xff")}
 
+func startsWide(data []byte) bool {
+	return slices.ContainsFunc(wideMarks, func(mark []byte) bool { return bytes.HasPrefix(data, mark) })
+}
+
 // turkishIs are cases of i to the C library, though not to Unicode's simple folding.
 var turkishIs = [][]byte{[]byte("ı"), []byte("İ")}
 
@@ -52,8 +56,7 @@ func (g *grep) tryLoosely(ctx context.Context, line []byte) {
 
 // settle replaces matches that are in doubt. It gives one reason for all, so that the result changes as seldom as it can.
 func (g *grep) settle() {
-	wide := slices.ContainsFunc(wideMarks, func(mark []byte) bool { return bytes.HasPrefix(g.head, mark) })
-	if found := len(g.found) > 0; wide || found && (g.notText || g.cut) || !found && g.perhaps {
+	if found := len(g.found) > 0; startsWide(g.head) || found && (g.notText || g.cut) || !found && g.perhaps {
 		g.found = []*Match{{Path: Escape(g.path), Kind: Kind_FILE, PassedOver: "only the tool can tell what matches in it"}}
 	}
 }

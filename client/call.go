@@ -25,6 +25,9 @@ type pace struct {
 	extra time.Duration
 	// queued calls, which are also watched, may be waiting behind the client's own chunks.
 	queued bool
+	// growing calls, which are also watched, may stand for far more work than their size shows.
+	// The node keeps the timeout for them, and starts it again whenever they make progress.
+	growing bool
 }
 
 var (
@@ -113,6 +116,8 @@ func (c *Client) try(ctx context.Context, n *node, p pace, began time.Time, do r
 	deadline := c.deadline(began, p)
 	if p.queued { // its deadline may yet move, so the watch keeps that
 		deadline = began.Add(longestQueue * c.timeout)
+	} else if left := time.Until(deadline); p.growing && left > 0 && left < api.LongestCall {
+		ctx, deadline = api.WithStallTimeout(ctx, left), time.Now().Add(api.LongestCall)
 	}
 	if p.watched {
 		var stop context.CancelFunc

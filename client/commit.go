@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -103,13 +104,20 @@ func (t *Txn) commit(message string, began time.Time) (workspace.Timestamp, erro
 		_ = t.locked(func() error { return t.record(txn.Edit{Sends: -1}) })
 		return t.turnedAway(err)
 	}
-	if err != nil {
-		// An earlier try may land at any moment, so this error proves nothing.
-		if resp, err = t.settle(); err != nil {
-			return 0, t.unknown(err)
-		}
+	if err == nil {
+		return t.conclude(req, resp)
 	}
-	return t.conclude(req, resp)
+	// An earlier try may land at any moment, so this error proves nothing.
+	unanswered := err
+	if resp, err = t.settle(); err != nil {
+		return 0, t.unknown(err)
+	}
+	at, err := t.conclude(req, resp)
+	if abort, ok := errors.AsType[*workspace.AbortError](err); ok && abort.Reason == workspace.Fenced &&
+		(errors.Is(unanswered, workspace.Unavailable) || errors.Is(unanswered, workspace.Overloaded)) {
+		abort.TimedOut = unanswered.Error()
+	}
+	return at, err
 }
 
 // freeze stops further changes and returns the request. It says if one was sent before.
@@ -215,6 +223,8 @@ func paceOf(req *api.CommitRequest) pace {
 	p.extra = time.Duration(len(req.Changes))*time.Millisecond + time.Duration(len(req.Reads))*50*time.Microsecond +
 		time.Duration(req.SizeVT()>>20)*time.Second
 	p.patience += p.extra / 10
+	p.growing = slices.ContainsFunc(req.Changes, func(c *api.Change) bool { return c.Replace || c.GetMove() != nil || c.GetRemove() != nil }) ||
+		slices.ContainsFunc(req.Reads, func(o *api.Observation) bool { return o.How == api.Observation_SEARCH || o.How == api.Observation_WALK })
 	return p
 }
 

@@ -106,10 +106,16 @@ func (c *Client) watch(ctx context.Context, n *node, p pace, began time.Time) (c
 	asked := time.Now()
 	timer := time.AfterFunc(probeEvery, func() {
 		defer cancel()
-		for time.Now().Before(c.deadline(began, p)) && !c.outrun(n, asked, p.patience) && sleep(ctx, probeEvery/2) == nil {
+		for (time.Now().Before(c.deadline(began, p)) || p.growing && c.hearsFrom(n)) && !c.outrun(n, asked, p.patience) && sleep(ctx, probeEvery/2) == nil {
 		}
 	})
 	return ctx, func() { timer.Stop(); cancel() }
+}
+
+// hearsFrom reports whether n is still answering probes, and so will end a call that has stalled.
+func (c *Client) hearsFrom(n *node) bool {
+	p := n.pulse.Load()
+	return p != nil && time.Since(p.at) < min(max(c.timeout, time.Second), probeTimeout)
 }
 
 // outrun reports whether n has been silent for far longer than another node took

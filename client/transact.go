@@ -20,10 +20,14 @@ const maxAttempts = 1000
 // even then. Work that is known only to read should use [Client.Begin] instead.
 //
 // An error of the kind Unknown is returned as it is, since the work may have landed.
+// A commit that makes no progress for the client's timeout is not tried again: it fails as Unavailable.
 func (c *Client) Transact(ctx context.Context, fn func(ctx context.Context, tx *Txn) error, opts ...TxnOption) error {
 	tx, err := c.Begin(ctx, append([]TxnOption{Follow()}, opts...)...)
 	for attempt := 1; err == nil; attempt++ {
-		if err = tx.attempt(fn); !worthRedoing(err) || attempt == maxAttempts {
+		err = tx.attempt(fn)
+		if abort, ok := errors.AsType[*workspace.AbortError](err); ok && abort.TimedOut != "" {
+			return workspace.Errorf(workspace.Unavailable, "it made no progress within the timeout, and nothing has changed: %s", abort.TimedOut).During("commit")
+		} else if !worthRedoing(err) || attempt == maxAttempts {
 			break
 		}
 		tx, err = tx.Restart()

@@ -105,12 +105,17 @@ type AbortError struct {
 	Txn       TxnID      `json:"txn"`
 	Reason    ErrorKind  `json:"reason"`
 	Conflicts []Conflict `json:"conflicts,omitempty"`
+	// TimedOut is set if the client itself fenced the commit, which had made no progress for its timeout. It says why.
+	TimedOut string `json:"timed_out,omitempty"`
 }
 
 func (e *AbortError) Error() string {
 	const shown = 10
 	var b strings.Builder
 	fmt.Fprintf(&b, "transaction %s aborted (%s)", e.Txn, e.Reason)
+	if e.TimedOut != "" {
+		fmt.Fprintf(&b, ", because its commit timed out: %s", e.TimedOut)
+	}
 	paths := ByPath(e.Conflicts)
 	for _, c := range paths[:min(len(paths), shown)] {
 		fmt.Fprintf(&b, "\n  %s", c)

@@ -54,6 +54,9 @@ func (a *app) reportFailure(id workspace.TxnID, err error) error {
 	if a.txn != "" {
 		advice = `your work is kept: "mews retry" carries it to a new transaction, and "mews abort" drops it`
 	}
+	if abort.TimedOut != "" {
+		advice = fmt.Sprintf("the commit made no progress within --timeout: %s; %s", abort.TimedOut, advice)
+	}
 	return errors.Join(
 		a.reportVerdict(verdict{Txn: id, Outcome: "aborted", Reason: abort.Reason, Conflicts: workspace.ByPath(abort.Conflicts)}),
 		workspace.Errorf(abort.Reason, "nothing was committed (%s); %s", abort.Reason, advice))

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/replication/replpb"
+	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/guard"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/workspace"
@@ -65,12 +67,25 @@ func (n *Node) serveWires(lane net.Listener) {
 // defaultDeadline is for a caller that has set none.
 const defaultDeadline = 30 * time.Second
 
-func (n *Node) unary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
-	if _, ok := ctx.Deadline(); !ok {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, defaultDeadline)
-		defer cancel()
+// limitTime bounds a call. A few bytes can ask for minutes of renaming or validating, so unless its
+// caller has set a plain deadline, a commit or a check goes on for as long as it makes progress.
+func limitTime(ctx context.Context, method string) (context.Context, context.CancelFunc) {
+	_, hasDeadline := ctx.Deadline()
+	stall, asked := api.StallTimeout(ctx)
+	switch grows := method == api.Mews_Commit_FullMethodName || method == api.Mews_Check_FullMethodName; {
+	case grows && (asked || !hasDeadline):
+		ctx, cancel := context.WithTimeout(ctx, api.LongestCall)
+		ctx, stop := admission.WhileProgressing(ctx, cmp.Or(stall, defaultDeadline))
+		return ctx, func() { stop(); cancel() }
+	case !hasDeadline:
+		return context.WithTimeout(ctx, defaultDeadline)
 	}
+	return ctx, func() {}
+}
+
+func (n *Node) unary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
+	ctx, cancel := limitTime(ctx, info.FullMethod)
+	defer cancel()
 	admitted := func(request any) (any, error) {
 		done, err := n.admission.Admit(ctx, request)
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
@@ -127,6 +128,7 @@ func (a *attempt) renewLease(ctx context.Context) *statepb.Outcome {
 }
 
 func (a *attempt) prepare(ctx context.Context) ([]workspace.Conflict, error) {
+	const manyWrites = 1000
 	var found conflictSet
 	err := router.Scatter(ctx, a.Router, a.writes, (*write).span, func(ctx context.Context, span keys.Span, writes []*write) error {
 		// After a split, carry on from where it came: starting over, a large commit might never get through.
@@ -145,6 +147,9 @@ func (a *attempt) prepare(ctx context.Context) ([]workspace.Conflict, error) {
 			}
 			for _, w := range part {
 				w.laidBy = a.name.Id
+			}
+			if len(writes) > 0 || len(a.writes) > manyWrites { // a small commit that starts over is getting nowhere
+				admission.Progressed(ctx)
 			}
 			a.reached(PartPrepared)
 		}

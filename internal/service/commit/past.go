@@ -164,6 +164,9 @@ func fetch(ctx context.Context, r *router.Router, at workspace.Timestamp, wanted
 		if err != nil {
 			return nil, err
 		}
+		if len(wanted) > 0 {
+			admission.Progressed(ctx)
+		}
 		for i, item := range items {
 			found[paths[i]] = item
 		}
@@ -184,6 +187,7 @@ func (p *past) subtree(ctx context.Context, dir workspace.Path) ([]located, erro
 		if page, rest, err = p.router.Scan(ctx, rest, scan); err != nil {
 			return nil, err
 		}
+		admission.Progressed(ctx)
 		for _, item := range page.Items {
 			path := workspace.Path(api.Unescape(item.Path))
 			entries = append(entries, located{path, item.Entry})

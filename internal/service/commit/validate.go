@@ -104,30 +104,46 @@ func (c *Coordinator) validateNow(ctx context.Context, dependencies []*dependenc
 }
 
 func (c *Coordinator) validate(ctx context.Context, v validation) (Page, error) {
-	const perRequest, timePerGuard = 10_000, time.Microsecond // to encode, send and decode
+	const perRequest = 10_000
 	found := conflictSet{Page: Page{Until: v.until}}
 	err := router.Scatter(ctx, c.Router, v.dependencies, (*dependency).span, func(ctx context.Context, span keys.Span, all []*dependency) error {
 		span.Start = max(span.Start, v.from)
 		for some := range slices.Chunk(all, perRequest) {
-			if span = found.clip(span); span.Empty() {
-				break
-			}
-			if v.by == nil {
-				admission.Spend(ctx, time.Duration(len(some))*timePerGuard)
-			}
-			request := &peerpb.Validate{Until: uint64(v.until), Guards: make([]*statepb.Guard, len(some)), Attempt: v.by}
-			for i, d := range some {
-				request.Guards[i] = d.encode(v.held)
-			}
-			response, err := c.Router.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Validate{Validate: request}})
-			if err != nil {
+			if err := c.validateSpan(ctx, v, span, some, &found); err != nil {
 				return err
 			}
-			found.add(response.Conflicts, keys.Key(response.Next), response.Misfits...)
 		}
 		return nil
 	})
 	return found.page(), err
+}
+
+// validateSpan asks one shard about some of the dependencies, in as many steps as it takes.
+func (c *Coordinator) validateSpan(ctx context.Context, v validation, span keys.Span, some []*dependency, found *conflictSet) error {
+	const timePerGuard = time.Microsecond // to encode, send and decode
+	for span = found.clip(span); !span.Empty(); span = found.clip(span) {
+		if v.by == nil {
+			admission.Spend(ctx, time.Duration(len(some))*timePerGuard)
+		}
+		request := &peerpb.Validate{Until: uint64(v.until), Guards: make([]*statepb.Guard, len(some)), Attempt: v.by, MayPause: true}
+		for i, d := range some {
+			request.Guards[i] = d.encode(v.held)
+		}
+		response, err := c.Router.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Validate{Validate: request}})
+		if err != nil {
+			return err
+		}
+		if v.by == nil || response.Paused { // an attempt that is pushed validates again and again
+			admission.Progressed(ctx)
+		}
+		if !response.Paused {
+			found.add(response.Conflicts, keys.Key(response.Next), response.Misfits...)
+			break
+		}
+		found.add(response.Conflicts, "", response.Misfits...)
+		span.Start = keys.Key(response.Next)
+	}
+	return nil
 }
 
 // A Page is the conflicts up to a timestamp, of all the keys before Next. It is empty only if it is the last.

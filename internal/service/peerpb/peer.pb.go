@@ -630,7 +630,9 @@ type Validate struct {
 	Until  uint64                 `protobuf:"varint,1,opt,name=until,proto3" json:"until,omitempty"`
 	Guards []*statepb.Guard       `protobuf:"bytes,2,rep,name=guards,proto3" json:"guards,omitempty"`
 	// The commit on whose behalf, if any.
-	Attempt       *statepb.Attempt `protobuf:"bytes,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt *statepb.Attempt `protobuf:"bytes,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The caller goes on from next if the response is paused.
+	MayPause      bool `protobuf:"varint,70,opt,name=may_pause,json=mayPause,proto3" json:"may_pause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,6 +686,13 @@ func (x *Validate) GetAttempt() *statepb.Attempt {
 		return x.Attempt
 	}
 	return nil
+}
+
+func (x *Validate) GetMayPause() bool {
+	if x != nil {
+		return x.MayPause
+	}
+	return false
 }
 
 // Chronicle asks for the commits that changed the span, after one timestamp and up to another.
@@ -1502,8 +1511,10 @@ type Response struct {
 	// For Get and Scan: as in mews.v1.ReadResponse.
 	Outdated bool `protobuf:"varint,12,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	// For Validate: why swaps do not apply, where no commit is to blame.
-	Misfits  []*api.Error `protobuf:"bytes,13,rep,name=misfits,proto3" json:"misfits,omitempty"`
-	Bulletin *Bulletin    `protobuf:"bytes,14,opt,name=bulletin,proto3" json:"bulletin,omitempty"`
+	Misfits []*api.Error `protobuf:"bytes,13,rep,name=misfits,proto3" json:"misfits,omitempty"`
+	// For Validate: it stopped at next to show its progress, and not because the page is full.
+	Paused   bool      `protobuf:"varint,70,opt,name=paused,proto3" json:"paused,omitempty"`
+	Bulletin *Bulletin `protobuf:"bytes,14,opt,name=bulletin,proto3" json:"bulletin,omitempty"`
 	// For Yield: the transaction to wait for, if any, and the path that it holds.
 	Holder         []byte               `protobuf:"bytes,15,opt,name=holder,proto3" json:"holder,omitempty"`
 	Held           []byte               `protobuf:"bytes,16,opt,name=held,proto3" json:"held,omitempty"`
@@ -1645,6 +1656,13 @@ func (x *Response) GetMisfits() []*api.Error {
 		return x.Misfits
 	}
 	return nil
+}
+
+func (x *Response) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
 }
 
 func (x *Response) GetBulletin() *Bulletin {
@@ -2456,11 +2474,12 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\rwritten_after\x18\x04 \x01(\x04R\fwrittenAfter\">\n" +
 	"\x06Search\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12$\n" +
-	"\x05query\x18\x02 \x01(\v2\x0e.mews.v1.QueryR\x05query\"z\n" +
+	"\x05query\x18\x02 \x01(\v2\x0e.mews.v1.QueryR\x05query\"\x97\x01\n" +
 	"\bValidate\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x04R\x05until\x12)\n" +
 	"\x06guards\x18\x02 \x03(\v2\x11.mews.state.GuardR\x06guards\x12-\n" +
-	"\aattempt\x18\x03 \x01(\v2\x13.mews.state.AttemptR\aattempt\"\x8d\x01\n" +
+	"\aattempt\x18\x03 \x01(\v2\x13.mews.state.AttemptR\aattempt\x12\x1b\n" +
+	"\tmay_pause\x18F \x01(\bR\bmayPause\"\x8d\x01\n" +
 	"\tChronicle\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x04R\x05until\x12\x1d\n" +
@@ -2523,7 +2542,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x06crawls\x18\x05 \x03(\v2\x1b.mews.peer.Loss.CrawlsEntryR\x06crawls\x1aI\n" +
 	"\vCrawlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12$\n" +
-	"\x05value\x18\x02 \x01(\v2\x0e.mews.v1.CrawlR\x05value:\x028\x01\"\xf9\a\n" +
+	"\x05value\x18\x02 \x01(\v2\x0e.mews.v1.CrawlR\x05value:\x028\x01\"\x91\b\n" +
 	"\bResponse\x12/\n" +
 	"\bredirect\x18\x01 \x01(\v2\x13.mews.peer.RedirectR\bredirect\x120\n" +
 	"\x05items\x18\x02 \x03(\v2\x1a.mews.v1.ListResponse.ItemR\x05items\x12\x12\n" +
@@ -2538,7 +2557,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	" \x01(\x04R\x05floor\x12#\n" +
 	"\roldest_intent\x18\v \x01(\x04R\foldestIntent\x12\x1a\n" +
 	"\boutdated\x18\f \x01(\bR\boutdated\x12(\n" +
-	"\amisfits\x18\r \x03(\v2\x0e.mews.v1.ErrorR\amisfits\x12/\n" +
+	"\amisfits\x18\r \x03(\v2\x0e.mews.v1.ErrorR\amisfits\x12\x16\n" +
+	"\x06paused\x18F \x01(\bR\x06paused\x12/\n" +
 	"\bbulletin\x18\x0e \x01(\v2\x13.mews.peer.BulletinR\bbulletin\x12\x16\n" +
 	"\x06holder\x18\x0f \x01(\fR\x06holder\x12\x12\n" +
 	"\x04held\x18\x10 \x01(\fR\x04held\x12'\n" +

@@ -48,10 +48,29 @@ func (s *Server) validate(ctx context.Context, r replica, span keys.Span, v *pee
 	defer reader.Close()
 	j := judge{Server: s, reader: reader, until: until, pacer: pacer{turns: s.searching.of(ctx), began: time.Now()}}
 	defer j.pacer.rest()
+	step := validationStep{began: time.Now()}
 	conflicts, next, err := mvcc.Validation{Reader: reader, Guards: v.Guards, Span: span, Until: until,
+		Pause: func() bool { return v.MayPause && step.isOver() },
 		Judge: func(g *statepb.Guard, k keys.Key) (workspace.Conflict, bool, error) { return j.breaks(ctx, g, k) },
 	}.Conflicts(ctx, api.ConflictPageBytes)
-	return &peerpb.Response{Conflicts: api.FromConflicts(conflicts), Next: []byte(next), Misfits: j.misfits}, err
+	return &peerpb.Response{Conflicts: api.FromConflicts(conflicts), Next: []byte(next), Paused: step.over, Misfits: j.misfits}, err
+}
+
+// A validationStep is a moment of work, after which the coordinator hears that the validation is getting on.
+type validationStep struct {
+	began, ends time.Time
+	over        bool
+}
+
+// isOver is asked before each key. Each step first finds the keys that have changed, so it goes on for long enough to be worth that.
+func (s *validationStep) isOver() bool {
+	const shortest = 200 * time.Millisecond
+	if now := time.Now(); s.ends.IsZero() {
+		s.ends = now.Add(max(shortest, 4*now.Sub(s.began)))
+	} else {
+		s.over = now.After(s.ends)
+	}
+	return s.over
 }
 
 // A judge says which keys break which guards, for one validation.
@@ -65,16 +84,6 @@ type judge struct {
 	matchers map[string]*api.Matcher
 	byGuard  map[*statepb.Guard]*api.Matcher
 	file     searchedFile
-}
-
-// A searchedFile is what has been read of the key that is being judged, so that all the searches share it.
-type searchedFile struct {
-	key      keys.Key
-	path     workspace.Path
-	since    uint64
-	history  mvcc.History
-	contents map[workspace.Timestamp]*api.Content
-	bytes    int // of the contents
 }
 
 func (j *judge) breaks(ctx context.Context, g *statepb.Guard, k keys.Key) (c workspace.Conflict, broken bool, err error) {
@@ -109,7 +118,7 @@ func (j *judge) trySwaps(ctx context.Context, g *statepb.Guard, k keys.Key) (c w
 // trySearch validates a search by doing it again on the versions of one file that has changed.
 func (j *judge) trySearch(ctx context.Context, g *statepb.Guard, k keys.Key) (c workspace.Conflict, broken bool, err error) {
 	if j.file.key != k || j.file.since != g.Since {
-		j.file = searchedFile{key: k, path: k.Path(), since: g.Since}
+		j.file = searchedFile{key: k, path: k.Path(), since: g.Since, reader: j.reader, files: j.assembler}
 	}
 	m, err := j.matcher(g)
 	if err != nil || g.Below && !m.WantsPath(j.file.path) {
@@ -120,12 +129,19 @@ func (j *judge) trySearch(ctx context.Context, g *statepb.Guard, k keys.Key) (c 
 			return c, false, err
 		}
 	}
-	c, broken, err = j.file.history.Alters(g, k, func(v mvcc.Version) (string, error) {
-		matches, err := j.result(ctx, m, v, g.Patches)
+	var found []*api.Match
+	c, broken, err = j.file.history.Alters(g, k, func(i int) (_ string, err error) {
+		found, err = j.result(ctx, m, i, g.Patches)
 		if kind := workspace.KindOf(err); kind == workspace.TooLarge || kind == workspace.NoMatch {
 			return "an error", nil
 		}
-		return api.Digest(matches), cmp.Or(err, j.pacer.step(ctx))
+		return api.Digest(found), cmp.Or(err, j.pacer.step(ctx))
+	}, func(i int) (bool, error) {
+		if !m.Greps() || !m.Wants(j.file.path, api.Kind_FILE) { // its result takes no reading
+			return false, nil
+		}
+		diff, err := j.file.diff(ctx, i, g.Patches)
+		return diff.Spares(ctx, m, found), cmp.Or(err, j.pacer.step(ctx))
 	})
 	if workspace.KindOf(err) == workspace.MissingChunk { // the reader holds on to old versions, but not to their chunks
 		err = workspace.Errorf(workspace.Expired, "the snapshot expired while a search was being validated; begin again").At(j.file.path)
@@ -150,8 +166,9 @@ func (j *judge) matcher(g *statepb.Guard) (m *api.Matcher, err error) {
 	return m, nil
 }
 
-// result is what m finds in one version, once the searcher's own patches, if any, are on top of it.
-func (j *judge) result(ctx context.Context, m *api.Matcher, v mvcc.Version, patches *api.Patches) ([]*api.Match, error) {
+// result is what m finds in the version numbered i, once the searcher's own patches, if any, are on top of it.
+func (j *judge) result(ctx context.Context, m *api.Matcher, i int, patches *api.Patches) (_ []*api.Match, err error) {
+	v := j.file.history[i]
 	kind := v.GetKind()
 	if patches != nil && v.Exists() && kind != api.Kind_FILE {
 		return nil, workspace.Errorf(workspace.NoMatch, "only a file can be patched")
@@ -161,7 +178,10 @@ func (j *judge) result(ctx context.Context, m *api.Matcher, v mvcc.Version, patc
 	if !m.Wants(j.file.path, kind) {
 		return nil, nil
 	}
-	content, err := j.content(ctx, m, v)
+	var content *api.Content
+	if m.Greps() && v.Exists() {
+		content, err = j.file.content(ctx, i)
+	}
 	if err == nil && patches != nil {
 		content, err = j.patched(ctx, content, patches)
 	}
@@ -169,20 +189,4 @@ func (j *judge) result(ctx context.Context, m *api.Matcher, v mvcc.Version, patc
 		return nil, err
 	}
 	return j.matches(ctx, m, j.file.key, kind, content)
-}
-
-// content is as much of a version as m looks at. The caller must not change it.
-func (j *judge) content(ctx context.Context, m *api.Matcher, v mvcc.Version) (*api.Content, error) {
-	const mostKept = 4 << 20
-	if content := j.file.contents[v.At]; content != nil {
-		return content, nil
-	}
-	content, err := j.searched(ctx, j.reader, m, j.file.key, v)
-	if j.file.bytes += content.SizeVT(); err == nil && content != nil && j.file.bytes <= mostKept {
-		if j.file.contents == nil {
-			j.file.contents = map[workspace.Timestamp]*api.Content{}
-		}
-		j.file.contents[v.At] = content
-	}
-	return content, err
 }

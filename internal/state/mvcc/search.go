@@ -26,17 +26,18 @@ func (r *Reader) History(k keys.Key, since, until workspace.Timestamp) (h Histor
 	return h, err
 }
 
-// Alters finds the first change to k after which a search gave another result there.
+// Alters finds the first change to k after which a search gave another result there. It is given
+// the result at each index, and a quicker way to be sure that one is the same as the one before.
 //
 // It tries every version, except along a run of appended lines. There the result can only grow,
 // so the two ends tell if it has changed, and a journal costs two searches however busy it is.
-func (h History) Alters(g *statepb.Guard, k keys.Key, result func(Version) (string, error)) (c workspace.Conflict, found bool, err error) {
+func (h History) Alters(g *statepb.Guard, k keys.Key, result func(int) (string, error), same func(int) (bool, error)) (c workspace.Conflict, found bool, err error) {
 	if len(h) < 2 {
 		return c, false, nil
 	}
-	seen, err := result(h[0])
+	seen, err := result(0)
 	differs := func(i int) bool {
-		later, failed := result(h[i])
+		later, failed := result(i)
 		err = cmp.Or(err, failed)
 		return later != seen
 	}
@@ -50,8 +51,11 @@ func (h History) Alters(g *statepb.Guard, k keys.Key, result func(Version) (stri
 		if run < 0 {
 			run = len(h) - i
 		}
-		step := max(run-1, 1)
-		if differs(i + step) {
+		step, spared := max(run-1, 1), false
+		if step == 1 && len(h) > 2 {
+			spared, err = same(i + 1)
+		}
+		if !spared && err == nil && differs(i+step) {
 			first := sort.Search(step-1, func(n int) bool { return differs(i + 1 + n) })
 			return blame(i + 1 + first), err == nil, err
 		}

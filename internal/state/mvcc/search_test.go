@@ -16,7 +16,8 @@ func TestASearchBlamesTheFirstChangeToItsResult(t *testing.T) {
 	for at := range results {
 		h = append(h, Version{&statepb.Version{Kind: api.Kind_FILE}, workspace.Timestamp(at)})
 	}
-	c, found, err := h.Alters(&statepb.Guard{Below: true}, keys.Entry("f"), func(v Version) (string, error) { return results[v.At], nil })
+	c, found, err := h.Alters(&statepb.Guard{Below: true}, keys.Entry("f"),
+		func(i int) (string, error) { return results[i], nil }, func(int) (bool, error) { return false, nil })
 	if err != nil || !found || c.At != 2 {
 		t.Errorf("got %v at %d, %v; want the change at 2", found, c.At, err)
 	}

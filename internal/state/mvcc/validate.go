@@ -28,6 +28,8 @@ type Validation struct {
 	// Judge says whether a key breaks a guard that covers it. It is given the keys in order: those that
 	// may have changed, and those of swaps. An error from it ends the validation.
 	Judge func(*statepb.Guard, keys.Key) (workspace.Conflict, bool, error)
+	// Pause, if set, is asked before each guarded key whether to stop there, though the page is not full.
+	Pause func() bool
 }
 
 // Conflicts returns about pageBytes of them at most. If it stops early, next is the first guarded key that it has not judged.
@@ -44,6 +46,9 @@ func (v Validation) conflictsAmong(ctx context.Context, changed keySet, pageByte
 	found := findings{Validation: v}
 	for _, k := range watchers.watched(changed) {
 		if found.bytes >= pageBytes && watchers.cover(k) { // the client is told next, and may have no right to other names
+			next = k
+			break
+		} else if v.Pause != nil && watchers.cover(k) && v.Pause() {
 			next = k
 			break
 		}

@@ -40,7 +40,7 @@ func TestBothWaysOfValidatingAgreeWithTheNaiveOne(t *testing.T) {
 
 		until := workspace.Timestamp(rapid.IntRange(1, commits).Draw(t, "until"))
 		guards := rapid.SliceOfN(guardsUpTo(commits), 1, 4).Draw(t, "guards")
-		v := Validation{r, guards, keys.Tree, until, func(g *statepb.Guard, k keys.Key) (workspace.Conflict, bool, error) { return r.Breaks(g, k, until) }}
+		v := Validation{r, guards, keys.Tree, until, func(g *statepb.Guard, k keys.Key) (workspace.Conflict, bool, error) { return r.Breaks(g, k, until) }, nil}
 		var naive []workspace.Conflict
 		for _, g := range guards {
 			for _, p := range somePaths {
