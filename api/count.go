@@ -8,7 +8,7 @@ import (
 )
 
 // CountElements returns how many nested messages and items of lists an encoded message has, and allocates nothing.
-// It returns -1 if the message is malformed.
+// It returns -1 if the message is malformed, or if it has a field, at any depth, that its type does not have.
 // Two bytes on the wire can become a hundred in memory, so its size alone does not tell what decoding will take.
 func CountElements(wire []byte, message protoreflect.MessageDescriptor) (elements int) {
 	fields := message.Fields()
@@ -25,6 +25,7 @@ func CountElements(wire []byte, message protoreflect.MessageDescriptor) (element
 		wire = wire[tag+size:]
 		switch field := fields.ByNumber(number); {
 		case field == nil:
+			return -1
 		case field.Message() != nil && kind == protowire.BytesType:
 			nested, _ := protowire.ConsumeBytes(value)
 			inner := CountElements(nested, field.Message())

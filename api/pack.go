@@ -30,11 +30,14 @@ func Pack(data []byte) []byte {
 	return bytes.Clone(s2.EncodeSnappy(room, data))
 }
 
+// largestPacked is far more than any content that a commit may have.
+const largestPacked = 4 << 20
+
 // Unpack is the inverse of Pack.
 func Unpack(packed []byte) ([]byte, error) {
-	const largest = 4 << 20 // far more than is ever packed, and little enough to allocate for a stranger
+	const bestRatio = 22 // of Snappy, so a few damaged bytes cannot ask for much memory
 	n, err := s2.DecodedLen(packed)
-	if err == nil && n <= largest {
+	if err == nil && n <= max(largestPacked, bestRatio*len(packed)) {
 		if data, err := s2.Decode(nil, packed); err == nil {
 			return data, nil
 		}
@@ -67,8 +70,19 @@ func UnpackContent(packed []byte) (*Content, error) {
 	if err := c.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, errDamaged
 	}
+	if len(encoded) > largestPacked { // an earlier version stored it, with unknown fields that it should have refused
+		return c.knownFields(), nil
+	}
 	c.Data = slices.Clip(c.Data)
 	return c, nil
+}
+
+func (c *Content) knownFields() *Content {
+	known := &Content{Data: bytes.Clone(c.Data)}
+	for _, chunk := range c.Chunks {
+		known.Chunks = append(known.Chunks, &Chunk{Hash: bytes.Clone(chunk.Hash), Size: chunk.Size})
+	}
+	return known
 }
 
 // Unpacked is the chunk's bytes, however they came.

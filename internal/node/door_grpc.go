@@ -70,6 +70,10 @@ func (n *Node) refuse(method string, err error) error {
 
 var errNotOneRequest = workspace.Errorf(workspace.Invalid, "this call takes exactly one request")
 
+// A decoded message keeps the fields that its type lacks. No limit would count them, and they would be stored with it.
+var errForeignRequest = workspace.Errorf(workspace.Invalid,
+	"the request is not valid protobuf, or has a field that this cluster does not know; use a client of the same version")
+
 // receiveOnly receives a unary call's request.
 func receiveOnly(ctx context.Context, method string, request any) error {
 	if err := receive(ctx, method, request, true); !errors.Is(err, io.EOF) {
@@ -96,7 +100,7 @@ func receive(ctx context.Context, method string, request any, last bool) error {
 	if _, merges := request.(interface{ UnmarshalVT([]byte) error }); merges {
 		split = api.SplitFields
 	}
-	left, surplus := int(binary.BigEndian.Uint32(header[1:])), false
+	left, surplus, foreign := int(binary.BigEndian.Uint32(header[1:])), false, false
 	return admission.HoldOf(ctx).Receive(admission.Request{
 		Size: left, Limit: requestLimit(ctx, method), Split: split,
 		Read: func(n int) ([]byte, error) {
@@ -108,14 +112,15 @@ func receive(ctx context.Context, method string, request any, last bool) error {
 			return data.Materialize(), err
 		},
 		Count: func(wire []byte) int {
-			if elements := api.CountElements(wire, request.(proto.Message).ProtoReflect().Descriptor()); elements >= 0 {
-				return elements
-			}
-			return len(wire) / 2 // it is malformed, but the decoder may go further than the count did
+			elements := api.CountElements(wire, request.(proto.Message).ProtoReflect().Descriptor())
+			foreign = foreign || elements < 0
+			return max(elements, 0)
 		},
 		Decode: func(wire []byte) error {
 			if surplus {
 				return errNotOneRequest
+			} else if foreign {
+				return errForeignRequest
 			} else if err := (api.Codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(wire)}, request); err != nil {
 				return workspace.Errorf(workspace.Invalid, "the request is not valid protobuf: %v", err)
 			}

@@ -275,6 +275,11 @@ func (s *Server) yieldIfBulk(ctx context.Context, c *statepb.Command) error {
 }
 
 func (r replica) propose(ctx context.Context, c *statepb.Command) (*statepb.Result, error) {
+	// An entry that could not be sent to the followers would stop the shard for good.
+	const largest = workspace.MaxRequestBytes / 2
+	if c.SizeVT() > largest {
+		return nil, workspace.Errorf(workspace.TooLarge, "one shard's part of the write is over the limit of %d MiB; split the commit", largest>>20)
+	}
 	answer, err := r.group.Propose(ctx, c)
 	if err != nil {
 		return nil, err
