@@ -59,7 +59,14 @@ type Matcher struct {
 	glob    *regexp.Regexp // nil for any path
 	except  *regexp.Regexp // nil for none
 	needles needles
+	weight  int
 }
+
+// Weight is about how much memory m takes, at most.
+func (m *Matcher) Weight() int { return m.weight }
+
+// What a compiled expression takes for each step of its program, and for each range of characters in its classes.
+const bytesPerStep, bytesPerRange = 128, 16
 
 // Compile checks q.
 func (q *Query) Compile() (_ *Matcher, err error) {
@@ -72,6 +79,7 @@ func (q *Query) Compile() (_ *Matcher, err error) {
 	case !utf8.ValidString(pattern + "\n" + q.Glob + "\n" + q.Except):
 		return nil, workspace.Errorf(workspace.Invalid, "a pattern must be UTF-8; match other bytes with . or ?")
 	}
+	m.weight = 1<<10 + 4*bytesPerStep*(len(q.Glob)+len(q.Except))
 	if q.Glob != "" {
 		if m.glob, err = compileGlob(q.Glob); err != nil {
 			return nil, err
@@ -90,6 +98,7 @@ func (q *Query) Compile() (_ *Matcher, err error) {
 
 func (m *Matcher) compileLine(pattern string) error {
 	const mostSteps = 2 * workspace.MaxPatternBytes // for each byte that is searched
+	const mostRanges = 128 << 10
 	if m.Fixed {
 		pattern = regexp.QuoteMeta(pattern)
 	}
@@ -99,12 +108,14 @@ func (m *Matcher) compileLine(pattern string) error {
 	parsed, err := syntax.Parse(pattern, syntax.Perl)
 	if err == nil && steps(parsed) > mostSteps {
 		return workspace.Errorf(workspace.TooLarge, "with its repeats written out, the pattern is over the limit of %d parts; use smaller counts", mostSteps)
+	} else if err == nil && ranges(parsed) > mostRanges {
+		return workspace.Errorf(workspace.TooLarge, "the pattern's classes are over the limit of %d ranges of characters; use fewer such as \\pL", mostRanges)
 	} else if err == nil {
-		m.line, err = regexp.Compile(pattern)
+		m.line, err = m.compileLean(pattern, parsed)
 	}
 	if err == nil && m.Superset {
 		parsed = loosen(parsed)
-		m.loose, err = regexp.Compile(parsed.String())
+		m.loose, err = m.compileLean(parsed.String(), parsed)
 	}
 	if err != nil {
 		return workspace.Errorf(workspace.Invalid, "%v; to look for plain text, say that it is fixed (-F)", err)
@@ -118,6 +129,29 @@ func (m *Matcher) compileLine(pattern string) error {
 		}
 	}
 	return nil
+}
+
+// compileLean compiles a pattern, and adds to m's weight. For a pattern that starts with ^, package regexp gives each step
+// a table of all the ranges that may come next. An empty group in front changes no match, and keeps it from making large ones.
+func (m *Matcher) compileLean(pattern string, parsed *syntax.Regexp) (*regexp.Regexp, error) {
+	const mostInTables = 1 << 10
+	inTables := steps(parsed) * ranges(parsed)
+	if inTables > mostInTables {
+		pattern, inTables = "()"+pattern, 0
+	}
+	m.weight += bytesPerStep*steps(parsed) + bytesPerRange*(ranges(parsed)+inTables)
+	return regexp.Compile(pattern)
+}
+
+// ranges counts those in the classes of re. Repeats share them.
+func ranges(re *syntax.Regexp) (n int) {
+	if re.Op == syntax.OpCharClass {
+		n = len(re.Rune) / 2
+	}
+	for _, sub := range re.Sub {
+		n += ranges(sub)
+	}
+	return n
 }
 
 // steps is about how long a program re makes.

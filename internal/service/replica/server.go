@@ -89,6 +89,8 @@ type Server struct {
 	// Long searches, and long runs of swaps, take turns on some of the cores and leave the rest to everything else.
 	searching, swapping turns
 	folding             sync.Map // the keys being folded
+	// matcherBytes is the weight of the compiled queries that validations are keeping.
+	matcherBytes atomic.Int64
 
 	// open is held for reading by each call, so that Close can wait for them all.
 	open  sync.RWMutex

@@ -48,6 +48,8 @@ func (s *Server) validate(ctx context.Context, r replica, span keys.Span, v *pee
 	defer reader.Close()
 	j := judge{Server: s, reader: reader, until: until, pacer: pacer{turns: s.searching.of(ctx), began: time.Now()}}
 	defer j.pacer.rest()
+	j.matchers.onNode = &s.matcherBytes
+	defer j.matchers.release()
 	step := validationStep{began: time.Now()}
 	conflicts, next, err := mvcc.Validation{Reader: reader, Guards: v.Guards, Span: span, Until: until,
 		Pause: func() bool { return v.MayPause && step.isOver() },
@@ -81,8 +83,7 @@ type judge struct {
 	pacer   pacer
 	misfits []*api.Error // at most one
 
-	matchers map[string]*api.Matcher
-	byGuard  map[*statepb.Guard]*api.Matcher
+	matchers matchers
 	file     searchedFile
 }
 
@@ -120,7 +121,7 @@ func (j *judge) trySearch(ctx context.Context, g *statepb.Guard, k keys.Key) (c 
 	if j.file.key != k || j.file.since != g.Since {
 		j.file = searchedFile{key: k, path: k.Path(), since: g.Since, reader: j.reader, files: j.assembler}
 	}
-	m, err := j.matcher(g)
+	m, err := j.matchers.of(g)
 	if err != nil || g.Below && !m.WantsPath(j.file.path) {
 		return c, false, err
 	}
@@ -147,23 +148,6 @@ func (j *judge) trySearch(ctx context.Context, g *statepb.Guard, k keys.Key) (c 
 		err = workspace.Errorf(workspace.Expired, "the snapshot expired while a search was being validated; begin again").At(j.file.path)
 	}
 	return c, broken, err
-}
-
-// matcher compiles each query once. Many guards may share one, and a guard is asked for once for each key.
-func (j *judge) matcher(g *statepb.Guard) (m *api.Matcher, err error) {
-	if m = j.byGuard[g]; m != nil {
-		return m, nil
-	} else if j.byGuard == nil {
-		j.byGuard, j.matchers = map[*statepb.Guard]*api.Matcher{}, map[string]*api.Matcher{}
-	}
-	words := g.Query.Words()
-	if m = j.matchers[words]; m == nil {
-		if m, err = g.Query.Compile(); err != nil {
-			return nil, err
-		}
-	}
-	j.byGuard[g], j.matchers[words] = m, m
-	return m, nil
 }
 
 // result is what m finds in the version numbered i, once the searcher's own patches, if any, are on top of it.
