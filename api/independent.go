@@ -21,6 +21,9 @@ const (
 	longestTried = 4 << 10 // of the shorter of two texts, in which the cost is quadratic
 )
 
+// Spent is the effort that c has spent, in bytes searched or the like.
+func (c *PatchComparer) Spent() int { return c.spent }
+
 // Independent is [Patches.Independent], but says no if too little effort is left to find out.
 func (c *PatchComparer) Independent(ps, qs *Patches) bool {
 	if !ps.Swaps() && !qs.Swaps() {

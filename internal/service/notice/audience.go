@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
@@ -15,6 +16,9 @@ const (
 	// A listener with more concerns than there is room for is told to check at least this often.
 	mostPerListener, mostConcerns = 100_000, 8 << 20
 	pollInterval                  = 5 * time.Second
+	// From one bulletin to the next, so much effort goes into ruling out landings for the listeners of one identity: some tens of
+	// milliseconds, with the relay's lock held. After that, those who mind a topic in the news are told to check for themselves.
+	mostEffort, effortPerLanding = 16 << 20, 16
 )
 
 // The audience is the transactions that listen on this node. The relay's lock guards it.
@@ -25,6 +29,8 @@ type audience struct {
 	cursor    *peerpb.Cursor
 	// recent is for a concern that arrives just after the landing that it minds.
 	recent []*news
+	// effort is what has been spent since the last bulletin, by identity.
+	effort map[string]int
 }
 
 // A usage is what some listeners keep on a node.
@@ -81,7 +87,7 @@ func (a *audience) charge(l *listener, more usage) {
 
 // mind returns false if it had no room for some of the concerns.
 func (a *audience) mind(l *listener, concerns []concern) bool {
-	if slices.ContainsFunc(a.recent, func(n *news) bool { return n.disturbs(concerns) }) {
+	if slices.ContainsFunc(a.recent, func(n *news) bool { return a.disturbs(n, l, concerns) }) {
 		l.tell(l.txn)
 	}
 	for _, c := range concerns {
@@ -147,6 +153,7 @@ func (a *audience) speak(e *peerpb.Exchange, now time.Time) {
 // hear tells each listener that minds anything in b.
 func (a *audience) hear(b *peerpb.Bulletin, now time.Time) {
 	a.cursor = b.Cursor
+	clear(a.effort)
 	a.recent = slices.DeleteFunc(a.recent, func(n *news) bool { return now.Sub(n.heard) > keptFor })
 	n := digest(b.Landings, now)
 	if len(n.byTopic) > 0 {
@@ -161,7 +168,7 @@ func (a *audience) hear(b *peerpb.Bulletin, now time.Time) {
 		if l.due.IsZero() && (b.Gap || l.overflowed) {
 			l.due = now.Add(rand.N(pollInterval)) // not all at once: a new hub means that a node has just failed
 		}
-		if !l.due.IsZero() && now.After(l.due) || n.disturbs(l.concerns) {
+		if !l.due.IsZero() && now.After(l.due) || a.disturbs(n, l, l.concerns) {
 			l.due = time.Time{}
 			l.tell(l.txn)
 		}
@@ -196,10 +203,21 @@ func digest(landings []*peerpb.Landing, now time.Time) *news {
 	return n
 }
 
-func (n *news) disturbs(concerns []concern) bool {
+// disturbs reports whether l should check, because of what n may have done to some of its concerns.
+func (a *audience) disturbs(n *news, l *listener, concerns []concern) bool {
 	if len(n.byTopic) == 0 {
 		return false
 	}
+	disturbed, spent := n.disturbs(concerns, mostEffort-a.effort[l.client.Identity])
+	if spent > 0 {
+		a.effort[l.client.Identity] += spent
+	}
+	return disturbed
+}
+
+// disturbs errs towards yes, once it has spent the effort that it is allowed.
+func (n *news) disturbs(concerns []concern, allowed int) (_ bool, spent int) {
+	var comparer api.PatchComparer
 	for i := range concerns {
 		c := &concerns[i]
 		if n.sieve[c.topic>>6%uint64(len(n.sieve))]&(1<<(c.topic%64)) == 0 {
@@ -207,10 +225,11 @@ func (n *news) disturbs(concerns []concern) bool {
 		}
 		for _, l := range n.byTopic[c.topic] {
 			theirs := l.Patches[c.topic]
-			if workspace.Timestamp(l.At) > c.since && (c.swaps == nil || theirs == nil || !theirs.Independent(c.swaps)) {
-				return true
+			if spent += effortPerLanding; spent+comparer.Spent() > allowed ||
+				workspace.Timestamp(l.At) > c.since && (c.swaps == nil || theirs == nil || !comparer.Independent(theirs, c.swaps)) {
+				return true, spent + comparer.Spent()
 			}
 		}
 	}
-	return false
+	return false, spent + comparer.Spent()
 }

@@ -46,7 +46,7 @@ type Relay struct {
 // NewRelay returns a relay that works until ctx ends.
 func NewRelay(ctx context.Context, r *router.Router) *Relay {
 	return &Relay{
-		ctx: ctx, router: r, audience: audience{listeners: map[*listener]bool{}, shares: map[string]*usage{}},
+		ctx: ctx, router: r, audience: audience{listeners: map[*listener]bool{}, shares: map[string]*usage{}, effort: map[string]int{}},
 		hasty: map[*listener]bool{}, haste: make(chan struct{}, 1),
 	}
 }
