@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kestrel-works/mews/internal/service/oracle"
+	"github.com/kestrel-works/mews/internal/service/router"
 )
 
 // Clock is where the node's gateway gets its snapshots.
@@ -16,3 +17,6 @@ func (n *Node) Store() pebble.Reader { return n.store.DB }
 
 // Sweep is that of the node's steward, in office or not.
 func (n *Node) Sweep(ctx context.Context) error { return n.steward.Sweep(ctx) }
+
+// Router is the node's way to the shards.
+func (n *Node) Router() *router.Router { return n.gateway.Router }

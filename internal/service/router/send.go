@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -77,7 +78,17 @@ func (c *call) send(ctx context.Context) (*peerpb.Response, error) {
 	if c.err != nil {
 		reason = c.err.Error()
 	}
-	return nil, workspace.Errorf(workspace.Unavailable, "no answer from the shard of %s (%s); see mews status", span.Start, reason)
+	return nil, workspace.Errorf(workspace.Unavailable, "no answer from %s (%s); see mews status", r.shardName(span.Start), reason)
+}
+
+// shardName names the shard that holds k. In the tree, k may be where a shard starts, which is a path that the caller may not see.
+func (r *Router) shardName(k keys.Key) string {
+	if !keys.Tree.Contains(k) {
+		return "the shard of " + k.String()
+	} else if route := r.Directory.Route(k); route != nil {
+		return fmt.Sprintf("shard %d, of the tree", route.Shard.Id)
+	}
+	return "a shard of the tree"
 }
 
 // isLight reports whether a validation costs about as little as a read, and so may as well be asked twice.
