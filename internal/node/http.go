@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -61,7 +63,25 @@ func (n *Node) httpHandler(direct *directCalls) http.Handler {
 		}
 		fmt.Fprintln(w, "ok")
 	})
+	if n.authority == nil {
+		return n.underOwnName(mux)
+	}
 	return mux
+}
+
+// underOwnName guards an open node against a web page whose own name has been made to point at it. To the browser the
+// two then have one origin, and only the Host tells. An insecure node may have names that it does not know of, so
+// there it refuses only browsers, which send an Origin with every POST.
+func (n *Node) underOwnName(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		host := strings.Trim(hostOf(r.Host), "[]")
+		own := host == "" || net.ParseIP(host) != nil || strings.EqualFold(host, "localhost") || strings.EqualFold(host, hostOf(n.config.Addr))
+		if !own && (!n.config.Insecure || r.Header.Get("Origin") != "") {
+			refuseHTTP(w, r, api.ToStatus(workspace.Errorf(workspace.Denied, "an open node does not answer to the name %.100q; call it at %s", host, n.config.Addr)))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // withToken refuses a request that has no genuine token, before reading its body, or that fails a further check.
