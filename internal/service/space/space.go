@@ -90,7 +90,7 @@ func (k *Keeper) Run() {
 	for pruned := time.Now(); ; {
 		if k.check(); time.Since(pruned) > time.Minute {
 			pruned = time.Now()
-			k.ledger.prune(pruned, k.window())
+			k.ledger.prune(pruned, k.Window())
 		}
 		if !sleep(k.ctx, intervalFor(k.Room())) {
 			return
@@ -140,13 +140,13 @@ func (k *Keeper) shouldStandAside(room *peerpb.Room, used int64) bool {
 	return k.othersManage(roomy)
 }
 
-// window is the longest that garbage stays: it is kept for the retention time, and swept four times in each.
-func (k *Keeper) window() time.Duration { return max(k.Retention()*5/4, time.Second) }
+// Window is the longest that garbage stays: it is kept for the retention time, and swept four times in each.
+func (k *Keeper) Window() time.Duration { return max(k.Retention()*5/4, time.Second) }
 
 // Charge records that an identity has stored so many bytes on this node, and has put off the
 // collection of others by so many byte-seconds. To keep a byte for one window costs as much as to store one.
 func (k *Keeper) Charge(identity string, stored int64, byteSeconds float64) {
-	window := k.window()
+	window := k.Window()
 	k.ledger.charge(identity, float64(stored)+byteSeconds/window.Seconds(), time.Now(), window)
 }
 
@@ -164,11 +164,11 @@ func (k *Keeper) Admit(shard *statepb.Descriptor, identity string) error {
 			quota = min(cmp.Or(quota, allowed), allowed)
 		}
 	}
-	if owed := k.ledger.owed(identity, time.Now(), k.window()); quota > 0 && owed > quota {
+	if owed := k.ledger.owed(identity, time.Now(), k.Window()); quota > 0 && owed > quota {
 		k.Limited(identity, "disk")
 		return workspace.Errorf(workspace.NoSpace, "%s is over its disk quota: it has lately stored or kept %s on node %s, and the limit is now %s. "+
 			"Write less, or try again later, since the charge fades over %v; an operator can add disk space or set --disk-quota",
-			identity, size(owed), k.Name(k.Self()), size(quota), k.window())
+			identity, size(owed), k.Name(k.Self()), size(quota), k.Window())
 	}
 	return nil
 }

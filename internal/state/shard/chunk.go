@@ -54,7 +54,11 @@ func (s *step) touch(t *statepb.Touch) (*statepb.Result, error) {
 			return nil, err
 		}
 		if found && record.Touched < t.At {
-			s.cost.Kept += float64(record.Size) * workspace.Timestamp(t.At).Time().Sub(workspace.Timestamp(record.Touched).Time()).Seconds()
+			kept := workspace.Timestamp(t.At).Time().Sub(workspace.Timestamp(record.Touched).Time())
+			if s.LongestKept != nil { // an older chunk is here because a file names it, and not because of this touch
+				kept = min(kept, s.LongestKept())
+			}
+			s.cost.Kept += float64(record.Size) * kept.Seconds()
 			record.Touched = t.At
 			statepb.Store(s.batch, stored, record)
 		}

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -34,6 +35,9 @@ type Shard struct {
 
 	heads    *Heads
 	landings atomic.Uint64
+
+	// LongestKept, if set, is the most for which one touch puts off the collection of a chunk. Only costs depend on it.
+	LongestKept func() time.Duration
 
 	// Written and Freed count bytes before compression, roughly, for whoever looks after the replica.
 	Written, Freed atomic.Int64
