@@ -21,6 +21,7 @@ import (
 func (a *attempt) installGit(flags *mountFlags) error {
 	env, err := git.Install(a.berth.bin())
 	files := maps.Clone(git.Marker)
+	flags.inIndex = func(p workspace.Path) bool { return a.git.InIndex(p) } // a.git is made after the mount
 	if a.harness != nil && a.harness.InGit != nil {
 		maps.Copy(files, a.harness.InGit(a.dir))
 	}

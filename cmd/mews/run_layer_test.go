@@ -101,8 +101,8 @@ var lastingCases = map[string]layerCase{
 	"or out from under its rule": {
 		{script: "echo /d/sub/out >> .gitignore; echo 1 > d/sub/out"}, {script: "rename d e"}, {flags: "--layer none", script: "holds e/sub/out 1"},
 	},
-	"a .git does not last, and nor does a pipe": {
-		{script: built + "mkdir d/.git build/.git; mkfifo p.o"}, {script: "test -e build/x; test ! -e d/.git; test ! -e build/.git; test ! -e p.o"},
+	"a .git in a directory of the tree does not last, and nor does a pipe": {
+		{script: built + "mkdir d/.git; : > .git/planted; mkfifo p.o"}, {script: "test -e build/x; test ! -e d/.git; test ! -e .git/planted; test ! -e p.o"},
 	},
 	"a link from the tree is trusted no more for lasting": {
 		{script: "ln -s /etc out"}, {script: "mv out out.o"}, {script: "test -L out.o; refused ls out.o/; refused ln out.o again.o"},

@@ -3,7 +3,7 @@ package main
 import "testing"
 
 // After this, the tree has files that its ignore rules match.
-const ignoredButCommitted = `mkdir -p vendor/lib; echo 1 > vendor/lib/x; echo 1 > a.lock; printf '%s\n' '*.lock' '*.bak' vendor/ build/ > .gitignore`
+const ignoredButCommitted = `for p in vendor/lib/x a.lock; do echo 1 | mews put $D/$p; done; printf '%s\n' '*.lock' '*.bak' vendor/ build/ > .gitignore`
 
 // rename is the system call alone, without what mv does when that fails.
 const rename = `rename() { perl -e 'rename $ARGV[0], $ARGV[1] or die $!' "$@"; }; `
@@ -34,7 +34,7 @@ var localCases = map[string]runCase{
 		then: "holds d/a 1 2 3; holds d/sub/c 1",
 	},
 	"a committed file is edited while its directory is elsewhere": {
-		given: "echo 1 > d/a.lock; " + ignoredButCommitted, script: "mv d e; rm e/a.lock; echo 2 > e/a.lock; mv e d", then: "holds d/a.lock 2",
+		given: "echo 1 | mews put $D/d/a.lock; " + ignoredButCommitted, script: "mv d e; rm e/a.lock; echo 2 > e/a.lock; mv e d", then: "holds d/a.lock 2",
 	},
 	"what is no longer ignored at the end": {
 		given: ignoredButCommitted, script: "mkdir build; echo 2 | tee b.lock build/x build/x.bak; ln -s f l.lock; echo '*.bak' > .gitignore",

@@ -143,6 +143,7 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 		}
 	}
 	if err != nil {
+		n.noteAbsent(name) // even in a local directory, which the tree may gain
 		return nil, n.m.errno(p, err)
 	}
 	if (child == nil || child.tracked()) && v.covers(p) {
@@ -232,7 +233,8 @@ func (n *node) add(ctx context.Context, fenced error, name string, mode uint32, 
 		return nil, err
 	}
 	n.changed()
-	return n.adopt(ctx, &node{name: name, ino: 1 + n.m.serial.Add(1), local: local, masked: masked, madeHere: true, known: true, mode: mode, mtime: time.Now()}), nil
+	added := !local && n.addsFreely(name, kind)
+	return n.adopt(ctx, &node{name: name, ino: 1 + n.m.serial.Add(1), local: local, masked: masked, added: added, madeHere: true, known: true, mode: mode, mtime: time.Now()}), nil
 }
 
 func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {

@@ -304,10 +304,13 @@ func (n *node) stage() (err error) {
 		return nil
 	}
 	if err == nil {
+		if n.dirty && n.local && n.links == 0 && !n.gone {
+			n.noteRules()
+		}
 		n.dirty, n.pending = false, nil
 		n.m.markUnstaged(n, false)
 		for _, name := range n.trackedNames() {
-			n.m.ignores.changed(name.name)
+			name.noteRules()
 		}
 	}
 	return err

@@ -109,7 +109,9 @@ func (m *Mount) tellAppenders(files []*node) {
 
 // outdate forgets what a change has made untrue. It needs Mount.names for writing.
 func (m *Mount) outdate(c client.Change) outdated {
-	if m.ignores.changed(c.Path.Name()); c.Op != client.Put && c.Op != client.Patch {
+	if isIgnoreFile(c.Path.Name()) {
+		m.rulesChanged(c.Path)
+	} else if c.Op != client.Put && c.Op != client.Patch {
 		m.ignores.forget() // it may be a directory, with ignore files in it
 	}
 	m.changedBy(c)

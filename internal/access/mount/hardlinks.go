@@ -68,7 +68,7 @@ func (n *node) share(ctx context.Context) error {
 		}
 	}
 	delete(n.parent.children, n.name)
-	name := n.parent.adopt(ctx, (&node{name: n.name, local: n.local, inherited: n.inherited}).pointTo(n))
+	name := n.parent.adopt(ctx, (&node{name: n.name, local: n.local, inherited: n.inherited, added: n.added}).pointTo(n))
 	if !n.local {
 		n.treeNames = []*node{name}
 	}
@@ -115,6 +115,6 @@ func (n *node) stageAt(name *node) error {
 		name.local = true
 		return err
 	}
-	n.m.ignores.changed(name.name)
+	name.noteRules()
 	return nil
 }

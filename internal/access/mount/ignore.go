@@ -2,10 +2,13 @@ package mount
 
 import (
 	"errors"
+	"io"
+	"os"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/kestrel-works/mews/internal/access/ignore"
 	"github.com/kestrel-works/mews/workspace"
@@ -19,13 +22,42 @@ type ignores struct {
 	byDir map[workspace.Path]*ignore.Rules
 	// outdated says that an ignore file has changed, so what is local may no longer be ignored.
 	outdated atomic.Bool
+	// shifted says that at some time a path may have come under other rules, so what has been added may now be ignored.
+	shifted atomic.Bool
+	// decided says that the rules have placed some entry, so that a change to them matters.
+	decided atomic.Bool
+	marked  atomic.Bool
+	failed  bool // to be applied, the last time; Mount.names guards it
 }
 
-// changed is told the name of each file that is written or removed.
-func (i *ignores) changed(name string) {
-	if slices.Contains(ignoreFiles, name) {
-		i.forget()
-		i.outdated.Store(true)
+func isIgnoreFile(name string) bool { return slices.Contains(ignoreFiles, name) }
+
+// noteRules is told of each name that is written, comes or goes. An ignore file in a local directory rules nothing yet.
+func (n *node) noteRules() {
+	if isIgnoreFile(n.name) && n.parent.tracked() {
+		n.m.rulesChanged(n.parent.path().Join(n.name))
+	}
+}
+
+// rulesMarker is a number that no file's marker has.
+const rulesMarker = 0
+
+// rulesChanged is told of the ignore file at p. Only this process knows which entries the change bears on. So until it has
+// applied the rules, it keeps a marker as for a half-written file, and a commit is refused if it is killed.
+func (m *Mount) rulesChanged(p workspace.Path) {
+	m.ignores.forget()
+	m.ignores.outdated.Store(true)
+	m.ignores.shifted.Store(true)
+	if m.ignores.decided.Load() && !m.ignores.marked.Swap(true) {
+		if err := m.attachment.Mark(rulesMarker, p); err != nil {
+			m.ignores.marked.Store(false) // the next change tries again
+		}
+	}
+}
+
+func (m *Mount) rulesApplied() {
+	if m.ignores.marked.Load() && m.attachment.Mark(rulesMarker, workspace.Root) == nil {
+		m.ignores.marked.Store(false)
 	}
 }
 
@@ -36,9 +68,8 @@ func (i *ignores) forget() {
 }
 
 // ignored reports whether a rule matches p. The transaction reads the ignore files, since what it commits rests on them.
+// The caller holds Mount.names, and the lock of no node.
 func (m *Mount) ignored(p workspace.Path, isDir bool) (bool, error) {
-	m.ignores.mu.Lock()
-	defer m.ignores.mu.Unlock()
 	rules, err := m.rules(p.Parent())
 	if err != nil {
 		return false, err
@@ -46,28 +77,60 @@ func (m *Mount) ignored(p workspace.Path, isDir bool) (bool, error) {
 	return rules.Ignores(p.Name(), isDir)
 }
 
+// rules holds no lock while it reads. If an ignore file changes meanwhile, its result goes into a map that has been forgotten.
 func (m *Mount) rules(dir workspace.Path) (*ignore.Rules, error) {
-	if rules := m.ignores.byDir[dir]; rules != nil {
+	i := &m.ignores
+	i.mu.Lock()
+	if i.byDir == nil {
+		i.byDir = map[workspace.Path]*ignore.Rules{}
+	}
+	known, rules := i.byDir, i.byDir[dir]
+	if i.mu.Unlock(); rules != nil {
 		return rules, nil
 	}
+	rules, err := m.loadRules(dir)
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	known[dir] = rules
+	return rules, err
+}
+
+func (m *Mount) loadRules(dir workspace.Path) (_ *ignore.Rules, err error) {
+	var above *ignore.Rules
+	if dir != workspace.Root {
+		if above, err = m.rules(dir.Parent()); err != nil {
+			return nil, err
+		}
+	}
 	var texts [2]string
+	var inherited [2]bool
 	for i, name := range ignoreFiles {
 		text, err := m.readRules(dir.Join(name))
-		if err != nil && !errors.Is(err, workspace.NotExist) && !errors.Is(err, workspace.Denied) {
+		if errors.Is(err, workspace.NotExist) {
+			text, inherited[i], err = m.readLocalRules(dir.Join(name))
+		}
+		if err != nil && !errors.Is(err, workspace.Denied) {
 			return nil, err
 		}
 		texts[i] = string(text)
 	}
-	files := ignore.Files{Git: texts[0], Mews: texts[1]}
-	if dir == workspace.Root {
-		files.Mews = strings.Join(slices.Concat([]string{".git"}, m.Ignore, []string{files.Mews}), "\n")
-		m.ignores.byDir = map[workspace.Path]*ignore.Rules{dir: ignore.Root(files)}
-	} else if above, err := m.rules(dir.Parent()); err != nil {
-		return nil, err
-	} else {
-		m.ignores.byDir[dir] = above.Below(dir.Name(), files)
+	rules := m.rulesOf(above, dir, texts)
+	for i, name := range ignoreFiles {
+		if shown, _ := rules.Ignores(name, false); inherited[i] && !shown { // see revive
+			texts[i] = ""
+			rules = m.rulesOf(above, dir, texts)
+		}
 	}
-	return m.ignores.byDir[dir], nil
+	return rules, nil
+}
+
+func (m *Mount) rulesOf(above *ignore.Rules, dir workspace.Path, texts [2]string) *ignore.Rules {
+	files := ignore.Files{Git: texts[0], Mews: texts[1]}
+	if above != nil {
+		return above.Below(dir.Name(), files)
+	}
+	files.Mews = strings.Join(slices.Concat([]string{".git"}, m.Ignore, []string{files.Mews}), "\n")
+	return ignore.Root(files)
 }
 
 // readRules does not follow a link, and nor does git.
@@ -77,4 +140,41 @@ func (m *Mount) readRules(p workspace.Path) ([]byte, error) {
 		return nil, err
 	}
 	return tx.ReadFile(p.String())
+}
+
+// readLocalRules is for an ignore file that is ignored itself, like the one in which pytest writes "*". It holds as it would for git.
+func (m *Mount) readLocalRules(p workspace.Path) (_ []byte, inherited bool, _ error) {
+	dir, n := (*node)(nil), m.root
+	for name := range strings.SplitSeq(string(p), "/") {
+		if dir = n; dir == nil {
+			return nil, false, nil
+		}
+		n = dir.child(name)
+	}
+	if n == nil {
+		dir.mu.Lock()
+		e := dir.saved[p.Name()]
+		if dir.mu.Unlock(); e == nil || e.Content == "" {
+			return nil, false, nil
+		}
+		text, err := os.ReadFile(m.layer.Path(e.Content))
+		return text, true, err
+	} else if !n.local || n.kind() != syscall.S_IFREG {
+		return nil, false, nil
+	}
+	text, err := n.file().readAll()
+	return text, false, err
+}
+
+func (n *node) readAll() ([]byte, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.opens == 0 {
+		defer n.closeFiles()
+	}
+	content, err := n.content()
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.NewSectionReader(content, 0, n.size))
 }

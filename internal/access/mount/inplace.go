@@ -40,6 +40,9 @@ func (m *Mount) Retry(finished bool) error {
 }
 
 func (m *Mount) retry(finished bool) error {
+	if m.provisional == nil { // or it has been done
+		_ = m.trackUnignored() // so that those files are carried or set aside. If it fails, see outdateAll
+	}
 	if err := m.takeBack(); err != nil {
 		return err
 	}
@@ -193,8 +196,9 @@ func (m *Mount) taintUnstaged(cause error) {
 
 // outdateAll forgets what was shown at and under a change's path. It needs Mount.names for writing.
 func (m *Mount) outdateAll(c client.Change) (stale []outdated) {
-	if _, n := m.nodeAt(c.Path); n != nil && c.Op == "" && n.lasts() {
-		if n.local {
+	_, n := m.nodeAt(c.Path)
+	if n != nil && c.Op == "" && n.lasts() {
+		if n.local && !n.joinTree() {
 			return nil
 		}
 		m.changedBy(c)
@@ -211,6 +215,9 @@ func (m *Mount) outdateAll(c client.Change) (stale []outdated) {
 		n.absent, n.parent.listing = nil, nil
 		return append(stale, outdated{node: n})
 	}
+	if n != nil && m.ignores.failed && (n.local || n.holdsLocal()) {
+		m.taint(c.Path, errors.New("a local file there may no longer have been ignored, and another commit has taken its place"))
+	}
 	o := m.outdate(c)
 	if o.node == nil || !o.node.gone {
 		return []outdated{o}
@@ -226,10 +233,15 @@ func (n *node) lasts() bool {
 		return false
 	}
 	e, err := n.m.tx.Proxy().Lookup(n.path().String())
-	if n.local {
-		return errors.Is(err, workspace.NotExist)
+	return n.local && errors.Is(err, workspace.NotExist) || err == nil && e.Kind == api.Kind_DIR && n.kind() == syscall.S_IFDIR
+}
+
+// joinTree has a local directory stand for one that the tree has gained at its path, if it has. What was local in it stays so.
+func (n *node) joinTree() bool {
+	if _, err := n.m.tx.Proxy().Lookup(n.path().String()); err == nil {
+		n.local = false
 	}
-	return err == nil && e.Kind == api.Kind_DIR
+	return !n.local
 }
 
 // openBelow returns the files under n whose pages the kernel may keep for a descriptor or a mapping.

@@ -29,16 +29,29 @@ func (n *node) keepsLocal(name string, kind uint32) (bool, error) {
 		return true, nil
 	}
 	p := n.path().Join(name)
-	if ignored, err := n.m.ignored(p, kind == syscall.S_IFDIR); err != nil || !ignored {
+	ignored, err := n.m.ignored(p, kind == syscall.S_IFDIR)
+	if ignored || !isIgnoreFile(name) {
+		n.m.ignores.decided.Store(true)
+	}
+	if err != nil || !ignored {
 		return false, err
 	}
 	// This goes beneath the staged changes, and need not be recorded. Either the kernel's lookup
 	// has read p, or the transaction has changed p or something above it, which conflicts with more.
-	_, err := n.m.client.At(n.m.ctx, n.m.tx.Snapshot()).Lstat(p.String())
+	_, err = n.m.client.At(n.m.ctx, n.m.tx.Snapshot()).Lstat(p.String())
 	if errors.Is(err, workspace.NotExist) || errors.Is(err, workspace.NotDir) {
 		return true, nil
 	}
 	return false, err
+}
+
+// addsFreely reports whether an entry of the directory n is in the transaction because no rule matches it, and not in spite of one.
+func (n *node) addsFreely(name string, kind uint32) bool {
+	if !n.tracked() {
+		return false
+	}
+	ignored, err := n.m.ignored(n.path().Join(name), kind == syscall.S_IFDIR)
+	return err == nil && !ignored
 }
 
 // From here on, each function needs or takes Mount.names for writing.
@@ -53,7 +66,7 @@ func (n *node) untrack(ctx context.Context) error {
 		return err
 	}
 	for _, n := range nodes {
-		n.local, n.listing = true, nil
+		n.local, n.added, n.listing = true, false, nil
 	}
 	return nil
 }
@@ -100,6 +113,7 @@ func (n *node) fetchAll(ctx context.Context) ([]*node, error) {
 func (n *node) track(moved bool) error {
 	name := n.path().String()
 	var err error
+	n.added = n.parent.addsFreely(n.name, n.kind())
 	switch n.kind() {
 	case syscall.S_IFREG:
 		return n.trackFile()
@@ -164,16 +178,62 @@ func (n *node) eachLocal(visit func(*node) error) (err error) {
 	return err
 }
 
-// applyNewRules stages what is no longer ignored, which may include more ignore files.
+// applyNewRules comes before a commit, so that what lands is what the rules say then, in whatever order they and the files were written.
 func (m *Mount) applyNewRules() error {
+	err := m.trackUnignored()
+	if err == nil && m.ignores.shifted.Load() {
+		err = cmp.Or(m.root.untrackIgnored(), m.moveMarkers())
+	}
+	if err == nil {
+		m.rulesApplied()
+	}
+	return err
+}
+
+// trackUnignored stages what is no longer ignored, which may include more ignore files.
+func (m *Mount) trackUnignored() error {
+	m.ignores.failed = false
 	for again := m.passedOver != nil; m.ignores.outdated.Swap(false) || again; again = false {
 		m.passedOver = nil
 		if err := cmp.Or(m.root.trackUnder(false), m.moveMarkers()); err != nil {
 			m.ignores.outdated.Store(true)
+			m.ignores.failed = true
 			return err
 		}
 	}
 	return nil
+}
+
+// untrackIgnored makes local what has been added under n, and is ignored by now. As in git, a rule
+// does not take back what the tree had under another name, or what is in the index.
+func (n *node) untrackIgnored() error {
+	for _, child := range n.copyOfChildren() {
+		if child.local {
+			continue
+		} else if err := child.untrackIgnored(); err != nil {
+			return err
+		} else if !child.added {
+			continue
+		}
+		local, err := child.mayBecomeLocal()
+		if local && err == nil {
+			err = child.untrack(n.m.ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *node) mayBecomeLocal() (bool, error) {
+	if local, err := n.parent.keepsLocal(n.name, n.kind()); err != nil || !local {
+		return false, err
+	} else if n.kind() != syscall.S_IFDIR {
+		return n.m.InIndex == nil || !n.m.InIndex(n.path()), nil
+	}
+	staying, err := readDir(n.m.tx.Proxy().Unrelied(), n.path())
+	return len(staying) == 0, err
 }
 
 // Unignored returns the files that the next commit will stage because a rule has gone. They are not staged

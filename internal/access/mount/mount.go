@@ -49,6 +49,8 @@ type Options struct {
 	Cache *Cache
 	// Ignore is patterns besides those of the tree's ignore files.
 	Ignore []string
+	// InIndex, if set, reports whether git has been told to track a file, which a new rule then does not keep out of the tree.
+	InIndex func(workspace.Path) bool
 	// UnsafeLinks lets the tree's links lead out of it, and shows a committed .git.
 	UnsafeLinks bool
 	// Marker, if set, is a .git to show.

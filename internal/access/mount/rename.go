@@ -73,7 +73,7 @@ func (n *node) leave() {
 		dir.vacated[n.name]++
 	}
 	dir.changed()
-	n.m.ignores.changed(n.name)
+	n.noteRules()
 }
 
 // orphan takes n's name away.
@@ -127,6 +127,7 @@ func (n *node) move(ctx context.Context, fenced error, dir *node, name string) e
 			return err
 		}
 	}
+	staysInTree := old != nil && old.tracked() && !old.added
 	// Only a rename of a file or a link in the transaction, or a write of a file over a file, replaces its target by itself.
 	replaces := old != nil && !local && n.kind() != syscall.S_IFDIR && (n.tracked() || n.kind() == syscall.S_IFREG && old.kind() == n.kind())
 	if replaces {
@@ -149,7 +150,9 @@ func (n *node) move(ctx context.Context, fenced error, dir *node, name string) e
 		old.orphan()
 	}
 	n.reparent(dir, name)
-	return n.finishMove(local)
+	err = n.finishMove(local)
+	n.added = n.added && !staysInTree && dir.addsFreely(name, n.kind())
+	return err
 }
 
 // checkMove reports whether n will be local under its new name. What replaces an entry of the transaction is not.
@@ -183,13 +186,15 @@ func (n *node) finishMove(local bool) (err error) {
 
 func (n *node) reparent(dir *node, name string) {
 	n.leave()
-	if n.m.ignores.changed(name); n.kind() == syscall.S_IFDIR {
+	if n.kind() == syscall.S_IFDIR {
 		n.m.ignores.forget()
+		n.m.ignores.shifted.Store(true)
 	}
 	if dir.children == nil {
 		dir.children = map[string]*node{}
 	}
 	n.parent, n.name, n.listing, n.inherited, dir.children[name] = dir, name, nil, false, n
+	n.noteRules()
 	if delete(dir.saved, name); n.kind() == syscall.S_IFDIR && n.tracked() {
 		n.m.layer.Times.Changed(n.path()) // its files have no record of their times at this path
 	}

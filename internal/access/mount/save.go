@@ -38,8 +38,10 @@ func (m *Mount) saveLayer(unfinished []*node) {
 	}
 }
 
-// directory returns what is to last under n. A .git never does: its hooks and settings would rule the next task's git.
+// directory returns what is to last under n. A .git in a directory of the tree does not: its hooks and settings would rule the
+// next task's git. Nor then does the rest of that clone, in which the run's git would act on the task's own tree.
 func (s survey) directory(n *node) (entries []layer.Entry) {
+	clone := false
 	if n.tracked() {
 		for name := range n.vacated {
 			s.m.layer.Times.Changed(n.path().Join(name))
@@ -51,7 +53,10 @@ func (s survey) directory(n *node) (entries []layer.Entry) {
 	for name, child := range n.children {
 		e, lasts := s.entry(child.file())
 		switch e.Name = name; {
-		case name == ".git", child.masked:
+		case name == ".git" && n.tracked():
+			clone = child.local && s.m.Marker != nil && !n.unlisted(name)
+			continue
+		case child.masked:
 			continue
 		case child.kind() == syscall.S_IFDIR:
 			e.InTree, e.Children = !child.local, s.directory(child)
@@ -63,6 +68,9 @@ func (s survey) directory(n *node) (entries []layer.Entry) {
 		if lasts {
 			entries = append(entries, e)
 		}
+	}
+	if clone {
+		return nil
 	}
 	return entries
 }

@@ -209,6 +209,14 @@ func (r *Repo) Landed() {
 	s.Commits, s.Index, s.Intended, s.Under = nil, index, nil, under
 }
 
+// InIndex reports whether the task has told git to track a file.
+func (r *Repo) InIndex(name workspace.Path) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p, ok := tree{top: r.Top}.relative(name)
+	return ok && (r.state.Index[p].Exists() || slices.Contains(r.state.Intended, p))
+}
+
 // Commits returns the task's own, without their files.
 func (r *Repo) Commits() []mini.Commit {
 	r.mu.Lock()
