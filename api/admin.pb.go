@@ -419,6 +419,12 @@ type NodeStatus struct {
 	DiskFull      bool   `protobuf:"varint,32,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// It has stopped replicating until its disk has room, and its shards go on without it.
 	StandingAside bool `protobuf:"varint,33,opt,name=standing_aside,json=standingAside,proto3" json:"standing_aside,omitempty"`
+	// Its disk does not finish a write, so it has fallen silent, and counts as down.
+	Stalled bool `protobuf:"varint,40,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// The first damage that it has met in the store that it still uses.
+	Damage string `protobuf:"bytes,41,opt,name=damage,proto3" json:"damage,omitempty"`
+	// The paths of the damaged stores that it has set aside, and that nobody has deleted.
+	SetAside      []string `protobuf:"bytes,42,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +590,27 @@ func (x *NodeStatus) GetStandingAside() bool {
 		return x.StandingAside
 	}
 	return false
+}
+
+func (x *NodeStatus) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
+func (x *NodeStatus) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetSetAside() []string {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
 }
 
 type ShardStatus struct {
@@ -1310,7 +1337,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aCutLink\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\x8a\x04\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xd9\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1334,7 +1361,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0fdisk_free_bytes\x18\x1e \x01(\x04R\rdiskFreeBytes\x12\x19\n" +
 	"\bdisk_low\x18\x1f \x01(\bR\adiskLow\x12\x1b\n" +
 	"\tdisk_full\x18  \x01(\bR\bdiskFull\x12%\n" +
-	"\x0estanding_aside\x18! \x01(\bR\rstandingAside\"\xde\x01\n" +
+	"\x0estanding_aside\x18! \x01(\bR\rstandingAside\x12\x18\n" +
+	"\astalled\x18( \x01(\bR\astalled\x12\x16\n" +
+	"\x06damage\x18) \x01(\tR\x06damage\x12\x1b\n" +
+	"\tset_aside\x18* \x03(\tR\bsetAside\"\xde\x01\n" +
 	"\vShardStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\tR\x05start\x12\x1a\n" +

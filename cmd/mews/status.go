@@ -85,6 +85,8 @@ type nodeHealth struct {
 	MemoryBytes uint64  `json:"memory_bytes"`
 	Bytes       uint64  `json:"bytes"`
 	Load        float64 `json:"load"`
+	Stalled     bool    `json:"stalled"`
+	Damage      string  `json:"damage,omitempty"`
 }
 
 type shardHealth struct {
@@ -110,6 +112,7 @@ func healthOf(status *api.StatusResponse, withShards bool) health {
 		h.Nodes = append(h.Nodes, nodeHealth{
 			n.Name, n.Zone, n.Addr, n.Up, n.Ready, n.Unconfirmed, n.Lost, n.Draining,
 			n.Replicas, n.Leaders, n.CpuSeconds, n.DiskBytes, n.DiskFreeBytes, n.DiskFull, n.StandingAside, n.MemoryBytes, n.Bytes, n.Load,
+			n.Stalled, n.Damage,
 		})
 	}
 	slices.SortFunc(h.Nodes, func(a, b nodeHealth) int { return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Name, b.Name)) })
@@ -139,6 +142,10 @@ func (h health) print(out io.Writer) error {
 		switch {
 		case n.Unconfirmed:
 			state = "unconfirmed"
+		case n.Stalled:
+			state = "down (disk stalled)"
+		case n.Damage != "":
+			state = "up (store damaged)"
 		case n.Aside:
 			state = "standing aside (disk full)"
 		case n.DiskFull:

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-works/mews/internal/replication"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -47,7 +48,7 @@ func (d *checkBlobs) Open(name string, opts ...vfs.OpenOption) (vfs.File, error)
 // report tells the node of an error that is damage, and returns what Pebble may be told.
 func (d *checkBlobs) report(name string, err error) error {
 	if errors.Is(err, os.ErrNotExist) || pebble.IsCorruptionError(err) {
-		err = fmt.Errorf("%w: %s: %v", workspace.Corrupt, name, err) //nolint:errorlint // Pebble must not know it for damage
+		err = fmt.Errorf("%w: %s: %v", replication.ErrUnreadable, name, err) //nolint:errorlint // Pebble must not know it for damage
 		d.fail(err)
 	}
 	return err

@@ -17,10 +17,6 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// A node that finds any of its bytes changed trusts none of them. It moves the
-// whole store aside, where an operator can still get at it, and comes back as if
-// its disk had been wiped: the other replicas rebuild each of its own.
-
 const storeDir = "store"
 
 func damaged(err error) bool {
@@ -34,17 +30,6 @@ func unreadable(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: %w", workspace.Corrupt, err)
-}
-
-func setAside(c Config, reason error) {
-	disk := c.World.Disk
-	aside := disk.PathJoin(c.Dir, "damaged-"+c.World.Wall().UTC().Format("20060102-150405.000"))
-	if err := disk.Rename(disk.PathJoin(c.Dir, storeDir), aside); err != nil {
-		c.Log.Error("the store is damaged, and could not be set aside; empty the directory", "damage", reason, "err", err)
-		return
-	}
-	c.Log.Error("the store is damaged, so the node will get its replicas again from the others; once mews status shows "+
-		"nothing under-replicated, delete what has been set aside", "damage", reason, "aside", aside)
 }
 
 // inspect checks the manifest, which Pebble reads only as far as its first bad

@@ -107,6 +107,9 @@ type Node struct {
 	serving atomic.Bool
 	// stopping is set once it takes no new calls from clients.
 	stopping atomic.Bool
+	// damage is the first that the store has met, and setAside the names of earlier stores that are still on the disk.
+	damage   atomic.Pointer[error]
+	setAside atomic.Pointer[[]string]
 	// reporting is held for reading by each scrape of the metrics, so that the store is not closed under one.
 	reporting sync.RWMutex
 	stopped   chan struct{}
@@ -123,13 +126,13 @@ func Start(c Config) (*Node, error) {
 		return nil, err
 	}
 	n, err := start(c)
-	if damaged(err) { // and now set aside
-		return start(c)
+	if replaceable(c, err) { // and now set aside
+		n, err = start(c)
 	}
-	return n, err
+	return n, withRemedy(c, err)
 }
 
-// Run runs a node until ctx ends, and then shuts it down. One that finds its store damaged starts again without it.
+// Run runs a node until ctx ends, and then shuts it down. One that sets its store aside starts again without it.
 func Run(ctx context.Context, c Config) error {
 	if err := Enlist(ctx, c); err != nil {
 		return err
@@ -141,8 +144,8 @@ func Run(ctx context.Context, c Config) error {
 		}
 		release := context.AfterFunc(ctx, func() { _ = n.Shutdown() })
 		err = n.Wait()
-		if release(); !damaged(err) || ctx.Err() != nil {
-			return err
+		if release(); !replaceable(n.config, err) || ctx.Err() != nil {
+			return withRemedy(n.config, err)
 		}
 		c.World.Listener = nil // it has been closed
 	}
@@ -199,7 +202,7 @@ func (n *Node) open() (err error) {
 	if err := makeDir(c.World.Disk, c.Dir); err != nil {
 		return fmt.Errorf("making the data directory: %w", err)
 	}
-	if n.store, err = openStore(n.keepSpace(c), n.cancel); err != nil {
+	if n.store, err = openStore(n.keepSpace(c), n.noteDamage); err != nil {
 		return err
 	}
 	n.mesh = n.newMesh(asPeer)
@@ -207,7 +210,9 @@ func (n *Node) open() (err error) {
 		return err
 	}
 	n.wire()
-	if cluster, id := n.directory.Self(); cluster == 0 {
+	if cluster, id := n.directory.Self(); cluster == 0 && hasOnlyCopy(c) {
+		return fmt.Errorf("%w: the store has lost all that it held", workspace.Corrupt)
+	} else if cluster == 0 {
 		c.Log.Info("not in a cluster yet: waiting for mews init, or to join", "addr", c.Addr)
 	} else if name := n.directory.Member(id).GetName(); name != c.Name {
 		return workspace.Errorf(workspace.Invalid, "%s holds the data of node %s, not %s; correct --name or --dir", c.Dir, name, c.Name)
@@ -241,7 +246,7 @@ func (n *Node) wire() {
 	n.host = replication.NewHost(replication.Config{
 		DB: db, DBOptions: n.store.options, Scratch: c.World.Disk.PathJoin(c.Dir, "incoming"), Witness: witness(c.World.Memory),
 		Peers: n.directory, Load: replica.Loader(db, shard.NewHeads(headBytes(c)), n.space), Fail: n.cancel, Log: c.Log,
-		Aside: n.space.Aside, AdmitSnapshot: n.space.AdmitSnapshot,
+		Aside: n.space.Aside, AdmitSnapshot: n.space.AdmitSnapshot, Damaged: n.noteDamage,
 	})
 	routes := &router.Router{Directory: n.directory, Silent: n.silent}
 	clock := oracle.NewClock(n.ctx, routes)
@@ -263,7 +268,7 @@ func (n *Node) wire() {
 	n.membership = &membership.Service{
 		Self: &statepb.Member{Name: c.Name, Zone: c.Zone, Addr: c.Addr}, Seeds: c.Join,
 		DB: db, Directory: n.directory, Router: routes, Host: n.host, Replicas: n.replicas,
-		Meter: n.meter, Space: n.space, Wall: c.World.Wall, Log: c.Log, Serve: n.serve,
+		Meter: n.meter, Space: n.space, Wall: c.World.Wall, Log: c.Log, Serve: n.serve, DescribeStore: n.describeStore,
 	}
 	n.steward = &steward.Steward{Router: routes, Clock: clock, InOffice: n.replicas.LeadsSystem, Survey: n.membership.Survey, Log: c.Log}
 	n.admission, n.workers = admission.New(), newWorkers(n.ctx, &n.tasks)
@@ -276,6 +281,8 @@ func (n *Node) serve() error {
 		n.cancel(err)
 		return err
 	}
+	_ = n.markOnlyCopy() // before anything is acknowledged; watchStore tries again, and reports a failure
+	n.tasks.Go(n.watchStore)
 	n.tasks.Go(n.space.Run)
 	n.tasks.Go(func() { n.replicas.GetReady(n.ctx) })
 	n.tasks.Go(func() { n.replicas.Sweep(n.ctx) })

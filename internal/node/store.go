@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -31,6 +32,7 @@ type store struct {
 }
 
 // openStore returns something to close even with an error, if it got as far as the lock.
+// It calls fail with any damage that is met later.
 func openStore(c Config, fail func(error)) (*store, error) {
 	disk := c.World.Disk
 	dir := disk.PathJoin(c.Dir, storeDir)
@@ -44,6 +46,9 @@ func openStore(c Config, fail func(error)) (*store, error) {
 		return nil, workspace.Errorf(workspace.Invalid, "the data directory %s is already in use by another node; stop that one, or choose another --dir", c.Dir)
 	}
 	s := &store{options: storeOptions(c, fail), lock: lock}
+	if hasOnlyCopy(c) { // so a new store would take the place of a lost one
+		s.options.ErrorIfNotExists = true
+	}
 	if err = inspect(disk, dir); err == nil {
 		err = findBlobs(c, dir, fail)
 	}
@@ -74,7 +79,11 @@ func makeDir(disk vfs.FS, dir string) error {
 	if err := disk.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	names, err := disk.OpenDir(parent)
+	return syncDir(disk, parent)
+}
+
+func syncDir(disk vfs.FS, dir string) error {
+	names, err := disk.OpenDir(dir)
 	if err != nil {
 		return err
 	}
@@ -85,17 +94,22 @@ func makeDir(disk vfs.FS, dir string) error {
 // The cache is half for the store and half for heads. Those are on Go's heap, which grows to three times what is in use.
 func headBytes(c Config) int64 { return c.CacheBytes / 2 / 3 }
 
-func storeOptions(c Config, fail func(error)) *pebble.Options {
-	blobs := &checkBlobs{FS: stopWhenFull(c), fail: fail}
+func storeOptions(c Config, report func(error)) *pebble.Options {
+	var metDamage atomic.Bool
+	fail := func(err error) { metDamage.Store(true); report(err) }
+	blobs := &checkBlobs{FS: checkSectors{stopWhenFull(c), fail}, fail: fail}
 	o := &pebble.Options{
 		FS: gatherWrites{blobs}, Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
 		Logger: storeLogger{c.Log}, Cleaner: noRecycling{},
 		CacheSize: c.CacheBytes / 2, WALMinSyncInterval: c.World.SyncInterval,
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 			fail(fmt.Errorf("%w: %s: %v", workspace.Corrupt, info.Path, info.Details)) //nolint:errorlint // only the kind matters
+			time.Sleep(20 * time.Millisecond)                                          // some of Pebble's own work tries again at once, for ever
 		}, BackgroundError: func(err error) {
-			if c.Log.Error("the store's housekeeping failed", "err", err); damaged(err) {
+			if damaged(err) {
 				fail(err)
+			} else {
+				c.Log.Error("the store's housekeeping failed", "err", err)
 			}
 		}, BlobFileRewriteBegin: blobs.beginRewrite, BlobFileRewriteEnd: blobs.endRewrite},
 		MemTableSize: uint64(memTableBytes(c)), MemTableStopWritesThreshold: 4,
@@ -110,7 +124,9 @@ func storeOptions(c Config, fail func(error)) *pebble.Options {
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		garbage := 0.4
-		if c.lowOnSpace != nil && c.lowOnSpace() {
+		if metDamage.Load() {
+			garbage = 1 // no rewrites: one that fails is tried again at once, and leaves a goroutine behind
+		} else if c.lowOnSpace != nil && c.lowOnSpace() {
 			garbage = 0.02
 		}
 		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 200, RewriteMinimumAge: time.Second, TargetGarbageRatio: garbage}
@@ -152,7 +168,7 @@ func (s *store) close(c Config, reason error) {
 	if s.DB != nil {
 		_ = s.Close() // nothing rests on a clean close
 	}
-	if damaged(reason) {
+	if replaceable(c, reason) {
 		setAside(c, reason)
 	}
 	_ = s.lock.Close()

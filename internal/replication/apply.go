@@ -26,7 +26,7 @@ func (g *Group) applyForever() {
 		g.mu.Unlock()
 		for _, m := range work {
 			for _, e := range m.Entries {
-				if err := g.apply(e); err != nil {
+				if err := g.applyOrWait(e); err != nil {
 					g.host.fail(fmt.Errorf("applying the log: %w", err))
 					return
 				}
@@ -150,6 +150,7 @@ func (g *Group) applySplit(batch *pebble.Batch, e *raftpb.Entry, body []byte) (d
 	}
 	child, err := g.host.loadGroup(right.Shard())
 	if err != nil {
+		g.host.fail(err) // the split has been stored, so it must not be tried again
 		return false, err
 	}
 	child.favourite = g.Leads()

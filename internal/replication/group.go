@@ -27,6 +27,7 @@ type Group struct {
 
 	state     atomic.Pointer[state]
 	leader    atomic.Uint64 // a ReplicaID, or zero
+	damaged   atomic.Bool
 	applyWake chan struct{}
 	gone      chan struct{}
 
@@ -41,6 +42,8 @@ type Group struct {
 	toApply []*raftpb.Message
 	// frozen shuts out all input, while the replica's state is replaced or removed.
 	frozen bool
+	// blocked: damage keeps the next entry from being applied.
+	blocked bool
 	// restoring is raft's request to install the snapshot that it has just been given.
 	restoring *raftpb.Message
 	// changed is closed when an entry is applied, the leader changes or the group falls idle.
@@ -280,7 +283,13 @@ func (g *Group) freeze() error {
 	if !mine {
 		return ErrElsewhere
 	}
-	return g.await(g.host.ctx, func() (bool, error) { return g.busy == 0, nil })
+	return g.await(g.host.ctx, func() (bool, error) {
+		if g.blocked { // it may never finish
+			g.frozen = false
+			return false, ErrElsewhere
+		}
+		return g.busy == 0, nil
+	})
 }
 
 func (g *Group) thaw() { g.do(func() { g.frozen = false }) }

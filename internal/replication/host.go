@@ -35,7 +35,8 @@ import (
 )
 
 // A Machine is the state that a group replicates. Its methods are called by one
-// goroutine at a time. An error from any of them stops the node.
+// goroutine at a time. An error from any of them stops the node, unless it is damage
+// (damage.go): then the call must have changed nothing, and will be made again.
 type Machine interface {
 	// Apply adds the command's effects to batch, and commits it.
 	Apply(batch *pebble.Batch, index uint64, command []byte) (result any, err error)
@@ -75,6 +76,8 @@ type Config struct {
 	Aside func() bool
 	// AdmitSnapshot, if set, may refuse a snapshot for want of disk space.
 	AdmitSnapshot func(newReplica bool) error
+	// Damaged, if set, is told of bytes that cannot be read. The host goes on without them.
+	Damaged func(error)
 	// Fail is told of an error after which the node must stop.
 	Fail func(error)
 	Log  *slog.Logger
@@ -113,6 +116,9 @@ func NewHost(c Config) *Host {
 	h := &Host{Config: c, sending: make(chan struct{}, concurrentSnapshots), receiving: make(chan struct{}, concurrentSnapshots)}
 	if h.Aside == nil {
 		h.Aside = func() bool { return false }
+	}
+	if h.Damaged == nil {
+		h.Damaged = func(error) {}
 	}
 	if h.AdmitSnapshot == nil {
 		h.AdmitSnapshot = func(bool) error { return nil }

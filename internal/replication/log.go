@@ -34,6 +34,9 @@ type raftLog struct {
 	lastConfChange uint64
 	// firstOnly makes Entries return one entry, and keep it in memory (lag.go).
 	firstOnly bool
+	// noteDamage and fail are its group's and its host's.
+	noteDamage func(error) bool
+	fail       func(error)
 }
 
 type slot struct {
@@ -55,7 +58,8 @@ func loadLog(db *pebble.DB, d *statepb.Descriptor, p *replpb.Progress) (*raftLog
 	// A new commit index is not worth a write of its own, so the stored one may lag.
 	l.hardState.Commit = new(max(l.hardState.GetCommit(), p.Applied))
 
-	err = statepb.Each(db, logExtent(l.id), func(_, value []byte) error {
+	// Entries below the truncation are left behind if damage has kept them from being read, or deleted.
+	err = statepb.Each(db, keys.Extent{Start: keys.Group(l.id, keys.Log, l.truncated+1), End: logExtent(l.id).End}, func(_, value []byte) error {
 		e := new(raftpb.Entry)
 		if err := proto.Unmarshal(value, e); err != nil {
 			return err
@@ -161,6 +165,10 @@ func (l *raftLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		entries = append(entries, s.entry)
 	}
 	if err := l.fill(lo, entries); err != nil {
+		if l.noteDamage(err) && lo <= l.applied {
+			return nil, raft.ErrCompacted // so the follower is sent a snapshot
+		}
+		l.fail(fmt.Errorf("reading the log of shard %d: %w", l.id, err))
 		panic(broken{fmt.Sprintf("reading the log of shard %d: %v", l.id, err)})
 	}
 	if l.firstOnly && len(entries) > 0 {

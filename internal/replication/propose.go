@@ -77,7 +77,7 @@ func (g *Group) propose(ctx context.Context, kind entryKind, c Command) (any, er
 	g.do(func() {
 		g.serial++
 		header{kind, g.serial, g.spare()}.put(data)
-		if g.active() && g.raft.Propose(data) == nil {
+		if g.active() && !g.cannotApply() && g.raft.Propose(data) == nil {
 			g.proposals[g.serial] = answered
 		} else {
 			answered <- answer{err: ErrElsewhere}

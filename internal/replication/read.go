@@ -42,7 +42,12 @@ func (g *Group) CatchUp(ctx context.Context) error {
 	} else if r.index == 0 {
 		return ErrElsewhere
 	}
-	return g.await(ctx, func() (bool, error) { return g.log.applied >= r.index, nil })
+	return g.await(ctx, func() (bool, error) {
+		if g.log.applied < r.index && g.blocked {
+			return false, ErrElsewhere
+		}
+		return g.log.applied >= r.index, nil
+	})
 }
 
 func (g *Group) nextRead() *read {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -35,7 +36,9 @@ func (g *Group) resign() bool {
 	var successor statepb.ReplicaID
 	var furthest uint64
 	g.raft.WithProgress(func(id statepb.ReplicaID, role raft.ProgressType, p tracker.Progress) {
-		if id != g.self && role == raft.ProgressTypePeer && g.answers(id) && p.Match > furthest {
+		// One that is damaged picks among equals by lot, since its first choice may be damaged too.
+		better := p.Match > furthest || p.Match == furthest && successor != 0 && g.Damaged() && rand.N(2) == 0
+		if id != g.self && role == raft.ProgressTypePeer && g.answers(id) && better {
 			successor, furthest = id, p.Match
 		}
 	})

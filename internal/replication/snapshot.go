@@ -32,8 +32,9 @@ func (g *Group) sendSnapshot(m *raftpb.Message) {
 	status := raft.SnapshotFinish
 	if err := g.streamSnapshot(m); err != nil {
 		g.host.Log.Debug("snapshot not sent", "shard", g.id, "node", statepb.NodeOf(m.GetTo()), "err", err)
-		if status = raft.SnapshotFailure; pebble.IsCorruptionError(err) {
-			g.host.fail(err)
+		if status = raft.SnapshotFailure; g.NoteDamage(err) { // another voter may be able to send it
+			g.do(func() { g.resign() })
+			_, _ = wait(g.host.ctx, g, time.After(damagePause))
 		}
 	}
 	g.do(func() {

@@ -64,16 +64,25 @@ func (h *Host) loadGroup(id keys.ShardID) (*Group, error) {
 		return nil, err
 	}
 	log, err := loadLog(h.DB, d, progress)
+	if unreadable(err) { // the entries that have been applied are not needed
+		h.Damaged(err)
+		progress.Truncated, progress.TruncatedTerm = progress.Applied, progress.AppliedTerm
+		log, err = loadLog(h.DB, d, progress)
+	}
 	if err != nil {
 		return nil, err
 	}
 	var machine Machine
 	if progress.Applied == 0 { // an heir, which waits for its snapshot
 		log.conf = new(raftpb.ConfState)
-	} else if machine, err = h.Load(id, d.Span.Keys()); err != nil {
+	} else if machine, err = h.Load(id, d.Span.Keys()); unreadable(err) {
+		machine = unloaded{err}
+	} else if err != nil {
 		return nil, err
 	}
-	return h.newGroup(d, progress.Replica, log, machine, vouching)
+	g, groupErr := h.newGroup(d, progress.Replica, log, machine, vouching)
+	g.NoteDamage(err)
+	return g, groupErr
 }
 
 // newGroup makes a replica. One that has been adopted has no machine yet.
@@ -86,6 +95,7 @@ func (h *Host) newGroup(d *statepb.Descriptor, self statepb.ReplicaID, log *raft
 		applyWake: make(chan struct{}, 1), gone: make(chan struct{}),
 	}
 	g.setState(d, m)
+	log.noteDamage, log.fail = g.NoteDamage, h.fail
 	var err error
 	g.raft, err = raft.NewRawNode(&raft.Config{
 		ID: self, Storage: log, Applied: log.applied,

@@ -71,6 +71,9 @@ func (g *Group) tick(disturbed []statepb.NodeID) {
 		}
 	}
 	if g.Leads() {
+		if g.cannotApply() {
+			g.resign()
+		}
 		g.tickLeader(disturbed)
 		return
 	}

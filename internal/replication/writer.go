@@ -102,8 +102,13 @@ func (w *writer) sync(jobs []job) (writes int, _ error) {
 // as a leader it could apply nothing, and its pulse would keep others from taking over.
 func (w *writer) tick() (stalled bool) {
 	ticks := w.syncing.Load()
-	return ticks > 0 && w.syncing.CompareAndSwap(ticks, ticks+1) && ticks > 2*electionTicks
+	return ticks > 0 && w.syncing.CompareAndSwap(ticks, ticks+1) && ticks > stalledTicks
 }
+
+const stalledTicks = 2 * electionTicks
+
+// Stalled reports whether the node has fallen silent because its disk does not finish a write.
+func (h *Host) Stalled() bool { return h.writer.syncing.Load() > stalledTicks }
 
 // commit syncs batch, and only then lets the witness know.
 func (w *writer) commit(batch *pebble.Batch) error {

@@ -48,11 +48,15 @@ type Service struct {
 	Log       *slog.Logger
 	// Serve starts the node's work, once it is a member.
 	Serve func() error
+	// DescribeStore adds what is wrong with the store to the node's status.
+	DescribeStore func(*api.NodeStatus)
 
 	// mu orders the two ways of becoming a member.
 	mu          sync.Mutex
 	reservedFor uint64
 	reservedAt  time.Time
+	// givingUp is described in damage.go.
+	givingUp atomic.Bool
 	// caller is the address of a member that has been looking for this node.
 	caller atomic.Pointer[string]
 	// unconfirmed is described in confirm.go. reviewing orders those who set it.

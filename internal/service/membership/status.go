@@ -55,13 +55,16 @@ func (s *Service) Describe(ctx context.Context, r *peerpb.DescribeRequest) (*pee
 		return &peerpb.Description{}, nil
 	}
 	cpu, memory := usage()
-	return &peerpb.Description{
+	description := &peerpb.Description{
+		GivingUpStore: s.givingUp.Load(),
 		Status: s.Space.Describe(&api.NodeStatus{
 			Up: true, Ready: s.Replicas.Ready(), Unconfirmed: s.unconfirmed.Load(),
 			CpuSeconds: cpu.Seconds(), MemoryBytes: memory, DiskBytes: shard.DiskBytes(s.DB.Metrics()),
 		}),
 		Replicas: s.Replicas.Describe(), Duty: float32(s.Replicas.Duty()),
-	}, nil
+	}
+	s.DescribeStore(description.Status)
+	return description, nil
 }
 
 // usage is the process's CPU time, and its resident memory where the system tells it.

@@ -2238,7 +2238,9 @@ type Description struct {
 	Replicas []*ReplicaStatus       `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Pulse    *api.NodePulse         `protobuf:"bytes,4,opt,name=pulse,proto3" json:"pulse,omitempty"`
 	// With replicas: its load as the oracle or the hub, which no replica's includes.
-	Duty          float32        `protobuf:"fixed32,5,opt,name=duty,proto3" json:"duty,omitempty"`
+	Duty float32 `protobuf:"fixed32,5,opt,name=duty,proto3" json:"duty,omitempty"`
+	// With replicas: it is about to set its store aside, so no other node may.
+	GivingUpStore bool           `protobuf:"varint,20,opt,name=giving_up_store,json=givingUpStore,proto3" json:"giving_up_store,omitempty"`
 	CutLinks      []*api.CutLink `protobuf:"bytes,15,rep,name=cut_links,json=cutLinks,proto3" json:"cut_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2309,6 +2311,13 @@ func (x *Description) GetDuty() float32 {
 	return 0
 }
 
+func (x *Description) GetGivingUpStore() bool {
+	if x != nil {
+		return x.GivingUpStore
+	}
+	return false
+}
+
 func (x *Description) GetCutLinks() []*api.CutLink {
 	if x != nil {
 		return x.CutLinks
@@ -2331,7 +2340,13 @@ type ReplicaStatus struct {
 	Bytes       uint64 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	BytesMiddle []byte `protobuf:"bytes,8,opt,name=bytes_middle,json=bytesMiddle,proto3" json:"bytes_middle,omitempty"`
 	// The four above are set.
-	Measured      bool `protobuf:"varint,9,opt,name=measured,proto3" json:"measured,omitempty"`
+	Measured bool `protobuf:"varint,9,opt,name=measured,proto3" json:"measured,omitempty"`
+	// The replica's ID, if it has its state and takes a full part in elections.
+	VotesAs uint64 `protobuf:"varint,20,opt,name=votes_as,json=votesAs,proto3" json:"votes_as,omitempty"`
+	// A read of it has met damage.
+	Damaged bool `protobuf:"varint,21,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// From the leader: the nodes of the voters that it does not count as healthy.
+	Lagging       []uint32 `protobuf:"varint,22,rep,packed,name=lagging,proto3" json:"lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2427,6 +2442,27 @@ func (x *ReplicaStatus) GetMeasured() bool {
 		return x.Measured
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetVotesAs() uint64 {
+	if x != nil {
+		return x.VotesAs
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetLagging() []uint32 {
+	if x != nil {
+		return x.Lagging
+	}
+	return nil
 }
 
 var File_internal_service_peerpb_peer_proto protoreflect.FileDescriptor
@@ -2609,14 +2645,15 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"everything\x18\v \x01(\bR\n" +
 	"everything\x12\x18\n" +
 	"\aconfirm\x18\f \x01(\bR\aconfirm\x12\x14\n" +
-	"\x05links\x18\x0f \x01(\bR\x05links\"\x80\x02\n" +
+	"\x05links\x18\x0f \x01(\bR\x05links\"\xa8\x02\n" +
 	"\vDescription\x12!\n" +
 	"\x03map\x18\x01 \x01(\v2\x0f.mews.state.MapR\x03map\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.mews.v1.NodeStatusR\x06status\x124\n" +
 	"\breplicas\x18\x03 \x03(\v2\x18.mews.peer.ReplicaStatusR\breplicas\x12(\n" +
 	"\x05pulse\x18\x04 \x01(\v2\x12.mews.v1.NodePulseR\x05pulse\x12\x12\n" +
-	"\x04duty\x18\x05 \x01(\x02R\x04duty\x12-\n" +
-	"\tcut_links\x18\x0f \x03(\v2\x10.mews.v1.CutLinkR\bcutLinks\"\x8f\x02\n" +
+	"\x04duty\x18\x05 \x01(\x02R\x04duty\x12&\n" +
+	"\x0fgiving_up_store\x18\x14 \x01(\bR\rgivingUpStore\x12-\n" +
+	"\tcut_links\x18\x0f \x03(\v2\x10.mews.v1.CutLinkR\bcutLinks\"\xde\x02\n" +
 	"\rReplicaStatus\x12,\n" +
 	"\x05shard\x18\x01 \x01(\v2\x16.mews.state.DescriptorR\x05shard\x12\x14\n" +
 	"\x05leads\x18\x02 \x01(\bR\x05leads\x12\x18\n" +
@@ -2627,7 +2664,10 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"loadMiddle\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12!\n" +
 	"\fbytes_middle\x18\b \x01(\fR\vbytesMiddle\x12\x1a\n" +
-	"\bmeasured\x18\t \x01(\bR\bmeasured29\n" +
+	"\bmeasured\x18\t \x01(\bR\bmeasured\x12\x19\n" +
+	"\bvotes_as\x18\x14 \x01(\x04R\avotesAs\x12\x18\n" +
+	"\adamaged\x18\x15 \x01(\bR\adamaged\x12\x18\n" +
+	"\alagging\x18\x16 \x03(\rR\alagging29\n" +
 	"\x06Shards\x12/\n" +
 	"\x04Call\x12\x12.mews.peer.Request\x1a\x13.mews.peer.Response2\xe1\x01\n" +
 	"\aMembers\x122\n" +

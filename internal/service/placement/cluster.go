@@ -31,7 +31,7 @@ type Cluster struct {
 type Node struct {
 	*statepb.Member
 	Status *api.NodeStatus
-	// Up is false for a node that stands aside, since it is of no more use to its shards than one that is down.
+	// Up is false for a node that stands aside or whose disk has stalled, since it is of no more use to its shards than one that is down.
 	Up bool
 	// Dead is for the caller to set, on a node that has been down for too long to wait for.
 	Dead   bool
@@ -71,7 +71,7 @@ func Survey(settings *api.Settings, members []*statepb.Member, said []*peerpb.De
 	c := &Cluster{replicas: int(settings.GetReplicas()), single: settings.GetSingle()}
 	nodes, shards := map[statepb.NodeID]*Node{}, map[uint64]*Shard{}
 	for i, m := range members {
-		n := &Node{Member: m, Up: said[i] != nil && !said[i].GetStatus().GetStandingAside(), Status: cmp.Or(said[i].GetStatus(), new(api.NodeStatus))}
+		n := &Node{Member: m, Up: said[i] != nil && !said[i].GetStatus().GetStandingAside() && !said[i].GetStatus().GetStalled(), Status: cmp.Or(said[i].GetStatus(), new(api.NodeStatus))}
 		n.bear(float64(said[i].GetDuty()), c.replicas)
 		n.Status.Load = n.duty
 		n.Status.Name, n.Status.Zone, n.Status.Addr, n.Status.Lost, n.Status.Draining = m.Name, m.Zone, m.Addr, m.Lost, m.Draining
@@ -184,7 +184,7 @@ func (c *Cluster) Only(keep func(*Shard) bool) *Cluster {
 func (n *Node) leaving() bool { return n.Lost || n.Draining }
 
 // open reports whether n may be given a replica.
-func (n *Node) open() bool { return n.Up && !n.leaving() }
+func (n *Node) open() bool { return n.Up && !n.leaving() && n.Status.GetDamage() == "" }
 
 // wanted is how many replicas a shard should have, and the most that one zone may.
 func (c *Cluster) wanted(span keys.Span) (replicas, perZone int) {
@@ -224,6 +224,7 @@ func (c *Cluster) CanSpare(n *Node) bool {
 // Advice is what needs a person.
 func (c *Cluster) Advice() (advice []string) {
 	for _, n := range c.Nodes {
+		advice = append(advice, c.adviseOnDisk(n)...)
 		switch {
 		case n.Lost:
 		case n.Status.GetUnconfirmed():

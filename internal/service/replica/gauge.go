@@ -120,9 +120,13 @@ func (g *gauge) describe(r *peerpb.ReplicaStatus) {
 // Describe reports on every replica here.
 func (s *Server) Describe() (all []*peerpb.ReplicaStatus) {
 	for _, g := range s.host.Groups() {
-		status := &peerpb.ReplicaStatus{Shard: g.Descriptor(), Leads: g.Leads(), Awaits: g.Awaits()}
+		status := &peerpb.ReplicaStatus{Shard: g.Descriptor(), Leads: g.Leads(), Awaits: g.Awaits(), VotesAs: g.VotesAs(), Damaged: g.Damaged()}
 		if status.Leads {
-			status.Healthy = uint32(g.Health().Healthy)
+			health := g.Health()
+			status.Healthy = uint32(health.Healthy)
+			for _, lag := range health.Lagging {
+				status.Lagging = append(status.Lagging, lag.Node)
+			}
 		}
 		if r, ok := replicaOf(g); ok {
 			r.gauge.describe(status)

@@ -39,7 +39,7 @@ func (s *Server) every(ctx context.Context, pause time.Duration, chore func(cont
 			if r, ok := replicaOf(g); ok && ctx.Err() == nil {
 				if err := chore(ctx, r); errors.Is(err, errNoneNeedIt) {
 					break
-				} else if err != nil {
+				} else if err != nil && !g.NoteDamage(err) {
 					s.log.Debug("left for the next round", "shard", g.Descriptor().Id, "err", err)
 				}
 			}

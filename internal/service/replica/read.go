@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/replication"
@@ -252,8 +253,7 @@ func (s *Server) getChunk(ctx context.Context, r replica, span keys.Span, get *a
 	}
 	switch {
 	case errors.Is(err, workspace.Corrupt):
-		s.host.Fail(err)
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", replication.ErrUnreadable, err)
 	case err != nil || data != nil:
 		return &peerpb.Response{Chunk: data}, err
 	case !r.View().Span.Covers(span):

@@ -141,10 +141,9 @@ func (s *Server) Call(ctx context.Context, request *peerpb.Request) (*peerpb.Res
 	r, err := s.owner(span)
 	var response *peerpb.Response
 	if err == nil {
-		response, err = s.serve(ctx, r, span, request)
-	}
-	if pebble.IsCorruptionError(err) { // it tells the node of damage to a table, but not to a file of contents
-		s.host.Fail(err)
+		if response, err = s.serve(ctx, r, span, request); r.group.NoteDamage(err) {
+			return nil, workspace.Errorf(workspace.Corrupt, "a disk is damaged where it has this (%v); see mews status", err)
+		}
 	}
 	if errors.Is(err, replication.ErrElsewhere) || errors.Is(err, shard.ErrNotOwned) {
 		return &peerpb.Response{Redirect: s.redirect(span)}, nil

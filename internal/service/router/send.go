@@ -191,6 +191,8 @@ func (c *call) ask(ctx context.Context, node statepb.NodeID, route *directory.Ro
 	response, err := c.deliver(ctx, node, route)
 	switch kind := workspace.KindOf(err); {
 	case ctx.Err() != nil && err != nil:
+	case kind == workspace.Corrupt && len(route.Shard.Electors()) == 1: // there is no other copy to try
+		c.finish(node, nil, err)
 	case kind == workspace.Unavailable || kind == workspace.Overloaded || kind == workspace.Corrupt || kind == workspace.Internal:
 		c.shunned.add(node)
 	case response.GetRedirect() != nil:

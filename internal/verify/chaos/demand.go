@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -85,7 +86,9 @@ func checkReplication(ctx context.Context, admin *client.Client, nodes int) erro
 
 func shortfalls(status *api.StatusResponse) []string {
 	var shards []string
-	wrong, due := status.Advice, map[string]uint32{}
+	// To delete a store that has been set aside is for makeWhole, which first checks that it was corrupted.
+	wrong := slices.DeleteFunc(slices.Clone(status.Advice), func(advice string) bool { return strings.HasSuffix(advice, "Delete that, and suspect the disk.") })
+	due := map[string]uint32{}
 	for _, s := range status.Shards {
 		if s.UnderReplicated || s.Unavailable {
 			shards = append(shards, fmt.Sprintf("shard %d (%s) on %v, led by %q, lacks replicas", s.Id, s.Start, s.Replicas, s.Leader))

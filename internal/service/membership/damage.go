@@ -1,0 +1,73 @@
+package membership
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+// MayGiveUpStore reports whether every shard here can do without this node, and refill it.
+// After true the node must stop, since no other will give up its store while this one answers.
+//
+// It says that it means to go before it takes its last look. So of two nodes that decide
+// at once, at least one sees that the other is going, or has gone.
+func (s *Service) MayGiveUpStore(ctx context.Context) bool {
+	if !s.canBeSpared(ctx) {
+		return false
+	}
+	s.givingUp.Store(true)
+	spared := s.canBeSpared(ctx)
+	s.givingUp.Store(spared)
+	return spared
+}
+
+func (s *Service) canBeSpared(ctx context.Context) bool {
+	_, self := s.Directory.Self()
+	members := s.Directory.Members()
+	var leaders []*peerpb.ReplicaStatus
+	others := map[replicaOf]*peerpb.ReplicaStatus{}
+	for i, d := range s.describeAll(ctx, members, &peerpb.DescribeRequest{Replicas: true}) {
+		other := members[i].Id != self
+		if other && d.GetGivingUpStore() {
+			return false
+		}
+		for _, r := range d.GetReplicas() {
+			if r.Leads {
+				leaders = append(leaders, r)
+			}
+			if other && !d.Status.GetStandingAside() && !d.Status.GetStalled() {
+				others[replicaOf{r.Shard.Id, r.VotesAs}] = r
+			}
+		}
+	}
+	for _, g := range s.Host.Groups() {
+		if id := g.Descriptor().Id; !g.Newcomer() && !slices.ContainsFunc(leaders, func(r *peerpb.ReplicaStatus) bool { return r.Shard.Id == id }) {
+			return false
+		}
+	}
+	return ctx.Err() == nil && !slices.ContainsFunc(leaders, func(leader *peerpb.ReplicaStatus) bool {
+		here := slices.ContainsFunc(leader.Shard.Electors(), func(id statepb.ReplicaID) bool { return statepb.NodeOf(id) == self })
+		return here && !managesWith(others, leader)
+	})
+}
+
+// A replicaOf is one replica of one shard. A split leaves both halves with the same replica IDs.
+type replicaOf struct {
+	shard uint64
+	id    statepb.ReplicaID
+}
+
+// managesWith reports whether replicas have a majority of a leader's shard, and a sound copy of it.
+// Each must speak for itself, because a leader takes a second to miss one that has gone.
+func managesWith(replicas map[replicaOf]*peerpb.ReplicaStatus, leader *peerpb.ReplicaStatus) bool {
+	d := leader.Shard
+	able, sound := 0, false
+	for _, id := range d.Voters {
+		if r := replicas[replicaOf{d.Id, id}]; r != nil && !slices.Contains(leader.Lagging, statepb.NodeOf(id)) {
+			able, sound = able+1, sound || !r.Damaged
+		}
+	}
+	return len(d.Outgoing) == 0 && able > len(d.Voters)/2 && sound
+}
