@@ -639,7 +639,9 @@ type ReadRequest struct {
 	KindOnly bool `protobuf:"varint,4,opt,name=kind_only,json=kindOnly,proto3" json:"kind_only,omitempty"`
 	// Over HTTP: the caller fetches chunks itself, as a gRPC caller always does. Without
 	// this, data is the whole file, and one over 16 MiB is an error of kind "too-large".
-	Chunks        bool `protobuf:"varint,5,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	Chunks bool `protobuf:"varint,5,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	// As in CommitRequest.
+	Cluster       string `protobuf:"bytes,6,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +709,13 @@ func (x *ReadRequest) GetChunks() bool {
 		return x.Chunks
 	}
 	return false
+}
+
+func (x *ReadRequest) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 type ReadResponse struct {
@@ -784,7 +793,9 @@ type ListRequest struct {
 	// As in ReadRequest.
 	Chunks bool `protobuf:"varint,7,opt,name=chunks,proto3" json:"chunks,omitempty"`
 	// If set, a snapshot of any age: only the items that have been written since then are wanted. Needs ENTRIES.
-	WrittenAfter  uint64 `protobuf:"varint,8,opt,name=written_after,json=writtenAfter,proto3" json:"written_after,omitempty"`
+	WrittenAfter uint64 `protobuf:"varint,8,opt,name=written_after,json=writtenAfter,proto3" json:"written_after,omitempty"`
+	// As in CommitRequest.
+	Cluster       string `protobuf:"bytes,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,6 +884,13 @@ func (x *ListRequest) GetWrittenAfter() uint64 {
 		return x.WrittenAfter
 	}
 	return 0
+}
+
+func (x *ListRequest) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 type ListResponse struct {
@@ -1085,7 +1103,9 @@ type SearchRequest struct {
 	Path  string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	Query *Query `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
 	// The previous page's next.
-	After         []byte `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	After []byte `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	// As in CommitRequest.
+	Cluster       string `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1166,13 @@ func (x *SearchRequest) GetAfter() []byte {
 		return x.After
 	}
 	return nil
+}
+
+func (x *SearchRequest) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 type SearchResponse struct {
@@ -2725,8 +2752,10 @@ func (x *Outcome) GetReason() string {
 }
 
 type OutcomeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Txn           string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Txn   string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	// As in CommitRequest.
+	Cluster       string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2764,6 +2793,13 @@ func (*OutcomeRequest) Descriptor() ([]byte, []int) {
 func (x *OutcomeRequest) GetTxn() string {
 	if x != nil {
 		return x.Txn
+	}
+	return ""
+}
+
+func (x *OutcomeRequest) GetCluster() string {
+	if x != nil {
+		return x.Cluster
 	}
 	return ""
 }
@@ -4050,17 +4086,18 @@ const file_api_mews_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12!\n" +
 	"\fretention_ms\x18\x03 \x01(\x04R\vretentionMs\x120\n" +
-	"\x14outcome_retention_ms\x18\x04 \x01(\x04R\x12outcomeRetentionMs\"\x8f\x01\n" +
+	"\x14outcome_retention_ms\x18\x04 \x01(\x04R\x12outcomeRetentionMs\"\xa9\x01\n" +
 	"\vReadRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1b\n" +
 	"\tstat_only\x18\x03 \x01(\bR\bstatOnly\x12\x1b\n" +
 	"\tkind_only\x18\x04 \x01(\bR\bkindOnly\x12\x16\n" +
-	"\x06chunks\x18\x05 \x01(\bR\x06chunks\"|\n" +
+	"\x06chunks\x18\x05 \x01(\bR\x06chunks\x12\x18\n" +
+	"\acluster\x18\x06 \x01(\tR\acluster\"|\n" +
 	"\fReadResponse\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.mews.v1.EntryR\x05entry\x12*\n" +
 	"\acontent\x18\x02 \x01(\v2\x10.mews.v1.ContentR\acontent\x12\x1a\n" +
-	"\boutdated\x18\x03 \x01(\bR\boutdated\"\xa8\x02\n" +
+	"\boutdated\x18\x03 \x01(\bR\boutdated\"\xc2\x02\n" +
 	"\vListRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1c\n" +
@@ -4069,7 +4106,8 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x05after\x18\x05 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06chunks\x18\a \x01(\bR\x06chunks\x12#\n" +
-	"\rwritten_after\x18\b \x01(\x04R\fwrittenAfter\"-\n" +
+	"\rwritten_after\x18\b \x01(\x04R\fwrittenAfter\x12\x18\n" +
+	"\acluster\x18\t \x01(\tR\acluster\"-\n" +
 	"\x06Detail\x12\t\n" +
 	"\x05NAMES\x10\x00\x12\v\n" +
 	"\aENTRIES\x10\x01\x12\v\n" +
@@ -4096,12 +4134,13 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04kind\x18\b \x01(\x0e2\r.mews.v1.KindR\x04kind\x12\x1a\n" +
 	"\bsuperset\x18\t \x01(\bR\bsuperset\x12\x16\n" +
 	"\x06binary\x18\n" +
-	" \x01(\bR\x06binary\"{\n" +
+	" \x01(\bR\x06binary\"\x95\x01\n" +
 	"\rSearchRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12$\n" +
 	"\x05query\x18\x03 \x01(\v2\x0e.mews.v1.QueryR\x05query\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\fR\x05after\"\xa2\x01\n" +
+	"\x05after\x18\x04 \x01(\fR\x05after\x12\x18\n" +
+	"\acluster\x18\x05 \x01(\tR\acluster\"\xa2\x01\n" +
 	"\x0eSearchResponse\x12!\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\r.mews.v1.KindR\x04kind\x12(\n" +
 	"\amatches\x18\x02 \x03(\v2\x0e.mews.v1.MatchR\amatches\x12\x12\n" +
@@ -4244,9 +4283,10 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x05UNSET\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +
 	"\aABORTED\x10\x02\x12\r\n" +
-	"\tUNDECIDED\x10\x03\"\"\n" +
+	"\tUNDECIDED\x10\x03\"<\n" +
 	"\x0eOutcomeRequest\x12\x10\n" +
-	"\x03txn\x18\x01 \x01(\tR\x03txn\"=\n" +
+	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x18\n" +
+	"\acluster\x18\x02 \x01(\tR\acluster\"=\n" +
 	"\x0fOutcomeResponse\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x10.mews.v1.OutcomeR\aoutcome\"@\n" +
 	"\rListenRequest\x12/\n" +

@@ -77,11 +77,20 @@ func (t *Txn) revalidateOnce(before func() (*api.CheckRequest, error), then func
 	}); err != nil || check == nil {
 		return err
 	}
-	now, found, err := t.validate(work, check, setAside)
-	if errors.Is(err, workspace.Expired) && t.journal != nil {
+	var now workspace.Timestamp
+	var found []workspace.Conflict
+	var err error
+	judge, since, elsewhere := t, workspace.Timestamp(work.Snapshot), t.isElsewhere(check.Cluster)
+	if elsewhere { // where no version can be compared with the snapshot
+		judge, since = t.client.At(t.ctx, 0), 0
+		judge.cluster = check.Cluster
+	} else {
+		now, found, err = t.validate(work, check, setAside)
+	}
+	if elsewhere || errors.Is(err, workspace.Expired) && t.journal != nil {
 		var premises []txn.Premise
 		if err = inside(func() error { premises = t.draft.Premises(); return nil }); err == nil {
-			now, found, err = t.compare(premises, workspace.Timestamp(work.Snapshot), workspace.Timestamp(check.Until))
+			now, found, err = judge.compare(premises, since, workspace.Timestamp(check.Until))
 		}
 	}
 	if err != nil {
@@ -94,6 +103,11 @@ func (t *Txn) revalidateOnce(before func() (*api.CheckRequest, error), then func
 		}
 		return then(now, found)
 	})
+}
+
+// isElsewhere reports whether a cluster is known to be another than the one that began the transaction.
+func (t *Txn) isElsewhere(cluster string) bool {
+	return cluster != "" && t.cluster != "" && cluster != t.cluster
 }
 
 // validate asks the cluster what has changed, of the work and of what is set aside, and up to when.

@@ -36,7 +36,7 @@ func (t *Txn) Check() (conflicts []workspace.Conflict, err error) {
 // request needs the lock.
 func (t *Txn) request(message string) (_ *api.CommitRequest, err error) {
 	req := &api.CommitRequest{Txn: t.id.String(), Snapshot: uint64(t.draft.Snapshot), Message: message, Author: t.client.author, Age: uint64(t.draft.Task.Age)}
-	req.FirstTxn, req.Repairs = t.firstTxn(), t.draft.Task.Repairs
+	req.FirstTxn, req.Repairs, req.Cluster = t.firstTxn(), t.draft.Task.Repairs, t.cluster
 	req.Reads, req.Changes, err = t.draft.Request()
 	req.Crawls = t.draft.Crawls(req.Reads)
 	return req, err
@@ -63,7 +63,7 @@ func (t *Txn) ask(ctx context.Context, commit *api.CommitRequest, req *api.Check
 }
 
 func (t *Txn) askPage(ctx context.Context, commit *api.CommitRequest, req *api.CheckRequest) (resp *api.CheckResponse, err error) {
-	req.FirstTxn, req.Crawls, req.Repairs = commit.FirstTxn, commit.Crawls, commit.Repairs
+	req.FirstTxn, req.Crawls, req.Repairs, req.Cluster = commit.FirstTxn, commit.Crawls, commit.Repairs, t.cluster
 	_, err = t.client.call(ctx, int(t.home.Load()), paceOf(commit), func(ctx context.Context, n *node) (err error) {
 		resp, err = n.mews.Check(ctx, req)
 		t.client.witness(resp.GetIssued())
@@ -232,7 +232,7 @@ func paceOf(req *api.CommitRequest) pace {
 func (t *Txn) settle() (*api.CommitResponse, error) {
 	ctx, cancel := t.lingering()
 	defer cancel()
-	outcome, err := t.client.Outcome(ctx, t.id)
+	outcome, err := t.client.outcome(ctx, t.id, t.cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -275,6 +275,7 @@ func (t *Txn) conclude(req *api.CommitRequest, resp *api.CommitResponse) (worksp
 		_ = t.locked(func() error { return t.end(outcome.At) })
 		return outcome.At, nil
 	case api.Outcome_ABORTED:
+		_ = t.locked(func() error { return t.record(txn.Edit{Aborted: true}) }) // failing that, a retry asks the cluster
 		abort := &workspace.AbortError{Txn: t.id, Reason: outcome.Reason}
 		if abort.Reason == workspace.Conflicted {
 			var err error
@@ -300,9 +301,16 @@ func (t *Txn) unknown(cause error) error {
 // Outcome says how a transaction ended, and the answer never changes.
 // To keep it so, asking about one that is still open aborts it.
 func (c *Client) Outcome(ctx context.Context, id workspace.TxnID) (workspace.Outcome, error) {
+	return c.outcome(ctx, id, "")
+}
+
+// Outcome is [Client.Outcome] for this transaction, which only the cluster that began it may answer.
+func (t *Txn) Outcome() (workspace.Outcome, error) { return t.client.outcome(t.ctx, t.id, t.cluster) }
+
+func (c *Client) outcome(ctx context.Context, id workspace.TxnID, cluster string) (workspace.Outcome, error) {
 	var resp *api.OutcomeResponse
 	_, err := c.call(ctx, c.anyNode(), quick, func(ctx context.Context, n *node) (err error) {
-		resp, err = n.mews.Outcome(ctx, &api.OutcomeRequest{Txn: id.String()})
+		resp, err = n.mews.Outcome(ctx, &api.OutcomeRequest{Txn: id.String(), Cluster: cluster})
 		return err
 	})
 	return api.ToOutcome(resp.GetOutcome()), failed("outcome", workspace.Root, err)

@@ -232,3 +232,19 @@ func TestComparingResultsOfManyPages(t *testing.T) {
 		t.Fatalf("the walk and the search have changed on their last pages, but got %v%s", err, listed(conflicts))
 	}
 }
+
+func TestAStatDoesNotShowWhatHasGoneFromUnderADirectory(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	plant(t, c, "a/sub/x=1", "a/sub/y=1")
+	tx := beginKept(t, c, t.TempDir())
+	take(tx, "mv a b")
+	others(t, c, "rm a/sub/x")
+	tx, _, err := tx.RetryByComparing()
+	check(t, err)
+	take(tx, "given content a", "given listing a")
+	wantError(t, tx.Rename("a", "b"), workspace.Conflicted)
+	take(tx, "given subtree a")
+	check(t, tx.Rename("a", "b"))
+	commit(t, tx)
+}

@@ -12,10 +12,10 @@ import (
 // Download writes content to w, fetching a few chunks ahead. No byte reaches w
 // before its chunk has been checked against its hash.
 func (c *Client) Download(ctx context.Context, content *api.Content, w io.Writer) error {
-	return failed("download", workspace.Root, c.download(ctx, content, w))
+	return failed("download", workspace.Root, download(ctx, c.getChunk, content, w))
 }
 
-func (c *Client) download(ctx context.Context, content *api.Content, w io.Writer) error {
+func download(ctx context.Context, get func(context.Context, *api.Chunk) ([]byte, error), content *api.Content, w io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type fetched struct {
@@ -28,7 +28,7 @@ func (c *Client) download(ctx context.Context, content *api.Content, w io.Writer
 			chunk, done := todo[0], make(chan fetched, 1)
 			ahead = append(ahead, done)
 			go func() {
-				data, err := c.getChunk(ctx, chunk)
+				data, err := get(ctx, chunk)
 				done <- fetched{data, err}
 			}()
 		}

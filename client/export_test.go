@@ -1,6 +1,9 @@
 package client
 
 import (
+	"os"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/kestrel-works/mews/workspace"
@@ -27,3 +30,29 @@ func (t *Txn) Glance() { t.glance(time.Hour) }
 
 // Renew is a renewal, whether or not one is due.
 func (t *Txn) Renew() bool { return t.renew(t.Snapshot()) }
+
+var synced struct {
+	sync.Mutex
+	files []os.FileInfo
+}
+
+func init() {
+	syncFile = func(f *os.File) error {
+		if info, err := f.Stat(); err == nil {
+			synced.Lock()
+			synced.files = append(synced.files, info)
+			synced.Unlock()
+		}
+		return f.Sync()
+	}
+}
+
+// WasSynced reports whether a spare copy, or a directory above one, has been synced as it now is.
+func WasSynced(path string) bool {
+	now, err := os.Stat(path)
+	synced.Lock()
+	defer synced.Unlock()
+	return err == nil && slices.ContainsFunc(synced.files, func(then os.FileInfo) bool {
+		return os.SameFile(then, now) && (now.IsDir() || then.Size() == now.Size())
+	})
+}

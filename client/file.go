@@ -112,7 +112,7 @@ func (f openFile) WriteTo(w io.Writer) (int64, error) {
 		return io.Copy(w, f.SectionReader)
 	}
 	counted := &countingWriter{w: w}
-	err := f.source.tx.client.download(f.source.tx.ctx, f.source.content, counted)
+	err := download(f.source.tx.ctx, f.source.tx.getChunk, f.source.content, counted)
 	_, _ = f.Seek(counted.n, io.SeekStart) // fails only below zero
 	return counted.n, failed("read", f.source.info.path, err)
 }
@@ -164,7 +164,7 @@ func (r *contentReader) piece(i int) ([]byte, error) {
 	if data != nil && index == i {
 		return data, nil
 	}
-	data, err := r.tx.client.getChunk(r.tx.ctx, r.content.Chunks[i])
+	data, err := r.tx.getChunk(r.tx.ctx, r.content.Chunks[i])
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.held, r.heldIndex = data, i

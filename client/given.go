@@ -51,7 +51,8 @@ func (t *Txn) Ungiven(views ...View) []workspace.Conflict {
 
 // Drop gives up a path that has been in conflict since a [Txn.Retry]: the change to it, if any, and
 // the reliance on what was read there before. Whatever was worked out from that is the caller's risk.
-// At any time, it accepts the [Proxy.Taint] of what is at or under a path, or takes back the appends and swaps to a file.
+// At any time, it accepts the [Proxy.Taint] of what is at or under a path, or takes back the appends and swaps to a file,
+// or the removal or the rename of a directory.
 func (t *Txn) Drop(name string) error {
 	p, err := parseName("drop", name)
 	if err != nil {

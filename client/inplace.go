@@ -84,6 +84,7 @@ func (x Proxy) Sequel() (*Txn, error) {
 		return nil, err
 	}
 	t.passMount(next)
+	next.cluster, next.draft.Task.Cluster = t.cluster, t.cluster // its snapshot means nothing on another
 	next.draft.Snapshot, next.draft.Task.Earlier, next.foreign = landed, next.draft.Task.Aliases, append(next.foreign, foreign...)
 	if err := next.keep(t.journal.Dir(), first); err != nil {
 		return nil, failed("begin", workspace.Root, err)

@@ -77,6 +77,7 @@ func (c *Client) resume(ctx context.Context, stateDir string, id workspace.TxnID
 		t.Close()
 		return nil, err
 	}
+	t.cluster = t.draft.Task.Cluster
 	t.renewIfDue()
 	t.keepRenewing()
 	return t, nil

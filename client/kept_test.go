@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -104,6 +105,7 @@ func TestKept(t *testing.T) {
 		whole := len(k.bytes(t))
 		k.run(t, "put torn 2")
 		full := k.bytes(t)
+		full = full[:len(full)-sealBytes] // which is written only once the frame is on disk
 		for cut := whole; cut < len(full); cut += 5 {
 			for _, zeros := range []int{0, len(full) - cut} {
 				check(t, os.WriteFile(k.file(), slices.Concat(full[:cut], make([]byte, zeros)), 0o600))
@@ -128,6 +130,65 @@ func TestKept(t *testing.T) {
 			wantError(t, err, workspace.Corrupt, k.file())
 		}
 	})
+}
+
+// sealBytes is the size of the frame that follows each sync of a journal.
+const sealBytes = 15
+
+func TestDamageToTheLastChangeIsNotTakenForATornWrite(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	k := keep(t, c)
+	k.run(t, "put first 1")
+	from := len(k.bytes(t))
+	k.run(t, "put last 2")
+	full := k.bytes(t)
+	for i := from; i < len(full); i++ {
+		damaged := slices.Clone(full)
+		damaged[i] ^= 1
+		check(t, os.WriteFile(k.file(), damaged, 0o600))
+		if tx, err := c.Resume(t.Context(), k.dir, k.id); i < len(full)-sealBytes {
+			wantError(t, err, workspace.Corrupt, k.file())
+		} else {
+			check(t, err)
+			wantTree(t, tx, "first=1 last=2")
+			check(t, tx.Close())
+		}
+	}
+}
+
+// After a power cut, later pages of a file may be on disk where earlier ones are not.
+func TestAHoleAfterTheLastSyncLeavesWhatWasSynced(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	k := keep(t, c)
+	tx := k.resume(t)
+	attachment, err := tx.Proxy().Attach()
+	check(t, err)
+	check(t, errors.Join(tx.WriteFile("synced", []byte("1"), 0o644), tx.Proxy().Sync()))
+	from := len(k.bytes(t))
+	take(tx, "put lost 2", "put later 3")
+	attachment.Close(true)
+	full := k.bytes(t)
+	clear(full[from : from+30])
+	check(t, os.WriteFile(k.file(), full, 0o600))
+	wantTree(t, k.resume(t), "synced=1")
+}
+
+func TestSpareCopiesAreSynced(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	k := keep(t, c)
+	check(t, k.resume(t).WriteFile("large", large(), 0o644))
+	copies, err := filepath.Glob(filepath.Join(k.dir, "*.chunks", "*"))
+	if check(t, err); len(copies) != 2 {
+		t.Fatalf("the copies are %v", copies)
+	}
+	for _, path := range append(copies, filepath.Dir(copies[0]), k.dir) {
+		if !client.WasSynced(path) {
+			t.Errorf("a power cut could lose %s", path)
+		}
+	}
 }
 
 func TestTheOldIDOfARetriedTransactionNamesTheNewOne(t *testing.T) {

@@ -90,6 +90,7 @@ func (c *Client) keepLine(n *node) error {
 	}
 	l := &line{conn: conn, waiting: map[uint32]chan<- *api.Answer{}, issued: &c.issued, sent: []time.Time{time.Now()}}
 	defer l.fail()
+	defer n.cluster.Store(nil) // another node may take the address
 	defer n.line.Store(nil)
 	for in := bufio.NewReaderSize(conn, 32<<10); ; {
 		frame, err := api.ReadFrame(in, nil, workspace.MaxRequestBytes)

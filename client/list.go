@@ -266,7 +266,7 @@ func (l *lister) subject(at txn.Place) txn.Subject {
 // page asks for part of a listing of a snapshot, and records nothing.
 func (t *Txn) page(dir workspace.Path, how listing, at workspace.Timestamp, after []byte) (page *api.ListResponse, err error) {
 	req := &api.ListRequest{Snapshot: uint64(at), Path: api.Escape(dir), Recursive: how.recursive, Detail: how.detail, After: after}
-	req.WrittenAfter = uint64(how.writtenAfter)
+	req.WrittenAfter, req.Cluster = uint64(how.writtenAfter), t.cluster
 	if how.recursive && how.detail == api.ListRequest_NAMES && after == nil {
 		req.Limit = 100 // since a walk may be stopped at its first file
 	}

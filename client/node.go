@@ -27,6 +27,9 @@ type node struct {
 	wanted   atomic.Int32
 	dialling atomic.Bool
 
+	// cluster is the one that the node is known to be of, if any is. A question on a line does not name one.
+	cluster atomic.Pointer[string]
+
 	// mismatch is set while the node is not one that the token is for.
 	mismatch atomic.Pointer[workspace.Error]
 	health
@@ -89,3 +92,16 @@ func (n *node) connect(ctx context.Context, patience time.Duration) error {
 
 // isAnswer reports whether the result of a call came from a mews node, and not from gRPC itself.
 func isAnswer(err error) bool { return err == nil || len(status.Convert(err).Details()) > 0 }
+
+// isOf reports whether the node is known to be of a cluster. Any node will do if none is named.
+func (n *node) isOf(cluster string) bool {
+	known := n.cluster.Load()
+	return cluster == "" || known != nil && *known == cluster
+}
+
+// accepted takes in the result of a request that named a cluster, which the nodes of any other refuse.
+func (n *node) accepted(cluster string, err error) {
+	if err == nil && !n.isOf(cluster) {
+		n.cluster.Store(&cluster)
+	}
+}

@@ -80,7 +80,7 @@ func (t *Txn) applyTo(it *item, patches *api.Patches) error {
 	if tooLarge := it.content.CheckSwappable(); patches.Swaps() && tooLarge != nil {
 		return tooLarge
 	}
-	content, err := it.content.Open(patches.Swaps(), func(chunk *api.Chunk) ([]byte, error) { return t.client.getChunk(t.ctx, chunk) })
+	content, err := it.content.Open(patches.Swaps(), func(chunk *api.Chunk) ([]byte, error) { return t.getChunk(t.ctx, chunk) })
 	if err != nil {
 		return err
 	}

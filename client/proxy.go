@@ -25,7 +25,7 @@ func (x Proxy) Task() workspace.TxnID {
 	return x.tx.draft.Task.First
 }
 
-// Cluster is [Client.Cluster], but needs no request if the transaction began in this process.
+// Cluster is [Client.Cluster], but needs no request if the transaction knows where it began.
 func (x Proxy) Cluster() (string, error) {
 	if x.tx.cluster != "" {
 		return x.tx.cluster, nil

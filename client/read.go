@@ -73,7 +73,7 @@ func (t *Txn) ReadFile(name string) ([]byte, error) {
 		return it.content.GetData(), nil
 	}
 	buf := bytes.NewBuffer(make([]byte, 0, it.content.Len()))
-	if err := t.client.download(t.ctx, it.content, buf); err != nil {
+	if err := download(t.ctx, t.getChunk, it.content, buf); err != nil {
 		return nil, failed("read", p, err)
 	}
 	return buf.Bytes(), nil
@@ -257,6 +257,7 @@ func (t *Txn) readAs(o txn.Read, withContent bool) (item, error) {
 
 // fetch asks for an entry of a snapshot, and records nothing.
 func (t *Txn) fetch(req *api.ReadRequest) (resp *api.ReadResponse, err error) {
+	req.Cluster = t.cluster
 	err = t.inquire(decodePath(req.Path).Parent(), func(ctx context.Context, n *node) (err error) {
 		if resp, err = t.client.read(ctx, n, req); err != nil || req.StatOnly || req.KindOnly {
 			return err

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"strconv"
@@ -136,6 +137,33 @@ func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
 			check(t, err)
 			return func(t *testing.T) { check(t, tx.WriteContent(name+"/large", content, 0o644)); commit(t, tx) }
 		},
+		"a revert lands, although the cluster has let go of what it brings back": func(name string) func(*testing.T) {
+			tx, data := begin(t, c), large()
+			check(t, tx.WriteFile(name+"/large", data, 0o644))
+			commit(t, tx)
+			tx = begin(t, c)
+			check(t, tx.Remove(name+"/large"))
+			commit(t, tx)
+			removal, err := c.Show(t.Context(), tx.ID())
+			check(t, err)
+			tx = beginKept(t, c, dir)
+			_, err = tx.Revert(removal)
+			check(t, err)
+			return func(t *testing.T) {
+				awaitCollection(t, c, tx.Changes()[0].Content)
+				commit(t, retry(t, tx, ""))
+				wantFile(t, begin(t, c), name+"/large", string(data))
+			}
+		},
+		"an upload that the cluster has let go of can still be read": func(name string) func(*testing.T) {
+			tx, data := beginKept(t, c, dir), large()
+			check(t, tx.WriteFile(name+"/large", data, 0o644))
+			return func(t *testing.T) {
+				awaitCollection(t, c, tx.Changes()[0].Content)
+				wantFile(t, tx, name+"/large", string(data))
+				check(t, tx.Discard())
+			}
+		},
 		"expired work is retried": func(name string) func(*testing.T) {
 			tx := beginKept(t, c, dir)
 			take(tx, "read "+name+"/x", "ls "+name, "put "+name+"/y 3")
@@ -185,11 +213,32 @@ func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
 	}
 }
 
+func awaitCollection(t *testing.T, c *client.Client, content *api.Content) {
+	for !errors.Is(c.Download(t.Context(), content, io.Discard), workspace.MissingChunk) {
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// pausing is a stream that has nothing more until a function returns.
+type pausing func()
+
+func (p pausing) Read([]byte) (int, error) { p(); return 0, io.EOF }
+
+func TestAnUploadMayOutlastTheRetentionTime(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Settings: &api.Settings{RetentionMs: 4000}})
+	c, fresh, data := cluster.Client(), cluster.Client(), large()
+	content, err := fresh.Upload(t.Context(), io.MultiReader(bytes.NewReader(data), pausing(func() { outlast(t, c); outlast(t, c) })))
+	check(t, err)
+	check(t, c.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error { return tx.WriteContent("f", content, 0o644) }))
+	wantFile(t, begin(t, c), "f", string(data))
+}
+
 func dropLastEdit(t *testing.T, journal string) {
 	t.Helper()
 	info, err := os.Stat(journal)
 	check(t, err)
-	check(t, os.Truncate(journal, info.Size()-1))
+	check(t, os.Truncate(journal, info.Size()-sealBytes-1))
 }
 
 func waitForAReservation(t *testing.T, c *client.Client, name string) func(*testing.T) {

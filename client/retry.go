@@ -21,6 +21,7 @@ import (
 // It takes no change and goes on conflicting until the caller has shown the agent what changed, and said so with
 // [Txn.Given]. If a change was set aside, the path must then be changed again. The other way out is [Txn.Drop].
 // A kept transaction can be retried even once its snapshot has expired: see [workspace.Conflict.Compared].
+// So can one whose cluster has given way to another, as after a restore. Content alone then tells what has changed.
 // If Retry fails, the old transaction still has all its work.
 //
 // If the transaction is mounted, the mount goes on in the new one, and the old ID leads there.
@@ -52,8 +53,10 @@ func (t *Txn) retry() (*Txn, error) {
 // carryTo hands the work over, and then tells handed, under the lock, what has newly come into conflict.
 func (t *Txn) carryTo(next *Txn, handed func(found []workspace.Conflict)) error {
 	err := t.revalidate(func() (*api.CheckRequest, error) {
-		next.draft.Snapshot = max(next.draft.Snapshot, t.draft.Snapshot) // t may have advanced meanwhile
-		return &api.CheckRequest{Until: uint64(next.draft.Snapshot)}, nil
+		if !t.isElsewhere(next.cluster) {
+			next.draft.Snapshot = max(next.draft.Snapshot, t.draft.Snapshot) // t may have advanced meanwhile
+		}
+		return &api.CheckRequest{Until: uint64(next.draft.Snapshot), Cluster: next.cluster}, nil
 	}, func(_ workspace.Timestamp, found []workspace.Conflict) error {
 		err := t.handOver(next, t.draft.Retry(found))
 		if err == nil {
@@ -89,10 +92,11 @@ func (t *Txn) Restart() (*Txn, error) {
 func (t *Txn) successor() (*Txn, error) {
 	t.catchUp()
 	t.mu.Lock()
+	t.aborted = t.aborted || t.draft.Aborted
 	task, landed, inDoubt := t.draft.Task, t.draft.Landed != 0, t.draft.Sends > 0 && !t.aborted
 	t.mu.Unlock()
 	if inDoubt && !landed {
-		outcome, err := t.client.Outcome(t.ctx, t.id)
+		outcome, err := t.Outcome()
 		if err != nil {
 			return nil, err
 		}

@@ -253,7 +253,7 @@ func (s *searcher) snapshot(p, source workspace.Path) error {
 // searchPage asks for part of a search of a snapshot, and records nothing.
 func (t *Txn) searchPage(p workspace.Path, q Query, at workspace.Timestamp, after []byte) (page *api.SearchResponse, err error) {
 	err = t.call(long, func(ctx context.Context, n *node) (err error) {
-		page, err = n.mews.Search(ctx, &api.SearchRequest{Snapshot: uint64(at), Path: api.Escape(p), Query: txn.EncodeQuery(q), After: after})
+		page, err = n.mews.Search(ctx, &api.SearchRequest{Snapshot: uint64(at), Path: api.Escape(p), Query: txn.EncodeQuery(q), After: after, Cluster: t.cluster})
 		return err
 	})
 	return page, err

@@ -120,8 +120,10 @@ func (c *Client) witness(issued *api.Issued) {
 
 func (c *Client) read(ctx context.Context, n *node, req *api.ReadRequest) (*api.ReadResponse, error) {
 	l := c.lineTo(n)
-	if l == nil {
-		return n.mews.Read(ctx, req)
+	if l == nil || !n.isOf(req.Cluster) {
+		resp, err := n.mews.Read(ctx, req)
+		n.accepted(req.Cluster, err)
+		return resp, err
 	}
 	q := &api.Question{Snapshot: req.Snapshot, Path: req.Path}
 	if req.KindOnly {
@@ -146,8 +148,10 @@ func (c *Client) read(ctx context.Context, n *node, req *api.ReadRequest) (*api.
 
 func (c *Client) list(ctx context.Context, n *node, req *api.ListRequest) (*api.ListResponse, error) {
 	l := c.lineTo(n)
-	if l == nil || req.Recursive || req.Detail != api.ListRequest_NAMES || len(req.After) > 0 || req.Limit != 0 {
-		return n.mews.List(ctx, req)
+	if l == nil || !n.isOf(req.Cluster) || req.Recursive || req.Detail != api.ListRequest_NAMES || len(req.After) > 0 || req.Limit != 0 {
+		page, err := n.mews.List(ctx, req)
+		n.accepted(req.Cluster, err)
+		return page, err
 	}
 	answer, err := l.ask(ctx, &api.Question{Snapshot: req.Snapshot, Path: req.Path, Want: api.Question_NAMES})
 	if err != nil {

@@ -12,7 +12,7 @@ const maxAttempts = 1000
 
 // Transact runs fn in a transaction and commits it. After an abort, or once the
 // snapshot has expired, it runs fn again in a new one, so fn should have no effects
-// outside tx. If fn fails, nothing is committed and its error is returned. If it
+// outside tx. If fn fails before it is doomed, nothing is committed and its error is returned. If it
 // changes nothing there is no commit, and so no abort.
 //
 // Unless told to be [Plain], it outwaits the reservations of older tasks, follows, cancels fn's context as soon as the transaction
@@ -42,7 +42,8 @@ func (t *Txn) attempt(fn func(context.Context, *Txn) error) error {
 		ctx, cancel = t.UntilDoomed()
 	}
 	defer cancel()
-	if err := fn(ctx, t); errors.Is(err, context.Canceled) && ctx.Err() != nil && t.ctx.Err() == nil {
+	// A cancellation comes back in many forms, such as a command that was killed. So once doomed, any error is taken for one.
+	if err := fn(ctx, t); err != nil && ctx.Err() != nil && t.ctx.Err() == nil && !errors.Is(err, workspace.Unknown) && !t.Ended() {
 		return context.Cause(ctx)
 	} else if err != nil {
 		return err

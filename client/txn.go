@@ -37,7 +37,7 @@ type state struct {
 	ctx      context.Context
 	id       workspace.TxnID
 	began    time.Time    // if it did in this process
-	cluster  string       // likewise
+	cluster  string       // as in its task, to be read without the lock
 	home     atomic.Int32 // the node that last answered, and so has caught up with the snapshot
 	attached atomic.Bool  // a mount works through this handle
 	waited   atomic.Int64 // for reservations, as a time.Duration
@@ -91,7 +91,7 @@ func (c *Client) begin(ctx context.Context, task txn.Task) (*Txn, error) {
 	c.witness(resp.Issued)
 	t := c.newTxn(ctx, id, workspace.Timestamp(resp.Snapshot), home)
 	task.Age, task.Attempt = cmp.Or(task.Age, id.Birth()), task.Attempt+1
-	task.First = cmp.Or(task.First, id)
+	task.First, task.Cluster = cmp.Or(task.First, id), resp.Cluster
 	task.Retention = time.Duration(resp.Issued.GetRetentionMs()) * time.Millisecond
 	task.OutcomeRetention = time.Duration(resp.Issued.GetOutcomeRetentionMs()) * time.Millisecond
 	t.began, t.cluster = time.Now(), resp.Cluster

@@ -1,14 +1,17 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -23,8 +26,46 @@ var errFileTooLarge = workspace.Errorf(workspace.TooLarge, "the file is over the
 
 // Upload turns a stream into content for [Txn.WriteContent]. Small content is
 // only held; the rest is made durable now, skipping what the cluster already has.
+// However long the stream takes, the content then lasts for most of the retention time.
 func (c *Client) Upload(ctx context.Context, r io.Reader) (*api.Content, error) {
-	return (&uploader{client: c, ctx: ctx}).readAll(r)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var mu sync.Mutex
+	var sent []*api.Chunk
+	soFar := func() []*api.Chunk {
+		mu.Lock()
+		defer mu.Unlock()
+		return sent
+	}
+	return (&uploader{client: c, ctx: ctx, stored: func(chunk *api.Chunk, _ []byte) {
+		mu.Lock()
+		defer mu.Unlock()
+		if sent = append(sent, chunk); len(sent) == 1 {
+			go c.goOnKeeping(ctx, soFar)
+		}
+	}}).readAll(r)
+}
+
+// goOnKeeping has the cluster keep some chunks again, several times in each retention time, until ctx ends.
+func (c *Client) goOnKeeping(ctx context.Context, chunks func() []*api.Chunk) {
+	var retention time.Duration
+	for pause := 100 * time.Millisecond; sleep(ctx, pause) == nil; { // most uploads are over by then
+		if retention > 0 {
+			c.keepAll(ctx, chunks())
+		} else if t, err := c.begin(ctx, txn.Task{}); err == nil {
+			retention = t.draft.Task.Retention
+		}
+		pause = cmp.Or(retention/(2*renewalsPerRetention), time.Second)
+	}
+}
+
+// keepAll keeps up to a file's worth of chunks as if just uploaded. If it fails it returns nil, and a commit may find one missing.
+func (c *Client) keepAll(ctx context.Context, chunks []*api.Chunk) (resp *api.KeepChunksResponse) {
+	_, _ = c.call(ctx, c.anyNode(), long, func(ctx context.Context, n *node) (err error) {
+		resp, err = n.mews.KeepChunks(ctx, &api.KeepChunksRequest{Hashes: mapped(chunks, (*api.Chunk).GetHash), Seals: mapped(chunks, (*api.Chunk).GetSeal)})
+		return err
+	})
+	return resp
 }
 
 func (u *uploader) readAll(r io.Reader) (*api.Content, error) {

@@ -37,6 +37,9 @@ func (t *Txn) WriteContent(name string, content *api.Content, perm fs.FileMode) 
 	if content.Len() > workspace.MaxFileBytes {
 		return failed("write", p, errFileTooLarge)
 	}
+	if err := t.spareAll(content.GetChunks()); err != nil {
+		return failed("write", p, err)
+	}
 	return failed("write", p, t.put(p, cloneContent(content), perm, false))
 }
 
@@ -111,10 +114,11 @@ func (t *Txn) rewriteOnce(p workspace.Path, fn func(*item) (bool, error)) error 
 	if err != nil && !errors.Is(err, workspace.NotExist) {
 		return err
 	}
-	wasExecutable := it.entry.GetExecutable()
+	before := it.content.Hash()
 	if changed, err := fn(&it); err != nil || !changed {
 		return err
 	}
+	unedited := it.content.Hash() == before
 	c, err := t.newPut(p, cmp.Or(it.content, &api.Content{}), 0)
 	if err != nil {
 		return err
@@ -123,8 +127,8 @@ func (t *Txn) rewriteOnce(p workspace.Path, fn func(*item) (bool, error)) error 
 	return t.stage(func(pl *txn.Plan) error {
 		if t.draft.Find(p) != at {
 			return errOvertaken
-		} else if c.Executable != wasExecutable {
-			return pl.Chmod(c)
+		} else if unedited {
+			return pl.PutBack(c)
 		}
 		return pl.Put(c, false)
 	})

@@ -107,18 +107,11 @@ If retry fails, it prints the old ID, which still has the work.`,
 		Example: "  mews commit || export MEWS_TXN=$(mews retry --show)",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			carried := false
-			defer func() {
-				if !carried {
-					a.keepMewsTxnSet(a.txn)
-				}
-			}()
 			return a.inTxn(cmd.Context(), func(c *client.Client, tx *client.Txn) error {
 				next, conflicts, err := tx.Retry()
 				if err != nil {
 					return err
 				}
-				carried = true
 				defer next.Close()
 				shown, err := a.reportRetry(cmd.Context(), c, next, conflicts, show)
 				if err != nil || !show {

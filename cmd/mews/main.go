@@ -32,6 +32,7 @@ func run(args []string) int {
 	a := &app{stdin: os.Stdin, stdout: forDisplay(os.Stdout), stderr: forDisplay(os.Stderr)}
 	defer a.close()
 	root := rootCommand(a)
+	defer a.keepMewsTxnSet(root, args)()
 	if exit, ok := a.forward(args); ok {
 		return exit
 	}

@@ -79,7 +79,7 @@ func (a *app) printFile(tx *client.Txn, path workspace.Path, offset, length int6
 func (a *app) printMine(ctx context.Context, tx *client.Txn, path workspace.Path) error {
 	for _, c := range tx.Changes() {
 		if c.Path == path && c.Op == client.Put {
-			return a.conn.Download(ctx, c.Content, exact(a.stdout))
+			return tx.Download(ctx, c.Content, exact(a.stdout))
 		}
 	}
 	return workspace.Errorf(workspace.NotExist, `the transaction has written no file there; "mews diff" shows what it has changed`).At(path)

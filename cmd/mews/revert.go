@@ -45,7 +45,7 @@ with "mews cat --at ID^ PATH".`,
 		if err != nil {
 			return a.reportFailure(tx.ID(), err)
 		}
-		return a.reportVerdict(verdictOf(tx.ID(), workspace.Outcome{Committed: true, At: at}))
+		return a.done(a.reportVerdict(verdictOf(tx.ID(), workspace.Outcome{Committed: true, At: at})))
 	})
 }
 

@@ -242,8 +242,8 @@ func (a *attempt) commit(ctx context.Context, tx *client.Txn) error {
 
 // announce leaves stdout to CMD, unless JSON was asked for.
 func (r *runner) announce(v verdict) error {
-	if r.json {
-		return r.reportVerdict(v)
+	if outliveReaders(); r.json {
+		return r.done(r.reportVerdict(v))
 	} else if v.At != 0 {
 		r.notef("mews: committed %s at %d", v.Txn, v.At)
 	}

@@ -139,9 +139,9 @@ func (a *app) updateWith(ctx context.Context, fn func(*client.Txn) error, alone 
 	case !a.json:
 		return nil
 	case a.txn != "":
-		return a.printJSON(verdict{Txn: id, Outcome: "open"})
+		return a.done(a.reportVerdict(verdict{Txn: id, Outcome: "open"}))
 	case !changed: // no commit was sent, so the cluster would call it aborted
-		return a.printJSON(verdict{Txn: id, Outcome: "unchanged"})
+		return a.done(a.reportVerdict(verdict{Txn: id, Outcome: "unchanged"}))
 	}
-	return a.printJSON(verdict{Txn: id, Outcome: "committed"})
+	return a.done(a.reportVerdict(verdict{Txn: id, Outcome: "committed"}))
 }

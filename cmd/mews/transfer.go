@@ -78,7 +78,8 @@ func (a *app) reportImport(sum transfer.Summary, start time.Time, err error) err
 	if sum.Ignored > 0 {
 		more += fmt.Sprintf("; %s ignored (--no-ignore takes them)", count(sum.Ignored, "path"))
 	}
-	if err := a.report(sum, "imported %s; %d unchanged%s", moved(sum, start), sum.Unchanged, more); err != nil || sum.LeftOut == 0 {
+	outliveReaders()
+	if err := a.done(a.report(sum, "imported %s; %d unchanged%s", moved(sum, start), sum.Unchanged, more)); err != nil || sum.LeftOut == 0 {
 		return err
 	}
 	return workspace.Errorf(workspace.Incomplete, "left out %s, named above; all else is imported", count(sum.LeftOut, "path"))

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -18,12 +20,7 @@ func beginCommand(a *app) *cobra.Command {
 		Short:   "Start a transaction, and print its ID",
 		Example: "  export MEWS_TXN=$(mews begin)\n  set -o pipefail\n  mews cat a.txt | tr a-z A-Z | mews put b.txt && mews commit -m 'Shout'\n  unset MEWS_TXN",
 		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			defer func() {
-				if err != nil {
-					a.keepMewsTxnSet(failedBegin)
-				}
-			}()
+		RunE: func(cmd *cobra.Command, _ []string) error {
 			dir, err := a.stateDir()
 			if err != nil {
 				return err
@@ -47,13 +44,40 @@ func beginCommand(a *app) *cobra.Command {
 // failedBegin is what begin prints in place of an ID. Every command refuses it.
 const failedBegin = "begin-failed"
 
-// keepMewsTxnSet prints something for a command that has failed to make a transaction. The shell's
+// keepMewsTxnSet sees to it that begin and retry print something, however they fail. The shell's
 // "export MEWS_TXN=$(mews ...)" hides the exit code, and with MEWS_TXN empty, each later change
-// would land at once, checked against nothing that had been read.
-func (a *app) keepMewsTxnSet(value string) {
-	if !a.json && value != "" {
-		fmt.Fprintln(a.stdout, value)
+// would land at once, checked against nothing that had been read. Call what it returns at the end.
+func (a *app) keepMewsTxnSet(root *cobra.Command, args []string) (finish func()) {
+	named := args // a flag that is unknown, and comes before the command, hides that from cobra
+	if cmd, _, err := root.Find(args); err == nil && cmd != root {
+		named = []string{cmd.Name()}
 	}
+	retries := slices.Contains(named, "retry")
+	if !retries && !slices.Contains(named, "begin") {
+		return func() {}
+	}
+	out := &watchedWriter{Writer: a.stdout}
+	a.stdout = out
+	root.SetOut(out)
+	return func() {
+		value := failedBegin
+		if retries {
+			value = cmp.Or(a.txn, value)
+		}
+		if a.json = a.json || slices.Contains(args, "--json"); !out.written { // the flags may not have been parsed
+			_ = a.report(object{"txn": value}, "%s", value)
+		}
+	}
+}
+
+type watchedWriter struct {
+	io.Writer
+	written bool
+}
+
+func (w *watchedWriter) Write(p []byte) (int, error) {
+	w.written = w.written || len(p) > 0
+	return w.Writer.Write(p)
 }
 
 const followUsage = "advance the snapshot, where that is safe, before reading something that has changed and before it expires"
@@ -86,7 +110,7 @@ with, until "mews abort". If the outcome is unknown (exit 76), commit again or a
 				if err != nil {
 					return err
 				}
-				return a.reportVerdict(verdictOf(id, workspace.Outcome{Committed: true, At: at}))
+				return a.done(a.reportVerdict(verdictOf(id, workspace.Outcome{Committed: true, At: at})))
 			})
 			if e, ok := errors.AsType[*workspace.Error](err); ok && e.Op == "resume" {
 				// Its state goes when it lands, so exit 1 could send a script to do the work twice.
@@ -106,9 +130,9 @@ func abortCommand(a *app) *cobra.Command {
 		Short: "End the transaction, and drop its staged changes",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return a.inTxn(cmd.Context(), func(c *client.Client, tx *client.Txn) error {
+			return a.inTxn(cmd.Context(), func(_ *client.Client, tx *client.Txn) error {
 				// An earlier commit may be on its way or have landed. Only the cluster can say "aborted".
-				outcome, askErr := c.Outcome(cmd.Context(), tx.ID())
+				outcome, askErr := tx.Outcome()
 				if err := tx.Discard(); err != nil {
 					return err
 				}

@@ -3,7 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
 	"strings"
+	"sync"
+	"syscall"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/workspace"
@@ -25,7 +29,19 @@ func verdictOf(id workspace.TxnID, o workspace.Outcome) verdict {
 	return verdict{Txn: id, Outcome: "aborted", Reason: o.Reason}
 }
 
+// done takes the result of printing that a change has been made. If that became the exit code, a script would make the change again.
+func (a *app) done(printErr error) error {
+	if printErr != nil {
+		a.notef("mews: that is done, but the result could not be printed: %v", printErr)
+	}
+	return nil
+}
+
+// outliveReaders makes a write to a closed pipe an error. Otherwise it would kill the process, whose exit code is yet to say how the commit went.
+var outliveReaders = sync.OnceFunc(func() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) })
+
 func (a *app) reportVerdict(v verdict) error {
+	outliveReaders()
 	text := fmt.Sprintf("%s %s", v.Outcome, v.Txn)
 	if v.At != 0 {
 		text += fmt.Sprintf(" at %d", v.At)

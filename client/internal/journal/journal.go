@@ -22,12 +22,13 @@ import (
 // snapshot, then its edits in order, each in a checksummed frame.
 //
 // Processes take turns under a file lock, and each first applies the frames that it
-// has not seen. An append is synced before the lock is let go, so only the last
-// frame can be torn, and nobody was told that that one had been kept.
+// has not seen. Each sync is followed by a seal, a frame that says that all before it is on disk.
+// So a bad frame with a seal after it is damage. Any other is torn, and nobody was told that it was safe.
 type Journal struct {
-	file  *os.File // nil once closed
-	flock *flock.Flock
-	end   int64 // of the frames applied so far
+	file   *os.File // nil once closed
+	flock  *flock.Flock
+	end    int64 // of the frames applied so far
+	sealed int64 // the end of the last seal among them, or zero
 	// Lazy leaves the sync to a later append that starts a commit, or to Sync.
 	Lazy bool
 }
@@ -37,6 +38,9 @@ const (
 	// A frame starts with its payload's length and checksum, and a checksum of those.
 	frameHeaderBytes = 12
 )
+
+// seal needs no sync of its own. A version that knows nothing of seals takes it for an edit that does nothing.
+var seal = frameOf([]byte("{ }"))
 
 // Create starts a journal, which must be new.
 func Create(path string, snapshot workspace.Timestamp) (*Journal, error) {
@@ -118,6 +122,11 @@ func (j *Journal) catchUp(apply func(txn.Edit)) error {
 		return err
 	}
 	for len(rest) > 0 {
+		if bytes.HasPrefix(rest, seal) {
+			rest, j.end = rest[len(seal):], j.end+int64(len(seal))
+			j.sealed = j.end
+			continue
+		}
 		payload, ok := unframe(rest)
 		if !ok {
 			return j.dropTornTail(rest)
@@ -133,15 +142,15 @@ func (j *Journal) catchUp(apply func(txn.Edit)) error {
 	return nil
 }
 
-// dropTornTail cuts off a bad frame, unless a good one follows. Then it is damage
-// and not a torn write, and going on without it could hide a conflict.
+// dropTornTail cuts off a bad frame and all after it, unless it had been synced: going on without that would lose
+// work, or hide a conflict. In a journal from before there were seals, any good frame after it has to stand for one.
 func (j *Journal) dropTornTail(tail []byte) error {
 	from := 1
 	if size, ok := frameSize(tail); ok {
 		from = min(size, len(tail)) // its payload is the user's, and may look like anything
 	}
 	for i := from; i < len(tail); i++ {
-		if _, ok := unframe(tail[i:]); ok {
+		if _, ok := unframe(tail[i:]); ok && (j.sealed == 0 || bytes.HasPrefix(tail[i:], seal)) {
 			return j.damaged()
 		}
 	}
@@ -157,11 +166,15 @@ func (j *Journal) Append(e txn.Edit) error {
 	return j.write(payload, !j.Lazy || e.Sends > 0)
 }
 
-func (j *Journal) write(payload []byte, sync bool) error {
+func frameOf(payload []byte) []byte {
 	frame := binary.BigEndian.AppendUint32(nil, uint32(len(payload)))
 	frame = binary.BigEndian.AppendUint32(frame, crc32.ChecksumIEEE(payload))
 	frame = binary.BigEndian.AppendUint32(frame, crc32.ChecksumIEEE(frame))
-	frame = append(frame, payload...)
+	return append(frame, payload...)
+}
+
+func (j *Journal) write(payload []byte, sync bool) error {
+	frame := frameOf(payload)
 	_, err := j.file.WriteAt(frame, j.end)
 	if err == nil && sync {
 		err = j.file.Sync()
@@ -169,8 +182,20 @@ func (j *Journal) write(payload []byte, sync bool) error {
 	if err != nil {
 		return errors.Join(err, j.file.Truncate(j.end)) // what is reported as failed must not take effect later
 	}
-	j.end += int64(len(frame))
+	if j.end += int64(len(frame)); sync {
+		j.addSeal()
+	}
 	return nil
+}
+
+// addSeal is for a journal that has just been synced. If it fails, the edits are safe all the same.
+func (j *Journal) addSeal() {
+	if j.sealed == j.end {
+		return
+	} else if _, err := j.file.WriteAt(seal, j.end); err == nil { // what it leaves otherwise is a torn tail
+		j.end += int64(len(seal))
+		j.sealed = j.end
+	}
 }
 
 // frameSize is the length of the frame that b starts with, if its header is whole.
@@ -198,7 +223,13 @@ func (j *Journal) damaged() error {
 func (j *Journal) Dir() string { return filepath.Dir(j.flock.Path()) }
 
 // Sync puts all the edits on disk. It needs the lock.
-func (j *Journal) Sync() error { return j.file.Sync() }
+func (j *Journal) Sync() error {
+	err := j.file.Sync()
+	if err == nil {
+		j.addSeal()
+	}
+	return err
+}
 
 // Remove closes the journal and deletes its file.
 func (j *Journal) Remove() error { return errors.Join(j.Close(), os.Remove(j.flock.Path())) }

@@ -42,8 +42,9 @@ type Change struct {
 	// Base is the hash of the file that it covered there, if that is known. It too is filled in by [Draft.Changes].
 	Base workspace.Hash
 
-	shared  bool // a Mkdir that others may make too
-	vacated bool // what was at the path has been renamed, whatever became of it then
+	shared   bool // a Mkdir that others may make too
+	vacated  bool // what was at the path has been renamed, whatever became of it then
+	unedited bool // a Put of the content that the snapshot has, for a new mode or a new name
 }
 
 // IsMissingParent reports whether the change only sees to it that a directory exists.
@@ -58,15 +59,25 @@ func (c *Change) isEmptyAppend() bool {
 }
 
 // redoes reports whether c can stand for a change to its path that was set aside. One that only sees to it
-// that something exists cannot stand for more than that, nor a bare rename for a rename with an edit.
+// that something exists cannot stand for more than that, nor a bare rename or a new mode for an edit.
 func (c *Change) redoes(aside *Change) bool {
 	switch {
 	case c.shared:
 		return aside.shared
-	case c.Op == Move:
-		return aside.Op != Put || !aside.isRenamed()
+	case c.Op == Remove && c.vacated: // the other's version has only been moved out of the way
+		return aside.Op == Remove
+	case c.unedited && aside.Op == Put && aside.Content.Hash() == c.Content.Hash():
+		return true
+	case c.isRenamed() && (c.Op == Move || c.unedited):
+		return (c.From != c.Path || aside.From == c.From) && (aside.Op != Put || !aside.isRenamed())
 	}
-	return !c.isEmptyAppend()
+	return !c.unedited && !c.isEmptyAppend()
+}
+
+// redoesRenamed reports whether c, an edit of a file under its new name, can stand for an edit under the old one that was set aside.
+func (c *Change) redoesRenamed(aside *Change) bool {
+	isEdit := aside.Op == Patch || aside.Op == Put && aside.Was == workspace.File && !aside.vacated && !aside.isRenamed()
+	return isEdit && c.Op == Put && !c.unedited
 }
 
 // showsThrough reports whether the change is made on top of what the snapshot has, and not in its place.

@@ -141,7 +141,8 @@ func (d *Draft) MayChange(p workspace.Path) error {
 }
 
 // Drop is the edit that gives up the conflicts at or via p, the changes that were set aside for them, and
-// what was read at p before the retry. Failing that, it lifts the taints at or under p, or takes back p's patches.
+// what was read at p before the retry, and p's patches. Failing that, it lifts the taints at or under p,
+// or takes back p's patches, or the removal or the rename of a directory.
 func (d *Draft) Drop(p workspace.Path) (e Edit, _ error) {
 	concerns := func(c workspace.Conflict) bool { return c.Via == p || c.Path == p }
 	e.Close = d.open.withSummaries(slices.DeleteFunc(d.open.all(), func(c workspace.Conflict) bool {
@@ -155,14 +156,39 @@ func (d *Draft) Drop(p workspace.Path) (e Edit, _ error) {
 	if d.open.via[p] > 0 {
 		e.Unread = []workspace.Path{p}
 	}
+	c := d.Get(p)
+	patched := c != nil && c.Op == Patch
 	if len(e.Close)+len(e.Abandon) > 0 {
+		if patched { // a conflict over a read leaves them staged, and they may rest on that read
+			e.Unstage = []workspace.Path{p}
+		}
 		return e, nil
 	}
-	if e.Untaint = d.taintedUnder(p); len(e.Untaint) > 0 {
+	switch e.Untaint = d.taintedUnder(p); {
+	case len(e.Untaint) > 0:
 		return e, nil
-	}
-	if c := d.Get(p); c != nil && c.Op == Patch { // the only way to take back a swap that does not apply
+	case patched: // the only way to take back a swap that does not apply
 		return Edit{Unstage: []workspace.Path{p}}, nil
+	case c != nil && (c.Was == workspace.Dir && !c.shared || c.Op == Move && c.Kind == workspace.Dir):
+		return d.dropTree(p)
 	}
-	return Edit{}, workspace.Errorf(workspace.Invalid, "it is not in conflict; only a path that retry or commit has named, or one with appends or swaps, can be dropped")
+	return Edit{}, workspace.Errorf(workspace.Invalid,
+		"it is not in conflict; only a path that retry or commit has named, a file with appends or swaps, or a directory that is removed or renamed, can be dropped")
+}
+
+// dropTree takes back the removal or the rename of a directory, which the cluster may have found too large.
+// Edits under the new name return to the old one, as in a retry. It throws away no other content.
+func (d *Draft) dropTree(p workspace.Path) (Edit, error) {
+	r := d.newRetry(nil)
+	r.takeOut(workspace.Conflict{Via: p})
+	for _, path := range slices.Sorted(maps.Keys(r.setAside)) {
+		if c := r.setAside[path].Change; c.Content != nil {
+			return Edit{}, workspace.Errorf(workspace.Invalid, "that would throw away what you wrote at %q; move or remove that first", path)
+		}
+	}
+	for _, c := range r.returned {
+		r.staged.set(c)
+	}
+	e := d.TakeBack(r.staged)
+	return e, d.admits(e)
 }

@@ -42,9 +42,10 @@ type Draft struct {
 	Retractions int
 	// Sends counts the commits that were started and not refused outright. While
 	// there is one, the changes are frozen: they may be what has landed.
-	Sends  int
-	Ended  bool                // committed or discarded
-	Landed workspace.Timestamp // if committed
+	Sends   int
+	Aborted bool                // as the cluster has said, which may not always remember
+	Ended   bool                // committed or discarded
+	Landed  workspace.Timestamp // if committed
 
 	reads    readSet
 	trees    map[workspace.Path]Seen // the walks of directories that are removed or renamed
@@ -65,6 +66,8 @@ type Task struct {
 	// Aliases is those of them that were in the same mount. Whoever resumes one is led here.
 	Aliases []workspace.TxnID `json:"aliases,omitempty"`
 
+	// Cluster is the one that this attempt began on. No other may answer for it.
+	Cluster string `json:"cluster,omitempty"`
 	// These are the cluster's settings.
 	Retention        time.Duration `json:"retention,omitempty"`
 	OutcomeRetention time.Duration `json:"outcome_retention,omitempty"`
@@ -108,9 +111,10 @@ type Edit struct {
 	Taints      []Taint
 	Untaint     []workspace.Path
 
-	Sends  int
-	End    bool
-	Landed workspace.Timestamp
+	Sends   int
+	Aborted bool
+	End     bool
+	Landed  workspace.Timestamp
 }
 
 // New returns an empty draft.
@@ -140,10 +144,13 @@ func (d *Draft) Apply(e Edit) {
 		if s, ok := d.setAside[c.Path]; ok && c.redoes(s.Change) {
 			delete(d.setAside, c.Path)
 		}
+		if s, ok := d.setAside[c.From]; ok && c.redoesRenamed(s.Change) {
+			delete(d.setAside, c.From)
+		}
 	}
 	d.applyToConflicts(e)
 	d.applyToTaints(e)
-	d.Sends += e.Sends
+	d.Sends, d.Aborted = d.Sends+e.Sends, d.Aborted || e.Aborted
 	d.Ended, d.Landed = d.Ended || e.End, max(d.Landed, e.Landed)
 }
 

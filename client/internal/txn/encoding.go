@@ -30,6 +30,7 @@ type storedEdit struct {
 	Taints   [][2]string         `json:"taints,omitempty"`
 	Untaint  []string            `json:"untaint,omitempty"`
 	Sends    int                 `json:"sends,omitempty"`
+	Aborted  bool                `json:"aborted,omitempty"`
 	End      bool                `json:"end,omitempty"`
 	Landed   workspace.Timestamp `json:"landed,omitempty"`
 }
@@ -113,10 +114,11 @@ type storedCredit struct {
 }
 
 type storedChange struct {
-	Was    api.Kind `json:"was,omitempty"`
-	Kind   api.Kind `json:"kind,omitempty"`
-	Change []byte   `json:"change"`         // an api.Change
-	From   string   `json:"from,omitempty"` // of a Put, for which that has no place
+	Was      api.Kind `json:"was,omitempty"`
+	Kind     api.Kind `json:"kind,omitempty"`
+	Change   []byte   `json:"change"`         // an api.Change
+	From     string   `json:"from,omitempty"` // of a Put, for which that has no place
+	Unedited bool     `json:"unedited,omitempty"`
 }
 
 type storedSetAside struct {
@@ -129,7 +131,7 @@ type storedSetAside struct {
 // Marshal returns e as a journal holds it.
 func (e Edit) Marshal() ([]byte, error) {
 	return json.Marshal(storedEdit{
-		Task: e.Task, Advance: e.Advance, Renewed: e.Renewed, Sends: e.Sends, End: e.End, Landed: e.Landed,
+		Task: e.Task, Advance: e.Advance, Renewed: e.Renewed, Sends: e.Sends, Aborted: e.Aborted, End: e.End, Landed: e.Landed,
 		Trees:    mappedPairs(e.Trees, api.Escape, storeSeen),
 		Reads:    mapped(e.Reads, storeRead),
 		Credits:  mapped(e.Credits, func(c Credit) storedCredit { return storedCredit{storeSubject(c.Subject), c.Command} }),
@@ -148,7 +150,7 @@ func storeChange(c *Change) storedChange {
 	change, _ := EncodeChange(c).MarshalVT() // it cannot fail
 	stored := storedChange{Was: api.Kind(c.Was), Kind: api.Kind(c.Kind), Change: change}
 	if c.Op == Put {
-		stored.From = api.Escape(c.From)
+		stored.From, stored.Unedited = api.Escape(c.From), c.unedited
 	}
 	return stored
 }
@@ -170,12 +172,12 @@ func UnmarshalEdit(payload []byte) (e Edit, err error) {
 		}
 		loaded := decodeChange(&change, workspace.Kind(c.Was), workspace.Kind(c.Kind))
 		if loaded.Op == Put {
-			loaded.From = decodePath(c.From)
+			loaded.From, loaded.unedited = decodePath(c.From), c.Unedited
 		}
 		return loaded
 	}
 	e = Edit{
-		Task: in.Task, Advance: in.Advance, Renewed: in.Renewed, Sends: in.Sends, End: in.End, Landed: in.Landed,
+		Task: in.Task, Advance: in.Advance, Renewed: in.Renewed, Sends: in.Sends, Aborted: in.Aborted, End: in.End, Landed: in.Landed,
 		Trees:    mappedPairs(in.Trees, decodePath, loadSeen),
 		Reads:    mapped(in.Reads, loadRead),
 		Credits:  mapped(in.Credits, func(c storedCredit) Credit { return Credit{c.load(), c.Command} }),

@@ -66,7 +66,7 @@ func (d *Draft) shows(v View, c workspace.Conflict) bool {
 		return v.Kind == Matches && c.Why == workspace.Searched && v.Path.Contains(c.Via) && EncodeQuery(v.Query).Words() == c.Search
 	case c.Why == workspace.Listed:
 		return c.Via == v.Path && v.Kind >= Listing
-	case c.Why == workspace.Walked:
+	case c.Why == workspace.Walked, c.Why == workspace.TookTree && c.OfResult(): // all that is known is that some name under it differs
 		return c.Via == v.Path && v.Kind == Subtree
 	case overRead(c) && !d.Has(Read{Subject: Subject{Path: c.Path}, Carried: true}): // it was only stat-ed
 		return c.Path == v.Path && v.Kind >= Attributes

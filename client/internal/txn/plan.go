@@ -15,9 +15,8 @@ import (
 // derives the same dependencies from the changes, and more narrowly. If it fails,
 // the caller has learned something that no change records, so saw is kept.
 type Plan struct {
-	staged   *Overlay
-	facts    *Facts
-	setAside map[workspace.Path]SetAside
+	staged *Overlay
+	facts  *Facts
 
 	edit Edit
 	saw  []Read
@@ -48,7 +47,7 @@ var (
 // Plan returns the edit that op makes. It is to be applied even with an error, for what op has seen.
 // Every change passes through here, so this is where those that may not be staged are refused.
 func (d *Draft) Plan(facts *Facts, op func(*Plan) error) (Edit, error) {
-	pl := Plan{staged: &d.Overlay, facts: facts, setAside: d.setAside}
+	pl := Plan{staged: &d.Overlay, facts: facts}
 	err := op(&pl)
 	if _, ok := errors.AsType[*Need](err); ok {
 		return Edit{}, err
@@ -106,12 +105,11 @@ func (pl *Plan) Put(c Change, keepMode bool) error {
 	return pl.MkdirAll(c.Path.Parent())
 }
 
-// Chmod is Put for a file of which only the mode is new. That cannot stand for
-// a change that was set aside, which may have been an edit too, unless the content is the same.
-func (pl *Plan) Chmod(c Change) error {
-	if s, ok := pl.setAside[c.Path]; ok && (s.Change.Op != Put || s.Change.Content.Hash() != c.Content.Hash()) {
-		pl.edit.SetAside = append(pl.edit.SetAside, s)
-	}
+// PutBack is Put for a file whose content is still what the transaction saw there.
+// Unless it had written that itself, this cannot stand for an edit that was set aside.
+func (pl *Plan) PutBack(c Change) error {
+	staged := pl.staged.Find(c.Path).Staged
+	c.unedited = staged == nil || staged.unedited || staged.isEmptyAppend()
 	return pl.Put(c, false)
 }
 

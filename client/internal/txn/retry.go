@@ -16,16 +16,8 @@ func (d *Draft) Retry(found []workspace.Conflict) Edit {
 	for p, cause := range d.taints {
 		e.Taints = append(e.Taints, Taint{p, cause})
 	}
-	r := retry{from: d, staged: d.Clone(), setAside: map[workspace.Path]SetAside{}}
+	r := d.newRetry(e.Open)
 	maps.Copy(r.setAside, d.setAside)
-	for c := range d.Under(workspace.Root) {
-		if c.isRenamed() {
-			r.moves = append(r.moves, c)
-		}
-	}
-	for _, c := range e.Open {
-		r.open.add(c)
-	}
 	done := map[workspace.Conflict]bool{}
 	for _, c := range Merge(found) {
 		// All that has changed under one directory is in conflict with the same changes.
@@ -50,6 +42,19 @@ type retry struct {
 	staged   *Overlay // what is left of from's
 	returned []*Change
 	setAside map[workspace.Path]SetAside
+}
+
+func (d *Draft) newRetry(open []workspace.Conflict) *retry {
+	r := &retry{from: d, staged: d.Clone(), setAside: map[workspace.Path]SetAside{}}
+	for c := range d.Under(workspace.Root) {
+		if c.isRenamed() {
+			r.moves = append(r.moves, c)
+		}
+	}
+	for _, c := range open {
+		r.open.add(c)
+	}
+	return r
 }
 
 // takeOut removes from the overlay the changes that a conflict is over. Edits under a renamed directory

@@ -12,7 +12,7 @@ func TestDroppingEveryPathClearsASummary(t *testing.T) {
 	}
 	// The second comes of a page that ended before the summary's paths, which the next page then listed in full.
 	for _, last := range []workspace.More{workspace.MoreReasons, ""} {
-		var d Draft
+		d := New(1)
 		d.applyToConflicts(Edit{Open: []workspace.Conflict{walked("d/a", ""), walked("d/a", workspace.MorePaths), walked("d/b", last)}})
 		for _, p := range []workspace.Path{"d/a", "d/b"} {
 			e, err := d.Drop(p)

@@ -114,7 +114,7 @@ func (a Account) Diff(ctx context.Context, c *client.Client, now workspace.Times
 		return state(after), true
 	}
 	before, err := a.sideAt(ctx, c, a.since)
-	if errors.Is(err, workspace.Expired) {
+	if errors.Is(err, workspace.Expired) || a.since == 0 { // zero if the work came from another cluster
 		return a.afterExpiry(ctx, c, after)
 	}
 	if err == nil {

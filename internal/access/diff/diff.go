@@ -26,6 +26,7 @@ type side struct {
 	content    *api.Content
 	kind       workspace.Kind
 	executable bool
+	stagedIn   *client.Txn // which may have the only copy of the content
 }
 
 func (s side) label(prefix string) string {
@@ -40,7 +41,7 @@ func sideAt(ctx context.Context, c *client.Client, p workspace.Path, at workspac
 	if errors.Is(err, workspace.NotExist) || entry.GetKind() == api.Kind_DIR {
 		return side{path: p, kind: workspace.Kind(entry.GetKind())}, nil
 	}
-	return side{p, cmp.Or(content, new(api.Content)), workspace.Kind(entry.GetKind()), entry.GetExecutable()}, err
+	return side{p, cmp.Or(content, new(api.Content)), workspace.Kind(entry.GetKind()), entry.GetExecutable(), nil}, err
 }
 
 // unified is complete unless the content is too large or too binary to compare line by line.
@@ -53,7 +54,11 @@ func unified(ctx context.Context, c *client.Client, before, after side) (text st
 		return fmt.Sprintf("Large files %s and %s differ\n", oldLabel, newLabel), false, nil
 	}
 	var a, b bytes.Buffer
-	if err := errors.Join(c.Download(ctx, before.content, &a), c.Download(ctx, after.content, &b)); err != nil {
+	download := c.Download
+	if after.stagedIn != nil {
+		download = after.stagedIn.Download
+	}
+	if err := errors.Join(c.Download(ctx, before.content, &a), download(ctx, after.content, &b)); err != nil {
 		return "", false, err
 	}
 	if isBinary(a.Bytes()) || isBinary(b.Bytes()) {

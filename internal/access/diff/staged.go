@@ -26,7 +26,7 @@ func Staged(ctx context.Context, c *client.Client, tx *client.Txn, fn func(chang
 		if change.Op == client.Remove && left[source] {
 			continue // its rename says so
 		}
-		text, err := OfChange(ctx, c, change, source)
+		text, err := ofChange(ctx, c, tx, change, source)
 		if err != nil {
 			return err
 		}
@@ -99,30 +99,34 @@ func headline(c client.Change) string {
 }
 
 // OfChange compares what a change leaves with what its snapshot has at source. A rename or a directory has none to compare.
-func OfChange(ctx context.Context, c *client.Client, change client.Change, source workspace.Path) (_ string, err error) {
+func OfChange(ctx context.Context, c *client.Client, change client.Change, source workspace.Path) (string, error) {
+	return ofChange(ctx, c, nil, change, source)
+}
+
+func ofChange(ctx context.Context, c *client.Client, tx *client.Txn, change client.Change, source workspace.Path) (_ string, err error) {
 	switch change.Op {
 	case client.Move:
 		return "", nil
 	case client.Patch:
 		return ofPatches(change.Patches), nil
 	}
-	before := side{path: source}
+	before, after := side{path: source}, side{change.Path, change.Content, change.Kind, change.Executable, tx}
 	if change.Was == workspace.File || change.Was == workspace.Symlink {
 		if before, err = sideAt(ctx, c, source, change.Since); errors.Is(err, workspace.Expired) {
-			return afterExpiry(ctx, c, change)
+			return afterExpiry(ctx, c, change, after)
 		} else if err != nil {
 			return "", err
 		}
 	}
-	text, _, err := unified(ctx, c, before, side{change.Path, change.Content, change.Kind, change.Executable})
+	text, _, err := unified(ctx, c, before, after)
 	return text, err
 }
 
-func afterExpiry(ctx context.Context, c *client.Client, change client.Change) (string, error) {
+func afterExpiry(ctx context.Context, c *client.Client, change client.Change, after side) (string, error) {
 	if change.Content == nil {
 		return "", nil // its headline says what there is to say
 	}
-	text, _, err := fromBase(ctx, c, change.Base, side{change.Path, change.Content, change.Kind, change.Executable})
+	text, _, err := fromBase(ctx, c, change.Base, after)
 	if errors.Is(err, workspace.MissingChunk) {
 		return "The cluster no longer keeps what was uploaded for it; \"mews retry\" uploads that again, if it can.\n", nil
 	}

@@ -172,12 +172,12 @@ func (s *session) drop(_ context.Context, args pathArgs) (*reply, error) {
 }
 
 // abort asks the cluster first, since an earlier commit, perhaps another process's, may be on its way.
-func (s *session) abort(ctx context.Context, _ struct{}) (*reply, error) {
+func (s *session) abort(_ context.Context, _ struct{}) (*reply, error) {
 	t, err := s.open()
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := s.client.Outcome(ctx, t.ID())
+	outcome, err := t.Outcome()
 	if err != nil {
 		return failure("Nothing was thrown away, because the cluster could not say whether the transaction has landed. Call abort again.\n%v", err), nil
 	}

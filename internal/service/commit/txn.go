@@ -131,10 +131,10 @@ func parseWork(ctx context.Context, snapshot workspace.Timestamp, reads []*api.O
 }
 
 var errTooManyChanges = workspace.Errorf(workspace.TooLarge,
-	"the commit is over the limit of %d changed entries, counting all under a directory that is moved or removed; split it", workspace.MaxChanges)
+	"the commit is over the limit of %d changed entries, counting all under a directory that is moved or removed; split it (\"mews drop DIR\" takes such a change back)", workspace.MaxChanges)
 
 var errPathsTooLong = workspace.Errorf(workspace.TooLarge,
-	"the paths that the commit changes are together over the limit of %d MiB, counting missing parents and all under a directory that is moved or removed; split it",
+	"the paths that the commit changes are together over the limit of %d MiB, counting missing parents and all under a directory that is moved or removed; split it (\"mews drop DIR\" takes such a change back)",
 	workspace.MaxChangedPathBytes>>20)
 
 // locate parses the path of a read, and the snapshot that it rests on.

@@ -47,11 +47,19 @@ func (g *Gateway) cluster() string {
 	return fmt.Sprintf("%016x", id)
 }
 
-// checkOrigin takes what a request has passed on from Begin. Another cluster's snapshot
-// is a valid timestamp here too, so the reads would be validated against the wrong tree.
-func (g *Gateway) checkOrigin(cluster string, issued *api.Issued) error {
+// checkCluster refuses a request of another cluster's transaction. Its snapshot is
+// a valid timestamp here too, so it would read, and be validated against, the wrong tree.
+func (g *Gateway) checkCluster(cluster string) error {
 	if cluster != "" && cluster != g.cluster() {
 		return workspace.Errorf(workspace.Invalid, "the transaction began on cluster %.40q, and this is %q; send it to the cluster that began it", cluster, g.cluster())
+	}
+	return nil
+}
+
+// checkOrigin takes what a request has passed on from Begin.
+func (g *Gateway) checkOrigin(cluster string, issued *api.Issued) error {
+	if err := g.checkCluster(cluster); err != nil {
+		return err
 	}
 	g.Guard.Believe(issued)
 	return nil
@@ -76,6 +84,9 @@ func (g *Gateway) lookUp(ctx context.Context, p workspace.Path, at workspace.Tim
 
 // Read implements api.MewsServer.
 func (g *Gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
+	if err := g.checkCluster(r.Cluster); err != nil {
+		return nil, err
+	}
 	p, at, err := g.locate(ctx, r.Path, r.Snapshot)
 	if err != nil {
 		return nil, err
@@ -93,6 +104,9 @@ func (g *Gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespon
 // snapshot as the last, so none skips or repeats an entry, however shards change.
 func (g *Gateway) List(ctx context.Context, r *api.ListRequest) (*api.ListResponse, error) {
 	const longestPage = 5000
+	if err := g.checkCluster(r.Cluster); err != nil {
+		return nil, err
+	}
 	p, at, err := g.locate(ctx, r.Path, r.Snapshot)
 	if err != nil {
 		return nil, err
@@ -247,6 +261,9 @@ func (g *Gateway) Commit(ctx context.Context, r *api.CommitRequest) (*api.Commit
 
 // Outcome implements api.MewsServer.
 func (g *Gateway) Outcome(ctx context.Context, r *api.OutcomeRequest) (*api.OutcomeResponse, error) {
+	if err := g.checkCluster(r.Cluster); err != nil {
+		return nil, err
+	}
 	id, err := g.transaction(ctx, r.Txn)
 	if err != nil {
 		return nil, err
@@ -258,6 +275,9 @@ func (g *Gateway) Outcome(ctx context.Context, r *api.OutcomeRequest) (*api.Outc
 // PeekOutcome implements api.MewsServer. An amendment that changes nothing still goes through the
 // shard's log, so the answer is never a stale replica's, and an ID that is too old is still "forgotten".
 func (g *Gateway) PeekOutcome(ctx context.Context, r *api.OutcomeRequest) (*api.OutcomeResponse, error) {
+	if err := g.checkCluster(r.Cluster); err != nil {
+		return nil, err
+	}
 	id, err := g.transaction(ctx, r.Txn)
 	if err != nil {
 		return nil, err

@@ -15,6 +15,9 @@ import (
 
 // Search implements api.MewsServer.
 func (g *Gateway) Search(ctx context.Context, r *api.SearchRequest) (*api.SearchResponse, error) {
+	if err := g.checkCluster(r.Cluster); err != nil {
+		return nil, err
+	}
 	p, at, err := g.locate(ctx, r.Path, r.Snapshot)
 	if err == nil {
 		_, err = r.Query.Compile()

@@ -1,0 +1,15 @@
+# `drop` leaves a swap staged, and it lands
+
+- **Class:** wrong answer
+- **Status:** fixed
+- **Test:** `TestScripts/drop` in `client`
+- **Format or protocol:** unchanged
+
+**How it showed.** An agent read a board, swapped a row, met a conflict over the read, and dropped the path. The swap still landed, and the read
+behind it was no longer checked.
+
+**Cause.** A conflict over a read sets no patch aside, and `drop` stopped once it had closed a conflict.
+
+**Fix.** The same edit unstages the path's swaps and appends, and the command says so.
+
+**Cost.** None.
