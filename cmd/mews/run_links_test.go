@@ -1,6 +1,13 @@
 package main
 
-import "testing"
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
+)
 
 const (
 	// The top of the tree is the parent of $D. Above that, in the mount's own directory, there is a file called lock.
@@ -17,7 +24,33 @@ var linkCases = map[string]runCase{
 	},
 	"unless the user asks": {given: plantLinks, flags: "--unsafe-links", script: "holds absolute secret; cat climbing chain"},
 	"links within the tree work": {
-		given: plantLinks + "; ln -s ../../d/../top/$D/f d/sub/winding", script: "holds top/$D/link 1; holds d/sub/winding 1; readlink loop through d/sub/deep",
+		given:  plantLinks + "; ln -s ../$D round; ln -s ../../d/../round/../$D/f d/sub/winding",
+		script: "holds round/link 1; holds d/sub/winding 1; readlink loop through d/sub/deep",
+	},
+	"nor does a program's own .. after one": {
+		given: plantLinks + "; ln -s top again; ln -s d/../../. winding", script: `for l in top again winding; do refused sh -c "echo x > $l/../planted"; done`,
+	},
+	"nor does one that git puts back": {
+		given: plantLinks + "; mv absolute d",
+		script: `rm -r d; git checkout -- d; refused cat d/absolute
+			rm d/absolute; git stash -q; refused cat d/absolute
+			rm d/absolute; git reset -q --hard; refused cat d/absolute
+			rm d/absolute; git diff > $T/patch; git apply -R $T/patch; refused cat d/absolute; test -L d/absolute`,
+	},
+	"nor one that git finds in the past": {
+		given:  plantLinks,
+		script: `meanwhile 'rm absolute; : > absolute'; meanwhile 'ln -s $T/secret own; git checkout HEAD~1 -- absolute; test -L absolute; refused cat absolute; holds own secret'`,
+	},
+	"nor a copy of one, at a place where it would": {
+		given:  plantLinks,
+		script: "cp -a d/sub copy; refused cat copy/deep; tar cf $T/tar -C d/sub deep; tar xf $T/tar; refused cat deep; cp -a d e; readlink e/sub/deep; cp -P link l; holds l 1",
+	},
+	"the program's own link still leads out when git has put it back": {
+		script: "echo mine > $T/mine; ln -s $T/mine own; git stash -qu; test ! -L own; git stash pop; holds own mine",
+	},
+	"and when its text happens to be one of the tree's": {
+		given: "ln -s sh3 sh", flags: "--ignore venv",
+		script: `readlink sh; mkdir venv; perl -e 'symlink "/bin/sh", "venv/sh3"; symlink "sh3", "venv/sh"'; venv/sh -c true; cp -P sh venv/copy; refused venv/copy -c true`,
 	},
 	"nor does it after a rename":            {given: plantLinks, script: "readlink d/sub/deep; mv d/sub sub; refused cat sub/deep"},
 	"nor from an ignored name":              {given: plantLinks, flags: "--ignore *.tmp", script: "mv absolute a.tmp; refused cat a.tmp; mv a.tmp b; refused cat b"},
@@ -39,3 +72,24 @@ var linkCases = map[string]runCase{
 }
 
 func TestTheTreeDoesNotLeadOutOfTheMount(t *testing.T) { checkRuns(t, startForRuns(t), linkCases) }
+
+func TestALinkOfTheTreeDoesNotLeadOutThroughTheLayer(t *testing.T) {
+	layerCase{
+		{script: "echo secret > $T/secret; mkdir build; ln -s $T/secret build/out; ln -s $T/secret x.o; ln -s build/out deep; ln -s x.o near"},
+		{script: "refused cat deep; refused cat near; holds build/out secret"},
+		{script: "cp -P link l.o"}, {script: "holds l.o 1; refused ln l.o again.o"},
+	}.check(t, startForRuns(t).newShell(t))
+}
+
+// The kernel takes a .. by itself, so the mount never hears of it.
+func TestAProgramsOwnPathDoesNotClimbOutAfterALink(t *testing.T) {
+	s := startForRuns(t).newShell(t)
+	s.must(t, "ln -s ../.. d/sub/out")
+	s.run(t, "echo x > d/sub/out/../../planted")
+	var breach error
+	planted, err := filepath.Glob(s.temp + "/home/run/*/planted")
+	if check(t, err); len(planted) > 0 {
+		breach = errors.Join(errors.New("a file was written outside the mount"), os.Remove(planted[0]))
+	}
+	knownbug.Expect(t, "a-programs-dot-dot-after-a-link-climbs-out", breach, "outside the mount")
+}

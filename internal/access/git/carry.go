@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-works/mews/internal/access/git/mini"
 	"github.com/kestrel-works/mews/internal/access/git/repo"
+	"github.com/kestrel-works/mews/internal/access/mount"
 )
 
 // carryBack does in the mount what git has done in the miniature. Files are written through the
@@ -147,7 +148,7 @@ func writeFile(name string, f mini.File) error {
 		}
 	}
 	if f.Mode == filemode.Symlink {
-		return os.Symlink(string(f.Data), name)
+		return mount.SymlinkFromTree(string(f.Data), name)
 	}
 	perm := fs.FileMode(f.Mode).Perm()
 	return cmp.Or(os.WriteFile(name, f.Data, perm), os.Chmod(name, perm))

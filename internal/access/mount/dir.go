@@ -297,6 +297,10 @@ func (n *node) make(ctx context.Context, name string, mode uint32, target string
 	if err != nil {
 		return nil, n.m.errno(n.path().Join(name), err)
 	}
+	if target != "" && !n.m.UnsafeLinks {
+		child.textFromTree.Store(n.copiesTree(callerOf(ctx), name, target))
+		child.maker.Store(uint32(callerOf(ctx)))
+	}
 	child.mu.Lock()
 	defer child.mu.Unlock()
 	if child.target, child.size = target, int64(len(target)); child.kind() == syscall.S_IFREG {

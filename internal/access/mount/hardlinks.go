@@ -60,7 +60,7 @@ func (n *node) share(ctx context.Context) error {
 		return nil
 	case n.gone:
 		return syscall.ENOENT
-	case n.kind() == syscall.S_IFLNK && !n.madeHere:
+	case n.kind() == syscall.S_IFLNK && !n.trusted():
 		return syscall.EPERM // whether it leads out of the tree depends on where it is
 	case n.tracked():
 		if _, err := n.fetchAll(ctx); err != nil {

@@ -27,11 +27,13 @@ func (n *node) Readlink(ctx context.Context) ([]byte, syscall.Errno) {
 	defer n.m.names.RUnlock()
 	target, err := n.linkTarget()
 	out := false
-	if err == nil && !n.madeHere && !n.m.UnsafeLinks {
-		out, err = n.parent.leadsOut(ctx, target)
+	if err == nil && !n.trusted() && !n.m.UnsafeLinks {
+		if out, err = n.parent.leadsOut(ctx, target); !out {
+			n.m.links.noteShown(target)
+		}
 	}
 	if out {
-		n.m.Warn(fmt.Errorf("%s is a link to %q, which leads out of the tree; if you trust it, mount with --unsafe-links", n.path(), target))
+		n.m.Warn(fmt.Errorf("%s is a link to %q, which leads out of the tree or to its very top; if you trust it, mount with --unsafe-links", n.path(), target))
 		return nil, syscall.EACCES
 	}
 	return []byte(target), n.errno(err)
@@ -57,7 +59,8 @@ func (n *node) linkTarget() (_ string, err error) {
 // maxHops is more links than the kernel follows for one path.
 const maxHops = 64
 
-// leadsOut walks a link's target from the directory n, as the kernel is about to.
+// leadsOut walks a link's target from the directory n, as the kernel is about to. One that ends at the top
+// counts too: a program that goes on from there with "..", as in "cd build && cmake ..", is out before the mount hears of it.
 //
 // The names on the way are reads, or a snapshot could advance to a link between the two walks. The last
 // is not: if the tree has a link there, that will be judged in its turn, and one made here is a node already.
@@ -73,10 +76,7 @@ func (n *node) leadsOut(ctx context.Context, target string) (bool, error) {
 			}
 			continue
 		}
-		next, err := dir.child(name), error(nil)
-		if len(rest) > 0 {
-			next, err = dir.find(ctx, name)
-		}
+		next, err := dir.step(ctx, name, len(rest) == 0)
 		switch {
 		case err != nil && !isDeadEnd(err):
 			return false, err
@@ -84,14 +84,25 @@ func (n *node) leadsOut(ctx context.Context, target string) (bool, error) {
 			return slices.Contains(rest, ".."), nil // or a mkdir between the two walks could open the way
 		case next.kind() == syscall.S_IFDIR:
 			dir = next
-		case len(rest) > 0 || next.madeHere:
+		case len(rest) == 0 && !next.trusted():
+			return false, nil
+		default:
 			if target, err = next.linkTarget(); err != nil {
 				return false, err
 			}
 			rest, hops = append(strings.Split(target, "/"), rest...), hops+1
 		}
 	}
-	return path.IsAbs(target), nil
+	return path.IsAbs(target) || dir.parent == nil && len(rest) == 0, nil
+}
+
+// step finds a name on a link's way. The last is found only if it is a node, or inherited.
+func (n *node) step(ctx context.Context, name string, last bool) (*node, error) {
+	if !last {
+		return n.find(ctx, name)
+	}
+	err := n.revive(ctx, name)
+	return n.child(name), err
 }
 
 func isDeadEnd(err error) bool {

@@ -98,6 +98,7 @@ type Mount struct {
 	calls     calls
 	tentative tentativeReads
 	ignores   ignores
+	links     linkTexts
 	serial    atomic.Uint64
 	touched   atomic.Bool
 	abandoned atomic.Bool
@@ -136,6 +137,7 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 		return nil, err
 	}
 	m.openLayer()
+	control.Handle(m.Control, treeLinkMethod, m.links.expect)
 	options := &fs.Options{
 		MountOptions: fuse.MountOptions{
 			FsName: m.point.source, Name: "mews", DirectMount: true, AllowOther: o.AllowOther, MaxWrite: 1 << 20, MaxBackground: 64, Logger: log.New(os.Stderr, "mews: ", 0),

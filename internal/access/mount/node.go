@@ -62,8 +62,10 @@ type node struct {
 	checkedOut time.Time
 
 	// Of a link.
-	target   string // once read
-	madeHere bool   // by a program in this mount, which may point it anywhere
+	target       string        // once read
+	madeHere     bool          // by a program in this mount, which may point it anywhere...
+	textFromTree atomic.Bool   // ...unless it has only copied another: see trust.go
+	maker        atomic.Uint32 // the thread that made it
 
 	// Of a file.
 	opens     int

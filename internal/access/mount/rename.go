@@ -78,6 +78,7 @@ func (n *node) leave() {
 
 // orphan takes n's name away.
 func (n *node) orphan() {
+	n.noteRemoved()
 	n.leave()
 	if n.gone = true; n.opens == 0 {
 		_ = n.release() // it has nothing to stage
