@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/attach"
 	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -125,10 +126,7 @@ func (t *Txn) freeze(message string) (req *api.CommitRequest, again bool, err er
 	if len(message) > workspace.MaxMessageBytes {
 		return nil, false, workspace.Errorf(workspace.TooLarge, "a message of %d bytes is over the limit of %d", len(message), workspace.MaxMessageBytes)
 	}
-	if err := t.syncMount(true); err != nil {
-		return nil, false, err
-	}
-	err = t.locked(func() (err error) {
+	decide := func() (err error) {
 		if req, err = t.request(strings.ToValidUTF8(message, "\uFFFD")); err != nil {
 			return err
 		}
@@ -145,7 +143,8 @@ func (t *Txn) freeze(message string) (req *api.CommitRequest, again bool, err er
 		}
 		again = t.draft.Sends > 0
 		return t.record(txn.Edit{Sends: 1})
-	})
+	}
+	err = t.withMount(attach.Commit, func(t *Txn) error { return t.locked(decide) })
 	return req, again, err
 }
 

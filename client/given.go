@@ -58,8 +58,7 @@ func (t *Txn) Drop(name string) error {
 	if err != nil {
 		return err
 	}
-	defer t.syncMount(false) //nolint:errcheck // the next operation will hear of any failure
-	return failed("drop", p, t.inStep(func() error {
+	return failed("drop", p, t.alone(func() error {
 		e, err := t.draft.Drop(p)
 		if err = cmp.Or(t.checkUnsent(), err); err != nil {
 			return err

@@ -72,6 +72,7 @@ func (c *Client) resume(ctx context.Context, stateDir string, id workspace.TxnID
 		return nil, err
 	}
 	t := c.newTxn(ctx, id, snapshot, c.anyNode())
+	j.GiveUp = t.tiredOfWaiting
 	t.journal, t.command = j, CommandName(strings.Join(append([]string{filepath.Base(os.Args[0])}, os.Args[1:]...), " "))
 	if err := t.locked(func() error { return nil }); err != nil {
 		t.Close()

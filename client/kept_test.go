@@ -168,7 +168,7 @@ func TestAHoleAfterTheLastSyncLeavesWhatWasSynced(t *testing.T) {
 	check(t, errors.Join(tx.WriteFile("synced", []byte("1"), 0o644), tx.Proxy().Sync()))
 	from := len(k.bytes(t))
 	take(tx, "put lost 2", "put later 3")
-	attachment.Close(true)
+	attachment.Close()
 	full := k.bytes(t)
 	clear(full[from : from+30])
 	check(t, os.WriteFile(k.file(), full, 0o600))

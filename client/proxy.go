@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/kestrel-works/mews/api"
-	"github.com/kestrel-works/mews/client/internal/attach"
 	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -31,58 +30,6 @@ func (x Proxy) Cluster() (string, error) {
 		return x.tx.cluster, nil
 	}
 	return x.tx.client.Cluster(x.tx.ctx)
-}
-
-// An Attachment is a proxy's claim on a kept transaction.
-type Attachment = attach.Attachment
-
-// Attach makes this handle the one that every other keeps in step with, in whatever process: see package attach.
-// What it does from now on outlives the process, but outlives the machine only up to the last [Proxy.Sync] or Commit.
-func (x Proxy) Attach() (*Attachment, error) {
-	t := x.tx
-	if t.journal == nil {
-		return nil, workspace.Errorf(workspace.Invalid, "only a transaction that is kept on disk can be mounted; begin it with BeginIn")
-	}
-	a, err := attach.New(t.journal.Dir(), t.mountID(), t.taintAbandoned)
-	if err != nil {
-		return nil, err
-	}
-	t.attached.Store(true)
-	x.Foreign() // from now on
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.journal.Lazy = true
-	return a, nil
-}
-
-// syncMount is for a kept transaction that another handle may have mounted. Every
-// operation calls it first, without the lock, and one that stages something calls it again.
-func (t *Txn) syncMount(toCommit bool) error {
-	request := attach.Sync
-	if toCommit {
-		request = attach.Commit
-	}
-	if t.journal == nil || t.attached.Load() {
-		return nil
-	} else if _, err := attach.Ask(t.mountID(), request); err != nil {
-		return err
-	}
-	return attach.Abandoned(t.journal.Dir(), t.mountID(), t.taintAbandoned)
-}
-
-func (t *Txn) taintAbandoned(name string) error {
-	if t.Ended() {
-		return nil
-	}
-	return t.Proxy().Taint(name, errors.New("it may be half written: the mount was killed while it was open"))
-}
-
-// inStep is [Txn.locked] for the first step of an operation.
-func (t *Txn) inStep(fn func() error) error {
-	if err := t.syncMount(false); err != nil {
-		return err
-	}
-	return t.locked(fn)
 }
 
 // Lookup is [Txn.Lstat] for a caller that cannot yet tell what will be made of the answer. It counts as
@@ -141,14 +88,14 @@ func (x Proxy) Untouched(p workspace.Path) bool {
 	return at.Shows && at.Staged == nil && at.Source == p
 }
 
-// MayWrite fails if a change to name would be refused: by the token, or because of a conflict that is still open.
+// MayWrite fails if a change to name would be refused: by the token, for a conflict that is still open, or for a commit that has been sent.
 func (x Proxy) MayWrite(name string) error {
 	t := x.tx
 	p, err := parseName("write", name)
 	if err != nil {
 		return err
 	}
-	return failed("write", p, cmp.Or(t.client.mayStage(&Change{Path: p}), t.locked(func() error { return t.draft.MayChange(p) })))
+	return failed("write", p, cmp.Or(t.client.mayStage(&Change{Path: p}), t.locked(func() error { return cmp.Or(t.checkUnsent(), t.draft.MayChange(p)) })))
 }
 
 // Taint records that a tool asked about name and got an error, which it may have taken for an answer.

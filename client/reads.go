@@ -15,7 +15,7 @@ type Reliance = txn.Reliance
 
 // Reads returns all that the transaction relies on having read, sorted by path.
 func (t *Txn) Reads() []Reliance {
-	_ = t.syncMount(false) // the commit will hear of any failure
+	_ = t.syncMount() // the commit will hear of any failure
 	t.catchUp()
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -37,9 +37,9 @@ func (t *Txn) Retry() (*Txn, []workspace.Conflict, error) {
 
 func (t *Txn) retry() (*Txn, error) {
 	if t.journal != nil && !t.Ended() {
-		if mounted, err := attach.Ask(t.mountID(), attach.Retry); err != nil {
+		if err := t.mountPlace().Ask(t.ctx, t.client.timeout, attach.Retry, func(bool) error { return nil }); err != nil {
 			return nil, err
-		} else if mounted && t.Ended() { // or else it died first
+		} else if t.Ended() { // or else there is no mount, or it died first
 			return t.client.Resume(t.ctx, t.journal.Dir(), t.id)
 		}
 	}

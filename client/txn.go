@@ -29,6 +29,7 @@ type Txn struct {
 	unrelied bool
 	pinned   workspace.Timestamp // see [Proxy.UnreliedAt]
 	hold     *Hold               // that its searches go to, if any
+	inTurn   bool                // see withMount
 }
 
 // state is what the handles of [Txn.As] share.
@@ -125,7 +126,7 @@ func (t *Txn) Ended() bool {
 
 // Changes returns what is staged, and what a retry has set aside, sorted by path. An abort leaves it as it was.
 func (t *Txn) Changes() []Change {
-	_ = t.syncMount(false) // the commit will hear of any failure
+	_ = t.syncMount() // the commit will hear of any failure
 	t.catchUp()
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client/internal/attach"
 	"github.com/kestrel-works/mews/client/internal/txn"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -98,9 +99,10 @@ func (t *Txn) Chmod(name string, perm fs.FileMode) error {
 var errOvertaken = errors.New("another goroutine or process staged a change to the file meanwhile")
 
 // rewrite reads p, lets fn change its content or its mode, and puts it back. fn gets no entry if p is absent.
+// A mount's writers wait throughout, or a busy one would overtake it every time.
 func (t *Txn) rewrite(p workspace.Path, fn func(*item) (changed bool, err error)) (err error) {
 	for err = errOvertaken; errors.Is(err, errOvertaken); {
-		err = t.rewriteOnce(p, fn)
+		err = t.withMount(attach.Hold, func(t *Txn) error { return t.rewriteOnce(p, fn) })
 	}
 	return err
 }
@@ -188,9 +190,8 @@ func (t *Txn) change(op, name string, work func(*txn.Plan, workspace.Path) error
 
 // stage runs a plan, fetching what it needs outside the lock, until it has an answer.
 func (t *Txn) stage(work func(*txn.Plan) error) error {
-	defer t.syncMount(false) //nolint:errcheck // the next operation will hear of any failure
 	for {
-		err := t.inStep(func() error { return t.carryOut(work) })
+		err := t.alone(func() error { return t.carryOut(work) })
 		missing, ok := errors.AsType[*txn.Need](err)
 		if !ok {
 			return err

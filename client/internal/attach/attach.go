@@ -1,12 +1,22 @@
 // Package attach keeps the processes that share a kept transaction in step with the one that has mounted it.
 //
 // A mount holds writes that it has yet to stage, and the kernel caches what the transaction showed earlier. So any other
-// process asks for a [Sync] before it uses the transaction and after it has changed it, through a socket named for the mount's first transaction.
-// In case the mount is killed instead, it keeps a marker on disk for each file that is half written: see [Abandoned].
+// process asks for a [Sync] before it reads, and has the mount [Hold] its writers off while it stages or commits:
+//
+//	process                        mount
+//	Hold or Commit   ---------->   stops its writers, and stages what they have written
+//	                 <----------   done
+//	(changes the journal)
+//	end of input     ---------->   takes that in, and lets them go on. So it does if the process dies
+//	                 <----------   done
+//
+// The socket is in a directory of the home that only its owner can enter, and so is in reach of exactly those who can
+// reach the journal, in whatever namespace. The mount keeps that directory locked, which tells a silent one from a dead one.
 package attach
 
 import (
-	"encoding/binary"
+	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -21,33 +31,83 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-func socket(id workspace.TxnID) string { return "@mews-mount-" + id.String() }
+// A Place is the directory of a mount's socket.
+type Place string
 
-func markers(stateDir string, id workspace.TxnID) string {
-	return filepath.Join(filepath.Dir(stateDir), "writing", id.String())
+// PlaceOf is named for the mount's first transaction.
+func PlaceOf(stateDir string, id workspace.TxnID) Place {
+	return Place(filepath.Join(filepath.Dir(stateDir), "mounted", id.String()))
+}
+
+func (p Place) lock() *flock.Flock { return flock.New(string(p), flock.SetFlag(os.O_RDONLY)) }
+
+// Claimed reports whether a mount has the place, whether or not it answers.
+func (p Place) Claimed() bool {
+	lock := p.lock()
+	defer lock.Close()
+	free, err := lock.TryRLock()
+	return !free && !errors.Is(err, fs.ErrNotExist)
+}
+
+// withSocket gives use a short name for the socket, since its path may be longer than an address can be.
+func (p Place) withSocket(use func(*net.UnixAddr) error) error {
+	dir, err := os.Open(string(p))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return use(&net.UnixAddr{Net: "unix", Name: fmt.Sprintf("/proc/self/fd/%d/socket", dir.Fd())})
+}
+
+func (p Place) dial() (conn *net.UnixConn, _ error) {
+	err := p.withSocket(func(addr *net.UnixAddr) (err error) {
+		conn, err = net.DialUnix("unix", nil, addr)
+		return err
+	})
+	return conn, err
 }
 
 // An Attachment is a mount's claim on a transaction.
 type Attachment struct {
-	listener net.Listener
-	dir      string
-	lock     *flock.Flock // of dir, which tells a live mount's markers from a dead one's
+	place    Place
+	lock     *flock.Flock
+	listener *net.UnixListener
 }
 
-// New claims a transaction. It first passes to abandoned what an earlier mount left half written.
-func New(stateDir string, id workspace.TxnID, abandoned func(path string) error) (_ *Attachment, err error) {
-	a := &Attachment{dir: markers(stateDir, id)}
-	if a.listener, err = net.Listen("unix", socket(id)); err != nil {
-		return nil, workspace.Errorf(workspace.Exist, "transaction %s is already mounted; work there, or unset MEWS_TXN to begin another (%v)", id, err)
+// Claim makes the place a mount's.
+func (p Place) Claim() (*Attachment, error) {
+	a := &Attachment{place: p, lock: p.lock()}
+	// Others take the lock for a moment, to see if it is free, and a mount that is ending has it a little longer than its socket.
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(pause) {
+		if err := os.MkdirAll(string(p), 0o700); err != nil {
+			return nil, err
+		} else if locked, err := a.lock.TryLock(); locked {
+			break
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		conn, err := p.dial()
+		if err == nil {
+			_ = conn.Close()
+		}
+		if err == nil || time.Now().After(deadline) {
+			return nil, workspace.Errorf(workspace.Exist, "transaction %s is already mounted; work there, or unset MEWS_TXN to begin another", filepath.Base(string(p)))
+		}
 	}
-	a.lock = flock.New(a.dir, flock.SetFlag(os.O_RDONLY))
-	if err = errors.Join(Abandoned(stateDir, id, abandoned), os.MkdirAll(a.dir, 0o700)); err == nil {
-		err = a.lock.Lock()
+	if err := p.withSocket(func(addr *net.UnixAddr) (err error) {
+		_ = os.Remove(addr.Name) // of a mount that was killed
+		a.listener, err = net.ListenUnix("unix", addr)
+		return err
+	}); err != nil {
+		return nil, errors.Join(fmt.Errorf("a mount needs a socket in %s: %w", p, err), a.lock.Close())
 	}
-	if err != nil {
-		return nil, errors.Join(err, a.listener.Close())
-	}
+	a.listener.SetUnlinkOnClose(false) // by then, that name means something else
 	return a, nil
+}
+
+// Close gives up the claim.
+func (a *Attachment) Close() {
+	_, _, _ = a.listener.Close(), os.RemoveAll(string(a.place)), a.lock.Close()
 }
 
 // A Request is what another process wants of the mount.
@@ -56,92 +116,134 @@ type Request uint8
 // The requests.
 const (
 	Sync   Request = iota // stage all that has been written there, and show all that has been staged elsewhere
-	Commit                // the same, and fail unless the transaction may be committed now
+	Commit                // Hold, and fail unless the transaction may be committed now
 	Retry                 // retry in place
+	Hold                  // Sync, and let nothing there change until the caller has finished
 )
 
-// Serve answers each [Ask], until the attachment is closed.
-func (a *Attachment) Serve(sync func(toCommit bool) error, retry func() error) {
+// What a mount sends.
+const (
+	working byte = iota // a sign of life
+	done
+	failed // and the rest says why
+)
+
+const pause, signOfLife = 5 * time.Millisecond, 100 * time.Millisecond
+
+// A Handler carries out a request. For a Hold or a Commit it calls turn, which returns once the caller has finished.
+type Handler func(r Request, turn func()) error
+
+// Serve answers each [Place.Ask], until the attachment is closed.
+func (a *Attachment) Serve(handle Handler) {
 	for conn, err := a.listener.Accept(); !errors.Is(err, net.ErrClosed); conn, err = a.listener.Accept() {
 		if err != nil {
 			time.Sleep(100 * time.Millisecond) // out of descriptors, most likely
 			continue
 		}
-		go func() {
-			defer conn.Close()
-			var request Request
-			err := binary.Read(conn, binary.BigEndian, &request)
-			if err == nil && request == Retry {
-				err = retry()
-			} else if err == nil {
-				err = sync(request == Commit)
-			}
-			if err != nil {
-				_, _ = io.WriteString(conn, err.Error())
-			}
-		}()
+		go answer(conn, handle)
 	}
 }
 
-// Mark records that the file with this number is being written at p. The root says that it no longer is.
-func (a *Attachment) Mark(number uint64, p workspace.Path) error {
-	file := filepath.Join(a.dir, fmt.Sprint(number))
-	if p == workspace.Root {
-		_ = os.Remove(file) // at worst, a crash is taken for worse than it was
-		return nil
-	}
-	return os.WriteFile(file, []byte(p), 0o600)
-}
-
-// Close gives up the claim. The markers go only if the transaction has been told of all that is unfinished.
-func (a *Attachment) Close(told bool) {
-	if told {
-		_ = os.RemoveAll(a.dir)
-	}
-	_, _ = a.listener.Close(), a.lock.Close()
-}
-
-// Ask returns once the mount, if there is one, has carried out a request.
-func Ask(id workspace.TxnID, request Request) (mounted bool, _ error) {
-	conn, err := net.Dial("unix", socket(id))
-	if err != nil {
-		return false, nil
-	}
+func answer(conn net.Conn, handle Handler) {
 	defer conn.Close()
-	_ = binary.Write(conn, binary.BigEndian, request) // if the mount has just died, that is for Abandoned
-	if failure, _ := io.ReadAll(conn); len(failure) > 0 {
-		return true, workspace.Errorf(workspace.Invalid, "in the mount: %s", failure)
+	var request [1]byte
+	if _, err := conn.Read(request[:]); err != nil {
+		return
+	} else if _, err := conn.Write([]byte{working}); err != nil {
+		return // the caller has given up, and has been told that nothing was done
 	}
-	return true, nil
+	result := make(chan error)
+	go func() {
+		result <- handle(Request(request[0]), func() {
+			_, _ = conn.Write([]byte{done})
+			_, _ = io.Copy(io.Discard, conn)
+		})
+	}()
+	for tick := time.Tick(signOfLife); ; {
+		select {
+		case <-tick:
+			_, _ = conn.Write([]byte{working})
+		case err := <-result:
+			reply := []byte{done}
+			if err != nil {
+				reply = append([]byte{failed}, err.Error()...)
+			}
+			_, _ = conn.Write(reply)
+			return
+		}
+	}
 }
 
-// Abandoned calls fn with each file that was being written when a mount of the transaction was killed, until fn has taken it.
-func Abandoned(stateDir string, id workspace.TxnID, fn func(path string) error) error {
-	dir := markers(stateDir, id)
-	lock := flock.New(dir, flock.SetFlag(os.O_RDONLY))
-	defer lock.Close()
-	if dead, err := lock.TryRLock(); !dead {
-		return unlessGone(err)
-	}
-	entries, err := os.ReadDir(dir)
-	for _, entry := range entries {
-		file := filepath.Join(dir, entry.Name())
-		p, err := os.ReadFile(file)
-		if len(p) > 0 { // or else the mount died before it made the change
-			err = fn(string(p))
+// Ask has the mount, if there is one, carry out a request, and then calls turn. For a Hold or a Commit, the mount's
+// writers wait until that has returned. Ask gives up on a mount that shows no sign of life for the timeout.
+func (p Place) Ask(ctx context.Context, timeout time.Duration, r Request, turn func(mounted bool) error) error {
+	timeout = max(timeout, 10*signOfLife)
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pause) {
+		late := time.Now().After(deadline)
+		if conn, err := p.dial(); err == nil {
+			if answered, err := (&call{p, ctx, timeout, conn, bufio.NewReader(conn)}).make(r, turn); answered {
+				return err
+			}
 		}
-		if unlessGone(err) != nil {
-			return err
+		if !p.Claimed() {
+			return turn(false)
+		} else if ctx.Err() != nil {
+			return ctx.Err()
+		} else if late { // and not just starting or ending
+			return p.silent(timeout)
 		}
-		_ = os.Remove(file) // at worst, fn hears of it again
 	}
-	return unlessGone(err)
 }
 
-// unlessGone passes over a file that another process has just dealt with.
-func unlessGone(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+func (p Place) silent(timeout time.Duration) error {
+	return workspace.Errorf(workspace.Unavailable,
+		"the mount of transaction %s has not answered for %v; if its process is stopped, continue it or kill it", filepath.Base(string(p)), timeout)
+}
+
+type call struct {
+	place   Place
+	ctx     context.Context
+	timeout time.Duration
+	conn    *net.UnixConn
+	in      *bufio.Reader
+}
+
+var errHungUp = errors.New("the mount has gone")
+
+// make reports that it was not answered if the mount hung up before it had done anything that the caller counts on.
+func (c *call) make(r Request, turn func(mounted bool) error) (answered bool, err error) {
+	defer c.conn.Close()
+	_, _ = c.conn.Write([]byte{byte(r)}) // await sees a failure
+	if err := c.await(); err != nil {
+		return !errors.Is(err, errHungUp), err
 	}
-	return err
+	if err = turn(true); r == Hold || r == Commit {
+		_ = c.conn.CloseWrite()
+		_ = c.await() // the change is made, and the mount takes it in before any writer goes on
+	}
+	return true, err
+}
+
+// await counts silence in short waits, and not by the clock, so that a pause of this process is not held against the mount.
+func (c *call) await() error {
+	for silence := time.Duration(0); silence < c.timeout; {
+		_ = c.conn.SetReadDeadline(time.Now().Add(2 * signOfLife))
+		switch b, err := c.in.ReadByte(); {
+		case err == nil && b == done:
+			return nil
+		case err == nil && b == failed:
+			_ = c.conn.SetReadDeadline(time.Now().Add(c.timeout))
+			why, _ := io.ReadAll(c.in)
+			return workspace.Errorf(workspace.Invalid, "in the mount: %s", why)
+		case err == nil:
+			silence = 0
+		case !errors.Is(err, os.ErrDeadlineExceeded):
+			return errHungUp
+		case c.ctx.Err() != nil:
+			return c.ctx.Err()
+		default:
+			silence += 2 * signOfLife
+		}
+	}
+	return c.place.silent(c.timeout)
 }

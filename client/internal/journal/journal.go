@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -29,8 +30,11 @@ type Journal struct {
 	flock  *flock.Flock
 	end    int64 // of the frames applied so far
 	sealed int64 // the end of the last seal among them, or zero
+	dir    string
 	// Lazy leaves the sync to a later append that starts a commit, or to Sync.
 	Lazy bool
+	// GiveUp, if set, says whether to stop waiting for a process that has had its turn for so long, and has added nothing.
+	GiveUp func(time.Duration) bool
 }
 
 const (
@@ -85,7 +89,7 @@ func Open(path string) (*Journal, workspace.Timestamp, error) {
 
 func newJournal(file *os.File) *Journal {
 	// Without O_CREATE, so that locking never brings back a journal that was removed.
-	return &Journal{file: file, flock: flock.New(file.Name(), flock.SetFlag(os.O_RDWR))}
+	return &Journal{file: file, dir: filepath.Dir(file.Name()), flock: flock.New(file.Name(), flock.SetFlag(os.O_RDWR))}
 }
 
 // Lock waits for this process's turn, and applies the edits that others have made.
@@ -93,7 +97,7 @@ func (j *Journal) Lock(apply func(txn.Edit)) error {
 	if j.file == nil {
 		return workspace.Errorf(workspace.Invalid, "the transaction was closed; resume it")
 	}
-	if err := j.flock.Lock(); errors.Is(err, fs.ErrNotExist) {
+	if err := j.awaitTurn(); errors.Is(err, fs.ErrNotExist) {
 		// It has ended, and the file that we still have open says how.
 		defer apply(txn.Edit{End: true})
 	} else if err != nil {
@@ -220,7 +224,7 @@ func (j *Journal) damaged() error {
 }
 
 // Dir is the directory that holds the journal.
-func (j *Journal) Dir() string { return filepath.Dir(j.flock.Path()) }
+func (j *Journal) Dir() string { return j.dir }
 
 // Sync puts all the edits on disk. It needs the lock.
 func (j *Journal) Sync() error {

@@ -46,6 +46,8 @@ type Draft struct {
 	Aborted bool                // as the cluster has said, which may not always remember
 	Ended   bool                // committed or discarded
 	Landed  workspace.Timestamp // if committed
+	// Writing is the files that programs in a mount have yet to finish, by the numbers that it has given them.
+	Writing map[uint64]workspace.Path
 
 	reads    readSet
 	trees    map[workspace.Path]Seen // the walks of directories that are removed or renamed
@@ -110,6 +112,7 @@ type Edit struct {
 	Abandon     []workspace.Path // changes that were set aside
 	Taints      []Taint
 	Untaint     []workspace.Path
+	Writing     map[uint64]workspace.Path // the root for a file that is finished
 
 	Sends   int
 	Aborted bool

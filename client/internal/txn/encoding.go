@@ -29,6 +29,7 @@ type storedEdit struct {
 	Abandon  []string            `json:"abandon,omitempty"`
 	Taints   [][2]string         `json:"taints,omitempty"`
 	Untaint  []string            `json:"untaint,omitempty"`
+	Writing  map[uint64]string   `json:"writing,omitempty"`
 	Sends    int                 `json:"sends,omitempty"`
 	Aborted  bool                `json:"aborted,omitempty"`
 	End      bool                `json:"end,omitempty"`
@@ -133,6 +134,7 @@ func (e Edit) Marshal() ([]byte, error) {
 	return json.Marshal(storedEdit{
 		Task: e.Task, Advance: e.Advance, Renewed: e.Renewed, Sends: e.Sends, Aborted: e.Aborted, End: e.End, Landed: e.Landed,
 		Trees:    mappedPairs(e.Trees, api.Escape, storeSeen),
+		Writing:  mappedPairs(e.Writing, same, api.Escape),
 		Reads:    mapped(e.Reads, storeRead),
 		Credits:  mapped(e.Credits, func(c Credit) storedCredit { return storedCredit{storeSubject(c.Subject), c.Command} }),
 		Withdraw: mapped(e.Withdraw, api.Escape), Unsearch: mapped(e.Unsearch, storeSubject), Unread: mapped(e.Unread, api.Escape),
@@ -179,6 +181,7 @@ func UnmarshalEdit(payload []byte) (e Edit, err error) {
 	e = Edit{
 		Task: in.Task, Advance: in.Advance, Renewed: in.Renewed, Sends: in.Sends, Aborted: in.Aborted, End: in.End, Landed: in.Landed,
 		Trees:    mappedPairs(in.Trees, decodePath, loadSeen),
+		Writing:  mappedPairs(in.Writing, same, decodePath),
 		Reads:    mapped(in.Reads, loadRead),
 		Credits:  mapped(in.Credits, func(c storedCredit) Credit { return Credit{c.load(), c.Command} }),
 		Withdraw: mapped(in.Withdraw, decodePath), Unsearch: mapped(in.Unsearch, storedSubject.load), Unread: mapped(in.Unread, decodePath),
@@ -197,6 +200,8 @@ func UnmarshalEdit(payload []byte) (e Edit, err error) {
 
 // decodePath is for paths that were checked when they were first written.
 func decodePath(s string) workspace.Path { return workspace.Path(api.Unescape(s)) }
+
+func same[A any](a A) A { return a }
 
 func mapped[A, B any](as []A, fn func(A) B) (bs []B) {
 	for _, a := range as {

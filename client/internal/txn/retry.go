@@ -13,6 +13,7 @@ import (
 func (d *Draft) Retry(found []workspace.Conflict) Edit {
 	e := Edit{Reads: d.reads.carried(), Credits: d.reads.credits(), Trees: d.validatedTrees(found), Open: Merge(d.open.all(), found)}
 	d.stillSeen(e.Reads, found)
+	e.Writing = maps.Clone(d.Writing)
 	for p, cause := range d.taints {
 		e.Taints = append(e.Taints, Taint{p, cause})
 	}

@@ -11,6 +11,7 @@ import (
 // Sequel is the first edit of a draft that starts where d has landed, for an agent that goes on working.
 // The agent still knows what it read and wrote, so the sequel relies on all of that, under the names that it now has.
 func (d *Draft) Sequel() (e Edit) {
+	e.Writing = maps.Clone(d.Writing)
 	moves := map[workspace.Path]workspace.Path{}
 	for c := range d.Under(workspace.Root) {
 		if c.Op == Patch {

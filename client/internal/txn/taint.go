@@ -44,6 +44,19 @@ func (d *Draft) applyToTaints(e Edit) {
 	for _, p := range e.Untaint {
 		delete(d.taints, p)
 	}
+	for number, p := range e.Writing {
+		if d.Writing == nil {
+			d.Writing = map[uint64]workspace.Path{}
+		}
+		if d.Writing[number] = p; p == workspace.Root {
+			delete(d.Writing, number)
+		}
+	}
+}
+
+// EndWriting is the edit after which no file is being written.
+func (d *Draft) EndWriting() Edit {
+	return Edit{Writing: mappedPairs(d.Writing, same, func(workspace.Path) workspace.Path { return workspace.Root })}
 }
 
 func (d *Draft) taintedUnder(dir workspace.Path) []workspace.Path {

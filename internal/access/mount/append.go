@@ -14,11 +14,12 @@ type markAppends struct{ fuse.RawFileSystem }
 // appendMark is far above the size of any file.
 const appendMark = 1 << 62
 
-func (m markAppends) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+// Writev is what go-fuse calls for every write.
+func (m markAppends) Writev(cancel <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32, fuse.Status) {
 	if in.Offset >= appendMark {
 		return 0, fuse.Status(syscall.EFBIG)
 	} else if in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0 {
 		in.Offset |= appendMark
 	}
-	return m.RawFileSystem.Write(cancel, in, data)
+	return m.RawFileSystem.Writev(cancel, in, data)
 }

@@ -219,6 +219,8 @@ func (n *node) add(ctx context.Context, fenced error, name string, mode uint32, 
 		return nil, syscall.ENOENT
 	case n.m.closed:
 		return nil, syscall.EROFS
+	case n.tracked() && !n.m.hides(name) && n.m.tx.Proxy().Staged(p):
+		return nil, syscall.ESTALE // another process has made it since the kernel looked, and this has the kernel look again
 	case kind == syscall.S_IFDIR && callerOf(ctx).masks(name):
 		masked = true
 	case storable(kind):
@@ -239,20 +241,29 @@ func (n *node) add(ctx context.Context, fenced error, name string, mode uint32, 
 
 func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
 	fenced := n.m.checkFence(ctx)
+	defer n.m.admit()()
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
-	h := &handle{flags: flags, opener: callerOf(ctx)}
+	h, number, marker := &handle{flags: flags, opener: callerOf(ctx)}, n.m.serial.Add(1), workspace.Root
 	child, err := n.add(ctx, fenced, name, syscall.S_IFREG|mode&0o7777, func(p workspace.Path) error {
+		if err := n.m.tx.Proxy().Writing(number, p); err != nil { // before the empty file is staged
+			return err
+		}
+		marker = p
 		if h.blind = n.m.claimAppend(ctx, p, flags); h.blind != nil {
 			return n.m.tx.Append(p.String(), nil)
 		}
 		return n.m.tx.WriteFile(p.String(), nil, os.FileMode(mode&0o777))
 	})
+	if err != nil && marker != workspace.Root {
+		_ = n.m.tx.Proxy().Writing(number, workspace.Root) // at worst, a crash is taken for worse than it was
+	}
 	if err != nil {
 		return nil, nil, 0, n.m.errno(n.path().Join(name), err)
 	}
 	child.mu.Lock()
 	defer child.mu.Unlock()
+	child.markedAs, child.marker, child.unfinished = number, marker, true
 	pages := uint32(fuse.FOPEN_DIRECT_IO)
 	if err = cmp.Or(child.attach(h), child.beginChange()); err == nil && h.blind == nil {
 		pages, err = fuse.FOPEN_KEEP_CACHE, child.copyUp(nil, 0)
@@ -291,6 +302,7 @@ func (n *node) Mknod(ctx context.Context, name string, mode, _ uint32, out *fuse
 
 func (n *node) make(ctx context.Context, name string, mode uint32, target string, out *fuse.EntryOut, stage func(workspace.Path) error) (*fs.Inode, syscall.Errno) {
 	fenced := n.m.checkFence(ctx)
+	defer n.m.admit()()
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
 	child, err := n.add(ctx, fenced, name, mode, stage)

@@ -72,13 +72,15 @@ func (f fence) holds(p Process, counts func(Process) bool) bool {
 	return false
 }
 
+const whileVerifying = "may not change the tree while the work is being verified; wait for it before stopping"
+
 // whyFenced is nil for a process that may change the tree.
 func (c *calls) whyFenced(p Process, line string) error {
 	switch retried, verifying := c.fences(); {
 	case retried.holds(p, c.ofCall):
 		return &fencedError{line, "was started before the tree last changed, and may hold old content, so it may not write there; start it again"}
 	case verifying.holds(p, func(Process) bool { return true }):
-		return &fencedError{line, "may not change the tree while the work is being verified; wait for it before stopping"}
+		return &fencedError{line, whileVerifying}
 	}
 	return nil
 }

@@ -29,16 +29,23 @@ var _ interface {
 } = (*node)(nil)
 
 func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
-	fenced, v := n.m.checkFence(ctx), n.lockFor(ctx)
+	h, v := &handle{flags: flags, opener: callerOf(ctx)}, n.lockFor(ctx)
+	var fenced error
+	if h.writes() || flags&syscall.O_TRUNC != 0 {
+		n.m.names.RUnlock()
+		fenced = n.m.checkFence(ctx)
+		defer n.m.admit()()
+		n.m.names.RLock()
+	}
 	defer n.m.names.RUnlock()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	h, first := &handle{flags: flags, opener: callerOf(ctx)}, !n.opened
+	first := !n.opened
 	h.covered = !h.writes() && v.covers(n.path())
 	if err := cmp.Or(n.checkCurrent(), n.credit(v, h)); err != nil {
 		return nil, 0, n.errno(err)
 	}
-	if h.writes() {
+	if h.writes() || flags&syscall.O_TRUNC != 0 {
 		if fenced != nil && n.tracked() {
 			return nil, 0, n.errno(fenced)
 		} else if err := n.mayWrite(); err != nil {
@@ -230,7 +237,11 @@ func (n *node) Read(_ context.Context, _ fs.FileHandle, dest []byte, off int64) 
 
 func (n *node) Write(ctx context.Context, fh fs.FileHandle, data []byte, off int64) (uint32, syscall.Errno) {
 	fenced := n.m.checkFence(ctx)
+	defer n.m.admit()()
 	defer n.lock()()
+	if fenced == nil && n.m.provisional != nil && fh.(*handle).provisional != n.m.provisional { // a mapping is written back in anyone's name
+		fenced = &fencedError{"what has " + n.path().String() + " open", whileVerifying}
+	}
 	if fenced != nil && n.tracked() { // and the file may now never be whole
 		n.m.taint(n.path(), fenced)
 		return 0, n.errno(fenced)
@@ -274,14 +285,20 @@ func (n *node) appendBlind(data []byte) error {
 	return nil
 }
 
-func (n *node) Allocate(_ context.Context, _ fs.FileHandle, off, size uint64, mode uint32) syscall.Errno {
+func (n *node) Allocate(ctx context.Context, _ fs.FileHandle, off, size uint64, mode uint32) syscall.Errno {
 	const keepSize = 1 // which only asks for room, and scratch files are sparse
 	if mode == keepSize {
 		return 0
 	} else if mode != 0 {
 		return syscall.EOPNOTSUPP
 	}
+	fenced := n.m.checkFence(ctx)
+	defer n.m.admit()()
 	defer n.lock()()
+	if fenced != nil && n.tracked() { // as for a write
+		n.m.taint(n.path(), fenced)
+		return n.errno(fenced)
+	}
 	err := n.rely()
 	if end := int64(off + size); err == nil && end > n.size {
 		err = n.truncate(end)

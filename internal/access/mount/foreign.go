@@ -14,18 +14,54 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// sync is called by any other process that works in the transaction, as for "mews swap" by a program in the mount.
+// answer is for any other process that works in the transaction, as for "mews swap" by a program in the mount.
 // It shows all that has been staged elsewhere, and stages all that has been written here. Only before a commit
 // does it stage what is no longer ignored, which would be wrong while an ignore file is being rewritten.
-func (m *Mount) sync(toCommit bool) error {
-	if m.takeInForeign(); m.Ended() {
+func (m *Mount) answer(r client.MountRequest, turn func()) error {
+	if r == client.MountRetry {
+		return m.retryOnRequest()
+	} else if m.takeInForeign(); m.Ended() {
 		return nil
-	} else if toCommit && m.Supervised {
+	} else if r == client.MountCommit && m.Supervised {
 		return errors.New(`"mews run" commits by itself when the work is done, so there is no need to`)
-	} else if err := m.Flush(); err != nil || !toCommit {
+	}
+	switch err := m.Flush(); {
+	case err != nil && r == client.MountSync && m.Txn().Proxy().Sent():
+		return nil // what was written too late waits for a retry, and is no reason not to read
+	case err != nil || r == client.MountSync:
+		return err
+	case r == client.MountCommit:
+		m.awaitWriters(false)
+	}
+	return m.holdWriters(r == client.MountCommit, turn)
+}
+
+// holdWriters gives another process its turn, with all that was written staged. Nothing here changes until
+// the mount has taken in what that process has done. Reads go on: its own program may be a file of the mount.
+func (m *Mount) holdWriters(toCommit bool, turn func()) error {
+	m.takingIn.Lock()
+	defer m.takingIn.Unlock()
+	var stale []outdated
+	defer func() { m.tellKernel(stale) }() // last, since a writer that waits has the kernel's lock of its directory
+	m.changing.Lock()
+	defer m.changing.Unlock()
+	m.names.Lock()
+	err := cmp.Or(m.stageLocked(), m.retryTaints())
+	if err == nil && toCommit && !m.tx.Ended() {
+		err = m.checkSettled()
+	}
+	if m.names.Unlock(); err != nil {
 		return err
 	}
-	return m.settle()
+	turn()
+	stale = m.outdateForeign()
+	return nil
+}
+
+// admit is for a request that may change something. It comes after any look at /proc, and before any lock.
+func (m *Mount) admit() (done func()) {
+	m.changing.RLock()
+	return m.changing.RUnlock
 }
 
 // settle comes before a commit. It fails if anything is local that may not be, or if a file is still being written.
@@ -47,7 +83,7 @@ func (m *Mount) checkSettled() error {
 
 const pollInterval = 100 * time.Millisecond
 
-// pollForeign is for a process that cannot reach the mount, as from another network namespace, or has died between a change and its sync.
+// pollForeign is for a process that staged something just as the mount began, and so did not ask.
 func (m *Mount) pollForeign() {
 	unmounted := make(chan struct{})
 	go func() { m.Wait(); close(unmounted) }()
@@ -64,13 +100,17 @@ func (m *Mount) pollForeign() {
 func (m *Mount) takeInForeign() {
 	m.takingIn.Lock()
 	defer m.takingIn.Unlock()
-	var stale []outdated
+	m.tellKernel(m.outdateForeign())
+}
+
+// outdateForeign needs Mount.takingIn.
+func (m *Mount) outdateForeign() (stale []outdated) {
 	for _, c := range m.Txn().Proxy().Foreign() {
 		m.names.Lock()
 		stale = append(stale, m.outdate(c))
 		m.names.Unlock()
 	}
-	m.tellKernel(stale)
+	return stale
 }
 
 // outdated is a name that the kernel may have cached wrongly, with the nodes for its directory and itself, if there were any.

@@ -38,6 +38,7 @@ func (n *node) pointTo(file *node) *node {
 
 func (n *node) Link(ctx context.Context, target fs.InodeEmbedder, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	fenced := n.m.checkFence(ctx)
+	defer n.m.admit()()
 	n.m.names.Lock()
 	defer n.m.names.Unlock()
 	file := target.(*node)

@@ -49,14 +49,14 @@ func (m *Mount) rulesChanged(p workspace.Path) {
 	m.ignores.outdated.Store(true)
 	m.ignores.shifted.Store(true)
 	if m.ignores.decided.Load() && !m.ignores.marked.Swap(true) {
-		if err := m.attachment.Mark(rulesMarker, p); err != nil {
+		if err := m.tx.Proxy().Writing(rulesMarker, p); err != nil {
 			m.ignores.marked.Store(false) // the next change tries again
 		}
 	}
 }
 
 func (m *Mount) rulesApplied() {
-	if m.ignores.marked.Load() && m.attachment.Mark(rulesMarker, workspace.Root) == nil {
+	if m.ignores.marked.Load() && m.tx.Proxy().Writing(rulesMarker, workspace.Root) == nil {
 		m.ignores.marked.Store(false)
 	}
 }

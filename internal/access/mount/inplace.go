@@ -153,7 +153,8 @@ func (m *Mount) takeBack() error {
 
 // alone calls fn with all that was written staged and no request in progress, and then shows what fn has changed.
 func (m *Mount) alone(fn func() error) error {
-	if err := m.drainMappings(); err != nil {
+	// A file that the transaction cannot take fails its sync too, and is dealt with below.
+	if err := m.drainMappings(); err != nil && !m.Txn().Proxy().Sent() && !errors.Is(m.Failure(), workspace.Expired) {
 		return err
 	}
 	m.takeInForeign()
@@ -167,7 +168,7 @@ func (m *Mount) alone(fn func() error) error {
 		return workspace.Errorf(workspace.Unavailable, "the mount is ending; try again in a moment")
 	}
 	err := m.stageLocked()
-	if errors.Is(err, workspace.Expired) { // which only a retry mends, so it must not stand in the way of one
+	if errors.Is(err, workspace.Expired) || err != nil && m.tx.Proxy().Sent() { // which only a retry mends, so it must not stand in the way of one
 		m.taintUnstaged(err)
 		err = nil
 	}

@@ -136,7 +136,9 @@ func (n *node) trackFile() error {
 	} else if file != n && !slices.Contains(file.treeNames, n) {
 		file.treeNames = append(file.treeNames, n)
 	}
-	if n.local, n.inherited = false, false; !file.dirty && len(file.trackedNames()) > 1 {
+	n.local, n.inherited = false, false
+	_ = file.mark(file.unfinished) // before it is staged. moveMarkers reports a failure
+	if !file.dirty && len(file.trackedNames()) > 1 {
 		return file.stageAt(n)
 	}
 	file.dirty = true

@@ -26,6 +26,7 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -86,6 +87,9 @@ type Mount struct {
 	server     *fuse.Server
 	attachment *client.Attachment
 
+	// changing is held for reading by every request that may change something, and for writing while
+	// another process stages or commits. It comes after takingIn, and before names.
+	changing sync.RWMutex
 	// names is held for reading by every request that uses a node's path, and for writing by those that change one.
 	names sync.RWMutex
 	// names guards these four.
@@ -133,7 +137,7 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 		return nil, err
 	}
 	if err := cmp.Or(os.RemoveAll(m.Scratch), os.MkdirAll(m.Scratch, 0o700)); err != nil {
-		m.attachment.Close(true)
+		m.attachment.Close()
 		return nil, err
 	}
 	m.openLayer()
@@ -150,10 +154,10 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 		go m.server.Serve()
 	}
 	if err != nil {
-		m.attachment.Close(true)
+		m.attachment.Close()
 		return nil, cmp.Or(o.checkAllowOther(), withoutFUSE(err))
 	}
-	go m.attachment.Serve(m.sync, m.retryOnRequest)
+	go m.attachment.Serve(m.answer)
 	go m.pollForeign()
 	return m, nil
 }
@@ -208,12 +212,21 @@ func (m *Mount) Dir() string { return m.dir }
 func (m *Mount) Wait() { m.server.Wait() }
 
 // Close flushes and unmounts, even if programs are still in the directory, where they can change nothing more.
-// It leaves the transaction open. If it returns nil, that holds all that the programs left.
+// It leaves the transaction open, and on disk. If it returns nil, that holds all that the programs left.
 func (m *Mount) Close() error {
-	told := false // of every file that is unfinished
-	defer func() { m.attachment.Close(told) }()
+	defer m.attachment.Close()
+	err := m.close()
+	if syncErr := m.Txn().Proxy().Sync(); syncErr != nil && !m.Ended() {
+		return errors.Join(err, fmt.Errorf("the work may not outlast a loss of power: %w", syncErr))
+	}
+	return err
+}
+
+func (m *Mount) close() error {
 	lost := m.drainMappings()
 	m.awaitWriters(m.saves())
+	m.takingIn.Lock() // so that no other process commits before it can know what is unfinished
+	defer m.takingIn.Unlock()
 	m.names.Lock()
 	m.closed = true
 	unfinished := m.beingWritten() // now, because a program whose next write is refused will close its file
@@ -236,7 +249,8 @@ func (m *Mount) Close() error {
 		return errors.Join(err, untold)
 	}
 	m.saveLayer(unfinished)
-	told, _ = true, os.RemoveAll(m.Scratch) // or the next mount will
+	_ = m.tx.Proxy().NoneWriting() // or this is taken for a crash
+	_ = os.RemoveAll(m.Scratch)    // or the next mount will
 	return err
 }
 
@@ -251,11 +265,27 @@ func (m *Mount) taintLocal() error {
 
 // saveScratch is for a mount that ends with work that it could not stage.
 func (m *Mount) saveScratch(cause error) error {
+	m.mu.Lock()
+	for n := range m.unstaged {
+		cause = errors.Join(cause, syncPath(n.scratchPath()))
+	}
+	m.mu.Unlock()
 	saved := m.Scratch + "." + m.tx.ID().String() // or the next mount would empty it
 	if os.Rename(m.Scratch, saved) != nil {
 		saved = m.Scratch
 	}
-	return fmt.Errorf("%w; what was not staged is in %s", cause, saved)
+	return errors.Join(fmt.Errorf("%w; what was not staged is in %s", cause, saved), syncPath(saved), syncPath(filepath.Dir(saved)))
+}
+
+// syncPath puts a file or a directory on disk, if there is one.
+func syncPath(name string) error {
+	file, err := os.Open(name)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // Detach unmounts dir if it is mounted, also after a crash.

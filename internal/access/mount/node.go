@@ -89,6 +89,7 @@ type node struct {
 	torn       bool           // a program was killed while it wrote, and none has started it afresh
 	openedAs   []*node        // its hard links in the transaction
 	marker     workspace.Path // what its marker says, if it has one
+	markedAs   uint64         // the number of that marker, if it came before the node
 
 	// Of a directory.
 	children map[string]*node
@@ -228,6 +229,7 @@ func (n *node) rely() error {
 
 func (n *node) Setattr(ctx context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
 	fenced := n.m.checkFence(ctx)
+	defer n.m.admit()()
 	defer n.lock()()
 	if fenced != nil && n.tracked() {
 		return n.errno(fenced)

@@ -126,3 +126,26 @@ func (p process) mayHold(name string) bool {
 		return path.Base(target) == name
 	})
 }
+
+// children lists those of all p's threads. It is nil if they are not known, or would take long to find.
+func (p process) children() []string {
+	threads, err := os.ReadDir(p.file("task"))
+	if err != nil || len(threads) > 16 {
+		return nil
+	}
+	children := []string{}
+	for _, thread := range threads {
+		list, err := os.ReadFile(p.file("task/" + thread.Name() + "/children"))
+		if err != nil {
+			return nil
+		}
+		children = append(children, strings.Fields(string(list))...)
+	}
+	return children
+}
+
+// mayHaveForked reports whether p may have a child that it did not have earlier.
+func (p process) mayHaveForked(earlier []string) bool {
+	now := p.children()
+	return earlier == nil || now == nil || slices.ContainsFunc(now, func(child string) bool { return !slices.Contains(earlier, child) })
+}

@@ -22,6 +22,7 @@ var _ interface {
 
 func (n *node) Unlink(ctx context.Context, name string) syscall.Errno {
 	fenced := n.m.checkFence(ctx)
+	defer n.m.admit()()
 	n.m.names.Lock()
 	defer n.m.names.Unlock()
 	if child := n.children[name]; fenced != nil && child != nil && child.tracked() {
@@ -105,6 +106,7 @@ func (n *node) Rename(ctx context.Context, name string, newParent fs.InodeEmbedd
 		return syscall.EINVAL
 	}
 	fenced := n.m.checkFence(ctx)
+	defer n.m.admit()()
 	n.m.names.Lock()
 	defer n.m.names.Unlock()
 	return n.m.errno(n.path().Join(name), n.children[name].move(ctx, fenced, newParent.(*node), newName))

@@ -8,12 +8,13 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
 
 // A file that is still open for writing at a commit, or when the mount ends, may be half written, and must not be
 // committed as if it were whole. A mount that is alive sees that for itself. In case it is killed instead, each
-// such file has a marker on disk, which the next command in the transaction finds.
+// such file has a marker in the journal, which the next command in the transaction finds.
 
 // A handle is one open of a file. The content is the node's, so that all see each other's writes.
 type handle struct {
@@ -21,6 +22,11 @@ type handle struct {
 	opener  process
 	blind   *blindAppend
 	covered bool // by its opener's view
+
+	// Of an open for writing.
+	children    []string     // that the opener had then, or nil if that is not known
+	shared      bool         // another process has had the descriptor
+	provisional *client.Mark // of the verification that it came in, if any
 }
 
 func (h *handle) writes() bool   { return h.flags&syscall.O_ACCMODE != syscall.O_RDONLY }
@@ -34,6 +40,9 @@ func onlyAppends(flags uint32) bool {
 func (n *node) attach(h *handle) error {
 	if n.opens, n.opened = n.opens+1, true; !h.writes() {
 		return nil
+	}
+	if h.provisional = n.m.provisional; n.tracked() {
+		h.children = h.opener.children()
 	}
 	if n.writers++; n.links > 0 {
 		n.openedAs = append(n.openedAs, n.trackedNames()...)
@@ -82,11 +91,13 @@ func (n *node) beginChange() error {
 }
 
 // closedBy is told of a flush that succeeded. The release is what shows that a file is finished, but the
-// program does not wait for that. So the marker goes at once if the only writer has closed its last descriptor.
+// program does not wait for that. So the marker goes at once if the only writer has closed its last descriptor,
+// and cannot have passed one on: no other process has closed one, and it has no child that is younger than the open.
 func (n *node) closedBy(ctx context.Context, h *handle) error {
 	n.flushed = true
 	n.torn = n.torn || n.written && h.writes() && n.m.Layer != "" && callerOf(ctx).killed()
-	if n.marker == "" || n.writers != 1 || !h.writes() || h.mappable() || callerOf(ctx) != h.opener || h.opener.mayHold(n.name) {
+	h.shared = h.shared || callerOf(ctx) != h.opener
+	if n.marker == "" || n.writers != 1 || !h.writes() || h.mappable() || h.shared || h.opener.mayHold(n.name) || h.opener.mayHaveForked(h.children) {
 		return nil
 	}
 	return n.mark(false)
@@ -101,7 +112,8 @@ func (n *node) mark(unfinished bool) error {
 	if p == n.marker {
 		return nil
 	}
-	if err := n.m.attachment.Mark(n.StableAttr().Gen, p); err != nil {
+	// If it cannot be taken away, then at worst a crash is taken for worse than it was.
+	if err := n.m.tx.Proxy().Writing(cmp.Or(n.markedAs, n.StableAttr().Gen), p); err != nil && p != workspace.Root {
 		return err
 	}
 	n.marker = p

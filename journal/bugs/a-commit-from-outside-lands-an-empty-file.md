@@ -1,0 +1,14 @@
+# `mews commit` lands a file that is being written, as an empty one
+
+- **Class:** lost data
+- **Status:** fixed
+- **Test:** `TestACommitFromOutsideLandsOnlyWholeFiles` in `cmd/mews`
+- **Format or protocol:** A mount's socket is now in `$MEWS_HOME/mounted`, and its requests have changed. End a running mount before replacing `mews`: a new command does not see an old mount.
+
+**How it showed.** A job in `mews mount` wrote one file after another. `mews commit` beside it exited with 0, and the last file landed empty.
+
+**Cause.** The mount checked that nothing was half written, and answered. The committing process froze the journal a moment later, and in between the job had made its next file.
+
+**Fix.** The connection stays open over the freeze, and the mount admits no request that changes anything until it closes (`holdWriters`). Reads go on, since the committing program may itself be a file of the mount. A job that goes on afterwards gets errors.
+
+**Cost.** Writers wait for one sync of the journal. A process that is stopped in just that moment keeps them waiting until it is continued or killed. Not measured.

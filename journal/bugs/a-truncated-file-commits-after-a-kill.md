@@ -1,0 +1,14 @@
+# After mews is killed, a file that a child still had open commits with no refusal
+
+- **Class:** lost data
+- **Status:** fixed
+- **Test:** `TestAFileThatAChildStillHasOpenIsHalfWritten` in `cmd/mews`
+- **Format or protocol:** unchanged
+
+**How it showed.** A program opened a file, started a child with it as output, and closed its own descriptor. mews was killed, and `mews commit` landed the file empty.
+
+**Cause.** The record that the file was being written went as soon as its opener had closed it.
+
+**Fix.** It goes that early only if no other process has closed the descriptor, and the opener has no child that is younger than the open. Otherwise it goes at the kernel's release. Always waiting for that would refuse good work after `echo x >f; kill -9`, since the program does not wait for a release. A descriptor that is passed over a socket is not seen.
+
+**Cost.** Two more looks at `/proc` for each file of the tree that is written. A kill just after `cmd >f` has ended may be taken for one in the middle. Not measured.
