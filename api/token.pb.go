@@ -38,7 +38,9 @@ type Grant struct {
 	// Seconds since 1970.
 	Expires int64 `protobuf:"varint,7,opt,name=expires,proto3" json:"expires,omitempty"`
 	// A timestamp, or zero if the cluster was not asked.
-	Issued        uint64 `protobuf:"varint,8,opt,name=issued,proto3" json:"issued,omitempty"`
+	Issued uint64 `protobuf:"varint,8,opt,name=issued,proto3" json:"issued,omitempty"`
+	// How many seconds it lasts: from issued on the cluster's clock, and up to expires on a node's.
+	TtlS          uint32 `protobuf:"varint,9,opt,name=ttl_s,json=ttlS,proto3" json:"ttl_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *Grant) GetExpires() int64 {
 func (x *Grant) GetIssued() uint64 {
 	if x != nil {
 		return x.Issued
+	}
+	return 0
+}
+
+func (x *Grant) GetTtlS() uint32 {
+	if x != nil {
+		return x.TtlS
 	}
 	return 0
 }
@@ -400,7 +409,7 @@ var File_api_token_proto protoreflect.FileDescriptor
 
 const file_api_token_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/token.proto\x12\amews.v1\"\xb9\x01\n" +
+	"\x0fapi/token.proto\x12\amews.v1\"\xce\x01\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x12\n" +
 	"\x04read\x18\x02 \x03(\tR\x04read\x12\x14\n" +
@@ -409,7 +418,8 @@ const file_api_token_proto_rawDesc = "" +
 	"\x04join\x18\x05 \x01(\bR\x04join\x12\x0e\n" +
 	"\x02id\x18\x06 \x01(\x06R\x02id\x12\x18\n" +
 	"\aexpires\x18\a \x01(\x03R\aexpires\x12\x16\n" +
-	"\x06issued\x18\b \x01(\x04R\x06issued\"O\n" +
+	"\x06issued\x18\b \x01(\x04R\x06issued\x12\x13\n" +
+	"\x05ttl_s\x18\t \x01(\rR\x04ttlS\"O\n" +
 	"\x12CreateTokenRequest\x12$\n" +
 	"\x05grant\x18\x01 \x01(\v2\x0e.mews.v1.GrantR\x05grant\x12\x13\n" +
 	"\x05ttl_s\x18\x02 \x01(\x04R\x04ttlS\"+\n" +

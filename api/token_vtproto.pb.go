@@ -50,6 +50,11 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TtlS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TtlS))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Issued != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Issued))
 		i--
@@ -392,6 +397,9 @@ func (m *Grant) SizeVT() (n int) {
 	if m.Issued != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Issued))
 	}
+	if m.TtlS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TtlS))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -688,6 +696,25 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Issued |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TtlS", wireType)
+			}
+			m.TtlS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TtlS |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1426,6 +1453,25 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Issued |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TtlS", wireType)
+			}
+			m.TtlS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TtlS |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

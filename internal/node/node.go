@@ -261,6 +261,7 @@ func (n *Node) wire() {
 	relay.Key = n.authority.TopicKey()
 	n.replicas.Hub().Key = relay.Key
 	n.guard = guard.New(n.ctx, n.authority, routes, clock, c.World.Wall)
+	n.keepRevocations()
 	n.gateway = &gateway.Gateway{
 		Guard: n.guard, Router: routes, Replicas: n.replicas, Clock: clock, Relay: relay,
 		Coordinator: &commit.Coordinator{Background: n.ctx, Router: routes, Clock: clock, Relay: relay, Reached: c.World.Reached},

@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-works/mews/internal/service/directory"
 	"github.com/kestrel-works/mews/internal/service/guard"
 	"github.com/kestrel-works/mews/internal/service/membership"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -28,20 +29,17 @@ import (
 const (
 	authorityFile   = "authority.pem"
 	CertificateFile = "ca.pem"
+	// The revocations are kept beside the key that they guard, and so outlast a store that is set aside.
+	revokedFile = "revoked"
 )
 
 // LoadAuthority reads the authority in a node's directory. It is nil if there is none.
 func LoadAuthority(disk vfs.FS, dir string) (*guard.Authority, error) {
 	name := disk.PathJoin(dir, authorityFile)
-	f, err := disk.Open(name)
+	text, err := readWhole(disk, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	text, err := io.ReadAll(f)
-	if err != nil {
 		return nil, err
 	}
 	a, err := guard.ParseAuthority(text)
@@ -56,29 +54,58 @@ func SaveAuthority(disk vfs.FS, dir string, a *guard.Authority) error {
 	if err := makeDir(disk, dir); err != nil {
 		return err
 	}
+	if err := replaceFile(disk, dir, CertificateFile, a.CertificatePEM(), 0o644); err != nil {
+		return err
+	}
+	return replaceFile(disk, dir, authorityFile, a.PEM(), 0o600)
+}
+
+func readWhole(disk vfs.FS, name string) ([]byte, error) {
+	f, err := disk.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(f)
+}
+
+// replaceFile is durable, and leaves either the old text or the new.
+func replaceFile(disk vfs.FS, dir, name string, text []byte, mode uint32) error {
 	names, err := disk.OpenDir(dir)
 	if err != nil {
 		return err
 	}
 	defer names.Close()
-	save := func(name string, text []byte, mode uint32) error {
-		name = disk.PathJoin(dir, name)
-		f, err := disk.Create(name+".new", vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		if f.Fd() != vfs.InvalidFd {
-			err = syscall.Fchmod(int(f.Fd()), mode)
-		}
-		if err == nil {
-			_, err = f.Write(text)
-		}
-		if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
-			return err
-		}
-		return disk.Rename(name+".new", name)
+	name = disk.PathJoin(dir, name)
+	f, err := disk.Create(name+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
 	}
-	return cmp.Or(save(CertificateFile, a.CertificatePEM(), 0o644), save(authorityFile, a.PEM(), 0o600), names.Sync())
+	if f.Fd() != vfs.InvalidFd {
+		err = syscall.Fchmod(int(f.Fd()), mode)
+	}
+	if err == nil {
+		_, err = f.Write(text)
+	}
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return cmp.Or(disk.Rename(name+".new", name), names.Sync())
+}
+
+// keepRevocations lets the guard know, after a restart and with no majority to ask, of all that it knew before.
+func (n *Node) keepRevocations() {
+	c, saved := n.config, new(statepb.Revocations)
+	text, err := readWhole(c.World.Disk, c.World.Disk.PathJoin(c.Dir, revokedFile))
+	if err = cmp.Or(err, saved.UnmarshalVT(text)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		c.Log.Warn("the saved revocations cannot be read, and will be fetched again", "err", err)
+	}
+	n.guard.Restore(saved, func(all *statepb.Revocations) {
+		if err := replaceFile(c.World.Disk, c.Dir, revokedFile, statepb.Encode(all), 0o600); err != nil {
+			c.Log.Warn("the revocations cannot be saved, and will be fetched again after a restart", "err", err)
+		}
+	})
+	n.replicas.Revoked = n.guard.Learn
 }
 
 // FoundAuthority makes a new cluster's authority in the directory of its first node, unless that has one.

@@ -141,7 +141,7 @@ func (a *Authority) Issue(asked *api.Grant, now time.Time, ttl time.Duration, is
 	rand.Read(id[:])
 	grant := &api.Grant{
 		Identity: asked.GetIdentity(), Read: asked.GetRead(), Write: asked.GetWrite(), Admin: asked.GetAdmin(), Join: asked.GetJoin(),
-		Id: binary.BigEndian.Uint64(id[:]) | 1, Expires: now.Add(ttl).Unix(), Issued: uint64(issued),
+		Id: binary.BigEndian.Uint64(id[:]) | 1, Expires: now.Add(ttl).Unix(), Issued: uint64(issued), TtlS: uint32(ttl / time.Second),
 	}
 	if _, err := newCaller(a, grant); err != nil {
 		return "", err

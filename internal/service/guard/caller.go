@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/workspace"
@@ -82,6 +83,28 @@ func (c *Caller) MayRead(p workspace.Path) bool { return c == nil || c.read.cove
 
 // offline reports whether the token was made from a node's directory, and not by asking the cluster.
 func (c *Caller) offline() bool { return c.grant.Issued == 0 }
+
+// keyInHand is how long a token that was made from a node's directory shows that its bearer has the key. Whoever
+// has that can make any token, so there is no point in asking whether this one has been revoked.
+const keyInHand = 10 * time.Minute
+
+// madeWithin reports whether the token was made from a node's directory, no further than d from now.
+func (c *Caller) madeWithin(d time.Duration, now time.Time) bool {
+	return c.offline() && c.grant.TtlS != 0 && now.Sub(time.Unix(c.grant.Expires-int64(c.grant.TtlS), 0)).Abs() < d
+}
+
+// clusterExpiry is when the token expires in cluster time, which may be far from the time of day.
+func (c *Caller) clusterExpiry() time.Time {
+	if c.offline() || c.grant.TtlS == 0 {
+		return time.Unix(c.grant.Expires, 0).Add(time.Minute)
+	}
+	return inClusterTime(workspace.Timestamp(c.grant.Issued), time.Duration(c.grant.TtlS)*time.Second)
+}
+
+// inClusterTime is the latest that cluster time can be once d has passed. It runs up to a twentieth fast, and a new oracle starts ahead.
+func inClusterTime(from workspace.Timestamp, d time.Duration) time.Time {
+	return from.Time().Add(d + d/20 + 2*time.Second)
+}
 
 // seesAll reports whether there is no file, and so no chunk, that the caller may not read.
 func (c *Caller) seesAll() bool { return c.read.cover(workspace.Root) }

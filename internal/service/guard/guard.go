@@ -24,6 +24,7 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/oracle"
 	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -38,8 +39,11 @@ type Guard struct {
 	callers *lru.Cache[string, *Caller] // by authorization header
 	revoked atomic.Pointer[blacklist]
 
-	mu      sync.Mutex
+	mu      sync.Mutex // is also held to replace revoked
 	renewal *renewal
+
+	saving sync.Mutex
+	save   func(*statepb.Revocations)
 }
 
 // New returns a guard whose background work ends with ctx.
@@ -76,6 +80,7 @@ var ErrNoToken = workspace.Errorf(workspace.Unauthenticated, "this cluster takes
 
 // good takes a token for expired if either this node's clock or the cluster's says so. A node cannot tell
 // its clock running ahead from the cluster's lagging, as that does after an outage, so clients ask another.
+// A token that has just been made from the key knows nothing of cluster time, and must work however wrong that is.
 func (g *Guard) good(c *Caller, list *blacklist) error {
 	expires := time.Unix(c.grant.Expires, 0).UTC()
 	switch cluster := list.now.Time().Add(time.Since(list.asked)); {
@@ -83,7 +88,7 @@ func (g *Guard) good(c *Caller, list *blacklist) error {
 		return workspace.Errorf(workspace.Unauthenticated, "the tokens of %s have been revoked, with any that --dir makes later; use another name", c.Identity())
 	case list.names(c):
 		return workspace.Errorf(workspace.Unauthenticated, "the token of %s has been revoked; ask for another", c.Identity())
-	case !g.wall().Before(expires), list.now != 0 && cluster.After(expires.Add(time.Minute)):
+	case !g.wall().Before(expires), list.now != 0 && cluster.After(c.clusterExpiry()) && !c.madeWithin(keyInHand, g.wall()):
 		return workspace.Errorf(workspace.Unauthenticated, "the token of %s expired at %s; ask for another", c.Identity(), expires.Format(time.RFC3339))
 	}
 	return nil
@@ -93,7 +98,7 @@ func (g *Guard) good(c *Caller, list *blacklist) error {
 //
 // A node that is cut off cannot know. It goes on serving the snapshots that there were when it last
 // knew, and its operators, who may be there to mend the cluster. All else needs the cluster anyway.
-// What cannot be undone it does only for a token that was made with the key in hand.
+// What cannot be undone it does only for a token that has just been made with the key in hand.
 func (g *Guard) Confirm(ctx context.Context, request any) error {
 	c := CallerOf(ctx)
 	if c == nil {
@@ -118,12 +123,21 @@ func (g *Guard) Confirm(ctx context.Context, request any) error {
 	}
 	switch request.(type) {
 	case *api.DeclareLostRequest, *api.ConfirmDiskRequest, *api.EnlistRequest:
-		if time.Since(list.asked) >= lease && !c.offline() {
-			return workspace.Errorf(workspace.Unavailable,
-				"the token cannot be checked without a majority of the system shard; make one on a node's machine, with mews token create --dir")
+		if err := g.good(c, list); err != nil || time.Since(list.asked) < lease || g.needsNoList(c) {
+			return err
 		}
+		return workspace.Errorf(workspace.Unavailable, "the token cannot be checked without a majority of the system shard; "+
+			"make one on this node's machine, with mews token create --dir, and use it within %v", keyInHand)
 	}
 	return g.good(c, list)
+}
+
+// needsNoList gives the founders an hour to fetch the key from a node that has no cluster to ask yet.
+func (g *Guard) needsNoList(c *Caller) bool {
+	if cluster, _ := g.router.Directory.Self(); cluster == 0 {
+		return c.madeWithin(time.Hour, g.wall())
+	}
+	return c.madeWithin(keyInHand, g.wall())
 }
 
 // Allow fails unless the caller may make a request.

@@ -2,6 +2,7 @@ package guard
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/kestrel-works/mews/internal/service/peerpb"
@@ -21,6 +22,7 @@ const (
 // A blacklist is the revocations as of one moment. It never changes.
 type blacklist struct {
 	version    uint64
+	all        *statepb.Revocations
 	tokens     map[uint64]bool
 	identities map[string]uint64 // up to when their tokens were issued
 	asked      time.Time
@@ -88,27 +90,77 @@ func (g *Guard) renew() *renewal {
 	return r
 }
 
-func (g *Guard) fetch() (err error) {
+func (g *Guard) fetch() error {
 	ctx, cancel := context.WithTimeout(g.ctx, lease)
 	defer cancel()
-	next := *g.revoked.Load()
-	if next.now, err = g.clock.Now(ctx); err != nil {
-		return err
-	}
-	next.asked = time.Now()
-	response, err := g.router.Send(ctx, keys.System, &peerpb.Request{Op: &peerpb.Request_RevokedSince{RevokedSince: next.version}})
+	now, err := g.clock.Now(ctx)
 	if err != nil {
 		return err
 	}
-	if news := response.Revoked; news != nil {
-		next.learn(news)
+	asked := time.Now()
+	news, err := g.revokedSince(ctx, g.revoked.Load().version)
+	if err != nil {
+		return err
 	}
-	g.revoked.Store(&next)
+	g.Learn(news)
+	g.change(func(b *blacklist) { b.now, b.asked = now, asked })
 	return nil
 }
 
+// revokedSince is nil if no revocation is newer than version.
+func (g *Guard) revokedSince(ctx context.Context, version uint64) (*statepb.Revocations, error) {
+	response, err := g.router.Send(ctx, keys.System, &peerpb.Request{Op: &peerpb.Request_RevokedSince{RevokedSince: version}})
+	return response.GetRevoked(), err
+}
+
+func (g *Guard) change(edit func(*blacklist)) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	next := *g.revoked.Load()
+	edit(&next)
+	g.revoked.Store(&next)
+}
+
+// Restore starts from the revocations that the node last saved, and has save called with each newer list.
+// The cluster's own list replaces them whatever its version, since the directory may have served another cluster.
+func (g *Guard) Restore(saved *statepb.Revocations, save func(*statepb.Revocations)) {
+	g.save = save
+	g.change(func(b *blacklist) { b.learn(&statepb.Revocations{List: saved.GetList()}) })
+}
+
+// Learn takes a list of all revocations, if it is newer than the node's own, and saves it.
+func (g *Guard) Learn(all *statepb.Revocations) {
+	newer := false
+	g.change(func(b *blacklist) {
+		if newer = all.GetVersion() > b.version; newer {
+			b.learn(all)
+		}
+	})
+	if newer && g.save != nil {
+		g.saving.Lock()
+		defer g.saving.Unlock()
+		g.save(g.revoked.Load().all)
+	}
+}
+
+// spread gives every node that it can reach the list. Nodes ask for it only while tokens arrive,
+// and one that was idle would otherwise know nothing of a revocation when it is next cut off.
+func (g *Guard) spread(ctx context.Context) {
+	all, err := g.revokedSince(ctx, 0)
+	if err != nil || all == nil {
+		return
+	}
+	var calls sync.WaitGroup
+	for _, m := range g.router.Directory.Members() {
+		if !m.Lost {
+			calls.Go(func() { g.router.TellRevoked(ctx, m.Id, all) })
+		}
+	}
+	calls.Wait()
+}
+
 func (b *blacklist) learn(all *statepb.Revocations) {
-	b.version, b.tokens, b.identities = all.Version, map[uint64]bool{}, map[string]uint64{}
+	b.version, b.all, b.tokens, b.identities = all.Version, all, map[uint64]bool{}, map[string]uint64{}
 	for _, r := range all.List {
 		if r.Token != 0 {
 			b.tokens[r.Token] = true

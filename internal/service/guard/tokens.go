@@ -21,8 +21,17 @@ func (g *Guard) CreateToken(ctx context.Context, r *api.CreateTokenRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
-	token, err := g.authority.Issue(r.Grant, g.wall(), time.Duration(min(r.TtlS, 1<<32))*time.Second, now)
+	token, err := g.authority.Issue(r.Grant, g.notBehind(now), time.Duration(min(r.TtlS, 1<<32))*time.Second, now)
 	return &api.CreateTokenResponse{Token: token}, err
+}
+
+// notBehind is the time of day, unless cluster time is well ahead of this node's clock. Either may then be wrong. To take
+// the later makes no token expire early on other nodes, and each token has an expiry in cluster time as well.
+func (g *Guard) notBehind(now workspace.Timestamp) time.Time {
+	if wall := g.wall(); now.Time().Sub(wall) < time.Minute {
+		return wall
+	}
+	return now.Time()
 }
 
 // RevokeToken implements api.AdminServer.
@@ -34,8 +43,12 @@ func (g *Guard) RevokeToken(ctx context.Context, r *api.RevokeTokenRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
+	// A revocation is dropped only once cluster time, which never goes back, has ended all that it names.
 	const slack = 24 * time.Hour // for clocks that disagree
-	revocation := &statepb.Revocation{Identity: r.Identity, Issued: uint64(now), Moot: g.wall().Add(LongestTTL + slack).Unix()}
+	moot := func(onWall, inCluster time.Time) int64 {
+		return max(onWall.Add(slack).Unix(), inCluster.Add(slack).Unix())
+	}
+	revocation := &statepb.Revocation{Identity: r.Identity, Issued: uint64(now), Moot: moot(g.wall().Add(LongestTTL), inClusterTime(now, LongestTTL))}
 	switch c, err := g.authority.verify(r.Token); {
 	case r.Token == "" && identities().MatchString(r.Identity):
 	case r.Token == "" || r.Identity != "":
@@ -43,18 +56,19 @@ func (g *Guard) RevokeToken(ctx context.Context, r *api.RevokeTokenRequest) (*ap
 	case err != nil:
 		return nil, workspace.Errorf(workspace.Invalid, "%v", err)
 	default:
-		revocation = &statepb.Revocation{Token: c.grant.Id, Moot: time.Unix(c.grant.Expires, 0).Add(slack).Unix()}
+		revocation = &statepb.Revocation{Token: c.grant.Id, Moot: moot(time.Unix(c.grant.Expires, 0), c.clusterExpiry())}
 	}
 	revoke := &statepb.Revoke{Revocation: revocation, Now: min(now.Time().Unix(), g.wall().Unix())}
 	if _, err := g.router.Command(ctx, keys.System, &statepb.Command{Op: &statepb.Command_Revoke{Revoke: revoke}}); err != nil {
 		return nil, err
 	}
-	select {
-	case <-time.After(lease + lease/20):
-		return &api.RevokeTokenResponse{}, nil
-	case <-ctx.Done():
+	leases, cancel := context.WithTimeout(ctx, lease+lease/20)
+	defer cancel()
+	g.spread(leases)
+	if <-leases.Done(); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
+	return &api.RevokeTokenResponse{}, nil
 }
 
 // Enlist implements api.AdminServer.

@@ -56,6 +56,7 @@ type Request struct {
 	//	*Request_Release
 	//	*Request_Holders
 	//	*Request_Room
+	//	*Request_Revoked
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -308,6 +309,15 @@ func (x *Request) GetRoom() bool {
 	return false
 }
 
+func (x *Request) GetRevoked() *statepb.Revocations {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Revoked); ok {
+			return x.Revoked
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -400,6 +410,11 @@ type Request_Room struct {
 	Room bool `protobuf:"varint,60,opt,name=room,proto3,oneof"`
 }
 
+type Request_Revoked struct {
+	// So is this. It is all the revocations, just after one has been added.
+	Revoked *statepb.Revocations `protobuf:"bytes,70,opt,name=revoked,proto3,oneof"`
+}
+
 func (*Request_Get) isRequest_Op() {}
 
 func (*Request_Scan) isRequest_Op() {}
@@ -441,6 +456,8 @@ func (*Request_Release) isRequest_Op() {}
 func (*Request_Holders) isRequest_Op() {}
 
 func (*Request_Room) isRequest_Op() {}
+
+func (*Request_Revoked) isRequest_Op() {}
 
 type Get struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2469,7 +2486,7 @@ var File_internal_service_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\xf3\a\n" +
+	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\xa8\b\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\x18\n" +
@@ -2497,7 +2514,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x03hot\x18\x10 \x01(\v2\x13.mews.v1.HotRequestH\x00R\x03hot\x123\n" +
 	"\arelease\x18( \x01(\v2\x17.mews.v1.ReleaseRequestH\x00R\arelease\x122\n" +
 	"\aholders\x18) \x01(\v2\x16.mews.v1.StatusRequestH\x00R\aholders\x12\x14\n" +
-	"\x04room\x18< \x01(\bH\x00R\x04roomB\x04\n" +
+	"\x04room\x18< \x01(\bH\x00R\x04room\x123\n" +
+	"\arevoked\x18F \x01(\v2\x17.mews.state.RevocationsH\x00R\arevokedB\x04\n" +
 	"\x02op\"^\n" +
 	"\x03Get\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12\x12\n" +
@@ -2725,23 +2743,23 @@ var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*api.HotRequest)(nil),        // 32: mews.v1.HotRequest
 	(*api.ReleaseRequest)(nil),    // 33: mews.v1.ReleaseRequest
 	(*api.StatusRequest)(nil),     // 34: mews.v1.StatusRequest
-	(api.ListRequest_Detail)(0),   // 35: mews.v1.ListRequest.Detail
-	(*api.Query)(nil),             // 36: mews.v1.Query
-	(*statepb.Guard)(nil),         // 37: mews.state.Guard
-	(*statepb.Attempt)(nil),       // 38: mews.state.Attempt
-	(*api.Conflict)(nil),          // 39: mews.v1.Conflict
-	(*api.ListResponse_Item)(nil), // 40: mews.v1.ListResponse.Item
-	(*api.GetChunkResponse)(nil),  // 41: mews.v1.GetChunkResponse
-	(*statepb.Map)(nil),           // 42: mews.state.Map
-	(*statepb.Result)(nil),        // 43: mews.state.Result
-	(*api.Error)(nil),             // 44: mews.v1.Error
-	(*api.Holder)(nil),            // 45: mews.v1.Holder
-	(*api.ReleaseResponse)(nil),   // 46: mews.v1.ReleaseResponse
-	(*api.HotResponse)(nil),       // 47: mews.v1.HotResponse
-	(*api.Commit)(nil),            // 48: mews.v1.Commit
-	(*statepb.Outcome)(nil),       // 49: mews.state.Outcome
-	(*api.Match)(nil),             // 50: mews.v1.Match
-	(*statepb.Revocations)(nil),   // 51: mews.state.Revocations
+	(*statepb.Revocations)(nil),   // 35: mews.state.Revocations
+	(api.ListRequest_Detail)(0),   // 36: mews.v1.ListRequest.Detail
+	(*api.Query)(nil),             // 37: mews.v1.Query
+	(*statepb.Guard)(nil),         // 38: mews.state.Guard
+	(*statepb.Attempt)(nil),       // 39: mews.state.Attempt
+	(*api.Conflict)(nil),          // 40: mews.v1.Conflict
+	(*api.ListResponse_Item)(nil), // 41: mews.v1.ListResponse.Item
+	(*api.GetChunkResponse)(nil),  // 42: mews.v1.GetChunkResponse
+	(*statepb.Map)(nil),           // 43: mews.state.Map
+	(*statepb.Result)(nil),        // 44: mews.state.Result
+	(*api.Error)(nil),             // 45: mews.v1.Error
+	(*api.Holder)(nil),            // 46: mews.v1.Holder
+	(*api.ReleaseResponse)(nil),   // 47: mews.v1.ReleaseResponse
+	(*api.HotResponse)(nil),       // 48: mews.v1.HotResponse
+	(*api.Commit)(nil),            // 49: mews.v1.Commit
+	(*statepb.Outcome)(nil),       // 50: mews.state.Outcome
+	(*api.Match)(nil),             // 51: mews.v1.Match
 	(*statepb.Descriptor)(nil),    // 52: mews.state.Descriptor
 	(*statepb.Member)(nil),        // 53: mews.state.Member
 	(*api.NodeStatus)(nil),        // 54: mews.v1.NodeStatus
@@ -2769,62 +2787,63 @@ var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
 	32, // 15: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
 	33, // 16: mews.peer.Request.release:type_name -> mews.v1.ReleaseRequest
 	34, // 17: mews.peer.Request.holders:type_name -> mews.v1.StatusRequest
-	35, // 18: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
-	35, // 19: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
-	36, // 20: mews.peer.Search.query:type_name -> mews.v1.Query
-	37, // 21: mews.peer.Validate.guards:type_name -> mews.state.Guard
-	38, // 22: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
-	11, // 23: mews.peer.Exchange.landings:type_name -> mews.peer.Landing
-	13, // 24: mews.peer.Exchange.holds:type_name -> mews.peer.Hold
-	12, // 25: mews.peer.Exchange.cursor:type_name -> mews.peer.Cursor
-	27, // 26: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
-	11, // 27: mews.peer.Bulletin.landings:type_name -> mews.peer.Landing
-	12, // 28: mews.peer.Bulletin.cursor:type_name -> mews.peer.Cursor
-	39, // 29: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
-	28, // 30: mews.peer.Loss.crawls:type_name -> mews.peer.Loss.CrawlsEntry
-	19, // 31: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
-	40, // 32: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
-	39, // 33: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
-	41, // 34: mews.peer.Response.chunk:type_name -> mews.v1.GetChunkResponse
-	42, // 35: mews.peer.Response.map:type_name -> mews.state.Map
-	43, // 36: mews.peer.Response.result:type_name -> mews.state.Result
-	44, // 37: mews.peer.Response.misfits:type_name -> mews.v1.Error
-	14, // 38: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
-	45, // 39: mews.peer.Response.holders:type_name -> mews.v1.Holder
-	46, // 40: mews.peer.Response.release:type_name -> mews.v1.ReleaseResponse
-	47, // 41: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
-	48, // 42: mews.peer.Response.commits:type_name -> mews.v1.Commit
-	49, // 43: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
-	18, // 44: mews.peer.Response.room:type_name -> mews.peer.Room
-	50, // 45: mews.peer.Response.matches:type_name -> mews.v1.Match
-	51, // 46: mews.peer.Response.revoked:type_name -> mews.state.Revocations
-	52, // 47: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
-	42, // 48: mews.peer.Founding.map:type_name -> mews.state.Map
-	53, // 49: mews.peer.JoinRequest.member:type_name -> mews.state.Member
-	42, // 50: mews.peer.Identity.map:type_name -> mews.state.Map
-	42, // 51: mews.peer.Description.map:type_name -> mews.state.Map
-	54, // 52: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
-	26, // 53: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
-	55, // 54: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
-	56, // 55: mews.peer.Description.cut_links:type_name -> mews.v1.CutLink
-	52, // 56: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
-	57, // 57: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
-	58, // 58: mews.peer.Loss.CrawlsEntry.value:type_name -> mews.v1.Crawl
-	0,  // 59: mews.peer.Shards.Call:input_type -> mews.peer.Request
-	21, // 60: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
-	21, // 61: mews.peer.Members.Found:input_type -> mews.peer.Founding
-	22, // 62: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
-	24, // 63: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
-	17, // 64: mews.peer.Shards.Call:output_type -> mews.peer.Response
-	53, // 65: mews.peer.Members.Reserve:output_type -> mews.state.Member
-	20, // 66: mews.peer.Members.Found:output_type -> mews.peer.Done
-	23, // 67: mews.peer.Members.Join:output_type -> mews.peer.Identity
-	25, // 68: mews.peer.Members.Describe:output_type -> mews.peer.Description
-	64, // [64:69] is the sub-list for method output_type
-	59, // [59:64] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	35, // 18: mews.peer.Request.revoked:type_name -> mews.state.Revocations
+	36, // 19: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
+	36, // 20: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
+	37, // 21: mews.peer.Search.query:type_name -> mews.v1.Query
+	38, // 22: mews.peer.Validate.guards:type_name -> mews.state.Guard
+	39, // 23: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
+	11, // 24: mews.peer.Exchange.landings:type_name -> mews.peer.Landing
+	13, // 25: mews.peer.Exchange.holds:type_name -> mews.peer.Hold
+	12, // 26: mews.peer.Exchange.cursor:type_name -> mews.peer.Cursor
+	27, // 27: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
+	11, // 28: mews.peer.Bulletin.landings:type_name -> mews.peer.Landing
+	12, // 29: mews.peer.Bulletin.cursor:type_name -> mews.peer.Cursor
+	40, // 30: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
+	28, // 31: mews.peer.Loss.crawls:type_name -> mews.peer.Loss.CrawlsEntry
+	19, // 32: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
+	41, // 33: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
+	40, // 34: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
+	42, // 35: mews.peer.Response.chunk:type_name -> mews.v1.GetChunkResponse
+	43, // 36: mews.peer.Response.map:type_name -> mews.state.Map
+	44, // 37: mews.peer.Response.result:type_name -> mews.state.Result
+	45, // 38: mews.peer.Response.misfits:type_name -> mews.v1.Error
+	14, // 39: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
+	46, // 40: mews.peer.Response.holders:type_name -> mews.v1.Holder
+	47, // 41: mews.peer.Response.release:type_name -> mews.v1.ReleaseResponse
+	48, // 42: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
+	49, // 43: mews.peer.Response.commits:type_name -> mews.v1.Commit
+	50, // 44: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
+	18, // 45: mews.peer.Response.room:type_name -> mews.peer.Room
+	51, // 46: mews.peer.Response.matches:type_name -> mews.v1.Match
+	35, // 47: mews.peer.Response.revoked:type_name -> mews.state.Revocations
+	52, // 48: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
+	43, // 49: mews.peer.Founding.map:type_name -> mews.state.Map
+	53, // 50: mews.peer.JoinRequest.member:type_name -> mews.state.Member
+	43, // 51: mews.peer.Identity.map:type_name -> mews.state.Map
+	43, // 52: mews.peer.Description.map:type_name -> mews.state.Map
+	54, // 53: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
+	26, // 54: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
+	55, // 55: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
+	56, // 56: mews.peer.Description.cut_links:type_name -> mews.v1.CutLink
+	52, // 57: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
+	57, // 58: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
+	58, // 59: mews.peer.Loss.CrawlsEntry.value:type_name -> mews.v1.Crawl
+	0,  // 60: mews.peer.Shards.Call:input_type -> mews.peer.Request
+	21, // 61: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
+	21, // 62: mews.peer.Members.Found:input_type -> mews.peer.Founding
+	22, // 63: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
+	24, // 64: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
+	17, // 65: mews.peer.Shards.Call:output_type -> mews.peer.Response
+	53, // 66: mews.peer.Members.Reserve:output_type -> mews.state.Member
+	20, // 67: mews.peer.Members.Found:output_type -> mews.peer.Done
+	23, // 68: mews.peer.Members.Join:output_type -> mews.peer.Identity
+	25, // 69: mews.peer.Members.Describe:output_type -> mews.peer.Description
+	65, // [65:70] is the sub-list for method output_type
+	60, // [60:65] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_peerpb_peer_proto_init() }
@@ -2854,6 +2873,7 @@ func file_internal_service_peerpb_peer_proto_init() {
 		(*Request_Release)(nil),
 		(*Request_Holders)(nil),
 		(*Request_Room)(nil),
+		(*Request_Revoked)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -74,6 +74,8 @@ type Server struct {
 	// CPU paces and measures what is done here for clients, and Limited names those that it slows.
 	CPU     *admission.CPU
 	Limited account.Recorder
+	// Revoked is given the revocations that another node passes on.
+	Revoked func(*statepb.Revocations)
 
 	host      *replication.Host
 	router    *router.Router
@@ -126,6 +128,9 @@ func (s *Server) Call(ctx context.Context, request *peerpb.Request) (*peerpb.Res
 	defer s.open.RUnlock()
 	if request.GetRoom() {
 		return &peerpb.Response{Room: s.space.Room()}, nil
+	} else if all := request.GetRevoked(); all != nil {
+		s.Revoked(all)
+		return &peerpb.Response{}, nil
 	}
 	if request.Account != "" && account.Of(ctx) == "" { // it came through another node
 		ctx = account.With(ctx, request.Account, s.Limited)

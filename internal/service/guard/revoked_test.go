@@ -1,0 +1,99 @@
+package guard_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/node"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// administer has a node give out the key, and declare another lost, and returns how each went.
+func (r *rig) administer(node int, token string) (enlist, declareLost error) {
+	w := r.wire(node, token)
+	ctx, cancel := context.WithTimeout(w.context(r.t), 20*time.Second)
+	defer cancel()
+	if _, enlist = api.NewAdminClient(w).Enlist(ctx, &api.EnlistRequest{}); enlist == nil {
+		return nil, nil
+	}
+	_, declareLost = api.NewAdminClient(w).DeclareLost(ctx, &api.DeclareLostRequest{Node: "n1"})
+	return api.FromStatus(enlist), api.FromStatus(declareLost)
+}
+
+var founder = &api.Grant{Identity: "founder", Join: true, Admin: true}
+
+func TestAnIdleNodeThatRestartsAloneKnowsWhatWasRevoked(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{})
+	token := must(r.Authority.Issue(founder, time.Now(), time.Hour, 0))(t)
+	must(0, r.Client(0).RevokeToken(t.Context(), token))(t)
+	r.Stop(0)
+	r.Stop(1)
+	r.Restart(2)
+	enlist, declareLost := r.administer(2, token)
+	wantKind(t, "Enlist", enlist, workspace.Unauthenticated)
+	wantKind(t, "DeclareLost", declareLost, workspace.Unauthenticated)
+}
+
+func TestANodeThatMissedARevocationTrustsOnlyATokenJustMade(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{})
+	token := must(r.Authority.Issue(founder, time.Now().Add(-time.Hour), 24*time.Hour, 0))(t)
+	r.Stop(2)
+	must(0, r.Client(0).RevokeToken(t.Context(), token))(t)
+	r.Stop(0)
+	r.Stop(1)
+	r.Restart(2)
+	enlist, declareLost := r.administer(2, token)
+	wantKind(t, "Enlist", enlist, workspace.Unavailable)
+	wantKind(t, "DeclareLost", declareLost, workspace.Unavailable)
+	enlist, _ = r.administer(2, must(r.Authority.Issue(founder, time.Now(), time.Hour, 0))(t))
+	must(0, enlist)(t)
+}
+
+// withWrongClocks founds a cluster with each node's clock off by its skew.
+func withWrongClocks(t *testing.T, skews *[3]atomic.Int64) *rig {
+	return newRig(t, nodetest.Options{Configure: func(i int, c *node.Config) {
+		c.World.Wall = func() time.Time { return time.Now().Add(time.Duration(skews[i].Load())) }
+	}})
+}
+
+func TestAClockThatIsYearsBehindNeitherUndoesARevocationNorEndsAToken(t *testing.T) {
+	t.Parallel()
+	var skews [3]atomic.Int64
+	r := withWrongClocks(t, &skews)
+	revoked := r.token(team)
+	skews[0].Store(int64(-5 * 365 * 24 * time.Hour))
+	must(0, r.Client(0).RevokeToken(t.Context(), team.Identity))(t)
+	made := must(r.Client(0).CreateToken(t.Context(), &api.Grant{Identity: "new"}, time.Hour))(t)
+	must(0, r.Client(1).RevokeToken(t.Context(), "another"))(t)
+	_, err := r.wire(1, revoked).call(t, method("Begin"), `{}`)
+	wantKind(t, "the revoked token", err, workspace.Unauthenticated)
+	must(r.wire(1, made).call(t, method("Begin"), `{}`))(t)
+}
+
+func TestTokensLastAsAskedThoughTheClusterWasFoundedInTheFuture(t *testing.T) {
+	t.Parallel()
+	var skews [3]atomic.Int64
+	for i := range skews {
+		skews[i].Store(int64(5 * time.Hour))
+	}
+	r := withWrongClocks(t, &skews)
+	for i := range skews {
+		skews[i].Store(0)
+	}
+	brief := r.wire(0, must(r.admin.CreateToken(t.Context(), team, time.Second))(t))
+	must(r.as(r.token(team)).Begin(t.Context()))(t)
+	must(r.as(must(r.Authority.Issue(team, time.Now(), time.Hour, 0))(t)).Begin(t.Context()))(t)
+	for end := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		if _, err := brief.call(t, method("Begin"), `{}`); workspace.KindOf(err) == workspace.Unauthenticated {
+			break
+		} else if time.Now().After(end) {
+			t.Fatalf("a token for a second got %v after a minute", err)
+		}
+	}
+}
