@@ -50,7 +50,8 @@ func nodeFlags(cmd *cobra.Command, c *node.Config) {
 	flags.StringVar(&c.Listen, "listen", "", "the `HOST:PORT` to listen on, if that is not --addr")
 	flags.StringVar(&c.Dir, "dir", "", "the `directory` for its data")
 	flags.StringSliceVar(&c.Join, "join", nil, "comma-separated `addresses` of any members")
-	flags.StringVar(&c.JoinToken, "join-token", "", "the `token` that lets it into a secured cluster, needed until it has joined ($MEWS_JOIN_TOKEN)")
+	flags.StringVar(&c.JoinToken, "join-token", "", "the `token` that lets it into a secured cluster, needed until it has joined; prefer $MEWS_JOIN_TOKEN, which other users cannot see")
+	flags.StringVar(&c.AuthorityFrom, "authority-from", "", "in place of a join token, a `directory` on this machine that has the cluster's authority")
 	flags.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback with no TLS and no tokens, open to all who can reach it")
 	c.JoinToken = os.Getenv("MEWS_JOIN_TOKEN")
 	c.CacheBytes = node.DefaultCacheBytes

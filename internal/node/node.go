@@ -44,8 +44,11 @@ type Config struct {
 	// Join is the addresses of members, for a node whose directory is empty, or too old to know them.
 	Join []string
 	// JoinToken gets such a node into a secured cluster. Insecure lets it listen beyond loopback without one.
-	JoinToken  string
-	Insecure   bool
+	JoinToken string
+	Insecure  bool
+	// AuthorityFrom does instead of a join token. It is a directory of this machine that has the cluster's authority.
+	AuthorityFrom string
+
 	CacheBytes int64
 	// DiskReserve is the free space below which new content is refused, and DiskQuota what one identity
 	// may have stored lately. Left at zero, they follow the disk's size and its free space.

@@ -123,10 +123,25 @@ func FoundAuthority(dir string) (*guard.Authority, error) {
 	return a, SaveAuthority(vfs.Default, dir, a)
 }
 
-// Enlist gets the authority for a node that has a join token, unless it has it already.
+// copyAuthority takes the authority from another directory of this machine, unless the node has one.
+func copyAuthority(c Config) error {
+	if own, err := LoadAuthority(c.World.Disk, c.Dir); own != nil || err != nil {
+		return err
+	}
+	a, err := LoadAuthority(c.World.Disk, c.AuthorityFrom)
+	if a == nil {
+		return cmp.Or[error](err, workspace.Errorf(workspace.NotExist, "%s has no %s; correct --authority-from", c.AuthorityFrom, authorityFile))
+	}
+	return SaveAuthority(c.World.Disk, c.Dir, a)
+}
+
+// Enlist gets the authority for a node that has a join token, or a directory to take it from, unless it has it already.
 // It waits for as long as no member answers.
 func Enlist(ctx context.Context, c Config) error {
-	if err := c.complete(); err != nil || c.JoinToken == "" {
+	switch err := c.complete(); {
+	case err == nil && c.AuthorityFrom != "":
+		return copyAuthority(c)
+	case err != nil || c.JoinToken == "":
 		return err
 	}
 	token, _, err := api.ParseToken(c.JoinToken)

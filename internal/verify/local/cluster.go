@@ -68,8 +68,8 @@ type Cluster struct {
 	lock    *os.File
 	opts    Options
 	resumed bool
-	// admin and join are tokens, if the cluster is secured.
-	admin, join string
+	// admin is a token, if the cluster is secured.
+	admin string
 
 	mu     sync.Mutex
 	plan   *layout
@@ -116,7 +116,7 @@ func Start(ctx context.Context, opts Options) (_ *Cluster, err error) {
 	return c, c.publish()
 }
 
-// secure keeps the authority beside the nodes' directories, so that it outlasts them all, and gives it to the first.
+// secure keeps the authority beside the nodes' directories, so that it outlasts them all. Each takes it from there.
 func (c *Cluster) secure() error {
 	authority, err := node.LoadAuthority(vfs.Default, c.dir)
 	switch {
@@ -130,13 +130,8 @@ func (c *Cluster) secure() error {
 		}
 	}
 	const ttl = 30 * 24 * time.Hour
-	if c.admin, err = authority.Issue(&api.Grant{Identity: "admin", Admin: true}, time.Now(), ttl, 0); err != nil {
-		return err
-	}
-	if c.join, err = authority.Issue(&api.Grant{Identity: "nodes", Join: true}, time.Now(), ttl, 0); err != nil {
-		return err
-	}
-	return node.SaveAuthority(vfs.Default, filepath.Join(c.dir, "n1"), authority)
+	c.admin, err = authority.Issue(&api.Grant{Identity: "admin", Admin: true}, time.Now(), ttl, 0)
+	return err
 }
 
 // Token is an admin's, or empty if the cluster is open.
@@ -158,8 +153,8 @@ func (c *Cluster) launch(plan *layout) error {
 		if usage, err := vfs.Default.GetDiskUsage(c.dir); err == nil {
 			n.Command = append(n.Command, diskReserve(usage)...)
 		}
-		if c.join != "" {
-			n.Command = append(n.Command, "--join-token", c.join)
+		if c.admin != "" { // every user of the machine can see a command line, so it has no token
+			n.Command = append(n.Command, "--authority-from", c.dir)
 		}
 		if c.opts.Command != nil {
 			n.Command = c.opts.Command(n)
