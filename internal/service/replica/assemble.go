@@ -79,7 +79,7 @@ func (a *assembler) assemble(ctx context.Context, k keys.Key, chain mvcc.Chain) 
 		return nil, err
 	}
 	for i, last := from.patches, from.last; i < len(chain.Patches); i, last = i+1, chain.Patches[i].At {
-		if keep && i == due {
+		if keep && i == due && len(content.Data) <= workspace.MaxSwapFileBytes {
 			a.checkpoints.Add(k, assembly{chain.Base.At, last, i, chain.Swaps(), &api.Content{Chunks: content.Chunks, Data: bytes.Clone(content.Data)}})
 		}
 		if content.Data, err = a.replay(ctx, content.Data, k, chain.Patches[i]); ctx.Err() != nil {

@@ -93,6 +93,7 @@ func (s *Server) item(ctx context.Context, reader *mvcc.Reader, k keys.Key, v mv
 		if err != nil {
 			return nil, err
 		}
+		s.foldIfHeavy(k, content)
 		hash := content.Hash()
 		if item.Entry.Size, item.Entry.Hash = content.Len(), hash[:]; detail == api.ListRequest_CONTENT {
 			item.Content = content

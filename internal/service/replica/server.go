@@ -91,9 +91,11 @@ type Server struct {
 
 	// Long searches, and long runs of swaps, take turns on some of the cores and leave the rest to everything else.
 	searching, swapping turns
-	folding             sync.Map // the keys being folded
 	// matcherBytes is the weight of the compiled queries that validations are keeping.
 	matcherBytes atomic.Int64
+	// Each fold holds a part of a file in memory.
+	folds   turns
+	folding sync.Map // the backlog of each key that is being folded
 
 	// open is held for reading by each call, so that Close can wait for them all.
 	open  sync.RWMutex
@@ -110,6 +112,7 @@ const maxReads = 4096
 func NewServer(ctx context.Context, host *replication.Host, r *router.Router, space *space.Keeper, clock *oracle.Clock, wall func() time.Time) *Server {
 	s := &Server{host: host, router: r, space: space, clock: clock, settler: newSettler(ctx, r), assembler: newAssembler(r), hub: notice.NewHub(), log: host.Log}
 	s.searching, s.swapping = make(turns, (3*runtime.GOMAXPROCS(0)+1)/4), make(turns, (runtime.GOMAXPROCS(0)+3)/4)
+	s.folds = make(turns, foldsAtOnce)
 	s.oracle = oracle.New(ctx, ceiling{s}, wall)
 	return s
 }
@@ -249,7 +252,11 @@ func (s *Server) command(ctx context.Context, r replica, c *statepb.Command) (*s
 		}
 	}
 	if p := c.GetPrepare(); p.GetAttempt() != nil && r.group.Leads() {
-		defer s.tendChains(r, p)
+		done, err := s.admitPatches(ctx, r, p)
+		defer done()
+		if err != nil {
+			return nil, err
+		}
 		return s.prepare(ctx, r, c)
 	}
 	result, err := r.propose(ctx, c)

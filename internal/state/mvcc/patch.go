@@ -27,13 +27,19 @@ type Chain struct {
 
 // Chain is what k's version in the snapshot at ts is made of.
 func (r *Reader) Chain(k keys.Key, ts workspace.Timestamp) (c Chain, err error) {
-	for c.Base, err = r.Get(k, ts); err == nil && c.Base.GetPartial(); c.Base, err = r.previous() {
-		c.Patches = append(c.Patches, c.Base)
-	}
+	c.Base, err = r.Unfolded(k, ts, func(v Version) { c.Patches = append(c.Patches, v) })
 	if slices.Reverse(c.Patches); err == nil {
 		c.Content, err = r.Content(k, c.Base)
 	}
 	return c, err
+}
+
+// Unfolded calls fn for each partial version of that chain, newest first, and returns its base.
+func (r *Reader) Unfolded(k keys.Key, ts workspace.Timestamp, fn func(Version)) (base Version, err error) {
+	for base, err = r.Get(k, ts); err == nil && base.GetPartial(); base, err = r.previous() {
+		fn(base)
+	}
+	return base, err
 }
 
 // Swaps reports whether any of the patches is a swap.
