@@ -125,7 +125,7 @@ func (n *Node) stream(server any, stream grpc.ServerStream, info *grpc.StreamSer
 		if !public(info.FullMethod) {
 			return handler(server, stream)
 		}
-		ctx, hold, err := n.arriveByGRPC(stream.Context())
+		ctx, hold, err := n.arriveByGRPC(stream.Context(), info.FullMethod)
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/peer"
@@ -37,8 +38,12 @@ func (n *Node) charge(ctx context.Context) context.Context {
 }
 
 // arrive begins to charge for a call, and has it cancelled if its token lapses before ctx ends.
-func (n *Node) arrive(ctx context.Context, cancel context.CancelCauseFunc) (context.Context, *admission.Hold, error) {
-	ctx, hold, err := n.admission.Arrive(ctx, cancel, guard.CallerOf(ctx).Powerless())
+func (n *Node) arrive(ctx context.Context, cancel context.CancelCauseFunc, method string) (_ context.Context, hold *admission.Hold, err error) {
+	if caller := guard.CallerOf(ctx); strings.HasPrefix(method, "/"+api.Admin_ServiceDesc.ServiceName+"/") && caller.MayAdminister() == nil {
+		ctx, hold, err = n.admission.ArriveAsAdmin(ctx, cancel)
+	} else {
+		ctx, hold, err = n.admission.Arrive(ctx, cancel, caller.Powerless())
+	}
 	if err == nil {
 		hold.OnClose = n.guard.CancelOnLapse(ctx, cancel)
 	}
@@ -71,11 +76,10 @@ func holdReply(hold *admission.Hold, response any, size int) error {
 	hold.Carried(size, len(listing.GetItems()))
 	switch response.(type) {
 	case *api.ReadResponse, *api.ListResponse, *api.SearchResponse, *api.GetChunkResponse, *api.LogResponse, *api.WatchResponse, *api.CheckResponse:
-		// No reply is too large to send at all, so beyond this it is only charged.
-		const mostRefusable = 32 << 20
 		if size > 4<<10 {
 			hold.Keep(0)
-			if err := hold.Take(min(size, mostRefusable)); err != nil {
+			// No reply is too large to send at all. The very largest need a node on which little else is held.
+			if err := hold.Take(min(size, admission.LargestHold*3/4)); err != nil {
 				return err
 			}
 		}

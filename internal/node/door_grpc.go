@@ -31,8 +31,8 @@ type rawStream interface {
 // cancelKey finds the function that cancels a gRPC call, and with it the reading of its stream.
 type cancelKey struct{}
 
-func (n *Node) arriveByGRPC(ctx context.Context) (context.Context, *admission.Hold, error) {
-	return n.arrive(ctx, ctx.Value(cancelKey{}).(context.CancelCauseFunc))
+func (n *Node) arriveByGRPC(ctx context.Context, method string) (context.Context, *admission.Hold, error) {
+	return n.arrive(ctx, ctx.Value(cancelKey{}).(context.CancelCauseFunc), method)
 }
 
 // charged returns a service whose unary calls are charged for from their first byte to their last.
@@ -42,7 +42,7 @@ func (n *Node) charged(service grpc.ServiceDesc) *grpc.ServiceDesc {
 	for _, m := range service.Methods {
 		method := path.Join("/", service.ServiceName, m.MethodName)
 		service.Streams = append(service.Streams, grpc.StreamDesc{StreamName: m.MethodName, Handler: func(server any, stream grpc.ServerStream) error {
-			ctx, hold, err := n.arriveByGRPC(stream.Context())
+			ctx, hold, err := n.arriveByGRPC(stream.Context(), method)
 			if err != nil {
 				return n.refuse(method, err)
 			}
@@ -146,7 +146,7 @@ func sendReply(ctx context.Context, stream grpc.ServerStream, response any) erro
 		return err
 	}
 	from, _ := peer.FromContext(ctx)
-	reply := &unsentReply{BufferPool: mem.DefaultBufferPool(), ctx: ctx, hold: hold, conn: from.Addr.(origin).conn, due: time.Now().Add(timeToSend(size))}
+	reply := &unsentReply{BufferPool: mem.DefaultBufferPool(), ctx: ctx, hold: hold, conn: from.Addr.(origin).conn, queued: time.Now(), due: time.Now().Add(timeToSend(size))}
 	reply.conn.add(reply)
 	_ = stream.SendMsg(api.Encoded{mem.NewBuffer(buffer, reply)}) // if that fails, gRPC has ended the call, and hands the buffer back
 	reply.abandoned.Store(ctx.Err() != nil)

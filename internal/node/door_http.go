@@ -29,7 +29,7 @@ func (n *Node) chargedHTTP(next http.Handler) http.Handler {
 		method := methodAt(r.URL.Path)
 		ctx, cancel := context.WithCancelCause(n.charge(r.Context()))
 		defer cancel(nil)
-		ctx, hold, err := n.arrive(ctx, cancel)
+		ctx, hold, err := n.arrive(ctx, cancel, method)
 		if err == nil {
 			defer hold.Close()
 			err = api.CheckVersions(metadata.MD{api.ClientProtocol.Header: r.Header.Values(api.ClientProtocol.Header)})
@@ -44,11 +44,13 @@ func (n *Node) chargedHTTP(next http.Handler) http.Handler {
 	})
 }
 
-// methodAt is the method of the Mews service, if any, that is served at a URL's path.
+// methodAt is the method, if any, that is served at a URL's path.
 func methodAt(urlPath string) string {
-	for _, m := range api.Mews_ServiceDesc.Methods {
-		if strings.EqualFold(m.MethodName, strings.ReplaceAll(path.Base(urlPath), "-", "")) {
-			return path.Join("/", api.Mews_ServiceDesc.ServiceName, m.MethodName)
+	for _, service := range []*grpc.ServiceDesc{&api.Mews_ServiceDesc, &api.Admin_ServiceDesc} {
+		for _, m := range service.Methods {
+			if strings.EqualFold(m.MethodName, strings.ReplaceAll(path.Base(urlPath), "-", "")) {
+				return path.Join("/", service.ServiceName, m.MethodName)
+			}
 		}
 	}
 	return ""
@@ -100,6 +102,9 @@ func (w *chargedWriter) Write(p []byte) (int, error) {
 	admission.HoldOf(w.ctx).Keep(2 * len(p)) // the message that it was made from is still in use
 	control, due := http.NewResponseController(w.ResponseWriter), time.Now().Add(timeToSend(len(p)))
 	_ = control.SetWriteDeadline(due) // the server clears it after the reply
+	if w.ctx.Err() == nil {           // or else this is the error that says why the call was ended
+		defer context.AfterFunc(w.ctx, func() { _ = control.SetWriteDeadline(time.Now()) })()
+	}
 	n, err := w.ResponseWriter.Write(p)
 	if err != nil && time.Now().After(due) {
 		account.Limited(w.ctx, "slow-client")

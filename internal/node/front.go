@@ -57,8 +57,8 @@ func (n *Node) listen(secure *tls.Config) (f *front, err error) {
 		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
 	}
 	// Each of these returns when it is closed.
-	n.tasks.Go(func() { _ = f.grpc.Serve(grpcLane{f.port.grpc}) })
-	n.tasks.Go(func() { _ = f.peers.Serve(grpcLane{f.port.peers}) })
+	n.tasks.Go(func() { _ = f.grpc.Serve(grpcLane{f.port.grpc, n.guard.Lapsed}) })
+	n.tasks.Go(func() { _ = f.peers.Serve(grpcLane{Listener: f.port.peers}) })
 	n.tasks.Go(func() { _ = f.http.Serve(f.port.http) })
 	n.tasks.Go(func() { n.serveLines(f.port.lines) })
 	n.tasks.Go(func() { n.serveWires(f.port.wires) })

@@ -18,10 +18,10 @@ import (
 // does not read. It stands in for the pool of its buffer, since being handed the buffer back is the only sign that it has gone.
 type unsentReply struct {
 	mem.BufferPool
-	ctx  context.Context
-	hold *admission.Hold
-	conn *grpcConn
-	due  time.Time
+	ctx         context.Context
+	hold        *admission.Hold
+	conn        *grpcConn
+	queued, due time.Time
 	// abandoned says that the call was cancelled while the reply was being queued. gRPC may then drop it, and never hand the buffer back.
 	abandoned atomic.Bool
 }
@@ -36,7 +36,9 @@ type grpcConn struct {
 	net.Conn
 	from     origin
 	refusals *rate.Limiter
-	writing  atomic.Bool
+	// lapsed, if set, reports whether the token of a call is no longer good.
+	lapsed  func(context.Context) bool
+	writing atomic.Bool
 
 	mu     sync.Mutex
 	unsent map[*unsentReply]struct{} // nil once it is closed
@@ -82,7 +84,7 @@ func (c *grpcConn) hangUpIfOverdue() {
 		if r.abandoned.Load() && !c.writing.Load() { // nothing holds up gRPC's queue, so the reply has left it
 			delete(c.unsent, r)
 			r.hold.Close()
-		} else if time.Now().After(r.due) {
+		} else if time.Now().After(r.due) || time.Since(r.queued) > time.Second && c.lapsed != nil && c.lapsed(r.ctx) {
 			account.Limited(r.ctx, "slow-client")
 			go c.Close()
 			return
@@ -105,14 +107,17 @@ func (c *grpcConn) Close() error {
 }
 
 // A grpcLane gives each connection's calls a way to it, through their peer's address.
-type grpcLane struct{ net.Listener }
+type grpcLane struct {
+	net.Listener
+	lapsed func(context.Context) bool
+}
 
 func (l grpcLane) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	c := &grpcConn{Conn: conn, from: conn.RemoteAddr().(origin), refusals: rate.NewLimiter(100, 100), unsent: map[*unsentReply]struct{}{}}
+	c := &grpcConn{Conn: conn, from: conn.RemoteAddr().(origin), lapsed: l.lapsed, refusals: rate.NewLimiter(100, 100), unsent: map[*unsentReply]struct{}{}}
 	c.from.conn = c
 	return c, nil
 }

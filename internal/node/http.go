@@ -54,7 +54,7 @@ func (n *Node) httpHandler(direct *directCalls) http.Handler {
 	mux.Handle("/v1/", http.NewCrossOriginProtection().Handler(n.withToken(nil, n.chargedHTTP(json))))
 	mux.Handle("GET /debug/pprof/", n.withToken(n.isAdmin, http.HandlerFunc(pprof.Index)))
 	mux.Handle("GET /debug/pprof/profile", n.withToken(n.isAdmin, http.HandlerFunc(pprof.Profile)))
-	mux.Handle("GET /metrics", n.withToken(n.isCurrent, n.meter.Handler()))
+	mux.Handle("GET /metrics", n.withToken(n.isCurrent, readPromptly(n.meter.Handler())))
 	mux.HandleFunc("GET /readyz", n.readyz)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		if !n.serving.Load() {
@@ -80,6 +80,14 @@ func (n *Node) underOwnName(next http.Handler) http.Handler {
 			refuseHTTP(w, r, api.ToStatus(workspace.Errorf(workspace.Denied, "an open node does not answer to the name %.100q; call it at %s", host, n.config.Addr)))
 			return
 		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// readPromptly gives up on a client that does not read its reply. Only a few scrapes are served at once, so it would keep the others out.
+func readPromptly(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(longestWrite))
 		next.ServeHTTP(w, r)
 	})
 }

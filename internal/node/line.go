@@ -134,7 +134,7 @@ func (l *line) call(ctx context.Context, q *api.Question) {
 		return
 	}
 	call, cancel := context.WithCancelCause(ctx)
-	call, hold, err := l.arrive(call, cancel)
+	call, hold, err := l.arrive(call, cancel, methodOf(q))
 	if err != nil { // the refusal is written from here, so that a client which reads none is read no further
 		cancel(nil)
 		l.send(ctx, failed(q, l.refuse(methodOf(q), err)))

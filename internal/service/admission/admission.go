@@ -33,9 +33,9 @@ const unitBytes = 64 << 10
 
 // Control is a node's gates, and its accounts of memory and CPU.
 type Control struct {
-	CPU       *CPU
-	memory    memory
-	handshake sync.Mutex
+	CPU                 *CPU
+	memory, adminMemory memory
+	handshake           sync.Mutex
 	// Replicas may make a scan wait for its identity's share, so scans must not hold places that plain reads need.
 	reads, scans, commits, bulk, large *gate
 }
@@ -51,6 +51,8 @@ func New() *Control {
 		large:   newGate(largeBytes/unitBytes, largeBytes/unitBytes, 256*largeBytes/unitBytes, nil),
 		CPU:     newCPU(cores),
 		memory:  memory{free: sharedBytes, held: map[string]int{}, uploads: map[string]*upload{}},
+
+		adminMemory: memory{free: adminBytes, held: map[string]int{}, uploads: map[string]*upload{}},
 	}
 }
 

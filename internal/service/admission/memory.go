@@ -13,6 +13,8 @@ import (
 const (
 	// sharedBytes is the room for all calls but the largest, from their arrival until their replies have been sent.
 	sharedBytes = 320 << 20
+	// adminBytes is kept apart for the Admin service, so that an operator can always see the status and revoke a token.
+	adminBytes = 32 << 20
 	// callBytes is what any call is charged, for its goroutine and its stream.
 	callBytes = 16 << 10
 	// A new call needs this much of its identity's room to be free, so that little work is done for a reply that cannot be held.
@@ -42,6 +44,7 @@ type Hold struct {
 	OnClose func() bool
 
 	control   *Control
+	memory    *memory
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	identity  string
@@ -60,7 +63,16 @@ type holdKey struct{}
 // Arrive begins to charge for a call. The caller must close the hold once the reply has been sent.
 // If the call has to make way for another, cancel is called, and must interrupt the reading of its request.
 func (c *Control) Arrive(ctx context.Context, cancel context.CancelCauseFunc, powerless bool) (context.Context, *Hold, error) {
-	h := &Hold{control: c, ctx: ctx, cancel: cancel, identity: account.Of(ctx), powerless: powerless}
+	return c.arrive(ctx, &Hold{memory: &c.memory, cancel: cancel, powerless: powerless})
+}
+
+// ArriveAsAdmin is [Control.Arrive] for an admin's call of the Admin service.
+func (c *Control) ArriveAsAdmin(ctx context.Context, cancel context.CancelCauseFunc) (context.Context, *Hold, error) {
+	return c.arrive(ctx, &Hold{memory: &c.adminMemory, cancel: cancel})
+}
+
+func (c *Control) arrive(ctx context.Context, h *Hold) (context.Context, *Hold, error) {
+	h.control, h.ctx, h.identity = c, ctx, account.Of(ctx)
 	if err := h.take(callBytes, replyHeadroom); err != nil {
 		return nil, nil, err
 	}
@@ -77,8 +89,11 @@ func HoldOf(ctx context.Context) *Hold {
 // Take charges for more bytes, if the identity has room for them.
 func (h *Hold) Take(bytes int) error { return h.take(bytes, 0) }
 
+// LargestHold is the most that a call can take, even on an idle node.
+const LargestHold = sharedBytes*2/3 - replyHeadroom
+
 func (h *Hold) take(bytes, headroom int) error {
-	m := &h.control.memory
+	m := h.memory
 	m.mu.Lock()
 	held := m.held[h.identity]
 	fits := held+bytes+headroom <= 2*(m.free-bytes) && (!h.powerless || held+bytes <= powerlessBytes)
@@ -98,14 +113,15 @@ func (h *Hold) add(bytes int) {
 	if h.closed {
 		return
 	}
-	m := &h.control.memory
+	m := h.memory
 	h.bytes, m.free = h.bytes+bytes, m.free-bytes
 	if m.held[h.identity] += bytes; m.held[h.identity] == 0 {
 		delete(m.held, h.identity)
 	}
 }
 
-// Keep gives back all that the call holds, except for so many bytes of its reply. It never refuses.
+// Keep gives back all that the call holds, except for so many bytes of its reply. It never refuses, and so it
+// charges nothing beyond the identity's share: that would be taken from the room of the others.
 func (h *Hold) Keep(bytes int) { h.resize(callBytes+bytes, false) }
 
 // Carried charges for the CPU that a reply of so many bytes and items takes on its way through gRPC and TLS, where it cannot be measured.
@@ -121,9 +137,10 @@ func (h *Hold) Close() {
 }
 
 func (h *Hold) resize(bytes int, closing bool) {
-	m := &h.control.memory
+	m := h.memory
 	m.mu.Lock()
-	h.add(bytes - h.bytes)
+	room := max(2*m.free-m.held[h.identity], 0) / 3
+	h.add(min(bytes-h.bytes, room))
 	turns := h.turns
 	h.turns, h.closed = nil, h.closed || closing
 	m.mu.Unlock()
@@ -147,7 +164,7 @@ func (h *Hold) pace(ctx context.Context, patience time.Duration) error {
 
 // keepTurn has leave called when the call is done with its request.
 func (h *Hold) keepTurn(leave func()) {
-	m := &h.control.memory
+	m := h.memory
 	m.mu.Lock()
 	closed := h.closed
 	if !closed {

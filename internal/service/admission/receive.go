@@ -196,7 +196,7 @@ func (h *Hold) tooLarge(limit int) error {
 
 // startUpload waits until the identity's previous large request is over.
 func (h *Hold) startUpload() (*upload, error) {
-	m := &h.control.memory
+	m := h.memory
 	for {
 		m.mu.Lock()
 		ahead := m.uploads[h.identity]
@@ -217,8 +217,8 @@ func (h *Hold) startUpload() (*upload, error) {
 }
 
 func (h *Hold) arrived(up *upload) {
-	h.control.memory.mu.Lock()
-	defer h.control.memory.mu.Unlock()
+	h.memory.mu.Lock()
+	defer h.memory.mu.Unlock()
 	up.arrived = true
 }
 
@@ -233,7 +233,7 @@ func (m *memory) endUpload(up *upload) {
 // takeForUpload never waits, since two half-read uploads could wait for each other.
 // When it must refuse, it cuts off the slow senders, so that there is room at the next try.
 func (h *Hold) takeForUpload(up *upload, bytes int) error {
-	m := &h.control.memory
+	m := h.memory
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.uploaded+bytes <= uploadBytes && !h.closed {

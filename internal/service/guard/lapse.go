@@ -33,5 +33,11 @@ func (g *Guard) CancelOnLapse(ctx context.Context, cancel context.CancelCauseFun
 	}).Stop
 }
 
+// Lapsed reports whether the caller's token is known to have been revoked, or to have expired. It never waits.
+func (g *Guard) Lapsed(ctx context.Context) bool {
+	c := CallerOf(ctx)
+	return c != nil && g.good(c, g.revoked.Load()) != nil
+}
+
 // Powerless reports whether the caller's token grants no path.
 func (c *Caller) Powerless() bool { return c != nil && len(c.read) == 0 }

@@ -1,0 +1,54 @@
+package guard_test
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+)
+
+func TestRevokingATokenDropsItsUnreadReplies(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{Nodes: 1})
+	r.write("", map[string]string{"log": strings.Repeat(strings.Repeat("x", 4095)+"\n", 4<<10)}) // more than the sockets hold
+	token := r.token(&api.Grant{Identity: "mallory", Read: []string{"log"}})
+	w := r.wire(0, token)
+	snapshot := must(api.NewMewsClient(w).Begin(w.context(t), &api.BeginRequest{}))(t).Snapshot
+
+	deaf := must(grpc.NewClient(r.Addrs()[0], grpc.WithTransportCredentials(credentials.NewTLS(r.Authority.Pin().TLS())), grpc.WithStaticStreamWindowSize(64<<10)))(t)
+	defer deaf.Close()
+	stream := must(deaf.NewStream(w.context(t), &grpc.StreamDesc{}, api.Mews_Search_FullMethodName))(t)
+	must(0, stream.SendMsg(&api.SearchRequest{Snapshot: snapshot, Path: "log", Query: &api.Query{Pattern: "x"}}))(t)
+	must(stream.Header())(t)
+
+	config := r.Authority.Pin().TLS()
+	config.NextProtos = nil
+	conn := must(tls.Dial("tcp", r.Addrs()[0], config))(t)
+	defer conn.Close()
+	body := fmt.Sprintf(`{"snapshot": %d, "path": "log", "query": {"pattern": "x"}}`, snapshot)
+	must(fmt.Fprintf(conn, "POST /v1/search HTTP/1.1\r\nHost: n1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", token, len(body), body))(t)
+	response := must(http.ReadResponse(bufio.NewReader(conn), nil))(t)
+	defer response.Body.Close()
+
+	must(0, r.admin.RevokeToken(t.Context(), "mallory"))(t)
+	for end := time.Now().Add(time.Minute); deaf.GetState() == connectivity.Ready; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Error("the gRPC reply is still held")
+			break
+		}
+	}
+	if n, err := io.Copy(io.Discard, response.Body); err == nil {
+		t.Errorf("the HTTP reply was still held: %s, %d bytes", response.Status, n)
+	}
+}
