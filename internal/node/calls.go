@@ -79,8 +79,10 @@ func limitTime(ctx context.Context, method string) (context.Context, context.Can
 		return ctx, func() { stop(); cancel() }
 	case !hasDeadline:
 		return context.WithTimeout(ctx, defaultDeadline)
+	case !public(method):
+		return ctx, func() {}
 	}
-	return ctx, func() {}
+	return context.WithTimeout(ctx, api.LongestCall)
 }
 
 func (n *Node) unary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
@@ -113,7 +115,7 @@ func (n *Node) unary(ctx context.Context, request any, info *grpc.UnaryServerInf
 // whyCancelled replaces the error of a call that the node itself has cancelled with the reason for that.
 func whyCancelled(ctx context.Context, err error) error {
 	if err != nil && ctx.Err() != nil {
-		if reason, ok := errors.AsType[*workspace.Error](context.Cause(ctx)); ok && reason.Kind == workspace.Unauthenticated {
+		if reason, ok := errors.AsType[*workspace.Error](context.Cause(ctx)); ok && (reason.Kind == workspace.Unauthenticated || reason.Kind == workspace.Overloaded) {
 			return reason
 		}
 	}

@@ -43,7 +43,7 @@ type Control struct {
 // New sizes the gates for this machine.
 func New() *Control {
 	cores := runtime.GOMAXPROCS(0)
-	return &Control{
+	c := &Control{
 		reads:   newGate(min(4*cores, 256), 2048, 32<<10, cpuIsBehind),
 		scans:   newGate(min(16*cores, 512), 1024, 16<<10, cpuIsBehind),
 		commits: newGate(1024, 4096, 4096, cpuIsBehind),
@@ -54,6 +54,8 @@ func New() *Control {
 
 		adminMemory: memory{free: adminBytes, held: map[string]int{}, uploads: map[string]*upload{}},
 	}
+	c.commits.lends, c.bulk.lends = true, true
+	return c
 }
 
 // cpuIsBehind reports that goroutines are queueing for the cores. Letting in more

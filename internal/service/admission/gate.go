@@ -17,6 +17,9 @@ type gate struct {
 	least, most, maxWaiting int
 	// crowded, if set, says that the capacity should shrink. Otherwise it grows while anyone waits.
 	crowded func() bool
+	// lends says that what one identity holds beyond half of the gate does not keep the others out. It
+	// may have come in while the node was quiet, and the requests at such a gate can take many minutes.
+	lends bool
 
 	mu                         sync.Mutex
 	capacity, running, waiting int
@@ -74,7 +77,7 @@ func (g *gate) enter(ctx context.Context, t ticket) (leave func(), err error) {
 	g.mu.Lock()
 	c := g.client(key)
 	leave = func() { g.update(key, c, func() { g.run(c, -t.weight) }) }
-	if len(g.queued) == 0 && g.running+t.weight <= g.capacity && g.withinShare(c, t) {
+	if len(g.queued) == 0 && g.fits(c, t) && g.withinShare(c, t) {
 		g.run(c, t.weight)
 		if g.running > g.least {
 			g.keepAdjusting()
@@ -119,6 +122,26 @@ func (g *gate) client(key clientKey) *client {
 		g.clients[key] = c
 	}
 	return c
+}
+
+func (g *gate) fits(c *client, t ticket) bool {
+	over := g.running + t.weight - g.capacity
+	if over > 0 && g.lends {
+		for _, other := range g.identities {
+			if other != c.identity && other.running-g.capacity/2 >= over {
+				return true
+			}
+		}
+	}
+	return over <= 0
+}
+
+// othersWait reports whether any identity but one is waiting.
+func (g *gate) othersWait(but string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	own := g.identities[but]
+	return own != nil && g.waiting > own.waiting
 }
 
 func (g *gate) withinShare(c *client, t ticket) bool {
@@ -204,7 +227,7 @@ func (g *gate) admit() {
 			return cmp.Or(a.identity.running-b.identity.running, a.running-b.running)
 		})
 		w := c.queue[0]
-		if g.running+w.weight > g.capacity || !g.withinShare(c, w.ticket) {
+		if !g.fits(c, w.ticket) || !g.withinShare(c, w.ticket) {
 			return
 		}
 		g.dequeue(c, w)

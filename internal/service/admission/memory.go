@@ -51,6 +51,8 @@ type Hold struct {
 	powerless bool
 	// paced says that the request has waited for its identity's share of CPU, which it need do only once.
 	paced atomic.Bool
+	// overdue says that the request is a large one, and has had its fair turn.
+	overdue atomic.Bool
 
 	// The memory's lock guards these.
 	bytes  int

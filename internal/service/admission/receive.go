@@ -26,6 +26,8 @@ const (
 	// A request that takes more than largeFrom once decoded waits for its turn at largeBytes. The largest run alone.
 	largeFrom, largeBytes = 48 << 20, 256 << 20
 	longestTurn           = 5 * time.Minute
+	// Once it has had its turn for this long, and for so much more for each element, it is cut off if another identity needs the room.
+	fairTurn, fairTurnPerElement = 15 * time.Second, 100 * time.Microsecond
 
 	// From this size, a request waits for its identity's share of CPU before it is read, and the time to decode it is measured.
 	heavyFrom = 64 << 10
@@ -117,7 +119,35 @@ func (h *Hold) Receive(r Request) error {
 			return err
 		}
 	}
+	if size > uploadFrom || 2*size+elements*elementBytes > largeFrom {
+		h.limitTurn(fairTurn + time.Duration(elements)*fairTurnPerElement)
+	}
 	return h.inParts(r, body, r.Decode)
+}
+
+// limitTurn has a large request make way for another identity's, once it has run for d.
+func (h *Hold) limitTurn(d time.Duration) {
+	turn, end := context.WithCancel(h.ctx)
+	timer := time.AfterFunc(d, func() {
+		h.overdue.Store(true)
+		for tick := time.Tick(time.Second); !h.control.large.othersWait(h.identity); {
+			select {
+			case <-tick:
+			case <-turn.Done():
+				return
+			}
+		}
+		h.makeWay()
+	})
+	h.keepTurn(func() {
+		timer.Stop()
+		end()
+		h.overdue.Store(false)
+	})
+}
+
+func (h *Hold) makeWay() {
+	h.cancel(overLimit(h.ctx, "long-turn", time.Second, "the large request of %s ran for too long while others needed its room; send it again, or split the work", h.identity))
 }
 
 // makeRoom charges for a decoded request. A large one pays its debt of CPU first, so as not to do that in its turn.
@@ -243,6 +273,8 @@ func (h *Hold) takeForUpload(up *upload, bytes int) error {
 	for _, other := range m.uploads {
 		if other != up && !other.arrived && time.Since(other.began) > slowUpload {
 			other.hold.cutOff()
+		} else if other != up && other.hold.overdue.Load() {
+			other.hold.makeWay()
 		}
 	}
 	return overLimit(h.ctx, "memory", time.Second, "this node is receiving %d MiB of large requests, which is its limit; try again shortly", uploadBytes>>20)
