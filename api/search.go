@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -193,10 +194,16 @@ const (
 // For a file that is past a limit, it is one Match with PassedOver set. That is a result like any other, so
 // a commit validates it. It depends only on the file's bytes, and not on how they are cut into chunks.
 func (m *Matcher) Matches(ctx context.Context, p workspace.Path, kind Kind, c *Content, get func(*Chunk) ([]byte, error)) ([]*Match, error) {
+	return m.MatchesIfRoom(ctx, p, kind, c, get, nil)
+}
+
+// MatchesIfRoom is [Matcher.Matches], but calls large once the matches, or a line, have grown to
+// some megabytes. That may wait until there is room, or fail the search.
+func (m *Matcher) MatchesIfRoom(ctx context.Context, p workspace.Path, kind Kind, c *Content, get func(*Chunk) ([]byte, error), large func() error) ([]*Match, error) {
 	if !m.Greps() {
 		return []*Match{{Path: Escape(p), Kind: kind}}, nil
 	}
-	g := grep{Matcher: m, path: p}
+	g := grep{Matcher: m, path: p, large: large}
 	if most := m.mostFileMiB(); c.Len() > uint64(most)<<20 {
 		g.passOver("it is over the limit of %d MiB for such a pattern", most)
 	}
@@ -223,8 +230,8 @@ func (m *Matcher) Matches(ctx context.Context, p workspace.Path, kind Kind, c *C
 		if last {
 			g.lines(ctx, g.rest)
 		}
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
+		if err := cmp.Or(ctx.Err(), g.noRoom); err != nil {
+			return nil, err
 		}
 	}
 	if m.Superset {
@@ -251,15 +258,24 @@ type grep struct {
 	passed uint64 // lines
 	found  []*Match
 	size   int
-	rest   []byte // the start of a line
+	rest   []byte       // the start of a line
+	large  func() error // nil once it has been called
+	noRoom error
 	doubts
+}
+
+func (g *grep) noteSize() {
+	const largeBytes = 2 << 20
+	if large := g.large; large != nil && g.size+len(g.rest) > largeBytes {
+		g.large, g.noRoom = nil, large()
+	}
 }
 
 var haystacks = sync.Pool{New: func() any { return new([]byte) }}
 
 // done is false for a superset that has its one match, since a later byte may yet make the file binary.
 func (g *grep) done() bool {
-	return len(g.found) > 0 && (g.FilesOnly && !g.Superset || g.found[0].PassedOver != "")
+	return g.noRoom != nil || len(g.found) > 0 && (g.FilesOnly && !g.Superset || g.found[0].PassedOver != "")
 }
 
 func (g *grep) wantsLines() bool { return len(g.found) == 0 || !g.FilesOnly && !g.done() }
@@ -277,6 +293,7 @@ func (g *grep) feed(ctx context.Context, part []byte) {
 		g.passOver("one of its lines is over the limit of %d MiB", mostResultBytes>>20)
 	case !ends:
 		g.rest = append(g.rest, part...)
+		g.noteSize()
 	default:
 		whole := bytes.LastIndexByte(part, '\n') + 1
 		text := part[:whole]
@@ -357,6 +374,7 @@ func (g *grep) add(line []byte) {
 	if g.found, g.size = append(g.found, match), g.size+match.Weight(); g.size > mostResultBytes {
 		g.passOver("its matches are over the limit of %d MiB", mostResultBytes>>20)
 	}
+	g.noteSize()
 }
 
 // Weight is about how much memory m takes.

@@ -12,6 +12,7 @@
 //	receive.go  reading and decoding a request within that
 //	cpu.go      the measured time of heavy work, on whichever node does it
 //	work.go     making long work rest as it goes, to keep within that
+//	turns.go    how many large results are being made at once
 //	gate.go     how many requests run at once, and who is next
 package admission
 

@@ -104,7 +104,7 @@ func (g *Gateway) probe(ctx context.Context, span keys.Span, search *peerpb.Sear
 	go func() {
 		defer close(p.done)
 		for size, began := 0, time.Now(); ; {
-			part, err := g.Router.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Search{Search: search}})
+			part, err := g.Router.Send(ctx, span, &peerpb.Request{Small: ahead, Op: &peerpb.Request_Search{Search: search}})
 			if err != nil {
 				if span == p.span { // or else the next probe will meet it
 					p.err = err
@@ -116,8 +116,9 @@ func (g *Gateway) probe(ctx context.Context, span keys.Span, search *peerpb.Sear
 				return
 			}
 			p.response.Matches, p.response.Next = append(p.response.Matches, part.Matches...), part.Next
+			stuck := len(part.Matches) == 0 && keys.Key(part.Next) == span.Start // at a file with too many matches to search ahead
 			span.Start, size = keys.Key(part.Next), size+part.SizeVT()
-			if span.Start == "" || size >= enoughBytes || time.Since(began) > longest {
+			if span.Start == "" || stuck || size >= enoughBytes || time.Since(began) > longest {
 				return
 			}
 		}

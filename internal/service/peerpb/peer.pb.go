@@ -33,6 +33,9 @@ type Request struct {
 	Span *statepb.Span `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
 	// Whom the work is charged to. It is empty for the cluster's own.
 	Account string `protobuf:"bytes,55,opt,name=account,proto3" json:"account,omitempty"`
+	// The caller has no room for a large answer. A Search then stops before a file with many
+	// matches, even its first. A Chronicle or a Recall answers with nothing but too_large.
+	Small bool `protobuf:"varint,71,opt,name=small,proto3" json:"small,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Get
@@ -111,6 +114,13 @@ func (x *Request) GetAccount() string {
 		return x.Account
 	}
 	return ""
+}
+
+func (x *Request) GetSmall() bool {
+	if x != nil {
+		return x.Small
+	}
+	return false
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -1549,7 +1559,9 @@ type Response struct {
 	// For Search, with next.
 	Matches []*api.Match `protobuf:"bytes,20,rep,name=matches,proto3" json:"matches,omitempty"`
 	// Unset if there is nothing new.
-	Revoked       *statepb.Revocations `protobuf:"bytes,25,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked *statepb.Revocations `protobuf:"bytes,25,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// See Request.small.
+	TooLarge      bool `protobuf:"varint,71,opt,name=too_large,json=tooLarge,proto3" json:"too_large,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1771,6 +1783,13 @@ func (x *Response) GetRevoked() *statepb.Revocations {
 		return x.Revoked
 	}
 	return nil
+}
+
+func (x *Response) GetTooLarge() bool {
+	if x != nil {
+		return x.TooLarge
+	}
+	return false
 }
 
 // Room is the state of a node's disk, in bytes.
@@ -2486,11 +2505,12 @@ var File_internal_service_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\xa8\b\n" +
+	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\xbe\b\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\x18\n" +
-	"\aaccount\x187 \x01(\tR\aaccount\x12\"\n" +
+	"\aaccount\x187 \x01(\tR\aaccount\x12\x14\n" +
+	"\x05small\x18G \x01(\bR\x05small\x12\"\n" +
 	"\x03get\x18\x03 \x01(\v2\x0e.mews.peer.GetH\x00R\x03get\x12%\n" +
 	"\x04scan\x18\x04 \x01(\v2\x0f.mews.peer.ScanH\x00R\x04scan\x121\n" +
 	"\bvalidate\x18\x05 \x01(\v2\x13.mews.peer.ValidateH\x00R\bvalidate\x127\n" +
@@ -2596,7 +2616,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x06crawls\x18\x05 \x03(\v2\x1b.mews.peer.Loss.CrawlsEntryR\x06crawls\x1aI\n" +
 	"\vCrawlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12$\n" +
-	"\x05value\x18\x02 \x01(\v2\x0e.mews.v1.CrawlR\x05value:\x028\x01\"\x91\b\n" +
+	"\x05value\x18\x02 \x01(\v2\x0e.mews.v1.CrawlR\x05value:\x028\x01\"\xae\b\n" +
 	"\bResponse\x12/\n" +
 	"\bredirect\x18\x01 \x01(\v2\x13.mews.peer.RedirectR\bredirect\x120\n" +
 	"\x05items\x18\x02 \x03(\v2\x1a.mews.v1.ListResponse.ItemR\x05items\x12\x12\n" +
@@ -2625,7 +2645,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\boutcomes\x18\x13 \x03(\v2\x13.mews.state.OutcomeR\boutcomes\x12#\n" +
 	"\x04room\x18< \x01(\v2\x0f.mews.peer.RoomR\x04room\x12(\n" +
 	"\amatches\x18\x14 \x03(\v2\x0e.mews.v1.MatchR\amatches\x121\n" +
-	"\arevoked\x18\x19 \x01(\v2\x17.mews.state.RevocationsR\arevoked\"j\n" +
+	"\arevoked\x18\x19 \x01(\v2\x17.mews.state.RevocationsR\arevoked\x12\x1b\n" +
+	"\ttoo_large\x18G \x01(\bR\btooLarge\"j\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04free\x18\x01 \x01(\x03R\x04free\x12\x18\n" +
 	"\areserve\x18\x02 \x01(\x03R\areserve\x12\x14\n" +

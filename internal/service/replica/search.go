@@ -3,6 +3,8 @@ package replica
 import (
 	"cmp"
 	"context"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +19,7 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-func (s *Server) search(ctx context.Context, r replica, span keys.Span, search *peerpb.Search) (*peerpb.Response, error) {
+func (s *Server) search(ctx context.Context, r replica, span keys.Span, search *peerpb.Search, small bool) (*peerpb.Response, error) {
 	m, err := search.GetQuery().Compile()
 	if err != nil {
 		return nil, err
@@ -39,21 +41,21 @@ func (s *Server) search(ctx context.Context, r replica, span keys.Span, search *
 		return nil, err
 	}
 	defer s.searching.of(ctx).release()
-	return s.searchPage(ctx, reader, m, span, at)
+	return s.searchPage(ctx, reader, m, span, at, small)
 }
 
 // searchPage stops after a page of matches or a moment of work, so that silence soon means
 // trouble. The chunks of large files are on other nodes, so it goes on while they come.
-func (s *Server) searchPage(ctx context.Context, reader *mvcc.Reader, m *api.Matcher, span keys.Span, at workspace.Timestamp) (*peerpb.Response, error) {
+func (s *Server) searchPage(ctx context.Context, reader *mvcc.Reader, m *api.Matcher, span keys.Span, at workspace.Timestamp, small bool) (*peerpb.Response, error) {
 	const pageBytes, longest, fetchesAtOnce = 1 << 20, 200 * time.Millisecond, 8
-	response, began := new(peerpb.Response), time.Now()
-	var results []*[]*api.Match // of each file, in order
+	page, began := &searchResults{small: small}, time.Now()
 	var size atomic.Int64
+	var next keys.Key
 	fetches, fetching := errgroup.WithContext(ctx)
 	fetches.SetLimit(fetchesAtOnce)
 	_, err := reader.Scan(span, at, true, func(k keys.Key, v mvcc.Version) (bool, error) {
-		if size.Load() >= pageBytes || time.Since(began) > longest && k > span.Start {
-			response.Next = []byte(k)
+		if size.Load() >= pageBytes || page.isCut() || time.Since(began) > longest && k > span.Start {
+			next = k
 			return false, nil
 		} else if !m.Wants(k.Path(), v.Kind) {
 			return fetching.Err() == nil, ctx.Err()
@@ -62,32 +64,101 @@ func (s *Server) searchPage(ctx context.Context, reader *mvcc.Reader, m *api.Mat
 		if err != nil {
 			return false, err
 		}
-		result := new([]*api.Match)
-		results = append(results, result)
-		match := func(ctx context.Context) (err error) {
-			*result, err = s.matches(ctx, m, k, v.Kind, content)
-			for _, match := range *result {
+		match := func(ctx context.Context, file *fileResult) (err error) {
+			file.matches, err = s.matchesIf(ctx, m, k, v.Kind, content, func() bool { return page.endWith(file) })
+			for _, match := range file.matches {
 				size.Add(int64(match.SizeVT()))
 			}
-			return err
+			return page.unlessDropped(file, err)
 		}
 		if len(content.GetChunks()) > 0 {
+			ctx, cancel := context.WithCancel(fetching)
+			file := page.add(k, cancel)
 			fetches.Go(func() error {
-				ctx, done := s.CPU.Pace(fetching)
+				defer cancel()
+				ctx, done := s.CPU.Pace(ctx)
 				defer done()
-				return match(ctx)
+				return match(ctx, file)
 			})
 			return fetching.Err() == nil, nil
 		}
-		return fetching.Err() == nil, cmp.Or(match(ctx), ctx.Err())
+		return fetching.Err() == nil, cmp.Or(match(ctx, page.add(k, func() {})), ctx.Err())
 	})
 	if err = cmp.Or(fetches.Wait(), err, ctx.Err()); err != nil { // or what it had found so far would pass for all
 		return nil, err
 	}
-	for _, result := range results {
-		response.Matches = append(response.Matches, *result...)
+	return page.response(next), nil
+}
+
+// searchResults is the files of a page, in order, some of which are still being searched.
+// The first whose result grows large ends the page, so that a page never has two such.
+type searchResults struct {
+	small bool // it is not to have even one
+
+	mu    sync.Mutex
+	files []*fileResult
+	cut   bool
+}
+
+type fileResult struct {
+	key     keys.Key
+	matches []*api.Match
+	cancel  func()
+	dropped bool // it is left to the next page, as are all after it
+}
+
+func (p *searchResults) add(k keys.Key, cancel func()) *fileResult {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	file := &fileResult{key: k, cancel: cancel, dropped: p.cut}
+	if p.files = append(p.files, file); p.cut {
+		cancel()
 	}
-	return response, nil
+	return file
+}
+
+func (p *searchResults) isCut() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.cut
+}
+
+// endWith drops the files after one that has grown large, and reports whether the page still wants that one.
+func (p *searchResults) endWith(large *fileResult) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	from := slices.Index(p.files, large)
+	if !p.small {
+		from++
+	}
+	for _, file := range p.files[from:] {
+		file.dropped = true
+		file.cancel()
+	}
+	p.cut = true
+	return !large.dropped
+}
+
+func (p *searchResults) unlessDropped(file *fileResult, err error) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if file.dropped {
+		return nil
+	}
+	return err
+}
+
+// response is for when every search has ended. Next is where the scan stopped, if it did.
+func (p *searchResults) response(next keys.Key) *peerpb.Response {
+	response := &peerpb.Response{Next: []byte(next)}
+	for _, file := range p.files {
+		if file.dropped {
+			response.Next = []byte(file.key)
+			break
+		}
+		response.Matches = append(response.Matches, file.matches...)
+	}
+	return response
 }
 
 // searched is as much of a version as m looks at.
@@ -102,7 +173,23 @@ func (s *Server) searched(ctx context.Context, reader *mvcc.Reader, m *api.Match
 }
 
 func (s *Server) matches(ctx context.Context, m *api.Matcher, k keys.Key, kind api.Kind, content *api.Content) ([]*api.Match, error) {
-	return m.Matches(ctx, k.Path(), kind, content, func(c *api.Chunk) ([]byte, error) { return s.router.GetChunk(ctx, c.Hash) })
+	return s.matchesIf(ctx, m, k, kind, content, func() bool { return true })
+}
+
+// matchesIf searches one file. If the result grows large it goes on only if that is still wanted, and only in a turn.
+func (s *Server) matchesIf(ctx context.Context, m *api.Matcher, k keys.Key, kind api.Kind, content *api.Content, wanted func() bool) ([]*api.Match, error) {
+	var leave func()
+	matches, err := m.MatchesIfRoom(ctx, k.Path(), kind, content, func(c *api.Chunk) ([]byte, error) { return s.router.GetChunk(ctx, c.Hash) }, func() (err error) {
+		if !wanted() {
+			return context.Canceled
+		}
+		leave, err = s.largeResults.Take(ctx)
+		return err
+	})
+	if leave != nil {
+		leave()
+	}
+	return matches, err
 }
 
 func (s *Server) patched(ctx context.Context, content *api.Content, patches *api.Patches) (*api.Content, error) {

@@ -91,6 +91,8 @@ type Server struct {
 
 	// Long searches, and long runs of swaps, take turns on some of the cores and leave the rest to everything else.
 	searching, swapping turns
+	// largeResults is for searches of files with megabytes of matches.
+	largeResults admission.Turns
 	// matcherBytes is the weight of the compiled queries that validations are keeping.
 	matcherBytes atomic.Int64
 	// Each fold holds a part of a file in memory.
@@ -113,6 +115,7 @@ func NewServer(ctx context.Context, host *replication.Host, r *router.Router, sp
 	s := &Server{host: host, router: r, space: space, clock: clock, settler: newSettler(ctx, r), assembler: newAssembler(r), hub: notice.NewHub(), log: host.Log}
 	s.searching, s.swapping = make(turns, (3*runtime.GOMAXPROCS(0)+1)/4), make(turns, (runtime.GOMAXPROCS(0)+3)/4)
 	s.folds = make(turns, foldsAtOnce)
+	s.largeResults = admission.NewTurns(4)
 	s.oracle = oracle.New(ctx, ceiling{s}, wall)
 	return s
 }
@@ -192,7 +195,7 @@ func (s *Server) serve(ctx context.Context, r replica, span keys.Span, request *
 	case *peerpb.Request_Census:
 		return s.census(ctx, r, span, op.Census)
 	case *peerpb.Request_Search:
-		return s.search(ctx, r, span, op.Search)
+		return s.search(ctx, r, span, op.Search, request.Small)
 	case *peerpb.Request_Chronicle:
 		return s.chronicle(ctx, r, span, op.Chronicle)
 	case *peerpb.Request_Recall:

@@ -1,0 +1,20 @@
+package admission
+
+import (
+	"context"
+	"time"
+
+	"github.com/kestrel-works/mews/internal/service/account"
+)
+
+// Turns bounds how many large results are being made at once. Nobody knows the size of
+// a result beforehand, so work starts without a turn, and takes one once it has grown large.
+type Turns struct{ gate *gate }
+
+// NewTurns returns n turns, of which one identity gets half at most.
+func NewTurns(n int) Turns { return Turns{newGate(n, n, 16<<10, nil)} }
+
+// Take waits for a turn, and returns the function that ends it.
+func (t Turns) Take(ctx context.Context) (leave func(), err error) {
+	return t.gate.enter(ctx, ticket{identity: account.Of(ctx), weight: 1, shared: true, patience: longestTurn, retryAfter: time.Second})
+}
