@@ -5,6 +5,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kestrel-works/mews/internal/service/account"
+	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/oracle"
 	"github.com/kestrel-works/mews/internal/service/router"
 )
@@ -20,3 +22,18 @@ func (n *Node) Sweep(ctx context.Context) error { return n.steward.Sweep(ctx) }
 
 // Router is the node's way to the shards.
 func (n *Node) Router() *router.Router { return n.gateway.Router }
+
+// TakeAllTurns keeps the node from making any large reply, until release is called.
+func (n *Node) TakeAllTurns(ctx context.Context) (release func()) {
+	var holds []*admission.Hold
+	for _, identity := range []string{"a", "b", "c", "d"} {
+		ctx, hold, _ := n.admission.Arrive(account.With(ctx, identity, n.meter.Limited), func(error) {}, false)
+		_ = hold.TakeTurn(ctx)
+		holds = append(holds, hold)
+	}
+	return func() {
+		for _, hold := range holds {
+			hold.Close()
+		}
+	}
+}

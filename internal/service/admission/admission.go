@@ -39,6 +39,7 @@ type Control struct {
 	handshake           sync.Mutex
 	// Replicas may make a scan wait for its identity's share, so scans must not hold places that plain reads need.
 	reads, scans, commits, bulk, large *gate
+	largeReplies                       Turns
 }
 
 // New sizes the gates for this machine.
@@ -53,7 +54,8 @@ func New() *Control {
 		CPU:     newCPU(cores),
 		memory:  memory{free: sharedBytes, held: map[string]int{}, uploads: map[string]*upload{}},
 
-		adminMemory: memory{free: adminBytes, held: map[string]int{}, uploads: map[string]*upload{}},
+		largeReplies: NewTurns(4),
+		adminMemory:  memory{free: adminBytes, held: map[string]int{}, uploads: map[string]*upload{}},
 	}
 	c.commits.lends, c.bulk.lends = true, true
 	return c
@@ -93,7 +95,7 @@ func (c *Control) Admit(ctx context.Context, request any) (done func(), err erro
 		}
 	case *api.GetChunkRequest, *api.LogRequest:
 		g, t.weight, t.heavy = c.scans, 8, true
-	case *api.WatchRequest: // it spends its time waiting, so it takes no place at a gate
+	case *api.WatchRequest: // it spends its time waiting, so it takes no place at a gate, but only a turn for a large page
 		return func() {}, c.CPU.await(ctx)
 	case *api.SearchRequest:
 		g, t = c.bulk, bulkTicket(32)

@@ -53,6 +53,7 @@ type Hold struct {
 	paced atomic.Bool
 	// overdue says that the request is a large one, and has had its fair turn.
 	overdue atomic.Bool
+	hasTurn atomic.Bool
 
 	// The memory's lock guards these.
 	bytes  int

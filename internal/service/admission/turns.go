@@ -18,3 +18,19 @@ func NewTurns(n int) Turns { return Turns{newGate(n, n, 16<<10, nil)} }
 func (t Turns) Take(ctx context.Context) (leave func(), err error) {
 	return t.gate.enter(ctx, ticket{identity: account.Of(ctx), weight: 1, shared: true, patience: longestTurn, retryAfter: time.Second})
 }
+
+// TakeTurn waits until the call may make a large reply. The turn lasts until [Hold.Keep].
+func (h *Hold) TakeTurn(ctx context.Context) error {
+	if err := h.control.CPU.await(ctx); err != nil {
+		return err
+	}
+	leave, err := h.control.largeReplies.Take(ctx)
+	if err == nil {
+		h.hasTurn.Store(true)
+		h.keepTurn(func() { h.hasTurn.Store(false); leave() })
+	}
+	return err
+}
+
+// HasTurn reports whether the call may make a large reply.
+func (h *Hold) HasTurn() bool { return h.hasTurn.Load() }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -64,6 +65,7 @@ func (g *Gateway) awaitCommits(ctx context.Context, p workspace.Path, c *peerpb.
 		if time.Sleep(time.Duration(shards-1) * time.Millisecond); len(response.Commits) > 0 || time.Now().After(end) {
 			return response, nil // having slept, so that a watcher of many shards asks them less often
 		}
+		admission.HoldOf(ctx).Keep(0) // it holds nothing, and no turn, while it waits
 		wait := time.Until(end)
 		c = &peerpb.Chronicle{After: response.Through, FromFloor: c.FromFloor}
 		if response.Through < uint64(now) {
@@ -96,6 +98,16 @@ func (g *Gateway) chronicle(ctx context.Context, p workspace.Path, c *peerpb.Chr
 
 // gather asks each shard that has any of p for its parts of commits, and for how far it got.
 func (g *Gateway) gather(ctx context.Context, p workspace.Path, c *peerpb.Chronicle) (parts []*api.Commit, reaches []uint64, err error) {
+	err = g.inTurnIfLarge(ctx, func(ask asker) (err error) {
+		if parts, reaches, err = g.gatherWith(ctx, ask, p, c); err != nil {
+			parts = nil // or they would be held while it waits
+		}
+		return err
+	})
+	return parts, reaches, err
+}
+
+func (g *Gateway) gatherWith(ctx context.Context, ask asker, p workspace.Path, c *peerpb.Chronicle) (parts []*api.Commit, reaches []uint64, err error) {
 	spans := []keys.Span{keys.Subtree(p)}
 	if p != workspace.Root {
 		spans = append(spans, keys.Entry(p).Only())
@@ -104,7 +116,7 @@ func (g *Gateway) gather(ctx context.Context, p workspace.Path, c *peerpb.Chroni
 	err = router.Scatter(ctx, g.Router, spans, func(s keys.Span) keys.Span { return s }, func(ctx context.Context, shard keys.Span, spans []keys.Span) error {
 		var answers []*peerpb.Response // kept back until all have come, since a split has them asked for again
 		for _, span := range spans {
-			answer, err := g.Router.Send(ctx, span.Clip(shard), &peerpb.Request{Op: &peerpb.Request_Chronicle{Chronicle: c}})
+			answer, err := ask(ctx, span.Clip(shard), &peerpb.Request{Op: &peerpb.Request_Chronicle{Chronicle: c}})
 			if err != nil {
 				return err
 			}
@@ -143,6 +155,10 @@ func joined(parts []*api.Commit, limit int) (commits []*api.Commit, more bool) {
 }
 
 func (g *Gateway) addMessages(ctx context.Context, commits []*api.Commit) error {
+	return g.inTurnIfLarge(ctx, func(ask asker) error { return g.addMessagesWith(ctx, ask, commits) })
+}
+
+func (g *Gateway) addMessagesWith(ctx context.Context, ask asker, commits []*api.Commit) error {
 	txnOf := func(c *api.Commit) workspace.TxnID {
 		id, _ := workspace.ParseTxnID(c.Txn) // a replica wrote it
 		return id
@@ -154,7 +170,7 @@ func (g *Gateway) addMessages(ctx context.Context, commits []*api.Commit) error 
 			id := txnOf(c)
 			recall.Txns = append(recall.Txns, id[:])
 		}
-		response, err := g.Router.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Recall{Recall: recall}})
+		response, err := ask(ctx, span, &peerpb.Request{Op: &peerpb.Request_Recall{Recall: recall}})
 		for i, record := range response.GetOutcomes() {
 			c, d := commits[i], record.GetDecision()
 			// Earlier versions stored any bytes, which JSON cannot carry.

@@ -9,3 +9,6 @@ func (r *Request) Sheddable() bool {
 	}
 	return false
 }
+
+// SmallBytes is about the most memory that the answer to a small Chronicle or Recall takes.
+const SmallBytes = 512 << 10

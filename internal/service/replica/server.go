@@ -197,9 +197,9 @@ func (s *Server) serve(ctx context.Context, r replica, span keys.Span, request *
 	case *peerpb.Request_Search:
 		return s.search(ctx, r, span, op.Search, request.Small)
 	case *peerpb.Request_Chronicle:
-		return s.chronicle(ctx, r, span, op.Chronicle)
+		return s.chronicle(ctx, r, span, op.Chronicle, request.Small)
 	case *peerpb.Request_Recall:
-		return s.recall(ctx, r, span, op.Recall)
+		return s.recall(ctx, r, span, op.Recall, request.Small)
 	case *peerpb.Request_MapSince:
 		if len(r.group.Awaits()) > 0 { // it may be waiting for a node that a newer map says is lost
 			return nil, replication.ErrElsewhere

@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"errors"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kestrel-works/mews/api"
@@ -13,6 +15,15 @@ const (
 	keysPerChange   = 16 // what describing one costs, against passing over one
 	chronicleBudget = 5000 * keysPerChange
 )
+
+// ErrTooManyChanges ends a chronicle that is over the limit of [Reader.LimitChanges].
+var ErrTooManyChanges = errors.New("too many changes")
+
+// LimitChanges bounds the memory of the changes that Chronicle and Newest describe. Otherwise one commit can take tens of megabytes.
+func (r *Reader) LimitChanges(bytes int) { r.describable = bytes }
+
+// ChangeBytes is about what a described change takes, beside its path.
+const ChangeBytes = 128
 
 // Chronicle is the commits that changed span in (after, until], in order. If they are
 // many it stops early, between two commits, and through says where.
@@ -86,6 +97,9 @@ func (r *Reader) describe(span keys.Span, it *pebble.Iterator) (_ *api.Commit, c
 		k := keys.Key(key)
 		if !span.Contains(k) {
 			continue
+		}
+		if r.describable -= ChangeBytes + len(k); r.describable < 0 {
+			return nil, 0, ErrTooManyChanges
 		}
 		after, err := r.Get(k, workspace.Timestamp(commit.At))
 		if err != nil {

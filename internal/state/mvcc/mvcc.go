@@ -22,6 +22,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -66,12 +67,14 @@ func (v Version) Shape() *api.Entry {
 type Reader struct {
 	it    *pebble.Iterator
 	shard keys.ShardID
+	// describable is how many more bytes of changes it may describe. See LimitChanges.
+	describable int
 }
 
 // Open starts reading a shard's versions.
 func Open(db pebble.Reader, shard keys.ShardID) (*Reader, error) {
 	it, err := db.NewIter(nil)
-	return &Reader{it, shard}, err
+	return &Reader{it: it, shard: shard, describable: math.MaxInt}, err
 }
 
 // Close lets go of the store.

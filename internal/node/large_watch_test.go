@@ -1,0 +1,58 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+)
+
+func TestOnlyALargePageOfHistoryWaitsForATurn(t *testing.T) {
+	t.Parallel()
+	const files, messages = 4000, 12
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1})
+	cl, mews := c.Client(), rawClient(t, c)
+	commit := func(dir, message string, files int) {
+		tx, err := cl.Begin(t.Context())
+		must(t, err)
+		for i := range files {
+			must(t, tx.WriteFile(fmt.Sprint(dir, "/", i), []byte(message[:1]), 0o644))
+		}
+		_, err = tx.Commit(message)
+		must(t, err)
+	}
+	commit("small", "one", 10)
+	commit("wide", "many", files)
+	for i := range messages {
+		commit("wordy", strings.Repeat(string(rune('a'+i)), 60<<10), 1)
+	}
+	watch := func(path string, patience time.Duration) ([]*api.Commit, error) {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		now, err := mews.Begin(t.Context(), &api.BeginRequest{})
+		must(t, err)
+		page, err := mews.Watch(ctx, &api.WatchRequest{Path: path, Until: now.Snapshot})
+		return page.GetCommits(), err
+	}
+
+	release := c.Node(0).TakeAllTurns(t.Context())
+	if commits, err := watch("small", time.Minute); err != nil || len(commits) != 1 {
+		t.Errorf("a small page has %d commits: %v", len(commits), err)
+	}
+	for _, path := range []string{"wide", "wordy"} {
+		if _, err := watch(path, time.Second); err == nil {
+			t.Errorf("the page for %s was made without a turn", path)
+		}
+	}
+	release()
+	if commits, err := watch("wide", time.Minute); err != nil || len(commits) != 1 || len(commits[0].Changes) != files+1 {
+		t.Errorf("the large commit is not whole: %v", err)
+	}
+	if commits, err := watch("wordy", time.Minute); err != nil || len(commits) != messages || len(commits[0].Message) != 60<<10 {
+		t.Errorf("the messages are not whole: %v", err)
+	}
+}
