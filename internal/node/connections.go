@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,33 @@ func mostConnections() int {
 	return int(min(files.Cur/4*3, most))
 }
 
+// mostCostly bounds the connections that can make a node hold much that nobody is charged for: those of
+// strangers, with their handshakes, and those that speak HTTP/1, with the headers of their next request.
+const mostCostly = 4 << 10 // at up to 150 KiB each
+
+// longestHandshake is several times what TLS needs. Left to itself, it would buffer a message of 256 KiB.
+const longestHandshake = 24 << 10
+
+var errLongHandshake = errors.New("the TLS handshake is too long")
+
+// A handshakeConn fails once it has read too much, until the handshake is done.
+type handshakeConn struct {
+	net.Conn
+	left int
+	done bool
+}
+
+func (c *handshakeConn) Read(b []byte) (int, error) {
+	if c.done {
+		return c.Conn.Read(b)
+	} else if c.left <= 0 {
+		return 0, errLongHandshake
+	}
+	n, err := c.Conn.Read(b[:min(len(b), c.left)])
+	c.left -= n
+	return n, err
+}
+
 func newConnections(limit int, limited account.Recorder) *connections {
 	return &connections{limit: limit, limited: limited, byOwner: map[string]map[*countedConn]struct{}{}}
 }
@@ -45,6 +73,9 @@ type countedConn struct {
 	// identified says that it has its final owner.
 	identified atomic.Bool
 	owner      string // guarded by the lock of all; empty once it is no longer counted
+	// costly, if set, counts the same connection among the costly ones. Unless it speaks HTTP/1, that ends once it is identified.
+	costly *countedConn
+	http   bool
 }
 
 // admit counts a new connection, and closes another if that makes too many.
@@ -109,6 +140,11 @@ func (all *connections) assign(c *countedConn, owner string) {
 func (c *countedConn) identify(identity string) {
 	if c.identified.Load() || c.identified.Swap(true) {
 		return
+	}
+	if c.costly != nil && c.http {
+		c.costly.identify(identity)
+	} else if c.costly != nil {
+		c.costly.identify("")
 	}
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()

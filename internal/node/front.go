@@ -30,9 +30,9 @@ type front struct {
 	direct      *directCalls
 }
 
-// maxHeaderBytes bounds what a node reads of a call before it knows whose that is. One gRPC
+// maxHeaderBytes bounds what a node reads of a call before it knows whose that is. Short headers take ten times their size. One gRPC
 // connection carries thousands of calls, so the headers of each must fit in what any call is charged.
-const maxHeaderBytes, maxGRPCHeaderBytes = 64 << 10, 8 << 10
+const maxHeaderBytes, maxGRPCHeaderBytes = 8 << 10, 8 << 10
 
 // clientWindow is how much a client may send on a stream before the node has asked for it, and so has charged for it.
 const clientWindow = 64 << 10

@@ -17,7 +17,7 @@ import (
 // they open. gRPC then runs on its own transport, which is far cheaper than net/http's.
 type port struct {
 	listener                              net.Listener
-	connections                           *connections
+	connections, costly                   *connections
 	secure                                *tls.Config // nil on an open node
 	grpc, peers, lines, wires, mesh, http *lane
 	ctx                                   context.Context
@@ -25,7 +25,7 @@ type port struct {
 }
 
 func share(listener net.Listener, secure *tls.Config, all *connections) *port {
-	p := &port{listener: listener, connections: all, secure: secure}
+	p := &port{listener: listener, connections: all, costly: newConnections(mostCostly, all.limited), secure: secure}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	newLane := func() *lane { return &lane{p, make(chan net.Conn)} }
 	p.grpc, p.peers, p.lines, p.wires, p.mesh, p.http = newLane(), newLane(), newLane(), newLane(), newLane(), newLane()
@@ -47,7 +47,10 @@ func (p *port) accept() {
 			time.Sleep(50 * time.Millisecond) // out of descriptors, most likely
 			continue
 		}
-		go p.deal(p.connections.admit(conn))
+		costly := p.costly.admit(conn)
+		counted := p.connections.admit(costly)
+		counted.costly = costly
+		go p.deal(counted)
 	}
 }
 
@@ -58,7 +61,9 @@ func (p *port) deal(raw *countedConn) {
 	_ = raw.SetDeadline(time.Now().Add(10 * time.Second))
 	conn, err := reopen(raw, len(http2))
 	if err == nil && conn.opening[0] == tlsHello && p.secure != nil {
-		secured := tls.Server(conn, p.secure)
+		opening := &handshakeConn{Conn: conn, left: longestHandshake}
+		secured := tls.Server(opening, p.secure)
+		opening.done = secured.HandshakeContext(p.ctx) == nil // if not, the next read says why
 		if conn, err = reopen(secured, len(http2)); len(secured.ConnectionState().PeerCertificates) > 0 {
 			conn.from.trust = fellow // only a node is asked for a certificate, and the handshake has checked it
 			raw.identify("")
@@ -83,6 +88,9 @@ func (p *port) deal(raw *countedConn) {
 		to = p.wires
 	case mesh.Opening:
 		to = p.mesh
+	}
+	if raw.http = to == p.http; !raw.http && p.secure == nil {
+		raw.costly.identify("") // an open node has no strangers, and cannot tell its peers from them
 	}
 	select {
 	case to.conns <- conn:
