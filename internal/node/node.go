@@ -247,7 +247,7 @@ func (n *Node) refuseOldCopy() error {
 func (n *Node) wire() {
 	c, db := n.config, n.store.DB
 	n.host = replication.NewHost(replication.Config{
-		DB: db, DBOptions: n.store.options, Scratch: c.World.Disk.PathJoin(c.Dir, "incoming"), Witness: witness(c.World.Memory),
+		DB: db, DBOptions: n.store.options, Scratch: c.World.Disk.PathJoin(c.Dir, "incoming"), Witness: witness(c.World.Memory, c.Log),
 		Peers: n.directory, Load: replica.Loader(db, shard.NewHeads(headBytes(c)), n.space), Fail: n.cancel, Log: c.Log,
 		Aside: n.space.Aside, AdmitSnapshot: n.space.AdmitSnapshot, Damaged: n.noteDamage,
 	})

@@ -194,7 +194,7 @@ func stopWhenFull(c Config) vfs.FS {
 }
 
 // witness is in Linux's shared memory. Elsewhere there is none.
-func witness(memory vfs.FS) replication.Witness {
+func witness(memory vfs.FS, log *slog.Logger) replication.Witness {
 	const shared = "/dev/shm"
 	if memory != nil {
 		return replication.Witness{FS: memory, Dir: "witness"}
@@ -202,5 +202,23 @@ func witness(memory vfs.FS) replication.Witness {
 	if info, err := os.Stat(shared); err != nil || !info.IsDir() {
 		return replication.Witness{}
 	}
-	return replication.Witness{FS: vfs.Default, Dir: fmt.Sprintf("%s/mews-%d", shared, os.Getuid())}
+	return witnessIn(fmt.Sprintf("%s/mews-%d", shared, os.Getuid()), os.Getuid(), log)
+}
+
+// witnessIn is none unless dir is a directory that only its user can write. Anyone may have made it
+// first, to forge a count, or to put a link in its place and have the node overwrite another file.
+func witnessIn(dir string, user int, log *slog.Logger) replication.Witness {
+	_ = os.Mkdir(dir, 0o700) // what matters is what is there now
+	info, err := os.Lstat(dir)
+	switch {
+	case err != nil:
+	case !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != user:
+		err = errors.New("it is not a directory of this user's")
+	case info.Mode()&0o022 != 0: // its counts go, since they will not be kept up
+		err = errors.Join(errors.New("others could write to it"), os.RemoveAll(dir))
+	default:
+		return replication.Witness{FS: vfs.Default, Dir: dir}
+	}
+	log.Warn("the count of synced writes cannot be kept, so after a restart this node will wait to hear from its peers", "dir", dir, "err", err)
+	return replication.Witness{}
 }

@@ -114,6 +114,7 @@ type roster struct {
 func NewHost(c Config) *Host {
 	const concurrentSnapshots = 2
 	h := &Host{Config: c, sending: make(chan struct{}, concurrentSnapshots), receiving: make(chan struct{}, concurrentSnapshots)}
+	h.Witness.log = h.Log
 	if h.Aside == nil {
 		h.Aside = func() bool { return false }
 	}

@@ -1,8 +1,11 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,6 +24,8 @@ type Witness struct {
 	FS  vfs.FS // nil if there is no such memory
 	Dir string
 
+	log  *slog.Logger
+	path string
 	file vfs.File
 }
 
@@ -48,12 +53,13 @@ func (w *Witness) open(name string) (*replpb.Tally, error) {
 	if w.FS == nil {
 		return seen, nil
 	}
+	w.path = w.FS.PathJoin(w.Dir, name)
 	err := w.FS.MkdirAll(w.Dir, 0o700)
 	if err == nil {
-		w.file, err = w.FS.OpenReadWrite(w.FS.PathJoin(w.Dir, name), vfs.WriteCategoryUnspecified)
+		w.file, err = w.FS.OpenReadWrite(w.path, vfs.WriteCategoryUnspecified)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("opening the count of synced writes: %w", err)
+		return seen, w.doWithout(err)
 	}
 	if _, err := fmt.Fscanf(w.file, tallyFormat, &seen.Run, &seen.Syncs); err != nil {
 		return new(replpb.Tally), nil
@@ -65,8 +71,23 @@ func (w *Witness) record(t *replpb.Tally) error {
 	if w.file == nil {
 		return nil
 	}
-	_, err := w.file.WriteAt(fmt.Appendf(nil, tallyFormat, t.Run, t.Syncs), 0)
-	return err
+	if _, err := w.file.WriteAt(fmt.Appendf(nil, tallyFormat, t.Run, t.Syncs), 0); err != nil {
+		return w.doWithout(err)
+	}
+	return nil
+}
+
+// doWithout goes on with no witness. It fails only if an old count is left, which could later vouch for an old disk.
+func (w *Witness) doWithout(reason error) error {
+	w.close()
+	w.file = nil
+	if err := w.FS.Remove(w.path); err != nil {
+		if _, statErr := w.FS.Stat(w.path); !errors.Is(statErr, os.ErrNotExist) {
+			return fmt.Errorf("the count of synced writes cannot be kept (%w), nor removed: %w", reason, err)
+		}
+	}
+	w.log.Warn("the count of synced writes cannot be kept, so after a restart this node will wait to hear from its peers", "err", reason)
+	return nil
 }
 
 func (w *Witness) close() {
