@@ -124,7 +124,7 @@ func (g *Group) stopIfBroken() {
 func (g *Group) handle(ready raft.Ready) {
 	newTerm := ready.HardState != nil && ready.GetTerm() != g.term
 	if newTerm {
-		g.term = ready.GetTerm()
+		g.term, g.undecided = ready.GetTerm(), 0
 	}
 	if ready.SoftState != nil {
 		g.leader.Store(ready.Lead)

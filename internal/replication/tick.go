@@ -26,6 +26,8 @@ type ticking struct {
 	// orphaned counts the ticks without a leader, and orphanedIn is the last leader's term.
 	orphaned   int
 	orphanedIn uint64
+	// undecided counts the ticks without a leader in this term.
+	undecided int
 	// favourite: its node led the shard from which this one has just been split.
 	favourite bool
 	// unheard counts the ticks since a leader last treated it as a member. To answer its reads is not that.
@@ -138,6 +140,7 @@ func (g *Group) candidateSeen(candidate statepb.ReplicaID) {
 
 // tickOrphan does not wait out an election timeout, because the leader is known
 // to be gone. The voters stand in turn, until one of them starts a new term.
+// If that term finds no leader, they begin again.
 func (g *Group) tickOrphan() {
 	const ticksPerTurn = 2
 	g.abandonReads()
@@ -145,13 +148,24 @@ func (g *Group) tickOrphan() {
 	g.raft.Tick()
 	standing := slices.DeleteFunc(slices.Clone(g.Descriptor().Electors()), func(id statepb.ReplicaID) bool { return !g.answers(id) })
 	slices.Sort(standing)
-	if turn := slices.Index(standing, g.self); turn >= 0 && g.term == g.orphanedIn && g.Machine() != nil {
+	if turn := slices.Index(standing, g.self); turn >= 0 && g.undecided >= g.timeToWin() && g.Machine() != nil {
 		turn = (turn + int(g.id%64)) % len(standing) // so that one node does not win them all
 		if g.favourite || g.orphaned%(ticksPerTurn*len(standing)) == ticksPerTurn*turn {
 			_ = g.raft.Campaign()
 		}
 	}
 	g.orphaned++
+	g.undecided++
 	g.favourite = g.favourite && g.orphaned < electionTicks
 	g.doubtAgainIfStuck()
+}
+
+// timeToWin is how many ticks this term's candidate is left alone. It doubles with
+// each term that is lost, or on slow disks no election would ever be finished.
+func (g *Group) timeToWin() int {
+	const first, mostDoublings = 3, 8
+	if g.term <= g.orphanedIn {
+		return 0
+	}
+	return first << min(g.term-g.orphanedIn-1, mostDoublings)
 }
