@@ -33,7 +33,7 @@ type Node struct {
 	Status *api.NodeStatus
 	// Up is false for a node that stands aside or whose disk has stalled, since it is of no more use to its shards than one that is down.
 	Up bool
-	// Dead is for the caller to set, on a node that has been down for too long to wait for.
+	// Dead is for the caller to set, on a node that has been down for too long to wait for. One that keeps crashing may be Up too.
 	Dead   bool
 	Shards []*Shard
 
@@ -184,7 +184,7 @@ func (c *Cluster) Only(keep func(*Shard) bool) *Cluster {
 func (n *Node) leaving() bool { return n.Lost || n.Draining }
 
 // open reports whether n may be given a replica.
-func (n *Node) open() bool { return n.Up && !n.leaving() && n.Status.GetDamage() == "" }
+func (n *Node) open() bool { return n.Up && !n.Dead && !n.leaving() && n.Status.GetDamage() == "" }
 
 // wanted is how many replicas a shard should have, and the most that one zone may.
 func (c *Cluster) wanted(span keys.Span) (replicas, perZone int) {
@@ -192,11 +192,14 @@ func (c *Cluster) wanted(span keys.Span) (replicas, perZone int) {
 	if span == keys.System && c.room(max(limit(5), 2)) >= 5 {
 		return 5, max(limit(5), 2)
 	}
-	perZone = limit(c.replicas)
-	if c.replicas == 5 {
-		perZone = max(perZone, 2)
+	replicas = c.replicas
+	if replicas == 5 {
+		if perZone = max(limit(5), 2); c.room(perZone) >= 5 {
+			return 5, perZone
+		}
+		replicas = 3 // of four, a zone would have half
 	}
-	return min(c.replicas, c.room(perZone)), perZone
+	return min(replicas, c.room(limit(replicas))), limit(replicas)
 }
 
 // room is how many replicas of one shard the nodes that are staying could hold.
@@ -246,6 +249,8 @@ func (c *Cluster) Advice() (advice []string) {
 	}
 	if len(c.zones) < 3 && !c.single {
 		advice = append(advice, fmt.Sprintf("The nodes are in %d zones, so the loss of one can stop the cluster. Start nodes in three.", len(c.zones)))
+	} else if replicas, _ := c.wanted(keys.Tree); c.replicas == 5 && replicas < 5 && !c.single {
+		advice = append(advice, "There is room for three replicas of a shard, not five, since a zone may have only two. Add nodes to the smaller zones.")
 	}
 	return advice
 }

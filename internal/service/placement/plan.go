@@ -143,12 +143,32 @@ func (c *Cluster) repairs() (orders []Order) {
 			stays := slices.MinFunc(unwanted, func(a, b *Node) int { return cmp.Compare(inZone(nodes, a.Zone), inZone(nodes, b.Zone)) })
 			nodes, unwanted = append(nodes, stays), slices.DeleteFunc(unwanted, func(n *Node) bool { return n == stays })
 		}
+		if len(s.Nodes) == 4 {
+			nodes = s.oneToAZone(nodes)
+		}
 		changed := len(nodes) != len(s.Nodes) || slices.ContainsFunc(nodes, func(n *Node) bool { return !slices.Contains(s.Nodes, n) })
 		if changed && nodes[0].Up && !s.weakenedBy(nodes, replicas) {
 			orders = append(orders, s.move(nodes, "repair"))
 		}
 	}
 	return orders
+}
+
+// oneToAZone is for a shard that has four voters, and is to stay on them for want of a fifth. If they are in
+// three zones, the loss of one stops it, and it is better off with three. The first of nodes always stays.
+func (s *Shard) oneToAZone(nodes []*Node) []*Node {
+	var three []*Node
+	for _, n := range nodes {
+		if !slices.Contains(s.Nodes, n) {
+			return nodes
+		} else if inZone(three, n.Zone) == 0 {
+			three = append(three, n)
+		}
+	}
+	if len(three) != 3 {
+		return nodes
+	}
+	return three
 }
 
 // weakenedBy reports whether changing the number of voters to that of nodes would leave s easier to stop.

@@ -51,9 +51,9 @@ func (s *Steward) Run(ctx context.Context) {
 // A term is one stretch in office.
 type term struct {
 	*Steward
-	work      sync.WaitGroup
-	downSince map[statepb.NodeID]time.Time
-	changed   map[uint64]change
+	work    sync.WaitGroup
+	outages map[statepb.NodeID]*outages
+	changed map[uint64]change
 
 	mu       sync.Mutex
 	underWay map[uint64]*errand
@@ -71,8 +71,12 @@ type errand struct {
 	cancel context.CancelFunc
 }
 
+func (s *Steward) newTerm() *term {
+	return &term{Steward: s, outages: map[statepb.NodeID]*outages{}, changed: map[uint64]change{}, underWay: map[uint64]*errand{}}
+}
+
 func (s *Steward) serveTerm(ctx context.Context) {
-	t := &term{Steward: s, downSince: map[statepb.NodeID]time.Time{}, changed: map[uint64]change{}, underWay: map[uint64]*errand{}}
+	t := s.newTerm()
 	ctx, cancel := context.WithCancel(ctx)
 	defer t.work.Wait()
 	defer cancel()
@@ -115,7 +119,7 @@ func (t *term) round(ctx context.Context) (busy bool) {
 	for _, order := range orders {
 		t.start(ctx, order)
 	}
-	return len(orders)+len(underWay) > 0 || slices.ContainsFunc(cluster.Nodes, func(n *placement.Node) bool { return !n.Up && !n.Lost })
+	return len(orders)+len(underWay) > 0 || slices.ContainsFunc(cluster.Nodes, func(n *placement.Node) bool { return t.outages[n.Id] != nil && !n.Lost })
 }
 
 // planAround is what to start besides the errands. It cancels those that can no longer succeed.
@@ -148,19 +152,7 @@ func planAround(c *placement.Cluster, underWay []*errand) []placement.Order {
 func (t *term) recall(c *placement.Cluster) {
 	now, repairAfter := time.Now(), time.Duration(t.Router.Directory.Settings().RepairAfterMs)*time.Millisecond
 	for _, n := range c.Nodes {
-		if since, down := t.downSince[n.Id]; n.Up {
-			if down {
-				t.Log.Info("a node is back", "peer", n.Name, "after", now.Sub(since).Round(time.Second))
-			}
-			delete(t.downSince, n.Id)
-		} else if down {
-			n.Dead = now.Sub(since) >= repairAfter
-		} else {
-			t.downSince[n.Id] = now
-			if !n.Lost && !n.Status.GetStandingAside() {
-				t.Log.Warn("a node does not answer", "peer", n.Name)
-			}
-		}
+		n.Dead = t.givenUp(n, now, repairAfter)
 	}
 	for _, s := range c.Shards {
 		if t.changed[s.Id].generation != s.Generation {
