@@ -35,6 +35,7 @@ func (a *attempt) serveGit(first workspace.TxnID) {
 	a.git = repo.New(repo.Options{
 		Client: a.conn, Top: workspace.Path(a.dir), Author: a.who(), Began: a.mount.Txn().Snapshot(), Unignored: a.mount.Unignored,
 		Archive: filepath.Join(home, "unlanded", first.String()+".tar"),
+		Track:   a.mount.Exempt,
 		Txn:     func(from control.Caller) (*client.Txn, error) { return a.mount.TxnFor(from.PID), a.mount.Flush() },
 	})
 	history := past.New(past.Source{
@@ -52,8 +53,8 @@ func (a *attempt) serveGit(first workspace.TxnID) {
 
 // noteUnlanded tells of the work that git holds outside the work tree, which ends with the mount.
 func (a *attempt) noteUnlanded(ctx context.Context) {
-	what, _ := a.git.Unlanded(ctx) // if that fails, the archive is as it was after the last git command
+	held, dropped, _ := a.git.Unlanded(ctx) // if that fails, the archive is as it was after the last git command
 	if _, err := os.Stat(a.git.Archive); !errors.Is(err, os.ErrNotExist) {
-		a.notef("mews: git held work that was not in the work tree, and so has not landed. Its files are kept for 30 days in %s\n%s", a.git.Archive, what)
+		a.notef("mews: git held work that was not in the work tree, and so has not landed. Its files are kept for 30 days in %s\n%s", a.git.Archive, strings.Trim(held+"\n"+dropped, "\n"))
 	}
 }

@@ -228,7 +228,7 @@ func (pl *Plan) Remove(p workspace.Path, all bool) error {
 
 func (pl *Plan) checkEmpty(dir workspace.Path) error {
 	for c := range pl.staged.Children(dir) {
-		if c.Op != Remove && !c.OnlySwaps() {
+		if c.Op != Remove && !c.OnlySwaps() && (!c.Path.IsHistory() || c.Kind != workspace.File) {
 			return errNotEmpty
 		}
 	}

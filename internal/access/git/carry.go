@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-works/mews/internal/access/git/mini"
 	"github.com/kestrel-works/mews/internal/access/git/repo"
 	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // carryBack does in the mount what git has done in the miniature. Files are written through the
@@ -34,13 +35,17 @@ func (s *session) carryBack(m *miniature) error {
 	if err := s.verify(m.work, edits); err != nil {
 		return err
 	}
+	state.Displaced = s.displaced(m, &state, work)
 	state.Note(m.slice.Base, work.Over(m.slice.Base))
 	for _, f := range state.Under {
 		if repo.IsStandIn(f) {
 			return unchanged("git in a mews mount does that only to files that are named one by one")
 		}
 	}
-	write := func() error { return s.write(m, edits) }
+	if err := state.Check(); err != nil {
+		return unchanged(err.Error())
+	}
+	write := func() error { return s.write(m, edits, m.slice.Base.With(state.Index)) }
 	if s.Name == "mv" {
 		write = func() error { return s.rename(m) }
 	}
@@ -55,6 +60,22 @@ func (s *session) carryBack(m *miniature) error {
 		return fmt.Errorf(`%w: somebody else has changed it, and git may not write over what you have not seen; see "mews check"`, err)
 	}
 	return err
+}
+
+// displaced adds to [repo.State.Displaced] what this command has left out of the work tree.
+func (s *session) displaced(m *miniature, state *repo.State, work mini.Files) mini.Files {
+	files := m.slice.Displaced.With()
+	for p, f := range state.Head() {
+		if s.takesFiles() && !work[p].Equal(m.work[p]) {
+			files[p] = f
+		}
+	}
+	for p, f := range state.Index {
+		if s.has("--chmod") && work[p].Exists() && work[p].Mode != f.Mode {
+			files[p] = f
+		}
+	}
+	return files
 }
 
 // A differsError names a file that is not as it was in the slice.
@@ -101,7 +122,7 @@ func holds(name string, want mini.File) (bool, error) {
 	return f.Equal(want), err
 }
 
-func (s *session) write(m *miniature, edits mini.Files) error {
+func (s *session) write(m *miniature, edits, index mini.Files) error {
 	dirs := slices.Clone(m.slice.Dirs)
 	for p, f := range edits {
 		if was := m.work[p]; was.Exists() && (!f.Exists() || was.Mode == filemode.Symlink || f.Mode == filemode.Symlink) {
@@ -112,10 +133,68 @@ func (s *session) write(m *miniature, edits mini.Files) error {
 		}
 	}
 	s.prune(m, dirs)
-	for _, p := range slices.Sorted(maps.Keys(edits.With())) {
-		if err := writeFile(filepath.Join(s.Top, p), edits[p]); err != nil {
+	files, rules := edits.With(), mini.Files{}
+	histories, err := s.findHistories(files)
+	for p, f := range files {
+		if name := path.Base(p); name == ".gitignore" || name == ".mewsignore" { // first, since they bear on the rest
+			rules[p] = f
+			delete(files, p)
+		}
+	}
+	for _, files := range []mini.Files{rules, files} {
+		if err == nil {
+			err = s.writeFiles(m, files, index)
+		}
+	}
+	for dir, source := range histories {
+		if err == nil {
+			err = s.restoreHistory(dir, source)
+		}
+	}
+	return err
+}
+
+// writeFiles sees to it that those which git tracks will land, even where an ignore rule matches a new one.
+func (s *session) writeFiles(m *miniature, files, index mini.Files) error {
+	paths, stash := slices.Sorted(maps.Keys(files)), stashNamed(m.slice, s.restoresFrom)
+	made := slices.DeleteFunc(slices.Clone(paths), func(p string) bool {
+		isTracked := index[p].Exists() || s.takesFiles() || stash != nil && stash.Work[p].Exists()
+		return m.work[p].Exists() && m.work[p].Mode != filemode.Symlink && files[p].Mode != filemode.Symlink || !isTracked
+	})
+	if len(made) > 0 {
+		if err := repo.Track(s.Top, made); err != nil {
 			return err
 		}
+	}
+	for _, p := range paths {
+		if err := writeFile(filepath.Join(s.Top, p), files[p]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findHistories returns the imported histories that belong in the directories that must be made for some files.
+func (s *session) findHistories(files mini.Files) (map[string]string, error) {
+	made := slices.DeleteFunc(slices.Collect(maps.Keys(files.Dirs())), func(dir string) bool { return isDir(filepath.Join(s.Top, dir)) })
+	if len(made) == 0 {
+		return nil, nil
+	}
+	return repo.Histories(s.Top, made)
+}
+
+func (s *session) restoreHistory(dir, source string) error {
+	name := filepath.Join(s.Top, dir, workspace.HistoryName)
+	if err := repo.Track(s.Top, []string{path.Join(dir, workspace.HistoryName)}); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	} else if err := errors.Join(repo.CopyHistory(s.Top, source, f), f.Close()); err != nil {
+		return errors.Join(fmt.Errorf("the files of %s are back, but not its imported history: %w", dir, err), os.Remove(name))
 	}
 	return nil
 }

@@ -128,10 +128,17 @@ func prepareCheck(s *session) (err error) {
 
 var indexed = regexp.MustCompile(`^:(0:)?[^/]`)
 
-// prepareShow takes only what the history does not have: a stash, or a file of the index.
+// prepareShow takes only what the history does not have: a stash, a file of the index, or a commit that has been dropped.
 func prepareShow(s *session) error {
 	object := s.operand(0)
-	if !indexed.MatchString(object) && !strings.HasPrefix(strings.TrimPrefix(object, "refs/"), "stash") {
+	if s.request.Recall = digitsOf(object); s.request.Recall != "" {
+		slice, err := repo.Load(s.Dir, repo.Request{Recall: s.request.Recall})
+		if err != nil {
+			return err
+		} else if len(slice.Recalled.Commits)+len(slice.Recalled.Stashes) == 0 || locate(slice, strings.Split(object, ":")[0]) != here {
+			return errHistory
+		}
+	} else if !indexed.MatchString(object) && !strings.HasPrefix(strings.TrimPrefix(object, "refs/"), "stash") {
 		return errHistory
 	}
 	for _, object := range s.from(0) {

@@ -93,14 +93,23 @@ func (m *miniature) addCommits() (err error) {
 	if m.base, err = m.Commit(base); err != nil {
 		return err
 	}
-	head := m.base
-	for _, c := range m.slice.Commits {
+	head, err := m.addLine(m.slice.Commits)
+	if err == nil {
+		_, err = m.addLine(m.slice.Recalled.Commits)
+	}
+	return cmp.Or(err, m.SetRef(mini.Branch, head), m.SetRef("refs/remotes/origin/main", m.base))
+}
+
+// addLine puts commits on top of the snapshot's, and returns the last.
+func (m *miniature) addLine(commits []mini.Commit) (head string, err error) {
+	head = m.base
+	for _, c := range commits {
 		c.Files, c.Parents = m.slice.Base.With(c.Files), []string{head}
 		if head, err = m.Commit(c); err != nil {
-			return err
+			return "", err
 		}
 	}
-	return cmp.Or(m.SetRef(mini.Branch, head), m.SetRef("refs/remotes/origin/main", m.base))
+	return head, nil
 }
 
 // addStashes makes each as git does: a commit of the work tree, whose parents are HEAD, the index and the untracked files.
@@ -108,7 +117,7 @@ func (m *miniature) addCommits() (err error) {
 func (m *miniature) addStashes() (err error) {
 	var log strings.Builder
 	head, previous := m.slice.Base.With(m.slice.Head()), strings.Repeat("0", 40)
-	for _, stash := range slices.Backward(m.slice.Stashes) {
+	for i, stash := range slices.Backward(slices.Concat(m.slice.Stashes, m.slice.Recalled.Stashes)) {
 		who := m.signature(stash.When)
 		add := func(id string, files mini.Files, parents ...string) string {
 			id, failed := m.Commit(mini.Commit{ID: id, Parents: parents, Author: who, Committer: who, Message: stash.Message + "\n", Files: files})
@@ -119,12 +128,14 @@ func (m *miniature) addStashes() (err error) {
 		if parents = append(parents, add("", graft(head, stash.Index), parents[0])); len(stash.Untracked) > 0 {
 			parents = append(parents, add("", stash.Untracked))
 		}
-		add(stash.ID, graft(head, stash.Work), parents...)
+		if add(stash.ID, graft(head, stash.Work), parents...); i >= len(m.slice.Stashes) {
+			continue // it has been dropped
+		}
 		fmt.Fprintf(&log, "%s %s %s <%s> %d +0000\t%s\n", previous, stash.ID, who.Name, who.Email, who.When.Unix(), strings.ReplaceAll(stash.Message, "\n", " "))
 		previous = stash.ID
 	}
 	if log.Len() == 0 {
-		return nil
+		return err
 	}
 	return cmp.Or(err, m.SetRef("refs/stash", previous), m.Write(stashLog, log.String()))
 }

@@ -50,7 +50,8 @@ func locateOne(s *repo.Slice, rev string) place {
 	}
 	name, depth := parts[1], len(s.Commits)
 	isID := func(id string) bool { return hexadecimal.MatchString(name) && strings.HasPrefix(id, name) }
-	switch own := slices.IndexFunc(s.Commits, func(c mini.Commit) bool { return isID(c.ID) }); {
+	isNamed := func(c mini.Commit) bool { return isID(c.ID) }
+	switch own := max(slices.IndexFunc(s.Commits, isNamed), slices.IndexFunc(s.Recalled.Commits, isNamed)); {
 	case stashName.MatchString(name) || stashNamed(s, name) != nil:
 		return here
 	case own >= 0:
@@ -87,5 +88,16 @@ func stashNamed(s *repo.Slice, rev string) *repo.Stash {
 			return &s.Stashes[i]
 		}
 	}
+	if dropped := s.Recalled.Stashes; len(dropped) > 0 && hexadecimal.MatchString(name) && strings.HasPrefix(dropped[0].ID, name) {
+		return &dropped[0]
+	}
 	return nil
+}
+
+// digitsOf returns the ID, or the start of one, that a revision is counted from. It is "" if there is none.
+func digitsOf(rev string) string {
+	if name := rev[:strings.IndexAny(rev+"~", "~^:.")]; hexadecimal.MatchString(name) {
+		return name
+	}
+	return ""
 }

@@ -63,10 +63,14 @@ func (s *session) plan() error {
 	if revisions > 0 && s.changes {
 		s.restoresFrom = s.operand(0)
 	}
+	var err error
 	if s.name(s.from(revisions)...); s.prepare != nil {
-		return s.prepare(s)
+		err = s.prepare(s)
 	}
-	return nil
+	for _, word := range append(s.from(0)[:s.countRevisions()], s.restoresFrom) {
+		s.request.Recall = cmp.Or(s.request.Recall, digitsOf(word))
+	}
+	return err
 }
 
 // countRevisions says how many of the operands are revisions, and not paths.

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fs"
+
+	"github.com/kestrel-works/mews/workspace"
 )
 
 var _ interface {
@@ -42,7 +44,8 @@ func (n *node) remove() error {
 		return err
 	}
 	maps.DeleteFunc(n.children, func(_ string, child *node) bool { return child.unrelied() }) // the transaction knows if they are there
-	if len(n.children) > 0 {
+	history := n.children[workspace.HistoryName]                                              // which no listing shows, so it goes with its directory
+	if len(n.children) > 0 && (len(n.children) > 1 || history == nil || !history.tracked() || history.kind() != syscall.S_IFREG) {
 		return syscall.ENOTEMPTY
 	}
 	if n.tracked() {
@@ -51,6 +54,9 @@ func (n *node) remove() error {
 		} else if err := n.m.tx.Remove(n.path().String()); err != nil {
 			return err
 		}
+	}
+	if history != nil {
+		history.orphan()
 	}
 	n.orphan()
 	return nil

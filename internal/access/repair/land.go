@@ -61,7 +61,7 @@ func (t *Task) remindOfStash(ctx context.Context, room int) (*Notice, error) {
 	if t.Git == nil {
 		return nil, nil
 	}
-	what, err := t.Git.Unlanded(ctx)
+	what, _, err := t.Git.Unlanded(ctx)
 	if err != nil || what == "" || what == t.stashed {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package repo
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,17 +24,18 @@ import (
 // What lands is the work tree. Work that is only in a stash, the index or one of the task's commits is in no
 // journal, so it is kept in an archive from the moment that it leaves the work tree, and named when the task ends.
 
-// Unlanded says what git holds that would not land, or returns "" if there is nothing.
-func (r *Repo) Unlanded(ctx context.Context) (string, error) {
+// Unlanded says what git holds that would not land, or returns "" if there is nothing. Dropped names, in
+// the same way, the work that git has let go of, and that is in the archive only.
+func (r *Repo) Unlanded(ctx context.Context) (held, dropped string, _ error) {
 	r.mu.Lock()
-	empty := len(r.state.Under) == 0 && len(r.state.Stashes) == 0
+	empty := len(r.state.Under) == 0 && len(r.state.Stashes) == 0 && len(r.dropped) == 0
 	r.mu.Unlock()
 	if empty {
-		return "", nil
+		return "", "", nil
 	}
 	s, err := r.Slice(ctx, control.Caller{}, Request{Extent: Changed})
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -44,7 +46,11 @@ func (r *Repo) Unlanded(ctx context.Context) (string, error) {
 	if len(s.Stranded) > 0 {
 		lines = append(lines, "  staged or committed, but not in the work tree: "+some(s.Stranded))
 	}
-	return strings.Join(lines, "\n"), r.state.archive(r.Archive)
+	lost, err := r.archive(&r.state, r.workTree(ctx))
+	if len(lost) > 0 {
+		dropped = "  earlier versions that were dropped, or that another commit made out of date: " + some(lost)
+	}
+	return strings.Join(lines, "\n"), dropped, err
 }
 
 func some(paths []string) string {
@@ -55,16 +61,32 @@ func some(paths []string) string {
 	return fmt.Sprintf("%q", paths)
 }
 
-// archive writes the files as a tar file, with a directory for each stash and one for the index. If there are none, it removes that.
-func (s *State) archive(name string) error {
-	dirs := map[string]mini.Files{}
+// archive writes the work of a state, and what has been dropped, and returns the files that it has of the latter. It needs r.mu held.
+func (r *Repo) archive(s *State, work func([]string) mini.Files) (lost []string, _ error) {
+	dirs := r.lost(s, work)
+	for dir, files := range dirs {
+		for p := range files {
+			lost = append(lost, dir+"/"+p)
+		}
+	}
+	slices.Sort(lost)
 	for i, stash := range s.Stashes {
 		dirs[fmt.Sprint("stash-", i)] = stash.Work.Over(stash.Head).With(stash.Untracked)
 		dirs[fmt.Sprint("stash-", i, "-index")] = stash.Index.Over(stash.Head).With().Over(stash.Work)
 	}
 	for _, p := range s.Stranded {
 		dirs["index"] = dirs["index"].With(mini.Files{p: s.staged(p)})
+		if f := s.Head()[p]; f.Exists() && !f.Equal(s.staged(p)) {
+			dirs["HEAD"] = dirs["HEAD"].With(mini.Files{p: f})
+		}
 	}
+	err := writeArchive(r.Archive, dirs)
+	r.unarchived = err != nil
+	return lost, err
+}
+
+// writeArchive replaces a tar file, durably and all at once. If there are no directories, it removes it.
+func writeArchive(name string, dirs map[string]mini.Files) error {
 	if len(dirs) == 0 {
 		if err := os.Remove(name); !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -83,8 +105,19 @@ func (s *State) archive(name string) error {
 	}
 	if err := errors.Join(w.Close(), os.MkdirAll(filepath.Dir(name), 0o700), os.WriteFile(name+".new", archive.Bytes(), 0o600)); err != nil {
 		return err
+	} else if err := syncPath(name + ".new"); err != nil {
+		return err
 	}
-	return os.Rename(name+".new", name)
+	return cmp.Or(os.Rename(name+".new", name), syncPath(filepath.Dir(name)), syncPath(filepath.Dir(filepath.Dir(name))))
+}
+
+// syncPath is a variable so that a test can see what has been synced.
+var syncPath = func(name string) error {
+	f, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
 }
 
 // keptFor is how long an archive lasts after its last change.

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/control"
 	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/internal/access/gitrepo"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -32,6 +33,8 @@ type Options struct {
 	Commit func(context.Context, workspace.Timestamp) (mini.Commit, error)
 	// Unignored returns the local files that no ignore rule matches any more.
 	Unignored func() ([]workspace.Path, error)
+	// Track exempts from the ignore rules some files that git is about to make.
+	Track func([]workspace.Path) error
 	// Began is the task's first snapshot.
 	Began workspace.Timestamp
 	// Archive is the file in which to keep a copy of any work that is not in the work tree.
@@ -45,23 +48,51 @@ type Repo struct {
 	state   State
 	config  string
 	rescued []string // that nobody has been told of
+
+	renamed    map[string]string // the source of each rename that the transaction has had, by its target
+	copies     mini.Files        // see [Repo.findCopies]; each with the version that git held then
+	dropped    []dropped
+	unarchived bool // a rebase has dropped something since the archive was written
 }
 
 // New returns a repository with nothing staged.
-func New(o Options) *Repo { return &Repo{Options: o} }
+func New(o Options) *Repo {
+	return &Repo{Options: o, renamed: map[string]string{}, copies: mini.Files{}}
+}
 
 const (
 	locateMethod    = "git.locate"
 	loadMethod      = "git.load"
 	saveMethod      = "git.save"
 	configureMethod = "git.configure"
+	trackMethod     = "git.track"
+
+	historiesMethod   = "git.histories"
+	copyHistoryMethod = "git.copy-history"
 )
 
-// Handle makes r answer [Locate], [Load], [Save] and [Configure].
+// Handle makes r answer this package's functions.
 func (r *Repo) Handle(mux *control.Mux) {
 	handle(mux, locateMethod, r.locate)
-	handle(mux, loadMethod, r.Slice)
-	handle(mux, saveMethod, func(_ context.Context, _ control.Caller, s State) (bool, error) { return true, r.save(s) })
+	handle(mux, loadMethod, func(ctx context.Context, from control.Caller, req Request) (packedSlice, error) {
+		s, err := r.Slice(ctx, from, req)
+		if err != nil {
+			return packedSlice{}, err
+		}
+		reply := packedSlice{s, pack(s.State), pack(s.Recalled)}
+		s.State, s.Recalled = State{}, State{}
+		return reply, nil
+	})
+	handle(mux, saveMethod, func(ctx context.Context, _ control.Caller, p packed) (bool, error) {
+		s, err := p.unpack()
+		if err != nil {
+			return false, err
+		}
+		return true, r.save(ctx, s)
+	})
+	handle(mux, trackMethod, r.track)
+	handle(mux, historiesMethod, r.histories)
+	control.Handle(mux, copyHistoryMethod, r.copyHistory)
 	handle(mux, configureMethod, func(_ context.Context, _ control.Caller, config string) (bool, error) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -72,12 +103,37 @@ func (r *Repo) Handle(mux *control.Mux) {
 
 // Load asks the mount that dir is in for a slice.
 func Load(dir string, r Request) (*Slice, error) {
-	s := &Slice{}
-	return s, call(dir, loadMethod, r, s)
+	reply := packedSlice{Slice: &Slice{}}
+	if err := call(dir, loadMethod, r, &reply); err != nil {
+		return nil, err
+	}
+	s := reply.Slice
+	var stateErr, recalledErr error
+	s.State, stateErr = reply.State.unpack()
+	s.Recalled, recalledErr = reply.Recalled.unpack()
+	return s, cmp.Or(stateErr, recalledErr)
+}
+
+type packedSlice struct {
+	Slice           *Slice
+	State, Recalled packed
+}
+
+// Track comes before git makes files that it tracks. An ignore rule does not keep those out of the tree, as it would not in a clone.
+func Track(dir string, paths []string) error { return call(dir, trackMethod, paths, new(bool)) }
+
+func (r *Repo) track(_ context.Context, _ control.Caller, paths []string) (bool, error) {
+	var names []workspace.Path
+	for _, p := range paths {
+		if name, err := workspace.ParsePath(p); err == nil && name != workspace.Root && !gitrepo.InDotGit(string(name)) {
+			names = append(names, name.Rebase(workspace.Root, r.Top))
+		}
+	}
+	return true, r.Track(names)
 }
 
 // Save replaces the state of the mount that dir is in.
-func Save(dir string, s State) error { return call(dir, saveMethod, s, new(bool)) }
+func Save(dir string, s State) error { return call(dir, saveMethod, pack(s), new(bool)) }
 
 // Configure replaces its [Slice.Config].
 func Configure(dir, config string) error { return call(dir, configureMethod, config, new(bool)) }
@@ -143,7 +199,7 @@ func (r *Repo) slice(ctx context.Context, from control.Caller, req Request) (*Sl
 	}
 	s, err := r.cut(t, req, chosen)
 	if err == nil {
-		err = cmp.Or(t.rely(req, chosen, s), t.through(r.Client.At(ctx, r.Began)).checkReverts(req.Reverts, s))
+		err = cmp.Or(r.checkRecalled(s), t.rely(req, chosen, s), t.checkReverts(req.Reverts, r.Began, s))
 	}
 	if err == nil && req.Brief {
 		s.abridge(req)
@@ -157,35 +213,45 @@ func (r *Repo) slice(ctx context.Context, from control.Caller, req Request) (*Sl
 func (r *Repo) cut(t tree, req Request, chosen selection) (s *Slice, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	recalled := r.recall(req.Recall)
 	if req.Extent == Nothing {
-		return &Slice{Snapshot: t.tx.Snapshot(), State: r.state.outline(), Author: r.Author, Config: r.config}, nil
+		return &Slice{Snapshot: t.tx.Snapshot(), State: r.state.outline(), Recalled: recalled.outline(), Author: r.Author, Config: r.config}, nil
 	}
+	chosen.recalled = recalled.paths()
 	if !req.Untracked { // there may be a whole node_modules of them while its rule is stashed
 		chosen.unignored = slices.DeleteFunc(slices.Clone(chosen.unignored), func(p string) bool { return !r.state.Needs(Request{Extent: Changed}, p) })
 	}
 	if s, err = t.cut(req, chosen, &r.state); err != nil {
 		return nil, err
 	}
-	r.rescued = append(r.rescued, r.state.rebase(s.Base)...)
 	work := maps.Clone(s.Work)
 	for _, p := range chosen.unignored {
 		work[p] = StandIn
 	}
+	r.noteChanges(t, s)
+	r.rebase(s, work)
 	r.state.Note(s.Base, work)
-	s.State, s.Author, s.Unignored = r.state.clone(), r.Author, chosen.unignored
-	return s, nil
+	s.State, s.Recalled, s.Author, s.Unignored = r.state.clone(), recalled, r.Author, chosen.unignored
+	if r.unarchived {
+		_, err = r.archive(&r.state, r.workTree(t.ctx))
+	}
+	return s, err
 }
 
-func (r *Repo) save(s State) error {
+func (r *Repo) save(ctx context.Context, s State) error {
 	if err := s.check(); err != nil {
 		return err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err := s.archive(r.Archive); err != nil {
+	work, before := r.workTree(ctx), r.dropped
+	r.noteDropped(&s, work)
+	if _, err := r.archive(&s, work); err != nil {
+		r.dropped = before
 		return err
 	}
 	r.state = s
+	r.forgetRecommitted()
 	return nil
 }
 
@@ -204,9 +270,22 @@ func (r *Repo) Landed() {
 	s := &r.state
 	index, under := mini.Files{}, mini.Files{}
 	for _, p := range s.Stranded {
-		index[p], under[p] = s.staged(p), s.Under[p]
+		if f, displaced := s.Displaced[p]; displaced { // the path has changed, so the index cannot rest on it
+			r.keepVersion(p, f)
+		} else {
+			index[p], under[p] = s.staged(p), s.Under[p]
+		}
+		if f := s.Head()[p]; f.Exists() && !f.Equal(s.unlanded(p)) {
+			r.keepVersion(p, f)
+		}
 	}
-	s.Commits, s.Index, s.Intended, s.Under = nil, index, nil, under
+	for i, d := range r.dropped {
+		if len(d.state.Commits) > 0 { // an overlay on a tree that has gone
+			r.dropped[i].id, r.dropped[i].state = "", State{}
+		}
+	}
+	s.Commits, s.Index, s.Intended, s.Under, s.Displaced = nil, index, nil, under, nil
+	clear(r.copies)
 }
 
 // InIndex reports whether the task has told git to track a file.

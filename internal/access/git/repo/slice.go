@@ -10,6 +10,8 @@ import (
 
 	"github.com/go-git/go-git/v5/plumbing/filemode"
 
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/git/mini"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -42,6 +44,7 @@ type Request struct {
 	Untracked bool       // it looks at untracked files
 	Brief     bool       // it prints of a file only whether it has changed
 	Reverts   []string   // files that it would take from an older commit, which must be as they were when the task began
+	Recall    string     // digits that may start the ID of a commit or a stash that has been dropped
 	Tells     bool       // it passes on [Slice.Rescued]
 }
 
@@ -62,6 +65,11 @@ type Slice struct {
 	Unignored []string
 	// Rescued is the paths whose staged versions have just moved to the last stash.
 	Rescued []string
+	// Recalled has the dropped stash that the request names, or the dropped commit and those before it.
+	Recalled State
+
+	changes []client.Change         // that Work was made from
+	patches map[string][]*api.Patch // the appends and swaps among them
 }
 
 // Needs reports whether the content of a file in the work tree matters to a request, and not only that it is there.
@@ -104,6 +112,7 @@ type selection struct {
 	read        []string   // the same, and these are to be read in any case
 	names       mini.Files // of which it needs no more
 	unignored   []string   // see [Slice.Unignored]
+	recalled    []string   // the paths of [Slice.Recalled]
 }
 
 // choose finds the selection in the transaction, which relies on that. The snapshot may move, so this comes first.
@@ -162,11 +171,11 @@ func (t tree) cut(r Request, chosen selection, state *State) (*Slice, error) {
 		at = changes[0].Since
 	}
 	snapshot := t.through(t.client.At(t.ctx, at))
-	s := &Slice{Snapshot: at, Base: mini.Files{}, Work: mini.Files{}, Dirs: slices.Clone(chosen.dirs), Listed: chosen.names}
+	s := &Slice{Snapshot: at, Base: mini.Files{}, Work: mini.Files{}, Dirs: slices.Clone(chosen.dirs), Listed: chosen.names, changes: changes}
 	if err := snapshot.replay(changes, s, func(p string) bool { return !state.Needs(r, p) }); err != nil {
 		return nil, err
 	}
-	paths := slices.Concat(slices.Collect(maps.Keys(s.Work)), state.paths(), chosen.unignored, chosen.named, chosen.matched, chosen.read)
+	paths := slices.Concat(slices.Collect(maps.Keys(s.Work)), state.paths(), chosen.recalled, chosen.unignored, chosen.named, chosen.matched, chosen.read)
 	if err := snapshot.readAll(paths, s.Base); err != nil {
 		return nil, err
 	}
@@ -279,15 +288,19 @@ func (t tree) rely(r Request, chosen selection, s *Slice) error {
 	return nil
 }
 
-// checkReverts is for the task's first snapshot. A change since then may never have been seen, so no older version may replace it.
-func (t tree) checkReverts(paths []string, s *Slice) error {
-	then := mini.Files{}
-	err := t.readAll(paths, then)
-	for _, p := range paths {
-		if err == nil && !then[p].Equal(s.Base[p]) {
-			err = fmt.Errorf("another commit has changed %s since this task began, and an older version would undo that", p)
-		}
+// checkReverts refuses a path that any commit has changed since the task began, even if another has changed it back.
+// That may never have been seen, so no older version may replace it.
+func (t tree) checkReverts(paths []string, began workspace.Timestamp, s *Slice) error {
+	if began >= s.Snapshot {
+		return nil
 	}
+	err := collect(paths, nil, func(p string) (_ string, _ mini.File, err error) {
+		t.client.Log(t.ctx, t.name(p), began, s.Snapshot)(func(_ client.Commit, failed error) bool {
+			err = cmp.Or(failed, fmt.Errorf("another commit has changed %s since this task began, and an older version would undo that", p))
+			return false
+		})
+		return "", mini.File{}, err
+	})
 	if err != nil {
 		return fmt.Errorf(`nothing was changed: %v. See "git log -p -- path", and if you mean it, use "git show REV:path > path"`, err) //nolint:errorlint // that the first snapshot has expired is no outage
 	}

@@ -22,8 +22,11 @@ type State struct {
 	Intended []string   // the entries of the index from "git add --intent-to-add"
 	Under    mini.Files // what the snapshot had at each path that those overlays rest on, when they were made
 	Removed  []string   // those of the paths whose file the task has removed, even if only from the work tree
-	Stranded []string   // those of the paths at which the work tree had no change, when last seen
-	Stashes  []Stash    // newest first
+	Stranded []string   // those of the paths whose change the work tree lacked, when last seen
+	// Displaced has the versions that a git command has left out of the work tree, although the index or
+	// the last commit has them: by taking the file from another commit, or by setting a mode in the index alone.
+	Displaced mini.Files
+	Stashes   []Stash // newest first
 }
 
 // A Stash holds only the paths that were stashed.
@@ -51,6 +54,14 @@ func (s *State) staged(p string) mini.File {
 	return s.Head()[p]
 }
 
+// unlanded is the version of a stranded path that matters most.
+func (s *State) unlanded(p string) mini.File {
+	if f, ok := s.Displaced[p]; ok {
+		return f
+	}
+	return s.staged(p)
+}
+
 // Note records what the overlays rest on. Work is the work tree's overlay on base, the snapshot.
 func (s *State) Note(base, work mini.Files) {
 	s.Under, s.Removed, s.Stranded = mini.Files{}, nil, nil
@@ -59,10 +70,13 @@ func (s *State) Note(base, work mini.Files) {
 			s.Under[p] = base[p]
 		}
 	}
+	maps.DeleteFunc(s.Displaced, func(p string, f mini.File) bool {
+		return !f.Exists() || !f.Equal(s.Index[p]) && !f.Equal(s.Head()[p]) || hasChange(work[p], f, base[p])
+	})
 	for _, p := range slices.Sorted(maps.Keys(s.Under)) {
 		_, changed := work[p]
 		_, committed := s.Head()[p]
-		if _, staged := s.Index[p]; !changed && (staged || committed) && !slices.Contains(s.Intended, p) {
+		if _, staged := s.Index[p]; s.Displaced[p].Exists() || !changed && (staged || committed) && !slices.Contains(s.Intended, p) {
 			s.Stranded = append(s.Stranded, p)
 		}
 	}
@@ -75,57 +89,12 @@ func (s *State) Note(base, work mini.Files) {
 	}
 }
 
-// rebase takes out of the commits and the index each path at which the snapshot has changed. What they hold was
-// made from an older version, and a checkout or a reset would put it back over the newer one.
-//
-// The task's change is in the work tree too, as a rule, and the conflict there sees to it that it is made again.
-// If it is not, it moves to a stash, and rebase returns the paths for the user to be told.
-func (s *State) rebase(base mini.Files) (stashed []string) {
-	rescue := Stash{Head: mini.Files{}, Index: mini.Files{}, When: time.Now()}
-	for _, p := range s.outdated(base) {
-		if mine := s.staged(p); slices.Contains(s.Stranded, p) && !mine.Equal(base[p]) {
-			rescue.Head[p], rescue.Index[p], stashed = s.Under[p], mine, append(stashed, p)
-		}
-		s.forget(p)
-	}
-	if len(stashed) > 0 {
-		rescue.ID = workspace.HashOf(fmt.Append(nil, rescue.When, stashed)).String()[:40]
-		rescue.Message, rescue.Work, rescue.Under = "On main: staged, and then changed by somebody else", rescue.Index, rescue.Head
-		s.Stashes = append(s.Stashes, rescue) // last, so that the others keep their numbers
-	}
-	return stashed
-}
-
-// outdated returns the paths at which the snapshot has changed. If the task had removed one of them,
-// it may have been renamed, so then every new file counts too: any could hold the old version.
-func (s *State) outdated(base mini.Files) (paths []string) {
-	var added []string
-	for _, p := range slices.Sorted(maps.Keys(s.Under)) {
-		if was := s.Under[p]; !was.Equal(base[p]) {
-			paths = append(paths, p)
-		} else if !was.Exists() {
-			added = append(added, p)
-		}
-	}
-	if slices.ContainsFunc(paths, func(p string) bool { return slices.Contains(s.Removed, p) }) {
-		return append(paths, added...)
-	}
-	return paths
-}
-
 func (s *State) overlays() []mini.Files {
 	all := []mini.Files{s.Index}
 	for _, c := range s.Commits {
 		all = append(all, c.Files)
 	}
 	return all
-}
-
-func (s *State) forget(p string) {
-	s.Intended = slices.DeleteFunc(s.Intended, func(q string) bool { return q == p })
-	for _, files := range s.overlays() {
-		delete(files, p)
-	}
 }
 
 // Outdated returns the stash's paths at which the snapshot has moved on to something that the stash was not made from.
@@ -141,7 +110,7 @@ func (s Stash) Outdated(base mini.Files) (paths []string) {
 
 // paths returns every path that the state has a version of, some more than once.
 func (s *State) paths() (paths []string) {
-	all := append(s.overlays(), s.Under)
+	all := append(s.overlays(), s.Under, s.Displaced)
 	for _, stash := range s.Stashes {
 		all = append(all, stash.Head, stash.Index, stash.Work, stash.Untracked, stash.Under)
 	}
@@ -181,6 +150,7 @@ func (s *State) message() string {
 func (s *State) clone() State {
 	c := *s
 	c.Index, c.Intended, c.Commits, c.Stashes = maps.Clone(s.Index), slices.Clone(s.Intended), slices.Clone(s.Commits), slices.Clone(s.Stashes)
+	c.Displaced = maps.Clone(s.Displaced)
 	for i := range c.Commits {
 		c.Commits[i].Files = maps.Clone(c.Commits[i].Files)
 	}

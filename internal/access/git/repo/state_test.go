@@ -2,8 +2,11 @@ package repo
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/go-git/go-git/v5/plumbing/filemode"
 
 	"github.com/kestrel-works/mews/internal/access/git/mini"
 )
@@ -16,14 +19,28 @@ func TestAStateCannotLeadOutOfAMiniature(t *testing.T) {
 		for _, s := range []State{
 			{Index: files}, {Under: files}, {Commits: []mini.Commit{{ID: id, Files: files}}}, {Stashes: []Stash{{ID: id, Untracked: files}}}, {Stranded: []string{p}},
 		} {
-			if err := r.save(s); (err == nil) != (p == "fine") {
+			if err := r.save(t.Context(), s); (err == nil) != (p == "fine") {
 				t.Errorf("saving %+v: got %v", s, err)
 			}
 		}
 	}
 	for _, s := range []State{{Commits: []mini.Commit{{ID: "../../config"}}}, {Stashes: []Stash{{ID: "../../config"}}}} {
-		if r.save(s) == nil {
+		if r.save(t.Context(), s) == nil {
 			t.Errorf("%+v was saved", s)
 		}
+	}
+}
+
+func TestTheArchiveIsOnDiskBeforeTheStateIsSaved(t *testing.T) {
+	r, files := New(Options{Archive: filepath.Join(t.TempDir(), "unlanded", "archive")}), mini.Files{"f": {Mode: filemode.Regular, Data: []byte("mine")}}
+	var synced []string
+	realSync := syncPath
+	syncPath = func(name string) error { synced = append(synced, name); return realSync(name) }
+	defer func() { syncPath = realSync }()
+	if err := r.save(t.Context(), State{Stashes: []Stash{{ID: strings.Repeat("a", 40), Work: files}}}); err != nil {
+		t.Fatal(err)
+	}
+	if dir := filepath.Dir(r.Archive); !slices.Equal(synced, []string{r.Archive + ".new", dir, filepath.Dir(dir)}) {
+		t.Errorf("it synced %q", synced)
 	}
 }

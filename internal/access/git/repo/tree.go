@@ -181,7 +181,8 @@ func (t tree) scan(dir workspace.Path) (map[workspace.Path]mini.File, error) {
 // directories it has made. That is all that status needs, which is why it never looks at the rest of the tree.
 func (t tree) replay(changes []client.Change, s *Slice, unneeded func(p string) bool) error {
 	for _, c := range changes { // a directory comes before what is in it
-		if c.SetAside || !t.top.Contains(c.Path) && !c.Path.Contains(t.top) {
+		isHistory := c.Path.IsHistory() && (c.Kind == workspace.File || c.Op == client.Remove && c.Was != workspace.Dir)
+		if c.SetAside || isHistory || !t.top.Contains(c.Path) && !c.Path.Contains(t.top) {
 			continue
 		}
 		if c.Was == workspace.Dir && !c.IsMissingParent() {

@@ -1,0 +1,154 @@
+package main
+
+import "testing"
+
+// keepHelpers adds "kept TEXT", which wants that line in the archive, "news", after which a following task has caught up,
+// and "imports DIR", which commits there a repository whose one commit is called Imported.
+const keepHelpers = `
+kept() { tar -xOf $MEWS_HOME/unlanded/*.tar | grep -qx -e "$1" || { echo "$1 is not in the archive"; exit 9; } >&2; }
+news() { mews grep -l nothing-has-this || true; }
+imports() { (cd $T; git init -q source; cd source; mkdir -p sub; echo 1 > a; echo 2 > sub/b; git add .
+	git -c user.name=a -c user.email=a@example.com commit -qm Imported; MEWS_TXN= mews import . $D/$1); }
+`
+
+func checkGitRuns(t *testing.T, cases map[string]runCase) {
+	t.Parallel()
+	helped := map[string]runCase{}
+	for name, c := range cases {
+		for _, script := range []*string{&c.given, &c.script, &c.then} {
+			if *script != "" {
+				*script = gitHelpers + keepHelpers + *script
+			}
+		}
+		helped[name] = c
+	}
+	checkRuns(t, startForGit(t), helped)
+}
+
+func TestARetryLeavesOtherFilesInTheTasksCommits(t *testing.T) {
+	checkGitRuns(t, map[string]runCase{
+		"new and renamed ones": {
+			script: `git mv f h; git mv board plank; echo new > n; git add -A; git commit -qm mine; echo more >> n; theirs 'echo theirs > f'
+				git mv f h; git commit -qm again; prints ' M n' git status -s; prints '' git clean -fd`,
+			then: "holds h theirs; holds plank one two; holds n new more",
+		},
+		"one that is just like the changed file": {
+			script: `git mv f h; git mv g i; git commit -qm mine; theirs 'echo theirs > f'; git mv f h; echo more >> i; prints '' git clean -fd`,
+			then:   "holds h theirs; holds i 1 more",
+		},
+		"the rest of a directory": {
+			script: `git mv d e; git commit -qm mine; theirs 'echo theirs > d/a'; git mv d e; git commit -qm again; prints '' git status -s; prints '' git clean -fd`,
+			then:   "holds e/a theirs; holds e/b 1; holds e/sub/c 1",
+		},
+		"but a copy of the old version does not come back": {
+			script: `cp board h; git add h; git rm -q board; git commit -qm mine; theirs 'echo theirs > board'; git status
+				mv board h; git checkout -- h; git checkout HEAD -- h; prints '' git clean -fd; kept two`,
+			then: "holds h theirs",
+		},
+		"nor a renamed file that was rewritten": {
+			script: `git mv f h; echo mine > h; git commit -qam mine; theirs 'echo theirs > f'; mv f h; echo again >> h; git checkout -- h; kept mine`,
+			then:   "holds h theirs again",
+		},
+	})
+}
+
+func TestTheTasksCommitsKeepWhatMeetsNoConflict(t *testing.T) {
+	checkGitRuns(t, map[string]runCase{
+		"an append": {
+			flags: "--follow", script: `echo mine >> log; git commit -qam mine; meanwhile 'echo theirs >> log'; news; prints '' git status -s; git reset -q --hard`,
+			then: "holds log 1 theirs mine",
+		},
+		"and no more than was committed": {
+			flags: "--follow", script: `echo mine >> log; git commit -qam mine; echo trial >> log; meanwhile 'echo theirs >> log'; news; git checkout .`,
+			then: "holds log 1 theirs mine",
+		},
+		"a swap": {
+			flags: "--follow",
+			script: `mews swap $D/board one mine; git commit -qam mine; mews swap $D/board mine trial; meanwhile 'mews swap $D/board two theirs'; news
+				git reset -q --hard`,
+			then: "holds board mine theirs",
+		},
+		"what cannot be carried over is in the archive": {
+			script: `echo fix > f; git commit -qam fix; echo 1 > f; theirs 'echo theirs > f'; git status; kept fix; echo other > f`, says: "earlier-1/f",
+		},
+		"unless it has been made again": {
+			script: `sed -i s/two/mine/ board; git commit -qam mine; theirs 'sed -i s/one/theirs/ board'; git status; sed -i s/two/mine/ board; git commit -qam again
+				prints '' ls $MEWS_HOME/unlanded`,
+		},
+	})
+}
+
+func TestGitDoesNotUndoAnothersRevert(t *testing.T) {
+	checkGitRuns(t, map[string]runCase{
+		"of an edit or a new file": {
+			given: "echo 2 > g", flags: "--follow",
+			script: `meanwhile 'echo broken > f; : > leaked'; meanwhile 'echo 1 > f; rm leaked'; news
+				for p in f leaked .; do fails 'would undo' git checkout HEAD~ -- $p; done; fails 'would undo' git restore -s HEAD~ f
+				git checkout HEAD~3 -- g`,
+			then: "holds f 1; test ! -e leaked; holds g 1",
+		},
+	})
+}
+
+func TestAnImportedHistoryComesBackWithItsDirectory(t *testing.T) {
+	cases := map[string]runCase{}
+	for script, dir := range map[string]string{
+		"git mv lib lib2; git reset -q --hard":                                "lib",
+		"git mv lib lib2; git stash -q; git stash pop -q":                     "lib2",
+		"rm -r lib; git checkout -- lib; rm -r lib; git checkout -- lib":      "lib",
+		"git mv lib d; git commit -qm moved; rm -r d; git checkout .":         "d/lib",
+		"echo '.mews*' > .gitignore; git rm -qr lib; git restore -SW lib":     "lib",
+		"mv lib lib2; git stash -qu; git stash pop -q; git add -A; git stash": "lib",
+	} {
+		cases[script] = runCase{
+			given: "imports lib", script: script + "; echo 2 > g; prints ./" + dir + " find . -name 'lib*'",
+			then: "git log --format=%s | grep -x Imported; mews stat $D/" + dir + "/.mews-history-7c1f9a4e52d8b360; holds " + dir + "/sub/b 2",
+		}
+	}
+	checkGitRuns(t, cases)
+}
+
+func TestATrackedFileLandsWhateverTheIgnoreRulesSay(t *testing.T) {
+	const locked = `meanwhile 'echo 1 > d/x.lock; mkdir d/out; echo 1 > d/out/x'; meanwhile "printf '*.lock\nout\n' > .gitignore"`
+	checkGitRuns(t, map[string]runCase{
+		"from a stash": {
+			given: locked, script: "git mv d e; git stash -q; git stash pop -q; git add -A; git commit -qm moved; prints '' git status -s; : > e/out/y; : > e/y.lock",
+			then: "mews stat $D/e/x.lock; mews stat $D/e/out/x; refused mews stat $D/e/out/y; refused mews stat $D/e/y.lock",
+		},
+		"from one of the task's commits": {
+			given: locked, script: "git mv d e; git commit -qm moved; rm -r e; mkdir -p e/out; : > e/out/y; git reset -q --hard; prints '' git status -s",
+			then: "mews stat $D/e/x.lock; mews stat $D/e/out/x; refused mews stat $D/e/out/y",
+		},
+		"from an older commit": {given: locked + "; meanwhile 'rm d/x.lock'", script: "git checkout HEAD~ -- d/x.lock", then: "mews stat $D/d/x.lock"},
+	})
+}
+
+func TestWorkThatGitHasHeldCanBeHadBack(t *testing.T) {
+	const dropped = "echo mine > f; echo new > n; git add -A; git commit -qm Mine; id=$(git rev-parse --short HEAD); git reset -q --hard HEAD~; "
+	checkGitRuns(t, map[string]runCase{
+		"a commit, by its ID": {
+			script: dropped + `prints mine git show $id:f; git show $id | grep -x +new; git diff $id | grep -x -e -new; git checkout $id -- n; holds n new
+				git reset -q --hard $id; prints Mine git log -1 --format=%s; prints '' ls $MEWS_HOME/unlanded`,
+			then: "holds f mine; holds n new",
+		},
+		"but not over another's change": {
+			script: dropped + `theirs 'echo theirs > f'; fails 'has changed' git reset --hard $id; fails 'has changed' git checkout $id -- f; holds f theirs; kept mine; mews drop $D/f`,
+		},
+		"or from the archive": {script: dropped + "kept mine; kept new", says: "dropped"},
+		"a stash":             {script: "echo mine > f; git stash -q; id=$(git rev-parse stash); git stash drop; kept mine; git stash apply $id", then: "holds f mine"},
+		"a commit that an older version has displaced": {
+			given: "echo 2 > f", script: "echo fix > f; git commit -qam Fix; git checkout HEAD~2 -- f; kept fix", says: `not in the work tree: ["f"]`,
+		},
+		"a mode that only git has": {script: "echo 1 > n; git add --chmod=+x n; git commit -qm Mine", says: `not in the work tree: ["n"]`},
+		"and ordinary work leaves nothing behind": {
+			script: `echo a >> f; git commit -qam one; echo b >> f; git commit -qa --amend -m two; git reset -q HEAD~; git commit -qam three; git checkout HEAD~ -- f
+				git checkout HEAD -- f; echo c > f; chmod +x f; git stash -q; git stash pop -q; echo d > f; git add f; prints '' ls $MEWS_HOME/unlanded`,
+		},
+	})
+}
+
+func TestManyCommitsShareALargeFile(t *testing.T) {
+	checkGitRuns(t, map[string]runCase{
+		"which is sent once": {script: "truncate -s 15M big1 big2 big3 big4; git add .; for i in 1 2 3; do echo $i >> f; git commit -qam $i; done; rm big?"},
+	})
+}

@@ -1,0 +1,81 @@
+package repo
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"io"
+	"path"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/access/control"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// An imported history is a file that no listing shows, and no slice has. It goes when its directory is removed,
+// so when git makes that directory again, under its own name or one that the task gave it, it must put the history back.
+
+// Histories says, for each of some directories that are about to be made, where the snapshot has the history that belongs in it, if any.
+func Histories(dir string, made []string) (sources map[string]string, err error) {
+	err = call(dir, historiesMethod, made, &sources)
+	return sources, err
+}
+
+// CopyHistory writes to w the history that the snapshot has in a directory.
+func CopyHistory(dir, source string, w io.Writer) error {
+	var request bytes.Buffer
+	if err := gob.NewEncoder(&request).Encode(source); err != nil {
+		return err
+	}
+	return control.Call(dir, copyHistoryMethod, request.Bytes(), w)
+}
+
+func (r *Repo) histories(ctx context.Context, from control.Caller, made []string) (map[string]string, error) {
+	sources := map[string]string{}
+	for _, dir := range made {
+		r.mu.Lock()
+		origin := r.origin(dir)
+		r.mu.Unlock()
+		for _, source := range []string{origin, dir} {
+			if content, err := r.history(ctx, from, source); err != nil {
+				return nil, err
+			} else if content != nil {
+				sources[dir] = source
+			}
+		}
+	}
+	return sources, nil
+}
+
+func (r *Repo) copyHistory(ctx context.Context, from control.Caller, request []byte, w io.Writer) error {
+	var source string
+	if err := gob.NewDecoder(bytes.NewReader(request)).Decode(&source); err != nil {
+		return err
+	}
+	content, err := r.history(ctx, from, source)
+	if err == nil && content == nil {
+		err = workspace.Errorf(workspace.NotExist, "the imported history of %q has just been removed", source)
+	}
+	if err != nil {
+		return err
+	}
+	return r.Client.Download(ctx, content, w)
+}
+
+// history returns the content of the one that the snapshot has in a directory, or nil.
+func (r *Repo) history(ctx context.Context, from control.Caller, dir string) (*api.Content, error) {
+	tx, err := r.Txn(from)
+	if err != nil {
+		return nil, err
+	}
+	name, err := workspace.ParsePath(path.Join(dir, workspace.HistoryName))
+	if err != nil {
+		return nil, nil //nolint:nilerr // no history can be there
+	}
+	e, content, err := r.Client.At(ctx, tx.Snapshot()).Content(name.Rebase(workspace.Root, r.Top).String())
+	if isAbsence(err) || errors.Is(err, workspace.Denied) || errors.Is(err, workspace.Invalid) || err == nil && e.Kind != api.Kind_FILE {
+		return nil, nil
+	}
+	return content, err
+}

@@ -1,0 +1,223 @@
+package repo
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// What the commits and the index hold of a file was made from some version of it. Once another commit has replaced that
+// version, a checkout or a reset would put the old one back. So they must then let go of it, and all that they let go of is kept.
+
+// rebase brings the state up to a slice's snapshot. Work is the work tree's overlay on that. It needs r.mu held.
+func (r *Repo) rebase(slice *Slice, work mini.Files) {
+	s, base := &r.state, slice.Base
+	var changed []string
+	for _, p := range slices.Sorted(maps.Keys(s.Under)) {
+		if !s.Under[p].Equal(base[p]) {
+			changed = append(changed, p)
+		}
+	}
+	r.findCopies(changed)
+	rescue := Stash{Head: mini.Files{}, Index: mini.Files{}, When: time.Now()}
+	letGo := func(p string) {
+		if mine := s.unlanded(p); slices.Contains(s.Stranded, p) && !mine.Equal(base[p]) {
+			rescue.Head[p], rescue.Index[p], r.rescued = s.Under[p], mine, append(r.rescued, p)
+		}
+		r.keepVersions(p, rescue.Index[p])
+	}
+	for _, p := range changed {
+		if !s.reapply(p, base[p], work[p], slice.patches[p]) {
+			letGo(p)
+			s.forget(p)
+			delete(r.copies, p)
+		}
+	}
+	// A copy is harmless while the work tree has it too, since it lands anyway. After that, git takes the work
+	// tree's version in its place. To forget the path would make the file untracked, and "git clean" would remove it.
+	for p, copied := range r.copies {
+		if now, edited := work[p]; !now.Equal(copied) {
+			letGo(p)
+			if delete(r.copies, p); edited && now.Exists() && !IsStandIn(now) {
+				s.replace(p, now)
+			} else {
+				s.forget(p)
+			}
+		}
+	}
+	if len(rescue.Index) > 0 {
+		rescue.ID = workspace.HashOf(fmt.Append(nil, rescue.When, r.rescued)).String()[:40]
+		rescue.Message, rescue.Work, rescue.Under = "On main: staged, and then changed by somebody else", rescue.Index, rescue.Head
+		s.Stashes = append(s.Stashes, rescue) // last, so that the others keep their numbers
+	}
+}
+
+// findCopies notes the paths at which git may hold the old version of a changed file under another name: where the task
+// has renamed that file to, and, since a rename may be a copy and a removal, whatever resembles one that it has removed.
+func (r *Repo) findCopies(changed []string) {
+	if len(changed) == 0 {
+		return
+	}
+	s := &r.state
+	var olds []mini.File
+	others := map[string]bool{} // the contents of the removed files that are still current
+	for _, p := range slices.Compact(slices.Sorted(slices.Values(s.Removed))) {
+		if _, isChanged := slices.BinarySearch(changed, p); isChanged {
+			olds = append(olds, s.Under[p])
+		} else {
+			others[string(s.Under[p].Data)] = true
+		}
+	}
+	for p, was := range s.Under {
+		origin := r.origin(p)
+		isCopy := func(f mini.File) bool {
+			if origin != p && resembles(f, s.Under[origin]) { // it is known to come from another file
+				return false
+			}
+			return slices.ContainsFunc(olds, func(old mini.File) bool {
+				return resembles(f, old) && !resembles(f, was) && (!others[string(f.Data)] || bytes.Equal(f.Data, old.Data))
+			})
+		}
+		_, isRenamed := slices.BinarySearch(changed, origin)
+		if versions := s.versions(p); len(versions) > 0 && (isRenamed && origin != p || slices.ContainsFunc(versions, isCopy)) {
+			r.copies[p] = versions[0]
+		}
+	}
+}
+
+// noteChanges remembers a transaction's renames, which a stash or a retry may take out of it, and gives a slice its patches.
+func (r *Repo) noteChanges(t tree, s *Slice) {
+	s.patches = map[string][]*api.Patch{}
+	for _, c := range s.changes {
+		p, inside := t.relative(c.Path)
+		if from, ok := t.relative(c.From); inside && ok && c.From != workspace.Root {
+			r.renamed[p] = from
+		} else if inside && c.Op == client.Patch && !c.SetAside {
+			s.patches[p] = c.Patches.GetList()
+		}
+	}
+}
+
+// origin is the path that the task last renamed to p, by itself or with a directory. It is p if there is none.
+func (r *Repo) origin(p string) string {
+	for dir := p; dir != ""; dir = parent(dir) {
+		if from, ok := r.renamed[dir]; ok {
+			return path.Join(from, p[len(dir):])
+		}
+	}
+	return p
+}
+
+// reapply moves the versions of a path onto a new base, if each is the old one with some of the transaction's patches or
+// with more at its end, and the work tree still has the patches or that change. Appends and swaps meet no conflict, so nobody will make them again.
+func (s *State) reapply(p string, base, work mini.File, patches []*api.Patch) bool {
+	old, moved := s.Under[p], map[int]mini.File{}
+	if !work.Exists() || !base.Exists() || !old.Exists() || old.IsLarge() || base.IsLarge() {
+		return false
+	}
+	overlays := s.overlays()
+	for i, files := range overlays {
+		f, held := files[p]
+		if !held {
+			continue
+		}
+		data, ok := repatch(f.Data, old.Data, base.Data, patches)
+		if moved[i] = (mini.File{Mode: base.Mode, Data: data}); !ok || f.Mode != old.Mode || len(patches) == 0 && !hasChange(work, moved[i], base) {
+			return false
+		}
+	}
+	for i, f := range moved {
+		overlays[i][p] = f
+	}
+	return true
+}
+
+// repatch finds the longest run of patches, from the first, that turns old into the start of mine. It does the same to base, and adds the rest of mine.
+func repatch(mine, old, base []byte, patches []*api.Patch) (result []byte, ok bool) {
+	old, base = slices.Clone(old), slices.Clone(base)
+	for i := 0; ; i++ {
+		if rest, found := bytes.CutPrefix(mine, old); found {
+			result, ok = slices.Concat(base, rest), true
+		}
+		if i == len(patches) {
+			return result, ok
+		}
+		one := api.Patches{List: patches[i : i+1]}
+		var oldErr, baseErr error
+		old, oldErr = one.Apply(old)
+		if base, baseErr = one.Apply(base); oldErr != nil || baseErr != nil {
+			return result, ok
+		}
+	}
+}
+
+// versions returns the files that the index and the commits have at a path, from the newest.
+func (s *State) versions(p string) (files []mini.File) {
+	overlays := s.overlays()
+	slices.Reverse(overlays[1:])
+	for _, overlay := range overlays {
+		if f := overlay[p]; f.Exists() && !slices.ContainsFunc(files, f.Equal) {
+			files = append(files, f)
+		}
+	}
+	return files
+}
+
+func (s *State) forget(p string) {
+	s.Intended = slices.DeleteFunc(s.Intended, func(q string) bool { return q == p })
+	for _, files := range s.overlays() {
+		delete(files, p)
+	}
+}
+
+// replace puts f in the place of each of a path's versions.
+func (s *State) replace(p string, f mini.File) {
+	for i, files := range s.overlays() {
+		if files[p].Exists() && (i > 0 || !slices.Contains(s.Intended, p)) {
+			files[p] = f
+		}
+	}
+}
+
+func countLines(f mini.File) map[string]int {
+	counts := map[string]int{}
+	for line := range bytes.Lines(f.Data) {
+		counts[string(line)]++
+	}
+	return counts
+}
+
+// resembles reports whether f has at least half of old, by the bytes of their lines.
+func resembles(f, old mini.File) bool {
+	lines, common := countLines(f), 0
+	for line, n := range countLines(old) {
+		common += min(n, lines[line]) * len(line)
+	}
+	return common > 0 && 2*common >= len(old.Data)
+}
+
+// hasChange reports whether work has the change from base to mine, and perhaps more: mine's mode, the lines that it added, and none that it removed.
+func hasChange(work, mine, base mini.File) bool {
+	if work.Equal(mine) || mine.Equal(base) {
+		return true
+	} else if work.Mode != mine.Mode {
+		return false
+	}
+	has, wants, had := countLines(work), countLines(mine), countLines(base)
+	for _, lines := range []map[string]int{wants, had} {
+		for line := range lines {
+			if n := wants[line]; n > had[line] && has[line] < n || n < had[line] && has[line] > n {
+				return false
+			}
+		}
+	}
+	return !maps.Equal(wants, had) || bytes.Equal(mine.Data, base.Data) // or the change is in the order of the lines
+}
