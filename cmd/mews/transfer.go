@@ -94,7 +94,7 @@ func (a *app) noteLeftOut(p workspace.Path, why error) {
 }
 
 func exportCommand(a *app) *cobra.Command {
-	var git, follow, unsafeLinks bool
+	var git, follow, unsafeLinks, overwrite bool
 	var branch string
 	cmd := &cobra.Command{
 		Use:   "export DIR [PATH]",
@@ -108,13 +108,14 @@ It names each, exports the rest and exits with 3.
 With --git, DIR is a git repository, made if need be, and each commit since the last export
 becomes a git commit. The first export, or one after the cluster has dropped those commits,
 makes one commit of a snapshot, unless the branch has that tree already. A checked-out branch
-takes its work tree along. It refuses to overwrite uncommitted work, or to add to a branch
-that someone else has moved. After a crash, run it again. Unless the repository is bare,
-the same things are left out of its commits, and .git always is.`,
+takes its work tree along. It refuses to overwrite uncommitted work, to add to a branch
+that someone else has moved, or to undo what was committed there after the import. The
+branch's submodules, and what the import left out, stay. After a crash, run it again.
+Unless the repository is bare, the same things are left out of its commits, and .git always is.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			from, err := pathArg(args, 1)
-			opts := transfer.Options{UnsafeLinks: unsafeLinks, Progress: exact(a.stderr), LeftOut: a.noteLeftOut}
+			opts := transfer.Options{UnsafeLinks: unsafeLinks, Overwrite: overwrite, Progress: exact(a.stderr), LeftOut: a.noteLeftOut}
 			switch {
 			case err != nil:
 				return err
@@ -122,8 +123,8 @@ the same things are left out of its commits, and .git always is.`,
 				return usagef("--git exports up to the present, and does not go with --at")
 			case git:
 				return a.exportGit(cmd.Context(), from, args[0], branch, follow, opts)
-			case follow || branch != "":
-				return usagef("--branch and --follow go with --git")
+			case follow || overwrite || branch != "":
+				return usagef("--branch, --follow and --overwrite go with --git")
 			}
 			return a.view(cmd.Context(), func(c *client.Client, tx *client.Txn) error {
 				start := time.Now()
@@ -138,6 +139,7 @@ the same things are left out of its commits, and .git always is.`,
 	cmd.Flags().BoolVar(&git, "git", false, "add new commits to the git repository in DIR")
 	cmd.Flags().StringVar(&branch, "branch", "", "the `branch` to add to (default: that of HEAD)")
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep exporting commits as they land, until interrupted")
+	cmd.Flags().BoolVar(&overwrite, "overwrite", false, "put a snapshot on the branch even if that undoes what others have committed there")
 	cmd.Flags().BoolVar(&unsafeLinks, "unsafe-links", false, "also write links that lead out of DIR, and git repositories; only for a tree that you trust")
 	return inThePast(a, cmd)
 }

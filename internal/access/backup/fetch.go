@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -48,7 +49,9 @@ func (f *fetcher) pass(ctx context.Context) (m manifest, _ error) {
 		at := tx.Snapshot()
 		m.Snapshot = at
 		return tx.ScanAll(".", func(path string, e *api.Entry) error {
-			if e.Kind == api.Kind_FILE {
+			if name, restoring := strings.CutPrefix(path, marker); restoring && e.Kind == api.Kind_FILE && !strings.Contains(name, "/") {
+				return workspace.Errorf(workspace.Invalid, "the tree holds only part of backup %s; finish that with mews restore, and back up then", name)
+			} else if e.Kind == api.Kind_FILE {
 				m.Bytes += int64(e.Size)
 			}
 			if e.Kind != api.Kind_DIR {

@@ -77,6 +77,9 @@ func TestAnInterruptedRestoreFinishes(t *testing.T) {
 
 	target := cluster.Client()
 	mustRefuse(t, target, dir, older.Name, workspace.NotEmpty, "part of backup "+sum.Name)
+	if _, err := backup.Take(t.Context(), target, t.TempDir(), io.Discard); err == nil || !strings.Contains(err.Error(), "part of backup "+sum.Name) {
+		t.Errorf("a backup of half a tree said %v", err)
+	}
 	change(t, target, func(tx *client.Txn) error { return tx.WriteFile("stray", nil, 0o644) })
 	mustRefuse(t, target, dir, "", workspace.NotEmpty, `"stray"`)
 	change(t, target, func(tx *client.Txn) error { return tx.Remove("stray") })

@@ -1,6 +1,7 @@
 package gitrepo
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -56,7 +57,10 @@ func (r *Repo) Claim(name string) (*Branch, error) {
 	} else if !ok {
 		return nil, fmt.Errorf("another export is writing to branch %s of %s", name, r.Dir)
 	}
-	return b, b.clearOwnLock()
+	if err := cmp.Or(b.clearOwnLock(), b.recoverCheckout()); err != nil {
+		return nil, errors.Join(err, b.Close())
+	}
+	return b, nil
 }
 
 // checkRoom refuses a/b beside a. A branch is a file, so git could then move only one of them.

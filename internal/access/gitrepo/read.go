@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/go-git/go-git/v5/plumbing"
@@ -69,6 +71,53 @@ func (r *Repo) Holds(tree Hash, path string, mode filemode.FileMode, blob Hash) 
 		}
 	}
 	return false, err
+}
+
+// Has reports whether the repository has an object.
+func (r *Repo) Has(h Hash) bool {
+	return r.read(plumbing.AnyObject, h, func(plumbing.EncodedObject) error { return nil }) == nil
+}
+
+// Compare goes through several trees at once, of which any may be zero. It calls fn with each path at which one has anything
+// but a directory, and what each has there, or else a zero entry. It passes over a directory if skip is true of its trees.
+func (r *Repo) Compare(trees []Hash, skip func([]Hash) bool, fn func(path string, files []object.TreeEntry) error) error {
+	return r.compare("", trees, skip, fn)
+}
+
+func (r *Repo) compare(prefix string, trees []Hash, skip func([]Hash) bool, fn func(string, []object.TreeEntry) error) error {
+	if skip(trees) {
+		return nil
+	}
+	files, dirs := map[string][]object.TreeEntry{}, map[string][]Hash{}
+	for i, tree := range trees {
+		entries, err := r.Entries(tree)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if e.Mode == filemode.Dir {
+				if dirs[e.Name] == nil {
+					dirs[e.Name] = make([]Hash, len(trees))
+				}
+				dirs[e.Name][i] = e.Hash
+				continue
+			} else if files[e.Name] == nil {
+				files[e.Name] = make([]object.TreeEntry, len(trees))
+			}
+			files[e.Name][i] = e
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		if err := fn(prefix+name, files[name]); err != nil {
+			return err
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(dirs)) {
+		if err := r.compare(prefix+name+"/", dirs[name], skip, fn); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Size returns the length of a blob.

@@ -7,6 +7,8 @@
 package gitrepo
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,12 +19,13 @@ import (
 	"sync"
 
 	"github.com/go-git/go-billy/v5/osfs"
-	"github.com/go-git/go-git/v5"
+	"github.com/go-git/go-git/v5/config"
 	"github.com/go-git/go-git/v5/plumbing"
 	"github.com/go-git/go-git/v5/plumbing/cache"
 	"github.com/go-git/go-git/v5/plumbing/format/index"
 	"github.com/go-git/go-git/v5/storage/filesystem"
 	"github.com/go-git/go-git/v5/storage/filesystem/dotgit"
+	"golang.org/x/sys/unix"
 )
 
 // A Hash names an object. The zero value names none.
@@ -63,11 +66,8 @@ func Open(dir string) (*Repo, error) {
 
 // OpenOrCreate makes a repository if dir is missing or empty: a bare one, if its name ends in ".git".
 func OpenOrCreate(dir string) (*Repo, error) {
-	if names, err := os.ReadDir(dir); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
-		_, err := git.PlainInitWithOptions(dir, &git.PlainInitOptions{
-			Bare: filepath.Ext(filepath.Clean(dir)) == ".git", InitOptions: git.InitOptions{DefaultBranch: plumbing.Main},
-		})
-		if err != nil {
+	if names, err := os.ReadDir(dir); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 || exists(filepath.Join(dir, unfinished)) {
+		if err := create(dir); err != nil {
 			return nil, err
 		}
 	}
@@ -76,6 +76,54 @@ func OpenOrCreate(dir string) (*Repo, error) {
 		return nil, err
 	}
 	return r, r.checkFormat()
+}
+
+// unfinished is in a directory from before a repository is begun there until all of that is on disk.
+const unfinished = ".mews-making-a-repository"
+
+// create adds whatever an empty repository lacks, and so also finishes one that a crash has cut short.
+func create(dir string) error {
+	marker, gitDir, bare := filepath.Join(dir, unfinished), filepath.Join(dir, ".git"), filepath.Ext(filepath.Clean(dir)) == ".git"
+	if bare {
+		gitDir = dir
+	}
+	err := cmp.Or(os.MkdirAll(marker, 0o777), syncDir(dir))
+	for _, name := range []string{"objects/info", "objects/pack", "refs/heads", "refs/tags"} {
+		if err == nil {
+			err = os.MkdirAll(filepath.Join(gitDir, name), 0o777)
+		}
+	}
+	for name, text := range map[string]string{"config": fmt.Sprintf("[core]\n\tbare = %t\n", bare), "HEAD": "ref: refs/heads/main\n"} {
+		if name = filepath.Join(gitDir, name); err == nil && line(name) == "" {
+			err = writeSynced(name, []byte(text))
+		}
+	}
+	if err != nil {
+		return err
+	} else if err := SyncAll(dir); err != nil {
+		return err
+	}
+	return cmp.Or(os.RemoveAll(marker), syncDir(dir))
+}
+
+// SyncAll returns once all that has been written to the file system that dir is in is on disk. It is a variable so that a test can watch it.
+var SyncAll = func(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(f.Fd()))), f.Close())
+}
+
+// IsSparse reports whether the work tree is meant to have only some of the files.
+func (r *Repo) IsSparse() bool {
+	for _, name := range []string{filepath.Join(r.own, "config.worktree"), filepath.Join(r.Dir, "config")} {
+		text, _ := os.ReadFile(name)
+		if c, err := config.ReadConfig(bytes.NewReader(text)); err == nil && c.Raw.Section("core").HasOption("sparseCheckout") {
+			return c.Raw.Section("core").Option("sparseCheckout") != "false"
+		}
+	}
+	return false
 }
 
 // HasWorkTree reports whether the repository was opened by way of a work tree.

@@ -39,16 +39,40 @@ func (t *Tree) Set(path string, mode filemode.FileMode, blob Hash) error {
 // Remove takes away what is at path, if anything.
 func (t *Tree) Remove(path string) error { return t.edit(t.root, path, nil) }
 
+// Submodule returns the path of the submodule that is at or above path, or "".
+func (t *Tree) Submodule(path string) (string, error) {
+	n, length := t.root, -1
+	for name := range strings.SplitSeq(path, "/") {
+		if err := t.load(n); err != nil {
+			return "", err
+		}
+		if n, length = n.children[name], length+1+len(name); n != nil && n.mode == filemode.Submodule {
+			return path[:length], nil
+		} else if n == nil || n.mode != filemode.Dir {
+			break
+		}
+	}
+	return "", nil
+}
+
+func (t *Tree) load(dir *node) error {
+	if dir.children != nil {
+		return nil
+	}
+	entries, err := t.store.entries(dir.hash)
+	if err != nil {
+		return err
+	}
+	dir.children = make(map[string]*node, len(entries))
+	for _, e := range entries {
+		dir.children[e.Name] = &node{mode: e.Mode, hash: e.Hash}
+	}
+	return nil
+}
+
 func (t *Tree) edit(dir *node, path string, leaf *node) error {
-	if dir.children == nil {
-		entries, err := t.store.entries(dir.hash)
-		if err != nil {
-			return err
-		}
-		dir.children = make(map[string]*node, len(entries))
-		for _, e := range entries {
-			dir.children[e.Name] = &node{mode: e.Mode, hash: e.Hash}
-		}
+	if err := t.load(dir); err != nil {
+		return err
 	}
 	dir.hash = Hash{}
 	name, rest, deeper := strings.Cut(path, "/")

@@ -1,14 +1,10 @@
 package gitrepo
 
 import (
-	"bytes"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
-	"syscall"
 )
 
 // checkedOut reports whether the work tree that was opened is on the branch. If another is,
@@ -47,8 +43,6 @@ func (b *Branch) checkedOut() (bool, error) {
 
 // fastForward leaves a work tree to git, which alone knows its filters, sparse patterns and
 // locks, and which changes nothing if that would overwrite a file that is not committed.
-// Neither a context nor the terminal interrupts it, since half a checkout is worse than a wait.
-// It runs no hooks or file monitor: they may be kept in the work tree, and so be whatever an agent wrote.
 func (b *Branch) fastForward(from, to Hash) error {
 	if err := b.expect(from); err != nil {
 		return err
@@ -58,16 +52,17 @@ func (b *Branch) fastForward(from, to Hash) error {
 			return err
 		}
 	}
-	cmd := exec.Command("git", "-C", b.repo.workTree, "-c", "core.hooksPath="+os.DevNull, "-c", "core.fsmonitor=",
-		"merge", "--quiet", "--ff-only", "--no-squash", "--no-autostash", "--no-overwrite-ignore", to.String())
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { // a hook's, which would point git elsewhere
-		name, _, _ := strings.Cut(v, "=")
-		return name == "GIT_DIR" || name == "GIT_WORK_TREE" || name == "GIT_INDEX_FILE"
-	})
-	if out, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("branch %s is checked out in %s, and git could not bring that up to date; clear the way, or export to another branch (%w)\n%s",
-			b.Name, b.repo.workTree, err, bytes.TrimSpace(out))
+	c, err := b.beginCheckout(from, to)
+	if err != nil {
+		return err
+	}
+	defer c.record.Close()
+	failed := c.merge()
+	if err := c.end(); err != nil {
+		return err
+	} else if failed != nil {
+		return fmt.Errorf("branch %s is checked out in %s, and git could not bring that up to date; clear the way, or export to another branch (%w)",
+			b.Name, b.repo.workTree, failed)
 	}
 	return b.expect(to)
 }

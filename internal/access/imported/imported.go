@@ -34,6 +34,8 @@ type Header struct {
 	Tags             map[string]gitrepo.Hash // of it and its ancestors
 	Shallow          []gitrepo.Hash          // commits whose parents the repository lacked
 	Commits, Objects int64
+	// LeftOut has the files and directories that did not come in with the rest, sorted. That the tree lacks them is nobody's change.
+	LeftOut []string
 }
 
 // An Entry is a file, a link, a submodule or a directory of the commit that was imported.

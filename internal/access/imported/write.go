@@ -22,8 +22,8 @@ import (
 )
 
 // Write writes the history of one commit of a repository to w. Of a shallow or partial clone, it takes what is there.
-func Write(ctx context.Context, w io.Writer, repo *gitrepo.Repo, tip gitrepo.Hash) (h Header, err error) {
-	h.Tip = tip
+func Write(ctx context.Context, w io.Writer, repo *gitrepo.Repo, tip gitrepo.Hash, leftOut []string) (h Header, err error) {
+	h.Tip, h.LeftOut = tip, leftOut
 	if h.Shallow, err = repo.Shallow(); err != nil {
 		return h, err
 	}

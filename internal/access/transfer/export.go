@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/gitrepo"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -61,7 +62,10 @@ func Export(ctx context.Context, c *client.Client, tx *client.Txn, from workspac
 			return ctx.Err()
 		})
 	})
-	if err := group.Wait(); err != nil {
+	if err = group.Wait(); err == nil {
+		err = gitrepo.SyncAll(dir)
+	}
+	if err != nil {
 		return Summary{}, fmt.Errorf("%w (%s is incomplete; remove it before trying again)", err, dir)
 	}
 	return x.total, nil

@@ -5,8 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
 
 	"github.com/go-git/go-git/v5/plumbing"
+	"github.com/go-git/go-git/v5/plumbing/filemode"
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
@@ -14,38 +20,71 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// keepHistoryOf is [keepHistory] for the HEAD of dir. A directory that is not a repository's top, or has no commit yet, has none.
-func keepHistoryOf(ctx context.Context, c *client.Client, dir string, to workspace.Path) (commits int64, _ error) {
+// headOf returns the repository whose top is dir, and its HEAD. A directory that is no such top, or has no commit yet, has none.
+func headOf(dir string) (*gitrepo.Repo, gitrepo.Hash, error) {
 	repo, err := gitrepo.Open(dir)
 	if err != nil || !repo.HasWorkTree() {
-		return 0, nil //nolint:nilerr // its files are all that was asked for
+		return nil, gitrepo.Hash{}, nil //nolint:nilerr // its files are all that was asked for
 	}
 	head, err := repo.Resolve("HEAD")
 	if errors.Is(err, plumbing.ErrReferenceNotFound) {
-		return 0, nil
+		return nil, head, nil
 	} else if err != nil {
-		return 0, historyError(err)
+		return nil, head, historyError(err)
 	}
-	return keepHistory(ctx, c, repo, head, to)
+	return repo, head, nil
+}
+
+// missingFrom returns the files and directories of a commit that are not on disk, without what is under those.
+func missingFrom(root *os.Root, repo *gitrepo.Repo, tree gitrepo.Hash, dir string) (missing []string, _ error) {
+	entries, err := repo.Entries(tree)
+	if err != nil {
+		return nil, err
+	}
+	found, _ := fs.ReadDir(root.FS(), dir) // the load has named one that cannot be read
+	for _, e := range entries {
+		i, isThere := slices.BinarySearchFunc(found, e.Name, func(d fs.DirEntry, name string) int { return strings.Compare(d.Name(), name) })
+		if p := path.Join(dir, e.Name); !isThere {
+			missing = append(missing, p)
+		} else if e.Mode == filemode.Dir && found[i].IsDir() {
+			under, err := missingFrom(root, repo, e.Hash, p)
+			if missing = append(missing, under...); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return missing, nil
+}
+
+// noting returns options that also add to a list, by its path under to, whatever is left out.
+func (o Options) noting(to workspace.Path, leftOut *[]string) Options {
+	if tell := o.LeftOut; tell != nil {
+		o.LeftOut = func(p workspace.Path, why error) {
+			*leftOut = append(*leftOut, string(p.Rebase(to, workspace.Root)))
+			tell(p, why)
+		}
+	}
+	return o
 }
 
 // keepHistory stores the history of a commit whose files have just been loaded. It must come after them:
 // git in a mount takes the commits before it for the loading, and shows the history in their place.
-func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip gitrepo.Hash, to workspace.Path) (commits int64, _ error) {
+func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip gitrepo.Hash, to workspace.Path, leftOut []string) (commits int64, _ error) {
+	slices.Sort(leftOut)
 	tx, err := c.Begin(ctx)
 	if err != nil {
 		return 0, err
 	}
 	defer tx.Close()
 	shallow, _ := repo.Shallow() // Write reports a failure
-	if kept, err := imported.Open(tx, to); err == nil && kept.Tip == tip && imported.Lines(kept.Shallow) == imported.Lines(shallow) {
+	if kept, err := imported.Open(tx, to); err == nil && kept.Tip == tip && imported.Lines(kept.Shallow) == imported.Lines(shallow) && slices.Equal(kept.LeftOut, leftOut) {
 		return kept.Commits, nil
 	}
 	r, w := io.Pipe()
 	defer r.Close()
 	written := make(chan imported.Header, 1)
 	go func() {
-		h, err := imported.Write(ctx, w, repo, tip)
+		h, err := imported.Write(ctx, w, repo, tip, leftOut)
 		written <- h
 		w.CloseWithError(err)
 	}()

@@ -33,14 +33,35 @@ func Import(ctx context.Context, c *client.Client, dir string, to workspace.Path
 		}
 	}
 	var w walker
+	var leftOut []string
+	opts = opts.noting(to, &leftOut)
 	sum, err := Load(ctx, c, func(yield func(Entry, error) bool) {
 		w = walker{root: root, to: to, yield: yield}
 		if w.emit(Entry{Path: to, Kind: workspace.Dir}) {
 			w.walk(".", rules)
 		}
 	}, opts)
-	if sum.Ignored = w.ignored; err == nil && !opts.NoHistory {
-		sum.History, err = keepHistoryOf(ctx, c, dir, to)
+	if sum.Ignored = w.ignored; err != nil {
+		return sum, err
+	}
+	repo, head, err := headOf(dir)
+	if repo == nil || opts.NoHistory && !repo.IsSparse() {
+		if opts.NoHistory {
+			err = nil
+		}
+		return sum, err
+	}
+	tree, err := repo.TreeOf(head)
+	var missing []string
+	if err == nil && repo.IsSparse() {
+		missing, err = missingFrom(root, repo, tree, ".")
+	}
+	for _, name := range missing {
+		sum.LeftOut++
+		opts.leaveOut(to.Join(name), errors.New("git tracks it, but this checkout is sparse; --rev HEAD imports all of the commit"))
+	}
+	if err == nil && !opts.NoHistory {
+		sum.History, err = keepHistory(ctx, c, repo, head, to, slices.Compact(slices.Sorted(slices.Values(append(leftOut, missing...)))))
 	}
 	return sum, err
 }

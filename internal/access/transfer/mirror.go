@@ -58,7 +58,7 @@ type GitSummary struct {
 }
 
 // OpenMirror claims a branch of the repository at dir, which it makes if need be. With no
-// name the branch is that of HEAD. One that does not exist yet will start from HEAD.
+// name the branch is that of HEAD. One that does not exist yet will start from the commit that was imported, or else from HEAD.
 func OpenMirror(c *client.Client, from workspace.Path, dir, branch string, opts Options) (*Mirror, error) {
 	repo, err := gitrepo.OpenOrCreate(dir)
 	if err != nil {
@@ -80,11 +80,12 @@ func (m *Mirror) Export(ctx context.Context) (GitSummary, error) {
 	if err != nil {
 		return GitSummary{}, err
 	}
-	r := &replay{Mirror: m, cluster: cluster, objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}}
+	r := &replay{Mirror: m, cluster: cluster, objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}, submodules: map[string]bool{}}
 	defer r.objects.Flush() // only to wait for what a failure left under way
 	if err = r.resume(); err == nil {
 		err = r.run(ctx)
 	}
+	m.opts.Overwrite = m.opts.Overwrite && err != nil // it is for what the branch held then, and not for what is committed there later
 	return r.summary, err
 }
 
@@ -110,7 +111,7 @@ func (r *replay) resume() error {
 		return err
 	}
 	r.saved, r.head = place{commit: tip}, place{commit: tip}
-	r.summary.Snapshot = "this is the first export to the branch"
+	r.summary.Snapshot, r.first = "this is the first export to the branch", true
 	if tip.IsZero() {
 		r.head.commit, err = r.repo.Head()
 		return err
@@ -123,20 +124,20 @@ func (r *replay) resume() error {
 	}
 	var n note
 	if err := json.Unmarshal(text, &n); err != nil {
-		return r.refuse(fmt.Errorf("the note of the last export is damaged: %w", err))
+		return r.unlessAsked(fmt.Errorf("the note of the last export is damaged: %w", err))
 	}
 	switch through, known := n.Places[tip.String()]; {
 	case !known && n.neverLanded():
 	case !known:
-		return r.refuse(gitrepo.ErrMoved)
+		return r.unlessAsked(gitrepo.ErrMoved)
 	case through == 0:
 	case n.Path != api.Escape(r.from):
-		return r.refuse(fmt.Errorf("it holds %q, and not %q", workspace.Path(api.Unescape(n.Path)), r.from))
+		return r.unlessAsked(fmt.Errorf("it holds %q, and not %q", workspace.Path(api.Unescape(n.Path)), r.from))
 	case n.Cluster != r.cluster:
-		r.summary.Snapshot = "the last export was from another cluster"
+		r.summary.Snapshot, r.first = "the last export was from another cluster", false
 	default:
 		r.saved.through, r.head.through, r.summary.Snapshot = through, through, ""
-		r.withheld = n.Withheld
+		r.withheld, r.first = n.Withheld, false
 		r.noted = n.Places // a git that outlived the last export may yet move the branch to one of them
 	}
 	return nil
@@ -153,8 +154,14 @@ func (n note) neverLanded() bool {
 }
 
 func (m *Mirror) refuse(why error) error {
-	return fmt.Errorf("export to branch %s: %w; export to another branch, or, to put a snapshot on top of what this one holds, remove %s",
-		m.branch.Name, why, m.branch.Note)
+	return fmt.Errorf("export to branch %s: %w; export to another branch, or, to put a snapshot on top of what this one holds, give --overwrite", m.branch.Name, why)
+}
+
+func (m *Mirror) unlessAsked(why error) error {
+	if m.opts.Overwrite {
+		return nil
+	}
+	return m.refuse(why)
 }
 
 // save moves the branch to the head.

@@ -75,8 +75,7 @@ func leavesAMovedBranch(t *testing.T, c *client.Client) {
 		mustRefuse(t, c, "moved", d.dir, "", "someone else has moved")
 		d.expect("git rev-parse main", tip)
 	}
-	d.sh("rm .git/mews/main/note") // as the error says
-	mustExport(t, c, "moved", d.dir, 1)
+	mustOverwrite(t, c, "moved", d.dir) // as the error says
 	d.expect("git log -1 --format=%s HEAD~; cat a", "theirs\nthird")
 
 	m, err := transfer.OpenMirror(c, "moved", d.dir, "", transfer.Options{})
@@ -111,7 +110,8 @@ func leavesOtherWorkTrees(t *testing.T, c *client.Client) {
 	mustRefuse(t, c, "trees", d.dir, "side", "is checked out in")
 	mustRefuse(t, c, "trees", linked.dir, "main", "is checked out in")
 	mustRefuse(t, c, "trees", filepath.Join(d.dir, ".git"), "", "is checked out in")
-	mustExport(t, c, "trees", linked.dir, 1)
+	mustRefuse(t, c, "trees", linked.dir, "", "would undo")
+	mustOverwrite(t, c, "trees", linked.dir)
 	linked.expect("git status --short; cat a", "new")
 
 	_, err := export(t, c, "trees", d.dir, "from/mews")

@@ -34,10 +34,13 @@ type replay struct {
 	noted       map[string]workspace.Timestamp // the places that the last export left
 
 	baseTree gitrepo.Hash // that of the branch before this export
+	first    bool         // no export has made what the branch holds
 	withheld bool         // the branch lacks something that was left out as a hazard
 
-	mu   sync.Mutex    // for files that arrive together
-	tree *gitrepo.Tree // that of the head, on its way to the next commit's
+	mu sync.Mutex // for files that arrive together
+	// submodules are those in which something has been left out.
+	submodules map[string]bool
+	tree       *gitrepo.Tree // that of the head, on its way to the next commit's
 }
 
 func (r *replay) run(ctx context.Context) (err error) {
@@ -82,7 +85,13 @@ func (r *replay) snapshot(ctx context.Context) error {
 	}
 	meter := startMeter(r.opts.Progress, "exporting", total.Files, total.Bytes)
 	defer meter.stop()
-	r.tree = r.objects.Edit(gitrepo.Hash{})
+	came, err := r.findImport(tx)
+	if err == nil {
+		err = r.startSnapshot(came)
+	}
+	if err != nil {
+		return err
+	}
 	group.Go(func() error {
 		return tx.Scan(r.from.String(), true, func(path string, e *api.Entry, content *api.Content) error {
 			if _, err := nameUnder(r.from, workspace.Path(path)); err != nil {
@@ -98,6 +107,8 @@ func (r *replay) snapshot(ctx context.Context) error {
 		})
 	})
 	if err := group.Wait(); err != nil {
+		return err
+	} else if err := r.checkUndoes(came); err != nil {
 		return err
 	}
 	return r.advance(tx.Snapshot(), gitrepo.Commit{
@@ -138,7 +149,7 @@ func (r *replay) commit(ctx context.Context, commit client.Commit) error {
 			return err
 		}
 		if isBlob(c.Was) && !isBlob(c.Kind) {
-			if err := r.tree.Remove(r.nameOf(c.Path)); err != nil {
+			if err := r.remove(r.nameOf(c.Path)); err != nil {
 				return err
 			}
 		}
@@ -158,7 +169,7 @@ func (r *replay) commit(ctx context.Context, commit client.Commit) error {
 				return r.put(ctx, name, e, content, io.Discard)
 			})
 		case isBlob(c.Was) && isBlob(c.Kind): // a file that git had has become a link that it will not take
-			group.Go(func() error { return r.edit(func() error { return r.tree.Remove(name) }) })
+			group.Go(func() error { return r.edit(func() error { return r.remove(name) }) })
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -178,12 +189,26 @@ func (r *replay) admit(p workspace.Path, kind workspace.Kind) (string, bool) {
 		return name, false
 	}
 	err := gitrepo.CheckPath(name, kind == workspace.Symlink)
-	if err != nil {
-		r.mu.Lock()
-		defer r.mu.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if sub, _ := r.tree.Submodule(name); sub != "" { // if the tree cannot be read, setting the file will say so
+		if !r.submodules[sub] {
+			r.submodules[sub] = true
+			r.leaveOut(sub, errors.New("the branch has a submodule there; export it to its own repository"))
+		}
+		return name, false
+	} else if err != nil {
 		r.leaveOut(name, err)
 	}
 	return name, err == nil
+}
+
+// remove spares a submodule, since what mews had at its path was never exported.
+func (r *replay) remove(name string) error {
+	if sub, err := r.tree.Submodule(name); sub != "" || err != nil {
+		return err
+	}
+	return r.tree.Remove(name)
 }
 
 // leaveOut needs r.mu held.

@@ -31,13 +31,14 @@ func ImportRevision(ctx context.Context, c *client.Client, dir, rev string, to w
 	if err != nil {
 		return Summary{}, err
 	}
+	var leftOut []string
 	sum, err := Load(ctx, c, func(yield func(Entry, error) bool) {
 		if yield(Entry{Path: to, Kind: workspace.Dir}, nil) {
 			walkTree(repo, tree, to, yield)
 		}
-	}, opts)
+	}, opts.noting(to, &leftOut))
 	if err == nil && !opts.NoHistory {
-		sum.History, err = keepHistory(ctx, c, repo, commit, to)
+		sum.History, err = keepHistory(ctx, c, repo, commit, to, leftOut)
 	}
 	return sum, err
 }

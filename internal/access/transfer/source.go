@@ -45,6 +45,8 @@ type Options struct {
 	NoHistory bool
 	// UnsafeLinks makes an export write links that lead out of its directory, and git repositories.
 	UnsafeLinks bool
+	// Overwrite makes a [Mirror]'s first export go ahead even if it undoes what others have committed to the branch.
+	Overwrite bool
 	// Progress gets a bar if it is a terminal, and otherwise a line now and then.
 	Progress io.Writer
 	// LeftOut hears, one call at a time, of each path that a transfer cannot take and

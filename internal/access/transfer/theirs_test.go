@@ -1,0 +1,151 @@
+package transfer_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/gitrepo"
+	"github.com/kestrel-works/mews/internal/access/transfer"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+func mustOverwrite(t *testing.T, c *client.Client, from workspace.Path, dir string) {
+	t.Helper()
+	m, err := transfer.OpenMirror(c, from, dir, "", transfer.Options{Overwrite: true})
+	must(t, err)
+	defer m.Close()
+	if sum, err := m.Export(t.Context()); err != nil || sum.Commits != 1 {
+		t.Fatalf("export: %+v (%v), want one commit", sum, err)
+	}
+}
+
+// importFiles returns what it has left out.
+func importFiles(t *testing.T, c *client.Client, d disk, to workspace.Path) (left []workspace.Path) {
+	t.Helper()
+	_, err := transfer.Import(t.Context(), c, d.dir, to, transfer.Options{LeftOut: func(p workspace.Path, _ error) { left = append(left, p) }})
+	must(t, err)
+	return left
+}
+
+func TestAFirstExportUndoesNothingThatWasCommittedSinceTheImport(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	for name, theirs := range map[workspace.Path]string{"added": "echo fix > d/new", "edited": "echo fix > d/b", "removed": "rm d/b"} {
+		d := newRepo(t, "mkdir d; echo 1 > a; echo 1 > d/b")
+		importFiles(t, c, d, name)
+		tip := d.sh(theirs + "; git add -A; git commit -qm theirs; git rev-parse main")
+		put(t, c, string(name)+"/a", "ours")
+		for range 2 {
+			mustRefuse(t, c, name, d.dir, "", `["d/`)
+		}
+		_, err := export(t, c, name, d.dir, "ours")
+		must(t, err)
+		d.expect("git rev-parse main; git diff --name-only main...ours", tip+"\na")
+		mustOverwrite(t, c, name, d.dir)
+		d.expect("git diff main ours", "")
+	}
+
+	d := newRepo(t, "echo 1 > a; echo 1 > b")
+	importFiles(t, c, d, "untouched")
+	commit(t, c, "", func(tx *client.Txn) error { return tx.Rename("untouched/b", "untouched/a") })
+	d.sh("git commit -q --allow-empty -m theirs")
+	mustExport(t, c, "untouched", d.dir, 1)
+	d.expect("ls", "a")
+}
+
+func TestAnExportKeepsWhatTheImportLeftOut(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, "mkdir in out; echo 1 > in/a; echo 1 > out/b")
+	d.sh("mkdir in/sub; git update-index --add --cacheinfo 160000,$(git rev-parse HEAD),in/sub; git commit -qm second; git sparse-checkout set in")
+	if left := importFiles(t, c, d, "tree"); !slices.Equal(left, []workspace.Path{"tree/out"}) {
+		t.Errorf("the import left out %q", left)
+	}
+	mustExport(t, c, "tree", d.dir, 0)
+
+	put(t, c, "tree/in/sub/x", "in the submodule")
+	put(t, c, "tree/in/c", "beside it")
+	if sum := mustExport(t, c, "tree", d.dir, 1); sum.LeftOut != 1 {
+		t.Errorf("the export said %+v", sum)
+	}
+	d.sh("git commit -q --allow-empty -m theirs")
+	commit(t, c, "", func(tx *client.Txn) error { return tx.Remove("tree/in/a") })
+	mustOverwrite(t, c, "tree", d.dir) // by another snapshot
+	d.expect("git ls-tree -r --name-only main", "in/c\nin/sub\nout/b")
+}
+
+func TestAFileThatGitWouldHaveConvertedIsNotUncommittedWork(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	put(t, c, "tree/.gitattributes", "*.bat text eol=crlf\n")
+	put(t, c, "tree/w.bat", "a\r\n")
+	put(t, c, "tree/mixed.bat", "a\r\nb\n")
+	d := mirrored(t, c, "tree", "out")
+	d.sh("touch -d 2001-01-01 *.bat; echo mine > a") // so that git looks into them
+	for _, name := range []string{"a", "w.bat", "mixed.bat"} {
+		put(t, c, "tree/"+name, "c\r\n")
+	}
+	mustRefuse(t, c, "tree", d.dir, "", "would be overwritten")
+	d.expect("cat a w.bat mixed.bat", "mine\na\r\na\r\nb")
+	d.sh("git checkout a; touch -d 2001-01-01 *.bat")
+	mustExport(t, c, "tree", d.dir, 3)
+
+	put(t, c, "tree/w.bat", "d\r\n")
+	d.sh(`printf 'c\r\nmine\r\n' > w.bat`)
+	mustRefuse(t, c, "tree", d.dir, "", "would be overwritten")
+}
+
+func TestAnExportEndsOnlyOnceItIsOnDisk(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	var file, held string
+	realSync := gitrepo.SyncAll
+	defer func() { gitrepo.SyncAll = realSync }()
+	gitrepo.SyncAll = func(dir string) error {
+		text, _ := os.ReadFile(file)
+		held = string(text)
+		return realSync(dir)
+	}
+	put(t, c, "tree/a", "first")
+	for _, way := range []struct {
+		git              bool
+		name, file, want string
+	}{{false, "out", "a", "first"}, {true, "out", "a", "first"}, {true, "out.git", "HEAD", "ref: refs/heads/main\n"}} {
+		dir := filepath.Join(t.TempDir(), way.name)
+		file, held = filepath.Join(dir, way.file), ""
+		if exportAs(t, c, way.git, dir, false); held != way.want {
+			t.Errorf("%+v: at the last sync it held %q", way, held)
+		}
+	}
+}
+
+func TestAnExportMendsWhatACrashLeft(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	for name, begun := range map[string]string{"out": "mkdir -p .git/objects; : > .git/HEAD", "out.git": "mkdir objects; : > config"} {
+		d := disk{t, filepath.Join(t.TempDir(), name)}
+		must(t, os.MkdirAll(filepath.Join(d.dir, ".mews-making-a-repository"), 0o777))
+		d.sh(begun)
+		put(t, c, "first/a", "first")
+		mustExport(t, c, "first", d.dir, 1)
+		d.expect("git show HEAD:a; ls -A | grep mews- || true", "first")
+	}
+
+	const torn = "; : > a; printf ne > d/new; : > .git/ORIG_HEAD"
+	for from, crash := range map[workspace.Path]string{
+		"after": "echo mine > edited" + torn, "before": "git update-ref HEAD HEAD~3; cp note .git/mews/main/note" + torn,
+		"early": "git reset -q HEAD~3; cp note .git/mews/main/note" + torn,
+	} {
+		d := mirrored(t, c, from, "out")
+		d.sh("cp .git/mews/main/note .; echo note > .git/exclude; git config core.excludesFile .git/exclude")
+		for _, name := range []string{"a", "d/new", "edited"} {
+			put(t, c, string(from)+"/"+name, "new")
+		}
+		mustExport(t, c, from, d.dir, 3)
+		d.sh("echo $(git rev-parse HEAD~3 HEAD) > .git/mews/main/checkout; " + crash)
+		put(t, c, string(from)+"/later", "later")
+		_, err := export(t, c, from, d.dir, "")
+		must(t, err)
+		want := map[bool]string{true: "newnewlater M edited", false: "newnewlater"}
+		d.expect("cat a d/new later; git status --short", want[from == "after"])
+	}
+}

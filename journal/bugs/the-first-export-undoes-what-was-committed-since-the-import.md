@@ -1,0 +1,16 @@
+# The first export to a branch undoes what people have committed since the import
+
+- **Class:** lost data
+- **Status:** fixed
+- **Test:** `TestAFirstExportUndoesNothingThatWasCommittedSinceTheImport` in `internal/access/transfer`
+- **Format or protocol:** unchanged
+
+**How it showed.** A repository was imported, a person committed a fix to the branch, and `mews export --git` added a snapshot that reverted it, with
+exit 0.
+
+**Cause.** With no note, the export took the branch's tip for its own.
+
+**Fix.** A first export compares the branch with the imported commit and with the snapshot. It stops if it would change a file that the branch does
+not have as it came in. `--overwrite` asks for that, and replaces the advice to remove the note. A new branch starts from the imported commit.
+
+**Cost.** Without an imported history, a first export that changes or removes any file of the branch needs `--overwrite`. Time was not measured.
