@@ -44,7 +44,7 @@ type machine struct {
 func Loader(db *pebble.DB, heads *shard.Heads, space *space.Keeper) func(keys.ShardID, keys.Span) (replication.Machine, error) {
 	return func(id keys.ShardID, span keys.Span) (replication.Machine, error) {
 		s, err := shard.Load(db, heads, id, span)
-		s.LongestKept = space.Window
+		s.LongestKept = func() float64 { return space.Window().Seconds() }
 		return &machine{Shard: s, space: space}, err
 	}
 }

@@ -54,11 +54,11 @@ func (s *step) touch(t *statepb.Touch) (*statepb.Result, error) {
 			return nil, err
 		}
 		if found && record.Touched < t.At {
-			kept := workspace.Timestamp(t.At).Time().Sub(workspace.Timestamp(record.Touched).Time())
+			kept := workspace.Timestamp(t.At).Time().Sub(workspace.Timestamp(record.Touched).Time()).Seconds()
 			if s.LongestKept != nil { // an older chunk is here because a file names it, and not because of this touch
 				kept = min(kept, s.LongestKept())
 			}
-			s.cost.Kept += float64(record.Size) * kept.Seconds()
+			s.cost.Kept += float64(record.Size) * kept
 			record.Touched = t.At
 			statepb.Store(s.batch, stored, record)
 		}

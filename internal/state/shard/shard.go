@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -36,8 +35,8 @@ type Shard struct {
 	heads    *Heads
 	landings atomic.Uint64
 
-	// LongestKept, if set, is the most for which one touch puts off the collection of a chunk. Only costs depend on it.
-	LongestKept func() time.Duration
+	// LongestKept, if set, is the most seconds for which one touch puts off the collection of a chunk. Only costs depend on it.
+	LongestKept func() float64
 
 	// Written and Freed count bytes before compression, roughly, for whoever looks after the replica.
 	Written, Freed atomic.Int64
