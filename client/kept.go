@@ -67,6 +67,16 @@ func (c *Client) Resume(ctx context.Context, stateDir string, id workspace.TxnID
 }
 
 func (c *Client) resume(ctx context.Context, stateDir string, id workspace.TxnID) (*Txn, error) {
+	t, err := c.load(ctx, stateDir, id)
+	if err == nil {
+		t.renewIfDue()
+		t.keepRenewing()
+	}
+	return t, err
+}
+
+// load asks the cluster nothing.
+func (c *Client) load(ctx context.Context, stateDir string, id workspace.TxnID) (*Txn, error) {
 	j, snapshot, err := journal.Open(journalPath(stateDir, id))
 	if err != nil {
 		return nil, err
@@ -79,8 +89,6 @@ func (c *Client) resume(ctx context.Context, stateDir string, id workspace.TxnID
 		return nil, err
 	}
 	t.cluster = t.draft.Task.Cluster
-	t.renewIfDue()
-	t.keepRenewing()
 	return t, nil
 }
 

@@ -1,6 +1,9 @@
 package client
 
 import (
+	"context"
+	"errors"
+	"io/fs"
 	"time"
 
 	"github.com/kestrel-works/mews/client/internal/attach"
@@ -141,4 +144,33 @@ func (x Proxy) Staged(p workspace.Path) bool {
 	defer x.tx.mu.Unlock()
 	c := x.tx.draft.Get(p)
 	return c != nil && c.Op != Remove && !c.OnlySwaps()
+}
+
+// Unanswered is [Proxy.Taint] for the transaction that an ID leads to, if that is mounted. It needs no answer from the cluster.
+func (c *Client) Unanswered(ctx context.Context, stateDir string, id workspace.TxnID, cause error) error {
+	for {
+		last := lastSuccessor(stateDir, id)
+		t, err := c.load(ctx, stateDir, last)
+		if err == nil {
+			if t.mountPlace().Claimed() && t.Proxy().Answers(id) {
+				err = t.Proxy().Taint(asError(cause).Path.String(), cause)
+			}
+			_ = t.Close()
+		}
+		if err != nil && lastSuccessor(stateDir, id) != last {
+			continue // a retry has come between
+		} else if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	}
+}
+
+// ForeignTaint returns the cause of a taint that another handle has recorded since it was last called, if there is one.
+func (x Proxy) ForeignTaint() error {
+	x.tx.mu.Lock()
+	defer x.tx.mu.Unlock()
+	cause := x.tx.foreignTaint
+	x.tx.foreignTaint = nil
+	return cause
 }

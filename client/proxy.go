@@ -157,6 +157,9 @@ func (x Proxy) Foreign() []Change {
 func (t *Txn) applyForeign(e txn.Edit) {
 	t.ear.suspect() // what it read may have been outdated already
 	if t.apply(e); t.foreign != nil {
+		for _, taint := range e.Taints {
+			t.foreignTaint = workspace.Errorf(workspace.Unavailable, "%s", taint.Cause)
+		}
 		t.foreign = append(t.foreign, unknownAt(e.Unstage)...)
 		t.foreign = append(t.foreign, mapped(e.Stage, func(c *Change) Change { return *c })...)
 	}

@@ -78,6 +78,9 @@ type refusal struct {
 	compared bool // the snapshot had expired
 }
 
+// Renew is for a caller that is about to read at the snapshot through [Client.At], which cannot renew it.
+func (x Proxy) Renew() { x.tx.renewIfDue() }
+
 func (t *Txn) renewIfDue() {
 	if from := t.Snapshot(); t.renewalDue() {
 		t.renew(from)

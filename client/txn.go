@@ -52,8 +52,9 @@ type state struct {
 	validating chan struct{}
 	// stuck says that the snapshot cannot advance, and aborted that the cluster has said so.
 	stuck, aborted bool
-	ear            *ear                       // nil until someone asks for Doomed
-	foreign        []Change                   // nil until someone asks for Foreign
+	ear            *ear     // nil until someone asks for Doomed
+	foreign        []Change // nil until someone asks for Foreign
+	foreignTaint   error
 	shownFrom      map[workspace.Path]int     // see Showed: the first of its mount's transactions, by number, to show each path as it is
 	renewal        *time.Timer                // nil unless it is renewing
 	refused        refusal                    // the last renewal that was
@@ -226,6 +227,9 @@ func (t *Txn) observe(reads ...txn.Read) error {
 func (t *Txn) end(landed workspace.Timestamp) error {
 	if err := t.record(txn.Edit{End: true, Landed: landed}); err != nil || t.journal == nil {
 		return err
+	}
+	if landed != 0 {
+		t.noteLanded()
 	}
 	for _, id := range t.draft.Task.Earlier {
 		_ = os.Remove(successorPath(t.journal.Dir(), id)) // it would only point at nothing

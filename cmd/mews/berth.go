@@ -25,7 +25,7 @@ import (
 // and build caches that go by path stay warm.
 //
 // Its programs inherit the lock. One that is left running still knows the path, and
-// must not find another transaction there.
+// must not find another transaction there. It may have closed the lock, so see inUse too.
 type berth struct {
 	dir  string
 	lock *os.File
@@ -98,11 +98,39 @@ func firstFree(preferred []string, prefix string) (*berth, error) {
 		}
 		if free, err := b.tryLock(); err != nil {
 			return nil, err
+		} else if free && b.inUse() {
+			_ = b.lock.Close() // it was only read
 		} else if free {
 			mount.Detach(b.tree()) // in case its last holder crashed
 			return b, os.MkdirAll(b.tree(), 0o700)
 		}
 	}
+}
+
+// noteLeft records the programs that a run leaves behind.
+func (b *berth) noteLeft(left []mount.Process) {
+	var text []byte
+	for _, p := range left {
+		text = fmt.Appendln(text, p.PID, p.Started)
+	}
+	_ = os.WriteFile(filepath.Join(b.dir, "left"), text, 0o600) // or their environment has to tell
+}
+
+// inUse reports whether a program of an earlier run may still know the mount point. A run that was killed has recorded none.
+func (b *berth) inUse() bool {
+	text, _ := os.ReadFile(filepath.Join(b.dir, "left"))
+	for line := range strings.Lines(string(text)) {
+		var p mount.Process
+		if _, err := fmt.Sscan(line, &p.PID, &p.Started); err == nil && p.Alive() {
+			return true
+		}
+	}
+	for pid := range mount.Processes {
+		if (mount.Process{PID: pid}).Getenv("MEWS_ROOT") == b.tree() {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *berth) tryLock() (free bool, err error) {

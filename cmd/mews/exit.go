@@ -42,6 +42,7 @@ func (a *app) execute(ctx context.Context, root *cobra.Command) int {
 		return exitUsage
 	}
 	a.explain(ctx, err)
+	a.noteUnanswered(ctx, cmd.Name(), err)
 	switch {
 	case errors.Is(err, workspace.Unknown):
 		return exitUnknown

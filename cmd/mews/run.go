@@ -22,12 +22,12 @@ type runner struct {
 	*app
 	mountFlags
 	harnessFlags
-	retries      uint
-	message, dir string
-	verify       string
-	command      []string
-	input        input
-	inherited    map[int]*os.File
+	retries          uint
+	message, dir     string
+	verify           string
+	command, servers []string
+	input            input
+	inherited        map[int]*os.File
 	// landed is the last commit at an agent's stop. After one the command is not started again, or it would do that work twice.
 	landed mount.Landing
 }
@@ -72,6 +72,7 @@ and no other descriptor, since it could not be read twice.`,
 	cmd.Flags().StringVar(&r.verify, "verify", "", "a shell `command` that must succeed before the commit; it is run again if only what it read has changed")
 	cmd.Flags().StringVarP(&r.message, "message", "m", "", "what the commit is for, unless CMD runs git commit (default: the command, or an agent's prompt)")
 	cmd.Flags().StringVarP(&r.dir, "directory", "C", "", "start CMD at this `path` of the tree")
+	cmd.Flags().StringArrayVar(&r.servers, "server", nil, "a `program` that CMD may leave running, with its children, and that is no unfinished job")
 	cmd.Flags().SetInterspersed(false)
 	return cmd
 }
@@ -139,11 +140,11 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, erro
 	if r.running.Store(a.task); a.session != nil {
 		a.session.Serve(a.mount.Control, a.task)
 	}
-	err = a.run(ctx, tx.ID())
+	err = a.run(ctx)
 	return a.mount.Txn(), err
 }
 
-func (a *attempt) run(ctx context.Context, first workspace.TxnID) error {
+func (a *attempt) run(ctx context.Context) error {
 	m := a.mount
 	in, err := a.input()
 	if err != nil {
@@ -159,7 +160,7 @@ func (a *attempt) run(ctx context.Context, first workspace.TxnID) error {
 	if err == nil && a.session != nil && a.session.Interrupted != nil && a.session.Interrupted(a.task) {
 		unlanded = errors.New("nothing was committed, because the agent exited before its model had finished")
 	} else if err == nil {
-		unlanded = awaitBackground(ctx, first, m.Txn())
+		unlanded = a.awaitBackground(ctx)
 	}
 	a.noteUnlanded(ctx)
 	finishes := a.supervised && !m.Ended()
@@ -169,6 +170,7 @@ func (a *attempt) run(ctx context.Context, first workspace.TxnID) error {
 	if exit, _ := errors.AsType[passedExit](err); exit > 128 || ctx.Err() != nil { // a signal cut it short
 		m.AbandonLocal()
 	}
+	a.berth.noteLeft(a.leftRunning())
 	unlanded = cmp.Or(m.Close(), unlanded)
 	a.landed = a.task.Landed()
 	if err = a.end(ctx, finishes, err, unlanded); err != nil && a.landed.At != 0 {
@@ -185,6 +187,9 @@ func (a *attempt) end(ctx context.Context, finished bool, err, unlanded error) e
 		return a.task.InDoubt()
 	case err != nil && errors.Is(failure, workspace.Unauthenticated): // through no fault of the work's
 		return errors.Join(fmt.Errorf("nothing was committed: %w", failure), unlanded)
+	case err != nil && mount.IsTrouble(failure) && len(tx.Changes()) > 0: // nor may this be
+		a.notef("mews: nothing was committed, and the command may have failed only because mews did: %v", failure)
+		return err
 	case err != nil && a.session != nil && len(tx.Changes()) > 0: // a rate limit or Ctrl-C is no verdict on an agent's work
 		return err
 	case err != nil:

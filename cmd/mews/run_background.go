@@ -1,16 +1,20 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
-	"path/filepath"
+	"path"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -18,38 +22,76 @@ import (
 const backgroundGrace = 3 * time.Second
 
 // awaitBackground keeps a commit from falling between two files of a job such as "cp -r a b &".
-// It lets such a job finish, and taints the transaction if it goes on making changes.
-// A program that changes nothing in that time is taken for a daemon, and does not hold up the commit.
-func awaitBackground(ctx context.Context, first workspace.TxnID, tx *client.Txn) error {
-	if !anyProgramIn(first) {
+// It lets such a job finish, and taints the transaction if it does not, or if anything goes on making changes.
+func (a *attempt) awaitBackground(ctx context.Context) error {
+	left := a.leftRunning()
+	if len(left) == 0 {
 		return nil
 	}
-	before := tx.Changes()
+	before := a.mount.Txn().Changes()
 	for deadline := time.Now().Add(backgroundGrace); time.Now().Before(deadline); {
 		time.Sleep(50 * time.Millisecond)
 		if ctx.Err() != nil {
 			return ctx.Err()
-		} else if tx.Ended() || !anyProgramIn(first) {
+		} else if a.mount.Ended() {
 			return nil
+		} else if !slices.ContainsFunc(left, mount.Process.Alive) {
+			if left = a.leftRunning(); len(left) == 0 {
+				return nil
+			}
 		}
 	}
-	p, changed := firstDifference(before, tx.Changes())
-	if !changed {
+	if left = a.leftRunning(); len(left) == 0 {
 		return nil
 	}
-	cause := workspace.Errorf(workspace.Invalid,
-		"a program that was left running changed it after the command had ended, and may not have finished; wait for that program, or ignore the path").At(p)
-	return errors.Join(cause, tx.Proxy().Taint(p.String(), cause))
+	tx := a.mount.Txn()
+	var cause *workspace.Error
+	if p, changed := firstDifference(before, tx.Changes()); changed {
+		cause = workspace.Errorf(workspace.Invalid, "a program that was left running changed it after the command had ended, "+
+			"and may not have finished; wait for that program, or ignore the path. Still running: %s", nameProcesses(left)).At(p)
+	} else if jobs := slices.DeleteFunc(slices.Clone(left), a.isServer); len(jobs) > 0 {
+		cause = workspace.Errorf(workspace.Invalid, "a job that was left running may not have finished: %s. "+
+			"Wait for it, or if it is a server, name its program with --server", nameProcesses(jobs))
+	} else {
+		a.notef("mews: taken for a server, and left running without the tree: %s", nameProcesses(left))
+		return nil
+	}
+	return errors.Join(cause, tx.Proxy().Taint(cause.Path.String(), cause))
 }
 
-// anyProgramIn reports whether a process has the transaction in its environment, as the command's descendants do.
-func anyProgramIn(txn workspace.TxnID) bool {
-	variable := []byte("MEWS_TXN=" + txn.String())
-	files, _ := filepath.Glob("/proc/[0-9]*")
-	return slices.ContainsFunc(files, func(process string) bool {
-		environment, _ := os.ReadFile(process + "/environ")
-		return bytes.Contains(environment, variable)
-	})
+func (a *attempt) leftRunning() []mount.Process {
+	lock, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", a.berth.lock.Fd()))
+	return a.mount.LeftRunning(lock)
+}
+
+// isServer reports whether p may be cut off. A daemon leaves the session that it was started in, and a job does not.
+// What an agent leaves in its session is its own helpers, since it gives each tool call another.
+func (a *attempt) isServer(p mount.Process) bool {
+	ours, _ := unix.Getsid(0)
+	if session, err := unix.Getsid(p.PID); err != nil || session != ours || a.session != nil {
+		return true
+	}
+	for self := mount.ProcessOf(os.Getpid()); p.PID != 0 && p.PID != self.PID && p.Started >= self.Started; p = p.Parent() {
+		// The second word is for a script, whose first is its interpreter.
+		for _, word := range append([]string{p.Thread}, p.Args[:min(2, len(p.Args))]...) {
+			if slices.Contains(a.servers, path.Base(word)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func nameProcesses(processes []mount.Process) string {
+	const shown = 5
+	var names []string
+	for _, p := range processes[:min(len(processes), shown)] {
+		names = append(names, fmt.Sprintf("%.100q (process %d)", p.CommandLine(), p.PID))
+	}
+	if more := len(processes) - shown; more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(names, ", ")
 }
 
 // firstDifference compares two lists of changes that are sorted by path.

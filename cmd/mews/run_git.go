@@ -36,7 +36,10 @@ func (a *attempt) serveGit(first workspace.TxnID) {
 		Client: a.conn, Top: workspace.Path(a.dir), Author: a.who(), Began: a.mount.Txn().Snapshot(), Unignored: a.mount.Unignored,
 		Archive: filepath.Join(home, "unlanded", first.String()+".tar"),
 		Track:   a.mount.Exempt,
-		Txn:     func(from control.Caller) (*client.Txn, error) { return a.mount.TxnFor(from.PID), a.mount.Flush() },
+		Txn: func(from control.Caller) (*client.Txn, error) {
+			a.mount.Txn().Proxy().Renew()
+			return a.mount.TxnFor(from.PID), a.mount.Flush()
+		},
 	})
 	history := past.New(past.Source{
 		Client: a.conn, Top: a.git.Top, Cache: filepath.Join(home, "history"), Txn: a.git.Txn, Commits: a.git.Commits, Overlays: a.git.Overlays,

@@ -121,7 +121,7 @@ var lastingCases = map[string]layerCase{
 		{script: "test ! -e build/x; holds exited.o 1; holds again.o 1"},
 	},
 	"nor does one that is still being written": {
-		{script: built + `mkfifo $T/ready $T/done; env -i perl -e 'open F, ">build/x"; syswrite F, "half"; open R, ">$ARGV[0]/ready"; close R; open D, "$ARGV[0]/done"' $T 3>&- > /dev/null 2>&1 &
+		{flags: "--server perl", script: built + `mkfifo $T/ready $T/done; env -i perl -e 'open F, ">build/x"; syswrite F, "half"; open R, ">$ARGV[0]/ready"; close R; open D, "$ARGV[0]/done"' $T 3>&- > /dev/null 2>&1 &
 			cat $T/ready`},
 		{flags: "--layer none", script: ": > $T/done; for lock in $MEWS_HOME/run/*-*/lock; do flock $lock true; done"},
 		{script: "test ! -e build/x; holds build/sub/y 1"},

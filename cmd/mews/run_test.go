@@ -92,7 +92,7 @@ var runCases = map[string]runCase{
 	"the command may commit by itself": {script: "echo 2 > f; mews commit", then: "holds f 2"},
 	"but its own abort is no success":  {script: "echo 2 > f; mews abort", code: exitError, says: "nothing was committed", then: "holds f 1"},
 	"what the last try left running cannot reach the next": {
-		flags: "--retries 1",
+		flags: "--retries 1 --server sh",
 		script: `if [ $(cat f) = 1 ]; then
 			mkfifo $T/go $T/done; (read _ < $T/go; echo stale > $PWD/h || true; echo > $T/done) > /dev/null 2>&1 &
 			meanwhile 'echo 2 > f'
@@ -203,7 +203,7 @@ func TestRun(t *testing.T) {
 	t.Run("what one run left running cannot reach the next", func(t *testing.T) {
 		t.Parallel()
 		shell := cluster.newShell(t)
-		shell.must(t, "mkfifo $T/go $T/done; (read _ < $T/go; echo stale > $PWD/h || true; echo > $T/done) > /dev/null 2>&1 &")
+		shell.must(t, "mkfifo $T/go $T/done; (read _ < $T/go; echo stale > $PWD/h || true; echo > $T/done) > /dev/null 2>&1 &", "--server", "sh")
 		shell.must(t, "echo > $T/go; read _ < $T/done; test ! -e h")
 	})
 }

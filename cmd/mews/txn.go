@@ -106,6 +106,7 @@ with, until "mews abort". If the outcome is unknown (exit 76), commit again or a
 				return err
 			}
 			err = a.inTxn(cmd.Context(), func(_ *client.Client, tx *client.Txn) error {
+				id = tx.ID() // which differs after a retry in a mount
 				at, err := tx.Commit(message)
 				if err != nil {
 					return err
@@ -115,7 +116,7 @@ with, until "mews abort". If the outcome is unknown (exit 76), commit again or a
 			if e, ok := errors.AsType[*workspace.Error](err); ok && e.Op == "resume" {
 				// Its state goes when it lands, so exit 1 could send a script to do the work twice.
 				// We do not ask for the outcome ourselves: if it is open elsewhere, that would abort it.
-				err = workspace.Errorf(workspace.Unknown, "an earlier commit may have landed: %s", e.Message)
+				id, err = a.successor(id), workspace.Errorf(workspace.Unknown, "an earlier commit may have landed: %s", e.Message)
 			}
 			return a.reportFailure(id, err)
 		},
@@ -169,8 +170,26 @@ That one may yet commit, so do not do its work again.`,
 		if err != nil {
 			return err
 		}
-		return a.reportVerdict(verdictOf(id, outcome))
+		return a.reportOutcome(id, outcome)
 	})
+}
+
+// successor is where the work of a transaction went, as far as the home knows.
+func (a *app) successor(id workspace.TxnID) workspace.TxnID {
+	if dir, err := a.stateDir(); err == nil {
+		return client.Successor(dir, id)
+	}
+	return id
+}
+
+// reportOutcome warns that an abort is not the end of work that a retry has carried on.
+func (a *app) reportOutcome(id workspace.TxnID, outcome workspace.Outcome) error {
+	v := verdictOf(id, outcome)
+	if next := a.successor(id); next != id && !outcome.Committed {
+		v.Successor = next
+		a.notef("mews: a retry carried its work to %s; ask about that before you do the work again", next)
+	}
+	return a.reportVerdict(v)
 }
 
 func (a *app) peekOutcome(ctx context.Context, c *client.Client, id workspace.TxnID) error {
@@ -180,5 +199,5 @@ func (a *app) peekOutcome(ctx context.Context, c *client.Client, id workspace.Tx
 	} else if !decided {
 		return a.reportVerdict(verdict{Txn: id, Outcome: "undecided"})
 	}
-	return a.reportVerdict(verdictOf(id, outcome))
+	return a.reportOutcome(id, outcome)
 }

@@ -20,6 +20,7 @@ type verdict struct {
 	At        workspace.Timestamp      `json:"at,omitempty"`
 	Reason    workspace.ErrorKind      `json:"reason,omitempty"`
 	Conflicts []workspace.PathConflict `json:"conflicts,omitempty"`
+	Successor workspace.TxnID          `json:"successor,omitzero"` // to which a retry has carried the work
 }
 
 func verdictOf(id workspace.TxnID, o workspace.Outcome) verdict {

@@ -214,18 +214,22 @@ var errHungUp = errors.New("the mount has gone")
 func (c *call) make(r Request, turn func(mounted bool) error) (answered bool, err error) {
 	defer c.conn.Close()
 	_, _ = c.conn.Write([]byte{byte(r)}) // await sees a failure
-	if err := c.await(); err != nil {
+	refusal := workspace.Invalid
+	if r == Sync || r == Hold { // which fail only for trouble of the mount's own
+		refusal = workspace.Unavailable
+	}
+	if err := c.await(refusal); err != nil {
 		return !errors.Is(err, errHungUp), err
 	}
 	if err = turn(true); r == Hold || r == Commit {
 		_ = c.conn.CloseWrite()
-		_ = c.await() // the change is made, and the mount takes it in before any writer goes on
+		_ = c.await(refusal) // the change is made, and the mount takes it in before any writer goes on
 	}
 	return true, err
 }
 
 // await counts silence in short waits, and not by the clock, so that a pause of this process is not held against the mount.
-func (c *call) await() error {
+func (c *call) await(refusal workspace.ErrorKind) error {
 	for silence := time.Duration(0); silence < c.timeout; {
 		_ = c.conn.SetReadDeadline(time.Now().Add(2 * signOfLife))
 		switch b, err := c.in.ReadByte(); {
@@ -234,7 +238,7 @@ func (c *call) await() error {
 		case err == nil && b == failed:
 			_ = c.conn.SetReadDeadline(time.Now().Add(c.timeout))
 			why, _ := io.ReadAll(c.in)
-			return workspace.Errorf(workspace.Invalid, "in the mount: %s", why)
+			return workspace.Errorf(refusal, "in the mount: %s", why)
 		case err == nil:
 			silence = 0
 		case !errors.Is(err, os.ErrDeadlineExceeded):

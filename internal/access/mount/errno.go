@@ -2,9 +2,13 @@ package mount
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"io"
+	"slices"
 	"syscall"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -58,12 +62,24 @@ func (m *Mount) errnoFor(v *viewer, p workspace.Path, err error) syscall.Errno {
 	return m.errno(p, err)
 }
 
-// Unanswered taints the transaction if a call that was made for a program got no answer from the cluster.
+// IsTrouble reports whether err is trouble of mews's own or of its machine's, and so no answer to what was asked.
+// It is not if a program has only stopped reading, or has asked for something that cannot be.
+func IsTrouble(err error) bool {
+	if errors.Is(err, syscall.EPIPE) || errors.Is(err, io.ErrClosedPipe) || errors.Is(err, context.Canceled) {
+		return false
+	}
+	return slices.ContainsFunc([]error{
+		workspace.Unavailable, workspace.Overloaded, workspace.Unauthenticated, workspace.Expired, workspace.NoSpace, workspace.MissingChunk,
+		workspace.Corrupt, workspace.Internal, syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM,
+	}, func(trouble error) bool { return errors.Is(err, trouble) })
+}
+
+// Unanswered taints the transaction if a call that was made for a program has failed for such trouble.
 // The program may carry on without it, as after any other request that fails.
 func (m *Mount) Unanswered(err error) {
 	m.names.RLock()
 	defer m.names.RUnlock()
-	if errors.Is(err, workspace.Unavailable) || errors.Is(err, workspace.Overloaded) {
+	if IsTrouble(err) {
 		_ = m.errno(pathOf(err), err)
 	}
 }
@@ -74,9 +90,24 @@ func (m *Mount) taint(p workspace.Path, cause error) {
 	err := m.tx.Proxy().Taint(p.String(), cause)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.failure = cmp.Or(m.failure, cause); err != nil {
+	if m.noteFailure(cause); err != nil {
 		m.untold[p] = cause
 	}
+}
+
+// noteFailure needs Mount.mu.
+func (m *Mount) noteFailure(cause error) {
+	if m.failure == nil || IsTrouble(cause) && !IsTrouble(m.failure) {
+		m.failure = cause
+	}
+}
+
+// noteForeignTaint is for a command that got no answer, and has said so in the journal.
+func (m *Mount) noteForeignTaint(tx *client.Txn) {
+	cause := tx.Proxy().ForeignTaint()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.noteFailure(cause)
 }
 
 // pathOf is the path that an error names, or else the root.
@@ -100,7 +131,7 @@ func (m *Mount) retryTaints() error {
 	return nil
 }
 
-// Failure is the first reason for which the mount tainted the transaction.
+// Failure is the first reason for which the transaction was tainted in this mount, or the first that was trouble of mews's own.
 func (m *Mount) Failure() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -39,7 +40,8 @@ func (m *Mount) retryOnRequest() error {
 	return m.Retry(false)
 }
 
-// fenceForVerify fences all that has started from when the mount was made up to a tick. Zero takes that fence down.
+// fenceForVerify fences all that has started up to a tick, and the children of those that are younger than the mount.
+// Zero takes that fence down.
 func (m *Mount) fenceForVerify(to Tick) {
 	m.calls.mu.Lock()
 	m.calls.verifying = fence{m.began, to}
@@ -79,7 +81,7 @@ func (c *calls) whyFenced(p Process, line string) error {
 	switch retried, verifying := c.fences(); {
 	case retried.holds(p, c.ofCall):
 		return &fencedError{line, "was started before the tree last changed, and may hold old content, so it may not write there; start it again"}
-	case verifying.holds(p, func(Process) bool { return true }):
+	case verifying.holds(p, func(Process) bool { return true }), verifying.to != 0 && p.Started < verifying.from && p.PID != os.Getpid():
 		return &fencedError{line, whileVerifying}
 	}
 	return nil
@@ -87,6 +89,19 @@ func (c *calls) whyFenced(p Process, line string) error {
 
 // checkFence is for a request that may change the tree. Like viewerOf, it comes before any lock.
 func (m *Mount) checkFence(ctx context.Context) error {
+	if !m.Exclusive {
+		return m.checkOpenFence(ctx)
+	}
+	v := m.viewerOf(ctx)
+	v.firstChange.Do(func() {
+		m.changers.add(v.Process)
+		v.stranger = m.checkTask(v.Process)
+	})
+	return cmp.Or(v.stranger, v.fenced)
+}
+
+// checkOpenFence is checkFence for a file that is open. Whoever opened that was of this task.
+func (m *Mount) checkOpenFence(ctx context.Context) error {
 	if retried, verifying := m.calls.fences(); retried.to == 0 && verifying.to == 0 {
 		return nil
 	}

@@ -236,7 +236,7 @@ func (n *node) Read(_ context.Context, _ fs.FileHandle, dest []byte, off int64) 
 }
 
 func (n *node) Write(ctx context.Context, fh fs.FileHandle, data []byte, off int64) (uint32, syscall.Errno) {
-	fenced := n.m.checkFence(ctx)
+	fenced := n.m.checkOpenFence(ctx)
 	defer n.m.admit()()
 	defer n.lock()()
 	if fenced == nil && n.m.provisional != nil && fh.(*handle).provisional != n.m.provisional { // a mapping is written back in anyone's name

@@ -105,7 +105,9 @@ func (m *Mount) takeInForeign() {
 
 // outdateForeign needs Mount.takingIn.
 func (m *Mount) outdateForeign() (stale []outdated) {
-	for _, c := range m.Txn().Proxy().Foreign() {
+	tx := m.Txn()
+	defer m.noteForeignTaint(tx)
+	for _, c := range tx.Proxy().Foreign() {
 		m.names.Lock()
 		stale = append(stale, m.outdate(c))
 		m.names.Unlock()

@@ -66,6 +66,8 @@ type Options struct {
 	Search func(Process) View
 	// Supervised refuses a commit by any other process, which would go round the checks that the mount's owner makes.
 	Supervised bool
+	// Exclusive refuses changes to the tree by the programs of any other run.
+	Exclusive bool
 	// Agent says that the programs which start before the first tool call are an agent's harness.
 	Agent bool
 }
@@ -100,6 +102,7 @@ type Mount struct {
 
 	viewers   viewers
 	calls     calls
+	changers  changers
 	tentative tentativeReads
 	ignores   ignores
 	links     linkTexts
@@ -235,7 +238,8 @@ func (m *Mount) close() error {
 	m.names.Lock()
 	defer m.names.Unlock()
 	err := cmp.Or(m.stageLocked(), lost)
-	if err == nil && !m.tx.Ended() {
+	ended := m.tx.Ended() // which takes in what other processes have done
+	if m.noteForeignTaint(m.tx); err == nil && !ended {
 		err = m.applyNewRules()
 	}
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"os"
-	"path"
 	"strconv"
 	"strings"
 	"sync"
@@ -117,6 +116,9 @@ type viewer struct {
 	line   string // its command line
 	fenced error
 	listed atomic.Bool // a directory, ever
+
+	firstChange sync.Once
+	stranger    error // if it is of another task
 }
 
 func (v *viewer) covers(p workspace.Path) bool { return v.view != nil && v.view.Covers(p) }
@@ -190,7 +192,7 @@ func (m *Mount) newViewer(p Process) *viewer {
 	if p.PID == 0 {
 		return v
 	}
-	v.line = strings.Join(append([]string{path.Base(p.Args[0])}, p.Args[1:]...), " ")
+	v.line = p.CommandLine()
 	v.fenced = m.calls.whyFenced(p, v.line)
 	if m.Scans != nil && m.Scans(p) {
 		v.view = scan{}

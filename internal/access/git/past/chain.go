@@ -86,7 +86,7 @@ func (c *chain) step(w *walk, at workspace.Timestamp, pinned bool) (*step, error
 	if err == nil && commit.At != at {
 		commit, _, err = c.newestKept(at)
 		if commit.Changes = nil; err == nil && commit.At != at {
-			err = workspace.Errorf(workspace.Invalid, "the commit has just become older than the cluster keeps; git log shows what is left")
+			err = workspace.Errorf(workspace.Expired, "the commit has just become older than the cluster keeps; git log shows what is left")
 		}
 	}
 	if err == nil && c.Follow {

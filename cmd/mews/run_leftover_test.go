@@ -1,0 +1,157 @@
+package main
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/local"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+)
+
+func TestAJobThatIsCutOffRefusesTheCommit(t *testing.T) {
+	t.Parallel()
+	// Each program says that it has begun, and then waits for as long as mews lasts.
+	const ready, begun = "mkfifo $T/begun; ", " > /dev/null 2>&1 & cat $T/begun"
+	const job = `perl -e 'chdir $ARGV[2]; open F, ">$ARGV[3]"; close F; open B, ">$ARGV[1]"; close B; select undef, undef, undef, 0.05 while kill 0, $ARGV[0]' $PPID $T/begun`
+	const unmarked = `perl -MPOSIX -e 'POSIX::close($_) for 3..99; %ENV = (); exec @ARGV' `
+	checkRuns(t, startForRuns(t), map[string]runCase{
+		"one that pauses":                         {script: ready + job + " . h" + begun, code: exitError, says: `"perl -e`, then: "test ! -e h"},
+		"one that has only its directory":         {script: ready + "echo 2 > f; " + unmarked + job + " . /dev/null" + begun, code: exitError, says: "--server", then: "holds f 1"},
+		"one that has only written there":         {script: ready + unmarked + job + " / $PWD/h" + begun, code: exitError, says: "--server", then: "test ! -e h"},
+		"one that has the ID of a retry":          {script: ready + "export MEWS_TXN=$(mews retry); " + job + " . h" + begun, code: exitError, says: "--server", then: "test ! -e h"},
+		"but not one that is said to be a server": {flags: "--server perl", script: ready + job + " . h" + begun, says: "taken for a server", then: "test -e h"},
+		"which excuses no other":                  {flags: "--server nginx", script: ready + job + " . h" + begun, code: exitError, then: "test ! -e h"},
+		"nor a daemon, which is named":            {script: ready + "setsid " + job + " . h" + begun, says: `without the tree: "perl -e`, then: "test -e h"},
+		"unless that goes on making changes": {
+			script: `setsid env -i perl -e '1 while mkdir "d/" . ++$i' > /dev/null 2>&1 &`, code: exitError, says: "left running", then: "test ! -e d/1",
+		},
+	})
+}
+
+func TestAProgramOfAnotherTaskChangesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := startForRuns(t)
+	// The job closes the descriptors that it inherits, as Python's do. When it is told to, it writes to a path, or to the one that it is told.
+	job := func(environment string) string {
+		return `mkfifo $T/begun $T/go $T/done; ` + environment + ` perl -MPOSIX -e 'POSIX::close($_) for 3..99; chdir "/"; open B, ">$ARGV[0]/begun"; close B;
+			open G, "$ARGV[0]/go"; $told = <G>; open F, ">", $told || $ARGV[1]; print F "stale\n"; close F; open D, ">$ARGV[0]/done"' $T $PWD/f > /dev/null 2>&1 & cat $T/begun; `
+	}
+	for name, c := range map[string]struct{ first, next string }{
+		"where its task was":         {job("") + "exit 1", ": > $T/go"},
+		"when its task was killed":   {job("") + "cd /; kill -KILL $PPID", ": > $T/go"},
+		"with no environment":        {strings.Replace(job("env -i"), `chdir "/"; `, "", 1) + "exit 1", ": > $T/go"},
+		"even if it learns the path": {job("") + "exit 1", "printf $PWD/f > $T/go"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			if got := s.run(t, "echo $MEWS_ROOT > $T/root; "+c.first); got.code == exitDone {
+				t.Fatal(got)
+			}
+			defer s.start(t, "sh", "-c", "umount -l $(cat root) || fusermount3 -uz $(cat root)") // that a kill has left
+			s.must(t, c.next+"; cat $T/done; echo 2 > g")
+			s.must(t, "holds f 1; holds g 2")
+		})
+	}
+	t.Run("but the task's own may be in any transaction", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		s.must(t, `here=$PWD; meanwhile "echo 2 > $here/f"; MEWS_TXN=$(mews begin) sh -c 'echo 2 > g'`)
+		s.must(t, "holds f 2; holds g 2")
+	})
+	t.Run("one that is older than the mount changes nothing while the work is verified", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		got := s.start(t, "sh", "-c", prelude+`mkfifo go done; (read path < go; echo untested > $path || true; echo > done) & sleep 0.02
+			mews run -C $D --verify 'echo $PWD/f > $T/go; cat $T/done' -- sh -c 'echo 2 > g' || true`)
+		if !strings.Contains(got.stderr, "being verified") {
+			t.Error(got)
+		}
+		s.must(t, "holds f 1")
+	})
+}
+
+func TestAnIDThatCommitPrintsHasTheOutcomeOfTheWork(t *testing.T) {
+	t.Parallel()
+	startForRuns(t).newShell(t).inMount(t, `cat f > g; meanwhile 'echo 2 > f'; next=$(mews retry --show); cd /
+		mews outcome --peek $next | grep ^undecided
+		mews outcome $MEWS_TXN 2>&1 | grep "carried its work to $next"
+		mews commit | grep "^committed $next"
+		mews commit | grep "^unknown $next"
+		mews outcome --json $MEWS_TXN | grep "\"successor\":\"$next\""`)
+}
+
+func TestACommandThatGetsNoAnswerRefusesTheCommit(t *testing.T) {
+	t.Parallel()
+	cluster := startForRuns(t) // its own, since the cases stop it
+	for _, command := range []string{"mews grep -l 1 d", "mews --timeout 1s ls $D/d/sub", "echo 2 | mews --timeout 1s append $D/d/sub/c"} {
+		s := cluster.newShell(t)
+		script := "echo 2 > f; " + cluster.whileStopped(command+" | cat") + "; until MEWS_TXN= mews cat $D/f; do :; done"
+		if got := s.run(t, script, "--timeout", "3s"); got.code != exitError || !strings.Contains(got.stderr, "got no answer") {
+			t.Errorf("%s: want a refusal, got %s", command, got)
+		}
+		s.must(t, "holds f 1")
+	}
+	s := cluster.newShell(t)
+	got := s.run(t, "echo 2 > f; "+cluster.whileStopped("mews --timeout 1s cat $D/d/sub/c || code=7")+"; exit $code")
+	if got.code != 7 || !strings.Contains(got.stderr, "the work is kept") {
+		t.Errorf("want the work of a command that then fails kept, got %s", got)
+	}
+	// An error that is an answer refuses nothing.
+	s.must(t, `refused mews cat $D/none; mews grep nothing || true; refused mews grep '('; refused mews mkdir $D/d; refused git show nowhere
+		seq 200000 > large; mews cat $D/large | head -n 1; mews --timeout 1m cat $D/large | head -n 1`)
+}
+
+func TestGitAnswersAfterALongPause(t *testing.T) {
+	t.Parallel()
+	cluster := startWith(t, &api.Settings{RetentionMs: 2000})
+	// The mount is stopped for longer than the retention, and git's request is waiting for it when it goes on.
+	s := cluster.newShell(t)
+	s.must(t, longPrelude+`git status -s; mkfifo $T/gate; (cd /; kill -STOP $PPID; outlast; echo > $T/gate; sleep 0.5; kill -CONT $PPID) &
+		read _ < $T/gate; git show HEAD:d/a | cat > h; wait`, "--follow")
+	s.must(t, "holds h 1")
+
+	got := s.run(t, longPrelude+"git status -s; exec 3> h; outlast; git log -1 --format=%s | cat >&3", "--verify", "true")
+	if got.code != exitError || !strings.Contains(got.stderr, "got no answer") {
+		t.Errorf("want a refusal where the snapshot cannot be renewed, got %s", got)
+	}
+}
+
+func TestWorkOutlivesItsTokenWhateverMeetsThatFirst(t *testing.T) {
+	t.Parallel()
+	nodetest.NeedFUSE(t)
+	binary, err := exec.LookPath("mews")
+	check(t, err)
+	cluster, err := local.Start(t.Context(), local.Options{Binary: binary, Dir: t.TempDir(), Secure: true, Exited: failOnExit(t)})
+	check(t, err)
+	t.Cleanup(func() { cluster.Close() })
+	admin, err := client.Dial(cluster.Addrs(), client.WithToken(cluster.Token()))
+	check(t, err)
+	t.Cleanup(func() { admin.Close() })
+	runs := &runCluster{Cluster: cluster, client: admin}
+	for _, command := range []string{"git log", "mews grep 1", "echo 2 | mews append $D/d/sub/c", "git show HEAD:d/a | cat"} {
+		t.Run(strings.Join(strings.Fields(command)[:2], " "), func(t *testing.T) {
+			t.Parallel()
+			s := runs.newShell(t)
+			token := func() string {
+				token, err := admin.CreateToken(t.Context(), &api.Grant{Identity: s.dir, Read: []string{"."}, Write: []string{s.dir}}, time.Hour)
+				check(t, err)
+				return token
+			}
+			got := s.run(t, "echo 2 > f; git status -s; mews token revoke $MEWS_TOKEN --token "+cluster.Token()+`
+			while (cd /; MEWS_TXN= mews ls > /dev/null); do :; done; `+command, "--token", token())
+			_, kept, _ := strings.Cut(got.stderr, "export MEWS_TXN=")
+			if got.code == exitDone || kept == "" {
+				t.Fatalf("%s: want the work kept, got %s", command, got)
+			}
+			script := "export MEWS_TOKEN=" + token() + " MEWS_TXN=" + strings.Fields(kept)[0] + "; refused mews commit; mews drop .; mews commit; test $(MEWS_TXN= mews cat $D/f) = 2"
+			if got = s.start(t, "sh", "-c", prelude+script); got.code != exitDone {
+				t.Errorf("%s, and then a new token: %s", command, got)
+			}
+		})
+	}
+}
