@@ -70,8 +70,9 @@ func Manifest(k Key, attempt uint64) []byte {
 	return stored
 }
 
-// ManifestOwner is the key of the entry that a stored manifest belongs to.
-func ManifestOwner(stored []byte) Key { return Key(stored[1 : len(stored)-9]) }
+// ManifestPosition is where a span must start for its [Manifests] to start with a stored one.
+// It lies between the manifest's own entry and the next, and so in the same shard.
+func ManifestPosition(stored []byte) Key { return Key(stored[1:]) }
 
 // Manifests holds those of a span.
 func Manifests(s Span) Extent {

@@ -158,18 +158,30 @@ func (s *Shard) HasGarbage(floor workspace.Timestamp) (bool, error) {
 const censusBound = 50_000
 
 // ChunksNamed is the hashes that the versions and intents in span name, and where the next page starts.
+//
+// A rename of a few bytes stores a whole manifest again, so one key can have any number of them. A page may
+// therefore end among those of one key, and its work is bounded as well as its size.
 func (s *Shard) ChunksNamed(span keys.Span) (hashes [][]byte, next keys.Key, err error) {
-	var last keys.Key
+	const mostBytes = 64 << 20
+	manifests, chunks := map[workspace.Hash]bool{}, map[string]bool{}
+	named, read := 0, 0
 	_, err = unlessEnough(statepb.Each(s.db, keys.Manifests(span), func(stored, value []byte) error {
-		k := keys.ManifestOwner(stored)
-		if len(hashes) >= censusBound && k != last {
-			next = k
+		if named >= censusBound || read >= mostBytes {
+			next = keys.ManifestPosition(stored)
 			return errEnough
 		}
-		last = k
+		read += len(stored) + len(value)
+		digest := workspace.HashOf(value)
+		if manifests[digest] {
+			return nil
+		}
+		manifests[digest] = true
 		content, err := api.UnpackContent(value)
+		named += len(content.GetChunks())
 		for _, chunk := range content.GetChunks() {
-			hashes = append(hashes, chunk.GetHash())
+			if hash := chunk.GetHash(); !chunks[string(hash)] {
+				chunks[string(hash)], hashes = true, append(hashes, bytes.Clone(hash)) // or it would keep its manifest in memory
+			}
 		}
 		return err
 	}))
