@@ -424,7 +424,9 @@ type NodeStatus struct {
 	// The first damage that it has met in the store that it still uses.
 	Damage string `protobuf:"bytes,41,opt,name=damage,proto3" json:"damage,omitempty"`
 	// The paths of the damaged stores that it has set aside, and that nobody has deleted.
-	SetAside      []string `protobuf:"bytes,42,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	SetAside []string `protobuf:"bytes,42,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// Why its sweeps fail, if it runs them and the last several have.
+	SweepFailure  string `protobuf:"bytes,50,opt,name=sweep_failure,json=sweepFailure,proto3" json:"sweep_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,6 +613,13 @@ func (x *NodeStatus) GetSetAside() []string {
 		return x.SetAside
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetSweepFailure() string {
+	if x != nil {
+		return x.SweepFailure
+	}
+	return ""
 }
 
 type ShardStatus struct {
@@ -1337,7 +1346,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aCutLink\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xd9\x04\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xfe\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1364,7 +1373,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0estanding_aside\x18! \x01(\bR\rstandingAside\x12\x18\n" +
 	"\astalled\x18( \x01(\bR\astalled\x12\x16\n" +
 	"\x06damage\x18) \x01(\tR\x06damage\x12\x1b\n" +
-	"\tset_aside\x18* \x03(\tR\bsetAside\"\xde\x01\n" +
+	"\tset_aside\x18* \x03(\tR\bsetAside\x12#\n" +
+	"\rsweep_failure\x182 \x01(\tR\fsweepFailure\"\xde\x01\n" +
 	"\vShardStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\tR\x05start\x12\x1a\n" +

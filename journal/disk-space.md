@@ -38,5 +38,5 @@ refused chunk has already been decoded, compressed and sent to its leader. Refus
 
 ## Not covered
 
-Outcome records and commit messages are neither charged nor refused. An identity that commits data and keeps it can still fill
+An identity that commits data and keeps it can still fill
 the disks, over many retention times.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/replication"
 	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/commit"
@@ -272,7 +273,11 @@ func (n *Node) wire() {
 	n.membership = &membership.Service{
 		Self: &statepb.Member{Name: c.Name, Zone: c.Zone, Addr: c.Addr}, Seeds: c.Join,
 		DB: db, Directory: n.directory, Router: routes, Host: n.host, Replicas: n.replicas,
-		Meter: n.meter, Space: n.space, Wall: c.World.Wall, Log: c.Log, Serve: n.serve, DescribeStore: n.describeStore,
+		Meter: n.meter, Space: n.space, Wall: c.World.Wall, Log: c.Log, Serve: n.serve,
+		DescribeStore: func(s *api.NodeStatus) {
+			n.describeStore(s)
+			s.SweepFailure = n.steward.SweepFailure()
+		},
 	}
 	n.steward = &steward.Steward{Router: routes, Clock: clock, InOffice: n.replicas.LeadsSystem, Survey: n.membership.Survey, Log: c.Log}
 	n.admission, n.workers = admission.New(), newWorkers(n.ctx, &n.tasks)

@@ -91,6 +91,13 @@ func (c *Coordinator) Commit(ctx context.Context, t *Txn) (workspace.Outcome, Pa
 
 // Outcome settles a transaction: if it has not been decided, it is now aborted.
 func (c *Coordinator) Outcome(ctx context.Context, id workspace.TxnID) (workspace.Outcome, error) {
+	if refusal := c.Router.RoomForOutcome(ctx, id, 0); refusal != nil {
+		record, err := c.refuseUnlessDecided(ctx, id, refusal)
+		if err != nil {
+			return workspace.Outcome{}, err
+		}
+		return record.Public(), nil
+	}
 	record, err := c.abort(ctx, id, workspace.Fenced)
 	if err != nil {
 		return workspace.Outcome{}, err
@@ -165,7 +172,10 @@ type job struct {
 
 // run returns the decided record.
 func (j *job) run(ctx context.Context) (record *statepb.Outcome, err error) {
-	if j.plan, err = makePlan(ctx, j.Txn, j.Router); err != nil {
+	room := make(chan error, 1)
+	go func() { room <- j.Router.RoomForOutcome(ctx, j.id, len(j.message)) }()
+	j.plan, err = makePlan(ctx, j.Txn, j.Router)
+	if err = cmp.Or(<-room, err); err != nil {
 		return nil, err
 	} else if j.inConflict {
 		return j.abort(ctx, j.id, workspace.Conflicted)

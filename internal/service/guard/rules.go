@@ -47,6 +47,9 @@ func (c *Caller) may(request any) error {
 		}
 		return cmp.Or(c.owns(r.Txn), c.mayWork(r.Reads, r.Changes))
 	case *api.CommitRequest:
+		if len(c.write) == 0 {
+			r.Message, r.Author = "", "" // whoever cannot write gets its reads validated, and stores no text
+		}
 		return cmp.Or(c.owns(r.Txn), c.mayWork(r.Reads, r.Changes), c.mayName(r.Changes))
 	case *api.OutcomeRequest: // for Outcome, which aborts it if it is open, and PeekOutcome
 		if c.grant.Admin {

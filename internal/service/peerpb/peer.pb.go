@@ -52,6 +52,7 @@ type Request struct {
 	//	*Request_Timestamps
 	//	*Request_Split
 	//	*Request_Move
+	//	*Request_RoomForOutcome
 	//	*Request_Exchange
 	//	*Request_Yield
 	//	*Request_Loss
@@ -256,6 +257,15 @@ func (x *Request) GetMove() *Move {
 	return nil
 }
 
+func (x *Request) GetRoomForOutcome() uint32 {
+	if x != nil {
+		if x, ok := x.Op.(*Request_RoomForOutcome); ok {
+			return x.RoomForOutcome
+		}
+	}
+	return 0
+}
+
 func (x *Request) GetExchange() *Exchange {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Exchange); ok {
@@ -390,6 +400,11 @@ type Request_Move struct {
 	Move *Move `protobuf:"bytes,11,opt,name=move,proto3,oneof"`
 }
 
+type Request_RoomForOutcome struct {
+	// Asks if the account may store an outcome record, with a message of so many bytes.
+	RoomForOutcome uint32 `protobuf:"varint,72,opt,name=room_for_outcome,json=roomForOutcome,proto3,oneof"`
+}
+
 type Request_Exchange struct {
 	// These are for the hub, beside the leader of the first outcomes.
 	Exchange *Exchange `protobuf:"bytes,13,opt,name=exchange,proto3,oneof"`
@@ -452,6 +467,8 @@ func (*Request_Timestamps) isRequest_Op() {}
 func (*Request_Split) isRequest_Op() {}
 
 func (*Request_Move) isRequest_Op() {}
+
+func (*Request_RoomForOutcome) isRequest_Op() {}
 
 func (*Request_Exchange) isRequest_Op() {}
 
@@ -2505,7 +2522,7 @@ var File_internal_service_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\xbe\b\n" +
+	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\xea\b\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\x18\n" +
@@ -2527,7 +2544,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"timestamps\x12(\n" +
 	"\x05split\x18\n" +
 	" \x01(\v2\x10.mews.peer.SplitH\x00R\x05split\x12%\n" +
-	"\x04move\x18\v \x01(\v2\x0f.mews.peer.MoveH\x00R\x04move\x121\n" +
+	"\x04move\x18\v \x01(\v2\x0f.mews.peer.MoveH\x00R\x04move\x12*\n" +
+	"\x10room_for_outcome\x18H \x01(\rH\x00R\x0eroomForOutcome\x121\n" +
 	"\bexchange\x18\r \x01(\v2\x13.mews.peer.ExchangeH\x00R\bexchange\x12(\n" +
 	"\x05yield\x18\x0e \x01(\v2\x10.mews.peer.YieldH\x00R\x05yield\x12%\n" +
 	"\x04loss\x18\x0f \x01(\v2\x0f.mews.peer.LossH\x00R\x04loss\x12'\n" +
@@ -2887,6 +2905,7 @@ func file_internal_service_peerpb_peer_proto_init() {
 		(*Request_Timestamps)(nil),
 		(*Request_Split)(nil),
 		(*Request_Move)(nil),
+		(*Request_RoomForOutcome)(nil),
 		(*Request_Exchange)(nil),
 		(*Request_Yield)(nil),
 		(*Request_Loss)(nil),

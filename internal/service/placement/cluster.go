@@ -228,6 +228,9 @@ func (c *Cluster) CanSpare(n *Node) bool {
 func (c *Cluster) Advice() (advice []string) {
 	for _, n := range c.Nodes {
 		advice = append(advice, c.adviseOnDisk(n)...)
+		if why := n.Status.GetSweepFailure(); why != "" {
+			advice = append(advice, fmt.Sprintf("The sweeps that %s runs keep failing, so deleted files do not give their space back. Mend the cause: %s", n.Name, why))
+		}
 		switch {
 		case n.Lost:
 		case n.Status.GetUnconfirmed():

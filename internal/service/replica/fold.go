@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/mvcc"
@@ -47,6 +48,7 @@ type backlog struct {
 	// weight is of those that were last found in the shard, and those let in since. Of it, arriving is on its way to the log.
 	weight, arriving int
 	size             uint64 // of the file
+	payer            string // who has patched it last
 	// stirred says that patches have been let in since it was weighed, and closed that nobody is folding it any more.
 	stirred, closed bool
 }
@@ -75,7 +77,7 @@ func (s *Server) admitPatches(ctx context.Context, r replica, p *statepb.Prepare
 			b := s.backlogOf(r, k)
 			if r.View().Holds(shard.Intent{Key: k, Attempt: p.Attempt}) { // a repeat
 				break
-			} else if weight, closed := b.admit(patches); closed {
+			} else if weight, closed := b.admit(patches, account.Of(ctx)); closed {
 				s.folding.CompareAndDelete(k, b)
 				continue
 			} else if weight > 0 {
@@ -94,7 +96,7 @@ func (s *Server) admitPatches(ctx context.Context, r replica, p *statepb.Prepare
 }
 
 // admit returns zero if there is no room.
-func (b *backlog) admit(patches *api.Patches) (weight int, closed bool) {
+func (b *backlog) admit(patches *api.Patches, payer string) (weight int, closed bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.weight >= mostUnfolded || b.closed {
@@ -102,6 +104,7 @@ func (b *backlog) admit(patches *api.Patches) (weight int, closed bool) {
 	}
 	weight = max(weightOf(patches, b.size), 1)
 	b.weight, b.arriving, b.stirred = b.weight+weight, b.arriving+weight, true
+	b.payer = payer
 	return weight, false
 }
 
@@ -163,10 +166,14 @@ func (b *backlog) closeIfLight(finished, failed bool) bool {
 func (s *Server) foldBacklog(r replica, k keys.Key, b *backlog) (folded, more bool, err error) {
 	cuts, more, err := s.measureBacklog(r, k, b)
 	for _, cut := range cuts {
-		if err := s.fold(r, k, cut.at); err != nil {
+		stored, err := s.fold(r, k, cut.at)
+		if err != nil {
 			return folded, more, err
 		}
 		b.mu.Lock()
+		if b.payer != "" { // on this node, which admits its next patches; others depend on a fold, so no quota refuses one
+			s.space.Charge(b.payer, int64(stored), 0)
+		}
 		b.weight, folded = b.weight-cut.weight, true
 		b.mu.Unlock()
 	}
@@ -256,28 +263,29 @@ func (c *chainSummary) cuts(floor, settled workspace.Timestamp) (cuts []cut, fol
 	return cuts, foldable
 }
 
-// fold makes the version of k at a timestamp whole.
-func (s *Server) fold(r replica, k keys.Key, at workspace.Timestamp) error {
+// fold makes the version of k at a timestamp whole, and returns about how many bytes that stored.
+func (s *Server) fold(r replica, k keys.Key, at workspace.Timestamp) (stored int, _ error) {
 	const longest = time.Minute
 	if err := s.folds.take(s.settler.ctx); err != nil {
-		return err
+		return 0, err
 	}
 	defer s.folds.release()
 	ctx, cancel := context.WithTimeout(s.settler.ctx, longest)
 	defer cancel()
 	now, err := s.clock.Lately(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	reader, err := s.read(ctx, r, reading{k.Only(), at, claim{at: at}, func(v *shard.View, found *shard.Obstacles) {
 		v.Hiding(found, k.Only(), at, anyWrite)
 	}})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer reader.Close()
 	content, err := s.assembler.content(ctx, reader, k, at)
 	if err == nil {
+		stored = len(content.GetData())
 		content, err = s.router.Spill(ctx, content, now)
 	}
 	if err == nil {
@@ -285,5 +293,5 @@ func (s *Server) fold(r replica, k keys.Key, at workspace.Timestamp) error {
 			Key: []byte(k), At: uint64(at), Body: rand.Uint64() | 1, Content: content, Touched: uint64(now),
 		}}})
 	}
-	return err
+	return stored, err
 }

@@ -54,6 +54,7 @@ func (m *machine) Apply(batch *pebble.Batch, index uint64, command []byte) (any,
 	result, err := m.Shard.Apply(batch, index, command)
 	if applied, _ := result.(shard.Applied); applied.Cost.Payer != "" {
 		m.space.Charge(applied.Cost.Payer, applied.Cost.Stored, applied.Cost.Kept)
+		m.space.ChargeRecord(applied.Cost.Payer, applied.Cost.Recorded)
 	}
 	return result, err
 }
@@ -212,6 +213,8 @@ func (s *Server) serve(ctx context.Context, r replica, span keys.Span, request *
 	case *peerpb.Request_Command:
 		result, err := s.command(ctx, r, op.Command)
 		return &peerpb.Response{Result: result}, err
+	case *peerpb.Request_RoomForOutcome:
+		return &peerpb.Response{}, s.roomForOutcome(ctx, r, int(op.RoomForOutcome))
 	case *peerpb.Request_Timestamps:
 		return s.timestamps(ctx, r, op.Timestamps)
 	case *peerpb.Request_Split:
@@ -240,6 +243,18 @@ func revokedSince(ctx context.Context, r replica, version uint64) (*peerpb.Respo
 		return &peerpb.Response{Revoked: revoked}, nil
 	}
 	return &peerpb.Response{}, nil
+}
+
+// roomForOutcome treats a long message as new content. A short one must pass on a full disk, so that files can be deleted.
+func (s *Server) roomForOutcome(ctx context.Context, r replica, messageBytes int) error {
+	if !r.group.Leads() {
+		return replication.ErrElsewhere
+	} else if messageBytes > shard.ShortMessageBytes {
+		if err := s.space.Admit(r.group.Descriptor(), account.Of(ctx)); err != nil {
+			return workspace.Errorf(workspace.NoSpace, "%v. A message of over %d bytes counts as new content, so give a deletion a shorter one", err, shard.ShortMessageBytes)
+		}
+	}
+	return s.space.AdmitRecord(r.group.Descriptor(), account.Of(ctx))
 }
 
 var errMalformed = workspace.Errorf(workspace.Invalid, "malformed request")

@@ -37,7 +37,7 @@ type Router struct {
 // Command has the shard that owns span apply a command.
 func (r *Router) Command(ctx context.Context, span keys.Span, c *statepb.Command) (*statepb.Result, error) {
 	c.Span = statepb.FromSpan(span)
-	if c.GetPrepare() != nil || c.GetPutChunk() != nil || c.GetTouch() != nil {
+	if c.GetPrepare() != nil || c.GetPutChunk() != nil || c.GetTouch() != nil || c.GetAmend() != nil {
 		c.Payer = account.Of(ctx)
 	}
 	response, err := r.Send(ctx, span, &peerpb.Request{Op: &peerpb.Request_Command{Command: c}})
@@ -48,6 +48,19 @@ func (r *Router) Command(ctx context.Context, span keys.Span, c *statepb.Command
 func (r *Router) Amend(ctx context.Context, a *statepb.Amend) (*statepb.Outcome, error) {
 	result, err := r.Command(ctx, keys.Outcome(statepb.TxnID(a.Txn)).Only(), &statepb.Command{Op: &statepb.Command_Amend{Amend: a}})
 	return result.GetOutcome(), err
+}
+
+// RoomForOutcome fails if the caller may not store a transaction's outcome, with a message of so many bytes. It is
+// asked first because the write that decides a transaction is never refused: a copy of it may already be in the log.
+// A shard that is slow to answer is taken to have room.
+func (r *Router) RoomForOutcome(ctx context.Context, txn workspace.TxnID, messageBytes int) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := r.Send(ctx, keys.Outcome(txn).Only(), &peerpb.Request{Op: &peerpb.Request_RoomForOutcome{RoomForOutcome: uint32(messageBytes)}})
+	if errors.Is(err, workspace.NoSpace) {
+		return err
+	}
+	return nil
 }
 
 // First is the part of span that lies in its first shard.

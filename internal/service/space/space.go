@@ -53,6 +53,8 @@ type Keeper struct {
 	room    atomic.Pointer[peerpb.Room]
 	reports reports
 	ledger  ledger
+	// records is for outcome records, which an identity that is over its quota still needs.
+	records ledger
 
 	// Only Run uses these.
 	leaderlessSince map[uint64]time.Time
@@ -91,6 +93,7 @@ func (k *Keeper) Run() {
 		if k.check(); time.Since(pruned) > time.Minute {
 			pruned = time.Now()
 			k.ledger.prune(pruned, k.Window())
+			k.records.prune(pruned, k.Window())
 		}
 		if !sleep(k.ctx, intervalFor(k.Room())) {
 			return
@@ -169,6 +172,31 @@ func (k *Keeper) Admit(shard *statepb.Descriptor, identity string) error {
 		return workspace.Errorf(workspace.NoSpace, "%s is over its disk quota: it has lately stored or kept %s on node %s, and the limit is now %s. "+
 			"Write less, or try again later, since the charge fades over %v; an operator can add disk space or set --disk-quota",
 			identity, size(owed), k.Name(k.Self()), size(quota), k.Window())
+	}
+	return nil
+}
+
+// ChargeRecord records that an identity has written so many bytes of outcome records on this node.
+func (k *Keeper) ChargeRecord(identity string, bytes int64) {
+	if bytes > 0 {
+		k.records.charge(identity, float64(bytes), time.Now(), k.Window())
+	}
+}
+
+// AdmitRecord is [Keeper.Admit] for an outcome record. Even on a full disk, each identity has a small share of what is left.
+func (k *Keeper) AdmitRecord(shard *statepb.Descriptor, identity string) error {
+	const shareOfFree, least = 64, 16 << 10
+	owed := k.records.owed(identity, time.Now(), k.Window())
+	for _, voter := range shard.Electors() {
+		room := k.roomOn(statepb.NodeOf(voter))
+		if room == nil || room.Aside {
+			continue
+		}
+		if allowed := max(defaultQuota(room.Free, room.Reserve), room.Free/shareOfFree, least); owed > allowed {
+			k.Limited(identity, "disk")
+			return workspace.Errorf(workspace.NoSpace, "%s has lately ended so many transactions that their outcomes take %s, and with the disk of node %s nearly full the limit is %s. "+
+				"Try again later, since the charge fades over %v; an operator can add disk space", identity, size(owed), k.Name(statepb.NodeOf(voter)), size(allowed), k.Window())
+		}
 	}
 	return nil
 }

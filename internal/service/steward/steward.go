@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-works/mews/internal/service/oracle"
@@ -26,6 +27,8 @@ type Steward struct {
 	InOffice func() bool
 	Survey   func(context.Context) (*placement.Cluster, error)
 	Log      *slog.Logger
+
+	sweepFailure atomic.Pointer[error]
 }
 
 const (

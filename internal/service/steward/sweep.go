@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,13 +20,33 @@ func (s *Steward) sweepForever(ctx context.Context) {
 	retention := s.Router.Directory.Retention()
 	// The first comes early, or stewards who each served a short term would never sweep.
 	interval := max(retention/4, time.Second)
-	for pause := min(interval, time.Minute); sleep(ctx, pause); pause = interval {
+	defer s.sweepFailure.Store(nil)
+	for pause, failures := min(interval, time.Minute), 0; sleep(ctx, pause); pause = interval {
 		soon, cancel := context.WithTimeout(ctx, max(retention, 10*time.Second))
-		if err := s.Sweep(soon); err != nil && ctx.Err() == nil {
+		switch err := s.Sweep(soon); {
+		case err == nil || ctx.Err() != nil:
+			failures = 0
+			s.sweepFailure.Store(nil)
+		case failures < usualFailures:
+			failures++
 			s.Log.Info("the sweep will be tried again", "err", err)
+		default:
+			s.sweepFailure.Store(&err)
+			s.Log.Warn("the sweep keeps failing, so old chunks and outcomes are not being deleted", "err", err)
 		}
 		cancel()
 	}
+}
+
+// usualFailures is how many sweeps in a row a fault may spoil before that needs a person.
+const usualFailures = 3
+
+// SweepFailure says why this node's sweeps keep failing, or is empty.
+func (s *Steward) SweepFailure() string {
+	if err := s.sweepFailure.Load(); err != nil {
+		return strings.ToValidUTF8((*err).Error(), "?")
+	}
+	return ""
 }
 
 // Sweep deletes the chunks and outcomes that are old and that nothing refers to.
@@ -49,7 +70,7 @@ func (s *Steward) Sweep(ctx context.Context) error {
 	if err := s.collect(ctx, keys.Tree, &statepb.Collect{Floor: uint64(floor)}); err != nil {
 		return err
 	}
-	if err := s.collect(ctx, keys.Outcomes, &statepb.Collect{Closed: uint64(closed)}); err != nil {
+	if err := s.collect(ctx, keys.Outcomes, &statepb.Collect{Closed: uint64(closed), LogFloor: uint64(floor)}); err != nil {
 		return err
 	}
 	inUse := &marks{began: began, chunks: map[mark]bool{}, forgettable: closed}

@@ -11,7 +11,7 @@ import (
 
 // A node keeps everything in one Pebble store, under these prefixes:
 //
-//	b <key> NUL <number>      bodies: a piece of a chunk, or the content that an attempt wrote
+//	b <key> NUL <number>      bodies: a piece of a chunk, the content that an attempt wrote, or a commit's long message
 //	g <shard> ...             a replica's Raft state and log
 //	l <shard> ...             a shard's own state: floor, intents, changes in timestamp order
 //	m <key> NUL <attempt>     manifests: the content of a version that names chunks
@@ -60,6 +60,15 @@ func Bodies(s Span) Extent { return Extent{body(s.Start), body(s.End)} }
 // by attempt and not by timestamp so that it can be written once, at prepare.
 func Body(k Key, attempt uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(body(k), 0), attempt)
+}
+
+// Message is where the long message of a commit is stored, given the key of its outcome and its timestamp.
+func Message(outcome Key, at uint64) []byte { return Body(outcome, at) }
+
+// ParseMessage is the inverse of Message.
+func ParseMessage(stored []byte) (outcome Key, at uint64) {
+	n := len(stored) - 8
+	return Key(stored[1 : n-1]), binary.BigEndian.Uint64(stored[n:])
 }
 
 // Manifest is Body for content that names chunks. These are kept apart, so that

@@ -48,7 +48,10 @@ func (s *step) collect(c *statepb.Collect) (_ *statepb.Result, err error) {
 	case keys.Tree.Covers(s.next.Span):
 		result.More, err = unlessEnough(s.collectVersions())
 	case keys.Outcomes.Covers(s.next.Span):
-		result.More, err = unlessEnough(s.collectOutcomes())
+		if err = s.collectMessages(c.LogFloor); err == nil {
+			err = s.collectOutcomes()
+		}
+		result.More, err = unlessEnough(err)
 	}
 	return result, err
 }
@@ -124,6 +127,34 @@ func (s *step) collectOutcomes() error {
 		value := it.LazyValue() // which knows its length without being read
 		s.Freed.Add(int64(len(it.Key()) + value.Len()))
 		_ = s.batch.Delete(it.Key(), nil)
+		ok = it.Next()
+	}
+	return it.Error()
+}
+
+// collectMessages also takes the start of each bucket, since a transaction is born before it commits.
+func (s *step) collectMessages(floor uint64) error {
+	budget := collectBound
+	all := keys.Bodies(s.next.Span)
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: all.Start, UpperBound: all.End})
+	if err != nil {
+		return err
+	}
+	defer it.Close()
+	for ok := floor > 0 && it.First(); ok; {
+		k, at := keys.ParseMessage(it.Key())
+		if !keys.OutcomesBefore(k[1], workspace.Timestamp(floor)).Contains(k) {
+			ok = it.SeekGE(keys.Message(k[:2]+pastEveryTxn, 0))
+			continue
+		}
+		if at <= floor {
+			if budget--; budget < 0 {
+				return errEnough
+			}
+			value := it.LazyValue()
+			s.Freed.Add(int64(value.Len()))
+			_ = s.batch.Delete(it.Key(), nil)
+		}
 		ok = it.Next()
 	}
 	return it.Error()

@@ -38,7 +38,7 @@ func TestARecordThatCannotBeReadIsNotTakenForAnEmptyOne(t *testing.T) {
 	defer db.Close()
 	f, txn := (&fixture{T: t, Shard: &Shard{db: db}}).open(1, keys.Outcomes), workspace.NewTxnID(1)
 	decision := decide(1, 10)
-	decision.Txn, decision.GetDecide().Message = txn[:], strings.Repeat("a long message ", 100)
+	decision.Txn, decision.GetDecide().Author = txn[:], strings.Repeat("a long author ", 100) // a long message would be stored apart
 	f.apply(keys.Outcomes, &statepb.Command{Op: &statepb.Command_Amend{Amend: decision}})
 	f.must(db.Flush())
 

@@ -10,6 +10,10 @@ import (
 // maxAttempts bounds an outcome record. A transaction that needs more is aborted.
 const maxAttempts = 64
 
+// ShortMessageBytes is the longest message that is kept in an outcome record, and so for weeks.
+// A longer one is stored beside it, and only for as long as the log shows the commit.
+const ShortMessageBytes = 256
+
 // amend is the only way to touch an outcome record, so the order of this
 // shard's log settles every race between a commit and those who would stop it.
 func (s *step) amend(a *statepb.Amend) (*statepb.Result, error) {
@@ -29,8 +33,13 @@ func (s *step) amend(a *statepb.Amend) (*statepb.Result, error) {
 		record = &statepb.Outcome{State: api.Outcome_ABORTED, Reason: string(workspace.Expired)}
 	} else if !record.Decided() && a.Op != nil {
 		record = amended(record, a)
+		if d := record.Decision; len(d.GetMessage()) > ShortMessageBytes {
+			_ = s.batch.Set(keys.Message(k, d.At), []byte(d.Message), nil)
+			s.cost.Stored, d.Message = int64(len(d.Message)), ""
+		}
 		statepb.Store(s.batch, keys.Record(k), record)
-		s.Written.Add(int64(len(k) + record.SizeVT()))
+		s.cost.Recorded = int64(len(k) + record.SizeVT())
+		s.Written.Add(s.cost.Recorded)
 	}
 	return &statepb.Result{Outcome: record}, nil
 }
@@ -74,7 +83,10 @@ func amended(record *statepb.Outcome, a *statepb.Amend) *statepb.Outcome {
 
 // Recall is a transaction's record as this replica has it, and empty if it has none.
 func (s *Shard) Recall(txn workspace.TxnID) (*statepb.Outcome, error) {
-	record := new(statepb.Outcome)
-	_, err := statepb.Load(s.db, keys.Record(keys.Outcome(txn)), record)
+	k, record := keys.Outcome(txn), new(statepb.Outcome)
+	_, err := statepb.Load(s.db, keys.Record(k), record)
+	if d := record.Decision; err == nil && d != nil && d.Message == "" {
+		_, err = statepb.Get(s.db, keys.Message(k, d.At), func(message []byte) error { d.Message = string(message); return nil })
+	}
 	return record, err
 }

@@ -561,6 +561,11 @@ func (m *Collect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogFloor))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Closed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Closed))
 		i--
@@ -2695,6 +2700,9 @@ func (m *Collect) SizeVT() (n int) {
 	if m.Closed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Closed))
 	}
+	if m.LogFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogFloor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4544,6 +4552,25 @@ func (m *Collect) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Closed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogFloor", wireType)
+			}
+			m.LogFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9988,6 +10015,25 @@ func (m *Collect) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Closed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogFloor", wireType)
+			}
+			m.LogFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,135 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/node"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/mvcc"
+	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+var longestMessage = strings.Repeat("m", workspace.MaxMessageBytes)
+
+// commitNothing commits a transaction that has changed nothing.
+func commitNothing(t *testing.T, c *client.Client, message string) (workspace.TxnID, error) {
+	tx, err := c.Begin(t.Context())
+	must(t, err)
+	_, err = tx.Commit(message)
+	return tx.ID(), err
+}
+
+func outcomeBytes(t *testing.T, n *node.Node) (bytes int) {
+	for _, extent := range []keys.Extent{keys.Records(keys.Outcomes), keys.Bodies(keys.Outcomes)} {
+		must(t, statepb.Each(n.Store(), extent, func(_, value []byte) error { bytes += len(value); return nil }))
+	}
+	return bytes
+}
+
+func TestLongMessagesCountAsContent(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Configure: func(_ int, c *node.Config) { c.DiskQuota = 1 << 20 }})
+	cl := c.Client()
+	must(t, writeFile(t, cl, "doomed"))
+	var err error
+	for i := 0; err == nil && i < 40; i++ {
+		_, err = commitNothing(t, cl, longestMessage)
+	}
+	if !errors.Is(err, workspace.NoSpace) {
+		t.Fatalf("messages of over twice the quota got %v", err)
+	}
+	must(t, cl.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error { return tx.Remove("doomed") }))
+}
+
+func TestALongMessageIsKeptOnlyWhileTheLogShowsIt(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: 2000}})
+	cl := c.Client()
+	var id workspace.TxnID
+	eventually(t, "a commit is shown with its message", func() bool {
+		id, _ = commitNothing(t, cl, longestMessage)
+		shown, _ := cl.Show(t.Context(), id)
+		return shown.Message == longestMessage
+	})
+	eventually(t, "the message is dropped", func() bool { return outcomeBytes(t, c.Node(0)) < len(longestMessage) })
+	if outcome, err := cl.Outcome(t.Context(), id); err != nil || !outcome.Committed {
+		t.Errorf("the outcome is now %+v, %v", outcome, err)
+	}
+}
+
+func TestOnAFullDiskAnIdentityEndsOnlySoManyTransactions(t *testing.T) {
+	c, disks := onSmallDisks(t, nodetest.Options{Nodes: 1, Secure: true})
+	admin := c.Client()
+	must(t, writeFile(t, admin, "doomed"))
+	var err error
+	c.Token, err = c.Authority.Issue(&api.Grant{Identity: "metrics"}, time.Now(), time.Hour, 0)
+	must(t, err)
+	flood := c.Client()
+	landed, err := commitNothing(t, flood, longestMessage)
+	if must(t, err); outcomeBytes(t, c.Node(0)) >= len(longestMessage) {
+		t.Error("a token that cannot write has stored a message")
+	}
+
+	disks[0].free.Store(1 << 20)
+	awaitStatus(t, admin, "the disk is full", advises("is full"))
+	for i := 0; err == nil && i < 600; i++ {
+		_, err = commitNothing(t, flood, "")
+	}
+	if !errors.Is(err, workspace.NoSpace) {
+		t.Fatalf("the last of many commits got %v", err)
+	}
+	if outcome, err := flood.Outcome(t.Context(), landed); err != nil || !outcome.Committed {
+		t.Errorf("an outcome that is stored already is %+v, %v", outcome, err)
+	}
+	must(t, admin.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error { return tx.Remove("doomed") }))
+}
+
+func TestStatusSaysWhenSweepsKeepFailing(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: 1000}})
+	cl, manifest := c.Client(), keys.Manifest(keys.Entry("file"), 1)
+	store := c.Node(0).Store().(*pebble.DB)
+	must(t, store.Set(manifest, api.Pack([]byte{0xff}), nil))
+	awaitStatus(t, cl, "status says so", advises("keep failing"))
+	must(t, store.Delete(manifest, nil))
+	awaitStatus(t, cl, "it no longer does", func(s *api.StatusResponse) bool { return !advises("keep failing")(s) })
+}
+
+func TestFoldsAreChargedToWhoeverPatches(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Configure: func(_ int, c *node.Config) { c.DiskQuota = 1 << 20 }})
+	cl, raw := c.Client(), connect(t, c)
+	must(t, cl.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error {
+		return tx.WriteFile("board", []byte("<a>"+strings.Repeat("x", 60<<10)), 0o644)
+	}))
+	// Each commit is under 2 KiB, and has the file written again.
+	swaps := &api.Patches{List: slices.Repeat([]*api.Patch{{Old: []byte("<a>"), New: []byte("<a>")}}, 70)}
+	for range 40 {
+		begun, err := raw.Begin(t.Context(), &api.BeginRequest{})
+		must(t, err)
+		_, err = raw.Commit(t.Context(), &api.CommitRequest{Txn: begun.Txn, Snapshot: begun.Snapshot, Changes: []*api.Change{{Path: "board", Op: &api.Change_Patches{Patches: swaps}}}})
+		if errors.Is(api.FromStatus(err), workspace.NoSpace) {
+			return
+		}
+		must(t, err)
+		eventually(t, "the file is folded", func() bool {
+			reader, err := mvcc.Open(c.Node(0).Store(), 0)
+			must(t, err)
+			defer reader.Close()
+			v, err := reader.Get(keys.Entry("board"), mvcc.Latest)
+			return err == nil && v.At > workspace.Timestamp(begun.Snapshot) && !v.Partial
+		})
+	}
+	t.Error("folds of many times the quota were not charged")
+}
