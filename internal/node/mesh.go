@@ -14,7 +14,7 @@ func (n *Node) newMesh(asPeer *tls.Config) *mesh.Mesh {
 	c := mesh.Config{
 		Self: n.config.Addr, Dial: n.config.World.Dial, Unroutable: n.config.World.Unroutable, Log: n.config.Log,
 		Members: func() []*statepb.Member { return n.directory.Members() },
-		Accept:  func(conn net.Conn) { n.front.port.deal(n.front.port.connections.admit(conn)) },
+		Accept:  func(conn net.Conn) { n.front.port.deal(n.front.port.admit(conn)) },
 	}
 	if asPeer != nil {
 		c.Secure = func(ctx context.Context, conn net.Conn) (net.Conn, error) { return handshake(ctx, conn, asPeer) }

@@ -47,11 +47,16 @@ func (p *port) accept() {
 			time.Sleep(50 * time.Millisecond) // out of descriptors, most likely
 			continue
 		}
-		costly := p.costly.admit(conn)
-		counted := p.connections.admit(costly)
-		counted.costly = costly
-		go p.deal(counted)
+		go p.deal(p.admit(conn))
 	}
+}
+
+// admit counts a new connection among all, and among the costly ones.
+func (p *port) admit(conn net.Conn) *countedConn {
+	costly := p.costly.admit(conn)
+	counted := p.connections.admit(costly)
+	counted.costly = costly
+	return counted
 }
 
 func (p *port) deal(raw *countedConn) {
