@@ -94,7 +94,7 @@ func (p *port) deal(raw *countedConn) {
 	case mesh.Opening:
 		to = p.mesh
 	}
-	if raw.http = to == p.http; !raw.http && p.secure == nil {
+	if raw.http = to == p.http; !raw.http && p.secure == nil && raw.costly != nil {
 		raw.costly.identify("") // an open node has no strangers, and cannot tell its peers from them
 	}
 	select {
