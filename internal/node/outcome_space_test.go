@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/node"
 	"github.com/kestrel-works/mews/internal/state/keys"
-	"github.com/kestrel-works/mews/internal/state/mvcc"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
@@ -113,9 +112,9 @@ func TestFoldsAreChargedToWhoeverPatches(t *testing.T) {
 	must(t, cl.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error {
 		return tx.WriteFile("board", []byte("<a>"+strings.Repeat("x", 60<<10)), 0o644)
 	}))
-	// Each commit is under 2 KiB, and has the file written again.
+	// Each commit is about 1 KiB, and has the file written again, or shares that with a few others.
 	swaps := &api.Patches{List: slices.Repeat([]*api.Patch{{Old: []byte("<a>"), New: []byte("<a>")}}, 70)}
-	for range 40 {
+	for range 500 {
 		begun, err := raw.Begin(t.Context(), &api.BeginRequest{})
 		must(t, err)
 		_, err = raw.Commit(t.Context(), &api.CommitRequest{Txn: begun.Txn, Snapshot: begun.Snapshot, Changes: []*api.Change{{Path: "board", Op: &api.Change_Patches{Patches: swaps}}}})
@@ -123,13 +122,6 @@ func TestFoldsAreChargedToWhoeverPatches(t *testing.T) {
 			return
 		}
 		must(t, err)
-		eventually(t, "the file is folded", func() bool {
-			reader, err := mvcc.Open(c.Node(0).Store(), 0)
-			must(t, err)
-			defer reader.Close()
-			v, err := reader.Get(keys.Entry("board"), mvcc.Latest)
-			return err == nil && v.At > workspace.Timestamp(begun.Snapshot) && !v.Partial
-		})
 	}
 	t.Error("folds of many times the quota were not charged")
 }
