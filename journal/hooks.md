@@ -87,8 +87,7 @@ all calls. While one from before a notice runs, the notice is not yet heard, or 
   meanwhile: 13 starts of 500 beside a loop that did so, and none for a loop that only unmounted. Tests were removing their homes. They now
   have a mount namespace, and keep their homes to the end. The error of that one failure was not kept, so this is the likely cause, not a proven one.
 
-**Not solved.** Codex records the verdict of the user's stop hooks only once all have ended, ours too, so the commit cannot wait for it.
-And a script may run a command again without printing its output, which counts as if it had.
+**The user's stop hooks.** Codex records their verdict only once all have ended, ours too, so the commit cannot wait for it. For a user who has one, it is put off until the exit.
 
 ## Gemini CLI: a module, and not a hook
 

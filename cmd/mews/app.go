@@ -42,6 +42,9 @@ type app struct {
 	command string
 	place   place
 	unheard bool // its output is for a subagent
+	// Under an agent: its task, and what the command has printed, unless that is more than any harness would pass on.
+	task    *repair.Task
+	printed *printedText
 
 	running atomic.Pointer[repair.Task] // of a run, which sets it while its mount is already serving
 }

@@ -113,6 +113,11 @@ If retry fails, it prints the old ID, which still has the work.`,
 					return err
 				}
 				defer next.Close()
+				if show && a.task != nil && !a.json { // a harness would cut all the diffs at once
+					_, err := fmt.Fprintln(a.stdout, next.ID())
+					a.notef("%s", a.task.Page(cmd.Context(), next))
+					return err
+				}
 				shown, err := a.reportRetry(cmd.Context(), c, next, conflicts, show)
 				if err != nil || !show {
 					return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/control"
+	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -89,8 +90,9 @@ func (p *forwardedPrinter) Write(frame []byte) (_ int, err error) {
 }
 
 // serveForwarded carries out the commands of the programs in the mount at dir.
-func (a *app) serveForwarded(mux *control.Mux, dir string, current func() *client.Txn) {
-	control.Handle(mux, "mews", func(ctx context.Context, from control.Caller, request forwardRequest, reply io.Writer) error {
+func (a *app) serveForwarded(m *mount.Mount, dir string) {
+	current := m.Txn
+	control.Handle(m.Control, "mews", func(ctx context.Context, from control.Caller, request forwardRequest, reply io.Writer) error {
 		var args []string
 		for _, arg := range request.Args {
 			args = append(args, string(arg))
@@ -106,6 +108,10 @@ func (a *app) serveForwarded(mux *control.Mux, dir string, current func() *clien
 			_, err := reply.Write([]byte{toExit, exitError})
 			return err
 		}
+		if task != nil && m.Agent {
+			inner.task, inner.printed = task, new(printedText)
+			inner.stdout = io.MultiWriter(inner.stdout, inner.printed)
+		}
 		root := rootCommand(inner)
 		inner.addr, inner.txn, inner.token, inner.home = a.addr, request.Txn, a.token, a.home
 		inner.command = "mews " + strings.Join(args, " ")
@@ -117,10 +123,31 @@ func (a *app) serveForwarded(mux *control.Mux, dir string, current func() *clien
 	})
 }
 
-// give clears the conflicts whose changes a command has printed, unless that was for a subagent.
+// agentVariable names the transaction of an agent to the programs that it runs.
+const agentVariable = "MEWS_AGENT_TXN"
+
+// give clears the conflicts whose changes a command has printed. Under an agent that takes evidence that the model
+// has had the output, which only the mount's process can get. Output that is for a subagent clears nothing.
 func (a *app) give(tx *client.Txn, views ...client.View) error {
-	if a.unheard {
-		return nil
+	agents, err := workspace.ParseTxnID(os.Getenv(agentVariable))
+	switch {
+	case a.unheard:
+	case a.task == nil && (err != nil || !tx.Proxy().Answers(agents)):
+		return tx.Given(views...)
+	case a.task != nil && !a.printed.tooLong && len(tx.Ungiven(views...)) < len(tx.Ungiven()):
+		a.notef("%s", a.task.Printed(tx, string(a.printed.text), views))
 	}
-	return tx.Given(views...)
+	return nil
+}
+
+type printedText struct {
+	text    []byte
+	tooLong bool
+}
+
+func (p *printedText) Write(data []byte) (int, error) {
+	if p.tooLong = p.tooLong || len(p.text)+len(data) > 256<<10; !p.tooLong {
+		p.text = append(p.text, data...)
+	}
+	return len(data), nil
 }

@@ -77,7 +77,7 @@ func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f
 		},
 	})
 	if err == nil {
-		a.serveForwarded(m.Control, resolved, m.Txn)
+		a.serveForwarded(m, resolved)
 	}
 	return m, err
 }

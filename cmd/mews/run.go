@@ -30,6 +30,9 @@ type runner struct {
 	inherited        map[int]*os.File
 	// landed is the last commit at an agent's stop. After one the command is not started again, or it would do that work twice.
 	landed mount.Landing
+	// records are those of the conversations that the attempt has had, by name. One that was resumed cannot start again from nothing.
+	records map[string]*os.File
+	resumed bool
 }
 
 func runCommand(a *app) *cobra.Command {
@@ -91,11 +94,12 @@ func (r *runner) run(ctx context.Context) error {
 	for left := r.retries; err == nil; left-- {
 		tx, err = r.attempt(ctx, tx)
 		abort, aborted := errors.AsType[*workspace.AbortError](err)
-		if !aborted || left == 0 || r.landed.At != 0 || ctx.Err() != nil {
+		if !aborted || left == 0 || r.landed.At != 0 || r.resumed || ctx.Err() != nil {
 			return errors.Join(r.conclude(tx, err), tx.Close())
 		}
 		r.notef("mews: %v\nmews: running it again", abort)
 		r.clean = false
+		r.forgetConversations()
 		tx, err = tx.Restart()
 	}
 	return err
@@ -124,6 +128,7 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, erro
 	flags := r.mountFlags
 	if err = cmp.Or(b.link("mews"), a.installGit(&flags), a.openSession(ctx)); a.session != nil {
 		defer a.session.Close()
+		defer a.releaseRecords()
 		flags.scans, flags.view = a.session.Scans, a.session.View
 	}
 	if err == nil {
@@ -138,6 +143,7 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, erro
 		Dir: workspace.Path(r.dir), Verify: r.verify, Silent: r.noRepair, Run: a.runVerify, Message: a.commitMessage, Git: a.git, Notef: r.notef,
 	})
 	if r.running.Store(a.task); a.session != nil {
+		a.env = append(a.env, agentVariable+"="+tx.ID().String())
 		a.session.Serve(a.mount.Control, a.task)
 	}
 	err = a.run(ctx)
@@ -151,15 +157,8 @@ func (a *attempt) run(ctx context.Context) error {
 		return errors.Join(err, m.Close(), m.Txn().Discard())
 	}
 	defer in.close()
-	err = cmp.Or(a.execute(ctx, in.Reader), ctx.Err())
-	for err == nil && a.session != nil && in.failure() == nil && a.session.Again(ctx, a.task) {
-		m.Resume()
-		err = cmp.Or(a.execute(ctx, nil), ctx.Err())
-	}
-	var unlanded error
-	if err == nil && a.session != nil && a.session.Interrupted != nil && a.session.Interrupted(a.task) {
-		unlanded = errors.New("nothing was committed, because the agent exited before its model had finished")
-	} else if err == nil {
+	unlanded, err := a.converse(ctx, in.Reader, in.failure)
+	if err == nil && unlanded == nil {
 		unlanded = a.awaitBackground(ctx)
 	}
 	a.noteUnlanded(ctx)
@@ -173,6 +172,7 @@ func (a *attempt) run(ctx context.Context) error {
 	a.berth.noteLeft(a.leftRunning())
 	unlanded = cmp.Or(m.Close(), unlanded)
 	a.landed = a.task.Landed()
+	a.shelve()
 	if err = a.end(ctx, finishes, err, unlanded); err != nil && a.landed.At != 0 {
 		a.notef("mews: committed %s at %d, but nothing after that", a.landed.Txn, a.landed.At)
 	}
@@ -262,6 +262,7 @@ func (r *runner) conclude(tx *client.Txn, err error) error {
 	r.notef("mews: the work is kept; to carry on with it: export MEWS_TXN=%s", tx.ID())
 	if r.txn = tx.ID().String(); r.harness != nil {
 		r.notef(`mews: "mews diff" then shows it, "mews commit" lands it as it is, and "mews abort" discards it`)
+		r.notef("mews: or resume the agent's conversation under \"mews run\", which takes the work over")
 	}
 	return r.reportFailure(tx.ID(), err)
 }

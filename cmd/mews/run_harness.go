@@ -1,25 +1,31 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"io"
+	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-works/mews/internal/access/harness"
+	"github.com/kestrel-works/mews/internal/access/repair"
 )
 
 // harnessFlags say which agent a run's command is.
 type harnessFlags struct {
 	harnessName      string
 	strict, noRepair bool
+	resumeAnyway     bool
 	harness          *harness.Harness // nil for any other program
 }
 
 func (f *harnessFlags) addHarness(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.harnessName, "harness", "", "the `agent` that CMD is, if its name does not say: "+strings.Join(harness.Names(), ", ")+", or none")
 	cmd.Flags().BoolVar(&f.strict, "strict", false, "rely on an agent's background scans too")
+	cmd.Flags().BoolVar(&f.resumeAnyway, "resume-anyway", false, "let an agent resume a conversation even if there is no record of what it has read and written")
 	cmd.Flags().BoolVar(&f.noRepair, "no-repair", false, "never tell an agent's model of a conflict: the task aborts, or with --retries starts again")
 }
 
@@ -42,8 +48,12 @@ func (a *attempt) openSession(ctx context.Context) (err error) {
 		return nil
 	}
 	b := a.berth
+	a.records = map[string]*os.File{}
 	a.session, err = a.harness.Open(ctx, &harness.Launch{
 		Args: a.command, Root: b.tree(), Dir: filepath.Join(b.tree(), a.dir), Scratch: filepath.Join(b.dir, "harness"), Strict: a.strict,
+		Conversation: func(task *repair.Task, id string, resumed bool) (string, error) {
+			return a.takeUp(ctx, task, id, resumed)
+		},
 	}, filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "versions"), func(err error) { a.notef("mews: %v", err) })
 	return err
 }
@@ -72,5 +82,24 @@ func hookCommand(a *app) *cobra.Command {
 			}
 			return nil
 		},
+	}
+}
+
+// converse runs the command for as long as its agent has to be started again. It returns how that
+// ended, and if with 0, whether the model may have been halfway.
+func (a *attempt) converse(ctx context.Context, in io.Reader, failure func() error) (unfinished, err error) {
+	for {
+		err := cmp.Or(a.execute(ctx, in), ctx.Err())
+		if a.session == nil {
+			return nil, err
+		} else if err = cmp.Or(a.session.Refusal(), err); err != nil {
+			return nil, err
+		} else if err := a.session.Unfinished(a.task, a.mount.Flush() != nil || len(a.mount.Txn().Changes()) > 0); err != nil {
+			return err, nil
+		} else if failure() != nil || !a.session.Again(ctx, a.task) {
+			return nil, nil
+		}
+		a.mount.Resume()
+		in = nil
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -53,7 +54,7 @@ func attachClaude(l *Launch) (Hooks, error) {
 	type object = map[string]any
 	hooks := object{}
 	for _, event := range []string{
-		"UserPromptSubmit", "PreToolUse", "PostToolUse", "PostToolUseFailure", "PostToolBatch", "SubagentStart", "SubagentStop", "Stop",
+		"SessionStart", "UserPromptSubmit", "PreToolUse", "PostToolUse", "PostToolUseFailure", "PostToolBatch", "SubagentStart", "SubagentStop", "Stop",
 	} {
 		hooks[event] = []object{{"hooks": []object{{"type": "command", "command": "exec " + l.HookCommand(), "timeout": HookTimeout.Seconds()}}}}
 	}
@@ -61,8 +62,8 @@ func attachClaude(l *Launch) (Hooks, error) {
 	dir := filepath.Join(l.Scratch, ".claude-plugin")
 	l.addFlags("--plugin-dir", l.Scratch)
 	l.Env = append(l.Env, claudeMark+"="+l.Scratch)
-	c := &claudeRun{Launch: l, transcript: Transcript{Root: l.Root}, subagents: subagents{}}
-	l.Interrupted = c.interrupted
+	c := &claudeRun{Launch: l, transcript: Transcript{Root: l.Root}, subagents: subagents{}, results: results{}, announced: map[string]bool{}}
+	l.Finished = c.finished
 	return c.handle, errors.Join(err, os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "plugin.json"), manifest, 0o600))
 }
 
@@ -78,26 +79,53 @@ type claudeRun struct {
 	transcript Transcript
 	objected   bool // one of the user's hooks has refused to let the model stop
 
+	results   results
+	succeeded []string         // the calls of this batch that have, and have left nothing out
+	denials   []*repair.Notice // with which its calls have been denied
+
 	transcriptPath string
-	// Either of these shows that the model has finished: the last event was a stop, or the last answer in the transcript ended its turn.
-	stopped, endedTurn bool
+	resumed        bool
+	skills         []string        // that have been used, each of which may bring hooks
+	announced      map[string]bool // the subagents that do the task's work, unlike those of a hook
+
+	stop       stopState
+	background bool   // something has been started there since a stop last showed that nothing was
+	structured bool   // the model has given its result, after which Claude Code exits whatever a hook says
+	stopReason string // of the model's last answer, if nothing follows that in the transcript
 }
+
+// A stopState says whether the last event of the main conversation was a stop, and what came of it.
+type stopState int
+
+const (
+	working  stopState = iota
+	declined           // the model had not finished, or was kept going
+	checked            // it has finished, unless one of the user's hooks objects
+	accepted
+)
 
 type claudeEvent struct {
 	hookEvent
 	claudeCall
-	Cwd        string
-	Batch      []claudeCall     `json:"tool_calls"`
-	Background []backgroundTask `json:"background_tasks"`
+	Cwd, Source, Prompt string
+	Batch               []claudeCall     `json:"tool_calls"`
+	Background          []backgroundTask `json:"background_tasks"`
 }
 
 type backgroundTask struct{ ID string }
 
 type claudeCall struct {
-	ID    string         `json:"tool_use_id"`
-	Tool  string         `json:"tool_name"`
-	Input map[string]any `json:"tool_input"`
+	ID       string          `json:"tool_use_id"`
+	Tool     string          `json:"tool_name"`
+	Input    map[string]any  `json:"tool_input"`
+	Response json.RawMessage `json:"tool_response"` // after a batch, as the model is given it
 }
+
+// These match a tool's own account of a call that has not ended, and of one that has left something out.
+var (
+	claudeBackground = regexp.MustCompile(`"(backgroundTaskId|taskId)":|"isAsync":true`)
+	claudePartial    = regexp.MustCompile(`"(truncated\w*|interrupted)":true|"appliedLimit":|"type":"file_unchanged"`)
+)
 
 func (c *claudeRun) handle(ctx context.Context, task *repair.Task, data []byte) (any, error) {
 	var e claudeEvent
@@ -106,24 +134,29 @@ func (c *claudeRun) handle(ctx context.Context, task *repair.Task, data []byte) 
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if e.Agent == "" {
-		c.transcriptPath, c.stopped = e.Transcript, e.Name == "Stop"
-	}
-	if e.Agent == "" && e.Name != "UserPromptSubmit" { // any other event follows an answer from the model
-		if err := c.awaitEvidence(ctx, task, e.Transcript); err != nil {
+	if e.Name == "SessionStart" {
+		c.resumed = e.Source == "resume" || e.Source == "fork"
+		return nil, nil
+	} else if e.Agent == "" {
+		if err := c.mainEvent(ctx, task, e); err != nil {
 			return nil, err
 		}
 	}
 	switch {
 	case e.Name == "PreToolUse":
-		if err := c.subagents.started(task, repair.Call{ID: e.ID, Conversation: e.Agent, Command: e.command(c.Dir)}); err != nil {
-			return e.deny(err), nil
-		} else if e.Tool == "Bash" || e.Tool == "Grep" || e.Tool == "Glob" { // which start where the last command left the shell
-			task.RanIn(e.ID, e.Cwd)
+		return c.beforeCall(ctx, task, e)
+	case e.Name == "PostToolUse":
+		task.Finished(e.ID)
+		if claudeBackground.Match(e.Response) {
+			c.background = true
+		} else if e.Agent == "" && !claudePartial.Match(e.Response) {
+			c.succeeded = append(c.succeeded, e.ID)
 		}
-	case e.Name == "PostToolUse", e.Name == "PostToolUseFailure":
+		c.structured = c.structured || e.Agent == "" && e.Tool == "StructuredOutput"
+	case e.Name == "PostToolUseFailure":
 		task.Finished(e.ID)
 	case e.Name == "SubagentStart":
+		c.announced[e.Agent], c.background = true, true
 		return nil, c.subagents.running(task, e.Agent)
 	case e.Name == "SubagentStop":
 		c.subagents.stopped(task, e.Agent)
@@ -137,44 +170,139 @@ func (c *claudeRun) handle(ctx context.Context, task *repair.Task, data []byte) 
 	return nil, nil
 }
 
+// mainEvent catches up with the main conversation.
+func (c *claudeRun) mainEvent(ctx context.Context, task *repair.Task, e claudeEvent) error {
+	if e.Name == "UserPromptSubmit" && c.stop == checked && c.hasFinished(task) {
+		_, _ = task.Land(ctx, claudeRoom) // whatever stands in its way comes up again as news, or at the next stop
+	}
+	if err := c.converse(ctx, task, e.Session, c.resumed); err != nil {
+		return err
+	}
+	c.transcriptPath, c.stop = e.Transcript, working
+	if e.Name != "UserPromptSubmit" { // any other event follows an answer from the model
+		return c.awaitEvidence(ctx, task, e.Transcript)
+	} else if words := strings.Fields(e.Prompt); len(words) > 0 && strings.HasPrefix(words[0], "/") {
+		c.usesSkill(words[0][1:])
+	}
+	c.structured = false
+	return nil
+}
+
+func (c *claudeRun) usesSkill(name string) {
+	if filepath.IsLocal(name) && !slices.Contains(c.skills, name) {
+		c.skills = append(c.skills, name)
+	}
+}
+
+func (c *claudeRun) beforeCall(ctx context.Context, task *repair.Task, e claudeEvent) (any, error) {
+	if skill, ok := e.Input["skill"].(string); ok && e.Tool == "Skill" {
+		c.usesSkill(skill)
+	} else if e.Tool == "StructuredOutput" && e.Agent == "" { // which is the last moment at which the model can be kept going
+		notice, err := task.Check(ctx, claudeRoom-len(noTranscript))
+		if notice == nil {
+			return nil, err
+		}
+		c.denials = append(c.denials, notice)
+		return e.deny(errors.New(c.text(notice, e))), nil
+	}
+	if err := c.subagents.started(task, repair.Call{ID: e.ID, Conversation: e.Agent, Command: e.command(c.Dir)}); err != nil {
+		return e.deny(err), nil
+	} else if e.Tool == "Bash" || e.Tool == "Grep" || e.Tool == "Glob" { // which start where the last command left the shell
+		task.RanIn(e.ID, e.Cwd)
+	}
+	return nil, nil
+}
+
+// afterBatch looks at the results as the model will be given them. It reports whether one is a notice that stands in for any news.
+func (c *claudeRun) afterBatch(task *repair.Task, e claudeEvent) (denied bool) {
+	var records, texts []string
+	for _, call := range e.Batch {
+		var text string
+		_ = json.Unmarshal(call.Response, &text) // an image has none
+		if slices.Contains(c.succeeded, call.ID) && !cutMark.Match(call.Response) {
+			c.results.succeeded(call.ID, text)
+		}
+		records, texts = append(records, string(call.Response)), append(texts, stringsIn(string(call.Response))...)
+	}
+	c.results.reached(task, records)
+	// To watch for one that has been cut would hold the next call up.
+	c.outbox.Sent(slices.DeleteFunc(append(task.Collect(), c.denials...), func(n *repair.Notice) bool { return !slices.ContainsFunc(texts, n.In) })...)
+	if _, missing := os.Stat(e.Transcript); missing != nil { // then this event is all the record that there is
+		for _, record := range records {
+			c.outbox.Shown([]byte(record))
+		}
+	}
+	denied, c.denials, c.succeeded = len(c.denials) > 0, nil, nil
+	return denied
+}
+
 // betweenTurns gives the main conversation its news, or at the stop, lands its work.
 func (c *claudeRun) betweenTurns(ctx context.Context, task *repair.Task, e claudeEvent) (any, error) {
 	defer func() { c.turnBegan = mount.Now() }()
+	// If a prompt has come straight after a batch, the next request has the notice already.
+	told := c.outbox.Pending() || c.afterBatch(task, e)
 	step := task.News
-	if task.Idle(); e.Name == "Stop" && c.finished(ctx, task, e) {
-		step = task.Land
-	} else if c.outbox.Pending() { // a prompt has come straight after a batch, and the next request has the notice already
+	if task.Idle(); e.Name == "Stop" {
+		if c.stop = c.judgeStop(ctx, task, e); c.stop == accepted {
+			step = task.Land
+		} else if c.stop == checked {
+			step = task.Check
+		}
+	} else if told {
 		return nil, nil
 	}
 	notice, err := step(ctx, claudeRoom-len(noTranscript))
 	if notice == nil {
 		return nil, err
+	} else if e.Name == "Stop" && !c.structured {
+		c.stop = declined
 	}
-	c.stopped = false
 	c.outbox.Sent(notice)
-	text := notice.Text
-	if _, missing := os.Stat(e.Transcript); missing != nil && e.Name != "UserPromptSubmit" {
-		text += noTranscript
-	}
 	// At the stop, this keeps the model going just as "decision": "block" does, which would show it the text twice.
-	return e.add(text), nil
+	return e.add(c.text(notice, e)), nil
 }
 
-// interrupted is needed because Claude Code exits with 0 on SIGINT, even in the middle of a tool call.
-func (c *claudeRun) interrupted(task *repair.Task) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.transcriptPath != "" && !c.stopped && (c.readTranscript(task, c.transcriptPath) != nil || !c.endedTurn)
+func (c *claudeRun) text(notice *repair.Notice, e claudeEvent) string {
+	if _, missing := os.Stat(e.Transcript); missing != nil && e.Name != "UserPromptSubmit" {
+		return notice.Text + noTranscript
+	}
+	return notice.Text
 }
 
-// finished reports whether a stop is the end of the task. It is not if Claude Code is going to wake the model.
-func (c *claudeRun) finished(ctx context.Context, task *repair.Task, e claudeEvent) bool {
-	for agent := range c.subagents { // one that was killed has no event of its own
-		if !slices.Contains(e.Background, backgroundTask{agent}) {
-			c.subagents.stopped(task, agent)
+// cutShort are the reasons for which an answer ends before the model meant it to.
+var cutShort = []string{"pause_turn", "max_tokens", "model_context_window_exceeded", "refusal"}
+
+// judgeStop says whether a stop is the end of the task. It is not if Claude Code is going to wake the model.
+func (c *claudeRun) judgeStop(ctx context.Context, task *repair.Task, e claudeEvent) stopState {
+	for agent := range c.subagents { // one that was killed, or whose request failed, has no event of its own
+		if slices.Contains(e.Background, backgroundTask{agent}) {
+			continue
+		} else if c.subagents.stopped(task, agent); c.announced[agent] {
+			task.Warn(subagentFailed)
 		}
 	}
-	return len(e.Background) == 0 && !c.usersHooksObject(ctx, task, e.Transcript)
+	if c.background = len(e.Background) > 0; c.background || c.usersHooksObject(ctx, task, e.Transcript) || slices.Contains(cutShort, c.stopReason) {
+		return declined
+	} else if c.unawaitable() {
+		return checked
+	}
+	return accepted
+}
+
+// finished is needed because Claude Code exits with 0 on SIGINT, and when it gives up on a subagent.
+func (c *claudeRun) finished(task *repair.Task) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.hasFinished(task)
+}
+
+func (c *claudeRun) hasFinished(task *repair.Task) bool {
+	if c.stop == accepted {
+		return true
+	} else if c.stop == declined || c.readTranscript(task, c.transcriptPath) != nil || c.objected || slices.Contains(cutShort, c.stopReason) {
+		return false
+	}
+	return c.stop == checked || c.stopReason == "end_turn" && !c.background // then the hook at the stop has been lost
 }
 
 // command names a call, so that two have the same name only if they show the model the same things.

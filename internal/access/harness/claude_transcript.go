@@ -27,6 +27,7 @@ type claudeRow struct {
 	Message                        struct {
 		Model      string
 		StopReason string `json:"stop_reason"`
+		Content    json.RawMessage
 	}
 	Attachment struct {
 		Type, HookEvent string
@@ -34,7 +35,7 @@ type claudeRow struct {
 	}
 }
 
-// readTranscript catches up with the conversation. A notice is only ever attached between two turns,
+// readTranscript catches up with the conversation. A notice is only ever attached between two turns, or is in a call's result,
 // so any later row from the model is part of an answer to a request that had it.
 func (c *claudeRun) readTranscript(task hearer, path string) error {
 	return c.transcript.Read(path, func(line []byte) {
@@ -46,11 +47,14 @@ func (c *claudeRun) readTranscript(task hearer, path string) error {
 			c.objected = c.objected || row.Attachment.HookEvent == "Stop"
 		case row.Type == "user" && row.RowSource == "hook":
 			c.objected = true
+		case row.Type == "user":
+			c.outbox.Shown(row.Message.Content)
+			c.stopReason = ""
 		case row.Subtype == "compact_boundary":
 			c.outbox.Forgotten()
 		case row.Type == "assistant" && !row.IsAPIErrorMessage && row.Message.Model != "<synthetic>":
 			c.outbox.Answered(task)
-			c.objected, c.endedTurn = false, row.Message.StopReason == "end_turn"
+			c.objected, c.stopReason = false, row.Message.StopReason
 		}
 	})
 }
@@ -64,6 +68,8 @@ func (c *claudeRun) awaitEvidence(ctx context.Context, task hearer, path string)
 			err = c.readTranscript(task, path)
 			return err != nil || !c.outbox.Pending()
 		})
+	} else if missing != nil {
+		c.outbox.Answered(task) // which is for what a command has printed
 	}
 	if ctx.Err() == nil {
 		c.outbox.Clear()

@@ -39,7 +39,8 @@ func attachCodex(l *Launch) (Hooks, error) {
 	}
 	flags = append(flags, "-c", "hooks.state={"+strings.Join(approvals, ",")+"}")
 	l.addFlags(flags...)
-	c := &codexRun{Launch: l, transcript: Transcript{Root: l.Root}, rollout: newRollout(), subagents: subagents{}}
+	c := &codexRun{Launch: l, transcript: Transcript{Root: l.Root}, rollout: newRollout(), subagents: subagents{}, results: results{}, children: map[string]*codexChild{}}
+	l.Finished = c.finished
 	return c.handle, nil
 }
 

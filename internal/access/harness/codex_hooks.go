@@ -3,6 +3,7 @@ package harness
 import (
 	"context"
 	"encoding/json"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -23,13 +24,27 @@ type codexRun struct {
 	rollout    *rollout
 	path       string // of the rollout
 	subagents  subagents
+	children   map[string]*codexChild // each subagent that there has been
+	results    results
+
+	newAnswer bool // no call of the model's latest answer has started
+	stopped   bool // the last event of the main conversation was a stop
+	checked   bool // at which the work was not committed, since one of the user's hooks might object
+}
+
+// A codexChild follows a subagent's own rollout, which is all that tells of its end if it fails or is interrupted.
+type codexChild struct {
+	path       string
+	transcript Transcript
+	rollout    *rollout
 }
 
 type codexEvent struct {
 	hookEvent
-	Call  string          `json:"tool_use_id"`
-	Tool  string          `json:"tool_name"`
-	Input json.RawMessage `json:"tool_input"`
+	Call     string          `json:"tool_use_id"`
+	Tool     string          `json:"tool_name"`
+	Input    json.RawMessage `json:"tool_input"`
+	Response json.RawMessage `json:"tool_response"`
 }
 
 func (c *codexRun) handle(ctx context.Context, task *repair.Task, data []byte) (any, error) {
@@ -42,19 +57,23 @@ func (c *codexRun) handle(ctx context.Context, task *repair.Task, data []byte) (
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if e.Agent == "" {
-		if err := c.catchUp(task, e.Transcript); err != nil {
+		if err := c.mainEvent(ctx, task, e); err != nil {
 			return nil, err
 		}
+	} else {
+		c.child(e.Agent).path = e.Transcript
 	}
 	switch e.Name {
 	case "PreToolUse":
-		if err := c.subagents.started(task, repair.Call{ID: e.Call, Conversation: e.Agent, Command: e.command()}); err != nil {
-			return e.deny(err), nil
-		}
+		return c.beforeCall(ctx, task, e)
 	case "PostToolUse", "UserPromptSubmit":
-		task.Finished(e.Call)
+		if task.Finished(e.Call); e.Agent == "" && e.Call != "" {
+			var output string
+			_ = json.Unmarshal(e.Response, &output) // an image has none
+			c.results.succeeded(e.Call, output)
+		}
 		// A subagent that this call has set going has yet to announce itself.
-		if e.Agent == "" && !strings.HasSuffix(e.Tool, "spawn_agent") && !strings.HasSuffix(e.Tool, "followup_task") {
+		if e.Agent == "" && !c.rollout.midScript() && !strings.HasSuffix(e.Tool, "spawn_agent") && !strings.HasSuffix(e.Tool, "followup_task") {
 			return c.news(ctx, task, e)
 		}
 	case "SubagentStart":
@@ -67,22 +86,98 @@ func (c *codexRun) handle(ctx context.Context, task *repair.Task, data []byte) (
 	return nil, nil
 }
 
+// mainEvent catches up with the main conversation and its subagents.
+func (c *codexRun) mainEvent(ctx context.Context, task *repair.Task, e codexEvent) error {
+	if err := c.catchUp(task, e.Transcript); err != nil {
+		return err
+	}
+	c.reapSubagents(task)
+	if e.Name == "UserPromptSubmit" && c.checked && c.rollout.lastFinished && len(c.subagents) == 0 {
+		_, _ = task.Land(ctx, codexRoom) // whatever stands in its way comes up again as news, or at the next stop
+	}
+	c.stopped, c.checked = e.Name == "Stop", false
+	return c.converse(ctx, task, e.Session, c.rollout.answered > 0 && e.Name == "UserPromptSubmit")
+}
+
+// beforeCall gives news before a script of several calls, since no event tells which of those is the last.
+func (c *codexRun) beforeCall(ctx context.Context, task *repair.Task, e codexEvent) (reply any, _ error) {
+	if e.Agent == "" {
+		if c.newAnswer && c.rollout.midScript() {
+			reply, _ = c.news(ctx, task, e) // the next news tries again, and reports a failure
+		}
+		c.newAnswer = false
+	}
+	if err := c.subagents.started(task, repair.Call{ID: e.Call, Conversation: e.Agent, Command: e.command()}); err != nil {
+		return e.deny(err), nil
+	}
+	return reply, nil
+}
+
+func (c *codexRun) child(agent string) *codexChild {
+	if c.children[agent] == nil {
+		c.children[agent] = &codexChild{transcript: Transcript{Root: c.Root}, rollout: newRollout()}
+	}
+	return c.children[agent]
+}
+
+// reapSubagents ends those whose turn has ended with no event.
+func (c *codexRun) reapSubagents(task *repair.Task) {
+	for agent := range c.subagents {
+		child := c.child(agent)
+		if child.path == "" { // it has run no hook
+			found, _ := filepath.Glob(filepath.Join(filepath.Dir(c.path), "*"+agent+".jsonl"))
+			child.path = strings.Join(found, "")
+		}
+		if child.transcript.Read(child.path, func(line []byte) { child.rollout.read(line) }) != nil || !child.rollout.ended {
+			continue
+		} else if c.subagents.stopped(task, agent); !child.rollout.lastFinished {
+			task.Warn(subagentFailed)
+		}
+	}
+}
+
+// finished is needed because Codex exits with 0 when a person interrupts the model and leaves, and while a subagent is at work.
+func (c *codexRun) finished(task *repair.Task) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.catchUp(task, c.path) != nil {
+		return false
+	}
+	c.reapSubagents(task)
+	r := c.rollout
+	return len(c.subagents) == 0 && r.ended && (r.lastFinished || r.completed && c.stopped)
+}
+
 // catchUp reads the rollout, which Codex has brought up to date before it runs a hook.
 func (c *codexRun) catchUp(task *repair.Task, path string) error {
-	if path != c.path { // another conversation, whose items are numbered afresh
+	past := path != c.path
+	if c.outbox.Sent(task.Collect()...); past { // another conversation, whose items are numbered afresh
 		c.path, c.rollout = path, newRollout()
 		defer c.rollout.settle() // if it is resumed, what it had running is long gone
 	}
-	return c.transcript.Read(path, func(line []byte) { c.apply(task, c.rollout.read(line)) })
+	return c.transcript.Read(path, func(line []byte) {
+		p := c.rollout.read(line)
+		if !past && p.spawned != "" && c.children[p.spawned] == nil {
+			c.child(p.spawned)
+			_ = c.subagents.running(task, p.spawned) // which cannot fail for a new one
+		}
+		c.apply(task, p)
+	})
 }
 
 func (c *codexRun) apply(task *repair.Task, p progress) {
 	if p.dir != "" {
 		task.RanIn(p.call, p.dir)
 	}
+	if p.failed {
+		c.results.failed(p.call)
+	}
 	if !p.idle {
 		return
 	}
+	c.newAnswer = true
+	c.results.reached(task, p.heard)
+	task.Heard(task.Reruns())
 	task.Idle()
 	for _, text := range p.heard {
 		c.outbox.Shown([]byte(text))
@@ -99,29 +194,36 @@ func (c *codexRun) news(ctx context.Context, task *repair.Task, e codexEvent) (a
 	return e.add(notice.Text), nil
 }
 
-// stop lands the work. A command that is still running, such as a server, is one that the model has no more use for.
+// stop lands the work. A command that is still running, such as a server, is one that the model has no more use for, unless it changes the tree.
 func (c *codexRun) stop(ctx context.Context, task *repair.Task) (any, error) {
 	c.apply(task, c.rollout.settle())
-	c.awaitUsersHooks(ctx)
-	notice, err := task.Land(ctx, codexRoom)
+	step := task.Land
+	if c.checked = c.awaitUsersHooks(ctx) || c.unawaitable(); c.checked {
+		step = task.Check
+	}
+	notice, err := step(ctx, codexRoom)
 	if notice == nil {
 		return nil, err
 	}
+	c.stopped, c.checked = false, false
 	c.outbox.Sent(notice)
 	return map[string]string{"decision": "block", "reason": notice.Text}, nil
 }
 
 // awaitUsersHooks keeps a commit from falling in the middle of the user's own stop hooks, such as a formatter,
-// which run alongside ours. They are the only other programs that Codex starts after the model's last word.
-func (c *codexRun) awaitUsersHooks(ctx context.Context) {
+// which run alongside ours. They are the only other programs that Codex starts after the model's last word. It reports whether there was one.
+func (c *codexRun) awaitUsersHooks(ctx context.Context) (seen bool) {
 	const longest, tick = 10 * time.Minute, 10 * time.Millisecond // the first is Codex's own default for a hook
 	now := mount.Now()
 	stopped := now - min(now, mount.Tick(time.Since(c.rollout.answeredAt)/tick)+2)
 	poll(ctx, longest, func() bool {
-		return c.rollout.answeredAt.IsZero() || !slices.ContainsFunc(children(c.PID()), func(p mount.Process) bool {
+		running := !c.rollout.answeredAt.IsZero() && slices.ContainsFunc(children(c.PID()), func(p mount.Process) bool {
 			return p.Started >= stopped && p.Exe != "" && !strings.Contains(strings.Join(p.Args, " "), c.key)
 		})
+		seen = seen || running
+		return !running
 	})
+	return seen
 }
 
 var patchedFile = regexp.MustCompile(`(?m)^\*\*\* (?:\w+ File|Move to): (.+)$`)

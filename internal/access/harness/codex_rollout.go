@@ -1,8 +1,10 @@
 package harness
 
 import (
+	"cmp"
 	"encoding/json"
 	"html"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -19,10 +21,15 @@ type rollout struct {
 	sessions map[string]bool   // shell commands that are running though their calls have returned
 	scripts  map[string]bool   // the same for scripts, in which the newer models make their calls
 	waits    map[string]string // the script that each call to "wait" is about
+	several  map[string]bool   // the calls that have yet to return, of scripts that may call more than one tool
+
+	// Whether the last turn has ended; if the one that last ended did so without an error; and if that was at a message from the model.
+	ended, completed, lastFinished bool
+	said                           bool // the last item is such a message
 }
 
 func newRollout() *rollout {
-	return &rollout{sessions: map[string]bool{}, scripts: map[string]bool{}, waits: map[string]string{}}
+	return &rollout{sessions: map[string]bool{}, scripts: map[string]bool{}, waits: map[string]string{}, several: map[string]bool{}}
 }
 
 type contextItem struct {
@@ -36,13 +43,18 @@ type rolloutLine struct {
 	Metadata  struct {
 		Number  int `json:"history_sequence"`
 		Sampled int `json:"sampled_through_sequence"`
+		Limit   int `json:"fallback_token_limit_override"`
 	}
 	Payload struct {
-		Type, Role, Name, Arguments string
-		CallID                      string `json:"call_id"`
-		Content, Output             itemText
-		Item                        struct{ ID, Cwd string }
-		State                       struct {
+		Type, Role, Name, Arguments, Input string
+		CallID                             string `json:"call_id"`
+		Content                            itemText
+		Output, Error                      json.RawMessage
+		Item                               struct {
+			ID, Cwd, Kind, Status string
+			Agent                 string `json:"agent_thread_id"`
+		}
+		State struct {
 			Commands struct {
 				Sessions map[string]struct{ Status string }
 			} `json:"command_sessions"`
@@ -67,6 +79,8 @@ func (t *itemText) UnmarshalJSON(data []byte) error {
 // A progress is what a line of the rollout means for the task.
 type progress struct {
 	call, dir string // a command has ended, which ran there
+	failed    bool
+	spawned   string // a subagent
 
 	idle  bool     // the model has answered anew, and all that it had started before has ended
 	heard []string // then, what it had been given since the last such answer
@@ -88,6 +102,15 @@ func (r *rollout) read(data []byte) (p progress) {
 		}
 	case item.Type == "item_completed":
 		p.call, p.dir = item.Item.ID, strings.TrimPrefix(item.Item.Cwd, "file://")
+		if p.failed = item.Item.Status == "failed" || item.Item.Status == "declined"; item.Item.Kind == "started" {
+			p.spawned = item.Item.Agent
+		}
+	case item.Type == "task_started":
+		r.ended, r.said = false, false
+	case item.Type == "task_complete", item.Type == "turn_aborted":
+		r.ended, r.completed = true, item.Type == "task_complete" && (item.Error == nil || string(item.Error) == "null")
+		r.lastFinished = r.completed && r.said
+		clear(r.several)
 	case line.Type != "response_item":
 	case item.Role == "assistant" || strings.HasSuffix(item.Type, "_call"):
 		var wait struct {
@@ -96,19 +119,29 @@ func (r *rollout) read(data []byte) (p progress) {
 		if item.Name == "wait" && json.Unmarshal([]byte(item.Arguments), &wait) == nil {
 			r.waits[item.CallID] = wait.Script
 		}
-		r.answeredAt = line.Timestamp
+		if item.Name == "exec" && !makesOneCall(item.Input) {
+			r.several[item.CallID] = true
+		}
+		r.answeredAt, r.said = line.Timestamp, item.Role == "assistant"
 		return r.answer(line.Metadata.Sampled)
 	case strings.HasSuffix(item.Type, "_call_output"):
 		delete(r.scripts, r.waits[item.CallID])
 		delete(r.waits, item.CallID)
-		status, _, _ := strings.Cut(string(item.Output), "\n")
+		delete(r.several, item.CallID)
+		var output itemText
+		_ = json.Unmarshal(item.Output, &output) // which cannot fail
+		// The record has a result as it was before a last cut to so many tokens, at four bytes each.
+		if len(output) <= 4*cmp.Or(line.Metadata.Limit, 2500) {
+			r.unanswered = append(r.unanswered, contextItem{line.Metadata.Number, string(item.Output)})
+		}
+		status, _, _ := strings.Cut(string(output), "\n")
 		if id, ok := strings.CutPrefix(status, "Script running with cell ID "); ok {
 			r.scripts[id] = true
 		}
 	case item.Type == "message" && line.Metadata.Number > 0:
 		text := string(item.Content)
 		if strings.HasPrefix(text, "<hook_prompt") { // what a stop hook said, as XML
-			text = html.UnescapeString(text)
+			text, r.said = html.UnescapeString(text), false
 		}
 		r.unanswered = append(r.unanswered, contextItem{line.Metadata.Number, text})
 	}
@@ -144,4 +177,24 @@ func (r *rollout) settle() progress {
 // awaitsAnswer reports whether text is in the context, and the model has yet to be asked since.
 func (r *rollout) awaitsAnswer(text string) bool {
 	return slices.ContainsFunc(r.unanswered, func(item contextItem) bool { return item.number > r.answered && strings.HasPrefix(item.text, text) })
+}
+
+// midScript reports whether a script is running that may make another call, which must see the same tree as its last.
+func (r *rollout) midScript() bool { return len(r.several)+len(r.scripts) > 0 }
+
+var (
+	literal  = regexp.MustCompile(`(?s)"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|//[^\n]*|/\*.*?\*/|` + "`(?:\\\\.|[^`\\\\])*`")
+	toolCall = regexp.MustCompile(`\btools\.\w+\(`)
+	repeats  = regexp.MustCompile(`\b(for|while|function|class|eval)\b|=>`)
+)
+
+// makesOneCall recognises a script that names one tool, and has no loop or function through which to call it twice.
+func makesOneCall(script string) bool {
+	code := literal.ReplaceAllStringFunc(script, func(text string) string {
+		if strings.HasPrefix(text, "`") && strings.Contains(text, "${") && strings.Contains(text, "tools") {
+			return text
+		}
+		return ""
+	})
+	return strings.Count(code, "tools") == 1 && toolCall.MatchString(code) && !repeats.MatchString(code)
 }

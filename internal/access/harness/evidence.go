@@ -27,14 +27,16 @@ type Outbox struct {
 type hearer interface{ Heard(*repair.Notice) }
 
 // mostSent bounds the notices that are watched for. Each repeats whatever those before it failed to say.
-const mostSent = 8
+const mostSent = 64
 
-// Sent notes that a notice, unless it is nil, is on its way to the harness.
-func (o *Outbox) Sent(n *repair.Notice) {
+// Sent notes that notices, but for any that is nil, are on their way to the harness.
+func (o *Outbox) Sent(notices ...*repair.Notice) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if n != nil {
-		o.sent = append(o.sent[max(0, len(o.sent)+1-mostSent):], n)
+	for _, n := range notices {
+		if n != nil {
+			o.sent = append(o.sent[max(0, len(o.sent)+1-mostSent):], n)
+		}
 	}
 }
 
@@ -46,13 +48,9 @@ func (o *Outbox) Shown(record []byte) {
 	if len(o.sent) == 0 {
 		return
 	}
-	var value any
-	if json.Unmarshal(record, &value) != nil {
-		value = string(record)
-	}
+	texts := stringsIn(string(record))
 	o.sent = slices.DeleteFunc(o.sent, func(n *repair.Notice) bool {
-		// On its way as JSON, each byte that was not UTF-8 became a replacement character.
-		whole := holds(value, string([]rune(n.Text)))
+		whole := slices.ContainsFunc(texts, n.In)
 		if whole {
 			o.shown = append(o.shown, n)
 		}
@@ -60,20 +58,24 @@ func (o *Outbox) Shown(record []byte) {
 	})
 }
 
-func holds(value any, text string) bool {
+// stringsIn returns a text, and if it is JSON, the strings in it, at any depth.
+func stringsIn(value any) (all []string) {
 	switch value := value.(type) {
 	case string:
-		return strings.Contains(value, text)
+		var inner any
+		if all = []string{value}; json.Unmarshal([]byte(value), &inner) == nil {
+			all = append(all, stringsIn(inner)...)
+		}
 	case []any:
-		return slices.ContainsFunc(value, func(v any) bool { return holds(v, text) })
+		for _, v := range value {
+			all = append(all, stringsIn(v)...)
+		}
 	case map[string]any:
 		for _, v := range value {
-			if holds(v, text) {
-				return true
-			}
+			all = append(all, stringsIn(v)...)
 		}
 	}
-	return false
+	return all
 }
 
 // Forgotten notes that the context has been replaced, as by a summary, so that what was shown must be shown again.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/mount"
-	"github.com/kestrel-works/mews/internal/access/repair"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -20,12 +19,7 @@ var gemini = &Harness{Name: "gemini", Tested: []string{"0.72.0"}, Attach: attach
 func attachGemini(l *Launch) (Hooks, error) {
 	option := "--import=" + pluginURL(l, "gemini.mjs")
 	l.Env = append(l.Env, "NODE_OPTIONS="+strings.TrimSpace(os.Getenv("NODE_OPTIONS")+" "+option))
-	// Gemini exits with 0 when it halts a model that goes round in a loop. The plugin keeps this file until the model stops by itself.
-	l.Interrupted = func(*repair.Task) bool {
-		_, err := os.Stat(filepath.Join(l.Scratch, "working"))
-		return err == nil
-	}
-	return decoding(new(pluginHooks).handle), installPlugins(l, option)
+	return decoding(newPluginHooks(l).handle), installPlugins(l, option)
 }
 
 // geminiGreps goes by a variable that Gemini sets for the commands of its shell tool alone.

@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -87,12 +88,21 @@ type Launch struct {
 	// and lands the work. If the model must go on instead, it returns the arguments that resume the conversation.
 	Resume func(context.Context, *repair.Task) []string
 
-	// Interrupted is set by an adapter whose harness may exit with 0 before its model has finished. It is called after such an exit.
-	Interrupted func(*repair.Task) bool
+	// Finished is set by every adapter, since each harness may exit with 0 while its model is halfway.
+	// It is called after such an exit, and reports whether there is evidence that the model had finished.
+	Finished func(*repair.Task) bool
+
+	// Conversation is told of each conversation that the harness takes up, and whether that has a past, before its model is asked.
+	// It returns the name of a file in which the adapter may keep notes on that conversation. If it fails, the harness is stopped.
+	Conversation func(task *repair.Task, id string, resumed bool) (notes string, _ error)
 
 	words     int // how many of Args start the harness: more than one behind a program such as env or npx
 	mews, key string
 	pid       atomic.Int64
+
+	mu                  sync.Mutex
+	conversation, notes string
+	refusal             error // to take up a conversation
 }
 
 // addFlags gives the harness these flags, before the user's own.
@@ -112,3 +122,5 @@ func (l *Launch) HookCommand() string {
 
 // PID is the process that runs the hooks, or 0 until it has run one.
 func (l *Launch) PID() int { return int(l.pid.Load()) }
+
+func (l *Launch) process() mount.Process { return mount.ProcessOf(l.PID()) }

@@ -7,6 +7,7 @@ import "github.com/kestrel-works/mews/internal/access/repair"
 // A hookEvent has the fields that both give to every hook.
 type hookEvent struct {
 	Name       string `json:"hook_event_name"`
+	Session    string `json:"session_id"`
 	Transcript string `json:"transcript_path"`
 	Agent      string `json:"agent_id"` // empty in the main conversation
 }
@@ -23,6 +24,9 @@ func (e hookEvent) reply(output map[string]string) any {
 	output["hookEventName"] = e.Name
 	return map[string]any{"hookSpecificOutput": output}
 }
+
+// subagentFailed is for the main conversation, which may be about to stop without having looked at how a subagent ended.
+const subagentFailed = "a subagent has ended before it had finished, and whatever it had changed is still there. See that the work is whole."
 
 // subagents are those at work, with the calls that they have started.
 type subagents map[string][]string

@@ -85,14 +85,14 @@ func attachOpencode(l *Launch) (Hooks, error) {
 	if retries := "npm_config_fetch_retries"; os.Getenv(retries) == "" {
 		l.Env, unset = append(l.Env, retries+"=0"), []string{retries}
 	}
-	run := &opencodeRun{wrapper: l.Args[:l.words-1], args: l.Args[l.words-1:]}
+	run := &opencodeRun{pluginHooks: newPluginHooks(l), wrapper: l.Args[:l.words-1], args: l.Args[l.words-1:]}
 	l.Resume = run.resume
 	return decoding(run.handle), installPlugins(l, opencodeOwn, unset...)
 }
 
 // An opencodeRun is one conversation, which may take several processes.
 type opencodeRun struct {
-	pluginHooks
+	*pluginHooks
 	wrapper, args []string // whatever goes before opencode, and its own command line
 
 	mu      sync.Mutex
@@ -107,14 +107,23 @@ func (r *opencodeRun) handle(ctx context.Context, task *repair.Task, e pluginEve
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.session = e.Session
-	if r.resumed == nil {
-		reply, err = r.pluginHooks.handle(ctx, task, e)
+	known := len(r.notices)
+	if r.resumed != nil {
+		r.notices, r.resumed = append(r.notices, pluginNotice{r.resumed[0].Text, e.After}), nil
+		reply.Notices = r.notices
+	} else if reply, err = r.pluginHooks.handle(ctx, task, e); r.session == e.Session {
 		r.notices = append(r.notices, reply.Notices...)
-		return reply, err
+	} else { // A conversation that is resumed has the old text of each file, so it needs the diffs that it was given in earlier runs.
+		notes, _ := os.ReadFile(r.launch.notes)
+		_ = json.Unmarshal(notes, &r.notices) // a new one has none
+		r.notices = append(r.notices, reply.Notices...)
+		reply.Notices = r.notices
 	}
-	r.notices, r.resumed = append(r.notices, pluginNotice{r.resumed[0].Text, e.After}), nil
-	return pluginReply{Notices: r.notices}, nil
+	if r.session = e.Session; len(r.notices) > known {
+		notes, _ := json.Marshal(r.notices) // which are only strings
+		err = cmp.Or(err, os.WriteFile(r.launch.notes, notes, 0o600))
+	}
+	return reply, err
 }
 
 func (r *opencodeRun) resume(ctx context.Context, task *repair.Task) []string {

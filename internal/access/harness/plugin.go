@@ -61,8 +61,11 @@ type pluginEvent struct {
 	File        string   // the whole of which it works on, if its Command is only the tool's name
 	Dir         string   // where a shell command runs
 	Session     string   // at a turn, the main conversation; at a start, any other
+	Resumed     bool     // at a turn, the model has answered in that conversation before
+	Output      *string  // at the finish of a call that has succeeded
+	Results     []string // at a turn, those of the last calls, as the model is to be given them
 	After       string   // at a turn, the conversation's last message
-	Heard       []string // the notices that were in a request which the model has answered
+	Heard       []string // the notices, and the results that may hold one, that were in a request which the model has answered
 }
 
 type pluginReply struct {
@@ -77,13 +80,30 @@ type pluginNotice struct {
 
 // A pluginHooks answers the events of one run.
 type pluginHooks struct {
+	launch *Launch
 	outbox Outbox
 
-	mu    sync.Mutex
-	calls []string // that have started since the last turn
+	mu      sync.Mutex
+	calls   []string // that have started since the last turn
+	results results
+}
+
+// newPluginHooks goes by a file that the plugin keeps only while its model has finished. A hook might be lost as the harness exits.
+func newPluginHooks(l *Launch) *pluginHooks {
+	l.Finished = func(*repair.Task) bool {
+		_, err := os.Stat(filepath.Join(l.Scratch, "finished"))
+		return err == nil
+	}
+	return &pluginHooks{launch: l, results: results{}}
 }
 
 func (p *pluginHooks) handle(ctx context.Context, task *repair.Task, e pluginEvent) (pluginReply, error) {
+	if e.Kind == "turn" {
+		if err := p.launch.converse(ctx, task, e.Session, e.Resumed); err != nil {
+			return pluginReply{}, err
+		}
+	}
+	p.outbox.Sent(task.Collect()...)
 	for _, text := range e.Heard {
 		p.outbox.Shown([]byte(text))
 	}
@@ -101,9 +121,13 @@ func (p *pluginHooks) handle(ctx context.Context, task *repair.Task, e pluginEve
 			task.RanIn(e.ID, e.Dir)
 		}
 	case "finish":
-		task.Finished(e.ID)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if task.Finished(e.ID); e.Output != nil {
+			p.results.succeeded(e.ID, *e.Output)
+		}
 	case "turn", "stop":
-		p.finishAll(task)
+		p.finishAll(task, e.Results)
 		ask := task.News
 		if e.Kind == "stop" {
 			ask = task.Land
@@ -119,9 +143,10 @@ func (p *pluginHooks) handle(ctx context.Context, task *repair.Task, e pluginEve
 }
 
 // finishAll makes up for any hook that was lost. A plugin reports a turn or a stop only when no call is running, not even a subagent's.
-func (p *pluginHooks) finishAll(task *repair.Task) {
+func (p *pluginHooks) finishAll(task *repair.Task, results []string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.results.reached(task, results)
 	task.Idle()
 	for _, id := range p.calls {
 		task.Finished(id)

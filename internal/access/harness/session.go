@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/control"
@@ -72,7 +74,51 @@ func (s *Session) View(p mount.Process, otherwise func(mount.Process) mount.View
 	return otherwise(p)
 }
 
-// Again is for when the command has exited with 0. It reports whether that is to be started again, with the Args that it then has.
+// converse comes first at each event of the main conversation.
+func (l *Launch) converse(ctx context.Context, task *repair.Task, id string, resumed bool) error {
+	l.mu.Lock()
+	if id != "" && id != l.conversation && l.refusal == nil {
+		l.conversation = id
+		l.notes, l.refusal = l.Conversation(task, id, resumed)
+	}
+	refusal := l.refusal
+	if l.mu.Unlock(); refusal == nil {
+		return nil
+	}
+	// The harness waits for this hook, and so asks its model nothing meanwhile.
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		if pid := l.PID(); pid != 0 && ctx.Err() == nil {
+			_ = syscall.Kill(pid, signal) // it may have gone already
+			poll(ctx, 3*time.Second, func() bool { return mount.ProcessOf(pid).Exe == "" })
+		}
+	}
+	return refusal
+}
+
+// Refusal says why the harness was stopped before its model was asked, if it was.
+func (s *Session) Refusal() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.refusal
+}
+
+// Unfinished is for when the command has exited with 0. Unless there is evidence that the model had finished, it says why nothing may land.
+func (s *Session) Unfinished(task *repair.Task, changed bool) error {
+	s.mu.Lock()
+	began := s.conversation != ""
+	s.mu.Unlock()
+	switch {
+	case !began && !changed:
+		return nil
+	case s.PID() == 0:
+		return fmt.Errorf("nothing was committed, because without its hooks mews cannot tell whether %s had finished; to land on any exit with 0, use --harness none", s.harness.Name)
+	case !s.Finished(task):
+		return errors.New("nothing was committed, because the agent exited before its model had finished")
+	}
+	return nil
+}
+
+// Again is for when the model has finished, and the command has exited. It reports whether that is to be started again, with the Args that it then has.
 func (s *Session) Again(ctx context.Context, task *repair.Task) bool {
 	if s.Resume == nil {
 		return false

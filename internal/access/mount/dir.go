@@ -228,6 +228,7 @@ func (n *node) add(ctx context.Context, fenced error, name string, mode uint32, 
 	}
 	if err == nil && !local {
 		if err = fenced; err == nil {
+			n.m.noteWriter(ctx)
 			err = stage(p)
 		}
 	}

@@ -38,6 +38,11 @@ func (m *Mount) errno(p workspace.Path, err error) syscall.Errno {
 	m.Warn(err)
 	switch {
 	case errors.Is(err, workspace.Conflicted):
+		refusal := Refusal{Path: p}
+		if fenced, ok := errors.AsType[*fencedError](err); ok {
+			refusal.Why = fenced.Error()
+		}
+		m.noteRefusal(refusal)
 		return syscall.EBUSY
 	case errors.Is(err, workspace.NoMatch): // which is an answer, and is relied on
 		return syscall.EIO

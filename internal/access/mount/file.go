@@ -51,7 +51,9 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 		} else if err := n.mayWrite(); err != nil {
 			return nil, 0, n.errno(err)
 		}
-		n.touch()
+		if n.touch(); n.tracked() {
+			n.m.noteWriter(ctx)
+		}
 	}
 	if n.tracked() && n.known && !n.copied {
 		h.blind = n.m.claimAppend(ctx, n.path(), flags)

@@ -265,3 +265,14 @@ func (n *node) checkCurrent() error {
 	}
 	return nil
 }
+
+// TakeOver carries the reads and the work of an earlier transaction into the mount: see [client.Proxy.TakeOver].
+func (m *Mount) TakeOver(earlier *client.Txn) error {
+	return m.alone(func() error {
+		earlier.Proxy().StopRenewing()
+		if err := m.retry(false); err != nil { // so that the snapshot is no older than the earlier one's
+			return err
+		}
+		return m.tx.Proxy().TakeOver(earlier)
+	})
+}

@@ -103,6 +103,7 @@ type Mount struct {
 	viewers   viewers
 	calls     calls
 	changers  changers
+	jobs      jobs
 	tentative tentativeReads
 	ignores   ignores
 	links     linkTexts

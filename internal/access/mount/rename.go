@@ -29,6 +29,8 @@ func (n *node) Unlink(ctx context.Context, name string) syscall.Errno {
 	defer n.m.names.Unlock()
 	if child := n.children[name]; fenced != nil && child != nil && child.tracked() {
 		return child.errno(fenced)
+	} else if child != nil && child.tracked() {
+		n.m.noteWriter(ctx)
 	}
 	return n.m.errno(n.path().Join(name), n.children[name].remove())
 }
@@ -131,7 +133,10 @@ func (n *node) move(ctx context.Context, fenced error, dir *node, name string) e
 		return err
 	} else if fenced != nil && (n.tracked() || !local) {
 		return fenced
-	} else if n.tracked() {
+	} else if n.tracked() || !local {
+		n.m.noteWriter(ctx)
+	}
+	if n.tracked() {
 		if err := n.reviveDeep(ctx); err != nil {
 			return err
 		}

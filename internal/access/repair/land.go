@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -32,20 +33,32 @@ func (e *VerifyError) Error() string {
 // Land is for when the model wants to stop. It verifies and commits, and waits for as long as the commit must.
 // A notice says why the work has not landed, and the model should be kept going with it.
 func (t *Task) Land(ctx context.Context, room int) (*Notice, error) {
+	return t.stop(ctx, room, t.land)
+}
+
+// Check is Land without the commit, for a stop that something else may yet refuse.
+func (t *Task) Check(ctx context.Context, room int) (*Notice, error) {
+	return t.stop(ctx, room, t.check)
+}
+
+func (t *Task) stop(ctx context.Context, room int, step func(context.Context) error) (*Notice, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.Silent || len(t.running) > 0 || t.stops >= mostStops || t.idleStops >= mostIdleStops {
+	if t.unfinished = t.awaitPrograms(ctx); t.Silent || t.stops >= mostStops || t.idleStops >= mostIdleStops {
 		return nil, nil // what can land will when the harness exits
+	} else if t.unfinished != nil {
+		t.stops, t.idleStops = t.stops+1, t.idleStops+1
+		return t.notice(t.mount.Txn(), fmt.Sprintf("mews: your work has not landed, because %v. Wait for that or stop it, see that the work is whole, and stop again.", t.unfinished), nil), nil
 	}
 	if notice, err := t.remindOfStash(ctx, room); notice != nil || err != nil {
 		return notice, err
 	}
 	var notice *Notice
-	err := t.land(ctx)
+	err := step(ctx)
 	if failed, ok := errors.AsType[*VerifyError](err); ok {
 		head := fmt.Sprintf("mews: your work has not landed, because `%.200s` fails on the tree as it is now. Mend that, and stop again. Its output ends:\n\n", failed.Command)
 		notice = t.notice(t.mount.Txn(), head+tail(failed.Output, room-len(head)-markBytes), nil)
-	} else if errors.Is(err, errOpen) {
+	} else if errors.Is(err, errOpen) || errors.Is(err, errWarned) {
 		notice = t.describe(ctx, room, true)
 	} else if errors.Is(err, workspace.Invalid) || errors.Is(err, workspace.TooLarge) {
 		notice = t.notice(t.mount.Txn(), fmt.Sprintf("mews: your work has not landed: %.1000s", err), nil)
@@ -80,6 +93,9 @@ func tail(text string, room int) string {
 func (t *Task) Finish(ctx context.Context) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.unfinished != nil { // and the harness has since killed it, or left it to itself
+		return fmt.Errorf("nothing was committed, because %w when the model stopped", t.unfinished)
+	}
 	clear(t.running)
 	t.credit(nil)
 	err := t.land(ctx)
@@ -110,13 +126,7 @@ func (t *Task) land(ctx context.Context) error {
 		return t.inDoubt
 	}
 	for range mostRounds {
-		if needed, err := t.mount.NeedsCommit(); err != nil || !needed {
-			return err
-		} else if err := t.catchUp(true); err != nil {
-			return err
-		} else if inConflict(t.mount.Txn()) {
-			return errOpen
-		} else if err := t.verify(ctx); err != nil {
+		if needed, err := t.prepare(ctx); err != nil || !needed {
 			return err
 		}
 		err := t.commit(ctx)
@@ -128,13 +138,56 @@ func (t *Task) land(ctx context.Context) error {
 	return workspace.Errorf(workspace.Conflicted, "nothing was committed: what the task relies on changed %d times while it was being landed", mostRounds)
 }
 
-func inConflict(tx *client.Txn) bool {
-	return len(tx.Ungiven()) > 0 || slices.ContainsFunc(tx.Changes(), func(c client.Change) bool { return c.SetAside })
+// prepare does all that comes before a commit, and reports whether one is needed.
+func (t *Task) prepare(ctx context.Context) (needed bool, _ error) {
+	if needed, err := t.mount.NeedsCommit(); err != nil {
+		return false, err
+	} else if !needed {
+		return false, t.checkHeard()
+	} else if err := t.catchUp(true); err != nil {
+		return false, err
+	} else if inConflict(t.mount.Txn()) {
+		return false, errOpen
+	} else if err := t.checkHeard(); err != nil {
+		return false, err
+	} else if err := t.verify(ctx); err != nil {
+		return false, err
+	} else if err := t.checkHeard(); err != nil { // a write may have been refused meanwhile
+		return false, errors.Join(err, t.mount.TakeBack())
+	}
+	return true, nil
+}
+
+// check takes back what the verifying command wrote. If that was nothing, the same work need not be verified again.
+func (t *Task) check(ctx context.Context) error {
+	if t.inDoubt != nil {
+		return t.inDoubt
+	} else if needed, err := t.prepare(ctx); err != nil || !needed {
+		return err
+	}
+	tx := t.mount.Txn()
+	t.verified, t.verifiedIn = tx.Changes(), tx.ID()
+	return t.mount.TakeBack()
+}
+
+// isVerified reports whether just this work has passed. What the command read is relied on, and a change of that brings another transaction.
+func (t *Task) isVerified() bool {
+	tx := t.mount.Txn()
+	return t.verifiedIn == tx.ID() && slices.EqualFunc(t.verified, tx.Changes(), func(a, b client.Change) bool {
+		a.Since, a.Base = b.Since, b.Base
+		return reflect.DeepEqual(a, b)
+	})
+}
+
+func inConflict(tx *client.Txn) bool { return len(tx.Ungiven()) > 0 || setsAside(tx) }
+
+func setsAside(tx *client.Txn) bool {
+	return slices.ContainsFunc(tx.Changes(), func(c client.Change) bool { return c.SetAside })
 }
 
 // verify leaves what the command wrote to land with the next commit, or be taken back.
 func (t *Task) verify(ctx context.Context) error {
-	if t.Verify == "" {
+	if t.Verify == "" || t.isVerified() {
 		return nil
 	} else if err := t.mount.Provisionally(); err != nil {
 		return errors.Join(err, t.mount.TakeBack())

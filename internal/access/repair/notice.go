@@ -22,16 +22,20 @@ type Notice struct {
 	Text string
 	Mark string // which ends Text, and is in no other
 
-	tx     *client.Txn
+	txn    workspace.TxnID
 	views  []client.View    // what it shows in full
 	lapses []workspace.Path // the failed reads that it owns up to
+
+	warnings []string
+	printed  bool           // by a command, so that it comes to the model as part of a call's result
+	pages    map[diffID]int // how far it takes the model through each diff
 }
 
 const markBytes = 32
 
 func (t *Task) notice(tx *client.Txn, text string, views []client.View) *Notice {
 	mark := "[mews " + rand.Text()[:12] + "]"
-	return &Notice{Text: strings.ToValidUTF8(strings.TrimSpace(text), "?") + "\n" + mark, Mark: mark, tx: tx, views: views}
+	return &Notice{Text: strings.ToValidUTF8(strings.TrimSpace(text), "?") + "\n" + mark, Mark: mark, txn: tx.ID(), views: views}
 }
 
 const (
@@ -58,12 +62,21 @@ type report struct {
 // describe tells of the open conflicts, with as many diffs as fit, and of the changes that must be made again. It is nil if there are none.
 func (t *Task) describe(ctx context.Context, room int, atStop bool) *Notice {
 	tx := t.mount.Txn()
-	if !inConflict(tx) {
+	warnings, head := t.warnings(room / 4)
+	underway := t.unheard.underway()
+	if atStop {
+		underway = nil
+	}
+	ungiven := tx.Ungiven(underway...)
+	if len(ungiven) > 0 || setsAside(tx) {
+		head += changed
+	} else if len(warnings) == 0 {
 		return nil
 	}
-	head := changed + goOn
 	if atStop {
-		head = changed + notLanded
+		head += notLanded
+	} else if strings.HasSuffix(head, changed) {
+		head += goOn
 	}
 	lapses := tx.Proxy().Lapses()
 	if len(lapses) > 0 {
@@ -72,9 +85,9 @@ func (t *Task) describe(ctx context.Context, room int, atStop bool) *Notice {
 	// A quarter of the room is kept for what is left to do.
 	r := report{Task: t, ctx: ctx, tx: tx, room: room*3/4 - len(head), authors: map[workspace.TxnID]string{}, left: map[string][]workspace.PathConflict{}}
 	ranAgain := 0
-	for _, account := range r.accounts() {
+	for _, account := range r.accounts(ungiven) {
 		commands := t.reruns(tx, workspace.ByPath(account.Conflicts)[0])
-		due := slices.DeleteFunc(slices.Clone(commands), func(c string) bool { return t.ranAgain(tx, c, account.Path) })
+		due := t.due(tx, commands, account.Path)
 		if len(commands) > 0 && len(due) == 0 {
 			r.views, ranAgain = append(r.views, account.View()), ranAgain+1
 		} else if !r.show(account) {
@@ -88,14 +101,14 @@ func (t *Task) describe(ctx context.Context, room int, atStop bool) *Notice {
 	}
 	text += r.toDo(room - len(text) - markBytes)
 	notice := t.notice(tx, text+r.ownChanges(room-len(text)-markBytes), r.views)
-	notice.lapses = lapses
+	notice.lapses, notice.warnings = lapses, warnings
 	return notice
 }
 
 // accounts puts first the paths that the agent has changed too, for which nothing but the diff will do.
-func (r *report) accounts() []diff.Account {
+func (r *report) accounts(ungiven []workspace.Conflict) []diff.Account {
 	var mine, others []diff.Account
-	for _, account := range diff.Accounts(r.tx, r.tx.Ungiven()) {
+	for _, account := range diff.Accounts(r.tx, ungiven) {
 		if r.reruns(r.tx, workspace.ByPath(account.Conflicts)[0]) == nil {
 			mine = append(mine, account)
 		} else {
@@ -119,6 +132,8 @@ func (r *report) show(account diff.Account) bool {
 	text, complete := account.Diff(r.ctx, r.client, r.tx.Snapshot())
 	if !complete {
 		return false
+	} else if r.unheard.pagedTo(idOf(account, text)) > 0 && r.unheard.pagedTo(idOf(account, text)) == len(text) {
+		text = "You have read this diff.\n"
 	}
 	if text = r.headline(account.AsOf(r.ctx, r.client, r.tx.Snapshot())) + text; len(text) > r.room || r.readFound(account) != nil {
 		return false
@@ -197,12 +212,13 @@ func (r *report) toDo(room int) string {
 	}
 	for _, commands := range slices.Sorted(maps.Keys(r.left)) {
 		if left := r.left[commands]; commands != "" {
-			items = append(items, fmt.Sprintf("Run %s again, exactly so, or else `mews retry --show`. It read %s whose changes are not shown here, such as %s, by %s.",
+			items = append(items, fmt.Sprintf("Run %s again, exactly so, or else `mews retry --show`. It read %s whose changes are not shown here, such as %s, by %s. "+
+				"To run it again counts only if it succeeds, and none of its output is cut.",
 				commands, paths(len(left)), r.relative(left[0].Path), r.author(left[0].By)))
 		}
 	}
 	for _, c := range r.left[""] {
-		items = append(items, fmt.Sprintf("The change to %s by %s is not shown here. Run `mews cat %s`, or `mews retry --show` for all the diffs.",
+		items = append(items, fmt.Sprintf("The change to %s by %s is not shown here. Run `mews cat %s`, by itself, or `mews retry --show` for all the diffs, a page at a time.",
 			r.relative(c.Path), r.author(c.By), argument(c.Path)))
 	}
 	var text string

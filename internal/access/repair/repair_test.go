@@ -85,6 +85,7 @@ func (s *stage) shell(script string) *exec.Cmd {
 func (s *stage) call(script string) {
 	s.Helper()
 	s.must(s.task.Started(repair.Call{ID: "1", Command: script}))
+	defer s.task.Shown("1")
 	defer s.task.Finished("1")
 	out, err := s.shell(script).CombinedOutput()
 	if err != nil {

@@ -4,6 +4,7 @@
 // its context stay, and the transaction moves underneath them. A harness's hooks drive a [Task]:
 //
 //	Started, Finished   around each tool call. Nothing moves while one is running
+//	Shown               once the whole result of a call is known to be before the model
 //	News                before a model turn: advance, or retry in place and say what has changed
 //	Heard               once the model is known to have had that notice, which clears what it showed
 //	Land                when the model stops: verify and commit, or say why it must go on
@@ -56,6 +57,7 @@ type Task struct {
 
 	mu      sync.Mutex // held while the transaction moves, so that no call starts meanwhile
 	running map[string]*runningCall
+	ended   map[string]*runningCall // the calls of this turn that count as run again, if their results are Shown
 	// began has the transaction in which each conversation but the main one made its first call.
 	began map[string]workspace.TxnID
 	// calls has the commands of the calls that each of the mount's credits stands for. There are several if they ran at once.
@@ -68,6 +70,11 @@ type Task struct {
 	landed  mount.Landing
 	stashed string // what the model was last told that git holds outside the work tree
 	inDoubt error  // of a commit that may have landed
+
+	unheard    unheard
+	unfinished error           // what was still at work when the model last stopped
+	verified   []client.Change // that passed at a stop which did not commit them
+	verifiedIn workspace.TxnID
 
 	stops, idleStops int // at which the model was kept going: in all, and since it last made a call or heard a diff
 }
@@ -91,7 +98,7 @@ type runningCall struct {
 // New returns the task that is done in m.
 func New(c *client.Client, m *mount.Mount, o Options) *Task {
 	return &Task{
-		Options: o, mount: m, client: c, running: map[string]*runningCall{},
+		Options: o, mount: m, client: c, running: map[string]*runningCall{}, ended: map[string]*runningCall{},
 		began: map[string]workspace.TxnID{}, calls: map[string][]string{},
 		ran: map[string]workspace.TxnID{}, ranIn: map[string]map[string]workspace.TxnID{},
 	}
@@ -113,6 +120,7 @@ func (t *Task) Started(call Call) error {
 	}
 	others := slices.Collect(maps.Values(t.running))
 	t.running[call.ID], t.idleStops = &runningCall{Call: call, txn: txn}, 0
+	t.verifiedIn = workspace.TxnID{}
 	t.credit(others)
 	return nil
 }
@@ -162,6 +170,7 @@ func (t *Task) Idle() {
 			t.finish(id)
 		}
 	}
+	clear(t.ended)
 }
 
 func (t *Task) finish(id string) {
@@ -174,11 +183,48 @@ func (t *Task) finish(id string) {
 	t.credit(before)
 	// One that read nothing may have been denied, and one of another conversation shows the main one nothing.
 	if call.read && call.Conversation == "" && call.txn == t.mount.Txn().ID() {
+		t.ended[id] = call
+	}
+}
+
+// Shown says that a call which has finished succeeded, and that all of its result is in the main conversation's context.
+// Only such a call stands in for a diff when it is made again. It comes before Idle.
+func (t *Task) Shown(id string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if call, ended := t.ended[id]; ended {
 		name := client.CommandName(call.Command)
 		if t.ran[name] = call.txn; call.dir != "" {
 			t.ranIn[name][call.dir] = call.txn
 		}
 	}
+}
+
+// Reruns is a notice with no text, for the model to be said to have Heard once it has answered a request with all the results that were Shown.
+func (t *Task) Reruns() *Notice {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	tx := t.mount.Txn()
+	n := &Notice{txn: tx.ID(), printed: true}
+	for _, path := range workspace.ByPath(tx.Ungiven()) {
+		if commands := t.reruns(tx, path); len(commands) > 0 && len(t.due(tx, commands, path.Path)) == 0 {
+			n.views = append(n.views, client.View{Kind: client.Diff, Path: path.Path})
+		}
+	}
+	return n
+}
+
+// due returns those of the commands that have yet to run again.
+func (t *Task) due(tx *client.Txn, commands []string, p workspace.Path) []string {
+	return slices.DeleteFunc(slices.Clone(commands), func(c string) bool { return t.ranAgain(tx, c, p) })
+}
+
+// TakeOver gives the task the reads and the work of the transaction in which its conversation last worked.
+func (t *Task) TakeOver(earlier *client.Txn) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.mount.Fence()
+	return t.mount.TakeOver(earlier)
 }
 
 // credit tells the mount which calls are running now, and notes whether it has served those that were running before.
@@ -221,7 +267,7 @@ func (t *Task) News(ctx context.Context, room int) (*Notice, error) {
 		return nil, err
 	}
 	notice := t.describe(ctx, room, false)
-	if notice != nil && len(notice.views) == 0 && t.told.in(notice.tx.ID()).rest {
+	if notice != nil && len(notice.views)+len(notice.warnings) == 0 && t.told.in(notice.txn).rest {
 		return nil, nil
 	}
 	return notice, nil
@@ -321,11 +367,16 @@ func readers(tx *client.Txn, path workspace.PathConflict) (commands []string) {
 func (t *Task) Heard(n *Notice) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	// If the transaction has moved again, this fails, and the conflicts will be told again.
-	if n == nil || n.tx.Given(n.views...) != nil || n.tx.Proxy().Excuse(n.lapses) != nil {
+	if n == nil {
 		return
 	}
-	told := t.told.in(n.tx.ID())
+	t.unheard.heard(n)
+	// If the transaction has moved again, the conflicts will be told again.
+	tx := t.mount.Txn()
+	if tx.ID() != n.txn || tx.Given(n.views...) != nil || tx.Proxy().Excuse(n.lapses) != nil || n.printed {
+		return
+	}
+	told := t.told.in(n.txn)
 	for _, view := range n.views {
 		told.shown[view.Path] = true
 	}

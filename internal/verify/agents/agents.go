@@ -162,6 +162,9 @@ func (s *Session) Stop() *Turn { return s.Do() }
 // Signal signals the command, and each process that has stayed in its group.
 func (s *Session) Signal(signal syscall.Signal) error { return syscall.Kill(-s.group, signal) }
 
+// PID is that of the command, which with a Wrap is not the agent.
+func (s *Session) PID() int { return s.group }
+
 // Wait returns how the command exited. If it has yet to, it is killed first.
 func (s *Session) Wait() error {
 	s.kill()

@@ -22,6 +22,8 @@ type Turn struct {
 
 	steps   chan []Step
 	failure int
+	cut     bool
+	tokens  int
 }
 
 // Answer makes the model call these tools, all in one turn. With none, it says that it is done.
@@ -33,6 +35,15 @@ func (t *Turn) Fail(status int) {
 	t.failure = status
 	t.Answer()
 }
+
+// Cut answers with a text that ends at the limit on its length.
+func (t *Turn) Cut() {
+	t.cut = true
+	t.Answer()
+}
+
+// Cost makes the answer say that its request had so many tokens, where that is what a CLI's limit on money goes by.
+func (t *Turn) Cost(tokens int) { t.tokens = tokens }
 
 // An object is a piece of JSON.
 type object = map[string]any
@@ -76,11 +87,29 @@ func (s *Session) serve(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "text/event-stream")
 	for _, event := range p.answer(rand.Text(), calls) {
+		turn.alter(event)
 		if kind, ok := event["type"]; ok {
 			fmt.Fprintf(w, "event: %s\n", kind)
 		}
 		fmt.Fprintf(w, "data: %s\n\n", encode(event))
 	}
+}
+
+// alter puts in an event of any protocol what Cut and Cost have asked for.
+func (t *Turn) alter(event object) {
+	visit(event, func(v any) {
+		switch part, _ := v.(object); {
+		case part["input_tokens"] != nil && t.tokens != 0:
+			part["input_tokens"] = t.tokens
+		case !t.cut:
+		case part["stop_reason"] != nil:
+			part["stop_reason"] = "max_tokens"
+		case part["finishReason"] != nil:
+			part["finishReason"] = "MAX_TOKENS"
+		case part["type"] == "response.completed":
+			part["type"], part["response"] = "response.incomplete", object{"id": "cut", "incomplete_details": object{"reason": "max_output_tokens"}}
+		}
+	})
 }
 
 // ask gives the script a turn, and waits for its answer unless the agent hangs up.

@@ -8,7 +8,7 @@ import path from "node:path";
 import { pathToFileURL } from "node:url";
 import { isMainThread } from "node:worker_threads";
 import { narrowGlobs, withMatches } from "./gemini-glob.mjs";
-import { answered, describe, launch, tell } from "./mews.mjs";
+import { answered, bounded, describe, launch, setFinished, tell } from "./mews.mjs";
 
 const running = new AsyncLocalStorage(); // the ID of the tool call that this code is part of
 const noLinks = new AsyncLocalStorage(); // set where each path is known to be no symbolic link
@@ -25,11 +25,14 @@ function around({ prototype }, name, wrapper) {
 // followTurns adds news to each message of the main conversation, and commits when the model is done.
 // A subagent has no GeminiClient, and so gets no news.
 function followTurns(core) {
-  const working = new URL("working", import.meta.url); // See attachGemini.
+  let known; // the last conversation that has had a turn
   let keptGoing = false; // The next message is itself the news.
   around(core.GeminiClient, "processTurn", async function* (processTurn, request, ...rest) {
-    fs.writeFileSync(working, "");
-    const { notices = [] } = keptGoing ? {} : await tell("turn");
+    setFinished(false);
+    const session = this.getChatRecordingService()?.sessionId ?? this.config.getSessionId();
+    const resumed = session !== known && this.getHistory().some(({ role }) => role === "model");
+    const { notices = [] } = keptGoing ? {} : await tell("turn", { session, resumed, results: resultsOf([request].flat()) });
+    known = session;
     keptGoing = false;
     return yield* processTurn(notices.length > 0 ? [request, parts(notices)].flat() : request, ...rest);
   });
@@ -40,9 +43,10 @@ function followTurns(core) {
     try {
       let turn = yield* send(request, signal, prompt, ...rest);
       while (depth === 1 && turn.finishReason === "STOP" && turn.pendingToolCalls.length === 0 && !signal.aborted) {
-        fs.rmSync(working, { force: true });
+        setFinished(true);
         const { notices } = await tell("stop");
         if (!notices) break;
+        setFinished(false);
         keptGoing = true;
         turn = yield* send(parts(notices), signal, prompt);
       }
@@ -57,13 +61,25 @@ function followTurns(core) {
     const stream = await generate(request, prompt, role);
     if (role !== core.LlmRole.MAIN) return stream;
     const texts = request.contents.flatMap((content) => content.parts?.map((part) => part.text) ?? []);
+    const results = resultsOf(request.contents.flatMap((content) => content.parts ?? []));
     return (async function* () {
       for await (const chunk of stream) {
-        if (chunk.candidates?.[0]?.content?.parts?.length) await answered(texts.splice(0));
+        if (chunk.candidates?.[0]?.content?.parts?.length) await answered(texts.splice(0), results.splice(0));
         yield chunk;
       }
     })();
   });
+}
+
+const resultsOf = (parts) => parts.flatMap((part) => Object.values(part?.functionResponse?.response ?? {})).filter((text) => typeof text === "string");
+
+// outputOf is undefined for a call that has failed, and empty for an image.
+function outputOf({ error, llmContent: text }, args) {
+  if (error) return;
+  // A read that ends at the line that was asked for is called truncated too.
+  const [, last, lines] = /Showing lines \d+-(\d+) of .*?--- FILE CONTENT \(truncated\) ---(.*)/s.exec(text) ?? [];
+  if (last && Number(last) === args.end_line) return bounded(lines);
+  return typeof text !== "string" ? "" : /^(Exit Code|Signal): /m.test(text) ? undefined : bounded(text);
 }
 
 const parts = (notices) => notices.map(({ text }) => ({ text }));
@@ -77,10 +93,11 @@ function followCalls(core) {
       const id = randomUUID();
       const { denied } = await tell("start", { id, session: running.getStore(), ...describe(this.name, args) });
       if (denied) throw new Error(denied);
+      let result;
       try {
-        return await running.run(id, () => narrowed(this.name, invocation, () => execute(...options)));
+        return (result = await running.run(id, () => narrowed(this.name, invocation, () => execute(...options))));
       } finally {
-        await tell("finish", { id });
+        await tell("finish", { id, output: result && outputOf(result, args) });
       }
     };
     return invocation;
@@ -130,5 +147,5 @@ try {
     if (!launch.strict) skipNeedlessStats(core);
   }
 } catch (error) {
-  console.error(`mews: cannot follow this version of Gemini CLI (${error.message}), so a conflict will end the task; install a tested one`);
+  console.error(`mews: cannot follow this version of Gemini CLI (${error.message}), so nothing will land; install a tested one`);
 }

@@ -1,7 +1,7 @@
 // The part of a plugin that talks to `mews run`. See plugin.go for the other end.
 
 import { execFile } from "node:child_process";
-import { readFileSync } from "node:fs";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import path from "node:path";
 
 export const launch = JSON.parse(readFileSync(new URL("launch.json", import.meta.url), "utf8"));
@@ -20,6 +20,16 @@ export function run([program, ...args], input) {
   });
 }
 
+// setFinished says whether the model has finished by itself. Nothing lands at an exit unless it has.
+export function setFinished(finished) {
+  const file = new URL("finished", import.meta.url);
+  finished ? writeFileSync(file, "") : rmSync(file, { force: true });
+}
+
+// bounded is undefined for an output that no harness would pass on whole.
+export const bounded = (output) => (output.length < 1 << 18 ? output : undefined);
+
+const marks = new Set(); // those that have been found in the results of calls
 const unheard = new Set(); // notices that mews has sent
 const heard = new Set(); // those that the model has since answered, until mews has been told so
 
@@ -33,8 +43,14 @@ export async function tell(kind, details) {
   return reply;
 }
 
-// answered is called when the model starts to answer a request of the main conversation, with the texts that were in it.
-export async function answered(texts) {
+// answered is called when the model starts to answer a request of the main conversation, with the texts and the results that were in it.
+export async function answered(texts, results) {
+  for (const result of results) { // "mews cat" and the like print notices too
+    for (const [mark] of result.matchAll(/\[mews \w+\]/g)) {
+      if (!marks.has(mark)) heard.add(result);
+      marks.add(mark);
+    }
+  }
   for (const notice of unheard) {
     if (texts.some((text) => text?.includes(notice))) {
       unheard.delete(notice);

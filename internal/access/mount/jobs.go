@@ -1,0 +1,126 @@
+package mount
+
+import (
+	"context"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// jobs is what is known of the programs that an agent's calls have started, and that may be halfway through a job.
+type jobs struct {
+	mu      sync.Mutex
+	last    process          // that has changed the tree
+	writers map[process]Tick // those that have, and the programs that started them, with their starts
+	refused []Refusal
+}
+
+// A Refusal is a change to the tree that a program was not allowed to make, because of a conflict or a fence.
+type Refusal struct {
+	Path workspace.Path
+	Why  string // empty for a conflict
+}
+
+func (m *Mount) noteRefusal(r Refusal) {
+	const most = 100 // one is enough to have the agent look its work over
+	j := &m.jobs
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if m.Agent && len(j.refused) < most && !slices.Contains(j.refused, r) {
+		j.refused = append(j.refused, r)
+	}
+}
+
+// Refusals returns those that an agent's programs have met since it was last called.
+func (m *Mount) Refusals() []Refusal {
+	j := &m.jobs
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	refused := j.refused
+	j.refused = nil
+	return refused
+}
+
+// MayChange is the fence for a thread that stages a change without going through the mount, as "mews put" does.
+func (m *Mount) MayChange(thread int, p workspace.Path) error {
+	err := m.newViewer(ProcessOf(thread)).fenced
+	if err != nil {
+		m.noteRefusal(Refusal{p, err.Error()})
+	} else {
+		m.noteWriting(process(thread))
+	}
+	return err
+}
+
+// noteWriter is for a request that changes the tree.
+func (m *Mount) noteWriter(ctx context.Context) { m.noteWriting(callerOf(ctx)) }
+
+// noteWriting must look before the thread goes on, since a loop's programs are soon gone. But its caller
+// may hold a lock for which /proc is waiting (see [ProcessOf]), so it does not wait for long.
+func (m *Mount) noteWriting(thread process) {
+	const mostKept = 1024
+	j := &m.jobs
+	j.mu.Lock()
+	known := j.last == thread
+	j.last = thread
+	if j.mu.Unlock(); known || !m.Agent {
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		found := map[process]Tick{}
+		for p := ProcessOf(int(thread)); m.startedByCall(p); p = p.Parent() {
+			found[process(p.PID)] = p.Started
+		}
+		j.mu.Lock()
+		if j.writers == nil {
+			j.writers = map[process]Tick{}
+		}
+		maps.Copy(j.writers, found)
+		crowded := len(j.writers) > mostKept
+		if j.mu.Unlock(); crowded {
+			m.Writers() // which forgets those that have exited
+		}
+	}()
+	select {
+	case <-done:
+	case <-time.After(time.Second):
+	}
+}
+
+// startedByCall is false for a process that has exited, even if nobody has yet waited for it.
+func (m *Mount) startedByCall(p Process) bool {
+	return p.PID != 0 && p.PID != os.Getpid() && p.Exe != "" && m.calls.ofCall(p)
+}
+
+// Writers returns the programs that calls have left running, and that have changed the tree themselves or through a child. The oldest is first.
+func (m *Mount) Writers() (running []Process) {
+	j := &m.jobs
+	j.mu.Lock()
+	writers := maps.Clone(j.writers)
+	j.mu.Unlock()
+	for pid, started := range writers {
+		if p := ProcessOf(int(pid)); p.Started == started && p.Exe != "" {
+			running = append(running, p)
+			continue
+		}
+		j.mu.Lock()
+		delete(j.writers, pid)
+		j.mu.Unlock()
+	}
+	slices.SortFunc(running, func(a, b Process) int { return int(a.Started) - int(b.Started) })
+	return running
+}
+
+// HasJobs reports whether a program that a call has started is still running, other than the harness's hook.
+func (m *Mount) HasJobs() bool {
+	return m.Agent && (len(m.Writers()) > 0 || slices.ContainsFunc(m.LeftRunning(m.dir), func(p Process) bool {
+		return m.startedByCall(p) && !strings.Contains(strings.ReplaceAll(p.CommandLine(), "'", ""), " hook "+m.dir+" ")
+	}))
+}

@@ -1,0 +1,133 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// That the model has stopped does not make its work whole. A program or a subagent may be halfway through
+// a part of it, or may have been cut off. Nothing lands while one is at work, or before the model has heard of one that was cut off.
+
+// grace is how long a stop waits for the programs that calls have left running. One that changes nothing in that time may be a server.
+const grace = 3 * time.Second
+
+// errWarned says that there is a warning which the model has not heard.
+var errWarned = errors.New("nothing was committed, because a part of the work may be missing, and the model has not been told")
+
+// A program is a process, told from any other that has had its number.
+type program struct {
+	pid     int
+	started mount.Tick
+}
+
+// A refusal is told once in each transaction, so that a program which keeps on trying does not hold the work up for ever.
+type refusal struct {
+	mount.Refusal
+	txn workspace.TxnID
+}
+
+// Warn keeps the work from landing until the model has heard that something may have left it incomplete.
+func (t *Task) Warn(text string) {
+	t.unheard.mu.Lock()
+	defer t.unheard.mu.Unlock()
+	t.unheard.warn(text)
+}
+
+func (u *unheard) warn(text string) {
+	if !slices.Contains(u.warnings, text) {
+		u.warnings = append(u.warnings, text)
+	}
+}
+
+// warnings returns the first of those that the model has yet to hear, and as many more as fit, and their text.
+func (t *Task) warnings(room int) (some []string, text string) {
+	t.warnOfRefusals()
+	t.unheard.mu.Lock()
+	defer t.unheard.mu.Unlock()
+	for _, warning := range t.unheard.warnings {
+		if len(some) > 0 && len(text)+len(warning) > room {
+			break
+		}
+		some, text = append(some, warning), text+"mews: "+warning+"\n"
+	}
+	return some, text
+}
+
+func (t *Task) warnOfRefusals() {
+	txn, u := t.mount.Txn().ID(), &t.unheard
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.refused == nil {
+		u.refused = map[refusal]bool{}
+	}
+	refused := slices.DeleteFunc(t.mount.Refusals(), func(r mount.Refusal) bool { return u.refused[refusal{r, txn}] })
+	if len(refused) == 0 {
+		return
+	}
+	var names []string
+	why := "it would have covered a change that you had not seen"
+	for _, r := range refused {
+		u.refused[refusal{r, txn}] = true
+		if names = append(names, fmt.Sprintf("%.100s", (&report{Task: t}).relative(r.Path))); r.Why != "" {
+			why = r.Why
+		}
+	}
+	const mostNamed = 3
+	if names = slices.Compact(names); len(names) > mostNamed {
+		names = append(names[:mostNamed], "more")
+	}
+	u.warn(fmt.Sprintf("a write to %s was refused: %s. So a command may have done only part of its work, even if it reported success. Check that, and do the rest again.",
+		strings.Join(names, " and "), why))
+}
+
+// checkHeard fails while there is a warning.
+func (t *Task) checkHeard() error {
+	if some, _ := t.warnings(0); len(some) > 0 {
+		return fmt.Errorf("%w: %s", errWarned, some[0])
+	}
+	return nil
+}
+
+// awaitPrograms lets a short job finish, and fails if anything is still at work. A program that has changed
+// the tree, and is now quiet, may be a server or a job between two steps. Only the model can tell, so it is asked once.
+func (t *Task) awaitPrograms(ctx context.Context) error {
+	if len(t.running) > 0 {
+		return errors.New("a subagent or a call was still at work")
+	} else if !t.mount.HasJobs() {
+		return nil
+	}
+	before := t.mount.Txn().Changes()
+	for deadline := time.Now().Add(grace); time.Now().Before(deadline) && ctx.Err() == nil; {
+		if time.Sleep(50 * time.Millisecond); !t.mount.HasJobs() {
+			return nil
+		}
+	}
+	writers := t.mount.Writers()
+	name := func(p mount.Process) string {
+		return fmt.Sprintf("process %d (%.200q)", p.PID, p.CommandLine())
+	}
+	if len(writers) > 0 && !reflect.DeepEqual(before, t.mount.Txn().Changes()) {
+		return fmt.Errorf("%s was still changing the tree", name(writers[0]))
+	}
+	u := &t.unheard
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.named == nil {
+		u.named = map[program]bool{}
+	}
+	if i := slices.IndexFunc(writers, func(p mount.Process) bool { return !u.named[program{p.PID, p.Started}] }); i >= 0 {
+		u.warn(name(writers[i]) + " has changed the tree, and is still running. Wait for it or stop it, unless it is a server with nothing more to write.")
+	}
+	for _, p := range writers {
+		u.named[program{p.PID, p.Started}] = true
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,66 @@
+package agents_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-works/mews/internal/verify/agents"
+)
+
+// resuming is the options that go on with the last conversation in a home.
+func (w *world) resuming(home string) agents.Options {
+	args := map[*agents.CLI]string{
+		agents.Claude:   "--continue --permission-mode acceptEdits -p Again.",
+		agents.Codex:    "exec resume --last Again.",
+		agents.Gemini:   "--yolo -m gemini-2.5-pro --resume latest -p Again.",
+		agents.Opencode: "run -m anthropic/scripted --continue Again.",
+	}[w.cli]
+	return agents.Options{Home: home, Command: func(usual []string) []string { return append(usual[:1], strings.Fields(args)...) }}
+}
+
+func TestResumedConversations(t *testing.T) {
+	each(t, agents.All, map[string]func(*world){"hears-what-changed": resumedHears, "no-record": resumedWithoutRecord})
+}
+
+// resumedHears has the rival change, between two runs, a file that the first has read and one that it has written.
+func resumedHears(w *world) {
+	home := w.TempDir()
+	s := w.runWith(agents.Options{Home: home})
+	s.do(agents.Shell("cat src/limit.txt src/caller.txt; echo mine >out.txt"))
+	earlier := w.change("src/caller.txt", "%s\n")
+	w.tells(s.do(idle), earlier)
+	s.finish()
+
+	read, written := w.change("src/limit.txt", "%s\n"), w.change("out.txt", "mine\n%s\n")
+	s = w.runWith(w.resuming(home))
+	if !s.Sent("+"+read) || !s.Sent("+"+written) || !s.Sent("+"+earlier) {
+		w.Fatal("the first request lacks a change to what the model knows")
+	}
+	s.do(agents.Shell("echo more >>out.txt"))
+	s.finish()
+	w.holds("out.txt", "mine\n"+written+"\nmore\n")
+}
+
+func resumedWithoutRecord(w *world) {
+	home := w.TempDir()
+	s := w.runWith(agents.Options{Home: home})
+	s.do(agents.Read("src/limit.txt"))
+	s.finish()
+	check(w.T, os.RemoveAll(filepath.Join(w.tmp, "home/conversations")))
+
+	opts := w.options(w.resuming(home))
+	opts.Bin = bin
+	refused, err := agents.Start(w.Context(), opts)
+	check(w.T, err)
+	if turn, err := refused.Next(), refused.Wait(); turn != nil || err == nil || !strings.Contains(refused.Output(), "--resume-anyway") {
+		w.Fatalf("it should not have started, but ended with %v, and printed:\n%s", err, refused.Output())
+	}
+	if s = w.runWith(w.resuming(home), "--resume-anyway"); !s.Sent("Read each file again") {
+		w.Error("the model was not warned")
+	}
+	s.do(agents.Write("out.txt", "mine\n"))
+	s.finish()
+	w.holds("out.txt", "mine\n")
+}

@@ -1,0 +1,14 @@
+# A stop commits in the middle of a job
+
+- **Class:** wrong answer
+- **Status:** fixed
+- **Test:** `TestProgramsLeftRunning` in `internal/verify/agents`
+- **Format or protocol:** unchanged
+
+**How it showed.** A command that wrote 100 files outlived its call, the model stopped, and the first few landed.
+
+**Cause.** The wait for programs that were left running came only after the agent's exit, and the commit came before that.
+
+**Fix.** The mount notes which programs have changed the tree, and which started those. A stop gives them three seconds. If one is still changing the tree the model is kept going, and nothing lands at the exit either. If one is quiet, the model is told of it once.
+
+**Cost.** A stop takes three seconds longer while a server is running, and one more turn if that server has written in the tree. A job that has written nothing by the end of those three seconds is still taken for a server.
