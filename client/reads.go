@@ -22,6 +22,15 @@ func (t *Txn) Reads() []Reliance {
 	return t.draft.Reliances()
 }
 
+// ReadersAt reports whether the transaction has read or written the content of the file that it
+// sees at p. It also returns the commands that have looked at what the snapshot has for that, as far as they are known.
+func (t *Txn) ReadersAt(p workspace.Path) (commands []string, read bool) {
+	t.catchUp()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.draft.ReadersAt(p)
+}
+
 // MostReaders is how many commands are remembered for each read. With so many, there may have been others.
 const MostReaders = txn.MostCredits
 

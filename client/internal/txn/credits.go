@@ -96,3 +96,21 @@ func (d *Draft) Readers(c workspace.Conflict) (commands []string) {
 	}
 	return slices.Clone(commands)
 }
+
+// ReadersAt reports whether the content of the file that shows at p has been read or written,
+// and returns the commands that have looked at the file of the snapshot which it is, or replaces.
+func (d *Draft) ReadersAt(p workspace.Path) (commands []string, read bool) {
+	at, parent := d.Find(p), d.Find(p.Parent())
+	source := Subject{Path: at.Source}
+	switch c := at.Staged; {
+	case at.Shows:
+		read = d.reads.marks[source]&(Read{}.mark()|Read{Carried: true}.mark()) != 0
+	case c != nil && c.isRenamed():
+		source.Path, read = c.From, true
+	case c != nil && c.Was == workspace.File && parent.Shows:
+		source.Path, read = parent.Source.Join(p.Name()), true
+	default:
+		return nil, c != nil
+	}
+	return slices.Clone(d.reads.commands[source]), read
+}

@@ -31,6 +31,7 @@ func (s *session) edit(tx *client.Txn, args editArgs) (*reply, error) {
 	} else if refusal := s.stale(p, info, false); refusal != nil {
 		return refusal, nil
 	}
+	whole := s.known[p].whole.is(hashOf(info)) || s.checks(p, s.known[p].whole)
 	data, err := tx.ReadFile(p.String())
 	if err != nil {
 		return nil, err
@@ -48,9 +49,8 @@ func (s *session) edit(tx *client.Txn, args editArgs) (*reply, error) {
 	if args.DryRun {
 		return r, nil
 	}
-	err = tx.WriteFile(p.String(), []byte(after), 0o644)
-	if k, seen := s.known[p]; seen && err == nil {
-		r.sightings, err = sight(tx, p, k.whole == hashOf(info))
+	if err = tx.WriteFile(p.String(), []byte(after), 0o644); err == nil {
+		r.sightings, err = sight(tx, p, whole, wasRead)
 	}
 	return r, err
 }

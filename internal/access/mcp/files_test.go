@@ -82,10 +82,12 @@ func TestEditsForgiveSpace(t *testing.T) {
 		{"a \nb\nc\n", "a\nb\n", "", "c\n"},
 	} {
 		m.put("f=" + c.before)
+		m.does("read_text_file", "path", "f")
 		m.does("edit_file", "path", "f", "edits", edits(c.old, c.new))
 		m.holds("f", c.after)
 	}
 	m.put("f= a\n\ta\n")
+	m.does("read_text_file", "path", "f")
 	m.fails("edit_file", "path", "f", "edits", edits("a ", "b")).says("more than once")
 }
 

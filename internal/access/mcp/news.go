@@ -26,6 +26,7 @@ var patience = 2 * time.Second
 // A txn is the open transaction, and what is known of how it stands.
 type txn struct {
 	*client.Txn
+	task     task
 	doomed   <-chan struct{}
 	checking chan struct{} // full while a glance is under way
 

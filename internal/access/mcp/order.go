@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"slices"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
@@ -14,17 +14,25 @@ import (
 const (
 	methodCall      = "tools/call"
 	methodCancelled = "notifications/cancelled"
+
+	// mostAhead is how many messages are read before their turn.
+	mostAhead = 1024
+	// lateCancel is how long a cancellation may take to cross an answer, if no further call says that there is none.
+	lateCancel = 500 * time.Millisecond
 )
 
 // inOrder lets a tool call in only once the one before it has been answered. A model may send two
 // writes and a commit together, and the SDK would run them at once. If the commit overtook a write,
 // half the change would land without the other. A lock in the handlers could not tell which came first.
+//
+// It also works out which answers the client had when it made each call: those that were sent before the call
+// arrived, and were not cancelled. So it reads ahead, and an answer counts only once such a call is let in.
+// For the sake of other processes in the same transaction, it also counts once the client has gone quiet, or has left.
 type inOrder struct {
 	sdk.Transport
-	// answered is called after each answer to a tool call, before the next call is let in. What it returns is called once
-	// the model can be taken to have the answer. That is not while another call is waiting: the model made that
-	// one without the answer, and a cancellation may be queued behind it.
-	answered func(delivered bool) (given func())
+	// answered is called after each answer to a tool call, before the next call is let in. What it returns
+	// is called between calls, once the client can be taken to have the answer or to have given up on it.
+	answered func(delivered bool) (settle func(heard bool))
 }
 
 func (t inOrder) Connect(ctx context.Context) (sdk.Connection, error) {
@@ -32,89 +40,143 @@ func (t inOrder) Connect(ctx context.Context) (sdk.Connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &orderedConn{Connection: conn, answered: t.answered, turn: make(chan struct{}, 1), closed: make(chan struct{})}, nil
+	c := &orderedConn{Connection: conn, answered: t.answered, ahead: make(chan arrival, mostAhead), turn: make(chan struct{}, 1), closed: make(chan struct{})}
+	go c.readAhead(context.WithoutCancel(ctx))
+	return c, nil
 }
 
 type orderedConn struct {
 	sdk.Connection
-	answered func(delivered bool) (given func())
+	answered func(delivered bool) (settle func(heard bool))
+	ahead    chan arrival
 	turn     chan struct{} // full while a call is running
-	running  atomic.Pointer[jsonrpc.ID]
 	closed   chan struct{}
 	closing  sync.Once
-	waiting  atomic.Bool // a call has been read, and not let in
 
-	mu   sync.Mutex
-	held []heldAnswer
+	mu      sync.Mutex
+	calls   []*call // in order, from their arrival until they are settled
+	running *call
+	sent    int // counts the answers that have begun to be written
 }
 
-// A heldAnswer has been sent, and does not yet count as given.
-type heldAnswer struct {
-	id    jsonrpc.ID
-	given func()
+// An arrival is a message, or the end of the input.
+type arrival struct {
+	msg  jsonrpc.Message
+	err  error
+	call *call // if it is a tool call
+	// after is how many answers had been sent when it came.
+	after int
+}
+
+type call struct {
+	id        jsonrpc.ID
+	cancelled bool
+	answer    int              // its number among those sent, from one
+	settle    func(heard bool) // nil until the answer has been written
+}
+
+func (c *orderedConn) readAhead(ctx context.Context) {
+	for a := (arrival{}); a.err == nil; {
+		a = c.note(c.Connection.Read(ctx))
+		select {
+		case c.ahead <- a:
+		case <-c.closed:
+			return
+		}
+	}
+}
+
+func (c *orderedConn) note(msg jsonrpc.Message, err error) arrival {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a := arrival{msg: msg, err: err, after: c.sent}
+	switch req, _ := msg.(*jsonrpc.Request); {
+	case req == nil:
+	case req.Method == methodCall && req.IsCall():
+		a.call = &call{id: req.ID}
+		c.calls = append(c.calls, a.call)
+	case req.Method == methodCancelled:
+		var params sdk.CancelledParams
+		_ = json.Unmarshal(req.Params, &params) // a malformed one matches nothing
+		id, _ := jsonrpc.MakeID(params.RequestID)
+		for _, earlier := range c.calls {
+			earlier.cancelled = earlier.cancelled || earlier.id == id
+		}
+	}
+	return a
 }
 
 // Read makes the end of the input wait its turn too, so that it does not cancel the last call.
-func (c *orderedConn) Read(ctx context.Context) (jsonrpc.Message, error) {
-	msg, err := c.Connection.Read(ctx)
-	req, _ := msg.(*jsonrpc.Request)
-	if req != nil && req.Method == methodCancelled {
-		c.forget(req.Params)
+func (c *orderedConn) Read(context.Context) (jsonrpc.Message, error) {
+	var a arrival
+	select {
+	case a = <-c.ahead:
+	case <-c.closed:
+		return nil, sdk.ErrConnectionClosed
 	}
-	if err == nil && (req == nil || req.Method != methodCall || !req.IsCall()) {
-		return msg, nil
+	if a.call == nil && a.err == nil {
+		return a.msg, nil
 	}
-	c.waiting.Store(err == nil)
-	defer c.waiting.Store(false)
 	select {
 	case c.turn <- struct{}{}:
 	case <-c.closed:
 		return nil, sdk.ErrConnectionClosed
 	}
-	if err == nil {
-		c.running.Store(new(req.ID))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.running = a.call; a.call == nil {
+		a.after = c.sent
 	}
-	return msg, err
+	c.settleUpTo(a.after)
+	return a.msg, a.err
 }
 
 func (c *orderedConn) Write(ctx context.Context, msg jsonrpc.Message) error {
-	overtaken := c.waiting.Load() // asked first, since a call that follows the answer may come at once
+	resp, _ := msg.(*jsonrpc.Response)
+	done := c.finish(resp) // first, since a call that follows the answer may come at once
 	err := c.Connection.Write(ctx, msg)
-	if resp, ok := msg.(*jsonrpc.Response); ok {
-		if id := c.running.Load(); id != nil && *id == resp.ID && c.running.CompareAndSwap(id, nil) {
-			c.hold(heldAnswer{resp.ID, c.answered(err == nil && resp.Error == nil)}, overtaken)
-			<-c.turn
-		}
+	if done != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		done.settle = c.answered(err == nil && resp.Error == nil)
+		time.AfterFunc(lateCancel, func() { c.settleIfLast(done) })
+		<-c.turn
 	}
 	return err
 }
 
-// hold adds an answer to those held, and unless a call was waiting, lets them all count.
-func (c *orderedConn) hold(answer heldAnswer, overtaken bool) {
+// finish returns the running call, if resp is its answer.
+func (c *orderedConn) finish(resp *jsonrpc.Response) *call {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.held = append(c.held, answer); overtaken {
-		return
+	done := c.running
+	if resp == nil || done == nil || done.id != resp.ID {
+		return nil
 	}
-	for _, a := range c.held {
-		a.given()
-	}
-	c.held = nil
+	c.sent++
+	c.running, done.answer = nil, c.sent
+	return done
 }
 
-// forget lets go of the answer to a call that has been cancelled, which the client will not look at.
-func (c *orderedConn) forget(params json.RawMessage) {
-	var cancelled sdk.CancelledParams
-	if json.Unmarshal(params, &cancelled) != nil {
-		return
+// settleUpTo needs the lock, and that no call is running.
+func (c *orderedConn) settleUpTo(answer int) {
+	for len(c.calls) > 0 && c.calls[0].settle != nil && c.calls[0].answer <= answer {
+		c.calls[0].settle(!c.calls[0].cancelled)
+		c.calls = slices.Delete(c.calls, 0, 1)
 	}
-	id, _ := jsonrpc.MakeID(cancelled.RequestID) // a malformed one matches nothing
+}
+
+// settleIfLast lets all the answers count, unless another call has come since one. With nil, that is whichever came last.
+func (c *orderedConn) settleIfLast(done *call) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.held = slices.DeleteFunc(c.held, func(a heldAnswer) bool { return a.id == id })
+	if n := len(c.calls); n > 0 && c.calls[n-1].settle != nil && (done == nil || c.calls[n-1] == done) {
+		c.settleUpTo(c.sent)
+	}
 }
 
 func (c *orderedConn) Close() error {
 	c.closing.Do(func() { close(c.closed) })
+	c.settleIfLast(nil)
 	return c.Connection.Close()
 }

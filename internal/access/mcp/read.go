@@ -45,7 +45,7 @@ func (s *session) readFile(tx *client.Txn, name string, show func(f io.ReadSeeke
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		r := failure("Error: %v", err)
-		r.sightings = []sighting{{path: p, whole: true}}
+		r.sightings = []sighting{{path: p, whole: true, how: wasRead}}
 		return r, nil
 	} else if err != nil {
 		return nil, err
@@ -59,7 +59,7 @@ func (s *session) readFile(tx *client.Txn, name string, show func(f io.ReadSeeke
 	if err != nil {
 		return nil, err
 	}
-	if r.sightings = []sighting{{p, hashOf(info), whole}}; whole {
+	if r.sightings = []sighting{{path: p, hash: hashOf(info), whole: whole, page: r.page, how: wasRead}}; whole {
 		r.shows(client.Content, p)
 	}
 	return r, nil
@@ -81,6 +81,7 @@ func (s *session) readText(tx *client.Txn, args readArgs) (*reply, error) {
 		if err != nil {
 			return nil, false, err
 		} else if !utf8.ValidString(r.body.String()) {
+			r.page = page{}
 			r.note("%s is not all UTF-8, so this text is not exact. Do not write it back whole; read_media_file gives its bytes.", args.Path)
 		}
 		return r, len(r.notes) == 0 && int64(r.body.Len()) == size, nil
@@ -118,6 +119,7 @@ func readLines(f io.Reader, skip, count int) (*reply, error) {
 		}
 		break
 	}
+	r.page = page{skip, shown, shown > 0 && r.body.Len() == len(data)}
 	return r, nil
 }
 
@@ -185,6 +187,9 @@ func (s *session) peek(ctx context.Context, args readArgs) (*reply, error) {
 	for i := 0; err == nil && i < len(r.views); i++ {
 		r.views[i].Kind = client.Newest
 	}
+	for i := 0; err == nil && i < len(r.sightings); i++ {
+		r.sightings[i].how = wasPeeked
+	}
 	return r, err
 }
 
@@ -236,6 +241,8 @@ func (s *session) fileInfo(tx *client.Txn, args pathArgs) (*reply, error) {
 	r := say("size: %d\n%sisDirectory: %t\nisFile: %t\npermissions: %o", info.Size(), modified, info.IsDir(), !info.IsDir(), info.Mode().Perm())
 	if r.shows(client.Attributes, p); info.IsDir() { // then there is no more to it
 		r.shows(client.Content, p)
+	} else {
+		r.sightings = []sighting{{path: p, hash: hashOf(info), how: wasStated}}
 	}
 	return r, nil
 }

@@ -24,11 +24,15 @@ type reply struct {
 	media  sdk.Content // in place of the body
 	notes  []string
 	failed bool
+	// heldBack says that it has failed only because an earlier call did.
+	heldBack bool
 
 	// What the client has once this has reached it.
 	views      []client.View // these clear conflicts, so only what is shown whole
+	page       page          // that the body is, if any
 	sightings  []sighting
-	onlyLooked bool // the sightings are not of the client's own changes
+	told       []workspace.Path // that have changed since it read them
+	onlyLooked bool             // the sightings are not of the client's own changes
 }
 
 func say(format string, args ...any) *reply {

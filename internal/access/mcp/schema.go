@@ -21,6 +21,7 @@ var (
 
 func add[A any](s *session, name string, hints *sdk.ToolAnnotations, handle handler[A], description string) {
 	tool := &sdk.Tool{Name: name, Description: description, Annotations: hints, InputSchema: schemaOf[A]()}
+	s.readOnly[name] = hints.ReadOnlyHint
 	sdk.AddTool(s.server, tool, func(ctx context.Context, _ *sdk.CallToolRequest, args A) (*sdk.CallToolResult, any, error) {
 		if err := ctx.Err(); err != nil {
 			return nil, nil, err

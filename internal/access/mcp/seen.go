@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"maps"
+	"slices"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
@@ -14,20 +14,53 @@ import (
 // Without begin, each call is a transaction of its own, and the cluster cannot check a write against a read that
 // an earlier call made. So the server remembers which content of each file its client knows, and checks that itself.
 // The same goes for a write in a transaction, of a file that the client last read before it began.
+//
+// The client may remember more than the server does, as after a restart. So a file that it has not been shown is not replaced.
+
+// A task is the first ID of a transaction, which its retries share. It is zero outside any.
+type task = workspace.TxnID
+
+// A version is some content of a file. The zero value is none that the client knows.
+type version struct {
+	seen bool
+	hash string // empty if there was no file
+	// task is the one whose transaction read or wrote this, if any did. The cluster checks only what the open one has seen.
+	task task
+}
+
+func (v version) is(hash string) bool { return v.seen && v.hash == hash }
+
+// known is what the client has last seen of a path: all of it, and any part of it.
+type known struct {
+	whole, part version
+	lines       int  // how many it has been shown of part, from the first on
+	watched     bool // it has read the file, and has not been told of a change since
+}
 
 // A sighting is the content that a path had when the client read it or wrote it.
 type sighting struct {
 	path  workspace.Path
-	hash  string // empty if there was no file
-	whole bool   // the client knows all of it
+	hash  string
+	whole bool // the client knows all of it
+	page  page // or else these lines
+	how   sightingKind
+	moved known // all that there is to know, if it was moved
 }
 
-// known is the hashes of what the client has last seen of a path: all of it, and any part of it.
-// If it has only ever seen parts, then whole is the first of them.
-type known struct {
-	whole, part string
-	// during is the task in which whole was seen. The cluster checks only what the open one has seen.
-	during int
+type sightingKind int
+
+const (
+	wasWritten sightingKind = iota
+	wasRead
+	wasStated
+	wasPeeked // outside any transaction, and not to be relied on
+	wasMoved
+)
+
+// A page is some whole lines of a file, exactly as they are.
+type page struct {
+	skipped, lines int
+	last           bool
 }
 
 func hashOf(info fs.FileInfo) string {
@@ -38,65 +71,133 @@ func hashOf(info fs.FileInfo) string {
 }
 
 // sight looks at p as a read would, through a link.
-func sight(tx *client.Txn, p workspace.Path, whole bool) ([]sighting, error) {
+func sight(tx *client.Txn, p workspace.Path, whole bool, how sightingKind) ([]sighting, error) {
 	target, err := tx.Resolve(p.String())
 	if err != nil {
 		return nil, err
 	}
 	info, err := tx.Lstat(target.String())
 	if errors.Is(err, fs.ErrNotExist) {
-		return []sighting{{path: target, whole: true}}, nil
+		return []sighting{{path: target, whole: true, how: how}}, nil
 	} else if err != nil {
 		return nil, err
 	}
-	return []sighting{{target, hashOf(info), whole}}, nil
+	return []sighting{{path: target, hash: hashOf(info), whole: whole, how: how}}, nil
 }
 
-func (s *session) remember(seen sighting, task int) {
-	k, before := s.known[seen.path]
-	if k.part = seen.hash; seen.whole || !before {
-		k.whole, k.during = seen.hash, task
+// remember takes in a sighting that was made during a task.
+func (s *session) remember(seen sighting, during task) {
+	k := s.known[seen.path]
+	switch {
+	case seen.how == wasMoved:
+		s.known[seen.path] = seen.moved
+		return
+	case seen.how == wasStated && k.part.seen: // it says too little to stand for a read of a later version
+		return
+	case seen.how == wasPeeked && during != task{} && k.part.task == during: // what the transaction has read stands
+		return
+	case seen.how == wasPeeked:
+		during = task{}
 	}
+	if !k.part.is(seen.hash) {
+		k.lines = 0
+	}
+	if seen.page.skipped <= k.lines {
+		k.lines, seen.whole = max(k.lines, seen.page.skipped+seen.page.lines), seen.whole || seen.page.last
+	}
+	if k.part = (version{true, seen.hash, during}); seen.whole || k.whole.is(seen.hash) {
+		k.whole = k.part
+	}
+	k.watched = k.watched || seen.how == wasRead || seen.how == wasStated
 	s.known[seen.path] = k
 }
 
-// stale is the refusal of a change to a file that is no longer as the client knows it, or nil.
-// To replace a file the client must know all of it. An edit names its own place, so a part will do.
+// A transaction outlives its server, and others may work in it. So its journal has to tell the reads
+// that a tool has made from those that the client was then shown whole. Each kind is credited to a command of its own.
+const (
+	byTool   = "mews mcp"
+	byClient = "mews mcp, shown whole"
+)
+
+// wasShown reports whether the open transaction has the file at p from anything but a tool that did not show it.
+func (s *session) wasShown(p workspace.Path) bool {
+	if s.txn == nil {
+		return false
+	}
+	commands, read := s.txn.ReadersAt(p)
+	return read && !slices.Equal(commands, []string{byTool})
+}
+
+// isChecked reports whether the open transaction has seen v, so that it cannot commit until it has been given any change since.
+func (s *session) isChecked(v version) bool { return s.txn != nil && v.task == s.txn.task }
+
+// checks is isChecked, for a version that may have come to p by a move that has since been set aside.
+func (s *session) checks(p workspace.Path, v version) bool {
+	if !s.isChecked(v) {
+		return false
+	}
+	_, read := s.txn.ReadersAt(p)
+	return read
+}
+
+// stale is the refusal of a change to a file that may not be as the client knows it, or nil.
+// To replace a file the client must know all of it. An edit names its own place, so a part will do, or none.
 func (s *session) stale(p workspace.Path, info fs.FileInfo, replaces bool) *reply {
-	k, seen := s.known[p]
-	if now := hashOf(info); !seen || s.txn != nil && k.during == s.task || now == k.whole || !replaces && now == k.part {
+	const advice = "If it is too long to read, use edit_file."
+	k := s.known[p]
+	switch now := hashOf(info); {
+	case k.whole.is(now) || s.checks(p, k.whole) || info != nil && info.IsDir():
+		return nil
+	case !replaces && (!k.part.seen || k.part.is(now) || s.checks(p, k.part)):
+		return nil
+	case k.whole.seen || k.part.seen && !k.part.is(now) && !s.isChecked(k.part):
+		return failure("CONFLICT: nothing was changed, because %s has changed since you last saw it. "+
+			"Read it again, all of it, and make your change on top of what it holds now. %s", s.root.show(string(p)), advice)
+	case info == nil || s.wasShown(p): // by another process, or an earlier server
 		return nil
 	}
-	return failure("CONFLICT: nothing was changed, because %s has changed since you last saw it. "+
-		"Read it again, and make your change on top of what it holds now. If it is too long to read whole, use edit_file.", s.root.show(string(p)))
+	return failure("Nothing was changed, because %s exists, and this server has not shown you all that it holds now. "+
+		"Read it first, so that you overwrite nobody's work. %s", s.root.show(string(p)), advice)
 }
 
 // moved is what the client knows once it has moved from to to: the same content, under other names.
 func (s *session) moved(from, to workspace.Path) (sightings []sighting) {
-	maps.DeleteFunc(s.known, func(p workspace.Path, _ known) bool { return to.Contains(p) }) // nothing was there
+	for p := range s.known {
+		if to.Contains(p) { // nothing was there
+			sightings = append(sightings, sighting{path: p, how: wasMoved})
+		}
+	}
+	gone := version{seen: true}
 	for p, k := range s.known {
 		if from.Contains(p) {
-			sightings = append(sightings, sighting{p, "", true}, sighting{p.Rebase(from, to), k.whole, true})
+			sightings = append(sightings, sighting{path: p, how: wasMoved, moved: known{whole: gone, part: gone}}, sighting{path: p.Rebase(from, to), how: wasMoved, moved: k})
 		}
 	}
 	return sightings
 }
 
+// dropped is for a path on which the transaction no longer relies, so that the cluster would not check a write of it.
+func (s *session) dropped(p workspace.Path) {
+	k := s.known[p]
+	k.whole.task, k.part.task, k.watched = task{}, task{}, false
+	s.known[p] = k
+}
+
 // patched is what the client knows once its append or swap has landed: the result, if it knew what that
 // was applied to. This looks at the past, since to read the file in the same transaction would rely on it.
 func (s *session) patched(ctx context.Context, id workspace.TxnID, c client.Change) []sighting {
-	k, seen := s.known[c.Path]
-	if c.Op != client.Patch || !seen {
+	k := s.known[c.Path]
+	if c.Op != client.Patch || !k.part.seen {
 		return nil
 	}
 	at, err := s.client.Landed(ctx, id)
 	if err != nil {
 		return nil // so it will be asked to read the file again
 	}
-	before, err := sight(s.client.At(ctx, at-1), c.Path, false)
-	if err != nil || before[0].hash != k.part {
+	before, err := sight(s.client.At(ctx, at-1), c.Path, false, wasWritten)
+	if err != nil || before[0].hash != k.part.hash {
 		return nil
 	}
-	after, _ := sight(s.client.At(ctx, at), c.Path, k.whole == k.part)
+	after, _ := sight(s.client.At(ctx, at), c.Path, k.whole.is(k.part.hash), wasWritten)
 	return after
 }

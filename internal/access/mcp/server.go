@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"slices"
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 
@@ -33,7 +34,7 @@ func Serve(ctx context.Context, c *client.Client, config Config, transport sdk.T
 	if !path.IsAbs(config.Root) {
 		return workspace.Errorf(workspace.Invalid, "the root must be an absolute path, and %q is not", config.Root)
 	}
-	s := &session{ctx: ctx, client: c, root: root(path.Clean(config.Root)), stateDir: config.StateDir, known: map[workspace.Path]known{}}
+	s := &session{ctx: ctx, client: c, root: root(path.Clean(config.Root)), stateDir: config.StateDir, known: map[workspace.Path]known{}, readOnly: map[string]bool{}}
 	if config.Join != (workspace.TxnID{}) {
 		if err := s.join(config.Join); err != nil {
 			return err
@@ -50,7 +51,7 @@ func Serve(ctx context.Context, c *client.Client, config Config, transport sdk.T
 	s.addReferenceTools()
 	s.addSharingTools()
 	s.addTransactionTools()
-	s.server.AddReceivingMiddleware(s.withNews)
+	s.server.AddReceivingMiddleware(s.together, s.withNews)
 	if err := s.server.Run(ctx, inOrder{transport, s.answered}); ctx.Err() == nil {
 		return err
 	}
@@ -64,7 +65,7 @@ consistent state of the tree, and nobody sees your changes. They land together, 
 looked at has changed, so look at no more than you need. If something has changed, a tool result says so:
 call retry with show set, which keeps your work, deal with each path that it names, and commit again.
 
-Outside a transaction each change lands at once, and is refused only if that same file has changed since you read it.`
+Read a file before you replace it. Outside a transaction each change lands at once, unless a file that you have read has changed since.`
 
 // A session is the state of one client. Its calls come one at a time: see inOrder.
 type session struct {
@@ -73,37 +74,60 @@ type session struct {
 	client   *client.Client
 	root     root
 	stateDir string
+	readOnly map[string]bool // by tool
 
 	txn    *txn            // nil while each call is a transaction of its own
 	landed workspace.TxnID // the last transaction, if it committed
 	wanted bool            // begin has failed, and what follows it must not land singly
 
 	known   map[workspace.Path]known
-	task    int    // counts the calls of begin that opened a transaction; a retry stays in its task
 	sending *reply // to the call that is under way
+	failing bool   // that call was to change something, and has failed
+
+	unheardFailures int // such calls whose answers the client did not have when it made this one
 }
 
 // answered is the one place where a reply counts as having been given to the model: after it has been sent.
 // Whatever would let a later write through waits for the function that it returns.
-func (s *session) answered(delivered bool) (given func()) {
-	r, t, task := s.sending, s.txn, s.task
-	if s.sending = nil; r == nil || !delivered {
-		return func() {}
+func (s *session) answered(delivered bool) (settle func(heard bool)) {
+	r, t, failed := s.sending, s.txn, s.failing
+	if s.sending, s.failing = nil, false; r == nil || !delivered {
+		r = new(reply)
 	}
-	var news []sighting
-	for _, seen := range r.sightings {
-		if k, before := s.known[seen.path]; r.onlyLooked && before && k.whole != seen.hash {
-			news = append(news, seen)
-		} else {
-			s.remember(seen, task)
+	var during task
+	if t != nil {
+		during = t.task
+	}
+	if failed {
+		s.unheardFailures++
+	}
+	remember := func() {
+		for _, seen := range r.sightings {
+			s.remember(seen, during)
 		}
 	}
-	return func() {
-		for _, seen := range news {
-			s.remember(seen, task)
+	if !r.onlyLooked { // the client knows what it has asked for. This is done again below, to come after the reads before it.
+		remember()
+	}
+	return func(heard bool) {
+		if failed {
+			s.unheardFailures--
 		}
-		if t != nil && len(r.views) > 0 {
-			_ = t.Given(r.views...) // if that fails, the next reply asks for them again
+		if !heard {
+			return
+		}
+		remember()
+		if len(r.told) > 0 {
+			s.unwatch(func(p workspace.Path) bool { return slices.Contains(r.told, p) })
+		}
+		if t == nil || len(r.views) == 0 {
+			return
+		}
+		_ = t.Given(r.views...) // if that fails, the next reply asks for them again
+		for _, seen := range r.sightings {
+			if seen.how == wasRead && seen.whole {
+				_ = t.As(byClient).Proxy().Reread(seen.path, false) // or else a later server asks for it again
+			}
 		}
 	}
 }

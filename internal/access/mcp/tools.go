@@ -13,13 +13,13 @@ func (s *session) addReferenceTools() {
 	add(s, "get_file_info", looks, inTxn(s, s.fileInfo),
 		"Show the kind, size, permissions and time of a path. This counts as reading it.")
 
-	add(s, "write_file", changes, inTxn(s, s.write),
-		"Make a file, or replace all that it holds. Missing directories are made too.")
-	add(s, "edit_file", changes, inTxn(s, s.edit),
+	add(s, "write_file", changes, changing(s, s.write),
+		"Make a file, or replace all that it holds, which you must have read first. Missing directories are made too.")
+	add(s, "edit_file", changes, changing(s, s.edit),
 		"Replace pieces of a text file, and show the diff. Each oldText must be there exactly once, or no edit is made. This counts as reading the file.")
-	add(s, "create_directory", adds, inTxn(s, s.mkdir),
+	add(s, "create_directory", adds, changing(s, s.mkdir),
 		"Make a directory and its parents, unless they are there already.")
-	add(s, "move_file", changes, inTxn(s, s.move),
+	add(s, "move_file", changes, changing(s, s.move),
 		"Move or rename a file or a directory. The destination must not exist.")
 
 	add(s, "list_directory", looks, inTxn(s, s.list),
@@ -39,9 +39,9 @@ func (s *session) addSharingTools() {
 		"Find lines in the files under a path. It is quick on a tree of any size, and only a change to the result is a conflict, so prefer it to reading files.")
 	add(s, "peek", looks, s.peek,
 		"Show a file as the newest commit left it, without your staged changes. This is never a conflict. Use it with swap and append on files that many agents change.")
-	add(s, "append", adds, inTxn(s, s.append),
+	add(s, "append", adds, changing(s, s.append),
 		"Add text to the end of whatever a file holds at your commit, making it if need be. Others' changes to it are no conflict, unless you also read it.")
-	add(s, "swap", changes, inTxn(s, s.swap),
+	add(s, "swap", changes, changing(s, s.swap),
 		"Replace text that must be in a file exactly once at your commit. Changes elsewhere in it are no conflict, unless you also read it. Swap whole lines where you can.")
 }
 
@@ -55,7 +55,7 @@ func (s *session) addTransactionTools() {
 	add(s, "retry", adds, s.retry,
 		"After a conflict, carry your reads and staged changes to the present, and learn what is left to do. Set show, so that the diffs in the reply count as seen.")
 	add(s, "drop", changes, s.drop,
-		"Give up a path that retry has named: your change to it, and your reliance on it. At any time, take back your swaps and appends to a file.")
+		"Give up a path that retry has named: your change to it, and your reliance on it. At any time, take back your swaps and appends to a file, or your move of a directory.")
 	add(s, "abort", changes, s.abort, "End the transaction, and throw away all its staged changes.")
 	add(s, "outcome", changes, s.outcome,
 		"Learn for certain whether a change landed, after a reply has said that its outcome is unknown. If it has not landed yet, it never will.")

@@ -15,7 +15,7 @@ const alone = "Until you call begin, each change lands at once."
 
 func (s *session) enter(tx *client.Txn) {
 	s.leave()
-	s.txn = &txn{Txn: tx, doomed: tx.Doomed(), checking: make(chan struct{}, 1)}
+	s.txn = &txn{Txn: tx.As(byTool), task: tx.Proxy().Task(), doomed: tx.Doomed(), checking: make(chan struct{}, 1)}
 	s.landed, s.wanted = workspace.TxnID{}, false
 }
 
@@ -62,7 +62,6 @@ func (s *session) begin(_ context.Context, args beginArgs) (*reply, error) {
 		return r, nil
 	}
 	s.wanted = true
-	s.task++
 	if args.Txn != "" {
 		id, err := workspace.ParseTxnID(args.Txn)
 		if err == nil {
@@ -102,12 +101,24 @@ func (s *session) commit(ctx context.Context, args commitArgs) (*reply, error) {
 		_, err := s.open()
 		return nil, err
 	}
+	changes := t.Changes()
+	if !t.inDoubt && !t.Ended() {
+		if refusal := s.holdBack(); refusal != nil {
+			return refusal, nil
+		} else if refusal, err := s.checkWatched(t.Txn); refusal != nil || err != nil {
+			return refusal, err
+		}
+	}
 	_, err := t.Commit(args.Message) // even one that has ended knows if it landed
 	t.inDoubt = errors.Is(err, workspace.Unknown)
 	abort, aborted := errors.AsType[*workspace.AbortError](err)
 	switch {
 	case err == nil:
-		return say("Committed transaction %s. %s", s.land(), alone), nil
+		r := say("Committed transaction %s. %s", s.land(), alone)
+		for _, c := range changes {
+			r.sightings = append(r.sightings, s.patched(ctx, t.ID(), c)...)
+		}
+		return r, nil
 	case t.inDoubt && !t.Ended(): // once it has, only outcome can tell
 		return failure("%s\n%v", inDoubt, err), nil
 	case errors.Is(err, workspace.Expired):
@@ -154,7 +165,9 @@ func (s *session) retry(ctx context.Context, args retryArgs) (*reply, error) {
 		e.views = nil
 	}
 	r := say("%s Others have changed this:\n%s\n%s", text, e.text, cmp.Or(s.txn.chores(e.views), "Mend whatever rested on that, and commit."))
-	r.views = e.views
+	for _, v := range e.views {
+		r.views, r.told = append(r.views, v), append(r.told, v.Path)
+	}
 	return r, nil
 }
 
@@ -168,6 +181,9 @@ func (s *session) drop(_ context.Context, args pathArgs) (*reply, error) {
 		return nil, err
 	}
 	discarded, err := diff.Drop(t.Txn, p)
+	if err == nil {
+		s.dropped(p)
+	}
 	return say("Dropped %s.\n%s", args.Path, bulleted(discarded)), err
 }
 
@@ -180,6 +196,9 @@ func (s *session) abort(_ context.Context, _ struct{}) (*reply, error) {
 	outcome, err := t.Outcome()
 	if err != nil {
 		return failure("Nothing was thrown away, because the cluster could not say whether the transaction has landed. Call abort again.\n%v", err), nil
+	}
+	if !outcome.Committed { // the client knows that its own changes are gone
+		s.unwatch(covered(t.Changes()))
 	}
 	if err := t.Discard(); outcome.Committed {
 		return failure("Too late: transaction %s has committed. %s", s.land(), alone), nil

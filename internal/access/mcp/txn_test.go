@@ -154,12 +154,12 @@ func TestCallsKeepTheirOrder(t *testing.T) {
 {"jsonrpc":"2.0","method":"notifications/initialized"}
 `
 	calls := append([]string{`"begin"`}, numbered(`"append","arguments":{"path":"f","content":"%d"}`, 10)...)
-	for i, call := range append(calls, `"no_such_tool"`, `"commit"`) {
+	for i, call := range append(calls, `"commit"`, `"no_such_tool"`, `"list_allowed_directories"`) {
 		in += fmt.Sprintf(`{"jsonrpc":"2.0","id":%d,"method":"tools/call","params":{"name":%s}}`+"\n", i, call)
 	}
 	var out output
 	w.check(mcp.Serve(t.Context(), w.other, w.config, &sdk.IOTransport{Reader: io.NopCloser(strings.NewReader(in)), Writer: &out}))
-	if got := out.String(); !strings.Contains(got, "Committed transaction") || strings.Contains(got, "committed at once") {
+	if got := out.String(); !strings.Contains(got, "Committed transaction") || strings.Contains(got, "committed at once") || !strings.Contains(got, "Allowed directories") {
 		t.Fatalf("the replies are %s", got)
 	}
 	w.holds("f", "0123456789")
@@ -256,6 +256,7 @@ func TestAnAbortLandsNothing(t *testing.T) {
 func TestASecondConflictHasToBeReadToo(t *testing.T) {
 	m := newWorld(t, "f=1").connect()
 	m.does("begin")
+	m.does("read_text_file", "path", "f")
 	m.does("write_file", "path", "f", "content", "1 mine")
 	m.put("f=2")
 	m.does("retry")
@@ -343,6 +344,7 @@ func TestAfterAFailedBeginNothingLandsSingly(t *testing.T) {
 func TestASecondConflictOverWhatCanStillBeDroppedIsNoDoom(t *testing.T) {
 	m := newWorld(t, "f=1").connect()
 	m.does("begin")
+	m.does("read_text_file", "path", "f")
 	m.does("write_file", "path", "f", "content", "mine")
 	m.does("write_file", "path", "g", "content", "mine")
 	m.put("f=2")

@@ -24,7 +24,7 @@ func (s *session) write(tx *client.Txn, args writeArgs) (*reply, error) {
 		return nil, err
 	}
 	r := say("Wrote %s.", args.Path)
-	r.sightings, err = sight(tx, p, true)
+	r.sightings, err = sight(tx, p, true, wasWritten)
 	return r, err
 }
 

@@ -66,7 +66,11 @@ func (r reader) read() {
 	}
 	r.shown(got.output, true)
 	r.sampled[p] = r.newest[p]
-	if text := r.newest[p]; isFile(text) && strings.Contains(got.output, text) && pick(r.trial, []bool{false, false, true}) && !r.rewrite(rewrites[0], p) {
+	if text := r.newest[p]; !isFile(text) || !strings.Contains(got.output, text) || !pick(r.trial, []bool{false, false, true}) || r.rewrite(rewrites[0], p) {
+		return
+	}
+	// A change to some other file that it has read refuses one write, and no more.
+	if refusal := r.log[len(r.log)-1]; !strings.Contains(refusal, "something that you have read has changed") || !r.rewrite(rewrites[0], p) {
 		r.fail("%s has just been read, and cannot be written", p)
 	}
 }

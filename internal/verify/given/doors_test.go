@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 var binary string
@@ -45,13 +46,30 @@ func newDesk(t *testing.T, cluster *nodetest.Cluster) *desk {
 	}
 	d.env = append(os.Environ(), "MEWS_ADDR="+strings.Join(cluster.Addrs(), ","), "MEWS_HOME="+d.home, "MEWS_TXN=", "MEWS_TOKEN=",
 		"PATH="+d.home+":"+os.Getenv("PATH"), "GORACE="+os.Getenv("GORACE")+" atexit_sleep_ms=0")
-	var err error
-	d.server, err = mcp.NewClient(&mcp.Implementation{Name: "test"}, nil).Connect(t.Context(), &mcp.CommandTransport{Command: d.command("mcp")}, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = d.server.Close() })
+	t.Cleanup(d.stopServer)
 	return d
+}
+
+// startServer takes the place of any server that is running. The new one knows nothing.
+func (d *desk) startServer() {
+	d.stopServer()
+	var err error
+	d.server, err = mcp.NewClient(&mcp.Implementation{Name: "test"}, nil).Connect(d.test.Context(), &mcp.CommandTransport{Command: d.command("mcp")}, nil)
+	if err != nil {
+		d.test.Fatal(err)
+	}
+}
+
+func (d *desk) stopServer() {
+	if d.server != nil {
+		_ = d.server.Close()
+	}
+}
+
+func (t *trial) restartServer() {
+	t.note("the MCP server restarts")
+	t.startServer()
+	t.joined = workspace.TxnID{}
 }
 
 func (d *desk) command(args ...string) *exec.Cmd {

@@ -81,12 +81,15 @@ type oracle struct {
 	work    map[string]*work // by marker
 	// expendable has the others' markers that were in the snapshot when we wrote over their files.
 	expendable map[string]bool
+	// discarded has the markers of ours that we have surely dropped, and that must not land.
+	discarded map[string]bool
 }
 
 // A work is a marked line of ours, which must land unless we ourselves give it up.
 type work struct {
 	path      string
 	contested bool // another has changed its path, so any later change there may be its replacement
+	patch     bool // it is an append or a swap, and the only change at its path
 	tied      bool // it may have been set aside with a tangled rename or a removal above it, and so may be dropped with that
 }
 
@@ -242,6 +245,7 @@ func (o *oracle) mayHaveChanged(p string, destroys bool) {
 		if destroys && o.anyAlias(w.path, within, p) || w.contested && o.anyAlias(w.path, overlap, p) {
 			delete(o.work, m)
 		}
+		w.patch = w.patch && !overlap(w.path, p)
 	}
 	for m, file := range o.snapshot.places() {
 		o.expendable[m] = o.expendable[m] || destroys && o.anyAlias(file, within, p)
@@ -273,8 +277,14 @@ func (o *oracle) changed(a aspect, p, mark string) {
 // tookAway notes a removal, or a rename if to is set. Our earlier changes there are no longer changes of those paths.
 func (o *oracle) tookAway(from, to string) {
 	simple := o.pristine(from) && o.snapshot[from] != "" && (to == "" || o.pristine(to))
+	// To move a file away is not to make our edit of it again, so that edit is still owed.
+	owed := maps.Clone(o.work)
+	maps.DeleteFunc(owed, func(_ string, w *work) bool {
+		return w.path != from || w.tied || len(o.renames) > 0 || !isFile(o.snapshot[from]) || overlap(from, to)
+	})
 	if o.mayHaveChanged(from, to == ""); to != "" {
 		o.mayHaveChanged(to, true)
+		maps.Copy(o.work, owed)
 		o.renames = append(o.renames, [2]string{from, to})
 		o.tangled = o.tangled || len(o.renames) > 1
 	} else {
@@ -288,6 +298,13 @@ func (o *oracle) tookAway(from, to string) {
 		if u.partner, u.tree = to, o.snapshot[from] == directory; to != "" {
 			o.rely(written, to).partner = from
 		}
+	}
+}
+
+// droppedPatches notes that no append or swap to p may land, now that p itself has been dropped.
+func (o *oracle) droppedPatches(p string) {
+	for m, w := range o.work {
+		o.discarded[m] = w.patch && w.path == p
 	}
 }
 
@@ -333,6 +350,11 @@ func (o *oracle) landed(before, after tree) (wrong []string) {
 	for m, w := range o.work {
 		if !slices.Contains(o.aliases(w.path), places[m]) {
 			wrong = append(wrong, fmt.Sprintf("our work %s is not in %s", m, w.path))
+		}
+	}
+	for m, discarded := range o.discarded {
+		if discarded && places[m] != "" {
+			wrong = append(wrong, fmt.Sprintf("our work %s has landed in %s, although it was dropped", m, places[m]))
 		}
 	}
 	for m, p := range before.places() {

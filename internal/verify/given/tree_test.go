@@ -114,8 +114,9 @@ func (t *trial) plant() {
 var theirChanges = strings.Fields("head head head tail tail slot slot append replace long big binary rm rm mv sibling child crowd")
 
 // otherCommits has someone else change a path. A change that the tree does not allow is passed over.
-func (t *trial) otherCommits() {
-	how, p := pick(t, theirChanges), t.someEntry()
+func (t *trial) otherCommits() { t.otherChanges(pick(t, theirChanges), t.someEntry()) }
+
+func (t *trial) otherChanges(how, p string) {
 	tx, err := t.client.Begin(t.Context())
 	t.must(err)
 	if err := t.stageTheirs(tx, how, p); err != nil || len(tx.Changes()) == 0 {

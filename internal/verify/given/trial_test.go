@@ -60,6 +60,7 @@ type trial struct {
 
 func newTrial(rt *rapid.T, d *desk, agent string) *trial {
 	d.counter++
+	d.startServer() // or it would tell this agent of changes to what the last one read
 	t := &trial{T: rt, desk: d, dir: fmt.Sprint(agent, "-", d.counter)}
 	t.focus = pick(t, paths)
 	t.plant()
@@ -71,7 +72,7 @@ func (t *trial) begin() {
 	t.must(err)
 	t.txn = tx.ID()
 	t.must(tx.Close())
-	t.oracle = oracle{snapshot: t.newest, work: map[string]*work{}, expendable: map[string]bool{}}
+	t.oracle = oracle{snapshot: t.newest, work: map[string]*work{}, expendable: map[string]bool{}, discarded: map[string]bool{}}
 }
 
 func (t *trial) end() {
@@ -87,6 +88,7 @@ func (t *trial) play() {
 		t.some(0, 1, t.anyStep)
 		t.some(0, 1, func() { pick(t, []func(){t.advance, t.advance, t.tryCommit})() })
 		t.some(1, 1, func() { t.retry(pick(t, retries)) })
+		t.some(0, 1, t.moveAside)
 		t.some(2, 8, t.anyStep)
 	}
 	t.some(1, 1, t.finish)
@@ -136,9 +138,15 @@ func (t *trial) look(l look, p string) {
 }
 
 func (t *trial) change() {
-	switch p := t.someEntry(); pick(t, strings.Fields("put put put append swap rm mv mv reorganize")) {
+	switch p := t.someEntry(); pick(t, strings.Fields("put put put append swap rm mv mv reorganize replace patch")) {
 	case "put":
 		t.write(written, pick(t, puts), p, "")
+	case "replace": // MCP replaces only what it has shown
+		t.look(look{wholeReads[0], content, content}, p)
+		t.write(written, puts[1], p, "")
+	case "patch": // a conflict over the read leaves the append staged
+		t.look(look{"cli: mews cat $P", content, content}, p)
+		t.write(appended, pick(t, appends), p, "")
 	case "append":
 		t.write(appended, pick(t, appends), p, "")
 	case "swap": // only of text that is there, since any other would keep the commit from landing
@@ -160,6 +168,16 @@ func (t *trial) change() {
 	}
 }
 
+// moveAside moves the other's version of a file out of the way, as a first step of merging ours with it.
+func (t *trial) moveAside() {
+	if _, aside := t.standing(); len(aside) > 0 && isFile(t.snapshot[aside[0]]) {
+		t.look(look{"cli: mews cat $P", content, content}, aside[0])
+		if to := pick(t, paths); to != aside[0] && t.do(pick(t, renames), aside[0], to, "").ok {
+			t.tookAway(aside[0], to)
+		}
+	}
+}
+
 func (t *trial) mustChangeAgain(p string) bool {
 	return slices.ContainsFunc(t.uses, func(u *use) bool { return u.aspect == swapped && u.path == p && len(u.debts) > 0 })
 }
@@ -168,7 +186,10 @@ func (t *trial) write(a aspect, s step, p, old string) result {
 	mark := t.mark("m")
 	r := t.do(s, p, old, mark)
 	if r.ok {
-		t.changed(a, p, mark)
+		patched := a != written && !strings.HasPrefix(string(s), "mount") && t.pristine(p) && isFile(t.snapshot[p])
+		if t.changed(a, p, mark); patched {
+			t.work[mark].patch = true
+		}
 	}
 	return r
 }
@@ -184,7 +205,9 @@ func (t *trial) remove(s step, p string) result {
 }
 
 func (t *trial) oddStep() {
-	switch p := t.someEntry(); pick(t, strings.Fields("touch touch revert drop")) {
+	switch p := t.someEntry(); pick(t, strings.Fields("touch touch revert drop drop restart")) {
+	case "restart":
+		t.restartServer()
 	case "touch":
 		if t.do(pick(t, touches), p, "", "").ok {
 			t.mayHaveChanged(p, false)
@@ -202,6 +225,7 @@ func (t *trial) oddStep() {
 
 func (t *trial) drop(p string) {
 	if t.do(pick(t, drops), p, "", "").ok {
+		t.droppedPatches(p)
 		t.dropped(p)
 	}
 }

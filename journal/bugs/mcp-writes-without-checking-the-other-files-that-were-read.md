@@ -1,0 +1,16 @@
+# MCP writes without checking the other files that were read
+
+- **Class:** wrong answer
+- **Status:** fixed
+- **Test:** `TestAChangeToAnotherFileThatWasReadRefusesTheNextChangeOnce` in `internal/access/mcp`
+- **Format or protocol:** unchanged
+
+**How it showed.** A client that never calls `begin` read an interface, another changed it, and the client's use of the old one landed without a word.
+
+**Cause.** Only the file being written was compared with what the client had seen.
+
+**Fix.** Each change, and each commit, first looks at every file that the client has read and that the open transaction does not answer for. If any
+has changed it is refused, names them, and stops watching them. Outside a transaction those looks are part of the change's own commit. Listings and
+searches are not watched: they would have to be run again for every change.
+
+**Cost.** One stat, 16 at a time, for each such file at each change, and one refusal for a change that did not matter. Not measured.
