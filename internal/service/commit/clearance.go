@@ -29,7 +29,8 @@ func (c *clearance) await() (granted bool, _ error) {
 
 func (j *job) seekClearance(ctx context.Context) *clearance {
 	var asking errgroup.Group
-	asking.Go(func() error { return j.Relay.Yield(ctx, j.id, j.age, j.edits()) })
+	known := j.Clock.Known()
+	asking.Go(func() error { return j.yield(ctx, j.Txn, j.plan, known) })
 	var hashes [][]byte
 	for _, w := range j.writes {
 		for _, chunk := range w.content.GetChunks() {

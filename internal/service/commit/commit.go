@@ -128,7 +128,7 @@ func (c *Coordinator) Check(ctx context.Context, t *Txn, r *api.CheckRequest) (*
 	if !r.Advancing && v.from == "" {
 		c.lost(ctx, t, found.Conflicts)
 	}
-	reserved := len(found.Conflicts) == 0 && t.age != 0 && c.Relay.Yield(ctx, t.id, t.age, p.edits()) != nil
+	reserved := len(found.Conflicts) == 0 && t.age != 0 && c.yield(ctx, t, p, v.until) != nil
 	return &api.CheckResponse{At: uint64(v.until), Conflicts: api.FromConflictsByPath(found.Conflicts), Next: []byte(found.Next), Reserved: reserved}, nil
 }
 

@@ -56,7 +56,8 @@ type listener struct {
 	tentative bool
 	barred    bool
 	holds     []topic
-	sent      int // of holds
+	searches  map[topic]*peerpb.HeldSearch // among the holds
+	sent      int                          // of holds
 	renewed   time.Time
 }
 
@@ -105,20 +106,24 @@ func (a *audience) mind(l *listener, concerns []concern) bool {
 // the identity's limit across all nodes; applying it here too spares the hub the excess.
 func (a *audience) reserve(l *listener, concerns []concern) bool {
 	for _, c := range concerns {
-		if !c.reservable || l.age == 0 || l.barred {
-			continue
-		}
-		more := usage{concerns: 1, reserved: 1}
-		if len(l.holds) == 0 {
-			more.reserved += holderWeight
-		}
-		if len(l.holds) >= mostPerHolder || !fits(1, l.share.concerns, a.total.concerns, mostConcerns) ||
-			!l.client.Trusted && l.share.reserved+more.reserved > mostPerIdentity {
+		if c.reservable && l.age != 0 && !l.barred && !a.addHold(l, c.topic, 1) {
 			return false
 		}
-		l.holds = append(l.holds, c.topic)
-		a.charge(l, more)
 	}
+	return true
+}
+
+func (a *audience) addHold(l *listener, t topic, weight int) bool {
+	more := usage{concerns: weight, reserved: weight}
+	if len(l.holds) == 0 {
+		more.reserved += holderWeight
+	}
+	if len(l.holds) >= mostPerHolder || !fits(weight, l.share.concerns, a.total.concerns, mostConcerns) ||
+		!l.client.Trusted && l.share.reserved+more.reserved > mostPerIdentity {
+		return false
+	}
+	l.holds = append(l.holds, t)
+	a.charge(l, more)
 	return true
 }
 
@@ -130,6 +135,11 @@ func (l *listener) renew(now time.Time) *peerpb.Hold {
 		hold = &peerpb.Hold{
 			Txn: l.txn[:], Identity: l.client.Identity, Author: l.author, Trusted: l.client.Trusted,
 			Age: l.age, Tentative: l.tentative, From: uint32(l.sent), Topics: l.holds[l.sent:],
+		}
+	}
+	for _, t := range hold.Topics {
+		if s := l.searches[t]; s != nil {
+			hold.Searches = append(hold.Searches, s)
 		}
 	}
 	l.sent, l.renewed = len(l.holds), now

@@ -19,6 +19,7 @@ type heat struct {
 	now, before []uint16
 	turned      time.Time
 	overruns    map[topic]time.Time
+	windows     map[topic]*window
 }
 
 func (h *heat) age(now time.Time) {
@@ -32,6 +33,7 @@ func (h *heat) age(now time.Time) {
 	}
 	h.now, h.turned = make([]uint16, slots), now
 	maps.DeleteFunc(h.overruns, func(_ topic, at time.Time) bool { return now.Sub(at) > overrunFor })
+	maps.DeleteFunc(h.windows, func(_ topic, w *window) bool { return now.Sub(w.opened) > windowEvery })
 }
 
 func (h *heat) touch(t topic) {

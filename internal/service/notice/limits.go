@@ -83,8 +83,8 @@ func (l *limits) expire(now time.Time) {
 }
 
 // countCommit earns every other identity a little. Its own commits earn an identity nothing.
-func (l *limits) countCommit(w writer, now time.Time) {
-	open := min(max(now.Sub(w.txn.Birth().Time()), 0), longestHold)
+func (l *limits) countCommit(w writer, open time.Duration) {
+	open = min(max(open, 0), longestHold)
 	l.done.add(open)
 	if q := l.quotas[w.identity]; q != nil {
 		q.counted.add(open)

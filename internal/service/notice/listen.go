@@ -99,6 +99,7 @@ func (s *session) note(in *api.Interest) error {
 	for _, c := range enough(in.Changes) {
 		minded = append(minded, v.ofChange(c, workspace.Timestamp(in.Snapshot))...)
 	}
+	searches := v.searchesIn(enough(in.Reads))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if in.Forget || s.listeners == nil {
@@ -116,7 +117,7 @@ func (s *session) note(in *api.Interest) error {
 	if in.Author != "" && len(in.Author) <= workspace.MaxAuthorBytes {
 		l.author = strings.Clone(in.Author) // or it would keep the request's buffer alive
 	}
-	if !s.audience.reserve(l, minded) {
+	if allSearches := s.audience.reserveSearches(l, searches); !s.audience.reserve(l, minded) || !allSearches {
 		s.limited(limitPaths)
 	}
 	if l.sent < len(l.holds) {

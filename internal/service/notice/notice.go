@@ -11,7 +11,7 @@
 // Paths travel between nodes as topics: keyed hashes, each standing for one way in which
 // one path can change. A commit touches some topics, and a transaction minds some.
 //
-// Reservations have three parts. reserve.go records who holds what, policy.go decides who
+// Reservations have three parts. reserve.go, with searches.go, records who holds what, policy.go decides who
 // should wait for whom, and limits.go, with allowance.go, bounds what one identity can do under any policy.
 package notice
 
@@ -38,6 +38,7 @@ const (
 	children                 // a name in it does
 	namesBelow               // a name at any depth does
 	allBelow                 // anything at any depth changes
+	result                   // a search of it finds something else
 )
 
 // A Key is the secret from which a cluster's nodes make topics. Without it, a client cannot
@@ -89,7 +90,7 @@ func (k Key) touched(edits []Edit) []topic {
 type concern struct {
 	topic topic
 	since workspace.Timestamp
-	// reservable: it is narrow, and whoever touches it does conflict.
+	// reservable: whoever touches it does conflict.
 	reservable bool
 	// swaps, if set, are not disturbed by patches that are independent of them.
 	swaps *api.Patches
@@ -129,7 +130,7 @@ func (v view) ofRead(o *api.Observation, since workspace.Timestamp) []concern {
 	case api.Observation_SEARCH:
 		return []concern{own, v.concern(allBelow, p, since, false)}
 	case api.Observation_WALK:
-		return []concern{own, v.concern(namesBelow, p, since, false)}
+		return []concern{own, v.concern(namesBelow, p, since, true)}
 	}
 	return []concern{own}
 }
@@ -151,7 +152,7 @@ func (v view) ofChange(c *api.Change, since workspace.Timestamp) []concern {
 	case patches != nil || c.GetMkdir().GetShared():
 		return append(concerns, v.concern(name, p, since, false))
 	case c.GetReplace() || c.GetRemove() != nil:
-		concerns = append(concerns, v.concern(allBelow, p, since, false))
+		concerns = append(concerns, v.concern(allBelow, p, since, true))
 	}
 	return append(concerns, v.concern(entry, p, since, true))
 }

@@ -11,19 +11,29 @@ import (
 const (
 	// A reservation ends this long after it began.
 	longestHold = 20 * time.Minute
-	// A path with more commits than this waiting for it is hot, and nobody can hold it.
+	// A tentative holder keeps no more commits than this waiting for one path. If more begin to
+	// wait within crowdWithin, they are coming at the rate that makes a path hot, whoever holds it.
 	longestQueue = 16
+	crowdWithin  = longestQueue * time.Minute / hotRate
 )
 
-// goesFirst reports whether a writer should wait for a holder. The oldest task waits for nobody, so no two wait for each other.
-func goesFirst(h *holder, w writer, now time.Time) bool {
-	firm := !h.tentative && (!h.unproven || !h.limitedAgainst(w))
-	return h.age < w.age && now.Sub(h.began) < longestHold && (firm || w.patient(now))
+// holdsAgainst reports whether a writer should wait for a holder of t. The oldest task waits for nobody, so no two wait for each other.
+func (h *Hub) holdsAgainst(elder *holder, t topic, w writer, now time.Time) bool {
+	switch firm := !elder.tentative && (!elder.unproven || !elder.limitedAgainst(w)); {
+	case elder.age >= w.age || now.Sub(elder.began) >= longestHold:
+		return false
+	case h.heat.hot(t):
+		return firm && h.hasTurn(elder, t, now)
+	case firm:
+		return true
+	}
+	queue := h.reservations.queues[t]
+	return w.patient(now) && (len(queue) < longestQueue || queue[w.txn])
 }
 
 // patient reports whether a commit has so far waited for less than half as long as its task had been going.
 func (w writer) patient(now time.Time) bool {
-	return now.Equal(w.since) || now.Sub(w.since) < w.since.Sub(workspace.Timestamp(w.age).Time())/2
+	return now.Equal(w.since) || now.Sub(w.since) < w.going/2
 }
 
 // tasks is what the hub has itself seen of recent tasks, to set against what they claim.
@@ -33,6 +43,9 @@ type tasks struct{ *simplelru.LRU[uint64, task] }
 type task struct {
 	losses int
 	landed bool
+	// turns counts the times that it has opened windows on hot paths, of which the last began at turned.
+	turns  int
+	turned time.Time
 }
 
 func newTasks() tasks {

@@ -3,6 +3,7 @@ package notice
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 const (
 	// A commit would rather go on without the hub than wait longer than this for it.
 	hubPatience = 250 * time.Millisecond
-	// Past these, the rest of a commit's paths or a transaction's conflicts are not mentioned to the hub.
+	// The hub is asked about so many of a commit's paths at a time, and told of no more than so many conflicts.
 	mostYielded, mostReported = 5000, 100
 	mostUnsent                = 1 << 20 // topics
 )
@@ -68,20 +69,53 @@ func (r *Relay) Announce(at, age workspace.Timestamp, edits []Edit) {
 	}
 }
 
+// A Commit is one that is about to land.
+type Commit struct {
+	Txn workspace.TxnID
+	// Age is when its task began, and Now is the present, both in cluster time.
+	Age, Now workspace.Timestamp
+	Edits    []Edit
+	// Alters returns those of some searches whose results it would change.
+	Alters func([]*peerpb.HeldSearch) []*peerpb.HeldSearch
+}
+
 // Yield returns an error of the kind Reserved if a commit should wait for an older task.
-func (r *Relay) Yield(ctx context.Context, txn workspace.TxnID, age workspace.Timestamp, edits []Edit) error {
-	if len(edits) == 0 {
-		return nil
+func (r *Relay) Yield(ctx context.Context, c Commit) error {
+	asked := false
+	ask := func(y *peerpb.Yield) *peerpb.Response {
+		y.Txn, y.Age, y.Now, y.Identity, y.Continues, asked = c.Txn[:], uint64(c.Age), uint64(c.Now), account.Of(ctx), asked, true
+		return r.ask(ctx, hubPatience, &peerpb.Request{Op: &peerpb.Request_Yield{Yield: y}})
 	}
-	y := &peerpb.Yield{Txn: txn[:], Age: uint64(age), Identity: account.Of(ctx)}
-	for _, e := range edits[:min(len(edits), mostYielded)] {
-		if e.Renames {
-			y.Renamed = append(y.Renamed, []byte(e.Path))
-		} else {
-			y.Edited = append(y.Edited, []byte(e.Path))
+	var searches []*peerpb.HeldSearch
+	for some := range slices.Chunk(c.Edits, mostYielded) {
+		y := new(peerpb.Yield)
+		for _, e := range some {
+			if e.Renames {
+				y.Renamed = append(y.Renamed, []byte(e.Path))
+			} else {
+				y.Edited = append(y.Edited, []byte(e.Path))
+			}
+		}
+		response := ask(y)
+		if response == nil || response.Holder != nil {
+			return reservedError(response)
+		}
+		for _, s := range response.Searches {
+			if len(searches) < mostSearches && !slices.ContainsFunc(searches, func(known *peerpb.HeldSearch) bool { return known.Topic == s.Topic }) {
+				searches = append(searches, s)
+			}
 		}
 	}
-	response := r.ask(ctx, hubPatience, &peerpb.Request{Op: &peerpb.Request_Yield{Yield: y}})
+	if len(searches) > 0 {
+		if altered := c.Alters(searches); len(altered) > 0 {
+			return reservedError(ask(&peerpb.Yield{Alters: altered}))
+		}
+	}
+	return nil
+}
+
+// reservedError is nil unless the hub has named a holder.
+func reservedError(response *peerpb.Response) error {
 	if response.GetHolder() == nil {
 		return nil
 	}

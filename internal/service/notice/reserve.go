@@ -1,6 +1,7 @@
 package notice
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -25,16 +26,20 @@ const (
 type reservations struct {
 	byTxn   map[workspace.TxnID]*holder
 	byTopic map[topic][]*holder
-	held    int // the sum of the holders' weights
-	barred  *simplelru.LRU[workspace.TxnID, struct{}]
-	waiters map[workspace.TxnID]*waiter
-	queues  map[topic]map[workspace.TxnID]bool
-	swept   time.Time
+	// searches are by their paths, those of the oldest tasks first.
+	searches map[workspace.Path][]heldSearch
+	held     int // the sum of the holders' weights
+	barred   *simplelru.LRU[workspace.TxnID, struct{}]
+	waiters  map[workspace.TxnID]*waiter
+	queues   map[topic]map[workspace.TxnID]bool
+	swept    time.Time
 }
 
 // A waiter is a commit that has been told to wait.
 type waiter struct {
 	since, asked time.Time
+	// going is how long its task had been going when it first asked.
+	going time.Duration
 	// charged is the allowances that have paid for making it wait.
 	charged []*allowance
 }
@@ -51,6 +56,8 @@ type holder struct {
 	// topics is those that it holds, and heard counts all that it has asked for.
 	topics         []topic
 	heard          int
+	weight         int
+	searched       []workspace.Path
 	began, renewed time.Time
 	waited         time.Duration // by others, for it
 }
@@ -58,7 +65,7 @@ type holder struct {
 func newReservations() reservations {
 	barred, _ := simplelru.NewLRU[workspace.TxnID, struct{}](remembered, nil) // it fails only for a size below one
 	return reservations{
-		byTxn: map[workspace.TxnID]*holder{}, byTopic: map[topic][]*holder{}, barred: barred,
+		byTxn: map[workspace.TxnID]*holder{}, byTopic: map[topic][]*holder{}, searches: map[workspace.Path][]heldSearch{}, barred: barred,
 		waiters: map[workspace.TxnID]*waiter{}, queues: map[topic]map[workspace.TxnID]bool{},
 	}
 }
@@ -97,18 +104,25 @@ func (h *Hub) hold(hold *peerpb.Hold, b *peerpb.Bulletin, now time.Time) {
 	topics := hold.Topics[min(repeated, len(hold.Topics)):]
 	known.heard += len(topics)
 	for _, t := range topics {
-		if !h.limits.mayHold(known, 1, r.held) {
+		weight, i := 1, slices.IndexFunc(hold.Searches, func(s *peerpb.HeldSearch) bool { return s.GetTopic() == t })
+		if i >= 0 {
+			weight = searchWeight(hold.Searches[i])
+		}
+		if !h.limits.mayHold(known, weight, r.held) {
 			return
+		} else if !mayJoin(known, r.byTopic[t]) {
+			continue
 		}
-		if mayJoin(known, r.byTopic[t]) {
-			known.topics, r.byTopic[t] = append(known.topics, t), append(r.byTopic[t], known)
-			r.charge(known, 1)
+		known.topics, r.byTopic[t] = append(known.topics, t), append(r.byTopic[t], known)
+		if r.charge(known, weight); i >= 0 {
+			r.addSearch(known, hold.Searches[i])
 		}
+		h.offerTurn(known, t, now)
 	}
 }
 
 func (r *reservations) charge(h *holder, weight int) {
-	r.held, h.quota.held = r.held+weight, h.quota.held+weight
+	r.held, h.quota.held, h.weight = r.held+weight, h.quota.held+weight, h.weight+weight
 }
 
 func (r *reservations) release(h *holder) {
@@ -120,7 +134,9 @@ func (r *reservations) release(h *holder) {
 			delete(r.byTopic, t)
 		}
 	}
-	r.charge(h, -holderWeight-len(h.topics))
+	r.releaseSearches(h)
+	h.topics, h.searched = nil, nil // a turn may keep the holder itself
+	r.charge(h, -h.weight)
 	delete(r.byTxn, h.txn)
 }
 
@@ -155,14 +171,24 @@ func (r *reservations) expire(now time.Time) {
 	}
 }
 
-// wait notes that txn is waiting for t. It returns how many are, and for how long txn has since it last asked.
-func (r *reservations) wait(t topic, txn workspace.TxnID, w *waiter, now time.Time) (waiting int, waited time.Duration) {
+// wait notes that txn is waiting for t. It returns for how long txn has since it last asked.
+func (r *reservations) wait(t topic, txn workspace.TxnID, w *waiter, now time.Time) (waited time.Duration) {
 	if r.queues[t] == nil {
 		r.queues[t] = map[workspace.TxnID]bool{}
 	}
 	waited, w.asked = now.Sub(w.asked), now
 	r.waiters[txn], r.queues[t][txn] = w, true
-	return len(r.queues[t]), waited
+	return waited
+}
+
+// arrivals counts the commits that are waiting for t, and began to wait after a time.
+func (r *reservations) arrivals(t topic, after time.Time) (n int) {
+	for txn := range r.queues[t] {
+		if w := r.waiters[txn]; w != nil && w.since.After(after) {
+			n++
+		}
+	}
+	return n
 }
 
 // A writer is a commit that asks if it should wait.
@@ -173,41 +199,74 @@ type writer struct {
 	age      uint64
 }
 
-// yield names the first reservation that a commit would break, if any.
+// yield names the first reservation that a commit would break. If there is none, it gives the searches that the commit might.
 func (h *Hub) yield(y *peerpb.Yield, now time.Time) *peerpb.Response {
 	txn := statepb.TxnID(y.GetTxn())
 	w := writer{h.reservations.waiters[txn], txn, y.GetIdentity(), h.tasks.age(y.GetAge(), txn)}
 	if w.waiter == nil {
-		w.waiter = &waiter{since: now, asked: now}
-		h.limits.countCommit(w, now)
+		clusterNow := now // for a node that is too old to say
+		if y.GetNow() != 0 {
+			clusterNow = workspace.Timestamp(y.Now).Time()
+		}
+		w.waiter = &waiter{since: now, asked: now, going: clusterNow.Sub(workspace.Timestamp(w.age).Time())}
+		if !y.GetContinues() {
+			h.limits.countCommit(w, clusterNow.Sub(txn.Birth().Time()))
+		}
 	}
 	response := new(peerpb.Response)
-	inTheWay := func(a aspect, p workspace.Path) bool {
-		elder := h.waitAt(a, p, w, now)
-		if elder != nil {
+	if len(h.reservations.byTopic) == 0 && len(h.heat.windows) == 0 {
+		return response
+	}
+	var paths []workspace.Path
+	for t, p := range h.touchedBy(y, &paths) {
+		if elder := h.waitAt(t, p, w, now); elder != nil {
 			response.Holder, response.HolderIdentity, response.Held = elder.txn[:], elder.quota.identity, []byte(p)
 			response.HolderAuthor = elder.author
+			return response
 		}
-		return elder != nil
 	}
-	_ = slices.ContainsFunc(y.GetEdited(), func(p []byte) bool { return inTheWay(entry, workspace.Path(p)) }) ||
-		slices.ContainsFunc(y.GetRenamed(), func(p []byte) bool {
-			return inTheWay(entry, workspace.Path(p)) || inTheWay(children, workspace.Path(p).Parent())
-		})
+	response.Searches = h.searchesAt(paths, w, now)
 	return response
 }
 
-// waitAt returns the holder that w must wait for at one path, if any, and counts the wait.
+// touchedBy yields each topic that a commit would touch and somebody could hold, with its path.
+// It adds to paths those of the commit, and the directories above them.
+func (h *Hub) touchedBy(y *peerpb.Yield, paths *[]workspace.Path) iter.Seq2[topic, workspace.Path] {
+	const mostDirs = 4 * mostYielded // the hub's lock is held
+	return func(yield func(topic, workspace.Path) bool) {
+		for _, s := range y.GetAlters() {
+			if !yield(s.GetTopic(), workspace.Path(s.GetPath())) {
+				return
+			}
+		}
+		// Those that rename come first, so a directory that has been visited has had all its topics.
+		visited := map[workspace.Path]bool{}
+		for i, changed := range slices.Concat(y.GetRenamed(), y.GetEdited()) {
+			p, renames := workspace.Path(changed), i < len(y.Renamed)
+			if *paths = append(*paths, p); !yield(h.Key.topic(entry, p), p) || renames && !yield(h.Key.topic(children, p.Parent()), p.Parent()) {
+				return
+			}
+			for p != workspace.Root && !visited[p.Parent()] && len(visited) < mostDirs {
+				p = p.Parent()
+				visited[p], *paths = true, append(*paths, p)
+				if !yield(h.Key.topic(allBelow, p), p) || renames && !yield(h.Key.topic(namesBelow, p), p) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// waitAt returns the holder that w must wait for at one topic, if any, and counts the wait.
 // The policy must want it to wait, and the limits must allow that.
-func (h *Hub) waitAt(a aspect, p workspace.Path, w writer, now time.Time) *holder {
-	t := h.Key.topic(a, p)
+func (h *Hub) waitAt(t topic, p workspace.Path, w writer, now time.Time) *holder {
 	holders := h.reservations.byTopic[t]
-	if len(holders) == 0 || h.heat.hot(t) {
-		return nil
+	if w := h.heat.windows[t]; w != nil && h.heat.hot(t) {
+		holders = w.holders
 	}
 	var refused *allowance // an identity's holders often come in a run, and one refusal does for all
 	i := slices.IndexFunc(holders, func(elder *holder) bool {
-		if elder.allowance() == refused && !elder.trusted || !goesFirst(elder, w, now) {
+		if elder.allowance() == refused && !elder.trusted || !h.holdsAgainst(elder, t, w, now) {
 			return false
 		}
 		refused = elder.allowance()
@@ -217,12 +276,12 @@ func (h *Hub) waitAt(a aspect, p workspace.Path, w writer, now time.Time) *holde
 		return nil
 	}
 	elder := holders[i]
-	waiting, waited := h.reservations.wait(t, w.txn, w.waiter, now)
+	waited := h.reservations.wait(t, w.txn, w.waiter, now)
 	h.limits.chargeDelay(elder, w, waited)
 	cost := h.tolls.of(culprit{path: p})
 	elder.waited, cost.waited = elder.waited+waited, cost.waited+waited
 	cost.holder, cost.holderTxn = elder.quota.identity, elder.txn.String()
-	if waiting > longestQueue {
+	if !h.heat.hot(t) && h.reservations.arrivals(t, now.Add(-crowdWithin)) > longestQueue {
 		h.heat.overrun(t, now)
 		return nil
 	}

@@ -1,6 +1,7 @@
 package notice
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,4 +44,107 @@ func TestHowLongAReservationHoldsAWriterUp(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A scene is a hub with a holder of the first file, which is an hour old, and writers that keep asking.
+type scene struct {
+	*testHub
+	hold    *peerpb.Hold
+	writers []workspace.TxnID
+}
+
+// pass lets a second go by, and says how many of the writers are still waiting.
+func (s *scene) pass() int {
+	time.Sleep(time.Second)
+	s.send(s.hold)
+	s.writers = slices.DeleteFunc(s.writers, func(txn workspace.TxnID) bool { return !s.waits("ann", txn, txn.Birth(), file(0)) })
+	return len(s.writers)
+}
+
+func (s *scene) addWriter() { s.writers = append(s.writers, workspace.NewTxnID(ago(10*time.Minute))) }
+
+func newScene() *scene {
+	h := newTestHub()
+	h.lose(ago(time.Hour), 2)
+	return &scene{testHub: h, hold: h.holdOf("ann", ago(time.Hour), 1)}
+}
+
+func TestAFirmHolderKeepsAFileThatManyWantOnlyNowAndThen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene()
+		for second := range 15 * 60 {
+			if second%30 == 0 {
+				s.addWriter()
+			}
+			if waiting := s.pass(); waiting != second/30+1 {
+				t.Fatalf("after %d s, %d writers are waiting", second, waiting)
+			}
+		}
+		for range longestQueue + 1 {
+			s.addWriter()
+		}
+		if s.pass(); s.pass() != 0 {
+			t.Errorf("a crowd is held up too")
+		}
+	})
+}
+
+func TestAHotFileIsHeldForAFewShortTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, held := newScene(), []int{}
+		age := workspace.Timestamp(s.hold.Age)
+		for range mostTurns + 2 {
+			landings := slices.Repeat([]*peerpb.Landing{{Topics: s.hold.Topics}}, hotRate)
+			s.Serve(&peerpb.Request{Op: &peerpb.Request_Exchange{Exchange: &peerpb.Exchange{Landings: landings}}})
+			s.hold = s.holdOf("ann", age, 1)
+			for range 2 * longestQueue {
+				s.addWriter()
+			}
+			seconds := 0
+			for s.pass() == 2*longestQueue {
+				seconds++
+			}
+			held = append(held, seconds)
+			time.Sleep(windowEvery)
+		}
+		if !slices.Equal(held, []int{10, 10, 10, 0, 0}) {
+			t.Errorf("its attempts held the writers up for %v seconds", held)
+		}
+	})
+}
+
+func TestATurnOutlastsALostAttemptAndEndsWhenTheTaskLands(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene()
+		announce := func(landings ...*peerpb.Landing) {
+			s.Serve(&peerpb.Request{Op: &peerpb.Request_Exchange{Exchange: &peerpb.Exchange{Landings: landings}}})
+		}
+		announce(slices.Repeat([]*peerpb.Landing{{Topics: s.hold.Topics}}, hotRate)...)
+		s.send(s.hold)
+		s.hold.Release = true
+		if s.addWriter(); s.pass() != 1 {
+			t.Error("the turn has ended with its transaction")
+		}
+		if announce(&peerpb.Landing{Age: s.hold.Age}); s.pass() != 0 {
+			t.Error("the turn has outlasted its task")
+		}
+	})
+}
+
+func TestATasksAgeIsToldByClusterTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const behind = 8 * time.Hour // after a night's outage
+		h, txn := newTestHub(), workspace.NewTxnID(ago(behind+10*time.Second))
+		hold, began := h.holdOf("ann", ago(2*behind), 1), time.Now()
+		for hold.Tentative = true; ; time.Sleep(time.Second) {
+			h.send(hold)
+			y := &peerpb.Yield{Txn: txn[:], Identity: "ann", Age: uint64(txn.Birth()), Now: uint64(ago(behind)), Edited: [][]byte{[]byte(file(0))}}
+			if h.Serve(&peerpb.Request{Op: &peerpb.Request_Yield{Yield: y}}).Holder == nil {
+				break
+			}
+		}
+		if waited := time.Since(began); waited != 5*time.Second {
+			t.Errorf("a task of ten seconds waited for %v", waited)
+		}
+	})
 }

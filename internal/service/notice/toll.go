@@ -79,7 +79,11 @@ func (h *Hub) loss(l *peerpb.Loss) []*api.Conflict {
 			continue
 		}
 		blamed[culprit{path: c.Via}] = c.Why
-		if t := h.Key.topicOf(c.Via, c.Why); h.heat.hot(t) && c.Why != workspace.Searched && c.Why != workspace.Swapped && c.Why != workspace.Appended {
+		t := h.Key.topicOf(c.Via, c.Why)
+		if c.Why == workspace.Searched {
+			t = h.Key.searchTopic(c.Via, c.Search)
+		}
+		if h.heat.hot(t) && c.Why != workspace.Swapped && c.Why != workspace.Appended {
 			conflicts[i].Advice = advice(c.Why, true)
 		}
 	}
@@ -149,7 +153,7 @@ func advice(why workspace.Dependency, hot bool) string {
 	case why == workspace.Searched:
 		return "what agents search for here keeps changing; use a narrower pattern or directory, and leave out line numbers"
 	case why == workspace.Walked:
-		return "a walk cannot be reserved, and minds every name below; walk a smaller directory, or list only those needed"
+		return "a walk minds every name below, and cannot be reserved where those change often; walk a smaller directory, or list only those needed"
 	case why == workspace.TookTree:
 		return "moving or removing a directory minds every change below; do it in a short transaction of its own"
 	case why == workspace.Listed && hot:

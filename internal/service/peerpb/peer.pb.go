@@ -1191,8 +1191,10 @@ type Hold struct {
 	// The identity is an admin, or the cluster is open.
 	Trusted bool `protobuf:"varint,8,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// The transaction has been fenced, or released by an admin, and may not reserve again.
-	Barred        bool   `protobuf:"varint,9,opt,name=barred,proto3" json:"barred,omitempty"`
-	Author        string `protobuf:"bytes,10,opt,name=author,proto3" json:"author,omitempty"`
+	Barred bool   `protobuf:"varint,9,opt,name=barred,proto3" json:"barred,omitempty"`
+	Author string `protobuf:"bytes,10,opt,name=author,proto3" json:"author,omitempty"`
+	// What those of the topics stand for that are the results of searches.
+	Searches      []*HeldSearch `protobuf:"bytes,11,rep,name=searches,proto3" json:"searches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1297,6 +1299,83 @@ func (x *Hold) GetAuthor() string {
 	return ""
 }
 
+func (x *Hold) GetSearches() []*HeldSearch {
+	if x != nil {
+		return x.Searches
+	}
+	return nil
+}
+
+// A HeldSearch is a search whose result a transaction has reserved.
+type HeldSearch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Topic uint64                 `protobuf:"fixed64,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	Path  []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Query *api.Query             `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	// Its holder is of another identity, and may not cost the commit much.
+	Limited       bool `protobuf:"varint,4,opt,name=limited,proto3" json:"limited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldSearch) Reset() {
+	*x = HeldSearch{}
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldSearch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldSearch) ProtoMessage() {}
+
+func (x *HeldSearch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldSearch.ProtoReflect.Descriptor instead.
+func (*HeldSearch) Descriptor() ([]byte, []int) {
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *HeldSearch) GetTopic() uint64 {
+	if x != nil {
+		return x.Topic
+	}
+	return 0
+}
+
+func (x *HeldSearch) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *HeldSearch) GetQuery() *api.Query {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *HeldSearch) GetLimited() bool {
+	if x != nil {
+		return x.Limited
+	}
+	return false
+}
+
 type Bulletin struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Landings []*Landing             `protobuf:"bytes,1,rep,name=landings,proto3" json:"landings,omitempty"`
@@ -1313,7 +1392,7 @@ type Bulletin struct {
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1404,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1417,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Bulletin) GetLandings() []*Landing {
@@ -1382,16 +1461,22 @@ type Yield struct {
 	Txn   []byte                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
 	Age   uint64                 `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
 	// The paths that it would change: those whose names it adds or removes, and the rest.
-	Renamed       [][]byte `protobuf:"bytes,3,rep,name=renamed,proto3" json:"renamed,omitempty"`
-	Edited        [][]byte `protobuf:"bytes,4,rep,name=edited,proto3" json:"edited,omitempty"`
-	Identity      string   `protobuf:"bytes,5,opt,name=identity,proto3" json:"identity,omitempty"`
+	Renamed  [][]byte `protobuf:"bytes,3,rep,name=renamed,proto3" json:"renamed,omitempty"`
+	Edited   [][]byte `protobuf:"bytes,4,rep,name=edited,proto3" json:"edited,omitempty"`
+	Identity string   `protobuf:"bytes,5,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The present in cluster time, which may be far from the hub's own clock.
+	Now uint64 `protobuf:"varint,6,opt,name=now,proto3" json:"now,omitempty"`
+	// The searches whose results it would change, each with the path that does so.
+	Alters []*HeldSearch `protobuf:"bytes,7,rep,name=alters,proto3" json:"alters,omitempty"`
+	// It has just asked about others of its paths.
+	Continues     bool `protobuf:"varint,8,opt,name=continues,proto3" json:"continues,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1488,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1501,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Yield) GetTxn() []byte {
@@ -1454,6 +1539,27 @@ func (x *Yield) GetIdentity() string {
 	return ""
 }
 
+func (x *Yield) GetNow() uint64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
+func (x *Yield) GetAlters() []*HeldSearch {
+	if x != nil {
+		return x.Alters
+	}
+	return nil
+}
+
+func (x *Yield) GetContinues() bool {
+	if x != nil {
+		return x.Continues
+	}
+	return false
+}
+
 // A Loss reports a doomed transaction.
 type Loss struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1470,7 +1576,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1588,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1601,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Loss) GetTxn() []byte {
@@ -1560,13 +1666,15 @@ type Response struct {
 	Paused   bool      `protobuf:"varint,70,opt,name=paused,proto3" json:"paused,omitempty"`
 	Bulletin *Bulletin `protobuf:"bytes,14,opt,name=bulletin,proto3" json:"bulletin,omitempty"`
 	// For Yield: the transaction to wait for, if any, and the path that it holds.
-	Holder         []byte               `protobuf:"bytes,15,opt,name=holder,proto3" json:"holder,omitempty"`
-	Held           []byte               `protobuf:"bytes,16,opt,name=held,proto3" json:"held,omitempty"`
-	HolderIdentity string               `protobuf:"bytes,40,opt,name=holder_identity,json=holderIdentity,proto3" json:"holder_identity,omitempty"`
-	HolderAuthor   string               `protobuf:"bytes,43,opt,name=holder_author,json=holderAuthor,proto3" json:"holder_author,omitempty"`
-	Holders        []*api.Holder        `protobuf:"bytes,41,rep,name=holders,proto3" json:"holders,omitempty"`
-	Release        *api.ReleaseResponse `protobuf:"bytes,42,opt,name=release,proto3" json:"release,omitempty"`
-	Hot            *api.HotResponse     `protobuf:"bytes,17,opt,name=hot,proto3" json:"hot,omitempty"`
+	Holder         []byte `protobuf:"bytes,15,opt,name=holder,proto3" json:"holder,omitempty"`
+	Held           []byte `protobuf:"bytes,16,opt,name=held,proto3" json:"held,omitempty"`
+	HolderIdentity string `protobuf:"bytes,40,opt,name=holder_identity,json=holderIdentity,proto3" json:"holder_identity,omitempty"`
+	HolderAuthor   string `protobuf:"bytes,43,opt,name=holder_author,json=holderAuthor,proto3" json:"holder_author,omitempty"`
+	// For Yield, if there is no holder: the searches that are held above its paths.
+	Searches []*HeldSearch        `protobuf:"bytes,83,rep,name=searches,proto3" json:"searches,omitempty"`
+	Holders  []*api.Holder        `protobuf:"bytes,41,rep,name=holders,proto3" json:"holders,omitempty"`
+	Release  *api.ReleaseResponse `protobuf:"bytes,42,opt,name=release,proto3" json:"release,omitempty"`
+	Hot      *api.HotResponse     `protobuf:"bytes,17,opt,name=hot,proto3" json:"hot,omitempty"`
 	// For Chronicle: the commits, without their messages, which are complete up to timestamp.
 	Commits []*api.Commit `protobuf:"bytes,18,rep,name=commits,proto3" json:"commits,omitempty"`
 	// For Recall, one for each.
@@ -1585,7 +1693,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1705,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1718,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Response) GetRedirect() *Redirect {
@@ -1746,6 +1854,13 @@ func (x *Response) GetHolderAuthor() string {
 	return ""
 }
 
+func (x *Response) GetSearches() []*HeldSearch {
+	if x != nil {
+		return x.Searches
+	}
+	return nil
+}
+
 func (x *Response) GetHolders() []*api.Holder {
 	if x != nil {
 		return x.Holders
@@ -1824,7 +1939,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1951,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1964,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Room) GetFree() int64 {
@@ -1891,7 +2006,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2018,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2031,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Redirect) GetShards() []*statepb.Descriptor {
@@ -1941,7 +2056,7 @@ type Done struct {
 
 func (x *Done) Reset() {
 	*x = Done{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2068,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2081,7 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 type Founding struct {
@@ -1980,7 +2095,7 @@ type Founding struct {
 
 func (x *Founding) Reset() {
 	*x = Founding{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2107,7 @@ func (x *Founding) String() string {
 func (*Founding) ProtoMessage() {}
 
 func (x *Founding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2120,7 @@ func (x *Founding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founding.ProtoReflect.Descriptor instead.
 func (*Founding) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Founding) GetCluster() uint64 {
@@ -2038,7 +2153,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2165,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2178,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *JoinRequest) GetMember() *statepb.Member {
@@ -2086,7 +2201,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2213,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2226,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Identity) GetCluster() uint64 {
@@ -2165,7 +2280,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2292,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2305,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DescribeRequest) GetCluster() uint64 {
@@ -2301,7 +2416,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2428,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2441,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Description) GetMap() *statepb.Map {
@@ -2406,7 +2521,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2533,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2546,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaStatus) GetShard() *statepb.Descriptor {
@@ -2601,7 +2716,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x10.mews.v1.PatchesR\x05value:\x028\x01\".\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03hub\x18\x01 \x01(\x06R\x03hub\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xf4\x01\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xa7\x02\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x04R\x03age\x12\x12\n" +
@@ -2613,19 +2728,29 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\atrusted\x18\b \x01(\bR\atrusted\x12\x16\n" +
 	"\x06barred\x18\t \x01(\bR\x06barred\x12\x16\n" +
 	"\x06author\x18\n" +
-	" \x01(\tR\x06author\"\xa9\x01\n" +
+	" \x01(\tR\x06author\x121\n" +
+	"\bsearches\x18\v \x03(\v2\x15.mews.peer.HeldSearchR\bsearches\"v\n" +
+	"\n" +
+	"HeldSearch\x12\x14\n" +
+	"\x05topic\x18\x01 \x01(\x06R\x05topic\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12$\n" +
+	"\x05query\x18\x03 \x01(\v2\x0e.mews.v1.QueryR\x05query\x12\x18\n" +
+	"\alimited\x18\x04 \x01(\bR\alimited\"\xa9\x01\n" +
 	"\bBulletin\x12.\n" +
 	"\blandings\x18\x01 \x03(\v2\x12.mews.peer.LandingR\blandings\x12)\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x11.mews.peer.CursorR\x06cursor\x12\x10\n" +
 	"\x03gap\x18\x03 \x01(\bR\x03gap\x12\x18\n" +
 	"\aunknown\x18\x04 \x03(\fR\aunknown\x12\x16\n" +
-	"\x06barred\x18\x05 \x03(\fR\x06barred\"y\n" +
+	"\x06barred\x18\x05 \x03(\fR\x06barred\"\xd8\x01\n" +
 	"\x05Yield\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x04R\x03age\x12\x18\n" +
 	"\arenamed\x18\x03 \x03(\fR\arenamed\x12\x16\n" +
 	"\x06edited\x18\x04 \x03(\fR\x06edited\x12\x1a\n" +
-	"\bidentity\x18\x05 \x01(\tR\bidentity\"\xf4\x01\n" +
+	"\bidentity\x18\x05 \x01(\tR\bidentity\x12\x10\n" +
+	"\x03now\x18\x06 \x01(\x04R\x03now\x12-\n" +
+	"\x06alters\x18\a \x03(\v2\x15.mews.peer.HeldSearchR\x06alters\x12\x1c\n" +
+	"\tcontinues\x18\b \x01(\bR\tcontinues\"\xf4\x01\n" +
 	"\x04Loss\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\fR\x03txn\x12\x17\n" +
 	"\aopen_ms\x18\x02 \x01(\x04R\x06openMs\x12/\n" +
@@ -2634,7 +2759,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x06crawls\x18\x05 \x03(\v2\x1b.mews.peer.Loss.CrawlsEntryR\x06crawls\x1aI\n" +
 	"\vCrawlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12$\n" +
-	"\x05value\x18\x02 \x01(\v2\x0e.mews.v1.CrawlR\x05value:\x028\x01\"\xae\b\n" +
+	"\x05value\x18\x02 \x01(\v2\x0e.mews.v1.CrawlR\x05value:\x028\x01\"\xe1\b\n" +
 	"\bResponse\x12/\n" +
 	"\bredirect\x18\x01 \x01(\v2\x13.mews.peer.RedirectR\bredirect\x120\n" +
 	"\x05items\x18\x02 \x03(\v2\x1a.mews.v1.ListResponse.ItemR\x05items\x12\x12\n" +
@@ -2655,7 +2780,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x06holder\x18\x0f \x01(\fR\x06holder\x12\x12\n" +
 	"\x04held\x18\x10 \x01(\fR\x04held\x12'\n" +
 	"\x0fholder_identity\x18( \x01(\tR\x0eholderIdentity\x12#\n" +
-	"\rholder_author\x18+ \x01(\tR\fholderAuthor\x12)\n" +
+	"\rholder_author\x18+ \x01(\tR\fholderAuthor\x121\n" +
+	"\bsearches\x18S \x03(\v2\x15.mews.peer.HeldSearchR\bsearches\x12)\n" +
 	"\aholders\x18) \x03(\v2\x0f.mews.v1.HolderR\aholders\x122\n" +
 	"\arelease\x18* \x01(\v2\x18.mews.v1.ReleaseResponseR\arelease\x12&\n" +
 	"\x03hot\x18\x11 \x01(\v2\x14.mews.v1.HotResponseR\x03hot\x12)\n" +
@@ -2745,7 +2871,7 @@ func file_internal_service_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_service_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_service_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_service_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*Request)(nil),               // 0: mews.peer.Request
 	(*Get)(nil),                   // 1: mews.peer.Get
@@ -2761,128 +2887,133 @@ var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*Landing)(nil),               // 11: mews.peer.Landing
 	(*Cursor)(nil),                // 12: mews.peer.Cursor
 	(*Hold)(nil),                  // 13: mews.peer.Hold
-	(*Bulletin)(nil),              // 14: mews.peer.Bulletin
-	(*Yield)(nil),                 // 15: mews.peer.Yield
-	(*Loss)(nil),                  // 16: mews.peer.Loss
-	(*Response)(nil),              // 17: mews.peer.Response
-	(*Room)(nil),                  // 18: mews.peer.Room
-	(*Redirect)(nil),              // 19: mews.peer.Redirect
-	(*Done)(nil),                  // 20: mews.peer.Done
-	(*Founding)(nil),              // 21: mews.peer.Founding
-	(*JoinRequest)(nil),           // 22: mews.peer.JoinRequest
-	(*Identity)(nil),              // 23: mews.peer.Identity
-	(*DescribeRequest)(nil),       // 24: mews.peer.DescribeRequest
-	(*Description)(nil),           // 25: mews.peer.Description
-	(*ReplicaStatus)(nil),         // 26: mews.peer.ReplicaStatus
-	nil,                           // 27: mews.peer.Landing.PatchesEntry
-	nil,                           // 28: mews.peer.Loss.CrawlsEntry
-	(*statepb.Span)(nil),          // 29: mews.state.Span
-	(*api.GetChunkRequest)(nil),   // 30: mews.v1.GetChunkRequest
-	(*statepb.Command)(nil),       // 31: mews.state.Command
-	(*api.HotRequest)(nil),        // 32: mews.v1.HotRequest
-	(*api.ReleaseRequest)(nil),    // 33: mews.v1.ReleaseRequest
-	(*api.StatusRequest)(nil),     // 34: mews.v1.StatusRequest
-	(*statepb.Revocations)(nil),   // 35: mews.state.Revocations
-	(api.ListRequest_Detail)(0),   // 36: mews.v1.ListRequest.Detail
-	(*api.Query)(nil),             // 37: mews.v1.Query
-	(*statepb.Guard)(nil),         // 38: mews.state.Guard
-	(*statepb.Attempt)(nil),       // 39: mews.state.Attempt
-	(*api.Conflict)(nil),          // 40: mews.v1.Conflict
-	(*api.ListResponse_Item)(nil), // 41: mews.v1.ListResponse.Item
-	(*api.GetChunkResponse)(nil),  // 42: mews.v1.GetChunkResponse
-	(*statepb.Map)(nil),           // 43: mews.state.Map
-	(*statepb.Result)(nil),        // 44: mews.state.Result
-	(*api.Error)(nil),             // 45: mews.v1.Error
-	(*api.Holder)(nil),            // 46: mews.v1.Holder
-	(*api.ReleaseResponse)(nil),   // 47: mews.v1.ReleaseResponse
-	(*api.HotResponse)(nil),       // 48: mews.v1.HotResponse
-	(*api.Commit)(nil),            // 49: mews.v1.Commit
-	(*statepb.Outcome)(nil),       // 50: mews.state.Outcome
-	(*api.Match)(nil),             // 51: mews.v1.Match
-	(*statepb.Descriptor)(nil),    // 52: mews.state.Descriptor
-	(*statepb.Member)(nil),        // 53: mews.state.Member
-	(*api.NodeStatus)(nil),        // 54: mews.v1.NodeStatus
-	(*api.NodePulse)(nil),         // 55: mews.v1.NodePulse
-	(*api.CutLink)(nil),           // 56: mews.v1.CutLink
-	(*api.Patches)(nil),           // 57: mews.v1.Patches
-	(*api.Crawl)(nil),             // 58: mews.v1.Crawl
+	(*HeldSearch)(nil),            // 14: mews.peer.HeldSearch
+	(*Bulletin)(nil),              // 15: mews.peer.Bulletin
+	(*Yield)(nil),                 // 16: mews.peer.Yield
+	(*Loss)(nil),                  // 17: mews.peer.Loss
+	(*Response)(nil),              // 18: mews.peer.Response
+	(*Room)(nil),                  // 19: mews.peer.Room
+	(*Redirect)(nil),              // 20: mews.peer.Redirect
+	(*Done)(nil),                  // 21: mews.peer.Done
+	(*Founding)(nil),              // 22: mews.peer.Founding
+	(*JoinRequest)(nil),           // 23: mews.peer.JoinRequest
+	(*Identity)(nil),              // 24: mews.peer.Identity
+	(*DescribeRequest)(nil),       // 25: mews.peer.DescribeRequest
+	(*Description)(nil),           // 26: mews.peer.Description
+	(*ReplicaStatus)(nil),         // 27: mews.peer.ReplicaStatus
+	nil,                           // 28: mews.peer.Landing.PatchesEntry
+	nil,                           // 29: mews.peer.Loss.CrawlsEntry
+	(*statepb.Span)(nil),          // 30: mews.state.Span
+	(*api.GetChunkRequest)(nil),   // 31: mews.v1.GetChunkRequest
+	(*statepb.Command)(nil),       // 32: mews.state.Command
+	(*api.HotRequest)(nil),        // 33: mews.v1.HotRequest
+	(*api.ReleaseRequest)(nil),    // 34: mews.v1.ReleaseRequest
+	(*api.StatusRequest)(nil),     // 35: mews.v1.StatusRequest
+	(*statepb.Revocations)(nil),   // 36: mews.state.Revocations
+	(api.ListRequest_Detail)(0),   // 37: mews.v1.ListRequest.Detail
+	(*api.Query)(nil),             // 38: mews.v1.Query
+	(*statepb.Guard)(nil),         // 39: mews.state.Guard
+	(*statepb.Attempt)(nil),       // 40: mews.state.Attempt
+	(*api.Conflict)(nil),          // 41: mews.v1.Conflict
+	(*api.ListResponse_Item)(nil), // 42: mews.v1.ListResponse.Item
+	(*api.GetChunkResponse)(nil),  // 43: mews.v1.GetChunkResponse
+	(*statepb.Map)(nil),           // 44: mews.state.Map
+	(*statepb.Result)(nil),        // 45: mews.state.Result
+	(*api.Error)(nil),             // 46: mews.v1.Error
+	(*api.Holder)(nil),            // 47: mews.v1.Holder
+	(*api.ReleaseResponse)(nil),   // 48: mews.v1.ReleaseResponse
+	(*api.HotResponse)(nil),       // 49: mews.v1.HotResponse
+	(*api.Commit)(nil),            // 50: mews.v1.Commit
+	(*statepb.Outcome)(nil),       // 51: mews.state.Outcome
+	(*api.Match)(nil),             // 52: mews.v1.Match
+	(*statepb.Descriptor)(nil),    // 53: mews.state.Descriptor
+	(*statepb.Member)(nil),        // 54: mews.state.Member
+	(*api.NodeStatus)(nil),        // 55: mews.v1.NodeStatus
+	(*api.NodePulse)(nil),         // 56: mews.v1.NodePulse
+	(*api.CutLink)(nil),           // 57: mews.v1.CutLink
+	(*api.Patches)(nil),           // 58: mews.v1.Patches
+	(*api.Crawl)(nil),             // 59: mews.v1.Crawl
 }
 var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
-	29, // 0: mews.peer.Request.span:type_name -> mews.state.Span
+	30, // 0: mews.peer.Request.span:type_name -> mews.state.Span
 	1,  // 1: mews.peer.Request.get:type_name -> mews.peer.Get
 	2,  // 2: mews.peer.Request.scan:type_name -> mews.peer.Scan
 	4,  // 3: mews.peer.Request.validate:type_name -> mews.peer.Validate
-	30, // 4: mews.peer.Request.get_chunk:type_name -> mews.v1.GetChunkRequest
+	31, // 4: mews.peer.Request.get_chunk:type_name -> mews.v1.GetChunkRequest
 	7,  // 5: mews.peer.Request.census:type_name -> mews.peer.Census
 	5,  // 6: mews.peer.Request.chronicle:type_name -> mews.peer.Chronicle
 	6,  // 7: mews.peer.Request.recall:type_name -> mews.peer.Recall
 	3,  // 8: mews.peer.Request.search:type_name -> mews.peer.Search
-	31, // 9: mews.peer.Request.command:type_name -> mews.state.Command
+	32, // 9: mews.peer.Request.command:type_name -> mews.state.Command
 	8,  // 10: mews.peer.Request.split:type_name -> mews.peer.Split
 	9,  // 11: mews.peer.Request.move:type_name -> mews.peer.Move
 	10, // 12: mews.peer.Request.exchange:type_name -> mews.peer.Exchange
-	15, // 13: mews.peer.Request.yield:type_name -> mews.peer.Yield
-	16, // 14: mews.peer.Request.loss:type_name -> mews.peer.Loss
-	32, // 15: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
-	33, // 16: mews.peer.Request.release:type_name -> mews.v1.ReleaseRequest
-	34, // 17: mews.peer.Request.holders:type_name -> mews.v1.StatusRequest
-	35, // 18: mews.peer.Request.revoked:type_name -> mews.state.Revocations
-	36, // 19: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
-	36, // 20: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
-	37, // 21: mews.peer.Search.query:type_name -> mews.v1.Query
-	38, // 22: mews.peer.Validate.guards:type_name -> mews.state.Guard
-	39, // 23: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
+	16, // 13: mews.peer.Request.yield:type_name -> mews.peer.Yield
+	17, // 14: mews.peer.Request.loss:type_name -> mews.peer.Loss
+	33, // 15: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
+	34, // 16: mews.peer.Request.release:type_name -> mews.v1.ReleaseRequest
+	35, // 17: mews.peer.Request.holders:type_name -> mews.v1.StatusRequest
+	36, // 18: mews.peer.Request.revoked:type_name -> mews.state.Revocations
+	37, // 19: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
+	37, // 20: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
+	38, // 21: mews.peer.Search.query:type_name -> mews.v1.Query
+	39, // 22: mews.peer.Validate.guards:type_name -> mews.state.Guard
+	40, // 23: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
 	11, // 24: mews.peer.Exchange.landings:type_name -> mews.peer.Landing
 	13, // 25: mews.peer.Exchange.holds:type_name -> mews.peer.Hold
 	12, // 26: mews.peer.Exchange.cursor:type_name -> mews.peer.Cursor
-	27, // 27: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
-	11, // 28: mews.peer.Bulletin.landings:type_name -> mews.peer.Landing
-	12, // 29: mews.peer.Bulletin.cursor:type_name -> mews.peer.Cursor
-	40, // 30: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
-	28, // 31: mews.peer.Loss.crawls:type_name -> mews.peer.Loss.CrawlsEntry
-	19, // 32: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
-	41, // 33: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
-	40, // 34: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
-	42, // 35: mews.peer.Response.chunk:type_name -> mews.v1.GetChunkResponse
-	43, // 36: mews.peer.Response.map:type_name -> mews.state.Map
-	44, // 37: mews.peer.Response.result:type_name -> mews.state.Result
-	45, // 38: mews.peer.Response.misfits:type_name -> mews.v1.Error
-	14, // 39: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
-	46, // 40: mews.peer.Response.holders:type_name -> mews.v1.Holder
-	47, // 41: mews.peer.Response.release:type_name -> mews.v1.ReleaseResponse
-	48, // 42: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
-	49, // 43: mews.peer.Response.commits:type_name -> mews.v1.Commit
-	50, // 44: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
-	18, // 45: mews.peer.Response.room:type_name -> mews.peer.Room
-	51, // 46: mews.peer.Response.matches:type_name -> mews.v1.Match
-	35, // 47: mews.peer.Response.revoked:type_name -> mews.state.Revocations
-	52, // 48: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
-	43, // 49: mews.peer.Founding.map:type_name -> mews.state.Map
-	53, // 50: mews.peer.JoinRequest.member:type_name -> mews.state.Member
-	43, // 51: mews.peer.Identity.map:type_name -> mews.state.Map
-	43, // 52: mews.peer.Description.map:type_name -> mews.state.Map
-	54, // 53: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
-	26, // 54: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
-	55, // 55: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
-	56, // 56: mews.peer.Description.cut_links:type_name -> mews.v1.CutLink
-	52, // 57: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
-	57, // 58: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
-	58, // 59: mews.peer.Loss.CrawlsEntry.value:type_name -> mews.v1.Crawl
-	0,  // 60: mews.peer.Shards.Call:input_type -> mews.peer.Request
-	21, // 61: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
-	21, // 62: mews.peer.Members.Found:input_type -> mews.peer.Founding
-	22, // 63: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
-	24, // 64: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
-	17, // 65: mews.peer.Shards.Call:output_type -> mews.peer.Response
-	53, // 66: mews.peer.Members.Reserve:output_type -> mews.state.Member
-	20, // 67: mews.peer.Members.Found:output_type -> mews.peer.Done
-	23, // 68: mews.peer.Members.Join:output_type -> mews.peer.Identity
-	25, // 69: mews.peer.Members.Describe:output_type -> mews.peer.Description
-	65, // [65:70] is the sub-list for method output_type
-	60, // [60:65] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	28, // 27: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
+	14, // 28: mews.peer.Hold.searches:type_name -> mews.peer.HeldSearch
+	38, // 29: mews.peer.HeldSearch.query:type_name -> mews.v1.Query
+	11, // 30: mews.peer.Bulletin.landings:type_name -> mews.peer.Landing
+	12, // 31: mews.peer.Bulletin.cursor:type_name -> mews.peer.Cursor
+	14, // 32: mews.peer.Yield.alters:type_name -> mews.peer.HeldSearch
+	41, // 33: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
+	29, // 34: mews.peer.Loss.crawls:type_name -> mews.peer.Loss.CrawlsEntry
+	20, // 35: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
+	42, // 36: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
+	41, // 37: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
+	43, // 38: mews.peer.Response.chunk:type_name -> mews.v1.GetChunkResponse
+	44, // 39: mews.peer.Response.map:type_name -> mews.state.Map
+	45, // 40: mews.peer.Response.result:type_name -> mews.state.Result
+	46, // 41: mews.peer.Response.misfits:type_name -> mews.v1.Error
+	15, // 42: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
+	14, // 43: mews.peer.Response.searches:type_name -> mews.peer.HeldSearch
+	47, // 44: mews.peer.Response.holders:type_name -> mews.v1.Holder
+	48, // 45: mews.peer.Response.release:type_name -> mews.v1.ReleaseResponse
+	49, // 46: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
+	50, // 47: mews.peer.Response.commits:type_name -> mews.v1.Commit
+	51, // 48: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
+	19, // 49: mews.peer.Response.room:type_name -> mews.peer.Room
+	52, // 50: mews.peer.Response.matches:type_name -> mews.v1.Match
+	36, // 51: mews.peer.Response.revoked:type_name -> mews.state.Revocations
+	53, // 52: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
+	44, // 53: mews.peer.Founding.map:type_name -> mews.state.Map
+	54, // 54: mews.peer.JoinRequest.member:type_name -> mews.state.Member
+	44, // 55: mews.peer.Identity.map:type_name -> mews.state.Map
+	44, // 56: mews.peer.Description.map:type_name -> mews.state.Map
+	55, // 57: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
+	27, // 58: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
+	56, // 59: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
+	57, // 60: mews.peer.Description.cut_links:type_name -> mews.v1.CutLink
+	53, // 61: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
+	58, // 62: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
+	59, // 63: mews.peer.Loss.CrawlsEntry.value:type_name -> mews.v1.Crawl
+	0,  // 64: mews.peer.Shards.Call:input_type -> mews.peer.Request
+	22, // 65: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
+	22, // 66: mews.peer.Members.Found:input_type -> mews.peer.Founding
+	23, // 67: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
+	25, // 68: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
+	18, // 69: mews.peer.Shards.Call:output_type -> mews.peer.Response
+	54, // 70: mews.peer.Members.Reserve:output_type -> mews.state.Member
+	21, // 71: mews.peer.Members.Found:output_type -> mews.peer.Done
+	24, // 72: mews.peer.Members.Join:output_type -> mews.peer.Identity
+	26, // 73: mews.peer.Members.Describe:output_type -> mews.peer.Description
+	69, // [69:74] is the sub-list for method output_type
+	64, // [64:69] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_peerpb_peer_proto_init() }
@@ -2921,7 +3052,7 @@ func file_internal_service_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_peerpb_peer_proto_rawDesc), len(file_internal_service_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

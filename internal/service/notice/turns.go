@@ -1,0 +1,64 @@
+package notice
+
+import (
+	"slices"
+	"time"
+)
+
+// To hold a hot path for long would stop everyone. But a firm holder that has just read one gets a short turn at it,
+// which is enough for a task that reads it last. The path may well change between the read and the hold, so
+// a turn outlasts the transaction that was given it, and protects the task's next attempt too.
+const (
+	turnLength = 10 * time.Second
+	// Turns at one path begin only in a window of turnLength, which opens at most this often.
+	windowEvery = time.Minute
+	// A task can open windows this many times. After that it is plainly too slow for them.
+	mostTurns = 3
+	// A window has room for this many turns, and the hub for this many windows.
+	mostInWindow, mostWindows = 16, 4096
+)
+
+// A window is the turns at one topic.
+type window struct {
+	opened  time.Time
+	holders []*holder
+	began   []time.Time // each one's turn
+}
+
+// offerTurn gives a holder that has just taken t a turn at it, if it needs one and may have one.
+func (h *Hub) offerTurn(elder *holder, t topic, now time.Time) {
+	if elder.tentative || elder.unproven && !elder.trusted || !h.heat.hot(t) {
+		return
+	}
+	w := h.heat.windows[t]
+	if (w == nil && len(h.heat.windows) < mostWindows || w != nil && now.Sub(w.opened) >= windowEvery) && h.tasks.spendTurn(elder.age, now) {
+		if w = (&window{opened: now}); h.heat.windows == nil {
+			h.heat.windows = map[topic]*window{}
+		}
+		h.heat.windows[t] = w
+	}
+	if w != nil && now.Sub(w.opened) < turnLength && len(w.holders) < mostInWindow {
+		w.holders, w.began = append(w.holders, elder), append(w.began, now)
+	}
+}
+
+// hasTurn is false once the task has landed, or an admin has released it.
+func (h *Hub) hasTurn(elder *holder, t topic, now time.Time) bool {
+	w := h.heat.windows[t]
+	if w == nil {
+		return false
+	}
+	i := slices.Index(w.holders, elder)
+	task, _ := h.tasks.Get(elder.age)
+	return i >= 0 && now.Sub(w.began[i]) < turnLength && !task.landed && !h.reservations.barred.Contains(elder.txn) && !now.Before(elder.quota.barredUntil)
+}
+
+// spendTurn reports whether a task may open a window. Those that it opens close together count as one.
+func (ts tasks) spendTurn(age uint64, now time.Time) bool {
+	t, _ := ts.Get(age)
+	if now.Sub(t.turned) >= turnLength {
+		t.turns, t.turned = t.turns+1, now
+		ts.Add(age, t)
+	}
+	return t.turns <= mostTurns
+}
