@@ -283,7 +283,9 @@ func (h *Hub) waitAt(t topic, p workspace.Path, w writer, now time.Time) *holder
 	cost.holder, cost.holderTxn = elder.quota.identity, elder.txn.String()
 	if !h.heat.hot(t) && h.reservations.arrivals(t, now.Add(-crowdWithin)) > longestQueue {
 		h.heat.overrun(t, now)
-		return nil
+		if h.offerTurn(elder, t, now); !h.holdsAgainst(elder, t, w, now) { // it could not know that the path was hot
+			return nil
+		}
 	}
 	return elder
 }

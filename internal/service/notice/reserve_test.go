@@ -83,8 +83,12 @@ func TestAFirmHolderKeepsAFileThatManyWantOnlyNowAndThen(t *testing.T) {
 		for range longestQueue + 1 {
 			s.addWriter()
 		}
-		if s.pass(); s.pass() != 0 {
-			t.Errorf("a crowd is held up too")
+		seconds := 0
+		for s.pass() > 0 {
+			seconds++
+		}
+		if seconds != 10 {
+			t.Errorf("a crowd is held up for %d s, and not for one turn", seconds)
 		}
 	})
 }
