@@ -117,14 +117,22 @@ func (r *grepRequest) prepare() {
 // query is for a search from a place.
 func (r grepRequest) query(from place) (client.Query, error) {
 	var only, except []string
-	for _, glob := range r.Globs {
+	for i, glob := range r.Globs {
 		glob, excludes := strings.CutPrefix(glob, "!")
 		if name := strings.TrimSuffix(glob, "/"); !strings.Contains(name, "/") {
 			glob = "**/" + name
-		} else {
+		} else if from.mount != "" && strings.HasPrefix(glob, from.mount+"/") {
 			glob = from.glob(glob)
+		} else {
+			glob = from.glob(strings.TrimPrefix(glob, "/")) // which only anchors it
 		}
-		if excludes {
+		// As in ripgrep, the last pattern that matches a file decides, but a directory that is excluded is never entered.
+		overruled := excludes && slices.ContainsFunc(r.Globs[i:], func(later string) bool { return !strings.HasPrefix(later, "!") })
+		if overruled && len(only) > 0 {
+			return r.Query, usagef("give each -g with a ! before all of those without, or after all of them")
+		} else if overruled {
+			except = append(except, strings.TrimSuffix(strings.TrimSuffix(glob, "/**"), "/")+"/*/**")
+		} else if excludes {
 			except = append(except, strings.TrimSuffix(glob, "/**")+"/**")
 		} else {
 			only = append(only, glob)

@@ -43,6 +43,7 @@ func (a *attempt) serveGit(first workspace.TxnID) {
 	})
 	history := past.New(past.Source{
 		Client: a.conn, Top: a.git.Top, Cache: filepath.Join(home, "history"), Txn: a.git.Txn, Commits: a.git.Commits, Overlays: a.git.Overlays,
+		InIndex: a.git.InIndex,
 	})
 	a.git.Commit = history.Head
 	a.mount.Control.Failed = func(method string, err error) {

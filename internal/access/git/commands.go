@@ -92,7 +92,7 @@ func prepareStatus(s *session) error {
 }
 
 func prepareDiff(s *session) error {
-	if s.has("--no-index") {
+	if s.has("--no-index") || s.Name == "diff" && len(s.operands) == 2 && slices.ContainsFunc(s.from(0), s.isOutside) { // which git takes for the same
 		return errNoRepository
 	}
 	s.request.Shows = !s.has("--name-only", "--name-status", "--quiet")
@@ -143,13 +143,22 @@ func prepareShow(s *session) error {
 	}
 	for _, object := range s.from(0) {
 		if _, p, ok := strings.Cut(strings.TrimPrefix(object, ":0"), ":"); ok && strings.HasPrefix(p, ".") {
-			s.name(":(literal)"+p, ":(top,literal)"+p)
+			s.guess(p)
 		} else if ok {
 			s.name(":(top,literal)" + p)
 		}
 	}
 	s.request.Shows = true
 	return nil
+}
+
+// guess names a path that may be from the top, or from the working directory.
+func (s *session) guess(p string) {
+	named := len(s.request.Pathspecs)
+	s.name(":(top,literal)"+p, ":(literal)"+p)
+	for i := named; s.Prefix != "" && i < len(s.request.Pathspecs); i++ {
+		s.request.Pathspecs[i].Guessed = true
+	}
 }
 
 // prepareTag leaves listing to the history, since the only tags are imported ones.
@@ -242,7 +251,7 @@ func prepareApply(s *session) (err error) {
 		}
 		parts := strings.Split(name, "/")
 		if p := path.Join(root, path.Join(parts[min(max(n, 0), len(parts)-1):]...)); name != "/dev/null" {
-			s.name(":(top,literal)"+p, ":(literal)"+p)
+			s.guess(p)
 		}
 	}
 	return nil

@@ -23,6 +23,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -67,7 +68,20 @@ func run(words []string) error {
 		return err
 	}
 	_ = os.Chdir(start)
-	return syscall.Exec(git, append([]string{"git"}, words...), os.Environ())
+	return syscall.Exec(git, slices.Concat([]string{"git"}, bareGuard(), words), os.Environ())
+}
+
+// bareGuard is the option that keeps the real git from obeying a directory of the tree that looks like a repository.
+// The run's environment has that setting too, or else the user's own, but a program may have trimmed it.
+func bareGuard() []string {
+	const key = "safe.bareRepository"
+	count, _ := strconv.Atoi(strings.TrimSpace(os.Getenv("GIT_CONFIG_COUNT")))
+	for i := range min(count, len(os.Environ())) {
+		if strings.EqualFold(os.Getenv(fmt.Sprint("GIT_CONFIG_KEY_", i)), key) {
+			return nil
+		}
+	}
+	return []string{"-c", key + "=explicit"}
 }
 
 // invocation reads the options before the command's name, and finds the repository.

@@ -80,7 +80,7 @@ func (s *session) pattern() (_ search.Pattern, understood bool) {
 // warnOfLarge names the files that may match, but of which the miniature has only a stand-in.
 func (s *session) warnOfLarge(m *miniature) {
 	for p, f := range m.work {
-		if f.IsLarge() && !repo.IsStandIn(f) && slices.ContainsFunc(s.request.Pathspecs, func(spec repo.Pathspec) bool { return spec.Matcher()(p) }) {
+		if f.IsLarge() && !repo.IsStandIn(f) && s.selects(p) {
 			fmt.Fprintf(s.Stderr, "mews: git grep passes over %s, which is over %d MiB; use grep or rg for it\n", p, mini.MaxFile>>20)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -128,6 +129,14 @@ func fromTop(top, word string) (_ string, ok bool) {
 	return "", false
 }
 
+// isOutside reports whether a word is a path that leads out of the repository.
+func (s *session) isOutside(word string) bool {
+	if p, inside := fromTop(s.Top, word); inside {
+		return !filepath.IsLocal(p)
+	}
+	return filepath.IsAbs(word) || !filepath.IsLocal(filepath.Join(".", s.Prefix, word))
+}
+
 // readInputs returns the files that the operands name, or else the standard input, and makes git read them from that.
 func (s *session) readInputs() (all []byte, _ error) {
 	if len(s.operands) == 0 || s.operand(0) == "-" {
@@ -164,6 +173,8 @@ func (s *session) load() (*repo.Slice, error) {
 			break
 		} else if where := locate(slice, word); where != here && (s.Name == "diff" || s.Name == "rev-parse") {
 			return nil, errHistory
+		} else if where == nowhere && mayResolve.MatchString(word) { // git would find it in the miniature, which lacks its files
+			return nil, fmt.Errorf(`git %s cannot look at %s in a mews mount; name HEAD or one of the task's commits, and then "--" and the paths`, s.Name, word)
 		} else if where == inPast {
 			return nil, fmt.Errorf(`git %s cannot look at older commits in a mews mount; use "git diff REV", "git show REV:path" or "git log -S"`, s.Name)
 		}
@@ -171,10 +182,15 @@ func (s *session) load() (*repo.Slice, error) {
 	return slice, nil
 }
 
+var (
+	mayResolve = regexp.MustCompile(`[:@^~]|(^|/)(main|HEAD)$`)
+	inRevision = regexp.MustCompile(`^[^:*?[\\]+:`) // as in HEAD:app/[id]
+)
+
 func (s *session) isPath(word string) bool {
 	if s.extent == repo.Nothing {
 		return false
-	} else if spec, ok := s.pathspec(word); !ok || spec.Wildcard || strings.HasPrefix(word, ":") {
+	} else if spec, ok := s.pathspec(word); !ok || spec.Wildcard && !inRevision.MatchString(word) || strings.HasPrefix(word, ":") {
 		return true
 	}
 	_, err := os.Lstat(word)
@@ -207,8 +223,8 @@ func (s *session) answer() error {
 		return err
 	}
 	defer m.Remove()
-	if s.Name == "grep" {
-		s.warnOfLarge(m)
+	if err := s.checkPrintable(m); err != nil {
+		return err
 	}
 	if s.Name == "config" {
 		return s.configure(m)
@@ -224,6 +240,39 @@ func (s *session) answer() error {
 	}
 	out.flush(s, m)
 	return ran
+}
+
+// checkPrintable keeps git from printing as the repository's own what is true only of the miniature.
+func (s *session) checkPrintable(m *miniature) error {
+	switch {
+	case s.Name == "grep":
+		s.warnOfLarge(m)
+	case s.Name == "check-attr": // which converts nothing, and so may see the tree's own attributes
+		return m.Write("info/attributes", "")
+	case s.Name == "show" && !s.has("--binary"):
+		return m.CheckWhole(s.Command, s.from(0), false)
+	case s.has("--binary") || s.Name == "ls-files" && s.has("-s", "--stage", "--eol", "--format"):
+		index := m.slice.Base.With(m.slice.Index)
+		for _, files := range []mini.Files{m.slice.Base, m.slice.Head(), index, m.work} {
+			for p, f := range files {
+				isShown := s.Name == "ls-files" && index[p].Exists() || s.Name != "ls-files" && m.differsAnywhere(p, index)
+				if f.IsLarge() && !repo.IsStandIn(f) && isShown && s.selects(p) {
+					return mini.TooLarge(p)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// differsAnywhere reports whether a tracked file is not the same in the snapshot, HEAD, the index and the work tree.
+func (m *miniature) differsAnywhere(p string, index mini.Files) bool {
+	_, committed := m.slice.Head()[p]
+	return committed || !index[p].Equal(m.slice.Base[p]) || index[p].Exists() && !index[p].Equal(m.work[p])
+}
+
+func (s *session) selects(p string) bool {
+	return len(s.request.Pathspecs) == 0 || slices.ContainsFunc(s.request.Pathspecs, func(spec repo.Pathspec) bool { return spec.Matcher()(p) })
 }
 
 // change runs a command that may change something. It prints only once that has been carried back.

@@ -87,6 +87,7 @@ func contentHash(r io.Reader, size int64) (workspace.Hash, error) {
 type borrower struct {
 	ctx context.Context
 	dir string
+	env []string
 }
 
 func borrow(ctx context.Context, objects string, shallow []gitrepo.Hash) (borrower, error) {
@@ -94,7 +95,7 @@ func borrow(ctx context.Context, objects string, shallow []gitrepo.Hash) (borrow
 	if err != nil {
 		return borrower{}, err
 	}
-	b := borrower{ctx, dir}
+	b := borrower{ctx: ctx, dir: dir}
 	for name, text := range map[string]string{
 		"HEAD": "ref: refs/heads/main\n", "refs/tags/.keep": "", "objects/info/alternates": objects + "\n", "shallow": Lines(shallow),
 	} {
@@ -122,9 +123,9 @@ func (b borrower) run(input string, read func(io.Reader) error, args ...string) 
 	if err != nil {
 		return err
 	}
-	var complaint bytes.Buffer
+	var complaint firstBytes
 	cmd := exec.CommandContext(b.ctx, git, args...)
-	cmd.Env = []string{"GIT_DIR=" + b.dir, "GIT_CONFIG_NOSYSTEM=1"} // and no HOME, so no configuration of the user's
+	cmd.Env = append([]string{"GIT_DIR=" + b.dir, "GIT_CONFIG_NOSYSTEM=1"}, b.env...) // and no HOME, so no configuration of the user's
 	cmd.Dir, cmd.Stdin, cmd.Stderr = b.dir, strings.NewReader(input), &complaint
 	out, err := cmd.StdoutPipe()
 	if err != nil {
@@ -134,10 +135,19 @@ func (b borrower) run(input string, read func(io.Reader) error, args ...string) 
 	}
 	unread := read(out)
 	out.Close()
-	if err := cmd.Wait(); err != nil && (unread == nil || complaint.Len() > 0) {
-		return fmt.Errorf("git %s: %w: %s", args[0], err, bytes.TrimSpace(complaint.Bytes()))
+	if err := cmd.Wait(); err != nil && (unread == nil || len(complaint.kept) > 0) {
+		return fmt.Errorf("git %s: %w: %s", args[0], err, bytes.TrimSpace(complaint.kept))
 	}
 	return unread
+}
+
+// firstBytes keeps the start of what is written, since git may complain of each object in a forged pack.
+type firstBytes struct{ kept []byte }
+
+func (f *firstBytes) Write(p []byte) (int, error) {
+	const most = 1000
+	f.kept = append(f.kept, p[:min(len(p), most-len(f.kept))]...)
+	return len(p), nil
 }
 
 func (b borrower) output(input string, args ...string) (string, error) {

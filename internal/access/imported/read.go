@@ -2,6 +2,8 @@ package imported
 
 import (
 	"archive/zip"
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -10,13 +12,13 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"time"
 
-	"github.com/go-git/go-billy/v5/osfs"
 	"github.com/go-git/go-git/v5/plumbing"
-	"github.com/go-git/go-git/v5/plumbing/format/idxfile"
-	"github.com/go-git/go-git/v5/plumbing/format/packfile"
 	"github.com/go-git/go-git/v5/plumbing/object"
 	"github.com/gofrs/flock"
 
@@ -30,16 +32,42 @@ import (
 const (
 	// keptFor is how long a host keeps a history that nothing uses.
 	keptFor = 14 * 24 * time.Hour
-	// mostDecoded bounds the header and the listing, which a small archive could claim to be of any size.
-	mostDecoded = 1 << 30
+	// What is decoded in memory is bounded, since a small archive could claim to hold anything: see [Archive.mostDecoded].
+	mostHeader, mostListing, mostCommit, mostCommits = 64 << 20, 512 << 20, 16 << 20, 2 << 30
 )
 
 // An Archive is the file that holds a history.
 type Archive struct {
 	Header
-	hash workspace.Hash
-	size int64
-	zip  *zip.Reader
+	dir     workspace.Path
+	hash    workspace.Hash
+	size    int64
+	zip     *zip.Reader
+	commits sync.Map // that have been read, by hash
+}
+
+// A DamagedError says that the history in a directory is not one that an import made.
+type DamagedError struct {
+	Dir workspace.Path
+	Why error
+}
+
+func (e *DamagedError) Error() string {
+	return fmt.Sprintf("%s is not a history that mews import made (%v); import the repository again, or remove the file with mews rm",
+		workspace.OneLine(e.Dir.Join(workspace.HistoryName).String()), e.Why)
+}
+
+// Unwrap gives the error its kind.
+func (e *DamagedError) Unwrap() error { return workspace.Corrupt }
+
+// blame takes an error for damage, unless it comes from the cluster or from this machine.
+func (a *Archive) blame(ctx context.Context, err error) error {
+	_, isClusters := errors.AsType[*workspace.Error](err)
+	_, isLocal := errors.AsType[syscall.Errno](err)
+	if _, blamed := errors.AsType[*DamagedError](err); err == nil || blamed || isClusters || isLocal || ctx.Err() != nil || errors.Is(err, context.Canceled) {
+		return err
+	}
+	return &DamagedError{a.dir, err}
 }
 
 // Open opens the history that tx has in dir. It fetches only the header.
@@ -51,37 +79,76 @@ func Open(tx *client.Txn, dir workspace.Path) (*Archive, error) {
 	info, err := f.Stat()
 	content, isFile := f.(io.ReaderAt)
 	if err != nil || !isFile {
-		return nil, damaged(dir, errors.Join(err, workspace.IsDir))
+		return nil, &DamagedError{dir, errors.Join(err, workspace.IsDir)}
 	}
-	a := &Archive{size: info.Size()}
+	a := &Archive{dir: dir, size: info.Size()}
 	copy(a.hash[:], info.Sys().(*api.Entry).Hash)
+	var header []byte
 	if a.zip, err = zip.NewReader(content, info.Size()); err == nil {
-		err = a.decode(headerName, &a.Header)
+		header, err = a.member(headerName, mostHeader)
 	}
-	if _, isClusters := errors.AsType[*workspace.Error](err); err != nil && !isClusters {
-		return nil, damaged(dir, err)
+	if err == nil {
+		err = gob.NewDecoder(bytes.NewReader(header)).Decode(&a.Header)
 	}
 	maps.DeleteFunc(a.Tags, func(name string, _ gitrepo.Hash) bool { return plumbing.NewTagReferenceName(name).Validate() != nil })
-	return a, err
+	return a, a.blame(context.Background(), err)
 }
 
-func damaged(dir workspace.Path, why error) error {
-	return workspace.Errorf(workspace.Corrupt, "this is not a history that mews import made (%v); import the repository again, or remove the file with mews rm",
-		why).At(dir.Join(workspace.HistoryName))
-}
+// mostDecoded lowers a bound to what an archive of this size could honestly hold.
+func (a *Archive) mostDecoded(most int64) int64 { return min(most, 16<<20+100*a.size) }
 
-func (a *Archive) decode(name string, into any) error {
+func (a *Archive) member(name string, most int64) ([]byte, error) {
 	member, err := a.zip.Open(name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer member.Close()
-	return gob.NewDecoder(io.LimitReader(member, mostDecoded)).Decode(into)
+	if info, err := member.Stat(); err != nil || info.Size() < 0 || info.Size() > a.mostDecoded(most) {
+		return nil, errors.New("its " + name + " is too large")
+	}
+	return io.ReadAll(member) // which fails on a byte more than it has claimed
 }
 
-// Listing returns the entries of the commit that was imported, each directory before what is in it.
-func (a *Archive) Listing() (listing []Entry, err error) {
-	return listing, a.decode(listingName, &listing)
+// Listing returns the entries of the commit that was imported, each directory before what is in it. It leaves out any that the tree could not hold.
+func (a *Archive) Listing() (listing []Entry, _ error) {
+	const leastEntry = 50 // bytes, in its two hashes alone
+	encoded, err := a.member(listingName, mostListing)
+	if err == nil && claimedLength(encoded) > uint64(len(encoded)/leastEntry) {
+		err = errors.New("its listing claims more entries than it has room for")
+	} else if err == nil {
+		err = gob.NewDecoder(bytes.NewReader(encoded)).Decode(&listing)
+	}
+	return slices.DeleteFunc(listing, func(e Entry) bool {
+		p, err := workspace.ParsePath(string(a.dir.Join(e.Path)))
+		return e.Path != "" && (err != nil || p != a.dir.Join(e.Path) || p == a.dir)
+	}), a.blame(context.Background(), err)
+}
+
+// claimedLength is that of the slice in a gob, for which a decoder would make room. A gob is messages, each of a length
+// and a type, which is odd in those that define one. The first that is not has a zero, and then the slice's length.
+func claimedLength(encoded []byte) uint64 {
+	number := func(b []byte) (n uint64, rest []byte) {
+		if len(b) == 0 {
+			return 0, nil
+		} else if b[0] < 0x80 {
+			return uint64(b[0]), b[1:]
+		}
+		end := min(1+256-int(b[0]), len(b))
+		for _, digit := range b[1:end] {
+			n = n<<8 | uint64(digit)
+		}
+		return n, b[end:]
+	}
+	for len(encoded) > 0 {
+		length, message := number(encoded)
+		if kind, value := number(message); kind%2 == 0 {
+			_, value = number(value)
+			length, _ = number(value)
+			return length
+		}
+		encoded = message[min(length, uint64(len(message))):]
+	}
+	return 0
 }
 
 // Fetch sees to it that the cache has the parts up to last, and returns the directory of objects that holds them.
@@ -99,7 +166,7 @@ func (a *Archive) Fetch(ctx context.Context, cache string, last Part) (objects s
 		for _, extension := range packFiles {
 			name := part.String() + extension
 			if err := once(ctx, filepath.Join(objects, "pack", name), func(w io.Writer) error { return a.extract(name, w) }); err != nil {
-				return "", fmt.Errorf("fetch the imported history: %w", err)
+				return "", fmt.Errorf("fetch the imported history: %w", a.blame(ctx, err))
 			}
 		}
 	}
@@ -114,7 +181,7 @@ func (a *Archive) extract(name string, w io.Writer) error {
 	}
 	defer member.Close()
 	if info, err := member.Stat(); err != nil || info.Size() < 0 || info.Size() > a.size {
-		return errors.New(name + " is larger than the whole history; import the repository again")
+		return errors.New(name + " is larger than the whole history")
 	}
 	_, err = io.Copy(w, member)
 	return err
@@ -154,56 +221,67 @@ func sweep(cache string) {
 	}
 }
 
-// commits returns the index of the first part, and the directory that its pack is in.
-func (a *Archive) commits(ctx context.Context, cache string) (_ *idxfile.MemoryIndex, dir string, _ error) {
+// borrowCommits has the first part. Only the real git reads a pack, in a child, which a forged one can do no worse than end.
+func (a *Archive) borrowCommits(ctx context.Context, cache string) (borrower, error) {
 	objects, err := a.Fetch(ctx, cache, Commits)
 	if err != nil {
-		return nil, "", err
+		return borrower{}, err
 	}
-	dir = filepath.Join(objects, "pack")
-	f, err := os.Open(filepath.Join(dir, Commits.String()+".idx"))
-	if err != nil {
-		return nil, "", err
+	return a.borrow(ctx, objects)
+}
+
+func (a *Archive) borrow(ctx context.Context, objects string) (borrower, error) {
+	b, err := borrow(ctx, objects, a.Shallow)
+	b.env = []string{"GIT_ALLOC_LIMIT=128m"} // or git follows a ring of deltas until memory runs out
+	return b, err
+}
+
+func readCommit(r io.Reader, size int64) ([]byte, error) {
+	if size > mostCommit {
+		return nil, errors.New("a commit is too large")
 	}
-	defer f.Close()
-	index := idxfile.NewMemoryIndex()
-	return index, dir, idxfile.NewDecoder(f).Decode(index)
+	return io.ReadAll(io.LimitReader(r, size))
 }
 
 // Commit returns a commit, without its files or parents.
 func (a *Archive) Commit(ctx context.Context, cache string, h gitrepo.Hash) (mini.Commit, error) {
-	index, dir, err := a.commits(ctx, cache)
+	if c, ok := a.commits.Load(h); ok {
+		return c.(mini.Commit), nil
+	}
+	b, err := a.borrowCommits(ctx, cache)
 	if err != nil {
 		return mini.Commit{}, err
 	}
-	f, err := osfs.New(dir).Open(Commits.String() + ".pack")
-	if err != nil {
-		return mini.Commit{}, err
+	defer b.remove()
+	var c *object.Commit
+	err = b.each(h.String()+"\n", func(_ int, _ gitrepo.Hash, r io.Reader, size int64) error {
+		text, err := readCommit(r, size)
+		var encoded plumbing.MemoryObject
+		encoded.SetType(plumbing.CommitObject)
+		_, _ = encoded.Write(text) // memory does not fail
+		c = new(object.Commit)
+		return cmp.Or(err, c.Decode(&encoded))
+	})
+	if err == nil && c == nil && h != a.Tip {
+		return mini.Commit{}, plumbing.ErrObjectNotFound
+	} else if err != nil || c == nil {
+		return mini.Commit{}, a.blame(ctx, cmp.Or(err, errors.New("it lacks its last commit")))
 	}
-	defer f.Close()
-	var c object.Commit
-	encoded, err := packfile.NewPackfile(index, nil, f, 0).Get(h)
-	if err == nil {
-		err = c.Decode(encoded)
-	}
-	return mini.Commit{ID: h.String(), Author: mini.Signature(c.Author), Committer: mini.Signature(c.Committer), Message: c.Message}, err
+	commit := mini.Commit{ID: h.String(), Author: mini.Signature(c.Author), Committer: mini.Signature(c.Committer), Message: c.Message}
+	a.commits.Store(h, commit)
+	return commit, nil
 }
 
-// HasCommit reports whether the name of any commit or tag object starts with these digits.
+// HasCommit reports whether the name of any commit or tag object starts with these digits, of which there are at least four.
 func (a *Archive) HasCommit(ctx context.Context, cache, digits string) (bool, error) {
-	index, _, err := a.commits(ctx, cache)
+	b, err := a.borrowCommits(ctx, cache)
 	if err != nil {
 		return false, err
 	}
-	entries, err := index.Entries()
-	for err == nil {
-		var e *idxfile.Entry
-		if e, err = entries.Next(); err == nil && strings.HasPrefix(e.Hash.String(), digits) {
-			return true, nil
-		}
+	defer b.remove()
+	found, err := b.output("", "rev-parse", "--disambiguate="+digits)
+	if err == nil && found != "" {
+		found, err = b.output(found, "cat-file", "--batch-check=%(objecttype)")
 	}
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	return false, err
+	return strings.Contains(found, "commit\n") || strings.Contains(found, "tag\n"), a.blame(ctx, err)
 }

@@ -1,6 +1,7 @@
 package imported
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,10 @@ func (a *Archive) View(ctx context.Context, cache string, last Part, dir, top wo
 		r.below, last = string(top.Rebase(dir, workspace.Root)), max(last, Trees)
 	}
 	objects, err := a.Fetch(ctx, cache, last)
-	if err != nil || dir == top {
+	if err == nil {
+		_, err = a.Commit(ctx, cache, a.Tip) // to find damage here, and not in the caller's git
+	}
+	if r.most = a.mostDecoded(mostCommits); err != nil || dir == top {
 		return View{Tip: a.Tip, Objects: []string{objects}}, err
 	}
 	home := filepath.Join(objects, fmt.Sprintf("view-%.32s", workspace.HashOf([]byte(r.above+"\x00"+r.below))))
@@ -44,12 +48,12 @@ func (a *Archive) View(ctx context.Context, cache string, last Part, dir, top wo
 		return View{}, err
 	}
 	err = once(ctx, filepath.Join(home, "tip"), func(w io.Writer) (err error) {
-		if r.borrower, err = borrow(ctx, objects, a.Shallow); err != nil {
+		if r.borrower, err = a.borrow(ctx, objects); err != nil {
 			return err
 		}
 		defer r.remove()
 		if err := r.run(a.Tip); err != nil {
-			return err
+			return a.blame(ctx, err)
 		}
 		_, err = io.WriteString(w, r.standsFor[a.Tip].String())
 		return errors.Join(err, r.save(ctx, home))
@@ -69,6 +73,7 @@ type reroot struct {
 	borrower
 	above string // the path from the new top to the old, if that lies under it
 	below string // or the path from the old top to the new
+	most  int64  // bytes of commits
 
 	pack      *gitrepo.Pack
 	refs      strings.Builder
@@ -87,9 +92,9 @@ func (r *reroot) run(tip gitrepo.Hash) error {
 		}
 	}
 	return r.each(commits, func(_ int, h gitrepo.Hash, from io.Reader, size int64) error {
-		text, err := io.ReadAll(io.LimitReader(from, size))
-		if err != nil {
-			return err
+		text, err := readCommit(from, size)
+		if r.most -= size; err != nil || r.most < 0 {
+			return cmp.Or(err, errors.New("its commits are too large"))
 		}
 		return r.replace(h, string(text))
 	})
@@ -100,7 +105,7 @@ func (r *reroot) findSubtrees(commits []string) error {
 	if err != nil {
 		return err
 	} else if strings.Contains(r.below, "\n") {
-		return errors.New("git cannot be asked about a name with a line break; run from another directory")
+		return workspace.Errorf(workspace.Invalid, "git cannot be asked about a name with a line break; run from another directory")
 	}
 	suffix := ":" + r.below + "\n"
 	found, err := r.output(strings.Join(commits, suffix)+suffix, "cat-file", "--buffer", "--batch-check=%(objecttype) %(objectname)")

@@ -53,6 +53,9 @@ func (t *translation) member() (expr string, known bool) {
 		return t.refuse(), false
 	}
 	high, ok := t.character()
+	if t.ugrep && low <= '\n' { // the range may match across lines there
+		return t.refuse(), false
+	}
 	within := func(from, to rune) bool { return from <= low && low <= high && high <= to }
 	usual := within('0', '9') || t.plainLocale() && (within('a', 'z') || within('A', 'Z')) || !t.posix() && !t.folds && low <= high
 	return quoteMember(low) + "-" + quoteMember(high), known && ok && usual

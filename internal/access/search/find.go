@@ -216,7 +216,9 @@ func (e *evaluation) primary(word string, in set) (yes, no set) {
 		e.next()
 		return in, in
 	case "-size", "-perm", "-newer", "-newermt", "-mtime", "-mmin", "-ctime", "-cmin", "-lname", "-user", "-group":
-		e.next()
+		if e.next(); word == "-size" && len(e.args) > 0 && e.args[0] == "" { // GNU find has put a NUL in the place of the unit
+			e.next()
+		}
 		fallthrough
 	case "-executable", "-readable", "-writable", "-empty":
 		if e.stats = true; word == "-empty" && in.kinds&(1<<workspace.Dir) != 0 { // a view has directories that only look empty
@@ -236,7 +238,11 @@ func (e *evaluation) action(word string, in set) (yes, no set) {
 	case "-print", "-print0", "-quit":
 		return in, set{}
 	case "-printf":
-		e.stats = !namesFormat.MatchString(e.next()) || e.stats
+		format := e.next()
+		for len(e.args) > 0 && !strings.HasPrefix(e.args[0], "-") && !slices.Contains([]string{"(", ")", "!", ","}, e.args[0]) {
+			format += e.next() // GNU find has put a NUL where the format had \0
+		}
+		e.stats = !namesFormat.MatchString(format) || e.stats
 	case "-ls":
 		e.stats = true
 	case "-delete":

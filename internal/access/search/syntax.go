@@ -192,7 +192,9 @@ func (t *translation) group() (expr string, repeatable bool) {
 	if !t.posix() && t.take(groupName) == nil {
 		if flags := t.take(groupFlags); flags != nil {
 			t.setsCase = t.setsCase || strings.Contains(flags[1], "i")
-			if t.inexact = true; flags[2] == ")" {
+			if t.ugrep && strings.Contains(flags[1], "s") { // with which a dot matches across lines there
+				return t.refuse(), false
+			} else if t.inexact = true; flags[2] == ")" {
 				return "", false
 			}
 		} else {
@@ -215,6 +217,9 @@ var codedChar = regexp.MustCompile(`^\\(x[[:xdigit:]]{2}|x\{[[:xdigit:]]+\}|[pP]
 func (t *translation) escape() (expr string, repeatable, ok bool) {
 	perlish := !t.posix() || t.ugrep
 	if !t.posix() && t.take(codedChar) != nil {
+		if t.ugrep { // where it may be a line break
+			return t.refuse(), false, true
+		}
 		return t.widen("."), true, true
 	} else if len(t.rest) < 2 {
 		return t.refuse(), false, true

@@ -19,7 +19,7 @@ func (c *Caller) may(request any) error {
 	case *api.BeginRequest, *api.HotRequest, *api.KeepChunksRequest: // see censor
 		return nil
 	case *api.ReadRequest:
-		return c.check(r.Path, "read", c.read.reach)
+		return c.check(r.Path, "read", c.mayLookUp)
 	case *api.ListRequest:
 		return c.check(r.Path, "list", c.read.cover)
 	case *api.SearchRequest:
@@ -67,6 +67,14 @@ func (c *Caller) may(request any) error {
 	return c.MayAdminister()
 }
 
+func (c *Caller) mayLookUp(p workspace.Path) bool { return c.read.reach(p) || c.isRuledBy(p) }
+
+// isRuledBy reports whether p is an ignore file in a directory on the way to something that the caller may write.
+// A mount must read those, or it would commit the secrets and the products that they name.
+func (c *Caller) isRuledBy(p workspace.Path) bool {
+	return (p.Name() == ".gitignore" || p.Name() == ".mewsignore") && c.write.reach(p.Parent())
+}
+
 // MayAdminister fails unless the caller is an admin, or the cluster is open.
 func (c *Caller) MayAdminister() error {
 	if c != nil && !c.grant.Admin {
@@ -95,7 +103,7 @@ func (c *Caller) mayWork(reads []*api.Observation, changes []*api.Change) error 
 	for _, o := range reads {
 		allowed := c.read.cover
 		if o.GetHow() == api.Observation_READ || o.GetHow() == api.Observation_CONFLICT {
-			allowed = c.read.reach
+			allowed = c.mayLookUp
 		}
 		if err := c.check(o.GetPath(), "read", allowed); err != nil {
 			return err
@@ -154,7 +162,7 @@ func (c *Caller) censor(request any, run func(request any) (any, error)) (any, e
 	switch r := response.(type) {
 	case *api.ReadResponse:
 		if kind := r.Entry.GetKind(); kind != api.Kind_DIR && kind != api.Kind_NONE {
-			err = c.check(request.(*api.ReadRequest).Path, "read", c.read.cover)
+			err = c.check(request.(*api.ReadRequest).Path, "read", func(p workspace.Path) bool { return c.read.cover(p) || c.isRuledBy(p) })
 		}
 		r.Content = c.sealed(r.Content)
 	case *api.ListResponse:

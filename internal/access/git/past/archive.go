@@ -26,6 +26,8 @@ type archive struct {
 	dir workspace.Path
 	// at is the commit that wrote it. Those before it, in its directory, are the loading of its files or what that overwrote.
 	at workspace.Timestamp
+	// damage, once it has been found, has the history passed over. History.mu guards it.
+	damage error
 
 	mu      sync.Mutex
 	listing *listing // nil until it is needed
@@ -79,7 +81,10 @@ func (l *look) probe(dir workspace.Path) error {
 		return err
 	}
 	a, err := l.open(dir, workspace.Timestamp(info.Sys().(*api.Entry).Version))
-	if err != nil {
+	if _, damaged := errors.AsType[*imported.DamagedError](err); damaged {
+		l.warnings = append(l.warnings, err.Error())
+		return nil
+	} else if err != nil {
 		return err
 	}
 	l.archives = append(l.archives, a)
@@ -91,7 +96,7 @@ func (l *look) open(dir workspace.Path, version workspace.Timestamp) (*archive, 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if a := l.History.archives[dir]; a != nil && a.at == version {
-		return a, nil
+		return a, a.damage
 	}
 	opened, err := imported.Open(l.Client.At(context.WithoutCancel(l.ctx), l.snapshot), dir) // it outlasts the request
 	if err != nil {
@@ -100,6 +105,27 @@ func (l *look) open(dir workspace.Path, version workspace.Timestamp) (*archive, 
 	a := &archive{Archive: opened, dir: dir, at: version}
 	l.History.archives[dir] = a
 	return a, nil
+}
+
+// despiteDamage calls fn until it has met no damage that is new. Whoever may write a directory can
+// put anything under the history's name there, and that must not stop git for everybody else.
+func despiteDamage[T any](h *History, fn func() (T, error)) (T, error) {
+	for {
+		result, err := fn()
+		if damage, ok := errors.AsType[*imported.DamagedError](err); !ok || !h.noteDamage(damage) {
+			return result, err
+		}
+	}
+}
+
+func (h *History) noteDamage(damage *imported.DamagedError) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	a := h.archives[damage.Dir]
+	if a != nil {
+		a.damage = damage
+	}
+	return a != nil
 }
 
 // list returns the listing as it is seen from top, which must always be the same.

@@ -1,6 +1,7 @@
 package past
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -46,23 +47,28 @@ func (h *History) miniature(ctx context.Context, tx *client.Txn, q query) (minia
 			h.shown.Add(s.ID, s.at)
 		}
 	}
-	if b.out.Work, err = h.guides(tx); err != nil {
+	if b.out.Work, err = h.guides(ctx, tx); err != nil {
 		return miniature{}, err
 	}
-	b.out.Refs = b.refs.String()
+	b.out.Refs, b.out.Warnings, b.out.HasLarge = b.refs.String(), l.warnings, b.store.hasLarge
+	b.out.InIndex = len(q.Files) == 1 && h.InIndex(h.Top.Join(q.Files[0]))
 	b.out.Pack, b.out.Index, err = b.store.pack.Finish()
 	return b.out, err
 }
 
 // guides returns the files at the top that bear on how git prints the past. With no configuration, they can name no program.
-func (h *History) guides(tx *client.Txn) (mini.Files, error) {
+func (h *History) guides(ctx context.Context, tx *client.Txn) (mini.Files, error) {
 	files := mini.Files{}
 	for _, name := range []string{".gitattributes", ".mailmap"} {
 		e, content, err := tx.Content(string(h.Top.Join(name)))
 		if err != nil && !isAbsent(err) && !errors.Is(err, workspace.IsDir) {
 			return nil, err
-		} else if e.GetKind() == api.Kind_FILE && len(content.GetChunks()) == 0 {
-			files[name] = mini.File{Mode: modeOf(e), Data: content.GetData()}
+		} else if e.GetKind() == api.Kind_FILE && e.Size <= mini.MaxFile {
+			var data bytes.Buffer
+			if err := h.Client.Download(ctx, content, &data); err != nil {
+				return nil, err
+			}
+			files[name] = mini.File{Mode: modeOf(e), Data: data.Bytes()}
 		}
 	}
 	return files, nil

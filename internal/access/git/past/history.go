@@ -27,6 +27,8 @@ type Source struct {
 	Txn func(control.Caller) (*client.Txn, error)
 	// Commits returns the task's own, from the oldest. Their files may be left out.
 	Commits func() []mini.Commit
+	// InIndex reports whether the task has added a file to the index.
+	InIndex func(workspace.Path) bool
 	// Overlays returns them with their files, and the index, and the files of the work tree that git tracks.
 	Overlays func(context.Context) (commits []mini.Commit, index, work mini.Files, _ error)
 }
@@ -51,6 +53,10 @@ func New(s Source) *History {
 
 // Head returns the commit that a snapshot is at, without its files or parents. It ignores the task's own commits.
 func (h *History) Head(ctx context.Context, snapshot workspace.Timestamp) (mini.Commit, error) {
+	return despiteDamage(h, func() (mini.Commit, error) { return h.describeHead(ctx, snapshot) })
+}
+
+func (h *History) describeHead(ctx context.Context, snapshot workspace.Timestamp) (mini.Commit, error) {
 	l, err := h.look(ctx, snapshot)
 	if err != nil {
 		return mini.Commit{}, err
@@ -84,11 +90,11 @@ func (h *History) answer(ctx context.Context, from control.Caller, encoded []byt
 	var answer any
 	switch {
 	case r.Query != nil:
-		answer, err = h.miniature(ctx, tx.Proxy().Unrelied(), *r.Query)
+		answer, err = despiteDamage(h, func() (miniature, error) { return h.miniature(ctx, tx.Proxy().Unrelied(), *r.Query) })
 	case r.Rely != nil:
 		answer, err = h.rely(ctx, tx, r.Rely)
 	default:
-		answer, err = h.resolve(ctx, tx.Proxy().Unrelied(), r.Names)
+		answer, err = despiteDamage(h, func() (resolution, error) { return h.resolve(ctx, tx.Proxy().Unrelied(), r.Names) })
 	}
 	if err != nil {
 		return err
@@ -134,6 +140,7 @@ type look struct {
 	snapshot workspace.Timestamp
 	archives []*archive // that bear on the request, sorted by directory
 	probed   map[workspace.Path]bool
+	warnings []string // of the histories that were passed over
 }
 
 func (h *History) look(ctx context.Context, snapshot workspace.Timestamp) (*look, error) {

@@ -65,6 +65,7 @@ type resolution struct {
 	Base     point   // the commit that the snapshot is at, which the task's own are on top of
 	Points   []point // nowhere for a name that is not a revision
 	IsPath   []bool
+	Warnings []string
 }
 
 // everything is a depth that no history has.
@@ -100,6 +101,9 @@ type miniature struct {
 	Shallow     string
 	Abbrev      int        // how many digits a clone of the imported repository would show of a hash
 	Work        mini.Files // the files in a work tree by which git is guided
+	Warnings    []string
+	InIndex     bool // the task has added the query's one file
+	HasLarge    bool // it has a stand-in for a large file
 
 	// Boundary, if set, is the commit at which the miniature stops short. It is there only as a parent.
 	Boundary string

@@ -229,7 +229,9 @@ func TestNothingCommittedMakesGitRunAnything(t *testing.T) {
 		t.Error("git ran what the tree told it to")
 	}
 	land(t, c, "repo", "fourth", text(workspace.HistoryName, "not an archive"))
-	newTask(t, c, "repo").refuses("log", "import the repository again")
+	if out, said, status := newTask(t, c, "repo").run("", "log", "--format=%s"); status != 0 || !strings.HasPrefix(out, "third\n") || !strings.Contains(said, "import the repository again") {
+		t.Errorf("git log exited with %d, printed %q and said %q", status, out, said)
+	}
 }
 
 func TestASmallHistoryCannotFillTheDisk(t *testing.T) {

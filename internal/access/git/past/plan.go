@@ -17,6 +17,8 @@ type plan struct {
 	args      []string // the options, and the revisions as a miniature knows them
 	revisions []string // only those
 	paths     []string // the pathspecs
+	objects   []string // those of the revisions that name files
+	warnings  []string
 
 	commits  int      // how many operands name commits, and not files
 	positive bool     // some commit is to be shown, or walked back from
@@ -43,7 +45,7 @@ func (in *invocation) resolve(ask asker) (*plan, error) {
 	if err := ask(request{Names: names}, &r); err != nil {
 		return nil, err
 	}
-	p.query.Snapshot = r.Snapshot
+	p.query.Snapshot, p.warnings = r.Snapshot, r.Warnings
 	index, work := r.Points[0], r.Points[1]
 	points, isPath := r.Points[2:], r.IsPath[2:]
 	excluding := false
@@ -94,7 +96,9 @@ func (in *invocation) namesIn(operand string, mayBePath bool) (names []name) {
 func (p *plan) addOperand(operand string, points []point, exists, mayBePath, excluding bool) error {
 	if slices.ContainsFunc(points, func(p point) bool { return p.Layer == nowhere }) || mayBePath && len(p.paths) > 0 {
 		isPattern := strings.ContainsAny(operand, `*?[`) || strings.HasPrefix(operand, ":") && !strings.HasPrefix(operand, ":/") || operand == ":/"
-		if !mayBePath || !exists && !isPattern {
+		if p.Name == "rev-parse" && strings.HasPrefix(operand, ":") {
+			return fmt.Errorf(`git rev-parse %s is not supported in a mews mount; use "git ls-files -s PATH" or "git log --grep"`, operand)
+		} else if !mayBePath || !exists && !isPattern {
 			return p.unknown(operand)
 		}
 		p.paths = append(p.paths, operand)
@@ -114,6 +118,7 @@ func (p *plan) addOperand(operand string, points []point, exists, mayBePath, exc
 	p.addRevision(text.String())
 	switch last := p.query.Points[len(p.query.Points)-1]; {
 	case file != "":
+		p.objects = append(p.objects, text.String())
 		if p.query.Files = append(p.query.Files, file); last.Current {
 			p.shown = append(p.shown, file)
 		}
@@ -140,7 +145,7 @@ func (p *plan) unknown(operand string) error {
 	if p.Name == "diff" && !meantAsRevision.MatchString(operand) { // it is more likely a path, so git's own words are the help
 		hint = "Use '--' to separate paths from revisions, like this:\n'git <command> [<revision>...] -- [<file>...]'"
 	}
-	return fmt.Errorf("ambiguous argument '%s': unknown revision or path not in the working tree.\n%s", operand, hint)
+	return fmt.Errorf("ambiguous argument '%s': unknown revision or path not in the working tree.\n%s", operand, strings.Join(append([]string{hint}, p.warnings...), "\n"))
 }
 
 var meantAsRevision = regexp.MustCompile(`[~^@]|^(origin/|master$|[0-9a-f]{7,40}$)`)

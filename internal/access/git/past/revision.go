@@ -80,6 +80,7 @@ func (h *History) resolve(ctx context.Context, tx *client.Txn, names []name) (re
 		p.Current = p.Layer == own || p.Layer != nowhere && strings.HasPrefix(r.base.Text, p.Text)
 		answer.Points, answer.IsPath = append(answer.Points, p), append(answer.IsPath, isPath)
 	}
+	answer.Warnings = l.warnings
 	return answer, nil
 }
 

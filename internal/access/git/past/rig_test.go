@@ -207,6 +207,7 @@ func newTask(t testing.TB, c *client.Client, top workspace.Path, opts ...client.
 		Client: c, Top: top, Cache: t.TempDir(),
 		Txn:     func(control.Caller) (*client.Txn, error) { return k.tx, nil },
 		Commits: func() []mini.Commit { return k.local },
+		InIndex: func(p workspace.Path) bool { return k.index[k.nameOf(p)].Exists() },
 		Overlays: func(context.Context) ([]mini.Commit, mini.Files, mini.Files, error) {
 			return k.local, k.index, k.work, nil
 		},

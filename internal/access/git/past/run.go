@@ -53,7 +53,7 @@ func run(c mini.Command, send func(request []byte, reply io.Writer) error) error
 	if err != nil {
 		return err
 	}
-	r := runner{ask: ask, relied: map[string]bool{}}
+	r := runner{ask: ask, relied: map[string]bool{}, warned: map[string]bool{}}
 	const attempts = 10
 	for range attempts {
 		if r.plan, err = in.resolve(ask); err == nil {
@@ -74,6 +74,7 @@ type runner struct {
 	*plan
 	ask    asker
 	relied map[string]bool // and so the same in every later snapshot
+	warned map[string]bool
 
 	repo      *mini.Repo
 	miniature miniature // that is in it
@@ -212,10 +213,26 @@ func (r *runner) within(fn func() error) (err error) {
 	defer r.repo.Remove()
 	if err := r.miniature.install(r.repo); err != nil {
 		return err
-	} else if err := r.setWorkTree(); err != nil {
+	} else if err := cmp.Or(r.setWorkTree(), r.checkLarge()); err != nil {
 		return err
 	}
+	for _, warning := range slices.Concat(r.warnings, r.miniature.Warnings) {
+		if !r.warned[warning] {
+			r.warned[warning] = true
+			fmt.Fprintln(r.Stderr, "mews: git passes over a history:", warning)
+		}
+	}
 	return fn()
+}
+
+// checkLarge keeps git from printing the stand-in for a large file as its content.
+func (r *runner) checkLarge() error {
+	if !r.miniature.HasLarge {
+		return nil
+	} else if r.hasAny("--binary") {
+		return mini.TooLarge("one of those files")
+	}
+	return r.repo.CheckWhole(r.Command, r.objects, true)
 }
 
 func (m miniature) install(repo *mini.Repo) error {
@@ -251,7 +268,7 @@ func (r *runner) setWorkTree() error {
 	} else if data, err := os.ReadFile(filepath.Join(r.Top, name)); err == nil {
 		files[name] = mini.File{Mode: filemode.Regular, Data: data}
 	} // or git will say that it is missing
-	if err := r.repo.SetWorkTree(files); err != nil {
+	if err := r.repo.SetWorkTree(files); err != nil || !r.miniature.InIndex { // git then takes it only if HEAD has it
 		return err
 	}
 	return r.repo.SetIndex(files)

@@ -44,8 +44,9 @@ type store struct {
 	detail   imported.Part
 	listings []*listing // that the trees start from; a later one is laid over an earlier
 
-	mu   sync.Mutex
-	pack *gitrepo.Pack
+	mu       sync.Mutex
+	pack     *gitrepo.Pack
+	hasLarge bool
 }
 
 // A want is a version to be fetched.
@@ -138,6 +139,7 @@ func (s *store) add(f mini.File) version {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.hasLarge = s.hasLarge || f.IsLarge()
 	return version{mode: f.Mode, object: s.pack.Add(plumbing.BlobObject, f.Data)}
 }
 
@@ -153,7 +155,7 @@ func (s *store) addNames(names []string, at workspace.Timestamp, now versions) e
 		if err != nil {
 			return err
 		} else if files[name].GetSize() > mini.MaxFile {
-			return fmt.Errorf("%s is over %d MiB, which is too large for git here; read it with mews cat --at", name, mini.MaxFile>>20)
+			return mini.TooLarge(name)
 		}
 		for under, e := range files {
 			if _, ok := now[under]; !ok {

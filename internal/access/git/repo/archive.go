@@ -37,6 +37,7 @@ func (r *Repo) Unlanded(ctx context.Context) (held, dropped string, _ error) {
 	if err != nil {
 		return "", "", err
 	}
+	work := r.workTree(ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var lines []string
@@ -46,7 +47,7 @@ func (r *Repo) Unlanded(ctx context.Context) (held, dropped string, _ error) {
 	if len(s.Stranded) > 0 {
 		lines = append(lines, "  staged or committed, but not in the work tree: "+some(s.Stranded))
 	}
-	lost, err := r.archive(&r.state, r.workTree(ctx))
+	lost, err := r.archive(&r.state, work)
 	if len(lost) > 0 {
 		dropped = "  earlier versions that were dropped, or that another commit made out of date: " + some(lost)
 	}

@@ -107,16 +107,19 @@ func (r *Repo) forgetRecommitted() {
 }
 
 // workTree returns a function that reads files of the work tree, and relies on nothing. One that cannot be read counts as absent, so more is kept.
+// It must be called without r.mu, since the mount holds its own locks when it asks what is in the index.
 func (r *Repo) workTree(ctx context.Context) func([]string) mini.Files {
-	return func(paths []string) mini.Files {
-		files := mini.Files{}
-		if len(paths) == 0 {
-			return files
-		} else if tx, err := r.Txn(control.Caller{}); err == nil {
-			_ = tree{ctx, r.Client, tx.Proxy().Unrelied(), r.Top}.readAll(paths, files)
-		}
-		return files
+	tx, err := r.Txn(control.Caller{})
+	if err != nil {
+		return func([]string) mini.Files { return nil }
 	}
+	return tree{ctx, r.Client, tx, r.Top}.peek
+}
+
+func (t tree) peek(paths []string) mini.Files {
+	files := mini.Files{}
+	_ = t.through(t.tx.Proxy().Unrelied()).readAll(paths, files)
+	return files
 }
 
 // recall returns the dropped commit or stash whose ID starts with some digits, unless the state has that again. It needs r.mu held.

@@ -13,6 +13,7 @@ type Pathspec struct {
 	Wildcard bool
 	AnyCase  bool
 	ByName   bool // each of its parts matches one name, as in :(glob)a*/b*
+	Guessed  bool // it is one of two paths that a word may mean
 }
 
 // ParsePathspec reads one as it is written in the directory prefix: see gitglossary(7).

@@ -233,7 +233,7 @@ func (r *Repo) cut(t tree, req Request, chosen selection) (s *Slice, err error) 
 	r.state.Note(s.Base, work)
 	s.State, s.Recalled, s.Author, s.Unignored = r.state.clone(), recalled, r.Author, chosen.unignored
 	if r.unarchived {
-		_, err = r.archive(&r.state, r.workTree(t.ctx))
+		_, err = r.archive(&r.state, t.peek)
 	}
 	return s, err
 }
@@ -242,9 +242,10 @@ func (r *Repo) save(ctx context.Context, s State) error {
 	if err := s.check(); err != nil {
 		return err
 	}
+	work := r.workTree(ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	work, before := r.workTree(ctx), r.dropped
+	before := r.dropped
 	r.noteDropped(&s, work)
 	if _, err := r.archive(&s, work); err != nil {
 		r.dropped = before

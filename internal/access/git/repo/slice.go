@@ -123,7 +123,15 @@ func (t tree) choose(r Request) (s selection, err error) {
 	for _, spec := range slices.Concat(r.Pathspecs, r.Beside) {
 		err = cmp.Or(err, t.lookUp(spec, &s))
 	}
+	specs := slices.Clone(r.Pathspecs)
 	for _, spec := range r.Pathspecs {
+		if spec.Wildcard && slices.Contains(s.dirs, spec.Path) { // git also takes app/[id] as it is spelled
+			specs = append(specs, Pathspec{Path: spec.Path})
+		} else if !spec.Wildcard && !spec.Guessed {
+			err = cmp.Or(err, t.checkAllowed(spec.Path))
+		}
+	}
+	for _, spec := range specs {
 		switch {
 		case err != nil || r.Extent == Named || !spec.Wildcard && !slices.Contains(s.dirs, spec.Path):
 		case r.Search != nil:
@@ -162,6 +170,14 @@ func (t tree) lookUp(spec Pathspec, s *selection) error {
 		s.dirs = append(s.dirs, p)
 	}
 	return err
+}
+
+// checkAllowed fails for a path that the token may not read. Only the files that git looks for by itself may pass for absent.
+func (t tree) checkAllowed(p string) error {
+	if _, err := t.tx.Proxy().Unrelied().Lstat(t.name(p)); errors.Is(err, workspace.Denied) {
+		return err
+	}
+	return nil
 }
 
 // cut takes the slice from one snapshot and one set of changes. It relies on nothing.
@@ -203,13 +219,16 @@ func rulesFor(paths []string) (files []string) {
 	return files
 }
 
+// longestWitness leaves room in a path of this machine for the miniature's own directory.
+const longestWitness = 3 << 10
+
 // addWitnesses adds one unchanged file from each directory of the slice, and for each pathspec. Without it git would take
 // a directory for untracked, or remove it along with its last changed file, or say that a pathspec matches nothing.
 func (t tree) addWitnesses(r Request, paths []string, s *Slice) error {
 	witnesses := mini.Files{}
 	find := func(spec Pathspec) (found string, f mini.File, err error) {
 		err = t.walk(spec, func(p string, kind workspace.Kind) bool {
-			if _, ok := s.Base[p]; !ok {
+			if _, ok := s.Base[p]; !ok && len(p) <= longestWitness {
 				found, f = p, standIn(kind)
 			}
 			return found == ""

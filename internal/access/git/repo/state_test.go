@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -8,12 +9,16 @@ import (
 
 	"github.com/go-git/go-git/v5/plumbing/filemode"
 
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/control"
 	"github.com/kestrel-works/mews/internal/access/git/mini"
 )
 
+func noTxn(control.Caller) (*client.Txn, error) { return nil, errors.ErrUnsupported }
+
 // A caller in a sandbox can send any state, and a git that is outside it will then lay that out on disk.
 func TestAStateCannotLeadOutOfAMiniature(t *testing.T) {
-	r, id := New(Options{Archive: filepath.Join(t.TempDir(), "archive")}), strings.Repeat("a", 40)
+	r, id := New(Options{Txn: noTxn, Archive: filepath.Join(t.TempDir(), "archive")}), strings.Repeat("a", 40)
 	for _, p := range []string{"../x", "/x", "a/../../x", ".git/config", "a/.GIT/hooks/x", "", "fine"} {
 		files := mini.Files{p: StandIn}
 		for _, s := range []State{
@@ -32,7 +37,7 @@ func TestAStateCannotLeadOutOfAMiniature(t *testing.T) {
 }
 
 func TestTheArchiveIsOnDiskBeforeTheStateIsSaved(t *testing.T) {
-	r, files := New(Options{Archive: filepath.Join(t.TempDir(), "unlanded", "archive")}), mini.Files{"f": {Mode: filemode.Regular, Data: []byte("mine")}}
+	r, files := New(Options{Txn: noTxn, Archive: filepath.Join(t.TempDir(), "unlanded", "archive")}), mini.Files{"f": {Mode: filemode.Regular, Data: []byte("mine")}}
 	var synced []string
 	realSync := syncPath
 	syncPath = func(name string) error { synced = append(synced, name); return realSync(name) }

@@ -1,0 +1,92 @@
+package past
+
+import (
+	"archive/zip"
+	"bytes"
+	"compress/zlib"
+	"crypto/sha1"
+	"encoding/binary"
+	"encoding/gob"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/go-git/go-git/v5/plumbing"
+
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// ringOfDeltas returns a pack, and its index, whose one object is a delta on itself.
+func ringOfDeltas(id plumbing.Hash) (pack, index []byte) {
+	sealed := func(parts ...[]byte) []byte {
+		sum := sha1.Sum(slices.Concat(parts...))
+		return append(slices.Concat(parts...), sum[:]...)
+	}
+	var delta bytes.Buffer
+	z := zlib.NewWriter(&delta)
+	_, _ = z.Write([]byte{1, 1, 1, 'x'})
+	_ = z.Close()
+	const refDeltaOfFourBytes = 7<<4 | 4
+	pack = sealed([]byte("PACK\x00\x00\x00\x02\x00\x00\x00\x01"), []byte{refDeltaOfFourBytes}, id[:], delta.Bytes())
+	var counts []byte
+	for first := range 256 {
+		counts = binary.BigEndian.AppendUint32(counts, uint32(min(1, max(0, first+1-int(id[0])))))
+	}
+	return pack, sealed([]byte("\xfftOc\x00\x00\x00\x02"), counts, id[:], []byte{0, 0, 0, 0, 0, 0, 0, 12}, pack[len(pack)-sha1.Size:])
+}
+
+// emptyEntries is a listing in which each entry takes one byte.
+func emptyEntries(t *testing.T, n int) []byte {
+	var encoded bytes.Buffer
+	must(t, gob.NewEncoder(&encoded).Encode(make([]struct{ Path string }, n)))
+	return encoded.Bytes()
+}
+
+func TestAForgedHistoryIsPassedOver(t *testing.T) {
+	t.Parallel()
+	_, c, source := start(t, nodetest.Options{})
+	tx, err := c.Begin(t.Context())
+	must(t, err)
+	genuine, err := tx.ReadFile("repo/" + workspace.HistoryName)
+	must(t, err)
+	members, err := zip.NewReader(bytes.NewReader(genuine), int64(len(genuine)))
+	must(t, err)
+	pack, index := ringOfDeltas(plumbing.NewHash(source.sh("git rev-parse HEAD")))
+	for name, forged := range map[workspace.Path]map[string][]byte{
+		"ring": {"commits.pack": pack, "commits.idx": index}, "entries": {"listing": emptyEntries(t, 1<<20)}, "long": {"listing": make([]byte, 32<<20)},
+		"header": {"header": []byte("junk")}, "commits": {"commits.pack": []byte("junk")}, "index": {"commits.idx": bytes.Repeat([]byte{0xff}, 2000)},
+	} {
+		var archive strings.Builder
+		w := zip.NewWriter(&archive)
+		for _, f := range members.File {
+			if data, ok := forged[f.Name]; !ok {
+				must(t, w.Copy(f))
+			} else if member, err := w.Create(f.Name); err == nil {
+				_, _ = io.Copy(member, bytes.NewReader(data))
+			}
+		}
+		must(t, w.Close())
+		importTo(t, c, source, name+"/in")
+		land(t, c, name+"/in", "forge", text(workspace.HistoryName, archive.String()))
+		top := name
+		if name == "ring" { // where HEAD is the imported commit
+			top += "/in"
+		}
+		k := newTask(t, c, top)
+		if _, err := k.Head(t.Context(), k.tx.Snapshot()); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		if out, said, status := k.run("", "log", "--stat"); status != 0 || !strings.Contains(out, "lib/a") || strings.Count(said, "import the repository again") != 1 {
+			t.Errorf("%s: git log exited with %d, printed %q and said %q", name, status, out, said)
+		}
+	}
+}
+
+func TestALargeMailmapIsRead(t *testing.T) {
+	t.Parallel()
+	_, c, _ := start(t, nodetest.Options{})
+	land(t, c, "repo", "third", text(".mailmap", strings.Repeat("# padding\n", workspace.MaxInlineBytes/5)+"Tess <t@t>\n"))
+	newTask(t, c, "repo").expect("log -1 --format=%aN HEAD~", "Tess")
+}
