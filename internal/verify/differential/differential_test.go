@@ -51,6 +51,8 @@ type trial struct {
 	gitDir string
 	began  time.Time
 
+	playRound func(*round, context.Context) error
+
 	counting sync.Mutex
 	tally    tally
 	reported time.Time
@@ -62,8 +64,17 @@ type tally struct {
 }
 
 func TestProgramsDoTheSameInAMountAsInADirectory(t *testing.T) {
+	tr := &trial{t: t, playRound: (*round).play}
+	tr.start()
+	if n := tr.tally; !t.Failed() && (n.Committed < n.Programs/5 || min(n.Unchanged, n.LandedOnRerun, n.Conflicts) == 0) {
+		t.Error("that proves too little: a fifth must commit, and some must change nothing, land on a rerun, and conflict")
+	}
+}
+
+// start plays all the rounds, on a cluster of their own.
+func (tr *trial) start() {
+	t := tr.t
 	nodetest.NeedFUSE(t)
-	tr := &trial{t: t}
 	opts := local.Options{Binary: binary, Dir: clusterDir(t), Nodes: 3, Settings: &api.Settings{RetentionMs: 15 * 60_000}}
 	for i := range *trees { // so that commits span shards
 		opts.Cuts = append(opts.Cuts, fmt.Sprintf("tree%d/%s/d", i, workDir))
@@ -82,10 +93,7 @@ func TestProgramsDoTheSameInAMountAsInADirectory(t *testing.T) {
 		defer cluster.Close()
 		tr.play(t.Context(), cluster.Addrs())
 	}
-	n := tr.tally
-	if t.Logf("%+v", n); !t.Failed() && (n.Committed < n.Programs/5 || min(n.Unchanged, n.LandedOnRerun, n.Conflicts) == 0) {
-		t.Error("that proves too little: a fifth must commit, and some must change nothing, land on a rerun, and conflict")
-	}
+	t.Logf("%+v", tr.tally)
 }
 
 // clusterDir is kept if the test fails, for the nodes' logs.
@@ -123,7 +131,7 @@ func (tr *trial) play(ctx context.Context, addrs []string) {
 			for number := int(played.Add(1)); tr.wants(number); number = int(played.Add(1)) {
 				r := &round{trial: tr, number: number, dir: fmt.Sprint("tree", i), started: make(chan struct{}, 1)}
 				r.scratch = filepath.Join(scratch, fmt.Sprint("round", number))
-				if err := errors.Join(os.Mkdir(r.scratch, 0o755), r.play(ctx), os.RemoveAll(r.scratch)); err != nil {
+				if err := errors.Join(os.Mkdir(r.scratch, 0o755), tr.playRound(r, ctx), os.RemoveAll(r.scratch)); err != nil {
 					tr.t.Errorf("round %d: %v", number, err)
 					return
 				}

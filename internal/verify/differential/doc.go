@@ -14,4 +14,5 @@
 //	check_test.go      compares the two
 //	layer_test.go      runs programs in turn, with hard links, and with the ignored files of the one before
 //	inplace_test.go    keeps one mount through retries, commits and runs of --verify, beside a background scan
+//	interrupted_test.go commits or kills at any moment, leaves jobs, and has commands share a file with other writers
 package differential

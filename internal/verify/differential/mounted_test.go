@@ -61,13 +61,7 @@ func (r *round) run(ctx context.Context, p *program) (*run, error) {
 		err = r.mewsRun(ctx, u, scratch)
 	}
 	if err == nil && u.exit == exitUnknown {
-		err = persist(ctx, func() error {
-			out, err := r.command(ctx, binary, "outcome", "--json", u.verdict.Txn).Output()
-			if json.Unmarshal(out, &u.verdict) == nil && u.verdict.Outcome != "unknown" {
-				return nil
-			}
-			return fmt.Errorf("mews outcome printed %q: %w", out, err)
-		})
+		err = r.askOutcome(ctx, u)
 	}
 	if err == nil {
 		u.ended, err = r.now(ctx)
@@ -76,6 +70,16 @@ func (r *round) run(ctx context.Context, p *program) (*run, error) {
 		return nil, fmt.Errorf("%w\n%s", err, u.describe())
 	}
 	return u, nil
+}
+
+func (r *round) askOutcome(ctx context.Context, u *run) error {
+	return persist(ctx, func() error {
+		out, err := r.command(ctx, binary, "outcome", "--json", u.verdict.Txn).Output()
+		if json.Unmarshal(out, &u.verdict) == nil && u.verdict.Outcome != "unknown" {
+			return nil
+		}
+		return fmt.Errorf("mews outcome printed %q: %w", out, err)
+	})
 }
 
 func (p *program) runFlags(dir string) []string {
