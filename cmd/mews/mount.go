@@ -168,7 +168,10 @@ func (a *app) keepMounted(ctx context.Context, tx *client.Txn, dir string, f mou
 		case <-tick:
 		}
 	}
-	return errors.Join(err, m.Close(), m.Txn().Close())
+	if err = errors.Join(err, m.Close()); m.Ended() && endedByCommand(m.Txn()) == nil {
+		m.Landed()
+	}
+	return errors.Join(err, m.Txn().Close())
 }
 
 // mountPoint makes dir if it is missing, and clears away a mount whose process has died.

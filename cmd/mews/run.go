@@ -166,7 +166,7 @@ func (a *attempt) run(ctx context.Context) error {
 	if err = cmp.Or(in.failure(), err); finishes && err == nil && unlanded == nil {
 		unlanded = a.task.Finish(ctx)
 	}
-	if exit, _ := errors.AsType[passedExit](err); exit > 128 || ctx.Err() != nil { // a signal cut it short
+	if exit, _ := errors.AsType[passedExit](err); exit > 128 || exit == exitOfTimeout || ctx.Err() != nil { // a signal cut it short
 		m.AbandonLocal()
 	}
 	a.berth.noteLeft(a.leftRunning())
@@ -175,6 +175,8 @@ func (a *attempt) run(ctx context.Context) error {
 	a.shelve()
 	if err = a.end(ctx, finishes, err, unlanded); err != nil && a.landed.At != 0 {
 		a.notef("mews: committed %s at %d, but nothing after that", a.landed.Txn, a.landed.At)
+	} else if err == nil {
+		m.Landed()
 	}
 	return err
 }

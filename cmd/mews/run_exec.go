@@ -24,6 +24,9 @@ type passedExit int
 
 func (passedExit) Error() string { return "the command failed" }
 
+// exitOfTimeout is how timeout(1) says that it has sent its command a signal.
+const exitOfTimeout passedExit = 124
+
 // environment is that of the programs in a run.
 func (r *runner) environment(tx *client.Txn, b *berth) []string {
 	env := append(os.Environ(), "MEWS_TXN="+tx.ID().String(), "MEWS_ROOT="+b.tree(), "MEWS_ADDR="+r.addr, "MEWS_AUTHOR="+r.who(),

@@ -3,6 +3,7 @@
 // A layer is a directory that holds an index, and batches of files that never change:
 //
 //	index        every entry, with its attributes and the name of its content
+//	unlanded     if the work of the mount that saved it has not landed
 //	1207/...     the files that one mount wrote: its scratch directory, renamed
 //	4410/...
 //
@@ -42,6 +43,8 @@ type Entry struct {
 	Target  string // of a link
 	Trusted bool   // a program made the link, so it may lead out of the tree
 
+	Sources []workspace.Path // of a file: those of the tree that it was compiled from, as far as is known
+
 	Children []Entry
 }
 
@@ -66,7 +69,9 @@ func Open(dir string, snapshot workspace.Timestamp) *Layer {
 	if dir == "" || l.read() != nil || l.Boot != bootID() {
 		l.index = index{Boot: bootID(), Times: &Times{}}
 	}
-	l.Times.open(snapshot)
+	if l.Times.open(snapshot); len(l.Entries) > 0 && l.unlanded() {
+		l.Times.renew(snapshot)
+	}
 	return l
 }
 
@@ -87,7 +92,7 @@ func (l *Layer) read() error {
 // Path is where an entry's content is. It must not be written.
 func (l *Layer) Path(content string) string { return filepath.Join(l.dir, content) }
 
-// Save makes the layer hold just these entries, and takes over the scratch directory.
+// Save makes the layer hold just these entries, and takes over the scratch directory. See [Layer.Landed] for what must follow.
 func (l *Layer) Save(entries []Entry, serial uint64, scratch string) error {
 	if len(entries) == 0 {
 		return Remove(l.dir)
@@ -102,6 +107,9 @@ func (l *Layer) Save(entries []Entry, serial uint64, scratch string) error {
 	}
 	if err == nil {
 		err = os.WriteFile(l.Path("size"), strconv.AppendInt(nil, size, 10), 0o600)
+	}
+	if err == nil {
+		err = os.WriteFile(l.Path(unlandedFile), nil, 0o600)
 	}
 	if err == nil {
 		err = l.write()

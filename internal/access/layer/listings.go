@@ -15,7 +15,7 @@ import (
 // that its product holds a source which is no more, and a broken tree would pass its tests.
 type Listing struct {
 	Names []uint64  // hashed and sorted
-	Time  time.Time // when they were last found to differ
+	Time  time.Time // when they were first shown, or last found to differ
 }
 
 func hashed(names []string) []uint64 {
@@ -40,7 +40,7 @@ func (t *Times) Listed(dir workspace.Path, names []string) {
 	defer t.mu.Unlock()
 	l, before := t.Listings[dir]
 	if shown = union(l.Names, shown); !before {
-		t.compared[dir] = true
+		t.compared[dir], l.Time = true, time.Now()
 	} else if len(shown) > len(l.Names) {
 		l.Time = time.Now()
 	}
@@ -61,27 +61,26 @@ func (t *Times) ToCompare(dir workspace.Path) (dirs []workspace.Path) {
 	}
 }
 
-// Compare is told all the names that dir has now, and reports whether it has lost one that was listed.
-func (t *Times) Compare(dir workspace.Path, names []string) (lost bool) {
+// Compare is told all the names that dir has now.
+func (t *Times) Compare(dir workspace.Path, names []string) {
 	present := hashed(names)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if was, listed := t.Listings[dir]; listed && !slices.Equal(was.Names, present) {
 		t.Listings[dir] = Listing{present, time.Now()}
-		if lost = len(union(was.Names, present)) > len(present); lost {
+		if lost := len(union(was.Names, present)) > len(present); lost {
 			t.Edits[dir] = Edit{}
 		}
 	}
 	t.compared[dir] = true
-	return lost
 }
 
-// OfDir returns the time for a directory, or zero if its names have never been seen to change. Until they are compared, they may have.
+// OfDir returns the time for a directory. One whose names have not been recorded and compared looks new, since they may have changed.
 func (t *Times) OfDir(dir workspace.Path) time.Time {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l, listed := t.Listings[dir]
-	if listed && !t.compared[dir] {
+	if !listed || !t.compared[dir] || l.Time.IsZero() {
 		return time.Now()
 	}
 	return l.Time

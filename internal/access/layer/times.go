@@ -19,6 +19,7 @@ import (
 type Times struct {
 	// Files that were committed up to Base keep the time of their commit, since every product came later.
 	Base      workspace.Timestamp
+	Renewal   Renewal // if set, it gives those files later times
 	Checkouts []Checkout
 	Edits     map[workspace.Path]Edit
 	Listings  map[workspace.Path]Listing
@@ -73,6 +74,14 @@ func (t *Times) open(snapshot workspace.Timestamp) {
 	t.notBefore, t.touched = t.Latest.Truncate(time.Second).Add(time.Second), map[workspace.Path]bool{}
 }
 
+// renew follows open, and has the tree look as if it had just been checked out.
+func (t *Times) renew(snapshot workspace.Timestamp) {
+	t.Base, t.Renewal, t.Checkouts = snapshot, Renewal{t.now()}, nil
+	clear(t.Edits)
+	clear(t.Listings)
+	time.Sleep(time.Until(t.Renewal.End()))
+}
+
 // now may wait for up to a second after the layer is opened. A time in the future would instead make products look stale.
 func (t *Times) now() time.Time {
 	time.Sleep(min(time.Until(t.notBefore), time.Second))
@@ -101,7 +110,9 @@ func (t *Times) Of(p workspace.Path, hash []byte, version, snapshot workspace.Ti
 }
 
 func (t *Times) checkedOut(version, snapshot workspace.Timestamp) time.Time {
-	if version <= t.Base {
+	if version <= t.Base && !t.Renewal.Start.IsZero() {
+		return t.Renewal.Of(version.Time())
+	} else if version <= t.Base {
 		return version.Time()
 	}
 	i := slices.IndexFunc(t.Checkouts, func(c Checkout) bool { return c.Snapshot >= version })
@@ -119,6 +130,13 @@ func (t *Times) replaced(p workspace.Path) time.Time {
 		t.Edits[p] = e
 	}
 	return e.Time
+}
+
+// Shown is told of a time that the mount has given a file by itself.
+func (t *Times) Shown(at time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.shown(at)
 }
 
 func (t *Times) shown(at time.Time) {

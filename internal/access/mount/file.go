@@ -42,6 +42,7 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 	defer n.mu.Unlock()
 	first := !n.opened
 	h.covered = !h.writes() && v.covers(n.path())
+	n.noteOpened(v, h)
 	if err := cmp.Or(n.checkCurrent(), n.credit(v, h)); err != nil {
 		return nil, 0, n.errno(err)
 	}
@@ -238,6 +239,9 @@ func (n *node) Read(_ context.Context, _ fs.FileHandle, dest []byte, off int64) 
 }
 
 func (n *node) Write(ctx context.Context, fh fs.FileHandle, data []byte, off int64) (uint32, syscall.Errno) {
+	if !fh.(*handle).wrote.Swap(true) {
+		n.noteSources(callerOf(ctx), true)
+	}
 	fenced := n.m.checkOpenFence(ctx)
 	defer n.m.admit()()
 	defer n.lock()()

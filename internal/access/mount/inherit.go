@@ -32,7 +32,7 @@ func (m *Mount) openLayer() {
 		}
 	}
 	m.compareNames(workspace.Root)
-	m.root.mtime = m.timeOfDir(workspace.Root)
+	m.root.mtime = m.layer.Times.OfDir(workspace.Root)
 }
 
 // changedBy is for a change that was not made through the mount. A directory that is made has no files to outdate.
@@ -74,7 +74,7 @@ func (n *node) revive(ctx context.Context, name string) error {
 		}
 	}
 	local, err := n.keepsLocal(name, e.Mode&syscall.S_IFMT)
-	if local {
+	if local && !n.m.rebuild.lacks(e.Sources) {
 		n.adopt(ctx, n.m.nodeOf(ctx, e))
 	} else if err == nil {
 		n.mu.Lock()
@@ -105,7 +105,7 @@ func (n *node) reviveAll(ctx context.Context) error {
 func (m *Mount) nodeOf(ctx context.Context, e *layer.Entry) *node {
 	n := &node{
 		m: m, name: e.Name, ino: e.Ino, local: true, inherited: true, known: true, mode: e.Mode, size: e.Size,
-		mtime: time.Unix(0, e.ModTime), lasting: e.Content, target: e.Target, madeHere: e.Trusted,
+		mtime: time.Unix(0, e.ModTime), lasting: e.Content, target: e.Target, madeHere: e.Trusted, sources: e.Sources,
 	}
 	if e.Links < 2 {
 		return n

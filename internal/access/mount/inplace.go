@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
@@ -49,6 +48,7 @@ func (m *Mount) retry(finished bool) error {
 	next, err := m.tx.Proxy().Retry(finished)
 	if err == nil {
 		m.tx = next
+		m.undone = m.undone || slices.ContainsFunc(next.Changes(), func(c client.Change) bool { return c.SetAside })
 	}
 	return err
 }
@@ -122,12 +122,10 @@ func (m *Mount) carryOn() {
 // Until then, only the programs that start from now on may write.
 func (m *Mount) Provisionally() error {
 	to := endOfTick()
-	var renewed []outdated
-	defer func() { m.tellKernel(renewed) }()
 	return m.alone(func() error {
 		m.fenceForVerify(to)
 		err := m.applyNewRules() // first, or what it stages would be taken back with the rest
-		m.provisional, renewed = m.tx.Proxy().Mark(), m.root.renew(time.Now(), false)
+		m.provisional = m.tx.Proxy().Mark()
 		return err
 	})
 }
@@ -143,7 +141,9 @@ func (m *Mount) TakeBack() error { return m.alone(m.takeBack) }
 func (m *Mount) takeBack() error {
 	var err error
 	if m.provisional != nil {
+		before := m.tx.Changes()
 		err = m.tx.Proxy().TakeBack(m.provisional)
+		m.undone = m.undone || !slices.Equal(before, m.tx.Changes())
 	}
 	if err == nil {
 		m.endProvisional()

@@ -31,6 +31,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -94,11 +95,15 @@ type Mount struct {
 	changing sync.RWMutex
 	// names is held for reading by every request that uses a node's path, and for writing by those that change one.
 	names sync.RWMutex
-	// names guards these four.
+	// names guards these.
 	tx          *client.Txn
 	provisional *client.Mark
-	closed      bool  // and takes no more changes
-	passedOver  *node // an inherited entry that is no longer ignored
+	closed      bool     // and takes no more changes
+	passedOver  *node    // an inherited entry that is no longer ignored
+	undone      bool     // some work has been taken back or set aside, and a local file may say that it was done
+	saved       bool     // the layer has been
+	rebuild     *rebuild // while the work is being verified
+	lastRenewal time.Time
 
 	viewers   viewers
 	calls     calls
@@ -107,6 +112,7 @@ type Mount struct {
 	tentative tentativeReads
 	ignores   ignores
 	links     linkTexts
+	opened    openedFiles
 	serial    atomic.Uint64
 	touched   atomic.Bool
 	abandoned atomic.Bool

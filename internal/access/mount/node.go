@@ -60,6 +60,8 @@ type node struct {
 	hash  []byte // nil after an append
 	// checkedOut is the time that it was given when it was read from the transaction.
 	checkedOut time.Time
+	// When a program last chose its time, and last renamed it.
+	timeSet, moved time.Time
 
 	// Of a link.
 	target       string        // once read
@@ -68,6 +70,8 @@ type node struct {
 	maker        atomic.Uint32 // the thread that made it
 
 	// Of a file.
+	readBy    int // the process that last opened it to read: see sources.go
+	sources   []workspace.Path
 	opens     int
 	opened    bool        // ever, so that the kernel may have some of its content
 	source    io.ReaderAt // while it is open and has no copy
@@ -108,7 +112,7 @@ var _ interface {
 	fs.NodeStatfser
 } = (*node)(nil)
 
-// The tree has no time for a directory.
+// dirTime is shown where nothing may rest on a time.
 var dirTime = time.Date(2001, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // forever is how long the kernel may cache what has been recorded.
@@ -161,7 +165,7 @@ func (n *node) learn(p workspace.Path, e *api.Entry) {
 		n.mode = mode
 	}
 	if e.Kind == api.Kind_DIR {
-		n.mtime = n.m.timeOfDir(p)
+		n.mtime = n.m.layer.Times.OfDir(p)
 	} else if e.Version != 0 || n.mtime.IsZero() {
 		if n.checkedOut = n.m.layer.Times.Of(p, e.Hash, workspace.Timestamp(e.Version), n.m.tx.Snapshot()); n.checkedOut.After(n.mtime) {
 			n.mtime = n.checkedOut
@@ -195,11 +199,11 @@ func (n *node) fill(a *fuse.Attr) {
 	if n.mode&syscall.S_IFMT == syscall.S_IFDIR {
 		a.Size = 4096 // as on most disks: with none, "test -s" would be false
 	}
-	atime := n.atime
+	atime, mtime := n.atime, n.shownTime()
 	if atime.IsZero() {
-		atime = n.mtime
+		atime = mtime
 	}
-	a.SetTimes(&atime, &n.mtime, &n.mtime)
+	a.SetTimes(&atime, &mtime, &mtime)
 }
 
 func (n *node) Getattr(ctx context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
@@ -246,7 +250,7 @@ func (n *node) Setattr(ctx context.Context, _ fs.FileHandle, in *fuse.SetAttrIn,
 		err = n.release()
 	}
 	if mtime, ok := in.GetMTime(); ok {
-		n.mtime, n.inherited = mtime, false
+		n.mtime, n.timeSet, n.inherited = mtime, time.Now(), false
 	}
 	if atime, ok := in.GetATime(); ok {
 		n.atime = atime

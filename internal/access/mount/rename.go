@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
 
@@ -113,6 +114,7 @@ func (n *node) Rename(ctx context.Context, name string, newParent fs.InodeEmbedd
 	if flags&^noReplace != 0 {
 		return syscall.EINVAL
 	}
+	defer func() { newParent.(*node).noteRenamed(callerOf(ctx), newName) }() // once no lock is held
 	fenced := n.m.checkFence(ctx)
 	defer n.m.admit()()
 	n.m.names.Lock()
@@ -209,6 +211,7 @@ func (n *node) reparent(dir *node, name string) {
 	}
 	n.parent, n.name, n.listing, n.inherited, dir.children[name] = dir, name, nil, false, n
 	n.noteRules()
+	n.file().moved = time.Now()
 	if delete(dir.saved, name); n.kind() == syscall.S_IFDIR && n.tracked() {
 		n.m.layer.Times.Changed(n.path()) // its files have no record of their times at this path
 	}

@@ -3,7 +3,9 @@ package mount
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"syscall"
+	"time"
 
 	"github.com/kestrel-works/mews/internal/access/layer"
 	"github.com/kestrel-works/mews/workspace"
@@ -35,6 +37,19 @@ func (m *Mount) saveLayer(unfinished []*node) {
 	m.layer.Times.Close(s.files, m.tx.Snapshot())
 	if err := m.layer.Save(entries, m.serial.Add(2), m.Scratch); err != nil {
 		m.Warn(fmt.Errorf("the ignored files could not be kept for the next task: %w", err))
+		return
+	}
+	if m.saved = true; len(m.tx.Changes()) == 0 && !m.undone {
+		m.layer.Landed()
+	}
+}
+
+// Landed is for a mount that has closed, and whose work is now in the tree. Without it, the next task takes every product for stale.
+func (m *Mount) Landed() {
+	m.names.RLock()
+	defer m.names.RUnlock()
+	if m.saved && !m.undone {
+		m.layer.Landed()
 	}
 }
 
@@ -97,6 +112,7 @@ func (s survey) appendUnseen(entries []layer.Entry, e layer.Entry) []layer.Entry
 // entry describes n, but for its name and its children. A pipe does not last, and nor does a file that may be half written.
 func (s survey) entry(n *node) (_ layer.Entry, lasts bool) {
 	e := layer.Entry{Ino: n.ino, Links: n.links, Mode: n.mode, Size: n.size, ModTime: n.mtime.UnixNano(), Content: n.lasting, Target: n.target, Trusted: n.trusted()}
+	e.Sources = n.sources
 	if n.copied {
 		e.Content = filepath.Base(n.scratchPath())
 	}
@@ -110,6 +126,9 @@ func (s survey) entry(n *node) (_ layer.Entry, lasts bool) {
 func (s survey) noteTime(name *node) {
 	n := name.file()
 	f := layer.File{ModTime: n.mtime, Edited: name.linkTo != nil || !n.mtime.Equal(n.checkedOut)}
+	if f.Edited { // which is no older than the edit, whatever time cp -p or mv has brought along
+		f.ModTime = slices.MaxFunc([]time.Time{n.mtime, n.timeSet, n.moved}, time.Time.Compare)
+	}
 	if n.known {
 		f.Hash = n.hash
 	}

@@ -34,7 +34,7 @@ func (m *Mount) sketchOf(v *viewer, p workspace.Path) workspace.Kind {
 func (n *node) sketch(ctx context.Context, name string, kind workspace.Kind) *node {
 	child := &node{m: n.m, name: name, ino: n.inoOf(name), committed: true, known: true, mode: typeOf(kind) | 0o644, mtime: dirTime}
 	if child.unreliedAt.Store(sketched); kind == workspace.Dir {
-		child.mtime = n.m.timeOfDir(n.path().Join(name))
+		child.mtime = n.m.layer.Times.OfDir(n.path().Join(name))
 		child.mode, child.fingerprint = child.mode|0o111, fingerprintOf(&api.Entry{Kind: api.Kind_DIR})
 	}
 	return n.adopt(ctx, child)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,6 +28,7 @@ type handle struct {
 	children    []string     // that the opener had then, or nil if that is not known
 	shared      bool         // another process has had the descriptor
 	provisional *client.Mark // of the verification that it came in, if any
+	wrote       atomic.Bool
 }
 
 func (h *handle) writes() bool   { return h.flags&syscall.O_ACCMODE != syscall.O_RDONLY }

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -189,18 +190,29 @@ func setsAside(tx *client.Txn) bool {
 func (t *Task) verify(ctx context.Context) error {
 	if t.Verify == "" || t.isVerified() {
 		return nil
-	} else if err := t.mount.Provisionally(); err != nil {
-		return errors.Join(err, t.mount.TakeBack())
 	}
+	for range mostRounds {
+		if err := t.mount.Provisionally(); err != nil {
+			return errors.Join(err, t.mount.TakeBack())
+		}
+		var failure error
+		held, err := t.mount.Rebuilding(func() { failure = t.runVerify(ctx) })
+		if err = cmp.Or(failure, err); err == nil && held {
+			return nil
+		} else if err = errors.Join(err, t.mount.TakeBack()); err != nil {
+			return err
+		}
+	}
+	return workspace.Errorf(workspace.Conflicted, "nothing was committed: others removed sources during each of %d verifications", mostRounds)
+}
+
+func (t *Task) runVerify(ctx context.Context) error {
 	t.mount.Running(t.verifier())
 	output, ok, err := t.Run(ctx, t.Verify)
 	if t.mount.Running(""); err == nil && !ok {
 		err = &VerifyError{t.Verify, output}
 	}
-	if err != nil {
-		return errors.Join(err, t.mount.TakeBack())
-	}
-	return nil
+	return err
 }
 
 func (t *Task) commit(ctx context.Context) error {

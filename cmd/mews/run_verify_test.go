@@ -1,0 +1,190 @@
+package main
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
+)
+
+// In this project, each d/NAME.c is copied to d/NAME.o, and all.o is made of those. It is broken if all.o lacks "good".
+const (
+	project   = `echo good > d/x.c; echo other > d/y.c; printf '%%.o: %%.c\n\tcp $< $@\n.DEFAULT_GOAL = all.o\n' > Makefile; `
+	byPattern = project + `printf 'all.o: $(patsubst %%.c,%%.o,$(wildcard d/*.c))\n\tcat $^ > $@\n' >> Makefile; `
+	byName    = project + `printf 'all.o: d/x.o d/y.o\n\tcat $^ > $@\n' >> Makefile; `
+	makeCheck = "make && grep -q good all.o"
+	// python leaves its compiled files beside the sources, whatever this machine's settings.
+	python = "env -u PYTHONDONTWRITEBYTECODE -u PYTHONPYCACHEPREFIX python3 -S "
+)
+
+// A verifyCase is a task that breaks the tree, in a way that the products of the runs before it would hide.
+type verifyCase struct {
+	before          layerCase
+	script, command string
+}
+
+var builtByPattern, builtByName = layerCase{{script: byPattern + "make"}}, layerCase{{script: byName + "make"}}
+
+var brokenTrees = map[string]verifyCase{
+	"a source is made, built and removed": {layerCase{{script: byPattern + "rm d/x.c"}}, "echo good > d/z.c; make; rm d/z.c", makeCheck},
+	"a command removes one":               {builtByPattern, "cat d/y.c; mews rm $D/d/x.c", makeCheck},
+	"another agent does":                  {builtByPattern, "cat d/y.c; theirs 'rm d/x.c'; mews advance", makeCheck},
+	"its object is named":                 {builtByName, "rm d/x.c", makeCheck},
+	"and was built by this task":          {layerCase{{script: byName}}, "make; rm d/x.c", makeCheck},
+	"and an earlier task removed it":      {append(builtByName, runCase{script: "theirs 'rm d/x.c'"}), ":", makeCheck},
+	"and another removes it meanwhile": {
+		builtByName, ":", `! mkdir $T/once || MEWS_TXN= mews rm $D/d/x.c; mews advance; ` + makeCheck,
+	},
+	"and its object came through a pipe": {
+		layerCase{{script: byName + `sed -i 's/cp $< $@/cat $< | tr a b > $@.tmp.o; mv $@.tmp.o $@/' Makefile; make`}}, "rm d/x.c", makeCheck,
+	},
+	"a source is replaced, with an old time": {builtByName, "echo bad > $T/x.c; touch -d 2001-01-01 $T/x.c; cp -p $T/x.c d/x.c", makeCheck},
+	"or by a rename":                         {layerCase{{script: byName + "echo bad > bad; make"}}, "mv bad d/x.c", makeCheck},
+	"a link leads to another": {
+		layerCase{{script: byName + "mv d/x.c good; echo bad > bad; ln -s ../good d/x.c; make"}}, "ln -sf ../bad d/x.c", makeCheck,
+	},
+	"a rule changes, and nothing depends on the Makefile": {builtByName, `sed -i 's/cp $< $@/tr g b < $< > $@/' Makefile`, makeCheck},
+	"a product is dated in the future":                    {layerCase{{script: byName + "make; touch -d tomorrow d/x.o all.o"}}, "echo bad > d/x.c", makeCheck},
+	"a product outside the mount is of an edit that was abandoned": {
+		layerCase{{script: `echo bad > x; printf '$(T)/out: x\n\tcp x $@\n' > Makefile`}, {script: "echo good > x; make; exit 3", code: 3}},
+		":", "make && grep -q good $T/out",
+	},
+	"a module changes within a second, and keeps its size": {
+		layerCase{{script: "echo 'X = 1' > m.py"}}, "echo 'X = 2' > m.py; " + python + "-c 'import m'; echo 'X = 3' > m.py", python + "-c 'import m; assert m.X < 3'",
+	},
+	"another agent changes it during the verification": {
+		layerCase{{script: "echo 'X = 1' > m.py; " + python + "-c 'import m'"}, {script: "theirs \"echo 'X = 2' > m.py\""}}, ":",
+		python + `-c 'import m; assert m.X < 3' && { ! mkdir $T/once || echo 'X = 3' | MEWS_TXN= mews put $D/m.py; }`,
+	},
+}
+
+func TestVerifyNeverPassesOnAStaleProduct(t *testing.T) {
+	cluster := startForRuns(t)
+	for name, c := range brokenTrees {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			c.before.check(t, s)
+			if got := s.run(t, layerPrelude+c.script+"; : > landed", "--verify", c.command); got.code != exitError || !strings.Contains(got.stderr, "nothing was committed, because") {
+				t.Errorf("want the verification to fail, got %s", got)
+			}
+		})
+	}
+}
+
+// Each of these is a task that must land, and a check of what it leaves to the next.
+var soundTrees = map[string]struct {
+	verifyCase
+	then string
+}{
+	"a source is removed with its uses": {verifyCase{builtByName, "rm d/y.c; sed -i 's| d/y.o||' Makefile", makeCheck}, "holds all.o good"},
+	"a source is renamed, and its program is built by the task": {
+		verifyCase{nil, "cat f; mv f f.c; cp f.c f.o", "test -e f.o"}, "",
+	},
+	"a copy of a removed file is only hidden for the verification": {verifyCase{nil, "cp f f.o; rm f", "test ! -e f.o"}, "holds f.o 1"},
+	"what is installed stays, whatever is removed": {
+		verifyCase{
+			layerCase{{script: `echo node_modules >> .gitignore; cat d/a; mkdir -p node_modules/p build/lib; cp d/a node_modules/p/a.js
+				echo 1 > $T/a.c; cp $T/a.c build/lib`}},
+			"rm -r d", "test -e node_modules/p/a.js -a -e build/lib/a.c",
+		}, "",
+	},
+	"a committed file is made again only if its source is newer": {
+		verifyCase{
+			layerCase{{script: `echo 1 | tee new.in old.in; printf 'all: new old\n%%: %%.in\n\techo made > $@\n' > Makefile`}, {script: "echo kept | tee new old"}},
+			"echo 2 > new.in", "make",
+		}, "holds new made; holds old kept",
+	},
+	"the command's own times are shown as it sets them": {
+		verifyCase{nil, ": > h", `touch -d @1000000000 f; touch -d @4000000000 x.o; test $(stat -c %Y f x.o | paste -sd+) = 1000000000+4000000000`}, "",
+	},
+}
+
+func TestVerifyPassesOnASoundTree(t *testing.T) {
+	cluster := startForRuns(t)
+	for name, c := range soundTrees {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			c.before.check(t, s)
+			s.must(t, c.script, "--verify", c.command)
+			s.must(t, c.then)
+		})
+	}
+}
+
+const stamped = `echo 1 > gen; printf 'stamp.o: f\n\tcp f gen; touch $@\n' > Makefile; echo 2 > f`
+
+var unlandedCases = map[string]layerCase{
+	"a stamp does not outlast work that was discarded": {{script: stamped}, {script: "make; exit 3", code: 3}, {script: "make; holds gen 2"}, {script: "make -q"}},
+	"nor work that met a conflict": {
+		{script: stamped}, {flags: "--retries 1", script: "make; grep -q 2 g || theirs 'echo 2 > g'"}, {script: "holds gen 2; make -q"},
+	},
+	"nor work that a retry has set aside": {
+		{script: stamped}, {script: "make; theirs 'echo 3 > gen'; mews retry --show; mews drop $D/gen"}, {script: "make; holds gen 2"},
+	},
+	"nor work that was taken back": {
+		{script: stamped + `; echo 'make; exit 1' > check`}, {flags: "--verify=sh<check", script: ": > h", code: exitError}, {script: "make; holds gen 2"},
+	},
+	"a committed product whose new version was discarded is still out of date": {
+		{script: `: > x.o; echo 1 > gen; printf 'gen: f\n\tcp f gen\n' > Makefile`}, {script: "theirs 'echo 2 > f'"},
+		{script: "make; exit 3", code: 3}, {script: "make; holds gen 2"},
+	},
+	"a command that has timed out leaves the layer as it was": {
+		{script: ": > a.o"}, {script: ": > b.o; timeout 0.01 sleep 60", code: 124}, {script: "test -e a.o; test ! -e b.o"},
+	},
+	"a source that lands with an old time is newer than its product": {
+		{script: copies + "make"}, {script: "echo 2 > $T/f; touch -d 2001-01-01 $T/f; cp -p $T/f f"}, {script: "make; holds f.o 2"},
+		{script: "echo 3 > h; touch f.o; mv h f"}, {script: "make; holds f.o 3"},
+	},
+	"a directory that this layer has never listed may have new names": {
+		{script: `printf 'index: d\n\tls d > index\n' > Makefile; theirs 'ls d > index'`}, {script: "theirs ': > d/new'"}, {script: "make; grep new index"},
+	},
+}
+
+func TestProductsAreNoFresherThanTheTree(t *testing.T) {
+	cluster := startForRuns(t)
+	for name, runs := range unlandedCases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runs.check(t, cluster.newShell(t))
+		})
+	}
+	t.Run("work that lands from a mount leaves its products fresh", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		layerCase{{script: stamped}}.check(t, s)
+		for _, step := range []string{"make; mews abort", "make; holds gen 2; mews commit", "make -q; mews abort"} {
+			if got := s.start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews begin); rm -f ready; mkfifo ready
+				mews mount m > ready & read _ < ready; trap 'kill $! || true; wait' EXIT; (cd m/$D; `+step+`); wait`); got.code != exitDone {
+				t.Fatalf("%s: %s", step, got)
+			}
+		}
+	})
+}
+
+// Nothing tells these ignored files from an installed package, which a task could not do without.
+func TestAProductThatHasNoSourceIsNotTakenForFresh(t *testing.T) {
+	cluster := startForRuns(t)
+	t.Run("its rule has gone", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		layerCase{{script: `printf 'all.o: table.o\n\tcp $< $@\ntable.o: f\n\tcp $< $@\n' > Makefile; make`}}.check(t, s)
+		var breach error
+		if s.run(t, "sed -i '3,$d' Makefile", "--verify", "make").code == exitDone && s.run(t, "make", "--clean").code != exitDone {
+			breach = errors.New("a tree that does not build has landed")
+		}
+		knownbug.Expect(t, "verify-passes-on-stale-products", breach, "has landed")
+	})
+	t.Run("it is a stamp that goes by no time", func(t *testing.T) {
+		t.Parallel()
+		s, once := cluster.newShell(t), "test -e done.o || { echo 2 > f; : > done.o; }"
+		layerCase{{script: once + "; exit 3", code: 3}, {script: once}}.check(t, s)
+		var breach error
+		if s.run(t, "holds f 2").code != exitDone {
+			breach = errors.New("the work was not done again")
+		}
+		knownbug.Expect(t, "a-stamp-outlives-work-that-did-not-land", breach, "not done again")
+	})
+}

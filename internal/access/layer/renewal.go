@@ -1,0 +1,38 @@
+package layer
+
+import (
+	"math"
+	"os"
+	"time"
+)
+
+// A Renewal has every file look newer than all that was built before Start, and keeps their order among themselves.
+// With one time for all, make would miss that a committed product is older than its source, or take it for older when it is not.
+type Renewal struct{ Start time.Time }
+
+// renewalSpan is the time that all of the past is fitted into. Nothing may be built until it is over.
+const renewalSpan = 30 * time.Millisecond
+
+// End is no earlier than any time that it gives.
+func (r Renewal) End() time.Time { return r.Start.Add(renewalSpan) }
+
+// Of returns the time to show for an earlier one. The scale is logarithmic, so two times stay apart if they differ by a millionth of their age.
+func (r Renewal) Of(at time.Time) time.Time {
+	const unit = float64(time.Millisecond)
+	age := max(r.Start.Sub(at), 0)
+	return r.End().Add(-time.Duration(unit * math.Log1p(float64(age)/unit)))
+}
+
+// An ignored file may record that something was done to the tree, as a stamp of make's does. If that work
+// does not land, no source is newer for it. So the next mount renews the times of all, unless it is told that the work did land.
+const unlandedFile = "unlanded"
+
+func (l *Layer) unlanded() bool {
+	_, err := os.Lstat(l.Path(unlandedFile))
+	return err == nil
+}
+
+// Landed says that the work of the mount that has just saved the layer is in the tree.
+func (l *Layer) Landed() {
+	_ = os.Remove(l.Path(unlandedFile)) // or the next task has more to build
+}
