@@ -107,6 +107,9 @@ func (x Proxy) Writing(number uint64, p workspace.Path) error {
 	return nil
 }
 
+// NewRules is the number for [Proxy.Writing] that no file has. It stands for a change to an ignore file that the mount has yet to apply.
+const NewRules = 0
+
 // NoneWriting is for a mount that is ending, and has tainted each file that is unfinished.
 func (x Proxy) NoneWriting() error {
 	t := x.tx
@@ -124,8 +127,12 @@ func (t *Txn) taintAbandoned() error {
 		return nil
 	}
 	e := t.draft.EndWriting()
-	for _, p := range t.draft.Writing {
-		e.Taints = append(e.Taints, txn.Taint{Path: p, Cause: "it may be half written: the mount was killed while it was open"})
+	for number, p := range t.draft.Writing {
+		cause := "it may be half written: the mount was killed while it was open"
+		if number == NewRules {
+			cause = "the mount was killed before it had applied this file's new rules, so files may be missing from the work, or in it against them"
+		}
+		e.Taints = append(e.Taints, txn.Taint{Path: p, Cause: cause})
 	}
 	return t.record(e)
 }

@@ -15,5 +15,5 @@ that outlasts a tool call: a working directory, a descriptor, a running program,
 | `--retries` started an agent again after its first commit had landed | It does not |
 | A subagent's `mews cat` cleared the main conversation's conflict | It clears nothing |
 
-**Left as it is.** The kernel keeps a directory's name between calls, since to drop it would break `getcwd` in there. So only the first
+**Left as it was then**, and [since fixed](bugs/a-model-is-not-told-of-a-directory-that-verify-entered-first.md). The kernel keeps a directory's name between calls, since to drop it would break `getcwd` in there. So only the first
 command to look one up is credited. If that was `--verify`, a later bare `test -d` is not told when the directory goes.

@@ -23,6 +23,7 @@ type calls struct {
 	read      bool
 	firstCall Tick
 	cached    []cachedName              // since the last call ended
+	entered   map[workspace.Path]bool   // the directories that the kernel has been given, and keeps
 	readFor   map[workspace.Path]string // the command for which the harness last opened each file
 
 	// What starts from resumed, until the call that comes next, is the harness once more.
@@ -110,6 +111,23 @@ func (m *Mount) noteCached(dir *node, name string) {
 	if c.command != "" || m.Agent { // what a harness looks up between calls would hide the next call's look
 		c.cached = append(c.cached, cachedName{dir: dir, name: name})
 	}
+}
+
+func (m *Mount) noteEntered(dir workspace.Path) {
+	c := &m.calls
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.entered == nil {
+		c.entered = map[workspace.Path]bool{}
+	}
+	c.entered[dir] = true
+}
+
+// Entered reports whether a program has found a directory at p, so that others may have since without the mount's hearing of it.
+func (m *Mount) Entered(p workspace.Path) bool {
+	m.calls.mu.Lock()
+	defer m.calls.mu.Unlock()
+	return m.calls.entered[p]
 }
 
 // Glance ends the credit for a harness's own look at a name, such as a check of its permissions, which shows the model no content.

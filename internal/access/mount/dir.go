@@ -157,6 +157,8 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	}
 	if child, err = n.lookupAs(ctx, n.m.as(v, p, true), name, child); child == nil || child.tracked() && child.kind() != syscall.S_IFDIR {
 		n.m.noteCached(n, name)
+	} else if child.tracked() {
+		n.m.noteEntered(p)
 	}
 	if err != nil {
 		n.noteAbsent(name)

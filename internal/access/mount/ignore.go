@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/ignore"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -41,9 +42,6 @@ func (n *node) noteRules() {
 	}
 }
 
-// rulesMarker is a number that no file's marker has.
-const rulesMarker = 0
-
 // rulesChanged is told of the ignore file at p. Only this process knows which entries the change bears on. So until it has
 // applied the rules, it keeps a marker as for a half-written file, and a commit is refused if it is killed.
 func (m *Mount) rulesChanged(p workspace.Path) {
@@ -51,14 +49,14 @@ func (m *Mount) rulesChanged(p workspace.Path) {
 	m.ignores.outdated.Store(true)
 	m.ignores.shifted.Store(true)
 	if m.ignores.decided.Load() && !m.ignores.marked.Swap(true) {
-		if err := m.tx.Proxy().Writing(rulesMarker, p); err != nil {
+		if err := m.tx.Proxy().Writing(client.NewRules, p); err != nil {
 			m.ignores.marked.Store(false) // the next change tries again
 		}
 	}
 }
 
 func (m *Mount) rulesApplied() {
-	if m.ignores.marked.Load() && m.tx.Proxy().Writing(rulesMarker, workspace.Root) == nil {
+	if m.ignores.marked.Load() && m.tx.Proxy().Writing(client.NewRules, workspace.Root) == nil {
 		m.ignores.marked.Store(false)
 	}
 }

@@ -207,6 +207,7 @@ func (t *Task) verify(ctx context.Context) error {
 }
 
 func (t *Task) runVerify(ctx context.Context) error {
+	t.verifyRan = true
 	t.mount.Running(t.verifier())
 	output, ok, err := t.Run(ctx, t.Verify)
 	if t.mount.Running(""); err == nil && !ok {

@@ -295,6 +295,21 @@ var scripts = map[string]func(*stage){
 		s.theyWrite("e/c", "2\n", "n/x", "2\n")
 		s.hears("e/c: modified", "n/x: created")
 	},
+	"nor-is-a-directory-that-verify-entered-first": func(s *stage) {
+		s.verifyWith("ls d; cat b | grep -x sure")
+		s.call("echo unsure > b")
+		s.task.Heard(s.told(s.task.Land, "fails"))
+		s.call("if [ -d d ]; then echo sure > b; fi")
+		s.must(s.client.Transact(s.Context(), func(_ context.Context, tx *client.Txn) error { return tx.RemoveAll(s.top + "/d") }))
+		s.told(s.task.News, "d: deleted")
+	},
+	"unless-the-model-has-done-nothing-since": func(s *stage) {
+		s.verifyWith("ls d; false")
+		s.call("echo mine > b")
+		s.task.Heard(s.told(s.task.Land, "fails"))
+		s.must(s.client.Transact(s.Context(), func(_ context.Context, tx *client.Txn) error { return tx.RemoveAll(s.top + "/d") }))
+		s.told(s.task.News)
+	},
 	"nor-is-what-the-same-command-read-elsewhere": func(s *stage) {
 		s.verifyWith("cat c || true")
 		s.must(s.task.Started(repair.Call{ID: "1", Command: s.task.Verify}))

@@ -76,6 +76,9 @@ type Task struct {
 	verified   []client.Change // that passed at a stop which did not commit them
 	verifiedIn workspace.TxnID
 
+	// verifyRan says that the verifying command has run, and calledSince that the model has made a call after that.
+	verifyRan, calledSince bool
+
 	stops, idleStops int // at which the model was kept going: in all, and since it last made a call or heard a diff
 }
 
@@ -118,6 +121,7 @@ func (t *Task) Started(call Call) error {
 	} else if call.Conversation != "" {
 		t.began[call.Conversation] = txn
 	}
+	t.calledSince, t.verifyRan = t.verifyRan, t.verifyRan || call.Command == t.Verify
 	others := slices.Collect(maps.Values(t.running))
 	t.running[call.ID], t.idleStops = &runningCall{Call: call, txn: txn}, 0
 	t.verifiedIn = workspace.TxnID{}
@@ -314,11 +318,21 @@ func (t *Task) excuseVerify() error {
 	tx := t.mount.Txn()
 	var views []client.View
 	for _, path := range workspace.ByPath(tx.Ungiven()) {
-		if commands := readers(tx, path); len(commands) > 0 && !slices.ContainsFunc(commands, func(c string) bool { return !t.verifies(c) }) {
+		if t.mayHaveSeen(path) {
+			continue
+		} else if commands := readers(tx, path); len(commands) > 0 && !slices.ContainsFunc(commands, func(c string) bool { return !t.verifies(c) }) {
 			views = append(views, client.View{Kind: client.Diff, Path: path.Path})
 		}
 	}
 	return tx.Given(views...)
+}
+
+// mayHaveSeen reports whether a call may have looked at a path with no credit for it. The kernel
+// remembers a directory from one call to the next, so only the first command to enter one is credited.
+func (t *Task) mayHaveSeen(path workspace.PathConflict) bool {
+	return t.calledSince && slices.ContainsFunc(append(path.Also, path.Conflict), func(c workspace.Conflict) bool {
+		return c.Why == workspace.Read && t.mount.Entered(c.Via)
+	})
 }
 
 // verifier is who is credited with what mews's own runs of the verifying command read. It is
