@@ -79,3 +79,43 @@ func TestAnOrdinaryUserWorksInAMount(t *testing.T) {
 		}
 	})
 }
+
+// Each of these installs or starts something, and has a command that needs it, in this task and the next.
+var equippedTasks = map[string]struct{ tool, install, use string }{
+	"a virtual environment": {
+		"python3", `python3 -m venv --without-pip .venv; echo '*' > .venv/.gitignore; echo 'X = 1' > $(echo .venv/lib/*/site-packages)/a.py`,
+		`.venv/bin/python -c 'import a'`,
+	},
+	"node_modules, ignored as an afterthought": {
+		"sh", `mkdir -p node_modules/.bin node_modules/p; cp -p /bin/true node_modules/p/a.js; ln -s ../p/a.js node_modules/.bin/true; echo node_modules > .gitignore`,
+		"node_modules/.bin/true",
+	},
+	"a build that leaves a daemon": {
+		"setsid", `echo '*.log' > .gitignore; mkfifo $T/up
+			setsid sh -c 'exec >> daemon.log; echo started; echo > $T/up; exec tail --pid $0 -f /dev/null' $PPID > /dev/null 2>&1 < /dev/null & cat $T/up`,
+		"test -e f",
+	},
+}
+
+func TestTasksThatInstallOrLeaveADaemonLand(t *testing.T) {
+	cluster := startForRuns(t)
+	for name, c := range equippedTasks {
+		for user, run := range map[string]func(*shell, *testing.T, string, ...string) ran{"as is": (*shell).run, "as an ordinary user": (*shell).runAsUser} {
+			t.Run(name+"/"+user, func(t *testing.T) {
+				t.Parallel()
+				s := cluster.newShell(t)
+				if got := run(s, t, "command -v "+c.tool+" || exit 77; cat d/a d/b; "+c.install+"; rm d/a; echo 2 > f", "--verify", c.use); got.code == 77 {
+					t.Skip("it needs", c.tool)
+				} else if got.code != exitDone {
+					t.Fatal(got)
+				}
+				if got := run(s, t, "holds f 2; rm -r d", "--verify", c.use); got.code != exitDone {
+					t.Fatalf("the next task: %s", got)
+				}
+				if got := run(s, t, `test ! -e d; test -z "$(find .venv node_modules daemon.log ! -type d)"`, "--clean"); got.code != exitDone {
+					t.Fatalf("the tree: %s", got)
+				}
+			})
+		}
+	}
+}

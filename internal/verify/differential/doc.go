@@ -13,6 +13,7 @@
 //	plain_test.go      runs one on a plain directory
 //	check_test.go      compares the two
 //	layer_test.go      runs programs in turn, with hard links, and with the ignored files of the one before
+//	rules_test.go      changes the ignore rules before and after a retry in place
 //	inplace_test.go    keeps one mount through retries, commits and runs of --verify, beside a background scan
 //	interrupted_test.go commits or kills at any moment, leaves jobs, and has commands share a file with other writers
 package differential

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+var (
+	verifiedTasks = flag.Int("verified-tasks", 12, "how many random tasks to verify in each language")
+	verifiedSeed  = flag.Uint64("verified-seed", 1, "what those tasks are drawn from")
+)
+
+// A language has a project of two units, a and b, which passes its command only if both are there and return 0.
+type language struct {
+	tool, setup, extension string
+	unit                   string // a format of the unit's name and what it returns
+	command                string
+}
+
+var languages = map[string]language{
+	"make, by pattern": cWith(`$(patsubst %%.c,%%.o,$(wildcard *.c))`),
+	"make, by name":    cWith(`main.o a.o b.o`),
+	"Go": {
+		"go", `echo 'module m' > go.mod; echo 'package main; func main() { if a()+b() != 0 { panic(1) } }' > main.go`,
+		"go", `package main; func %s() int { return %s }`, "go build -buildvcs=false -o app.o . && ./app.o",
+	},
+	"Python": {"python3", ":", "py", `%s = %s`, python + `-c 'from a import a; from b import b; assert a + b == 0'`},
+}
+
+func cWith(objects string) language {
+	return language{
+		"cc", `printf 'app.o: ` + objects + `\n\tcc -o $@ $^\n' > Makefile; echo 'int a(void), b(void); int main(void) { return a() + b(); }' > main.c`,
+		"c", `int %s(void) { return %s; }`, "make -s && ./app.o",
+	}
+}
+
+// In an edit, $f is a unit's file, and v/$u$n is a version of it that was committed at the start. Each keeps the file's size.
+var (
+	rewrites = []string{
+		"rm -f $f; cat v/$u$n > $f", "cat v/$u$n > new; mv new $f", "cp v/$u$n $T/old; touch -d 2001-01-01 $T/old; rm -f $f; cp -p $T/old $f",
+		"ln -sf v/$u$n $f", "rm -f $f; mews put $D/$f < v/$u$n", "test -L $f || cat v/$u$n > $f",
+	}
+	removals = []string{"rm -f $f", "mews rm $D/$f || true", "mv $f aside || true"}
+)
+
+func (l language) edit(dice *rand.Rand) string {
+	edits := rewrites
+	if dice.IntN(4) == 0 {
+		edits = removals
+	}
+	return fmt.Sprintf("u=%c n=%d; f=$u.%s; %s", 'a'+dice.IntN(2), dice.IntN(3)/2, l.extension, edits[dice.IntN(len(edits))])
+}
+
+// task draws a script and its verifying command. Other agents' edits come in it, and after a run of that command.
+func (l language) task(dice *rand.Rand, number int) (script, verify string) {
+	var steps []string
+	for range 1 + dice.IntN(3) {
+		steps = append(steps, []string{l.edit(dice), l.edit(dice), l.command + " || true", "theirs " + quote(l.edit(dice))}[dice.IntN(4)])
+	}
+	if steps = append(steps, fmt.Sprint("echo ", number, " > task")); dice.IntN(8) == 0 {
+		steps = append(steps, "exit 3")
+	}
+	if verify = l.command; dice.IntN(4) == 0 {
+		verify += fmt.Sprintf(" && { ! mkdir $T/once%d || sh -c %s; }", number, quote(prelude+layerPrelude+"theirs "+quote(l.edit(dice))))
+	}
+	return strings.Join(steps, "\n"), verify
+}
+
+func TestWhatPassedVerifyPassesOnACleanExport(t *testing.T) {
+	cluster := startForRuns(t)
+	for name, l := range languages {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if _, err := exec.LookPath(l.tool); err != nil {
+				t.Skip(err)
+			}
+			s, dice := cluster.newShell(t), rand.New(rand.NewPCG(*verifiedSeed, uint64(len(name))))
+			layerCase{{script: l.setup + "; mkdir v; for u in a b; do for n in 0 1; do printf '" + l.unit + "\\n' $u $n > v/$u$n; done; done"}}.check(t, s)
+			var story strings.Builder
+			landed, refused := 0, 0
+			mend := fmt.Sprintf("rm -f a.%[1]s b.%[1]s; cp v/a0 a.%[1]s; cp v/b0 b.%[1]s; %s || true", l.extension, l.command)
+			for i := range *verifiedTasks {
+				if i%2 == 0 { // or the tree would seldom be sound, and nor would the products that could hide it
+					s.must(t, mend)
+				}
+				script, verify := l.task(dice, i)
+				got := s.run(t, layerPrelude+script, "--verify", verify)
+				if fmt.Fprintf(&story, "%s\n--verify %s\nexit code %d\n\n", script, verify, got.code); got.Outcome != "committed" {
+					refused += strings.Count(got.stderr, `{"error":"nothing was committed, because`)
+					continue
+				}
+				landed++
+				if clean := s.start(t, "sh", "-ec", "rm -rf clean; mews export clean $D; cd clean; "+l.command); clean.code != exitDone {
+					t.Fatalf("on a clean export: %s\nThe tasks so far:\n%s", clean, &story)
+				}
+			}
+			if t.Logf("%d landed, and %d failed the verification", landed, refused); landed == 0 || refused == 0 {
+				t.Errorf("that proves too little:\n%s", &story)
+			}
+		})
+	}
+}
