@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"os"
 	"slices"
 
 	"github.com/kestrel-works/mews/internal/access/mount"
@@ -21,6 +23,9 @@ func (a *app) noteUnanswered(ctx context.Context, command string, cause error) {
 	tooOld := errors.Is(cause, workspace.Expired) && (a.at != "" || slices.Contains(ofPast, command))
 	if a.conn == nil || ctx.Err() != nil || !slices.Contains(ofTree, command) || !mount.IsTrouble(cause) || tooOld {
 		return
+	}
+	if own, ok := errors.AsType[*fs.PathError](cause); ok && own.Op == "write" && own.Path == os.Stdout.Name() {
+		return // mews had the answer, and it is the caller's own output that would not take it
 	}
 	id, idErr := a.txnID()
 	dir, dirErr := a.stateDir()
