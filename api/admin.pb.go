@@ -426,7 +426,9 @@ type NodeStatus struct {
 	// The paths of the damaged stores that it has set aside, and that nobody has deleted.
 	SetAside []string `protobuf:"bytes,42,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// Why its sweeps fail, if it runs them and the last several have.
-	SweepFailure  string `protobuf:"bytes,50,opt,name=sweep_failure,json=sweepFailure,proto3" json:"sweep_failure,omitempty"`
+	SweepFailure string `protobuf:"bytes,50,opt,name=sweep_failure,json=sweepFailure,proto3" json:"sweep_failure,omitempty"`
+	// How many files have appends or swaps that it keeps failing to fold.
+	FailingFolds  uint32 `protobuf:"varint,83,opt,name=failing_folds,json=failingFolds,proto3" json:"failing_folds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +622,13 @@ func (x *NodeStatus) GetSweepFailure() string {
 		return x.SweepFailure
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetFailingFolds() uint32 {
+	if x != nil {
+		return x.FailingFolds
+	}
+	return 0
 }
 
 type ShardStatus struct {
@@ -1346,7 +1355,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aCutLink\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xfe\x04\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xa3\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1374,7 +1383,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\astalled\x18( \x01(\bR\astalled\x12\x16\n" +
 	"\x06damage\x18) \x01(\tR\x06damage\x12\x1b\n" +
 	"\tset_aside\x18* \x03(\tR\bsetAside\x12#\n" +
-	"\rsweep_failure\x182 \x01(\tR\fsweepFailure\"\xde\x01\n" +
+	"\rsweep_failure\x182 \x01(\tR\fsweepFailure\x12#\n" +
+	"\rfailing_folds\x18S \x01(\rR\ffailingFolds\"\xde\x01\n" +
 	"\vShardStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\tR\x05start\x12\x1a\n" +

@@ -402,6 +402,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailingFolds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailingFolds))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.SweepFailure) > 0 {
 		i -= len(m.SweepFailure)
 		copy(dAtA[i:], m.SweepFailure)
@@ -1439,6 +1446,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.SweepFailure)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FailingFolds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailingFolds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3040,6 +3050,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SweepFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailingFolds", wireType)
+			}
+			m.FailingFolds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailingFolds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5787,6 +5816,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SweepFailure = stringValue
 			iNdEx = postIndex
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailingFolds", wireType)
+			}
+			m.FailingFolds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailingFolds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

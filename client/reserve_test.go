@@ -124,3 +124,20 @@ func TestEveryPathOfALargeCommitWaitsForAReservation(t *testing.T) {
 		t.Error("it need not wait")
 	}
 }
+
+func TestAPlainRenameThatKeepsLosingCanReserve(t *testing.T) {
+	t.Parallel()
+	cluster, c := start(t)
+	node := api.NewMewsClient(connect(t, cluster.Addrs()[0]))
+	land(t, c, "a/0", "")
+	attempt := 0
+	check(t, c.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error {
+		check(t, tx.Rename("a", "b"))
+		if attempt++; attempt < 3 {
+			land(t, c, fmt.Sprint("a/", attempt), "")
+		} else if !wouldWait(t, node, c, time.Minute, put("a/late", "")) {
+			return errors.New("its third attempt is not protected")
+		}
+		return nil
+	}, client.Plain(), client.Reserving(3)))
+}

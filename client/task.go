@@ -28,7 +28,7 @@ func Expiring() TxnOption { return func(t *txn.Task) { t.Expiring = true } }
 // So [Client.Hot] counts as lost only the time since its snapshot.
 func Repairing() TxnOption { return func(t *txn.Task) { t.Repairs = true } }
 
-// Plain turns off following, reserving, and [Client.Transact]'s early notice.
+// Plain turns off following, reserving, and [Client.Transact]'s early notice. A later [Reserving] turns that on again.
 func Plain() TxnOption {
 	return func(t *txn.Task) { t.Follow, t.Plain, t.ReserveFrom = false, true, 0 }
 }

@@ -40,6 +40,8 @@ func (t *Txn) attempt(fn func(context.Context, *Txn) error) error {
 	ctx, cancel := t.ctx, context.CancelFunc(func() {})
 	if !t.draft.Task.Plain {
 		ctx, cancel = t.UntilDoomed()
+	} else if t.draft.Task.Reserves() {
+		t.Doomed() // only a task that listens can hold anything
 	}
 	defer cancel()
 	// A cancellation comes back in many forms, such as a command that was killed. So once doomed, any error is taken for one.

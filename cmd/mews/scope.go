@@ -97,9 +97,9 @@ func (a *app) show(ctx context.Context, print func(*client.Txn) (client.View, er
 // update stages what fn does. In a transaction of its own it commits too, and calls
 // fn again after a conflict: the user has seen nothing of the first try, so that is
 // the same as running the command a moment later.
-func (a *app) update(ctx context.Context, fn func(*client.Txn) error) error {
+func (a *app) update(ctx context.Context, fn func(*client.Txn) error, opts ...client.TxnOption) error {
 	return a.updateWith(ctx, fn, func(c *client.Client, fn func(context.Context, *client.Txn) error) error {
-		return c.Transact(ctx, fn, client.Plain())
+		return c.Transact(ctx, fn, append([]client.TxnOption{client.Plain()}, opts...)...)
 	})
 }
 

@@ -85,7 +85,8 @@ func writer(a *app, cmd *cobra.Command, change func(tx *client.Txn, names []stri
 			}
 			names[i] = path.String()
 		}
-		return a.update(cmd.Context(), func(tx *client.Txn) error { return change(tx, names) })
+		// To move or remove a large directory takes seconds, in which any commit under it wins.
+		return a.update(cmd.Context(), func(tx *client.Txn) error { return change(tx, names) }, client.Reserving(3))
 	}
 	return cmd
 }

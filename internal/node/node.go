@@ -276,7 +276,7 @@ func (n *Node) wire() {
 		Meter: n.meter, Space: n.space, Wall: c.World.Wall, Log: c.Log, Serve: n.serve,
 		DescribeStore: func(s *api.NodeStatus) {
 			n.describeStore(s)
-			s.SweepFailure = n.steward.SweepFailure()
+			s.SweepFailure, s.FailingFolds = n.steward.SweepFailure(), n.replicas.FailingFolds()
 		},
 	}
 	n.steward = &steward.Steward{Router: routes, Clock: clock, InOffice: n.replicas.LeadsSystem, Survey: n.membership.Survey, Log: c.Log}

@@ -13,4 +13,4 @@
 a new prepare waits. It waits by settling the intents ahead of it, as for any other clash: a plain wait could close a circle between commits that append to files on two shards.
 A read that meets a longer chain, from an earlier version or leader, starts the folding too. One that is wholly older than the retention time is folded after the next large append, or one in sixteen small ones.
 
-**Cost.** Large appends to one file go only as fast as chunks can be stored, and stop if they cannot be. The node then logs a warning. Not measured.
+**Cost.** Large appends to one file go only as fast as chunks can be stored, and stop if they cannot be. `mews status` then says so (`TestStatusSaysWhenFoldsKeepFailing` in `internal/node`). Not measured.

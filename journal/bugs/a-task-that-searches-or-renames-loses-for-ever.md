@@ -11,6 +11,6 @@
 
 **Fix.** Walks and directories that are taken are now held, and a writer asks about each directory above it. A search is held as a query (`notice/searches.go`): the hub hands it to the
 coordinator of each commit under its path, which runs it on the old and the new content, and waits only if the result differs. To hold the whole subtree would have been ten lines, but from the root that stops every writer.
-All of it is still a hint, with bounds on the work, so a miss costs an attempt and never an answer. A bare `mews mv` or `rm -r` still does not reserve; in a transaction that listens, it does.
+All of it is still a hint, with bounds on the work, so a miss costs an attempt and never an answer. A bare `mews mv` or `rm -r` reserves from its third attempt.
 
 **Cost.** While a task on its third attempt holds a search, each commit under that path reads its old files once more and tries the search on the changed lines.

@@ -231,6 +231,9 @@ func (c *Cluster) Advice() (advice []string) {
 		if why := n.Status.GetSweepFailure(); why != "" {
 			advice = append(advice, fmt.Sprintf("The sweeps that %s runs keep failing, so deleted files do not give their space back. Mend the cause: %s", n.Name, why))
 		}
+		if files := n.Status.GetFailingFolds(); files > 0 {
+			advice = append(advice, fmt.Sprintf("%s keeps failing to fold the appends and swaps of some files (%d), so new ones may have to wait. Its log names them, and says why.", n.Name, files))
+		}
 		switch {
 		case n.Lost:
 		case n.Status.GetUnconfirmed():

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
@@ -51,6 +52,7 @@ type backlog struct {
 	payer            string // who has patched it last
 	// stirred says that patches have been let in since it was weighed, and closed that nobody is folding it any more.
 	stirred, closed bool
+	failing         atomic.Bool
 }
 
 // admitPatches returns once the files that p patches have room for that. Now and then it sees if they are due to be folded.
@@ -147,12 +149,23 @@ func (s *Server) keepFolding(r replica, k keys.Key, b *backlog) {
 				s.log.Warn("a file's appends and swaps cannot be folded; new ones will wait once there are too many", "path", k.Path(), "err", err)
 			}
 		}
+		b.failing.Store(failures >= failuresBeforeWarning)
 		for range 1 + min(failures, slowest) {
 			if router.Pause(s.settler.ctx, idle+4) != nil {
 				return
 			}
 		}
 	}
+}
+
+// FailingFolds counts the files that this node keeps failing to fold.
+func (s *Server) FailingFolds() (n uint32) {
+	for _, b := range s.folding.Range {
+		if b.(*backlog).failing.Load() {
+			n++
+		}
+	}
+	return n
 }
 
 func (b *backlog) closeIfLight(finished, failed bool) bool {
