@@ -231,7 +231,7 @@ func TestAJSONCallEndsWhenItsCallerGoes(t *testing.T) {
 	must(t, err)
 	defer conn.Close()
 	const watch = `{"path": "quiet"}` // left alone, it would wait, and then succeed
-	fmt.Fprintf(conn, "POST /v1/watch HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(watch), watch)
+	fmt.Fprintf(conn, "POST /v1/watch HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(watch), watch)
 	must(t, conn.(*net.TCPConn).CloseWrite())
 	if reply, _ := io.ReadAll(conn); !bytes.HasPrefix(reply, []byte("HTTP/1.1 503")) {
 		t.Errorf("the call ran on, and ended with %.200s", reply)

@@ -13,13 +13,13 @@ const ownMatcherBytes, nodeMatcherBytes = 256 << 10, 96 << 20
 // matchers keeps the compiled queries of one validation. Many guards may share a query, and a guard is asked for
 // once for each key. A short pattern can compile to megabytes, so one that there is no room for is compiled each time.
 type matchers struct {
-	onNode  *atomic.Int64 // the bytes that all validations keep
 	bytes   int64
 	byWords map[string]*api.Matcher
 	byGuard map[*statepb.Guard]*api.Matcher
 }
 
-func (ms *matchers) of(g *statepb.Guard) (m *api.Matcher, err error) {
+// of takes the count of the bytes that all validations keep.
+func (ms *matchers) of(g *statepb.Guard, onNode *atomic.Int64) (m *api.Matcher, err error) {
 	if m = ms.byGuard[g]; m != nil {
 		return m, nil
 	} else if ms.byGuard == nil {
@@ -27,7 +27,7 @@ func (ms *matchers) of(g *statepb.Guard) (m *api.Matcher, err error) {
 	}
 	words := g.Query.Words()
 	if m = ms.byWords[words]; m == nil {
-		if m, err = g.Query.Compile(); err != nil || !ms.makeRoom(int64(m.Weight())) {
+		if m, err = g.Query.Compile(); err != nil || !ms.makeRoom(int64(m.Weight()), onNode) {
 			return m, err
 		}
 	}
@@ -35,9 +35,9 @@ func (ms *matchers) of(g *statepb.Guard) (m *api.Matcher, err error) {
 	return m, nil
 }
 
-func (ms *matchers) makeRoom(bytes int64) bool {
-	if ms.onNode.Add(bytes) > nodeMatcherBytes && ms.bytes+bytes > ownMatcherBytes {
-		ms.onNode.Add(-bytes)
+func (ms *matchers) makeRoom(bytes int64, onNode *atomic.Int64) bool {
+	if onNode.Add(bytes) > nodeMatcherBytes && ms.bytes+bytes > ownMatcherBytes {
+		onNode.Add(-bytes)
 		return false
 	}
 	ms.bytes += bytes
@@ -45,4 +45,4 @@ func (ms *matchers) makeRoom(bytes int64) bool {
 }
 
 // release ends the validation.
-func (ms *matchers) release() { ms.onNode.Add(-ms.bytes) }
+func (ms *matchers) release(onNode *atomic.Int64) { onNode.Add(-ms.bytes) }

@@ -23,17 +23,17 @@ func liveBytes() int64 {
 func TestShortPatternsCannotFillANode(t *testing.T) {
 	const room = 16 << 20
 	for _, shape := range []string{`^\pL{990}x%d$`, strings.Repeat(`[a-z]{1000}`, 15) + "%d"} {
-		ms, before := matchers{onNode: new(atomic.Int64)}, liveBytes()
-		ms.onNode.Store(nodeMatcherBytes - room) // other validations have the rest
+		ms, onNode, before := matchers{}, new(atomic.Int64), liveBytes()
+		onNode.Store(nodeMatcherBytes - room) // other validations have the rest
 		for i := range 60 {
-			if m, err := ms.of(&statepb.Guard{Query: &api.Query{Pattern: fmt.Sprintf(shape, i)}}); err != nil || !m.Greps() {
+			if m, err := ms.of(&statepb.Guard{Query: &api.Query{Pattern: fmt.Sprintf(shape, i)}}, onNode); err != nil || !m.Greps() {
 				t.Fatal(err)
 			}
 		}
 		if kept := liveBytes() - before; kept > room {
 			t.Errorf("patterns like %.20s keep %d MiB, where there was room for %d", shape, kept>>20, room>>20)
 		}
-		if ms.release(); ms.onNode.Load() != nodeMatcherBytes-room {
+		if ms.release(onNode); onNode.Load() != nodeMatcherBytes-room {
 			t.Error("the room was not given back")
 		}
 		runtime.KeepAlive(&ms)

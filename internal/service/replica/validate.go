@@ -48,8 +48,7 @@ func (s *Server) validate(ctx context.Context, r replica, span keys.Span, v *pee
 	defer reader.Close()
 	j := judge{Server: s, reader: reader, until: until, pacer: pacer{turns: s.searching.of(ctx), began: time.Now()}}
 	defer j.pacer.rest()
-	j.matchers.onNode = &s.matcherBytes
-	defer j.matchers.release()
+	defer j.matchers.release(&s.matcherBytes)
 	step := validationStep{began: time.Now()}
 	conflicts, next, err := mvcc.Validation{Reader: reader, Guards: v.Guards, Span: span, Until: until,
 		Pause: func() bool { return v.MayPause && step.isOver() },
@@ -121,7 +120,7 @@ func (j *judge) trySearch(ctx context.Context, g *statepb.Guard, k keys.Key) (c 
 	if j.file.key != k || j.file.since != g.Since {
 		j.file = searchedFile{key: k, path: k.Path(), since: g.Since, reader: j.reader, files: j.assembler}
 	}
-	m, err := j.matchers.of(g)
+	m, err := j.matchers.of(g, &j.matcherBytes)
 	if err != nil || g.Below && !m.WantsPath(j.file.path) {
 		return c, false, err
 	}
