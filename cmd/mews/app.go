@@ -43,8 +43,11 @@ type app struct {
 	place   place
 	unheard bool // its output is for a subagent
 	// Under an agent: its task, and what the command has printed, unless that is more than any harness would pass on.
-	task    *repair.Task
-	printed *printedText
+	task      *repair.Task
+	printed   *printedText
+	mayChange func(workspace.Path) error
+
+	changing []workspace.Path // that the command has been asked to
 
 	running atomic.Pointer[repair.Task] // of a run, which sets it while its mount is already serving
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -16,12 +17,13 @@ import (
 )
 
 // A harness's sandbox may leave a program no sockets, and nowhere to write. So under "mews run" these commands are carried
-// out by the process that holds the mount. None touches a local file, or stages what the sandbox would not let it write.
+// out by the process that holds the mount. None touches a local file. For those that stage changes, see forward_write.go.
 var forwarded = []string{"cat", "stat", "ls", "peek", "grep", "glob", "diff", "check", "retry", "drop", "reads"}
 
 type forwardRequest struct {
-	Txn  string
-	Args [][]byte
+	Txn   string
+	Args  [][]byte
+	Input []byte
 }
 
 var errNotOurs = workspace.Errorf(workspace.Exist, "the mount has another transaction")
@@ -33,6 +35,16 @@ func (a *app) forward(args []string) (exit int, ok bool) {
 		return 0, false
 	}
 	request := forwardRequest{Txn: a.txn}
+	if staging[args[0]] > 0 {
+		var err error
+		if !a.sandboxed() || slices.Contains(args, "--help") {
+			return 0, false
+		} else if request.Input, err = a.forwardedInput(args[0]); err != nil {
+			a.notef("mews: %v", err)
+			return exitError, true
+		}
+		a.stdin = bytes.NewReader(request.Input) // in case it is not for this mount
+	}
 	for _, arg := range args {
 		request.Args = append(request.Args, []byte(arg))
 	}
@@ -59,7 +71,7 @@ func mayForward(args []string) bool {
 		name, _, _ := strings.Cut(arg, "=")
 		return slices.Contains([]string{"--addr", "--txn", "--token", "--home"}, name)
 	}
-	return len(args) > 0 && slices.Contains(forwarded, args[0]) && !slices.ContainsFunc(args, elsewhere)
+	return len(args) > 0 && (slices.Contains(forwarded, args[0]) || staging[args[0]] > 0) && !slices.ContainsFunc(args, elsewhere)
 }
 
 // Each write of a forwarded command comes whole, after a byte that says what it is.
@@ -92,6 +104,7 @@ func (p *forwardedPrinter) Write(frame []byte) (_ int, err error) {
 // serveForwarded carries out the commands of the programs in the mount at dir.
 func (a *app) serveForwarded(m *mount.Mount, dir string) {
 	current := m.Txn
+	serveFence(m)
 	control.Handle(m.Control, "mews", func(ctx context.Context, from control.Caller, request forwardRequest, reply io.Writer) error {
 		var args []string
 		for _, arg := range request.Args {
@@ -101,7 +114,7 @@ func (a *app) serveForwarded(m *mount.Mount, dir string) {
 		if id, err := workspace.ParseTxnID(request.Txn); err != nil || !current().Proxy().Answers(id) || !mayForward(args) {
 			return errNotOurs
 		}
-		inner := &app{stdin: strings.NewReader(""), stdout: control.Tagged(reply, toStdout), stderr: control.Tagged(reply, toStderr), conn: a.conn, place: place{dir, from.Dir}}
+		inner := &app{stdin: bytes.NewReader(request.Input), stdout: control.Tagged(reply, toStdout), stderr: control.Tagged(reply, toStderr), conn: a.conn, place: place{dir, from.Dir}}
 		task := a.running.Load()
 		if inner.unheard = task != nil && task.Aside(); inner.unheard && (args[0] == "retry" || args[0] == "drop") {
 			inner.notef("mews: a subagent is running a command, and only the main conversation can deal with conflicts; leave them to it")
@@ -112,6 +125,7 @@ func (a *app) serveForwarded(m *mount.Mount, dir string) {
 			inner.task, inner.printed = task, new(printedText)
 			inner.stdout = io.MultiWriter(inner.stdout, inner.printed)
 		}
+		inner.mayChange = inner.mayChangeFor(m, from.PID, dir)
 		root := rootCommand(inner)
 		inner.addr, inner.txn, inner.token, inner.home = a.addr, request.Txn, a.token, a.home
 		inner.command = "mews " + strings.Join(args, " ")

@@ -49,8 +49,9 @@ snapshot, and commits its changes all at once or not at all. Try "mews demo".
 
 Exit codes: 0 done, 1 error, 2 usage, 3 done but for the files named, 75 conflict,
 76 outcome unknown.`,
-		SilenceErrors: true,
-		SilenceUsage:  true,
+		SilenceErrors:    true,
+		SilenceUsage:     true,
+		PersistentPreRun: a.noteChanging,
 	}
 	a.addFlags(root.PersistentFlags())
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -121,7 +122,15 @@ func (a *app) updateWith(ctx context.Context, fn func(*client.Txn) error, alone 
 	var id workspace.TxnID
 	var changed bool
 	if a.txn != "" {
-		err = a.inTxn(ctx, func(_ *client.Client, tx *client.Txn) error { id = tx.ID(); return fn(tx) })
+		err = a.inTxn(ctx, func(_ *client.Client, tx *client.Txn) error {
+			id = tx.ID()
+			if err := a.checkFence(id); err != nil {
+				return err
+			} else if err := fn(tx); err != nil { // perhaps for a retry that has come meanwhile
+				return cmp.Or(a.checkFence(id), err)
+			}
+			return nil
+		})
 	} else {
 		var c *client.Client
 		if c, err = a.client(); err != nil {

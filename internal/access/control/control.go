@@ -2,7 +2,7 @@
 //
 // A call is a few ioctls on any directory of the mount. So it needs no socket, no environment and no right
 // to write, and gets through a harness's sandbox. For the same reason a handler acts with more rights than
-// its caller has: it must not write local files, run programs or change the tree on the caller's say.
+// its caller has: it must not write local files, run programs or change on the caller's say what the caller could not.
 //
 //	caller                          mount
 //	send, send, ...    ---------->  gathers the request

@@ -37,10 +37,10 @@ func claudeCountsFiles(p mount.Process) bool {
 }
 
 // claudeIndexes recognises the listing from which Claude Code, at a terminal, completes the names that a person types.
-// That may be before any hook has run, so Claude Code is known here as a process that has the launch's mark, and is no tool's.
+// That may be before any hook has run, so Claude Code is known here as a process that has the launch's mark, and is no tool's and no MCP server's.
 func claudeIndexes(l *Launch, p mount.Process) bool {
 	return slices.Equal(p.Args[max(0, len(p.Args)-2):], []string{"ls-files", "--recurse-submodules"}) &&
-		p.Parent().Getenv(claudeMark) == l.Scratch && p.Parent().Getenv("CLAUDE_PID") == "" && claudesOwn(p)
+		p.Parent().Getenv(claudeMark) == l.Scratch && p.Parent().Getenv("CLAUDE_PID")+p.Parent().Getenv("CLAUDE_PROJECT_DIR") == "" && claudesOwn(p)
 }
 
 func claudeGreps(l *Launch, p mount.Process) bool { return p.Parent().PID == l.PID() && claudesOwn(p) }

@@ -59,3 +59,37 @@ func TestFlagsThatLeaveCodexWithoutRepair(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPlainScriptMakesOneCall(t *testing.T) {
+	for script, want := range map[string]bool{
+		`text(await tools.exec_command({cmd: "for f in *; do tools; done"})) // tools`: true,
+		"await tools.apply_patch(`for (a) => tools.b()`)":                              true,
+		`await tools.a(); await tools.b()`:                                             false,
+		`for (const cmd of all) await tools.exec_command({cmd})`:                       false,
+		`await Promise.all(all.map((cmd) => tools.exec_command({cmd})))`:               false,
+		`const {exec_command: run} = tools; await run(); await run()`:                  false,
+		"await tools.a(`${await tools.b()}`)":                                          false,
+	} {
+		if makesOneCall(script) != want {
+			t.Errorf("%s: want %v", script, want)
+		}
+	}
+}
+
+func TestATurnThatIsInterruptedHasNotFinished(t *testing.T) {
+	const started, said = `{"payload": {"type": "task_started"}}`, `{"type": "response_item", "payload": {"type": "message", "role": "assistant"}}`
+	for end, want := range map[string]bool{
+		`{"payload": {"type": "task_complete"}}`:                              true,
+		`{"payload": {"type": "task_complete", "error": {"message": "No."}}}`: false,
+		`{"payload": {"type": "turn_aborted"}}`:                               false,
+		started:                                                               false,
+	} {
+		r := newRollout()
+		for _, line := range []string{started, said, end} {
+			r.read([]byte(line))
+		}
+		if got := r.ended && r.lastFinished; got != want {
+			t.Errorf("after %s, finished is %v", end, got)
+		}
+	}
+}

@@ -2,9 +2,11 @@ package mount
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -123,4 +125,32 @@ func (m *Mount) HasJobs() bool {
 	return m.Agent && (len(m.Writers()) > 0 || slices.ContainsFunc(m.LeftRunning(m.dir), func(p Process) bool {
 		return m.startedByCall(p) && !strings.Contains(strings.ReplaceAll(p.CommandLine(), "'", ""), " hook "+m.dir+" ")
 	}))
+}
+
+// Watchers returns the programs that calls have left running, and that use inotify on the tree. A retry sends them no event.
+func (m *Mount) Watchers() []Process {
+	return slices.DeleteFunc(m.LeftRunning(m.dir), func(p Process) bool { return !m.startedByCall(p) || !m.watchedBy(process(p.PID)) })
+}
+
+func (m *Mount) watchedBy(p process) bool {
+	fds, _ := os.ReadDir(p.file("fd"))
+	return slices.ContainsFunc(fds, func(fd os.DirEntry) bool {
+		if target, _ := os.Readlink(p.file("fd/" + fd.Name())); target != "anon_inode:inotify" {
+			return false
+		}
+		watches, _ := os.ReadFile(p.file("fdinfo/" + fd.Name()))
+		return strings.Contains(string(watches), fmt.Sprintf(" sdev:%x ", m.minor()))
+	})
+}
+
+// minor is the number of the mount's device, whose major number is zero. To stat the mount would be to wait on it.
+func (m *Mount) minor() (n int) {
+	table, _ := os.ReadFile("/proc/self/mountinfo")
+	point := strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`).Replace(m.point.dir)
+	for line := range strings.Lines(string(table)) {
+		if fields := strings.Fields(line); len(fields) > 4 && fields[4] == point {
+			n, _ = strconv.Atoi(strings.TrimPrefix(fields[2], "0:"))
+		}
+	}
+	return n
 }

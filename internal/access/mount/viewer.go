@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -27,12 +29,12 @@ type Process struct {
 // A Tick is a time since the machine started, in the hundredths of a second that /proc uses.
 type Tick uint64
 
-// Now is the present tick.
+// Now is the present tick, by the clock that the starts of processes go by. A container may have a /proc/uptime of its own.
 func Now() Tick {
-	uptime, _ := os.ReadFile("/proc/uptime")
-	seconds, _, _ := strings.Cut(string(uptime), " ")
-	ticks, _ := strconv.ParseUint(strings.Replace(seconds, ".", "", 1), 10, 64)
-	return Tick(ticks)
+	const bootTime = 7 // CLOCK_BOOTTIME, which only Linux has
+	var now unix.Timespec
+	_ = unix.ClockGettime(bootTime, &now)
+	return Tick(now.Nano() / 1e7)
 }
 
 // ProcessOf describes a thread. Its PID is zero if it has gone, or cannot be seen from here.

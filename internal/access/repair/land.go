@@ -135,6 +135,7 @@ func (t *Task) land(ctx context.Context) error {
 			return err
 		}
 		t.mount.Fence()
+		t.warnOfWatchers()
 	}
 	return workspace.Errorf(workspace.Conflicted, "nothing was committed: what the task relies on changed %d times while it was being landed", mostRounds)
 }

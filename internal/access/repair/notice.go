@@ -218,6 +218,10 @@ func (r *report) toDo(room int) string {
 		}
 	}
 	for _, c := range r.left[""] {
+		if slices.ContainsFunc(append(c.Also, c.Conflict), func(c workspace.Conflict) bool { return c.Why == workspace.Searched }) { // which the file's content does not clear
+			items = append(items, fmt.Sprintf("The change to %s by %s is not shown here. Run `mews retry --show`, by itself.", r.relative(c.Path), r.author(c.By)))
+			continue
+		}
 		items = append(items, fmt.Sprintf("The change to %s by %s is not shown here. Run `mews cat %s`, by itself, or `mews retry --show` for all the diffs, a page at a time.",
 			r.relative(c.Path), r.author(c.By), argument(c.Path)))
 	}

@@ -295,6 +295,7 @@ func (t *Task) catchUp(atStop bool) error {
 	if err := t.mount.Retry(atStop); err != nil {
 		return err
 	}
+	t.warnOfWatchers()
 	return t.excuseVerify()
 }
 

@@ -20,7 +20,7 @@ import (
 const grace = 3 * time.Second
 
 // errWarned says that there is a warning which the model has not heard.
-var errWarned = errors.New("nothing was committed, because a part of the work may be missing, and the model has not been told")
+var errWarned = errors.New("nothing was committed, because no model has heard this")
 
 // A program is a process, told from any other that has had its number.
 type program struct {
@@ -130,4 +130,14 @@ func (t *Task) awaitPrograms(ctx context.Context) error {
 		u.named[program{p.PID, p.Started}] = true
 	}
 	return ctx.Err()
+}
+
+// warnOfWatchers follows a retry. A build daemon that waits for events would pass the verifying command on the tree as it was.
+func (t *Task) warnOfWatchers() {
+	if t.Verify == "" {
+		return
+	}
+	for _, p := range t.mount.Watchers() {
+		t.Warn(fmt.Sprintf("process %d (%.200q) watches the tree, and has had no event for other agents' changes. If builds or tests use it, stop it first.", p.PID, p.CommandLine()))
+	}
 }

@@ -32,6 +32,7 @@ func manyDiffs(w *world) {
 		old[name], rewritten[name] = "old\n", strings.Repeat("a line that is \x1b[1mnew\x1b[0m, and <long> & dull\r\n", 70)+words[i]+"\n"
 	}
 	w.commit(old)
+	w.keepBusy()
 	s := w.run()
 	s.do(agents.Shell("cat many/* | wc -l >out.txt"))
 	w.commit(rewritten)

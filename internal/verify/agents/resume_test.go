@@ -1,12 +1,18 @@
 package agents_test
 
 import (
+	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/verify/agents"
+	"github.com/kestrel-works/mews/internal/verify/local"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // resuming is the options that go on with the last conversation in a home.
@@ -26,6 +32,7 @@ func TestResumedConversations(t *testing.T) {
 
 // resumedHears has the rival change, between two runs, a file that the first has read and one that it has written.
 func resumedHears(w *world) {
+	w.keepBusy()
 	home := w.TempDir()
 	s := w.runWith(agents.Options{Home: home})
 	s.do(agents.Shell("cat src/limit.txt src/caller.txt; echo mine >out.txt"))
@@ -63,4 +70,34 @@ func resumedWithoutRecord(w *world) {
 	s.do(agents.Write("out.txt", "mine\n"))
 	s.finish()
 	w.holds("out.txt", "mine\n")
+}
+
+// TestResumingAfterTheSnapshotHasExpired does so once with work that was kept, and once with only the reads of work that has landed.
+func TestResumingAfterTheSnapshotHasExpired(t *testing.T) {
+	t.Parallel()
+	cluster, err := local.Start(t.Context(), local.Options{Binary: filepath.Join(work, "mews"), Dir: t.TempDir(), Nodes: 1, Settings: &api.Settings{RetentionMs: 3000}})
+	check(t, err)
+	t.Cleanup(func() { cluster.Close() })
+	w, home := newWorldOn(t, agents.Claude, cluster.Addrs()), t.TempDir()
+	resume := func(changed string) *session {
+		word := w.change(changed, "%s\n")
+		then, err := w.client.Begin(w.Context())
+		for check(t, err); !errors.Is(err, workspace.Expired); time.Sleep(100 * time.Millisecond) {
+			_, err = w.client.At(w.Context(), then.Snapshot()).Stat(w.dir)
+		}
+		s := w.runWith(w.resuming(home))
+		if !s.Sent("+"+word) || s.Sent("src/main.txt: ") || s.Sent("big.txt: ") || s.Sent("after you listed") {
+			t.Fatalf("the model should have been told of %s alone", changed)
+		}
+		return s
+	}
+	s := w.runWith(agents.Options{Home: home})
+	for turn := s.do(agents.Shell("ls src; cat src/*; seq 500000 >big.txt")); turn != nil; turn = s.Next() {
+		turn.Fail(http.StatusBadRequest)
+	}
+	resume("src/limit.txt").finish()
+	s = resume("src/caller.txt")
+	s.do(agents.Shell("tail -n 1 big.txt >last.txt"))
+	s.finish()
+	w.holds("last.txt", "500000\n")
 }

@@ -47,6 +47,7 @@ func jobIsHalfway(w *world) {
 }
 
 func idleServer(w *world) {
+	w.keepBusy()
 	s := w.run()
 	w.leave(s, "echo started >server.log; "+until(w.tmp+"/go"))
 	defer w.open("go")
@@ -61,6 +62,8 @@ func TestClaudeLandsOnlyWholeWork(t *testing.T) {
 		"skill-fails":       claudeSkillFails,
 		"no-hooks":          claudeInterruptedWithoutHooks,
 		"fenced-command":    claudeFencedCommand,
+		"fenced-put":        claudeFencedPut,
+		"background-rerun":  claudeRerunsInTheBackground,
 		"http-stop-hook":    claudeHTTPStopHook,
 		"structured-output": claudeStructuredOutput,
 	})
@@ -178,6 +181,7 @@ func TestCodexLandsOnlyWholeWork(t *testing.T) {
 	each(t, []*agents.CLI{agents.Codex}, map[string]func(*world){
 		"subagent-at-work": codexStopsBeforeSubagent,
 		"subagent-fails":   codexSubagentFails,
+		"stages-changes":   codexStagesChanges,
 		"script":           codexScriptSeesOneTree,
 		"stop-hook": func(w *world) {
 			w.refusedAtFirst(w.runWith(agents.Options{StopHook: "test -e b.txt || { echo b.txt is not done >&2; exit 2; }"}))
@@ -247,4 +251,47 @@ func codexScriptSeesOneTree(w *world) {
 	w.tells(turn, "new and new")
 	s.do(agents.Write("out.txt", "mine\n"))
 	w.lands(s)
+}
+
+// claudeFencedPut has a program from before a retry go round the mount.
+func claudeFencedPut(w *world) {
+	s := w.run()
+	w.leave(s, fmt.Sprintf(`old=$(cat src/limit.txt); touch %s/read; %s; echo "$old" | mews put %s/src/limit.txt; touch %[1]s/ended`, w.tmp, until(w.tmp+"/go"), w.dir))
+	s.do(agents.Shell(until(w.tmp + "/read")))
+	word := w.change("src/limit.txt", "%s\n")
+	w.tells(s.do(idle), word)
+	w.tells(s.do(agents.Shell("touch "+w.tmp+"/go; "+until(w.tmp+"/ended"))), "a write to src/limit.txt was refused")
+	s.do(agents.Shell("echo mine | mews put " + w.dir + "/out.txt"))
+	w.lands(s)
+	w.holds("src/limit.txt", word+"\n")
+	w.holds("out.txt", "mine\n")
+}
+
+func claudeRerunsInTheBackground(w *world) {
+	const command = "tail -n 1 src/limit.txt"
+	s := w.run()
+	s.do(agents.Shell(command), agents.Write("out.txt", "mine\n"))
+	w.change("src/limit.txt", large)
+	s.do(idle)
+	s.do(agents.Tool("Bash", map[string]any{"command": command, "run_in_background": true}))
+	for s.Stop() != nil {
+	}
+	w.keeps(s, "out.txt", "mine\n")
+}
+
+// codexStagesChanges has the commands that write work in the sandbox, as far as that would let a program write.
+func codexStagesChanges(w *world) {
+	s := w.run()
+	s.do(agents.Shell(strings.ReplaceAll(`echo one | mews append @/log && echo two | mews put @/new && mews swap @/new two three &&
+		mews mv @/new @/moved && mews rm @/src/limit.txt && mews mkdir @/empty`, "@", w.dir)))
+	w.tells(s.do(agents.Shell("echo out | mews put "+w.dir+"/.codex/config.toml")), "the sandbox does not let")
+	w.lands(s)
+	w.holds("log", "one\n")
+	w.holds("moved", "three\n")
+	w.holds("src/limit.txt", "")
+
+	s = w.runWith(agents.Options{Args: []string{"--sandbox", "read-only"}})
+	w.tells(s.do(agents.Shell("echo two | mews append "+w.dir+"/log")), "the sandbox does not let")
+	w.lands(s)
+	w.holds("log", "one\n")
 }

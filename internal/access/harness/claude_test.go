@@ -1,0 +1,32 @@
+package harness
+
+import (
+	"bufio"
+	"fmt"
+	"os/exec"
+	"runtime"
+	"testing"
+
+	"github.com/kestrel-works/mews/internal/access/mount"
+)
+
+func TestAnMCPServersListingIsNotClaudesIndex(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("this needs /proc")
+	}
+	l := &Launch{Scratch: "scratch"}
+	for variable, want := range map[string]bool{"OTHER=1": true, "CLAUDE_PROJECT_DIR=/project": false} {
+		parent := exec.Command("/bin/sh", "-c", `/bin/sh -c 'echo $$; read -r _' ls-files --recurse-submodules; true`)
+		parent.Env = []string{claudeMark + "=" + l.Scratch, variable}
+		in, _ := parent.StdinPipe()
+		out, _ := parent.StdoutPipe()
+		if err := parent.Start(); err != nil {
+			t.Fatal(err)
+		}
+		var pid int
+		if _, err := fmt.Fscan(bufio.NewReader(out), &pid); err != nil || claudeIndexes(l, mount.ProcessOf(pid)) != want {
+			t.Errorf("under a parent with %s, it should be exempt: %v (%v)", variable, want, err)
+		}
+		_, _ = in.Close(), parent.Wait()
+	}
+}
