@@ -107,8 +107,27 @@ func firstFree(preferred []string, prefix string) (*berth, error) {
 	}
 }
 
-// noteLeft records the programs that a run leaves behind.
+// noteRun records that a run begins. It returns the time in which the programs of any killed run here may have started.
+func (b *berth) noteRun() (killed mount.Period) {
+	text, _ := os.ReadFile(filepath.Join(b.dir, "killed"))
+	_, _ = fmt.Sscan(string(text), &killed.From, &killed.To)
+	now := mount.Now()
+	if killed.To > now { // the machine has been started again
+		killed = mount.Period{}
+	}
+	text, _ = os.ReadFile(filepath.Join(b.dir, "running"))
+	var began mount.Tick
+	if _, err := fmt.Sscan(string(text), &began); err == nil && began < now {
+		killed = mount.Period{From: cmp.Or(min(killed.From, began), began), To: now - 1}
+		_ = os.WriteFile(filepath.Join(b.dir, "killed"), fmt.Appendln(nil, killed.From, killed.To), 0o600)
+	}
+	_ = os.WriteFile(filepath.Join(b.dir, "running"), fmt.Appendln(nil, now), 0o600) // or their environment has to tell
+	return killed
+}
+
+// noteLeft records that the run ends, and the programs that it leaves behind.
 func (b *berth) noteLeft(left []mount.Process) {
+	defer os.Remove(filepath.Join(b.dir, "running"))
 	var text []byte
 	for _, p := range left {
 		text = fmt.Appendln(text, p.PID, p.Started)

@@ -30,6 +30,7 @@ type mountFlags struct {
 
 	// What the command decides, and no flag does.
 	supervised, agent bool
+	killed            mount.Period
 	inIndex           func(workspace.Path) bool
 	scans             func(mount.Process) bool
 	view              func(p mount.Process, search func(mount.Process) mount.View) mount.View
@@ -68,7 +69,7 @@ func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f
 	m, err := mount.New(ctx, a.conn, tx, dir, mount.Options{
 		Scratch: b.scratch(), Layer: lasting, Ignore: f.ignore, UnsafeLinks: f.unsafeLinks, AllowOther: f.allowOther,
 		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache}, Warn: warn,
-		Exclusive: dir == b.tree(), Supervised: f.supervised, Agent: f.agent, Scans: f.scans, Marker: f.marker, InIndex: f.inIndex,
+		Exclusive: dir == b.tree(), Killed: f.killed, Supervised: f.supervised, Agent: f.agent, Scans: f.scans, Marker: f.marker, InIndex: f.inIndex,
 		Search: func(p mount.Process) mount.View {
 			if f.view != nil {
 				return f.view(p, searches)

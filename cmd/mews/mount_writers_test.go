@@ -31,7 +31,7 @@ func TestACommitFromOutsideLandsOnlyWholeFiles(t *testing.T) {
 		s.inMount(t, `mkfifo $T/begun
 			perl -e 'for (1..100) { open F, ">empty/$_" or last; syswrite F, "head "; select undef, undef, undef, 0.01; syswrite F, "tail\n"; close F;
 				if ($_ == 2) { open B, ">$ENV{T}/begun"; close B } }' & job=$!
-			cd /; cat $T/begun; mews commit || { wait $job; mews commit; }; wait $job`)
+			cd /; cat $T/begun; code=0; mews commit || code=1; wait $job; test $code = 0 || mews commit`)
 		s.must(t, `for f in empty/*; do holds $f 'head tail'; done`)
 	}
 }
@@ -156,6 +156,17 @@ func TestACommandGivesUpOnAProcessThatIsStopped(t *testing.T) {
 			t.Error(got)
 		}
 		s.must(t, "holds f 2")
+	})
+	t.Run("and a mount on one that is in its turn", func(t *testing.T) {
+		t.Parallel()
+		// The program asks the mount to hold its writers off, and then says nothing more.
+		got := cluster.newShell(t).inMount(t, `mkfifo $T/held $T/done
+			(cd $MEWS_HOME/mounted/*; exec perl -MIO::Socket::UNIX -e '$s = IO::Socket::UNIX->new("socket"); print $s "\3"; $s->flush;
+				1 while $s->read($b, 1) && $b eq "\0"; open H, ">$ENV{T}/held"; close H; open D, "$ENV{T}/done"') &
+			cat $T/held; echo 2 > f; : > $T/done; cd /; refused mews commit; mews drop .; mews commit`)
+		if !strings.Contains(got.stderr, "a command was stopped") {
+			t.Error(got)
+		}
 	})
 	t.Run("one that has the journal", func(t *testing.T) {
 		t.Parallel()

@@ -132,6 +132,7 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, erro
 		flags.scans, flags.view = a.session.Scans, a.session.View
 	}
 	if err == nil {
+		flags.killed = b.noteRun()
 		a.mount, err = r.mount(context.WithoutCancel(ctx), tx, b, b.tree(), flags)
 	}
 	if err != nil {

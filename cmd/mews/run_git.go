@@ -53,6 +53,7 @@ func (a *attempt) serveGit(first workspace.TxnID) {
 	}
 	a.git.Handle(a.mount.Control)
 	history.Handle(a.mount.Control)
+	git.HandleTrouble(a.mount.Control)
 }
 
 // noteUnlanded tells of the work that git holds outside the work tree, which ends with the mount.

@@ -44,6 +44,7 @@ func TestAProgramOfAnotherTaskChangesNothing(t *testing.T) {
 		"where its task was":         {job("") + "exit 1", ": > $T/go"},
 		"when its task was killed":   {job("") + "cd /; kill -KILL $PPID", ": > $T/go"},
 		"with no environment":        {strings.Replace(job("env -i"), `chdir "/"; `, "", 1) + "exit 1", ": > $T/go"},
+		"with none, after a kill":    {job("env -i") + "sleep 0.02; cd /; kill -KILL $PPID", ": > $T/go"},
 		"even if it learns the path": {job("") + "exit 1", "printf $PWD/f > $T/go"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -100,6 +101,9 @@ func TestACommandThatGetsNoAnswerRefusesTheCommit(t *testing.T) {
 	got := s.run(t, "echo 2 > f; "+cluster.whileStopped("mews --timeout 1s cat $D/d/sub/c || code=7")+"; exit $code")
 	if got.code != 7 || !strings.Contains(got.stderr, "the work is kept") {
 		t.Errorf("want the work of a command that then fails kept, got %s", got)
+	}
+	if got = s.run(t, "(ulimit -f 0; git show HEAD:d/a 2>&1) | cat > h"); got.code != exitError || !strings.Contains(got.stderr, "got no answer") {
+		t.Errorf("want a refusal after git has had no room for its own files, got %s", got)
 	}
 	// An error that is an answer refuses nothing.
 	s.must(t, `refused mews cat $D/none; mews grep nothing || true; refused mews grep '('; refused mews mkdir $D/d; refused git show nowhere

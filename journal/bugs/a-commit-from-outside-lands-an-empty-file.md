@@ -11,4 +11,4 @@
 
 **Fix.** The connection stays open over the freeze, and the mount admits no request that changes anything until it closes (`holdWriters`). Reads go on, since the committing program may itself be a file of the mount. A job that goes on afterwards gets errors.
 
-**Cost.** Writers wait for one sync of the journal. A process that is stopped in just that moment keeps them waiting until it is continued or killed. Not measured.
+**Cost.** Writers wait for one sync of the journal. If the process is stopped in just that moment they wait ten seconds, and the work must then be accepted with `mews drop`. Not measured.

@@ -15,7 +15,6 @@
 package attach
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -121,7 +120,7 @@ const (
 	Hold                  // Sync, and let nothing there change until the caller has finished
 )
 
-// What a mount sends.
+// What the two ends send.
 const (
 	working byte = iota // a sign of life
 	done
@@ -130,8 +129,12 @@ const (
 
 const pause, signOfLife = 5 * time.Millisecond, 100 * time.Millisecond
 
-// A Handler carries out a request. For a Hold or a Commit it calls turn, which returns once the caller has finished.
-type Handler func(r Request, turn func()) error
+// A Handler carries out a request. For a Hold or a Commit it calls turn, which returns once the caller has finished,
+// or reports that it has not: it has been silent for so long that the mount cannot wait, and may yet go on.
+type Handler func(r Request, turn func() (finished bool)) error
+
+// longestTurn is how long a caller may be silent in its turn.
+const longestTurn = 10 * time.Second
 
 // Serve answers each [Place.Ask], until the attachment is closed.
 func (a *Attachment) Serve(handle Handler) {
@@ -152,26 +155,36 @@ func answer(conn net.Conn, handle Handler) {
 	} else if _, err := conn.Write([]byte{working}); err != nil {
 		return // the caller has given up, and has been told that nothing was done
 	}
-	result := make(chan error)
-	go func() {
-		result <- handle(Request(request[0]), func() {
+	reply := []byte{done}
+	if err := showingLife(conn, func() error {
+		return handle(Request(request[0]), func() bool {
 			_, _ = conn.Write([]byte{done})
-			_, _ = io.Copy(io.Discard, conn)
+			_, err := next(context.Background(), conn, longestTurn)
+			return !errors.Is(err, os.ErrDeadlineExceeded)
 		})
-	}()
-	for tick := time.Tick(signOfLife); ; {
-		select {
-		case <-tick:
-			_, _ = conn.Write([]byte{working})
-		case err := <-result:
-			reply := []byte{done}
-			if err != nil {
-				reply = append([]byte{failed}, err.Error()...)
-			}
-			_, _ = conn.Write(reply)
-			return
-		}
+	}); err != nil {
+		reply = append([]byte{failed}, err.Error()...)
 	}
+	_, _ = conn.Write(reply)
+}
+
+// showingLife tells the other end that this one is at work, for as long as work takes.
+func showingLife(conn net.Conn, work func() error) error {
+	stop := make(chan struct{})
+	defer func() { stop <- struct{}{} }()
+	go func() {
+		for tick := time.Tick(signOfLife); ; {
+			select {
+			case <-tick:
+				_ = conn.SetWriteDeadline(time.Now().Add(signOfLife)) // for an end that is stopped, and reads nothing
+				_, _ = conn.Write([]byte{working})
+				_ = conn.SetWriteDeadline(time.Time{})
+			case <-stop:
+				return
+			}
+		}
+	}()
+	return work()
 }
 
 // Ask has the mount, if there is one, carry out a request, and then calls turn. For a Hold or a Commit, the mount's
@@ -181,7 +194,7 @@ func (p Place) Ask(ctx context.Context, timeout time.Duration, r Request, turn f
 	for deadline := time.Now().Add(timeout); ; time.Sleep(pause) {
 		late := time.Now().After(deadline)
 		if conn, err := p.dial(); err == nil {
-			if answered, err := (&call{p, ctx, timeout, conn, bufio.NewReader(conn)}).make(r, turn); answered {
+			if answered, err := (&call{p, ctx, timeout, conn}).make(r, turn); answered {
 				return err
 			}
 		}
@@ -205,10 +218,9 @@ type call struct {
 	ctx     context.Context
 	timeout time.Duration
 	conn    *net.UnixConn
-	in      *bufio.Reader
 }
 
-var errHungUp = errors.New("the mount has gone")
+var errHungUp = errors.New("the other end has gone")
 
 // make reports that it was not answered if the mount hung up before it had done anything that the caller counts on.
 func (c *call) make(r Request, turn func(mounted bool) error) (answered bool, err error) {
@@ -221,33 +233,45 @@ func (c *call) make(r Request, turn func(mounted bool) error) (answered bool, er
 	if err := c.await(refusal); err != nil {
 		return !errors.Is(err, errHungUp), err
 	}
-	if err = turn(true); r == Hold || r == Commit {
-		_ = c.conn.CloseWrite()
-		_ = c.await(refusal) // the change is made, and the mount takes it in before any writer goes on
+	if r != Hold && r != Commit {
+		return true, turn(true)
 	}
+	err = showingLife(c.conn, func() error { return turn(true) })
+	_ = c.conn.CloseWrite()
+	_ = c.await(refusal) // the change is made, and the mount takes it in before any writer goes on
 	return true, err
 }
 
-// await counts silence in short waits, and not by the clock, so that a pause of this process is not held against the mount.
 func (c *call) await(refusal workspace.ErrorKind) error {
-	for silence := time.Duration(0); silence < c.timeout; {
-		_ = c.conn.SetReadDeadline(time.Now().Add(2 * signOfLife))
-		switch b, err := c.in.ReadByte(); {
-		case err == nil && b == done:
-			return nil
-		case err == nil && b == failed:
-			_ = c.conn.SetReadDeadline(time.Now().Add(c.timeout))
-			why, _ := io.ReadAll(c.in)
-			return workspace.Errorf(refusal, "in the mount: %s", why)
+	switch b, err := next(c.ctx, c.conn, c.timeout); {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return c.place.silent(c.timeout)
+	case err != nil || b == done:
+		return err
+	}
+	_ = c.conn.SetReadDeadline(time.Now().Add(c.timeout))
+	why, _ := io.ReadAll(c.conn)
+	return workspace.Errorf(refusal, "in the mount: %s", why)
+}
+
+// next returns the next byte that is more than a sign of life. It counts silence in short waits, and not by the clock,
+// so that a pause of this process is not held against the other. A quick answer is taken even if the context has ended.
+func next(ctx context.Context, conn net.Conn, timeout time.Duration) (byte, error) {
+	var b [1]byte
+	for began, silence := time.Now(), time.Duration(0); silence < timeout; {
+		_ = conn.SetReadDeadline(time.Now().Add(2 * signOfLife))
+		switch _, err := conn.Read(b[:]); {
+		case err == nil && b[0] != working:
+			return b[0], nil
+		case err != nil && !errors.Is(err, os.ErrDeadlineExceeded):
+			return 0, errHungUp
+		case ctx.Err() != nil && time.Since(began) > 10*signOfLife:
+			return 0, ctx.Err()
 		case err == nil:
 			silence = 0
-		case !errors.Is(err, os.ErrDeadlineExceeded):
-			return errHungUp
-		case c.ctx.Err() != nil:
-			return c.ctx.Err()
 		default:
 			silence += 2 * signOfLife
 		}
 	}
-	return c.place.silent(c.timeout)
+	return 0, os.ErrDeadlineExceeded
 }

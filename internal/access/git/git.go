@@ -57,6 +57,7 @@ func run(words []string) error {
 	c, err := invocation(words)
 	if err == nil {
 		err = dispatch(c)
+		reportTrouble(c.Top, err)
 	}
 	if !errors.Is(err, errNotOurs) {
 		return err

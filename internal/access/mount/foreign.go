@@ -17,7 +17,7 @@ import (
 // answer is for any other process that works in the transaction, as for "mews swap" by a program in the mount.
 // It shows all that has been staged elsewhere, and stages all that has been written here. Only before a commit
 // does it stage what is no longer ignored, which would be wrong while an ignore file is being rewritten.
-func (m *Mount) answer(r client.MountRequest, turn func()) error {
+func (m *Mount) answer(r client.MountRequest, turn func() (finished bool)) error {
 	if r == client.MountRetry {
 		return m.retryOnRequest()
 	} else if m.takeInForeign(); m.Ended() {
@@ -38,7 +38,7 @@ func (m *Mount) answer(r client.MountRequest, turn func()) error {
 
 // holdWriters gives another process its turn, with all that was written staged. Nothing here changes until
 // the mount has taken in what that process has done. Reads go on: its own program may be a file of the mount.
-func (m *Mount) holdWriters(toCommit bool, turn func()) error {
+func (m *Mount) holdWriters(toCommit bool, turn func() (finished bool)) error {
 	m.takingIn.Lock()
 	defer m.takingIn.Unlock()
 	var stale []outdated
@@ -53,7 +53,11 @@ func (m *Mount) holdWriters(toCommit bool, turn func()) error {
 	if m.names.Unlock(); err != nil {
 		return err
 	}
-	turn()
+	if !turn() { // and the taint stops it from committing later, too
+		m.names.RLock()
+		m.taint(workspace.Root, errors.New("a command was stopped while it staged or committed, and the mount's programs went on without it"))
+		m.names.RUnlock()
+	}
 	stale = m.outdateForeign()
 	return nil
 }

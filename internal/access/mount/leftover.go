@@ -102,11 +102,17 @@ func (p Process) CommandLine() string {
 	return strings.Join(append([]string{path.Base(p.Args[0])}, p.Args[1:]...), " ")
 }
 
-// checkTask refuses a process that another run has left, which its environment tells. What this run's own programs
-// start may name any transaction. The caller holds no lock.
+// A Period is the ticks from one to another. The zero value has none.
+type Period struct{ From, To Tick }
+
+// checkTask refuses a process that another run has left. Its environment tells, or if that says nothing, then after a kill its age.
+// What this run's own programs start may name any transaction. The caller holds no lock.
 func (m *Mount) checkTask(p Process) error {
-	id, err := workspace.ParseTxnID(p.Getenv("MEWS_TXN"))
-	if err != nil || p.Getenv("MEWS_ROOT") == "" || m.Txn().Proxy().Answers(id) {
+	if id, err := workspace.ParseTxnID(p.Getenv("MEWS_TXN")); err == nil && p.Getenv("MEWS_ROOT") != "" {
+		if m.Txn().Proxy().Answers(id) {
+			return nil
+		}
+	} else if !(fence{m.Killed.From, m.Killed.To}).holds(p, func(above Process) bool { return !startedMews(above) }) {
 		return nil
 	}
 	for above := p; above.PID != 0 && above.Started >= m.began; above = above.Parent() {
@@ -114,5 +120,15 @@ func (m *Mount) checkTask(p Process) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("%.100q belongs to another task, so it may not change this one's tree; stop it, and start it again from here (%w)", p.CommandLine(), workspace.Conflicted)
+	return fmt.Errorf("%.100q may belong to another task, so it may not change this one's tree; stop it, and start it again from here (%w)", p.CommandLine(), workspace.Conflicted)
+}
+
+// startedMews reports whether p is an ancestor of this process, and so may have adopted one of this run's programs.
+func startedMews(p Process) bool {
+	for above := ProcessOf(os.Getppid()); above.PID != 0; above = above.Parent() {
+		if above.PID == p.PID {
+			return true
+		}
+	}
+	return false
 }
