@@ -31,6 +31,10 @@ func (j *Journal) awaitTurn() error {
 			idle, size = 0, info.Size()
 		}
 	}
-	go func() { <-locked; _ = lock.Close() }()
+	go func() {
+		if <-locked == nil {
+			_ = lock.Close()
+		}
+	}()
 	return workspace.Errorf(workspace.Unavailable, "another process, such as a mount, keeps %s locked; if it is stopped, continue it or kill it", j.flock.Path())
 }
