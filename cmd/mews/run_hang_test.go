@@ -51,8 +51,8 @@ func (s *shell) killAsItMounts(t *testing.T, after time.Duration) {
 	cmd.Env = append(os.Environ(), "MEWS_TXN=", "MEWS_ADDR="+strings.Join(s.Addrs(), ","), "MEWS_HOME="+s.temp+"/home")
 	check(t, cmd.Start())
 	defer mount.Detach(dir)
-	ended := make(chan error, 1)
-	go func() { ended <- cmd.Wait() }()
+	ended := make(chan *os.ProcessState, 1)
+	go func() { _ = cmd.Wait(); ended <- cmd.ProcessState }()
 	for mounts := []byte(nil); !strings.Contains(string(mounts), dir+" "); mounts, _ = os.ReadFile("/proc/self/mounts") {
 		if len(ended) > 0 {
 			t.Fatal("it did not mount:", <-ended)
