@@ -130,7 +130,7 @@ func (t *Txn) taintAbandoned() error {
 	for number, p := range t.draft.Writing {
 		cause := "it may be half written: the mount was killed while it was open"
 		if number == NewRules {
-			cause = "the mount was killed before it had applied this file's new rules, so files may be missing from the work, or in it against them"
+			cause = "the mount was killed before it had applied the ignore rules that changed here, so files may be missing from the work, or in it against them"
 		}
 		e.Taints = append(e.Taints, txn.Taint{Path: p, Cause: cause})
 	}

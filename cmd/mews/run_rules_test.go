@@ -79,6 +79,8 @@ func TestWhatLandsIsWhatTheRulesSayAtTheCommit(t *testing.T) {
 		"echo 1 > gen.o; : > .gitignore":                     true,
 		"echo key > .env; echo .env >> .gitignore":           true,
 		"echo 1 > gen.o; mews rm $D/.gitignore":              true,
+		"echo /e/key >> .gitignore; : > d/key; mv d e":       true,
+		": > d/key; mv d e":                                  false,
 		"echo 1 > gen.o; : > h":                              false,
 		"echo .env >> .gitignore; echo key > .env; : > h":    false,
 		"mkdir build; : > build/.gitignore; rm build/.giti*": false,
@@ -88,7 +90,7 @@ func TestWhatLandsIsWhatTheRulesSayAtTheCommit(t *testing.T) {
 			s := cluster.newShell(t)
 			layerCase{{script: "echo $MEWS_TXN > $T/txn; " + script + "; mews diff; cd /; kill -9 $PPID", code: -1}}.check(t, s)
 			got := s.start(t, "sh", "-c", `mews commit --txn $(cat txn)`)
-			if s.must(t, "true"); (got.code != exitDone) != refuses || refuses && !strings.Contains(got.stderr, ".gitignore") {
+			if s.must(t, "true"); (got.code != exitDone) != refuses || refuses && !strings.Contains(got.stderr, "ignore rules") {
 				t.Errorf("a refusal is wanted: %t, and got %s", refuses, got)
 			}
 		})

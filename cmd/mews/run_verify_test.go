@@ -138,6 +138,9 @@ var unlandedCases = map[string]layerCase{
 		{script: copies + "make"}, {script: "echo 2 > $T/f; touch -d 2001-01-01 $T/f; cp -p $T/f f"}, {script: "make; holds f.o 2"},
 		{script: "echo 3 > h; touch f.o; mv h f"}, {script: "make; holds f.o 3"},
 	},
+	"a directory that has been listed keeps its time": {
+		{script: "ls d > x.o"}, {script: "stat -c %y d > $T/time"}, {script: "stat -c %y d | cmp - $T/time"},
+	},
 	"a directory that this layer has never listed may have new names": {
 		{script: `printf 'index: d\n\tls d > index\n' > Makefile; theirs 'ls d > index'`}, {script: "theirs ': > d/new'"}, {script: "make; grep new index"},
 	},

@@ -317,6 +317,9 @@ func (n *node) stage() (err error) {
 	switch name := n.path().String(); {
 	case !n.tracked():
 	case n.dirty:
+		if n.writers == 0 && n.links == 0 {
+			n.noteRules()
+		}
 		var file io.ReaderAt
 		if file, err = n.content(); err == nil {
 			err = n.put(io.NewSectionReader(file, 0, n.size), n.trackedNames()...)

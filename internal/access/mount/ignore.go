@@ -35,15 +35,18 @@ type ignores struct {
 
 func isIgnoreFile(name string) bool { return slices.Contains(ignoreFiles, name) }
 
-// noteRules is told of each name that is written, comes or goes. An ignore file in a local directory rules nothing yet.
-func (n *node) noteRules() {
-	if isIgnoreFile(n.name) && n.parent.tracked() {
-		n.m.rulesChanged(n.parent.path().Join(n.name))
+// noteRules is told of each name that is written, comes or goes: after that, and where
+// the file has no marker of its own, before it too. An ignore file in a local directory rules nothing yet.
+func (n *node) noteRules() { n.parent.noteRulesAt(n.name) }
+
+func (n *node) noteRulesAt(name string) {
+	if isIgnoreFile(name) && n.tracked() {
+		n.m.rulesChanged(n.path().Join(name))
 	}
 }
 
-// rulesChanged is told of the ignore file at p. Only this process knows which entries the change bears on. So until it has
-// applied the rules, it keeps a marker as for a half-written file, and a commit is refused if it is killed.
+// rulesChanged is told of an ignore file, or of an entry that has come under other rules. Only this process knows what that bears on.
+// So until it has applied the rules, it keeps a marker as for a half-written file, and a commit is refused if it is killed.
 func (m *Mount) rulesChanged(p workspace.Path) {
 	m.ignores.forget()
 	m.ignores.outdated.Store(true)

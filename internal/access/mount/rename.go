@@ -51,7 +51,7 @@ func (n *node) remove() error {
 	if len(n.children) > 0 && (len(n.children) > 1 || history == nil || !history.tracked() || history.kind() != syscall.S_IFREG) {
 		return syscall.ENOTEMPTY
 	}
-	if n.tracked() {
+	if n.noteRules(); n.tracked() {
 		if err := n.keepContent(); err != nil {
 			return err
 		} else if err := n.m.tx.Remove(n.path().String()); err != nil {
@@ -143,6 +143,8 @@ func (n *node) move(ctx context.Context, fenced error, dir *node, name string) e
 			return err
 		}
 	}
+	n.noteRules()
+	dir.noteRulesAt(name)
 	staysInTree := old != nil && old.tracked() && !old.added
 	// Only a rename of a file or a link in the transaction, or a write of a file over a file, replaces its target by itself.
 	replaces := old != nil && !local && n.kind() != syscall.S_IFDIR && (n.tracked() || n.kind() == syscall.S_IFREG && old.kind() == n.kind())
@@ -168,6 +170,11 @@ func (n *node) move(ctx context.Context, fenced error, dir *node, name string) e
 	n.reparent(dir, name)
 	err = n.finishMove(local)
 	n.added = n.added && !staysInTree && dir.addsFreely(name, n.kind())
+	n.eachNode(func(under *node) {
+		if under.added && !under.parent.addsFreely(under.name, under.kind()) { // it has come under a rule, which the commit applies
+			n.m.rulesChanged(under.path())
+		}
+	})
 	return err
 }
 
@@ -204,7 +211,6 @@ func (n *node) reparent(dir *node, name string) {
 	n.leave()
 	if n.kind() == syscall.S_IFDIR {
 		n.m.ignores.forget()
-		n.m.ignores.shifted.Store(true)
 	}
 	if dir.children == nil {
 		dir.children = map[string]*node{}
