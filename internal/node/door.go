@@ -77,9 +77,8 @@ func holdReply(hold *admission.Hold, response any, size int) error {
 	switch response.(type) {
 	case *api.ReadResponse, *api.ListResponse, *api.SearchResponse, *api.GetChunkResponse, *api.LogResponse, *api.WatchResponse, *api.CheckResponse:
 		if size > 4<<10 {
-			hold.Keep(0)
 			// No reply is too large to send at all. The very largest need a node on which little else is held.
-			if err := hold.Take(min(size, admission.LargestHold*3/4)); err != nil {
+			if err := hold.TakeForReply(min(size, admission.LargestHold*3/4)); err != nil {
 				return err
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 func TestOnlyALargePageOfHistoryWaitsForATurn(t *testing.T) {
@@ -54,5 +55,35 @@ func TestOnlyALargePageOfHistoryWaitsForATurn(t *testing.T) {
 	}
 	if commits, err := watch("wordy", time.Minute); err != nil || len(commits) != messages || len(commits[0].Message) != 60<<10 {
 		t.Errorf("the messages are not whole: %v", err)
+	}
+}
+
+func TestWatchersThatShareALargePageEachGetExactlyTheirOwnCommits(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1})
+	cl, sizes := c.Client(), []int{1, 2, 4000, 3, 4}
+	var ats []workspace.Timestamp
+	for n, files := range sizes {
+		tx, err := cl.Begin(t.Context())
+		must(t, err)
+		for i := range files {
+			must(t, tx.WriteFile(fmt.Sprint("f", n, "-", i), nil, 0o644))
+		}
+		at, err := tx.Commit(fmt.Sprint(n))
+		must(t, err)
+		ats = append(ats, at)
+	}
+	// The first makes the page. The others start before it, in it and after it, and end in each.
+	for _, span := range [][2]int{{1, 3}, {0, 4}, {0, 1}, {1, 2}, {2, 4}, {3, 4}, {1, 4}} {
+		next := span[0] + 1
+		for commit, err := range cl.Log(t.Context(), ".", ats[span[0]], ats[span[1]]) {
+			if must(t, err); next > span[1] || commit.At != ats[next] || len(commit.Changes) != sizes[next] || commit.Message != fmt.Sprint(next) {
+				t.Fatalf("after %d and up to %d, commit %q came for %d, with %d changes", span[0], span[1], commit.Message, next, len(commit.Changes))
+			}
+			next++
+		}
+		if next <= span[1] {
+			t.Errorf("after %d and up to %d, commit %d was left out", span[0], span[1], next)
+		}
 	}
 }

@@ -95,18 +95,25 @@ func (h *Hold) Take(bytes int) error { return h.take(bytes, 0) }
 // LargestHold is the most that a call can take, even on an idle node.
 const LargestHold = sharedBytes*2/3 - replyHeadroom
 
-func (h *Hold) take(bytes, headroom int) error {
+func (h *Hold) tryTake(bytes, headroom int) bool {
 	m := h.memory
 	m.mu.Lock()
+	defer m.mu.Unlock()
 	held := m.held[h.identity]
 	fits := held+bytes+headroom <= 2*(m.free-bytes) && (!h.powerless || held+bytes <= powerlessBytes)
 	if fits {
 		h.add(bytes)
 	}
-	m.mu.Unlock()
-	if fits {
+	return fits
+}
+
+func (h *Hold) take(bytes, headroom int) error {
+	if h.tryTake(bytes, headroom) {
 		return nil
 	}
+	h.memory.mu.Lock()
+	held := h.memory.held[h.identity]
+	h.memory.mu.Unlock()
 	return overLimit(h.ctx, "memory", 200*time.Millisecond,
 		"the requests and unread replies of %s hold %d MiB, which is its share of this node's memory; read the replies, or make fewer calls at once", h.identity, held>>20)
 }

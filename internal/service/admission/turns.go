@@ -21,9 +21,6 @@ func (t Turns) Take(ctx context.Context) (leave func(), err error) {
 
 // TakeTurn waits until the call may make a large reply. The turn lasts until [Hold.Keep].
 func (h *Hold) TakeTurn(ctx context.Context) error {
-	if err := h.control.CPU.await(ctx); err != nil {
-		return err
-	}
 	leave, err := h.control.largeReplies.Take(ctx)
 	if err == nil {
 		h.hasTurn.Store(true)
@@ -34,3 +31,19 @@ func (h *Hold) TakeTurn(ctx context.Context) error {
 
 // HasTurn reports whether the call may make a large reply.
 func (h *Hold) HasTurn() bool { return h.hasTurn.Load() }
+
+// TakeForReply gives back all that the call holds, and charges for its reply if there is room. A call that has waited
+// for a turn waits a while for room too, with the turn in hand, so that its identity makes no more replies than it reads.
+func (h *Hold) TakeForReply(bytes int) error {
+	const patience, interval = 10 * time.Second, 10 * time.Millisecond
+	if h.HasTurn() {
+		for began := time.Now(); time.Since(began) < patience && h.ctx.Err() == nil; time.Sleep(interval) {
+			if h.tryTake(bytes, 2*replyHeadroom) {
+				h.Keep(bytes)
+				return nil
+			}
+		}
+	}
+	h.Keep(0)
+	return h.Take(bytes)
+}

@@ -29,6 +29,8 @@ type Gateway struct {
 	Clock       *oracle.Clock
 	Coordinator *commit.Coordinator
 	Relay       *notice.Relay
+
+	largePages largePages
 }
 
 // Begin implements api.MewsServer.

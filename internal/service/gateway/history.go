@@ -3,12 +3,19 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
+	"weak"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/mvcc"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // A page of history has whole commits, and thousands of watchers may ask for the same one at once. Nearly all
@@ -49,4 +56,66 @@ func (g *Gateway) askForLittle(hold *admission.Hold) asker {
 		}
 		return answer, nil
 	}
+}
+
+// largePages is the latest large pages of commits, by the path that they are for. What has been committed
+// never changes, so the watchers of a path share the work of making one, for as long as they may be queueing for it.
+type largePages struct {
+	mu    sync.Mutex
+	pages []*largePage // oldest first
+}
+
+// A largePage is all the commits that changed a path after a timestamp, up to the last of them.
+type largePage struct {
+	path    workspace.Path
+	after   uint64
+	commits []*api.Commit
+}
+
+func (ps *largePages) keep(page *largePage) {
+	const leastChanges, mostPages, keptFor = 1000, 2, time.Minute
+	changes := 0
+	for _, c := range page.commits {
+		changes += len(c.Changes)
+	}
+	if changes < leastChanges {
+		return
+	}
+	page.commits = page.upTo(page.after, math.MaxUint64).Commits
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.pages = append(ps.pages, page); len(ps.pages) > mostPages {
+		ps.pages = slices.Delete(ps.pages, 0, 1)
+	}
+	gone := weak.Make(page)
+	time.AfterFunc(keptFor, func() {
+		ps.mu.Lock()
+		defer ps.mu.Unlock()
+		ps.pages = slices.DeleteFunc(ps.pages, func(p *largePage) bool { return p == gone.Value() })
+	})
+}
+
+// next is the page for p that starts earliest, of those with a commit after a timestamp.
+func (ps *largePages) next(p workspace.Path, after uint64) (first *largePage) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for _, page := range ps.pages {
+		if page.path == p && page.last() > after && (first == nil || page.after < first.after) {
+			first = page
+		}
+	}
+	return first
+}
+
+func (page *largePage) last() uint64 { return page.commits[len(page.commits)-1].At }
+
+// upTo returns commits that the caller may add messages to, and take changes out of.
+func (page *largePage) upTo(after, until uint64) *api.WatchResponse {
+	response := &api.WatchResponse{Through: max(min(page.last(), until), after)}
+	for _, c := range page.commits {
+		if after < c.At && c.At <= until {
+			response.Commits = append(response.Commits, &api.Commit{Txn: c.Txn, At: c.At, Changes: slices.Clone(c.Changes)})
+		}
+	}
+	return response
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
@@ -81,8 +83,31 @@ func (g *Gateway) awaitCommits(ctx context.Context, p workspace.Path, c *peerpb.
 }
 
 // chronicle joins what each shard knows, as far as all of them are complete.
-func (g *Gateway) chronicle(ctx context.Context, p workspace.Path, c *peerpb.Chronicle) (_ *api.WatchResponse, shards int, err error) {
-	parts, reaches, err := g.gather(ctx, p, c)
+func (g *Gateway) chronicle(ctx context.Context, p workspace.Path, c *peerpb.Chronicle) (response *api.WatchResponse, shards int, err error) {
+	hold := admission.HoldOf(ctx)
+	err = g.inTurnIfLarge(ctx, func(ask asker) (err error) {
+		part := proto.CloneOf(c)
+		switch page := g.largePages.next(p, c.After); {
+		case page == nil:
+		case c.After < page.after: // it will take that page next
+			part.Until = min(c.Until, page.after)
+		case !hold.HasTurn():
+			return errLargePage
+		default:
+			response, shards = page.upTo(c.After, c.Until), 1
+			return nil
+		}
+		response, shards, err = g.chronicleWith(ctx, ask, p, part)
+		if err == nil && hold.HasTurn() && !c.FromFloor {
+			g.largePages.keep(&largePage{p, c.After, response.Commits})
+		}
+		return err
+	})
+	return response, shards, err
+}
+
+func (g *Gateway) chronicleWith(ctx context.Context, ask asker, p workspace.Path, c *peerpb.Chronicle) (_ *api.WatchResponse, shards int, err error) {
+	parts, reaches, err := g.gatherWith(ctx, ask, p, c)
 	if err != nil {
 		return nil, 0, err
 	}
