@@ -298,6 +298,7 @@ func (n *Node) serve() error {
 	n.tasks.Go(func() { n.replicas.Tend(n.ctx) })
 	n.tasks.Go(func() { n.replicas.Groom(n.ctx) })
 	n.tasks.Go(func() { n.steward.Run(n.ctx) })
+	n.guard.CatchUp()
 	n.serving.Store(true)
 	cluster, _ := n.directory.Self()
 	n.config.Log.Info("serving", "cluster", fmt.Sprintf("%016x", cluster), "addr", n.config.Addr, "replicas", len(n.host.Groups()))

@@ -9,6 +9,6 @@
 
 **Cause.** Without a current list of revocations, a node trusted any token that had been made from the key, for all of that token's life. The list was only in memory, and was fetched only while tokens arrived.
 
-**Fix.** `revoke` sends the list to every node, and each saves it beside the key. A token carries its length of life, and so the time of its making. Without a current list, only one made from the key within ten minutes will do, or within an hour on a node that is in no cluster yet. A node that was unreachable during a revocation, and has had no majority since, cannot know of it, and so honours such a token for the rest of those minutes.
+**Fix.** `revoke` sends the list to every node, and each saves it beside the key. A node also fetches it when it starts. A token carries its length of life, and so the time of its making. Without a current list, only one made from the key within ten minutes will do, or within an hour on a node that is in no cluster yet. A node that was unreachable during a revocation, and has had no majority since, cannot know of it, and so honours such a token for the rest of those minutes.
 
 **Cost.** Without a majority, `node lost`, `node confirm` and joining need a token made just now; that of `mews init` no longer does. A revocation costs one call and one synced file on each node.

@@ -128,6 +128,13 @@ func (g *Guard) Restore(saved *statepb.Revocations, save func(*statepb.Revocatio
 	g.change(func(b *blacklist) { b.learn(&statepb.Revocations{List: saved.GetList()}) })
 }
 
+// CatchUp has a node that has just started fetch the revocations that it missed, though no token may come for a long time.
+func (g *Guard) CatchUp() {
+	if g.authority != nil {
+		g.renew()
+	}
+}
+
 // Learn takes a list of all revocations, if it is newer than the node's own, and saves it.
 func (g *Guard) Learn(all *statepb.Revocations) {
 	newer := false

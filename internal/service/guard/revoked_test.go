@@ -2,6 +2,9 @@ package guard_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -53,6 +56,21 @@ func TestANodeThatMissedARevocationTrustsOnlyATokenJustMade(t *testing.T) {
 	wantKind(t, "DeclareLost", declareLost, workspace.Unavailable)
 	enlist, _ = r.administer(2, must(r.Authority.Issue(founder, time.Now(), time.Hour, 0))(t))
 	must(0, enlist)(t)
+}
+
+func TestANodeThatWasDownFetchesWhatWasRevokedWithoutBeingAsked(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{})
+	r.Stop(2)
+	must(0, r.Client(0).RevokeToken(t.Context(), "gone"))(t)
+	r.Restart(2)
+	for end := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		if saved, _ := os.ReadFile(filepath.Join(r.Config(2).Dir, "revoked")); strings.Contains(string(saved), "gone") {
+			break
+		} else if time.Now().After(end) {
+			t.Fatal("it has not saved the revocation")
+		}
+	}
 }
 
 // withWrongClocks founds a cluster with each node's clock off by its skew.
