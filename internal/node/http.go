@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -54,7 +55,7 @@ func (n *Node) httpHandler(direct *directCalls) http.Handler {
 	mux.Handle("/v1/", http.NewCrossOriginProtection().Handler(n.withToken(nil, n.chargedHTTP(json))))
 	mux.Handle("GET /debug/pprof/", n.withToken(n.isAdmin, http.HandlerFunc(pprof.Index)))
 	mux.Handle("GET /debug/pprof/profile", n.withToken(n.isAdmin, http.HandlerFunc(pprof.Profile)))
-	mux.Handle("GET /metrics", n.withToken(n.isCurrent, readPromptly(n.meter.Handler())))
+	mux.Handle("GET /metrics", n.withToken(n.isCurrent, shareScrapes(n.meter.Handler())))
 	mux.HandleFunc("GET /readyz", n.readyz)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		if !n.serving.Load() {
@@ -84,10 +85,27 @@ func (n *Node) underOwnName(next http.Handler) http.Handler {
 	})
 }
 
-// readPromptly gives up on a client that does not read its reply. Only a few scrapes are served at once, so it would keep the others out.
-func readPromptly(next http.Handler) http.Handler {
+// shareScrapes keeps one identity from taking all of the few scrapes that are served at once, and gives up on one that is not read.
+func shareScrapes(next http.Handler) http.Handler {
+	const mostEach = 2
+	var mu sync.Mutex
+	running := map[string]int{}
+	add := func(identity string, n int) (now int) {
+		mu.Lock()
+		defer mu.Unlock()
+		if running[identity] += n; running[identity] == 0 {
+			delete(running, identity)
+		}
+		return running[identity]
+	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(longestWrite))
+		identity := guard.CallerOf(r.Context()).Identity()
+		defer add(identity, -1)
+		if add(identity, 1) > mostEach && identity != "" {
+			http.Error(w, fmt.Sprintf("%s has %d scrapes under way, which is the limit; read them first", identity, mostEach), http.StatusServiceUnavailable)
+			return
+		}
 		next.ServeHTTP(w, r)
 	})
 }

@@ -3,12 +3,12 @@
 - **Class:** security
 - **Status:** fixed
 - **Test:** `TestLongMessagesCountAsContent`, `TestALongMessageIsKeptOnlyWhileTheLogShowsIt`, `TestOnAFullDiskAnIdentityEndsOnlySoManyTransactions`, `TestFoldsAreChargedToWhoeverPatches` and `TestStatusSaysWhenSweepsKeepFailing` in `internal/node`
-- **Format or protocol:** long messages have keys of their own, and nodes a new call; older records are read as before, but an older node shows no long message from a newer one's store
+- **Format or protocol:** long messages have keys of their own, and nodes a new call; those that an earlier version stored stay in their records for the 30 days, so a disk that they have already filled needs more space
 
 **How it showed.** A token made for the metrics sent empty commits with messages of 64 KiB. The disks went to zero through the reserve and the ballast, and the nodes could not start again.
 
 **Cause.** The message was kept in the outcome record for 30 days. No outcome record had a payer, and none was ever refused. Folds had no payer either.
 
-**Fix.** A token that cannot write stores no message. A message of over 256 bytes counts as content, is stored beside its record, and is swept once the log no longer shows the commit. Records are charged in an account of their own, which leaves each identity a small share of a full disk for deletions. A commit asks for room before it lays an intent, because to refuse the deciding write could tell a client that nothing had changed when a copy of that write had landed. A fold is charged to the file's last patcher. Sweeps that keep failing show in `mews status`. Long messages that an earlier version stored stay until their records go, so a disk that they have filled needs more space before its node starts.
+**Fix.** A token that cannot write stores no message. A message of over 256 bytes counts as content, is stored beside its record, and is swept once the log no longer shows the commit. Records are charged in an account of their own, which leaves each identity a small share of a full disk for deletions. A commit asks for room before it lays an intent, because to refuse the deciding write could tell a client that nothing had changed when a copy of that write had landed. A fold is charged to the file's last patcher. Sweeps that keep failing show in `mews status`.
 
 **Cost.** Each commit and each question about an outcome makes one more call to the outcome shard's leader, which writes nothing; a commit does so while it plans. Not measured.

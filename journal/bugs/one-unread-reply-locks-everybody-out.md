@@ -9,6 +9,6 @@
 
 **Cause.** Only the first 32 MiB of a reply had to fit. The rest was charged without asking, which took the node's free room below zero.
 
-**Fix.** A reply must fit in its identity's share, up to 157 MiB, and no charge goes beyond that share, so a third of the room is always left. An admin's calls of the Admin service have room of their own. A connection that holds an unread reply for a token that has lapsed is closed. A scrape of the metrics must be read within ten seconds.
+**Fix.** A reply must fit in its identity's share, up to 157 MiB, and no charge goes beyond that share, so a third of the room is always left. An admin's calls of the Admin service have room of their own. A connection that holds an unread reply for a token that has lapsed is closed.
 
 **Cost.** Large replies are more often refused as `overloaded`, and tried again. Not measured.

@@ -52,3 +52,22 @@ func TestRevokingATokenDropsItsUnreadReplies(t *testing.T) {
 		t.Errorf("the HTTP reply was still held: %s, %d bytes", response.Status, n)
 	}
 }
+
+func TestUnreadScrapesDoNotKeepTheMetricsFromOthers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{Nodes: 1})
+	config := r.Authority.Pin().TLS()
+	config.NextProtos = nil
+	scrape := []byte("GET /metrics HTTP/1.1\r\nHost: n1\r\nAuthorization: Bearer " + r.token(&api.Grant{Identity: "mallory"}) + "\r\n\r\n")
+	for range 4 { // one after another, each sends requests until the node, which is stuck in a reply, takes no more
+		conn := must(tls.Dial("tcp", r.Addrs()[0], config))(t)
+		defer conn.NetConn().Close()
+		for n, err := 0, error(nil); err == nil && n < 1<<16; n++ {
+			_ = conn.SetWriteDeadline(time.Now().Add(time.Second))
+			_, err = conn.Write(scrape)
+		}
+	}
+	if got := r.metrics(); !strings.Contains(got, "mews_ready") {
+		t.Errorf("another identity got %.200s", got)
+	}
+}
