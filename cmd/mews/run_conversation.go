@@ -61,6 +61,15 @@ func (a *attempt) takeOver(ctx context.Context, task *repair.Task, record *os.Fi
 		return nil
 	}
 	a.resumed = true
+	if err := a.carryOn(ctx, task, id); err != nil && !a.resumeAnyway {
+		return fmt.Errorf("%s was stopped, because its model could overwrite changes that it has not seen: %v. Start a new conversation, or give --resume-anyway", a.harness.Name, err) //nolint:errorlint // its kind is not the run's
+	} else if err != nil {
+		task.Warn("this conversation has been resumed in a tree that may have changed, and may lack your own earlier changes. Read each file again before you rely on it.")
+	}
+	return nil
+}
+
+func (a *attempt) carryOn(ctx context.Context, task *repair.Task, id workspace.TxnID) error {
 	for _, dir := range []string{filepath.Join(a.home(), "txn"), a.conversations()} {
 		earlier, err := a.conn.Resume(ctx, dir, client.Latest(dir, id))
 		if errors.Is(err, workspace.NotExist) {
@@ -68,17 +77,14 @@ func (a *attempt) takeOver(ctx context.Context, task *repair.Task, record *os.Fi
 		} else if err != nil {
 			return err
 		}
-		if changes := len(earlier.Changes()); changes > 0 {
+		changes := len(earlier.Changes())
+		if err = task.TakeOver(earlier); err == nil && changes > 0 {
 			a.notef("mews: carrying on with the %s that this conversation had staged", count(changes, "change"))
+			task.Warn("your last run ended before its work had landed. That work is here, but a command or a subagent that was running then may have done only a part of its own.")
 		}
-		return errors.Join(task.TakeOver(earlier), earlier.Close())
+		return errors.Join(err, earlier.Close())
 	}
-	if !a.resumeAnyway {
-		return fmt.Errorf("%s was stopped, because there is no record of what this conversation has read and written: it began elsewhere, is a fork, is too old, "+
-			"or its transaction was ended by hand. Its model could overwrite changes that it has not seen. Start a new one, or give --resume-anyway", a.harness.Name)
-	}
-	task.Warn("this conversation has been resumed in a tree that may have changed, and may lack your own earlier changes. Read each file again before you rely on it.")
-	return nil
+	return errors.New("there is no record of what this conversation has read and written. It began elsewhere, is a fork, is too old, or had its transaction ended by hand")
 }
 
 func writeRecord(record *os.File, id workspace.TxnID) error {

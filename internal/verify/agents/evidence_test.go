@@ -66,6 +66,28 @@ func pipedToHead(w *world) {
 	w.holds("src/limit.txt", theirs+"mine\n")
 }
 
+// TestOtherWaysToPrintClearNothing has commands that the mount's process does not carry out, and whose output goes nowhere.
+func TestOtherWaysToPrintClearNothing(t *testing.T) {
+	w := newWorld(t, agents.Claude)
+	s := w.run()
+	s.do(agents.Read("src/limit.txt"), agents.Write("out.txt", "mine\n"))
+	w.commit(map[string]string{"src/limit.txt": strings.Repeat("a line of no great interest\n", 1000)})
+	s.do(idle)
+	name := "/" + w.dir + "/src/limit.txt"
+	s.do(agents.Shell("mews --txn $MEWS_TXN cat " + name + " >/dev/null"))
+	w.tells(s.stop(), "has not landed")
+	w.tells(s.do(agents.Shell(fmt.Sprintf(`{
+		echo '{"jsonrpc": "2.0", "id": 1, "method": "initialize", "params": {"protocolVersion": "2025-06-18", "capabilities": {}, "clientInfo": {"name": "sh", "version": "1"}}}'
+		echo '{"jsonrpc": "2.0", "method": "notifications/initialized"}'
+		echo '{"jsonrpc": "2.0", "id": 2, "method": "tools/call", "params": {"name": "read_text_file", "arguments": {"path": "%s"}}}'
+		echo '{"jsonrpc": "2.0", "id": 3, "method": "tools/call", "params": {"name": "check", "arguments": {}}}'
+		until grep -qs '"id":3' %s/replies; do sleep 0.1; done
+	} | mews mcp >%[2]s/replies; grep -q 'great interest' %[2]s/replies && echo answered`, name, w.tmp))), "answered")
+	w.tells(s.stop(), "has not landed")
+	w.readsPages(s, 2)
+	w.holds("out.txt", "mine\n")
+}
+
 // cutRerun makes calls again that fail, or whose results are cut.
 func cutRerun(w *world) {
 	failing := agents.Shell("grep -q 10 <src/caller.txt || exit 3")

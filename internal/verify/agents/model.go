@@ -174,6 +174,10 @@ func visit(v any, fn func(any)) {
 		for _, child := range v {
 			visit(child, fn)
 		}
+	case []object:
+		for _, child := range v {
+			visit(child, fn)
+		}
 	case object:
 		for _, key := range slices.Sorted(maps.Keys(v)) {
 			visit(v[key], fn)

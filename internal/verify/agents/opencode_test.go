@@ -10,6 +10,7 @@ import (
 func TestOpencode(t *testing.T) {
 	t.Parallel()
 	for name, scenario := range map[string]func(*world){
+		"own-files":    opencodeOwnFiles,
 		"scans":        opencodeScans,
 		"scans-strict": opencodeScansStrict,
 		"searches":     opencodeSearches,
@@ -70,4 +71,13 @@ func opencodeCutNotice(w *world) {
 		`}})`,
 	}, "\n")})
 	cutNoticeIsNotHeard(w, w.run())
+}
+
+// opencodeOwnFiles has opencode leave an ignore file that ignores itself.
+func opencodeOwnFiles(w *world) {
+	w.commit(map[string]string{".opencode/opencode.json": "{}\n"})
+	s := w.run()
+	w.tells(s.do(agents.Shell("cat .opencode/.gitignore; echo mine >out.txt")), ".gitignore")
+	w.lands(s)
+	w.holds(".opencode/.gitignore", "")
 }
