@@ -1,12 +1,15 @@
 package main
 
 import (
+	"fmt"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/local"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
@@ -28,10 +31,20 @@ func TestGitNeverPrintsAStandIn(t *testing.T) {
 		"for a large file": {
 			given: "truncate -s 17M big",
 			script: `cp big copy; git add copy; fails 'over 16 MiB' git diff --cached --binary; git commit -qm copy; echo 2 > f
-				for how in 'show :big' 'show :0:./copy' 'show HEAD:copy' 'cat-file -s HEAD:copy' 'ls-files -s' 'show --binary'; do fails 'over 16 MiB' git $how; done
+				for how in 'show :big' 'show :0:./copy' 'show HEAD:copy' 'cat-file -s HEAD:copy' 'ls-files -s' 'show --binary' 'show --text' 'blame HEAD copy'; do fails 'over 16 MiB' git $how; done
 				prints 1 git show :f; prints 1 git show HEAD:f; git ls-files -s d; git diff --binary f | grep -x +2; git show --stat | grep copy; rm copy`,
 		},
 	})
+}
+
+func TestGitGivesTheSizeOfALargeFile(t *testing.T) {
+	t.Parallel()
+	got := startForGit(t).newShell(t).run(t, "truncate -s 17M big; git add big; git diff --cached --stat; rm big")
+	var breach error
+	if !strings.Contains(got.stdout, fmt.Sprint(17<<20)) {
+		breach = fmt.Errorf("got %s", got)
+	}
+	knownbug.Expect(t, "git-prints-the-stand-in-for-a-large-file", breach, "big | Bin 0 -> ")
 }
 
 func TestGitRefusesWhatAMiniatureWouldGetWrong(t *testing.T) {

@@ -93,17 +93,21 @@ func (m *miniature) addCommits() (err error) {
 	if m.base, err = m.Commit(base); err != nil {
 		return err
 	}
-	head, err := m.addLine(m.slice.Commits)
+	head, err := m.addLine(m.slice.Commits, nil)
 	if err == nil {
-		_, err = m.addLine(m.slice.Recalled.Commits)
+		_, err = m.addLine(m.slice.Recalled.Commits, m.slice.Commits)
 	}
 	return cmp.Or(err, m.SetRef(mini.Branch, head), m.SetRef("refs/remotes/origin/main", m.base))
 }
 
-// addLine puts commits on top of the snapshot's, and returns the last.
-func (m *miniature) addLine(commits []mini.Commit) (head string, err error) {
+// addLine puts commits on top of the snapshot's, but for those that are there already, and returns the last.
+func (m *miniature) addLine(commits, there []mini.Commit) (head string, err error) {
 	head = m.base
-	for _, c := range commits {
+	for i, c := range commits {
+		if i < len(there) && there[i].ID == c.ID {
+			head = c.ID
+			continue
+		}
 		c.Files, c.Parents = m.slice.Base.With(c.Files), []string{head}
 		if head, err = m.Commit(c); err != nil {
 			return "", err

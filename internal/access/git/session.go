@@ -244,14 +244,14 @@ func (s *session) answer() error {
 
 // checkPrintable keeps git from printing as the repository's own what is true only of the miniature.
 func (s *session) checkPrintable(m *miniature) error {
-	switch {
+	switch printsBinary := s.has("--binary", "--text", "-a"); {
 	case s.Name == "grep":
 		s.warnOfLarge(m)
 	case s.Name == "check-attr": // which converts nothing, and so may see the tree's own attributes
 		return m.Write("info/attributes", "")
-	case s.Name == "show" && !s.has("--binary"):
+	case s.Name == "show" && !printsBinary:
 		return m.CheckWhole(s.Command, s.from(0), false)
-	case s.has("--binary") || s.Name == "ls-files" && s.has("-s", "--stage", "--eol", "--format"):
+	case printsBinary || s.Name == "ls-files" && s.has("-s", "--stage", "--eol", "--format"):
 		index := m.slice.Base.With(m.slice.Index)
 		for _, files := range []mini.Files{m.slice.Base, m.slice.Head(), index, m.work} {
 			for p, f := range files {

@@ -238,11 +238,11 @@ func (e *evaluation) action(word string, in set) (yes, no set) {
 	case "-print", "-print0", "-quit":
 		return in, set{}
 	case "-printf":
-		format := e.next()
+		format := []string{e.next()}
 		for len(e.args) > 0 && !strings.HasPrefix(e.args[0], "-") && !slices.Contains([]string{"(", ")", "!", ","}, e.args[0]) {
-			format += e.next() // GNU find has put a NUL where the format had \0
+			format = append(format, e.next()) // GNU find has put a NUL where the format had \0
 		}
-		e.stats = !namesFormat.MatchString(format) || e.stats
+		e.stats = !namesFormat.MatchString(strings.Join(format, "")) || e.stats
 	case "-ls":
 		e.stats = true
 	case "-delete":

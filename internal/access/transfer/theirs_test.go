@@ -13,6 +13,14 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
+// realSync is for the one test that is about it. The others make hundreds of exports, and each would wait for every writer on the machine.
+var realSync = gitrepo.SyncAll
+
+func TestMain(m *testing.M) {
+	gitrepo.SyncAll = func(string) error { return nil }
+	m.Run()
+}
+
 func mustOverwrite(t *testing.T, c *client.Client, from workspace.Path, dir string) {
 	t.Helper()
 	m, err := transfer.OpenMirror(c, from, dir, "", transfer.Options{Overwrite: true})
@@ -99,8 +107,7 @@ func TestAFileThatGitWouldHaveConvertedIsNotUncommittedWork(t *testing.T) {
 func TestAnExportEndsOnlyOnceItIsOnDisk(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
 	var file, held string
-	realSync := gitrepo.SyncAll
-	defer func() { gitrepo.SyncAll = realSync }()
+	defer func(others func(string) error) { gitrepo.SyncAll = others }(gitrepo.SyncAll)
 	gitrepo.SyncAll = func(dir string) error {
 		text, _ := os.ReadFile(file)
 		held = string(text)

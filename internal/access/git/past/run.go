@@ -229,7 +229,7 @@ func (r *runner) within(fn func() error) (err error) {
 func (r *runner) checkLarge() error {
 	if !r.miniature.HasLarge {
 		return nil
-	} else if r.hasAny("--binary") {
+	} else if r.hasAny("--binary", "--text", "-a") || r.isBlame() {
 		return mini.TooLarge("one of those files")
 	}
 	return r.repo.CheckWhole(r.Command, r.objects, true)

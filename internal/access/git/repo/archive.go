@@ -82,7 +82,7 @@ func (r *Repo) archive(s *State, work func([]string) mini.Files) (lost []string,
 		}
 	}
 	err := writeArchive(r.Archive, dirs)
-	r.unarchived = err != nil
+	r.unarchived = r.unarchived && err != nil
 	return lost, err
 }
 

@@ -9,7 +9,9 @@ import (
 	"path"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/control"
+	"github.com/kestrel-works/mews/internal/access/git/mini"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -32,20 +34,32 @@ func CopyHistory(dir, source string, w io.Writer) error {
 }
 
 func (r *Repo) histories(ctx context.Context, from control.Caller, made []string) (map[string]string, error) {
+	tx, err := r.Txn(from)
+	if err != nil {
+		return nil, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	snapshot, found := r.Client.At(ctx, tx.Snapshot()), mini.Files{}
+	var places []string
+	for _, dir := range made {
+		places = append(places, dir, r.origin(dir))
+	}
+	err = collect(places, found, func(dir string) (string, mini.File, error) {
+		if content, err := r.history(snapshot, dir); content == nil {
+			return "", mini.File{}, err
+		}
+		return dir, StandIn, nil
+	})
 	sources := map[string]string{}
 	for _, dir := range made {
-		r.mu.Lock()
-		origin := r.origin(dir)
-		r.mu.Unlock()
-		for _, source := range []string{origin, dir} {
-			if content, err := r.history(ctx, from, source); err != nil {
-				return nil, err
-			} else if content != nil {
+		for _, source := range []string{r.origin(dir), dir} {
+			if found[source].Exists() {
 				sources[dir] = source
 			}
 		}
 	}
-	return sources, nil
+	return sources, err
 }
 
 func (r *Repo) copyHistory(ctx context.Context, from control.Caller, request []byte, w io.Writer) error {
@@ -53,7 +67,11 @@ func (r *Repo) copyHistory(ctx context.Context, from control.Caller, request []b
 	if err := gob.NewDecoder(bytes.NewReader(request)).Decode(&source); err != nil {
 		return err
 	}
-	content, err := r.history(ctx, from, source)
+	tx, err := r.Txn(from)
+	if err != nil {
+		return err
+	}
+	content, err := r.history(r.Client.At(ctx, tx.Snapshot()), source)
 	if err == nil && content == nil {
 		err = workspace.Errorf(workspace.NotExist, "the imported history of %q has just been removed", source)
 	}
@@ -64,16 +82,12 @@ func (r *Repo) copyHistory(ctx context.Context, from control.Caller, request []b
 }
 
 // history returns the content of the one that the snapshot has in a directory, or nil.
-func (r *Repo) history(ctx context.Context, from control.Caller, dir string) (*api.Content, error) {
-	tx, err := r.Txn(from)
-	if err != nil {
-		return nil, err
-	}
+func (r *Repo) history(snapshot *client.Txn, dir string) (*api.Content, error) {
 	name, err := workspace.ParsePath(path.Join(dir, workspace.HistoryName))
 	if err != nil {
 		return nil, nil //nolint:nilerr // no history can be there
 	}
-	e, content, err := r.Client.At(ctx, tx.Snapshot()).Content(name.Rebase(workspace.Root, r.Top).String())
+	e, content, err := snapshot.Content(name.Rebase(workspace.Root, r.Top).String())
 	if isAbsence(err) || errors.Is(err, workspace.Denied) || errors.Is(err, workspace.Invalid) || err == nil && e.Kind != api.Kind_FILE {
 		return nil, nil
 	}
