@@ -29,7 +29,8 @@ read index, and trusts it for 3 s; `revoke` waits that long. It asks only while 
 A strict lease would have stopped all reads whenever the system shard was out of reach, which today stops only new snapshots and
 commits. So a node that cannot ask goes on serving the snapshots that existed when it last could.
 At first it also took any unexpired join token, and so gave the key to a revoked one. Now it enlists a node, or declares
-one lost, only for a token that was made from a node's directory.
+one lost, only for a token that was made from a node's directory in the last few minutes, and it is also sent the list and saves it:
+see [that bug](bugs/a-revoked-founding-token-gets-the-key.md).
 
 **Expiry.** A node whose clock said "expired" while the cluster's did not used to answer "unavailable". But cluster time
 lags by the length of every outage, so all nodes would have, and a refused commit would have looked like one in doubt.

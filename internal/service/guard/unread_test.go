@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -38,7 +39,8 @@ func TestRevokingATokenDropsItsUnreadReplies(t *testing.T) {
 	defer conn.Close()
 	body := fmt.Sprintf(`{"snapshot": %d, "path": "log", "query": {"pattern": "x"}}`, snapshot)
 	must(fmt.Fprintf(conn, "POST /v1/search HTTP/1.1\r\nHost: n1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", token, len(body), body))(t)
-	response := must(http.ReadResponse(bufio.NewReader(conn), nil))(t)
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	must(0, err)(t)
 	defer response.Body.Close()
 
 	must(0, r.admin.RevokeToken(t.Context(), "mallory"))(t)
@@ -62,6 +64,7 @@ func TestUnreadScrapesDoNotKeepTheMetricsFromOthers(t *testing.T) {
 	for range 4 { // one after another, each sends requests until the node, which is stuck in a reply, takes no more
 		conn := must(tls.Dial("tcp", r.Addrs()[0], config))(t)
 		defer conn.NetConn().Close()
+		must(0, conn.NetConn().(*net.TCPConn).SetReadBuffer(4<<10))(t)
 		for n, err := 0, error(nil); err == nil && n < 1<<16; n++ {
 			_ = conn.SetWriteDeadline(time.Now().Add(time.Second))
 			_, err = conn.Write(scrape)
