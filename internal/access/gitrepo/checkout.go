@@ -204,6 +204,9 @@ func (b *Branch) recoverCheckout() error {
 }
 
 func (c *checkout) mend(tip Hash) error {
+	if lock := filepath.Join(c.repo.own, "index.lock"); exists(lock) { // now, and not once files have been removed
+		return fmt.Errorf("git has locked its index; try again, or if no git is running, remove %s", lock)
+	}
 	var wanted, unwanted []string
 	err := c.eachChange(func(p string, was, now object.TreeEntry) error {
 		name := filepath.Join(c.repo.workTree, p)

@@ -150,6 +150,9 @@ func TestAnExportMendsWhatACrashLeft(t *testing.T) {
 		mustExport(t, c, from, d.dir, 3)
 		d.sh("echo $(git rev-parse HEAD~3 HEAD) > .git/mews/main/checkout; " + crash)
 		put(t, c, string(from)+"/later", "later")
+		d.sh(": > .git/index.lock")
+		mustRefuse(t, c, from, d.dir, "", "git has locked its index")
+		d.sh("test -e d/new; rm .git/index.lock")
 		_, err := export(t, c, from, d.dir, "")
 		must(t, err)
 		want := map[bool]string{true: "newnewlater M edited", false: "newnewlater"}
