@@ -35,6 +35,12 @@ func outlasting(says string) guard {
 	return guard{pkg: "client", test: "TestTasksThatOutlastTheirSnapshots", says: says}
 }
 
+func amongDoors(test, says string) guard {
+	return guard{"internal/verify/given", test, []string{"-rapid.checks=1000", "-rapid.shrinktime=0", "-rapid.nofailfile"}, says}
+}
+
+var unshown = amongDoors("TestMCPDestroysOnlyWhatItHasShown", "was never shown")
+
 func comparing(says string) guard { return guard{pkg: "client", test: "TestComparing", says: says} }
 
 func searching(test, says string) guard {
@@ -448,6 +454,38 @@ var defences = []defence{
 		with:    " || seen.Syncs > stored.Syncs",
 		without: "",
 		guard:   simulation(wrongAnswer + "|stale-snapshot|changed-outcome"),
+	},
+
+	// What an agent has been shown, and what it has given up.
+	{
+		name: "mcp-before-begin", file: "internal/access/mcp/seen.go",
+		with:    "s.checks(p, k.whole) ||",
+		without: "s.txn != nil && k.whole.seen ||",
+		guard:   unshown,
+	},
+	{
+		name: "mcp-edit", file: "internal/access/mcp/edit.go",
+		with:    "sight(tx, p, whole, wasRead)",
+		without: "sight(tx, p, whole || true, wasRead)",
+		guard:   unshown,
+	},
+	{
+		name: "mcp-restart", file: "internal/access/mcp/seen.go",
+		with:    "case info == nil || s.wasShown(p):",
+		without: "case info == nil || !k.part.seen:",
+		guard:   unshown,
+	},
+	{
+		name: "rename-redoes-nothing", file: "client/internal/txn/change.go",
+		with:    "case c.Op == Remove && c.vacated:",
+		without: "case false:",
+		guard:   amongDoors("TestNoCommitLandsOverWhatWasNotGiven", `our work \w+ is not in`),
+	},
+	{
+		name: "drop-unstages", file: "client/internal/txn/conflicts.go",
+		with:    "if patched { //",
+		without: "if false { //",
+		guard:   amongDoors("TestNoCommitLandsOverWhatWasNotGiven", "although it was dropped"),
 	},
 
 	// Long tasks.

@@ -59,6 +59,8 @@ func (g guard) run(ctx context.Context, binary, root, scratch string) (output st
 	defer stop()
 	test := exec.CommandContext(ctx, binary, append([]string{"-test.run=^" + g.test + "$", "-test.v", "-test.timeout=1h"}, g.flags...)...)
 	test.Dir, test.Env = filepath.Join(root, g.pkg), append(os.Environ(), "TMPDIR="+scratch)
+	// A mews that the test builds for itself lacks the defence too.
+	test.Env = append(test.Env, "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+filepath.Join(scratch, "overlay.json"))
 	test.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // it has processes of its own
 	test.Cancel = func() error { return syscall.Kill(-test.Process.Pid, syscall.SIGKILL) }
 	w := &watcher{says: regexp.MustCompile(g.says), found: stop}

@@ -20,10 +20,10 @@ func TestMCPDestroysOnlyWhatItHasShown(t *testing.T) {
 		m := &model{trial: newTrial(rt, d, "model"), shown: map[string]bool{}}
 		m.focus = pick(m.trial, paths[:6])
 		defer m.call("abort", args{})
-		for range 60 {
+		for range 30 {
 			pick(m.trial, []func(){
 				m.rival, m.rival, m.read, m.read, m.sample, m.edit, m.replace, m.replace, m.move, m.together,
-				m.beginOrEnd, m.beginOrEnd, m.restart,
+				m.beginOrEnd, m.beginOrEnd, m.restart, m.task, m.task,
 			})()
 		}
 	})
@@ -126,6 +126,20 @@ func (m *model) beginOrEnd() {
 		m.step("mcp: abort {}", "")
 	}
 	m.txn, m.joined, m.retried = workspace.TxnID{}, workspace.TxnID{}, false
+}
+
+// task reads before it begins, as models often do.
+func (m *model) task() {
+	if m.txn != (workspace.TxnID{}) {
+		m.beginOrEnd()
+		return
+	}
+	m.read()
+	m.some(0, 1, m.rival)
+	m.beginOrEnd()
+	m.some(1, 3, func() { pick(m.trial, []func(){m.move, m.move, m.sample, m.sample, m.edit, m.rival, m.rival})() })
+	m.replace()
+	m.beginOrEnd()
 }
 
 // enter takes the transaction that a reply names first.
