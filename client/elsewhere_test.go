@@ -32,10 +32,14 @@ func TestATransactionBelongsToItsCluster(t *testing.T) {
 		tx := stray(t, k)
 		for range 30 { // enough for reads to get a connection of their own
 			wantFile(t, begin(t, other), "same", "1")
-			for _, step := range []string{"read same", "ls .", "grep 1 .", "advance", "commit"} {
+			for _, step := range []string{"read same", "ls .", "grep 1 ."} {
 				_, err := perform(tx, step)
-				wantError(t, err, workspace.Invalid, "began on cluster")
+				wantError(t, err, workspace.Expired, "began on cluster") // which a mount takes for no answer
 			}
+		}
+		for _, step := range []string{"advance", "commit"} {
+			_, err := perform(tx, step)
+			wantError(t, err, workspace.Invalid, "began on cluster")
 		}
 		commit(t, k.resume(t))
 		wantTree(t, begin(t, other), "count=99 same=1")

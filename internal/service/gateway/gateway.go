@@ -51,16 +51,18 @@ func (g *Gateway) cluster() string {
 
 // checkCluster refuses a request of another cluster's transaction. Its snapshot is
 // a valid timestamp here too, so it would read, and be validated against, the wrong tree.
-func (g *Gateway) checkCluster(cluster string) error {
+// To a read it has expired, since callers take an invalid read for an answer about its path.
+func (g *Gateway) checkCluster(cluster string, kind workspace.ErrorKind) error {
 	if cluster != "" && cluster != g.cluster() {
-		return workspace.Errorf(workspace.Invalid, "the transaction began on cluster %.40q, and this is %q; send it to the cluster that began it", cluster, g.cluster())
+		return workspace.Errorf(kind, "the transaction began on cluster %.40q, and this is %q; send it to the cluster that began it, or retry it to carry its work here",
+			cluster, g.cluster())
 	}
 	return nil
 }
 
 // checkOrigin takes what a request has passed on from Begin.
 func (g *Gateway) checkOrigin(cluster string, issued *api.Issued) error {
-	if err := g.checkCluster(cluster); err != nil {
+	if err := g.checkCluster(cluster, workspace.Invalid); err != nil {
 		return err
 	}
 	g.Guard.Believe(issued)
@@ -86,7 +88,7 @@ func (g *Gateway) lookUp(ctx context.Context, p workspace.Path, at workspace.Tim
 
 // Read implements api.MewsServer.
 func (g *Gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
-	if err := g.checkCluster(r.Cluster); err != nil {
+	if err := g.checkCluster(r.Cluster, workspace.Expired); err != nil {
 		return nil, err
 	}
 	p, at, err := g.locate(ctx, r.Path, r.Snapshot)
@@ -106,7 +108,7 @@ func (g *Gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespon
 // snapshot as the last, so none skips or repeats an entry, however shards change.
 func (g *Gateway) List(ctx context.Context, r *api.ListRequest) (*api.ListResponse, error) {
 	const longestPage = 5000
-	if err := g.checkCluster(r.Cluster); err != nil {
+	if err := g.checkCluster(r.Cluster, workspace.Expired); err != nil {
 		return nil, err
 	}
 	p, at, err := g.locate(ctx, r.Path, r.Snapshot)
@@ -263,7 +265,7 @@ func (g *Gateway) Commit(ctx context.Context, r *api.CommitRequest) (*api.Commit
 
 // Outcome implements api.MewsServer.
 func (g *Gateway) Outcome(ctx context.Context, r *api.OutcomeRequest) (*api.OutcomeResponse, error) {
-	if err := g.checkCluster(r.Cluster); err != nil {
+	if err := g.checkCluster(r.Cluster, workspace.Invalid); err != nil {
 		return nil, err
 	}
 	id, err := g.transaction(ctx, r.Txn)
@@ -277,7 +279,7 @@ func (g *Gateway) Outcome(ctx context.Context, r *api.OutcomeRequest) (*api.Outc
 // PeekOutcome implements api.MewsServer. An amendment that changes nothing still goes through the
 // shard's log, so the answer is never a stale replica's, and an ID that is too old is still "forgotten".
 func (g *Gateway) PeekOutcome(ctx context.Context, r *api.OutcomeRequest) (*api.OutcomeResponse, error) {
-	if err := g.checkCluster(r.Cluster); err != nil {
+	if err := g.checkCluster(r.Cluster, workspace.Invalid); err != nil {
 		return nil, err
 	}
 	id, err := g.transaction(ctx, r.Txn)

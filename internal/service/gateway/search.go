@@ -15,7 +15,7 @@ import (
 
 // Search implements api.MewsServer.
 func (g *Gateway) Search(ctx context.Context, r *api.SearchRequest) (*api.SearchResponse, error) {
-	if err := g.checkCluster(r.Cluster); err != nil {
+	if err := g.checkCluster(r.Cluster, workspace.Expired); err != nil {
 		return nil, err
 	}
 	p, at, err := g.locate(ctx, r.Path, r.Snapshot)

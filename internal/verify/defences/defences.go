@@ -259,7 +259,7 @@ var defences = []defence{
 	},
 	{
 		name: "retry-blocking", file: "client/internal/txn/conflicts.go",
-		with:    "if d.open.within[p] == 0 {",
+		with:    "if len(open) == 0 && d.open.within[p] == 0 {",
 		without: "if true {",
 		guard:   simulation("laundered"),
 	},
