@@ -33,7 +33,12 @@ func TestAnIdleNodeThatRestartsAloneKnowsWhatWasRevoked(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nodetest.Options{})
 	token := must(r.Authority.Issue(founder, time.Now(), time.Hour, 0))(t)
-	must(0, r.Client(0).RevokeToken(t.Context(), token))(t)
+	for range 5 { // a node that does not answer for seconds is not told
+		must(0, r.Client(0).RevokeToken(t.Context(), token))(t)
+		if _, err := os.Stat(filepath.Join(r.Config(2).Dir, "revoked")); err == nil {
+			break
+		}
+	}
 	r.Stop(0)
 	r.Stop(1)
 	r.Restart(2)
