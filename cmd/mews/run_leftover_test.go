@@ -105,6 +105,10 @@ func TestACommandThatGetsNoAnswerRefusesTheCommit(t *testing.T) {
 	if got = s.run(t, "(ulimit -f 0; git show HEAD:d/a 2>&1) | cat > h"); got.code != exitError || !strings.Contains(got.stderr, "got no answer") {
 		t.Errorf("want a refusal after git has had no room for its own files, got %s", got)
 	}
+	got = s.run(t, "mkfifo $T/in; mews put $D/h < $T/in & exec 3> $T/in; head -c 1000000 /dev/zero >&3; mews retry; exec 3>&-; echo 2 > g; wait")
+	if got.code != exitError || !strings.Contains(got.stderr, "got no answer") {
+		t.Errorf("want a refusal after a retry has cut a command short, got %s", got)
+	}
 	// An error that is an answer refuses nothing.
 	s.must(t, `refused mews cat $D/none; mews grep nothing || true; refused mews grep '('; refused mews mkdir $D/d; refused git show nowhere
 		seq 200000 > large; mews cat $D/large | head -n 1; mews --timeout 1m cat $D/large | head -n 1`)

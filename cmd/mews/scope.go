@@ -59,7 +59,11 @@ func (a *app) inTxn(ctx context.Context, fn func(*client.Client, *client.Txn) er
 	if a.command != "" {
 		tx = tx.As(a.command)
 	}
-	return fn(c, tx)
+	err = fn(c, tx)
+	if workspace.KindOf(err) == workspace.Invalid && tx.Ended() && client.Successor(dir, tx.ID()) != tx.ID() {
+		return workspace.Errorf(workspace.Unavailable, "a retry came between, so run this command again (%v)", err)
+	}
+	return err
 }
 
 // view calls fn, which only reads, once.

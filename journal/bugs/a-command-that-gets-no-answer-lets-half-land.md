@@ -9,6 +9,6 @@
 
 **Cause.** Only the mount's own requests and git's tainted the transaction, and git's only for two kinds of error. Git's past was read at the snapshot without renewing that first.
 
-**Fix.** One list says which errors are trouble of mews's own (`mount.IsTrouble`). Any command that reads or changes the tree, and fails so while its transaction is mounted, writes the taint to the journal itself. A git request renews the snapshot if that is due.
+**Fix.** One list says which errors are trouble of mews's own (`mount.IsTrouble`). Any command that reads or changes the tree, and fails so while its transaction is mounted, writes the taint to the journal itself. So does one that a retry has cut short, and git when it has no room for its own files. A git request renews the snapshot if that is due.
 
 **Cost.** After such a failure the work must be accepted with `mews drop`, even if the script tried again and succeeded.
