@@ -54,14 +54,16 @@ func removeCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "remove NAME",
 		Short: "Drain a node, and take it out of the cluster",
-		Long:  `Remove works on a node that is up or down. One that is up exits soon afterwards.`,
-		Args:  cobra.ExactArgs(1),
+		Long: `Remove works on a node that is up or down. One that is up exits soon afterwards.
+It waits while another node is down and has not been declared lost, and says for which.
+Erase the node's disk only once it has returned.`,
+		Args: cobra.ExactArgs(1),
 		RunE: a.onNode("removed node %s", func(ctx context.Context, c *client.Client, name string) error {
-			for {
-				if err := a.drain(ctx, c, name); err != nil {
+			for said := map[string]bool{}; ; {
+				if err := a.drainSaying(ctx, c, name, said); err != nil {
 					return err
 				}
-				if err := c.Remove(ctx, name); !errors.Is(err, workspace.NotEmpty) { // a move may have been on its way there
+				if err := c.Remove(ctx, name); !errors.Is(err, workspace.NotEmpty) { // a move may have been on its way there, or not be known to all
 					return err
 				}
 			}
@@ -75,7 +77,9 @@ func lostCommand(a *app) *cobra.Command {
 		Short: "Declare that a node's disk is gone for good",
 		Long: `After a reboot, a replica waits to hear from its peers before it trusts its own disk.
 Lost tells the cluster to stop waiting for one of them, and to rebuild its replicas now.
-Use it only if that node's disk will never come back: "mews status" says when it is needed.`,
+Use it only if that node's disk will never come back, and no other node has been put back
+from a copy: the lost node may be the only one to know what the copy lacks.
+"mews status" says when it is needed.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.onNode("declared node %s lost", func(ctx context.Context, c *client.Client, name string) error {
 			return c.DeclareLost(ctx, name)
@@ -90,7 +94,10 @@ func confirmCommand(a *app) *cobra.Command {
 		Long: `After a reboot, a node that holds a shard's only replica cannot tell whether its disk
 is a copy from before the cluster grew, so it serves nothing. Confirm says that the disk
 is the newest. Use it only if no node has joined, or the disk is certainly not an old copy:
-"mews status" says when it is needed. A cluster founded with "mews init --single" never needs it.`,
+"mews status" says when it is needed. A cluster founded with "mews init --single" never needs it.
+
+It is also for a node that takes its disk for an old copy only because it was started on
+another disk in between, if too few other replicas are left to set it right.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.onNode("confirmed node %s", func(ctx context.Context, c *client.Client, name string) error {
 			return c.ConfirmDisk(ctx, name)
@@ -99,6 +106,11 @@ is the newest. Use it only if no node has joined, or the disk is certainly not a
 }
 
 func (a *app) drain(ctx context.Context, c *client.Client, name string) error {
+	return a.drainSaying(ctx, c, name, map[string]bool{})
+}
+
+// drainSaying passes on the cluster's advice, once each, since that names whatever the drain waits for.
+func (a *app) drainSaying(ctx context.Context, c *client.Client, name string, said map[string]bool) error {
 	if err := c.Drain(ctx, name, true); err != nil {
 		return err
 	}
@@ -109,6 +121,12 @@ func (a *app) drain(ctx context.Context, c *client.Client, name string) error {
 		status, err := c.Status(ctx)
 		if err != nil {
 			return err
+		}
+		for _, advice := range status.Advice {
+			if !said[advice] {
+				said[advice] = true
+				fmt.Fprintln(a.stderr, advice)
+			}
 		}
 		left := replicasOn(status, name)
 		if left == 0 {

@@ -251,6 +251,7 @@ func (n *Node) wire() {
 		DB: db, DBOptions: n.store.options, Scratch: c.World.Disk.PathJoin(c.Dir, "incoming"), Witness: witness(c.World.Memory, c.Log),
 		Peers: n.directory, Load: replica.Loader(db, shard.NewHeads(headBytes(c)), n.space), Fail: n.cancel, Log: c.Log,
 		Aside: n.space.Aside, AdmitSnapshot: n.space.AdmitSnapshot, Damaged: n.noteDamage,
+		FetchMaps: func(ctx context.Context) error { return n.membership.AskEveryone(ctx) },
 	})
 	routes := &router.Router{Directory: n.directory, Silent: n.silent}
 	clock := oracle.NewClock(n.ctx, routes)

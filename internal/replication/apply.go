@@ -143,7 +143,7 @@ func (g *Group) applySplit(batch *pebble.Batch, e *raftpb.Entry, body []byte) (d
 	right.Id, right.Left = split.Child, nil
 	statepb.Store(batch, keys.Group(g.id, keys.Descriptor), left)
 	storeNewReplica(batch, right, g.self, e.GetTerm())
-	statepb.Store(batch, keys.Group(right.Shard(), keys.Vouching), &replpb.Vouching{Doubted: g.mayHaveApplied(e.GetIndex())})
+	statepb.Store(batch, keys.Group(right.Shard(), keys.Vouching), g.childsVouching(e.GetIndex()))
 
 	if err := g.Machine().Split(batch, at, right.Shard()); err != nil {
 		return false, err

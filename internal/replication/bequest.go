@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -41,6 +42,14 @@ func (g *Group) mayHaveApplied(index uint64) bool {
 	return g.vouching.Doubted || index <= g.vouching.Reach
 }
 
+// childsVouching is the first state of a shard that is split off at index.
+func (g *Group) childsVouching(index uint64) *replpb.Vouching {
+	doubted := g.mayHaveApplied(index)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return &replpb.Vouching{Doubted: doubted, RolledBack: doubted && g.vouching.RolledBack}
+}
+
 func (h *Host) eachBequest(fn func(key []byte, b *replpb.Bequest)) error {
 	return statepb.Each(h.DB, bequests, func(key, value []byte) error {
 		b := new(replpb.Bequest)
@@ -67,6 +76,10 @@ func (h *Host) inherit(id statepb.ReplicaID, d *statepb.Descriptor) *Group {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if span.Empty() || !d.Has(id) || len(h.Overlapping(span)) > 0 {
+		return nil
+	}
+	// A question from an old disk may name a voter that was removed long ago, which would then second it.
+	if now := h.Peers.Newest(span.Start); now.GetId() == d.Id && now.Generation > d.Generation && !now.Has(id) && !slices.Contains(now.Left, id) {
 		return nil
 	}
 	due, vouching := false, new(replpb.Vouching)

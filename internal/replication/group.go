@@ -58,8 +58,9 @@ type Group struct {
 	vouching *replpb.Vouching
 	inquiry  *inquiry
 	// absent counts the ticks since a peer's node first said that it has no such replica.
-	absent map[statepb.ReplicaID]int
-	moving bool
+	absent    map[statepb.ReplicaID]int
+	moving    bool
+	announced announcement
 	// handedOver is the leader's request to take over, while that has to wait.
 	handedOver *raftpb.Message
 }

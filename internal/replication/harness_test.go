@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,6 +78,10 @@ type machine struct {
 	// syncTime is the least time from one sync of its disk to the next.
 	syncTime atomic.Int64
 	received atomic.Int64 // bytes of frames
+	// ownMap is a descriptor that it knows, and others learn only by asking.
+	ownMap atomic.Pointer[statepb.Descriptor]
+	// takesNoCalls: it cannot be asked for that, and only its wires work.
+	takesNoCalls atomic.Bool
 
 	*Host
 	server    *grpc.Server
@@ -112,8 +117,20 @@ func withRig(t *testing.T, n int, starts []keys.Key, test func(*rig)) {
 func (m *machine) Self() (uint64, statepb.NodeID) { return 1, m.id }
 func (m *machine) Zone(id statepb.NodeID) string  { return fmt.Sprint(id % 3) }
 
-func (m *machine) Newest(keys.Key) *statepb.Descriptor { return m.published.Load() }
-func (m *machine) Confirmed() bool                     { return !m.unconfirmed.Load() }
+func (m *machine) Confirmed() bool { return !m.unconfirmed.Load() }
+
+func (m *machine) Newest(keys.Key) *statepb.Descriptor {
+	return cmp.Or(m.ownMap.Load(), m.published.Load())
+}
+
+func (m *machine) fetchMaps(context.Context) error {
+	for _, other := range m.nodes[1:] {
+		if other.listener.Load() != nil && !other.takesNoCalls.Load() {
+			m.ownMap.CompareAndSwap(nil, other.ownMap.Load())
+		}
+	}
+	return nil
+}
 
 func (m *machine) Lost(id statepb.NodeID) bool {
 	m.rig.mu.Lock()
@@ -156,7 +173,7 @@ func (m *machine) start(founded ...*statepb.Descriptor) {
 		m.must(err)
 	}
 	m.Host = NewHost(Config{
-		DB: db, DBOptions: options, Scratch: "incoming", Witness: Witness{FS: m.memory, Dir: "witness"}, Peers: m,
+		DB: db, DBOptions: options, Scratch: "incoming", Witness: Witness{FS: m.memory, Dir: "witness"}, Peers: m, FetchMaps: m.fetchMaps,
 		Load: func(keys.ShardID, keys.Span) (Machine, error) { return register{}, nil },
 		Fail: func(err error) { m.Errorf("node %d failed: %v", m.id, err) }, Log: slog.New(slog.DiscardHandler),
 	})

@@ -78,6 +78,8 @@ type Config struct {
 	AdmitSnapshot func(newReplica bool) error
 	// Damaged, if set, is told of bytes that cannot be read. The host goes on without them.
 	Damaged func(error)
+	// FetchMaps, if set, returns once Peers.Newest knows what every node that answers does.
+	FetchMaps func(context.Context) error
 	// Fail is told of an error after which the node must stop.
 	Fail func(error)
 	Log  *slog.Logger
@@ -98,6 +100,10 @@ type Host struct {
 	// Snapshots being sent, and being received.
 	sending, receiving chan struct{}
 	pace               *rate.Limiter
+
+	// Calls of FetchMaps.
+	searchWanted                 chan struct{}
+	searchesBegun, searchesEnded atomic.Uint64
 
 	// mu orders changes to the set of groups. It is taken before any group's lock.
 	mu     sync.Mutex
@@ -124,6 +130,10 @@ func NewHost(c Config) *Host {
 	if h.AdmitSnapshot == nil {
 		h.AdmitSnapshot = func(bool) error { return nil }
 	}
+	if h.FetchMaps == nil {
+		h.FetchMaps = func(context.Context) error { return nil }
+	}
+	h.searchWanted = make(chan struct{}, 1)
 	h.pace = rate.NewLimiter(snapshotBytesPerSecond, 4*pieceBytes)
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.writer = writer{host: h, wake: make(chan struct{}, 1)}
@@ -156,6 +166,7 @@ func (h *Host) Start() error {
 	}
 	h.running.Go(h.writer.run)
 	h.running.Go(h.tickForever)
+	h.running.Go(h.searchForever)
 	return nil
 }
 

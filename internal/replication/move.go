@@ -109,11 +109,14 @@ func (g *Group) nextStep(nodes []statepb.NodeID) func(context.Context) error {
 		return handOver(kept[slices.IndexFunc(kept, g.answers)])
 	case len(d.Learners) > 0:
 		changes := []*raftpb.ConfChangeSingle{single(raftpb.ConfChangeAddNode, d.Learners[0])}
-		if len(others) > 0 {
-			changes = append(changes, single(raftpb.ConfChangeRemoveNode, g.replacedBy(d.Learners[0], others)))
+		leaver := g.replacedBy(statepb.NodeOf(d.Learners[0]), others)
+		if leaver != 0 {
+			changes = append(changes, single(raftpb.ConfChangeRemoveNode, leaver))
 		}
 		return func(ctx context.Context) error {
 			if err := g.awaitLearner(ctx, d.Learners[0]); err != nil {
+				return err
+			} else if err := g.awaitVoters(ctx, d, leaver); err != nil {
 				return err
 			}
 			return g.change(ctx, d, changes...)
@@ -121,6 +124,9 @@ func (g *Group) nextStep(nodes []statepb.NodeID) func(context.Context) error {
 	case len(vacant) > 0:
 		// The leader's own zone comes last, when it has someone to hand over to.
 		node := vacant[max(0, slices.IndexFunc(vacant, func(n statepb.NodeID) bool { return g.host.Peers.Zone(n) != g.host.Peers.Zone(g.host.self) }))]
+		if !g.knownWithout(d, g.replacedBy(node, others), g.reachable) { // the copy would be in vain
+			return func(context.Context) error { return ErrVoterDown }
+		}
 		return func(ctx context.Context) error { return g.addLearner(ctx, d, node) }
 	case len(others) > 0:
 		return change(single(raftpb.ConfChangeRemoveNode, others[0]))
@@ -130,10 +136,12 @@ func (g *Group) nextStep(nodes []statepb.NodeID) func(context.Context) error {
 	return nil
 }
 
-// replacedBy picks the voter to go when a learner is promoted: the one on its own
+// replacedBy picks the voter to go, if any, when a learner on node is promoted: the one on its own
 // node, or else one that is already of no use, or else the one in its zone.
-func (g *Group) replacedBy(learner statepb.ReplicaID, surplus []statepb.ReplicaID) statepb.ReplicaID {
-	node := statepb.NodeOf(learner)
+func (g *Group) replacedBy(node statepb.NodeID, surplus []statepb.ReplicaID) statepb.ReplicaID {
+	if len(surplus) == 0 {
+		return 0
+	}
 	rank := func(id statepb.ReplicaID) int {
 		return slices.Index([]bool{
 			statepb.NodeOf(id) == node, !g.answers(id), g.host.Peers.Zone(statepb.NodeOf(id)) == g.host.Peers.Zone(node), true,
@@ -171,7 +179,10 @@ func (g *Group) addLearner(ctx context.Context, d *statepb.Descriptor, node stat
 	if _, err := client.Adopt(adoptCtx, &replpb.AdoptRequest{Hello: hello, Replica: id, Shard: d}); err != nil {
 		return api.FromStatus(err)
 	}
-	return g.change(ctx, d, single(raftpb.ConfChangeAddLearnerNode, id))
+	if err := g.change(ctx, d, single(raftpb.ConfChangeAddLearnerNode, id)); err != nil {
+		return err
+	}
+	return g.announceLearner(ctx, id) // while it is being filled
 }
 
 // change proposes changes to d, and returns once d is no longer the descriptor.

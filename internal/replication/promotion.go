@@ -43,12 +43,15 @@ func (g *Group) learnWhatIsCommitted(a *replpb.Testimony) {
 	}
 }
 
-// mayLead is whom a doubted replica must ask. A learner may be leading already, if any voter has yet to apply a change.
-func (q *inquiry) mayLead() []statepb.ReplicaID {
+// mayLead is whom a doubted replica must ask. A learner may be leading already, if any voter has yet to
+// apply a change, or is gone and cannot say what it had applied.
+func (q *inquiry) mayLead(voterGone bool) []statepb.ReplicaID {
+	unsure := voterGone
 	for _, a := range q.answers {
-		if a.Undecided {
-			return slices.Concat(q.newest.Electors(), q.newest.Learners)
-		}
+		unsure = unsure || a.Undecided
+	}
+	if unsure {
+		return slices.Concat(q.newest.Electors(), q.newest.Learners)
 	}
 	return slices.Clone(q.newest.Electors())
 }

@@ -67,6 +67,9 @@ func (g *Group) tick(disturbed []statepb.NodeID) {
 		g.inquire()
 		return
 	}
+	if g.vouching.RolledBack && g.caughtUp() && g.log.applied >= g.written { // a split that has yet to be applied hands the mark on
+		g.clearRolledBack()
+	}
 	if r := g.reads.asked; r != nil {
 		if r.age++; r.age > 1 {
 			g.askAgain()

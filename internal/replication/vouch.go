@@ -24,7 +24,7 @@ import (
 // Any vote that it has forgotten was for a candidate that had that term, and any
 // entry came from a leader that had it. So the answers bound what it could have
 // promised, and from then on it keeps those promises as if it had made them.
-// While the voters change, that takes more care: see promotion.go and leaver.go.
+// While the voters change, that takes more care: see promotion.go, leaver.go and gone.go.
 
 // An inquiry is one round of questions.
 type inquiry struct {
@@ -32,10 +32,12 @@ type inquiry struct {
 	answers map[statepb.ReplicaID]*replpb.Testimony
 	// newest is the best descriptor known: the disk's own may name replicas long gone.
 	newest *statepb.Descriptor
+	// searchesNeeded is what the host's count of searches must reach, or zero (gone.go).
+	searchesNeeded uint64
 }
 
 func newInquiry(d *statepb.Descriptor) *inquiry {
-	return &inquiry{rand.Uint64() | 1, map[statepb.ReplicaID]*replpb.Testimony{}, d}
+	return &inquiry{round: rand.Uint64() | 1, answers: map[statepb.ReplicaID]*replpb.Testimony{}, newest: d}
 }
 
 // inquire asks those who have yet to answer.
@@ -46,6 +48,11 @@ func (g *Group) inquire() {
 	g.inquiry.consider(g.host.Peers.Newest(g.start))
 	for _, id := range g.awaited() {
 		g.ask(id, g.inquiry.round)
+	}
+	if g.tooFewLeft() { // one that was absent may yet split off, or be given its newest disk again
+		for id := range g.inquiry.answers {
+			g.ask(id, g.inquiry.round)
+		}
 	}
 	g.concludeIfHeard()
 }
@@ -78,7 +85,14 @@ func (g *Group) concludeIfHeard() {
 		}
 		g.inquiry.consider(g.host.Peers.Newest(g.start)) // any earlier look may have been before the confirmation
 	}
-	if alone() || g.seconded() && len(g.awaited()) == 0 {
+	heard := func() bool { return g.seconded() && len(g.awaited()) == 0 && !g.tooFewLeft() }
+	if heard() && g.anyVoterGone() {
+		if !g.askedAround() {
+			return
+		}
+		g.inquiry.consider(g.host.Peers.Newest(g.start))
+	}
+	if alone() || heard() {
 		g.conclude()
 	}
 }
@@ -112,7 +126,7 @@ func (g *Group) ask(id statepb.ReplicaID, round uint64) {
 // So does the one that this replica is to replace on its own node.
 func (g *Group) awaited() []statepb.ReplicaID {
 	seconded := g.seconded()
-	return slices.DeleteFunc(g.inquiry.mayLead(), func(id statepb.ReplicaID) bool {
+	return slices.DeleteFunc(g.inquiry.mayLead(g.anyVoterGone()), func(id statepb.ReplicaID) bool {
 		node := statepb.NodeOf(id)
 		return node == g.host.self || g.host.Peers.Lost(node) || g.inquiry.answers[id] != nil && seconded
 	})
@@ -159,7 +173,7 @@ func (g *Group) testify(to statepb.ReplicaID, question *replpb.Testimony) {
 		m.Answer = &replpb.Testimony{
 			Round: question.Round, Term: term, LogTerm: g.log.lastTerm(), LogIndex: g.log.last(),
 			Shard: g.Descriptor(), Absent: g.Newcomer(), Applied: applied, AppliedTerm: appliedTerm,
-			Undecided: g.log.lastConfChange > applied,
+			Undecided: g.log.lastConfChange > applied, Mapped: g.host.mapped(question), RolledBack: g.vouching.RolledBack,
 		}
 		g.host.transport.send(parcel{Message: m})
 	}})
@@ -182,7 +196,7 @@ func (g *Group) raiseTerm(term uint64) {
 
 // disown answers a message for a replica that this node does not have.
 func (h *Host) disown(m *replpb.Message) {
-	answer := &replpb.Testimony{Round: m.Question.GetRound(), Absent: true}
+	answer := &replpb.Testimony{Round: m.Question.GetRound(), Absent: true, Mapped: h.mapped(m.Question)}
 	if m.Question != nil {
 		last := new(statepb.Descriptor)
 		if found, err := statepb.Load(h.DB, keys.Group(keys.ShardID(m.Shard), keys.Tombstone), last); err != nil {
@@ -192,6 +206,14 @@ func (h *Host) disown(m *replpb.Message) {
 		}
 	}
 	h.transport.send(parcel{Message: &replpb.Message{Shard: m.Shard, From: m.To, To: m.From, Answer: answer}})
+}
+
+// mapped is what this node's map has for the shard of a doubted replica's question, or nil.
+func (h *Host) mapped(question *replpb.Testimony) *statepb.Descriptor {
+	if question.GetRound() == 0 {
+		return nil
+	}
+	return h.Peers.Newest(question.Shard.GetSpan().Keys().Start)
 }
 
 func (g *Group) hear(from statepb.ReplicaID, answer *replpb.Testimony) {
@@ -208,6 +230,7 @@ func (g *Group) hear(from statepb.ReplicaID, answer *replpb.Testimony) {
 	}
 	q.answers[from] = answer
 	q.consider(answer.Shard)
+	q.consider(answer.Mapped)
 	g.concludeIfHeard()
 }
 
@@ -223,6 +246,7 @@ func (g *Group) conclude() {
 		if stands && satisfies(v, a.LogTerm, a.LogIndex) {
 			v.LogTerm, v.LogIndex = a.LogTerm, a.LogIndex
 		}
+		g.ask(id, 0) // an idle leader then sends a heartbeat, in place of those that were dropped
 	}
 	g.vouching, g.inquiry, g.orphaned = v, nil, 0
 	if v.Term > g.term {
@@ -234,7 +258,7 @@ func (g *Group) conclude() {
 
 // lasting is what carries over from one inquiry to the next.
 func (g *Group) lasting() *replpb.Vouching {
-	return &replpb.Vouching{Term: g.vouching.Term, Reach: g.vouching.Reach, Shunned: g.vouching.Shunned}
+	return &replpb.Vouching{Term: g.vouching.Term, Reach: g.vouching.Reach, Shunned: g.vouching.Shunned, RolledBack: g.vouching.RolledBack}
 }
 
 func (g *Group) saveVouching() {

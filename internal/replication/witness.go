@@ -113,11 +113,18 @@ func (h *Host) Contradicted() (file string, err error) {
 	if err != nil || seen.Run == 0 {
 		return "", err
 	}
-	// A crash may have kept a run's first sync from the witness.
-	if seen.Run == stored.Run && seen.Syncs > stored.Syncs || seen.Run != stored.Run && stored.Syncs > 1 {
+	if contradicts(seen, stored) {
 		return w.FS.PathJoin(w.Dir, h.witnessName()), nil
 	}
 	return "", nil
+}
+
+// contradicts reports whether the witness has seen writes that the store lacks.
+func contradicts(seen, stored *replpb.Tally) bool {
+	if seen.Run == stored.Run {
+		return seen.Syncs > stored.Syncs
+	}
+	return seen.Run != 0 && stored.Syncs > 1 // a crash may have kept a run's first sync from the witness
 }
 
 // open starts a new run. Unless the witness vouches for the store, it marks the
@@ -147,6 +154,7 @@ func (w *writer) open(replicas []keys.ShardID) error {
 				return err
 			}
 			v.Doubted = true
+			v.RolledBack = v.RolledBack || contradicts(seen, stored)
 			statepb.Store(batch, keys.Group(id, keys.Vouching), v)
 		}
 	}

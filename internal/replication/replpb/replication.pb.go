@@ -298,7 +298,11 @@ type Testimony struct {
 	// In an answer: its log has a change of replicas that it has yet to apply.
 	Undecided bool `protobuf:"varint,9,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	// In a question: removed voters, which whoever answers must never follow or vote for.
-	Shun          []uint64 `protobuf:"fixed64,10,rep,packed,name=shun,proto3" json:"shun,omitempty"`
+	Shun []uint64 `protobuf:"fixed64,10,rep,packed,name=shun,proto3" json:"shun,omitempty"`
+	// In an answer: the descriptor in the node's map, which may be newer than the replica's or outlive it.
+	Mapped *statepb.Descriptor `protobuf:"bytes,11,opt,name=mapped,proto3" json:"mapped,omitempty"`
+	// In an answer: as in Vouching.
+	RolledBack    bool `protobuf:"varint,12,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +405,20 @@ func (x *Testimony) GetShun() []uint64 {
 		return x.Shun
 	}
 	return nil
+}
+
+func (x *Testimony) GetMapped() *statepb.Descriptor {
+	if x != nil {
+		return x.Mapped
+	}
+	return nil
+}
+
+func (x *Testimony) GetRolledBack() bool {
+	if x != nil {
+		return x.RolledBack
+	}
+	return false
 }
 
 type AdoptRequest struct {
@@ -691,7 +709,9 @@ type Vouching struct {
 	// The longest log reported. It may have applied that far before.
 	Reach uint64 `protobuf:"varint,5,opt,name=reach,proto3" json:"reach,omitempty"`
 	// Removed voters that it has promised to ignore.
-	Shunned       []uint64 `protobuf:"fixed64,6,rep,packed,name=shunned,proto3" json:"shunned,omitempty"`
+	Shunned []uint64 `protobuf:"fixed64,6,rep,packed,name=shunned,proto3" json:"shunned,omitempty"`
+	// Its disk is known to lack writes that the node once synced, and it has yet to catch up.
+	RolledBack    bool `protobuf:"varint,7,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +786,13 @@ func (x *Vouching) GetShunned() []uint64 {
 		return x.Shunned
 	}
 	return nil
+}
+
+func (x *Vouching) GetRolledBack() bool {
+	if x != nil {
+		return x.RolledBack
+	}
+	return false
 }
 
 // A Bequest is keys that a replica gave up without applying the splits that gave them away.
@@ -904,7 +931,7 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04raft\x18\x04 \x01(\fR\x04raft\x127\n" +
 	"\bquestion\x18\x05 \x01(\v2\x1b.mews.replication.TestimonyR\bquestion\x123\n" +
-	"\x06answer\x18\x06 \x01(\v2\x1b.mews.replication.TestimonyR\x06answer\"\xa2\x02\n" +
+	"\x06answer\x18\x06 \x01(\v2\x1b.mews.replication.TestimonyR\x06answer\"\xf3\x02\n" +
 	"\tTestimony\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x16\n" +
 	"\x06absent\x18\x02 \x01(\bR\x06absent\x12\x12\n" +
@@ -916,7 +943,10 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\fapplied_term\x18\b \x01(\x04R\vappliedTerm\x12\x1c\n" +
 	"\tundecided\x18\t \x01(\bR\tundecided\x12\x12\n" +
 	"\x04shun\x18\n" +
-	" \x03(\x06R\x04shun\"\x85\x01\n" +
+	" \x03(\x06R\x04shun\x12.\n" +
+	"\x06mapped\x18\v \x01(\v2\x16.mews.state.DescriptorR\x06mapped\x12\x1f\n" +
+	"\vrolled_back\x18\f \x01(\bR\n" +
+	"rolledBack\"\x85\x01\n" +
 	"\fAdoptRequest\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.mews.replication.HelloR\x05hello\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12,\n" +
@@ -936,14 +966,16 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12!\n" +
 	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12\x1c\n" +
 	"\ttruncated\x18\x04 \x01(\x04R\ttruncated\x12%\n" +
-	"\x0etruncated_term\x18\x05 \x01(\x04R\rtruncatedTerm\"\xa0\x01\n" +
+	"\x0etruncated_term\x18\x05 \x01(\x04R\rtruncatedTerm\"\xc1\x01\n" +
 	"\bVouching\x12\x18\n" +
 	"\adoubted\x18\x01 \x01(\bR\adoubted\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x03 \x01(\x04R\alogTerm\x12\x1b\n" +
 	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05reach\x18\x05 \x01(\x04R\x05reach\x12\x18\n" +
-	"\ashunned\x18\x06 \x03(\x06R\ashunned\"c\n" +
+	"\ashunned\x18\x06 \x03(\x06R\ashunned\x12\x1f\n" +
+	"\vrolled_back\x18\a \x01(\bR\n" +
+	"rolledBack\"c\n" +
 	"\aBequest\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\x18\n" +
@@ -989,21 +1021,22 @@ var file_internal_replication_replpb_replication_proto_depIdxs = []int32{
 	4,  // 1: mews.replication.Message.question:type_name -> mews.replication.Testimony
 	4,  // 2: mews.replication.Message.answer:type_name -> mews.replication.Testimony
 	12, // 3: mews.replication.Testimony.shard:type_name -> mews.state.Descriptor
-	1,  // 4: mews.replication.AdoptRequest.hello:type_name -> mews.replication.Hello
-	12, // 5: mews.replication.AdoptRequest.shard:type_name -> mews.state.Descriptor
-	1,  // 6: mews.replication.Piece.hello:type_name -> mews.replication.Hello
-	3,  // 7: mews.replication.Piece.message:type_name -> mews.replication.Message
-	12, // 8: mews.replication.Piece.shard:type_name -> mews.state.Descriptor
-	13, // 9: mews.replication.Bequest.span:type_name -> mews.state.Span
-	5,  // 10: mews.replication.Replication.Adopt:input_type -> mews.replication.AdoptRequest
-	6,  // 11: mews.replication.Replication.Install:input_type -> mews.replication.Piece
-	0,  // 12: mews.replication.Replication.Adopt:output_type -> mews.replication.Done
-	0,  // 13: mews.replication.Replication.Install:output_type -> mews.replication.Done
-	12, // [12:14] is the sub-list for method output_type
-	10, // [10:12] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 4: mews.replication.Testimony.mapped:type_name -> mews.state.Descriptor
+	1,  // 5: mews.replication.AdoptRequest.hello:type_name -> mews.replication.Hello
+	12, // 6: mews.replication.AdoptRequest.shard:type_name -> mews.state.Descriptor
+	1,  // 7: mews.replication.Piece.hello:type_name -> mews.replication.Hello
+	3,  // 8: mews.replication.Piece.message:type_name -> mews.replication.Message
+	12, // 9: mews.replication.Piece.shard:type_name -> mews.state.Descriptor
+	13, // 10: mews.replication.Bequest.span:type_name -> mews.state.Span
+	5,  // 11: mews.replication.Replication.Adopt:input_type -> mews.replication.AdoptRequest
+	6,  // 12: mews.replication.Replication.Install:input_type -> mews.replication.Piece
+	0,  // 13: mews.replication.Replication.Adopt:output_type -> mews.replication.Done
+	0,  // 14: mews.replication.Replication.Install:output_type -> mews.replication.Done
+	13, // [13:15] is the sub-list for method output_type
+	11, // [11:13] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replpb_replication_proto_init() }

@@ -46,7 +46,7 @@ func (s *Service) seekCluster(ctx context.Context) error {
 	const logInterval = time.Minute
 	for began, logged := time.Now(), (time.Time{}); ; {
 		if s.stillUnconfirmed() {
-			if err := s.askEveryone(ctx); err != nil {
+			if err := s.AskEveryone(ctx); err != nil {
 				return err
 			}
 			if s.stillUnconfirmed() && time.Since(logged) > logInterval {
@@ -60,27 +60,41 @@ func (s *Service) seekCluster(ctx context.Context) error {
 	}
 }
 
-// askEveryone learns the members and shards that are known at every address that this node has.
-func (s *Service) askEveryone(ctx context.Context) error {
-	addrs := slices.Clone(s.leads())
-	for _, m := range s.Directory.Members() {
-		if !m.Lost {
-			addrs = append(addrs, m.Addr)
+// AskEveryone learns the members and shards that are known at every address that this node has, or comes to have.
+func (s *Service) AskEveryone(ctx context.Context) error {
+	for asked := map[string]bool{s.Self.Addr: true}; ; {
+		addrs := slices.Clone(s.leads())
+		for _, m := range s.Directory.Members() {
+			if !m.Lost {
+				addrs = append(addrs, m.Addr)
+			}
 		}
-	}
-	slices.Sort(addrs)
-	var asked []*statepb.Member
-	for _, addr := range slices.Compact(addrs) {
-		if addr != s.Self.Addr {
-			asked = append(asked, &statepb.Member{Addr: addr})
-		}
-	}
-	for _, answer := range s.describeAll(ctx, asked, &peerpb.DescribeRequest{Everything: true}) {
-		if err := s.Directory.Learn(answer.GetMap()); err != nil {
+		addrs = slices.DeleteFunc(addrs, func(addr string) bool {
+			defer func() { asked[addr] = true }()
+			return asked[addr]
+		})
+		if len(addrs) == 0 {
+			return nil
+		} else if _, err := s.askAt(ctx, addrs); err != nil {
 			return err
 		}
 	}
-	return nil
+}
+
+// askAt learns all that is known at these addresses, and returns those at which nobody answered.
+func (s *Service) askAt(ctx context.Context, addrs []string) (silent []string, _ error) {
+	var asked []*statepb.Member
+	for _, addr := range addrs {
+		asked = append(asked, &statepb.Member{Addr: addr})
+	}
+	for i, answer := range s.describeAll(ctx, asked, &peerpb.DescribeRequest{Everything: true}) {
+		if answer == nil {
+			silent = append(silent, addrs[i])
+		} else if err := s.Directory.Learn(answer.Map); err != nil {
+			return nil, err
+		}
+	}
+	return silent, nil
 }
 
 // everything has the node's own replicas as well as its routes, which a restart forgets.
@@ -111,11 +125,36 @@ func (s *Service) ConfirmDisk(ctx context.Context, r *api.ConfirmDiskRequest) (*
 	return &api.ConfirmDiskResponse{}, api.FromStatus(err)
 }
 
+// stranded reports whether some replica's disk is taken for an old copy, and no node that could set it right answers.
+func (s *Service) stranded(ctx context.Context) (bool, error) {
+	if !slices.ContainsFunc(s.Host.Groups(), (*replication.Group).Stranded) {
+		return false, nil
+	} else if err := s.AskEveryone(ctx); err != nil {
+		return false, err
+	}
+	members, up := s.Directory.Members(), map[statepb.NodeID]bool{}
+	for i, answer := range s.describeAll(ctx, members, &peerpb.DescribeRequest{}) {
+		up[members[i].Id] = answer != nil
+	}
+	return slices.ContainsFunc(s.Host.Groups(), func(g *replication.Group) bool {
+		return !slices.ContainsFunc(g.Awaits(), func(id statepb.NodeID) bool { return up[id] }) && g.Stranded()
+	}), ctx.Err()
+}
+
 // confirm takes the operator's word, unless another node can show that it is mistaken.
 // The word holds only for this process, since the next may be given another disk.
 func (s *Service) confirm(ctx context.Context) error {
+	if stranded, err := s.stranded(ctx); err != nil {
+		return err
+	} else if stranded {
+		s.Host.ConfirmNewest()
+		s.Log.Warn("an operator has confirmed that this disk is the newest, though the node has run on another since")
+		if !s.stillUnconfirmed() {
+			return nil
+		}
+	}
 	if !s.Directory.Confirmed() {
-		if err := s.askEveryone(ctx); err != nil {
+		if err := s.AskEveryone(ctx); err != nil {
 			return err
 		} else if ctx.Err() != nil {
 			return ctx.Err() // the others were not given their time to answer

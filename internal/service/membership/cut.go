@@ -2,11 +2,13 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/replication"
 	"github.com/kestrel-works/mews/internal/service/placement"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/workspace"
@@ -72,5 +74,8 @@ func (s *Service) spread(ctx context.Context, cuts []keys.Key) error {
 		nodes := cluster.Place(keys.Tree)
 		moves.Go(func() error { return s.Router.Move(ctx, at, nodes) })
 	}
-	return moves.Wait()
+	if err := moves.Wait(); !errors.Is(err, workspace.KindOf(replication.ErrVoterDown)) {
+		return err
+	}
+	return nil // a node has gone down meanwhile
 }

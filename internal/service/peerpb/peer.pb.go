@@ -2514,7 +2514,9 @@ type ReplicaStatus struct {
 	// A read of it has met damage.
 	Damaged bool `protobuf:"varint,21,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// From the leader: the nodes of the voters that it does not count as healthy.
-	Lagging       []uint32 `protobuf:"varint,22,rep,packed,name=lagging,proto3" json:"lagging,omitempty"`
+	Lagging []uint32 `protobuf:"varint,22,rep,packed,name=lagging,proto3" json:"lagging,omitempty"`
+	// Its disk is known to be an old copy, and the voters that answer are too few to make up for that.
+	Stranded      bool `protobuf:"varint,30,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2631,6 +2633,13 @@ func (x *ReplicaStatus) GetLagging() []uint32 {
 		return x.Lagging
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
+	}
+	return false
 }
 
 var File_internal_service_peerpb_peer_proto protoreflect.FileDescriptor
@@ -2836,7 +2845,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x05pulse\x18\x04 \x01(\v2\x12.mews.v1.NodePulseR\x05pulse\x12\x12\n" +
 	"\x04duty\x18\x05 \x01(\x02R\x04duty\x12&\n" +
 	"\x0fgiving_up_store\x18\x14 \x01(\bR\rgivingUpStore\x12-\n" +
-	"\tcut_links\x18\x0f \x03(\v2\x10.mews.v1.CutLinkR\bcutLinks\"\xde\x02\n" +
+	"\tcut_links\x18\x0f \x03(\v2\x10.mews.v1.CutLinkR\bcutLinks\"\xfa\x02\n" +
 	"\rReplicaStatus\x12,\n" +
 	"\x05shard\x18\x01 \x01(\v2\x16.mews.state.DescriptorR\x05shard\x12\x14\n" +
 	"\x05leads\x18\x02 \x01(\bR\x05leads\x12\x18\n" +
@@ -2850,7 +2859,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bmeasured\x18\t \x01(\bR\bmeasured\x12\x19\n" +
 	"\bvotes_as\x18\x14 \x01(\x04R\avotesAs\x12\x18\n" +
 	"\adamaged\x18\x15 \x01(\bR\adamaged\x12\x18\n" +
-	"\alagging\x18\x16 \x03(\rR\alagging29\n" +
+	"\alagging\x18\x16 \x03(\rR\alagging\x12\x1a\n" +
+	"\bstranded\x18\x1e \x01(\bR\bstranded29\n" +
 	"\x06Shards\x12/\n" +
 	"\x04Call\x12\x12.mews.peer.Request\x1a\x13.mews.peer.Response2\xe1\x01\n" +
 	"\aMembers\x122\n" +

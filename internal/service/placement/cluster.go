@@ -40,6 +40,9 @@ type Node struct {
 	held, led usage
 	duty      float64 // its load as the oracle or the hub
 	awaited   int     // by restarted replicas
+	stranded  int     // its replicas that are old copies, with too few peers answering
+	needed    bool    // such a replica awaits it
+	named     bool    // a replica on another node counts it as a voter
 	incoming  int     // replicas on their way
 }
 
@@ -93,8 +96,17 @@ func Survey(settings *api.Settings, members []*statepb.Member, said []*peerpb.De
 	for i, n := range c.Nodes {
 		for _, r := range said[i].GetReplicas() {
 			n.hear(r, shards[r.Shard.Id])
+			if r.Stranded && !slices.ContainsFunc(r.Awaits, func(id statepb.NodeID) bool { return cmp.Or(nodes[id], new(Node)).Up }) {
+				n.stranded++
+			}
 			for _, id := range r.Awaits {
-				cmp.Or(nodes[id], new(Node)).awaited++
+				awaited := cmp.Or(nodes[id], new(Node))
+				awaited.awaited, awaited.needed = awaited.awaited+1, awaited.needed || r.Stranded
+			}
+			for _, id := range r.Shard.Electors() {
+				if voter := nodes[statepb.NodeOf(id)]; voter != nil && voter != n {
+					voter.named = true
+				}
 			}
 		}
 	}
@@ -224,6 +236,25 @@ func (c *Cluster) CanSpare(n *Node) bool {
 	return without.room(perZone) >= max(replicas, 1)
 }
 
+// StillNeeds says why n, which holds no replica, cannot be erased yet, or is empty. A node that has missed
+// a move and one on an old disk can make a majority of the old voters. Only n could then tell them better.
+func (c *Cluster) StillNeeds(n *Node) string {
+	if i := slices.IndexFunc(c.Nodes, func(m *Node) bool { return m != n && m.away() }); i >= 0 {
+		return adviseAway(n, c.Nodes[i])
+	} else if n.named {
+		return fmt.Sprintf("Some nodes have yet to learn that %s has given up its replicas.", n.Name)
+	}
+	return ""
+}
+
+// away reports whether n is down, and may yet come back.
+func (n *Node) away() bool { return !n.Up && !n.Lost }
+
+func adviseAway(leaving, away *Node) string {
+	return fmt.Sprintf("%s cannot be taken out while %[2]s is down, and would not hear of it. "+
+		"Bring %[2]s back, or if its disk is gone for good: mews node lost %[2]s", leaving.Name, away.Name)
+}
+
 // Advice is what needs a person.
 func (c *Cluster) Advice() (advice []string) {
 	for _, n := range c.Nodes {
@@ -234,6 +265,7 @@ func (c *Cluster) Advice() (advice []string) {
 		if files := n.Status.GetFailingFolds(); files > 0 {
 			advice = append(advice, fmt.Sprintf("%s keeps failing to fold the appends and swaps of some files (%d), so new ones may have to wait. Its log names them, and says why.", n.Name, files))
 		}
+		leaving := slices.IndexFunc(c.Nodes, func(m *Node) bool { return n.away() && m != n && m.Draining && !m.Lost })
 		switch {
 		case n.Lost:
 		case n.Status.GetUnconfirmed():
@@ -244,10 +276,17 @@ func (c *Cluster) Advice() (advice []string) {
 		case n.Status.GetDiskFull():
 			advice = append(advice, fmt.Sprintf(
 				"The disk of %s is full, so its shards refuse new content. Free space on it, add a node in zone %s, or delete files.", n.Name, n.Zone))
+		case n.stranded > 0:
+			advice = append(advice, fmt.Sprintf("The disk of %[1]s is older than what that node last wrote, and for %[2]d shards too few other replicas "+
+				"answer to make up for it. Put its newest data back, or bring the others back. Failing both, restore a backup into a new cluster. "+
+				"Only if this certainly is its newest data: mews node confirm %[1]s", n.Name, n.stranded))
+		case n.needed && !n.Up:
+			advice = append(advice, fmt.Sprintf("%s is down, and may have the only copy of some commits. Bring it back.", n.Name))
 		case n.awaited > 0 && !n.Up:
-			advice = append(advice, fmt.Sprintf(
-				"%d restarted replicas cannot take part until they hear from %[2]s. Bring it back, or if its disk is gone for good: mews node lost %[2]s",
-				n.awaited, n.Name))
+			advice = append(advice, fmt.Sprintf("%d restarted replicas cannot take part until they hear from %[2]s. Bring it back, "+
+				"or if its disk is gone for good, and no other node has been put back from a copy: mews node lost %[2]s", n.awaited, n.Name))
+		case leaving >= 0:
+			advice = append(advice, adviseAway(c.Nodes[leaving], n))
 		case !n.Up && len(n.Shards) > 0 && !slices.ContainsFunc(c.Nodes, func(m *Node) bool { return m.open() && m.Zone == n.Zone }) && len(c.zones) <= c.replicas:
 			advice = append(advice, fmt.Sprintf(
 				"%s is down, and its replicas cannot be rebuilt, because no node in zone %s is up. Bring it back, or start another there.", n.Name, n.Zone))

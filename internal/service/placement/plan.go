@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kestrel-works/mews/internal/replication"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 )
@@ -147,7 +148,7 @@ func (c *Cluster) repairs() (orders []Order) {
 			nodes = s.oneToAZone(nodes)
 		}
 		changed := len(nodes) != len(s.Nodes) || slices.ContainsFunc(nodes, func(n *Node) bool { return !slices.Contains(s.Nodes, n) })
-		if changed && nodes[0].Up && !s.weakenedBy(nodes, replicas) {
+		if changed && nodes[0].Up && !s.weakenedBy(nodes, replicas) && s.mayMoveTo(nodes) {
 			orders = append(orders, s.move(nodes, "repair"))
 		}
 	}
@@ -177,6 +178,20 @@ func (s *Shard) weakenedBy(nodes []*Node, wanted int) bool {
 		return slices.ContainsFunc(nodes, func(n *Node) bool { return !n.Up })
 	}
 	return len(s.Nodes) == 3 && len(nodes) == 4 && wanted > 4 // a zone would have half
+}
+
+// mayMoveTo reports whether the leader would take the first step, in which it replaces a voter that is down if it can.
+func (s *Shard) mayMoveTo(nodes []*Node) bool {
+	unaware, replaced := 0, 0
+	for _, n := range s.Nodes {
+		if n.away() {
+			if unaware++; !slices.Contains(nodes, n) {
+				replaced = 1
+			}
+		}
+	}
+	adds := slices.ContainsFunc(nodes, func(n *Node) bool { return !slices.Contains(s.Nodes, n) })
+	return !adds || replication.MayAddVoter(len(s.Nodes), unaware-replaced)
 }
 
 // byWorth is the shard's nodes, with its leader first and those that are down last.

@@ -26,6 +26,9 @@ func TestADrainWhileAZoneIsDeadGivesNoZoneAMajority(t *testing.T) {
 	c.Nodes[1].Draining = true
 	c.Nodes[2].Up, c.Nodes[2].Dead = false, true
 	run(t, c)
+	expectOn(t, c, 1, 2, 3) // node 3 would not hear of a move
+	c.Nodes[2].Up = true
+	run(t, c)
 	expectOn(t, c, 1, 3, 5)
 }
 

@@ -121,6 +121,7 @@ func (g *gauge) describe(r *peerpb.ReplicaStatus) {
 func (s *Server) Describe() (all []*peerpb.ReplicaStatus) {
 	for _, g := range s.host.Groups() {
 		status := &peerpb.ReplicaStatus{Shard: g.Descriptor(), Leads: g.Leads(), Awaits: g.Awaits(), VotesAs: g.VotesAs(), Damaged: g.Damaged()}
+		status.Stranded = g.Stranded()
 		if status.Leads {
 			health := g.Health()
 			status.Healthy = uint32(health.Healthy)

@@ -1,0 +1,95 @@
+package node_test
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// awaitAdvice returns all the advice, once some of it has this text.
+func awaitAdvice(t *testing.T, admin *client.Client, text string) string {
+	t.Helper()
+	for began, poll := time.Now(), time.Tick(50*time.Millisecond); ; <-poll {
+		status, err := admin.Status(t.Context())
+		must(t, err)
+		if advice := strings.Join(status.Advice, "\n"); strings.Contains(advice, text) {
+			return advice
+		} else if time.Since(began) > time.Minute {
+			t.Fatalf("the advice is %q, want %q in it", advice, text)
+		}
+	}
+}
+
+// n3 still takes n1 for a voter. Were n1 erased, n3 and an old copy of n2 could not tell that it had left.
+func TestANodeIsNotRemovedWhileAnotherIsAway(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Settings: &api.Settings{RepairAfterMs: 500}})
+	admin, ctx := c.Client(1), t.Context()
+	put(t, admin, "f")
+	c.Stop(2)
+	for range 3 {
+		c.Grow()
+	}
+	awaitShards(t, admin, noneOn("n3"))
+	must(t, admin.Drain(ctx, "n1", true))
+	awaitAdvice(t, admin, "mews node lost n3")
+	c.Grow() // without which the system shard has nowhere to put its fifth voter
+	awaitBareFounder(t, admin)
+	awaitShards(t, admin, noneOn("n1"))
+	if err := admin.Remove(ctx, "n1"); !errors.Is(err, workspace.NotEmpty) || !strings.Contains(err.Error(), "while n3 is down") {
+		t.Fatalf("got %v, want a refusal that names n3", err)
+	}
+
+	c.Restart(2)
+	for poll := time.Tick(100 * time.Millisecond); ; <-poll {
+		if err := admin.Remove(ctx, "n1"); !errors.Is(err, workspace.NotEmpty) {
+			must(t, err)
+			break
+		}
+	}
+	expect(t, admin, "f")
+}
+
+func TestStatusDoesNotAdviseGivingUpTheOnlyCopyOfACommit(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{})
+	put(t, c.Client(), "past")
+	c.Stop(1)
+	newest, old := c.Config(1).Dir, t.TempDir()
+	must(t, os.CopyFS(old, os.DirFS(newest)))
+	c.Restart(1)
+	c.Stop(2)
+	put(t, c.Client(0, 1), "present")
+	c.Stop(0)
+	c.Stop(1)
+	c.Config(1).Dir = old
+	c.Restart(1)
+	c.Restart(2)
+	admin := c.Client(2)
+	if advice := awaitAdvice(t, admin, "The disk of n2 is older"); strings.Contains(advice, "node lost") {
+		t.Errorf("the advice is %q", advice)
+	}
+
+	// The machine has now seen the copy run, so the newest data needs an operator's word.
+	c.Stop(1)
+	c.Config(1).Dir = newest
+	c.Restart(1)
+	awaitAdvice(t, admin, "mews node confirm n2")
+	must(t, admin.ConfirmDisk(t.Context(), "n2"))
+	awaitAdvice(t, admin, "mews node lost n1")
+	for poll := time.Tick(50 * time.Millisecond); admin.DeclareLost(t.Context(), "n1") != nil; <-poll {
+		status, err := admin.Status(t.Context())
+		if must(t, err); slices.ContainsFunc(status.Nodes, (*api.NodeStatus).GetLost) {
+			break
+		}
+	}
+	expect(t, admin, "past", "present")
+}

@@ -1,0 +1,196 @@
+package replication
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-works/mews/internal/state/statepb"
+)
+
+// tryMove gives the leader of "a" some seconds to move the shard, and reports whether it did.
+func (r *rig) tryMove(nodes ...statepb.NodeID) (moved bool) {
+	for began := time.Now(); !moved && time.Since(began) < 10*time.Second; time.Sleep(tickInterval) {
+		r.onLeader("a", func(ctx context.Context, g *Group) error {
+			moved = g.Move(ctx, nodes) == nil
+			return nil
+		})
+	}
+	return moved
+}
+
+// pastEverywhere writes "past" to the first three nodes, and returns them with a copy of the second's disk.
+func (r *rig) pastEverywhere() (a, b, c *machine, old *vfs.MemFS) {
+	a = r.write("a", "past")
+	b, c = a.others()
+	b.expect("a", "past")
+	c.expect("a", "past")
+	return a, b, c, b.image()
+}
+
+func (m *machine) rebootOn(disk *vfs.MemFS) {
+	m.stop()
+	m.disk, m.memory = disk, vfs.NewMem()
+	m.start()
+}
+
+// Otherwise that voter and one old disk would be a majority of the old voters, with only the one that left to say so.
+func TestNoVoterIsAddedBehindTheBackOfOneThatStays(t *testing.T) {
+	withRig(t, 4, oneShard, func(r *rig) {
+		a, b, c, _ := r.pastEverywhere()
+		c.stop()
+		if r.tryMove(b.id, c.id, 4) || r.tryMove(a.id, b.id, c.id, 4) {
+			r.Fatal("the shard has a voter of which C has never heard")
+		}
+		c.start()
+		if !r.tryMove(b.id, c.id, 4) {
+			r.Fatal("the shard does not move, though all its voters are up")
+		}
+		c.stop()
+		if !r.tryMove(b.id, a.id, 4) {
+			r.Fatal("a voter that is down is not replaced")
+		}
+	})
+}
+
+// C knows of the learner, but not that it has taken A's place.
+func TestAnOldDiskAsksTheLearnerIfAVoterIsGone(t *testing.T) {
+	for name, erase := range map[string]func(a *machine){
+		"emptied":       func(a *machine) { a.rebootOn(vfs.NewCrashableMem()) },
+		"declared lost": func(a *machine) { a.stop(); a.declareLost(a.id) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 4, oneShard, func(r *rig) {
+				a, b, c, old := r.pastEverywhere()
+				promoted := false
+				r.lose(func(_, to statepb.NodeID, m *raftpb.Message) bool {
+					for _, e := range m.GetEntries() {
+						change := new(raftpb.ConfChangeV2)
+						if to == c.id && e.GetType() == raftpb.EntryConfChangeV2 && proto.Unmarshal(e.Data, change) == nil {
+							promoted = promoted || change.GetTransition() == raftpb.ConfChangeTransitionJointImplicit
+						}
+					}
+					return to == c.id && promoted
+				})
+				if !r.tryMove(a.id, b.id, c.id, 4) {
+					r.Fatal("the shard has not grown")
+				}
+				r.write("a", "present")
+				c.stop()
+				r.nodes[4].stop()
+				b.stop()
+				erase(a)
+				r.losing.Store(nil)
+				b.rebootOn(old)
+				c.start()
+				r.refuses("a", b, c)
+
+				r.nodes[4].start()
+				b.expect("a", "present")
+			})
+		})
+	}
+}
+
+// C was replaced while it was down, and then A was. Only A's map knows, for its disk has been emptied.
+func TestAnEmptiedVoterTellsAnOldDiskWhereTheShardWent(t *testing.T) {
+	withRig(t, 5, oneShard, func(r *rig) {
+		a, b, c, old := r.pastEverywhere()
+		c.stop()
+		if !r.tryMove(a.id, b.id, 4) || !r.tryMove(b.id, 4, 5) {
+			r.Fatal("the shard has not moved")
+		}
+		r.write("a", "present")
+		a.rebootOn(vfs.NewCrashableMem())
+		a.ownMap.Store(b.group("a").Descriptor())
+		a.takesNoCalls.Store(true)
+		r.nodes[4].stop()
+		r.nodes[5].stop()
+		b.rebootOn(old)
+		c.start()
+		r.refuses("a", b, c)
+
+		r.nodes[4].start()
+		r.nodes[5].start()
+		b.expect("a", "present")
+	})
+}
+
+// The same, but A is gone, and the news is only in the map of a node that B has to think of asking.
+func TestAnOldDiskAsksAroundBeforeItDoesWithoutAVoter(t *testing.T) {
+	withRig(t, 5, oneShard, func(r *rig) {
+		a, b, c, old := r.pastEverywhere()
+		c.stop()
+		if !r.tryMove(a.id, b.id, 4) || !r.tryMove(b.id, 4, 5) {
+			r.Fatal("the shard has not moved")
+		}
+		r.write("a", "present")
+		a.stop()
+		r.declareLost(a.id)
+		r.nodes[4].ownMap.Store(b.group("a").Descriptor())
+		r.nodes[4].isolated.Store(true)
+		r.nodes[5].isolated.Store(true)
+		b.rebootOn(old)
+		c.start()
+		r.refuses("a", b, c)
+
+		r.nodes[4].isolated.Store(false)
+		r.nodes[5].isolated.Store(false)
+		b.expect("a", "present")
+	})
+}
+
+// A and B commit while C is down. Then A is gone, and B's machine can tell that its disk is an old copy.
+func TestTwoLostReplicasOfThreeStopTheShard(t *testing.T) {
+	for name, erase := range map[string]func(a *machine){
+		"emptied":       func(a *machine) { a.rebootOn(vfs.NewCrashableMem()) },
+		"declared lost": func(a *machine) { a.stop(); a.declareLost(a.id) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 3, oneShard, func(r *rig) {
+				a, b, c, old := r.pastEverywhere()
+				c.stop()
+				r.write("a", "present")
+				b.stop()
+				erase(a)
+				newest := b.disk
+				b.disk = old
+				b.start()
+				c.start()
+				r.refuses("a", b, c)
+				b.reboot() // which is no way to forget it
+				r.refuses("a", b, c)
+				if !b.group("a").Stranded() {
+					r.Error("B does not say why it waits")
+				}
+
+				b.stop()
+				b.disk = newest
+				b.start()
+				b.ConfirmNewest() // its machine has seen the copy run since
+				c.expect("a", "present")
+			})
+		})
+	}
+}
+
+func TestADiskThatHasCaughtUpIsNoLongerTakenForOld(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		a, b, _, old := r.pastEverywhere()
+		r.write("a", "present")
+		b.expect("a", "present")
+		b.stop()
+		b.disk = old
+		b.start()
+		b.expect("a", "present")
+		time.Sleep(time.Second)
+		a.stop()
+		r.declareLost(a.id)
+		b.reboot()
+		b.expect("a", "present")
+	})
+}

@@ -1,0 +1,16 @@
+# A shard with two of three replicas lost serves the past
+
+- **Class:** wrong answer
+- **Status:** fixed
+- **Test:** `TestTwoLostReplicasOfThreeStopTheShard` in `internal/replication`; `TestStatusDoesNotAdviseGivingUpTheOnlyCopyOfACommit` in `internal/node`
+- **Format or protocol:** a replica's record and its answers gain a flag, in peer protocol 6; stores are read as they are
+
+**How it showed.** A and B committed while C was down. A died, and B was put back from a copy. Once A was declared lost, as `mews status` advised, or came back empty, B and C served the old tree.
+
+**Cause.** B's machine had counted more synced writes than the disk held, but that proof was treated like having no count at all.
+
+**Fix.** The replica stores that it has been rolled back, until it has caught up. It then counts itself with the lost and emptied voters, and waits for good if they make a majority.
+Status says so, and does not advise `mews node lost`. The newest disk looks old too if the node has run on another in between, so `mews node confirm` lifts the mark, but only when no peer could.
+Where nothing shows that a disk is old, as after a reboot, the advice, the command's help and the operations guide give the condition under which `mews node lost` is safe.
+
+**Cost.** Nothing with one replica lost. With two of three nodes put back from copies, the shard now stops even if the third is sound, until a person confirms one of them.

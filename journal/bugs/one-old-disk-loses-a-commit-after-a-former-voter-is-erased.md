@@ -1,0 +1,20 @@
+# One old disk loses a commit after a former voter is erased
+
+- **Class:** lost data
+- **Status:** fixed
+- **Test:** `TestNoVoterIsAddedBehindTheBackOfOneThatStays`, `TestAnOldDiskAsksTheLearnerIfAVoterIsGone`, `TestAnEmptiedVoterTellsAnOldDiskWhereTheShardWent` and `TestAnOldDiskAsksAroundBeforeItDoesWithoutAVoter` in `internal/replication`; `TestANodeIsNotRemovedWhileAnotherIsAway` in `internal/node`
+- **Format or protocol:** the peer protocol is version 6, so stop every node before starting the new version; stores are read as they are
+
+**How it showed.** A shard moved from A to E while C was down, and A was then removed or emptied. B came back on a copy of its disk from before the move.
+B and C served the old tree, took commits, and overwrote what B and E had acknowledged. `mews status` even advised `mews node lost A`.
+
+**Cause.** A restarted replica counted a lost or emptied voter as heard, and took any other voter's word. A was the only one of the three that knew of the move.
+
+**Fix.** On B and C that state looks like "A died and B rebooted", so it must not arise. A leader promotes a learner only once the voters that stay have it on disk as a learner,
+and a replica that finds a voter gone asks the learners too. A check just before the move would not do, since C can fail a moment later. That leaves a C which was itself replaced while it was down.
+So `mews node remove` waits until every member that is not lost is up, and no replica names the leaver. Besides, answers now carry the descriptor from the node's map, a replica has every node
+asked for its map before it does without a voter, and a node makes no empty replica for a voter that its map shows to have left long ago.
+What remains takes two lost disks: a removed voter that has been away all along, an old copy, and the third voter's disk lost, with every node that knows better out of reach.
+
+**Cost.** While a node is down and not declared lost, removals wait, and so do drains and balancing of the shards that it has, until those are repaired: five minutes by default, and until a person acts if its zone has no spare node.
+Repairs do not wait. A move takes one more log entry. A rebooted replica beside a lost or emptied voter waits for one round of calls, which takes a second if some address is silent.
