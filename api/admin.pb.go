@@ -894,8 +894,10 @@ func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
 }
 
 type ConfirmDiskRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Go ahead even if some addresses in the node's --join do not answer.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -935,6 +937,13 @@ func (x *ConfirmDiskRequest) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *ConfirmDiskRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type ConfirmDiskResponse struct {
@@ -1400,9 +1409,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\vCutResponse\"(\n" +
 	"\x12DeclareLostRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x15\n" +
-	"\x13DeclareLostResponse\"(\n" +
+	"\x13DeclareLostResponse\">\n" +
 	"\x12ConfirmDiskRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\x15\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\x15\n" +
 	"\x13ConfirmDiskResponse\":\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +

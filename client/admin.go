@@ -63,9 +63,19 @@ func (c *Client) DeclareLost(ctx context.Context, name string) error {
 }
 
 // ConfirmDisk tells the named node, which [Client.Status] shows as unconfirmed, that its disk is not an old copy.
+// It is refused while an address in that node's --join does not answer.
 func (c *Client) ConfirmDisk(ctx context.Context, name string) error {
+	return c.confirmDisk(ctx, &api.ConfirmDiskRequest{Node: name})
+}
+
+// ForceConfirmDisk is [Client.ConfirmDisk], even if addresses in the node's --join do not answer.
+func (c *Client) ForceConfirmDisk(ctx context.Context, name string) error {
+	return c.confirmDisk(ctx, &api.ConfirmDiskRequest{Node: name, Force: true})
+}
+
+func (c *Client) confirmDisk(ctx context.Context, req *api.ConfirmDiskRequest) error {
 	return c.administer(ctx, "confirm", survey, func(ctx context.Context, n *node) error {
-		_, err := n.admin.ConfirmDisk(ctx, &api.ConfirmDiskRequest{Node: name})
+		_, err := n.admin.ConfirmDisk(ctx, req)
 		return err
 	})
 }

@@ -26,7 +26,7 @@ A drain never takes a shard back to one voter, so a grown cluster is not affecte
   Only a single node still refuses, since nothing else would stop it.
 
 **What the count of synced writes cannot see** is a second life of the same node: a directory that was copied to another machine and run
-there, and then started again on the first, which has not been rebooted. That is so for any node, and only asking the peers at every restart would catch it.
+there, and then started again on the first, which has not been rebooted. That is so for any node. I thought that only asking the peers at every restart would catch it, but [they can remember it](bugs/a-directory-that-ran-elsewhere-is-trusted-at-home.md).
 
 ## A stall that the test found later
 

@@ -88,7 +88,8 @@ from a copy: the lost node may be the only one to know what the copy lacks.
 }
 
 func confirmCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	var force bool
+	cmd := &cobra.Command{
 		Use:   "confirm NAME",
 		Short: "Tell a rebooted node that it really is the only one",
 		Long: `After a reboot, a node that holds a shard's only replica cannot tell whether its disk
@@ -100,9 +101,14 @@ It is also for a node that takes its disk for an old copy only because it was st
 another disk in between, if too few other replicas are left to set it right.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.onNode("confirmed node %s", func(ctx context.Context, c *client.Client, name string) error {
+			if force {
+				return c.ForceConfirmDisk(ctx, name)
+			}
 			return c.ConfirmDisk(ctx, name)
 		}),
 	}
+	cmd.Flags().BoolVar(&force, "force", false, "go ahead even if addresses in the node's --join do not answer")
+	return cmd
 }
 
 func (a *app) drain(ctx context.Context, c *client.Client, name string) error {
@@ -146,7 +152,7 @@ func replicasOn(status *api.StatusResponse, name string) (n int) {
 		}
 	}
 	for _, node := range status.Nodes {
-		if node.Name == name {
+		if node.Name == name && !node.Stalled && !node.StandingAside { // such a node cannot remove them
 			n = max(n, int(node.Replicas))
 		}
 	}

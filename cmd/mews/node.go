@@ -53,6 +53,7 @@ func nodeFlags(cmd *cobra.Command, c *node.Config) {
 	flags.StringVar(&c.JoinToken, "join-token", "", "the `token` that lets it into a secured cluster, needed until it has joined; prefer $MEWS_JOIN_TOKEN, which other users cannot see")
 	flags.StringVar(&c.AuthorityFrom, "authority-from", "", "in place of a join token, a `directory` on this machine that has the cluster's authority")
 	flags.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback with no TLS and no tokens, open to all who can reach it")
+	flags.BoolVar(&c.AlwaysAskPeers, "always-ask-peers", false, "treat every start as a reboot, on a machine that may be put back to a snapshot of its memory")
 	c.JoinToken = os.Getenv("MEWS_JOIN_TOKEN")
 	c.CacheBytes = node.DefaultCacheBytes
 	flags.Var((*byteSize)(&c.CacheBytes), "cache", "memory for the store's cache")

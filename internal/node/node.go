@@ -51,6 +51,8 @@ type Config struct {
 	AuthorityFrom string
 
 	CacheBytes int64
+	// AlwaysAskPeers treats every start like one after a reboot, for a machine whose memory may be rolled back with its disk.
+	AlwaysAskPeers bool
 	// DiskReserve is the free space below which new content is refused, and DiskQuota what one identity
 	// may have stored lately. Left at zero, they follow the disk's size and its free space.
 	DiskReserve, DiskQuota int64
@@ -206,6 +208,9 @@ func (n *Node) open() (err error) {
 	if err := makeDir(c.World.Disk, c.Dir); err != nil {
 		return fmt.Errorf("making the data directory: %w", err)
 	}
+	if err := refuseForked(c); err != nil {
+		return err
+	}
 	if n.store, err = openStore(n.keepSpace(c), n.noteDamage); err != nil {
 		return err
 	}
@@ -251,7 +256,7 @@ func (n *Node) wire() {
 		DB: db, DBOptions: n.store.options, Scratch: c.World.Disk.PathJoin(c.Dir, "incoming"), Witness: witness(c.World.Memory, c.Log),
 		Peers: n.directory, Load: replica.Loader(db, shard.NewHeads(headBytes(c)), n.space), Fail: n.cancel, Log: c.Log,
 		Aside: n.space.Aside, AdmitSnapshot: n.space.AdmitSnapshot, Damaged: n.noteDamage,
-		FetchMaps: func(ctx context.Context) error { return n.membership.AskEveryone(ctx) },
+		FetchMaps: func(ctx context.Context) error { return n.membership.AskEveryone(ctx) }, AlwaysAsk: c.AlwaysAskPeers,
 	})
 	routes := &router.Router{Directory: n.directory, Silent: n.silent}
 	clock := oracle.NewClock(n.ctx, routes)
@@ -319,6 +324,7 @@ func (n *Node) close() {
 		n.replicas.Close()
 		n.host.Close()
 		n.directory.Close()
+		markForked(n.config, context.Cause(n.ctx))
 	}
 	if n.store != nil {
 		n.store.close(n.config, context.Cause(n.ctx))

@@ -143,7 +143,8 @@ func (g *Group) applySplit(batch *pebble.Batch, e *raftpb.Entry, body []byte) (d
 	right.Id, right.Left = split.Child, nil
 	statepb.Store(batch, keys.Group(g.id, keys.Descriptor), left)
 	storeNewReplica(batch, right, g.self, e.GetTerm())
-	statepb.Store(batch, keys.Group(right.Shard(), keys.Vouching), g.childsVouching(e.GetIndex()))
+	vouching := g.childsVouching(e.GetIndex())
+	statepb.Store(batch, keys.Group(right.Shard(), keys.Vouching), vouching)
 
 	if err := g.Machine().Split(batch, at, right.Shard()); err != nil {
 		return false, err
@@ -162,6 +163,9 @@ func (g *Group) applySplit(batch *pebble.Batch, e *raftpb.Entry, body []byte) (d
 	defer g.host.mu.Unlock()
 	g.setState(left, g.Machine())
 	g.host.enlist(child)
+	if !vouching.Doubted && g.mayHaveApplied(e.GetIndex()) { // the disk has come under doubt just now
+		child.do(child.doubt)
+	}
 	if g.Leads() {
 		const followersApply = 10 * time.Millisecond
 		g.host.running.Go(func() {

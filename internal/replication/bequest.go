@@ -47,7 +47,7 @@ func (g *Group) childsVouching(index uint64) *replpb.Vouching {
 	doubted := g.mayHaveApplied(index)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return &replpb.Vouching{Doubted: doubted, RolledBack: doubted && g.vouching.RolledBack}
+	return &replpb.Vouching{Doubted: doubted, RolledBack: doubted && g.vouching.RolledBack, WentOnAlone: g.vouching.WentOnAlone}
 }
 
 func (h *Host) eachBequest(fn func(key []byte, b *replpb.Bequest)) error {

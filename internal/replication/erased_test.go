@@ -171,7 +171,8 @@ func TestTwoLostReplicasOfThreeStopTheShard(t *testing.T) {
 				b.stop()
 				b.disk = newest
 				b.start()
-				b.ConfirmNewest() // its machine has seen the copy run since
+				r.refuses("a", b, c) // its machine and C have seen the copy run since
+				b.ConfirmNewest()
 				c.expect("a", "present")
 			})
 		})

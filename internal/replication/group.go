@@ -185,7 +185,16 @@ func (g *Group) address(to statepb.ReplicaID) *replpb.Message {
 
 // receive steps a message from another replica.
 func (g *Group) receive(m *raftpb.Message) {
-	if g.frozen || !g.mayReceive(m) {
+	if g.frozen || g.forkedFromSender(m) || !g.mayReceive(m) {
+		return
+	}
+	if g.provesLoss(m) {
+		g.doubt()
+		g.host.running.Go(func() { // the other replicas share the disk
+			if err := g.host.distrustDisk(true); err != nil {
+				g.host.fail(err)
+			}
+		})
 		return
 	}
 	delete(g.absent, m.GetFrom())
@@ -293,7 +302,13 @@ func (g *Group) freeze() error {
 	})
 }
 
-func (g *Group) thaw() { g.do(func() { g.frozen = false }) }
+func (g *Group) thaw() {
+	g.do(func() {
+		if g.frozen = false; g.vouching.Doubted { // perhaps since it was frozen
+			g.saveVouching()
+		}
+	})
+}
 
 // active reports whether the replica takes part in its group.
 func (g *Group) active() bool { return !g.frozen && !g.vouching.Doubted }

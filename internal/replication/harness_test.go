@@ -82,6 +82,7 @@ type machine struct {
 	ownMap atomic.Pointer[statepb.Descriptor]
 	// takesNoCalls: it cannot be asked for that, and only its wires work.
 	takesNoCalls atomic.Bool
+	alwaysAsk    bool
 
 	*Host
 	server    *grpc.Server
@@ -173,7 +174,7 @@ func (m *machine) start(founded ...*statepb.Descriptor) {
 		m.must(err)
 	}
 	m.Host = NewHost(Config{
-		DB: db, DBOptions: options, Scratch: "incoming", Witness: Witness{FS: m.memory, Dir: "witness"}, Peers: m, FetchMaps: m.fetchMaps,
+		DB: db, DBOptions: options, Scratch: "incoming", Witness: Witness{FS: m.memory, Dir: "witness"}, Peers: m, FetchMaps: m.fetchMaps, AlwaysAsk: m.alwaysAsk,
 		Load: func(keys.ShardID, keys.Span) (Machine, error) { return register{}, nil },
 		Fail: func(err error) { m.Errorf("node %d failed: %v", m.id, err) }, Log: slog.New(slog.DiscardHandler),
 	})

@@ -21,6 +21,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -78,6 +79,8 @@ type Config struct {
 	AdmitSnapshot func(newReplica bool) error
 	// Damaged, if set, is told of bytes that cannot be read. The host goes on without them.
 	Damaged func(error)
+	// AlwaysAsk makes every start a doubted one, for a machine whose memory may be rolled back with its disk.
+	AlwaysAsk bool
 	// FetchMaps, if set, returns once Peers.Newest knows what every node that answers does.
 	FetchMaps func(context.Context) error
 	// Fail is told of an error after which the node must stop.
@@ -90,6 +93,10 @@ type Host struct {
 	Config
 	cluster uint64
 	self    statepb.NodeID
+	// run names this process. In the store's first run, it has no past to be wrong about.
+	firstRun     bool
+	run          uint64
+	incarnations incarnations
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -133,6 +140,7 @@ func NewHost(c Config) *Host {
 	if h.FetchMaps == nil {
 		h.FetchMaps = func(context.Context) error { return nil }
 	}
+	h.run = rand.Uint64() | 1
 	h.searchWanted = make(chan struct{}, 1)
 	h.pace = rate.NewLimiter(snapshotBytesPerSecond, 4*pieceBytes)
 	h.ctx, h.stop = context.WithCancel(context.Background())

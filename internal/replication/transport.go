@@ -179,7 +179,7 @@ func (h *Host) client(node statepb.NodeID) (replpb.ReplicationClient, *replpb.He
 }
 
 func (h *Host) hello(to statepb.NodeID) *replpb.Hello {
-	return &replpb.Hello{Cluster: h.cluster, From: h.self, To: to, Version: api.PeerProtocol.Version}
+	return &replpb.Hello{Cluster: h.cluster, From: h.self, To: to, Version: api.PeerProtocol.Version, Run: h.run, Yours: h.incarnations.latestOf(to)}
 }
 
 func (h *Host) greet(hello *replpb.Hello) error {

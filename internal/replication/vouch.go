@@ -92,7 +92,8 @@ func (g *Group) concludeIfHeard() {
 		}
 		g.inquiry.consider(g.host.Peers.Newest(g.start))
 	}
-	if alone() || heard() {
+	if !g.forkedFrom(g.inquiry.newest) && (alone() || heard()) {
+		g.vouching.WentOnAlone = alone() && !g.host.firstRun
 		g.conclude()
 	}
 }
@@ -151,7 +152,7 @@ func (g *Group) Awaits() (nodes []statepb.NodeID) {
 
 // testify answers a restarted replica.
 func (g *Group) testify(to statepb.ReplicaID, question *replpb.Testimony) {
-	if g.frozen || g.descriptorLags() {
+	if g.frozen || g.descriptorLags() || g.forkedFrom(question.Shard) {
 		return // it will ask again, when the descriptor is up to date
 	}
 	delete(g.absent, to)
@@ -258,7 +259,8 @@ func (g *Group) conclude() {
 
 // lasting is what carries over from one inquiry to the next.
 func (g *Group) lasting() *replpb.Vouching {
-	return &replpb.Vouching{Term: g.vouching.Term, Reach: g.vouching.Reach, Shunned: g.vouching.Shunned, RolledBack: g.vouching.RolledBack}
+	v := g.vouching
+	return &replpb.Vouching{Term: v.Term, Reach: v.Reach, Shunned: v.Shunned, RolledBack: v.RolledBack, WentOnAlone: v.WentOnAlone}
 }
 
 func (g *Group) saveVouching() {

@@ -43,6 +43,8 @@ type wire struct {
 	in     *bufio.Reader
 	hangUp context.CancelCauseFunc
 	ended  chan struct{}
+	// run is the process at the other end, from its hello.
+	run uint64
 
 	calling atomic.Bool  // this end dialled, and has had no answer
 	proven  atomic.Bool  // it has brought a frame
@@ -51,6 +53,7 @@ type wire struct {
 
 var (
 	errSuperseded = errors.New("another connection has the link")
+	errStale      = errors.New("the node has a later incarnation")
 	errQuiet      = errors.New("the connection has gone quiet")
 )
 
@@ -134,7 +137,11 @@ func (h *Host) readHello(w *wire) (*replpb.Hello, error) {
 	if err != nil {
 		return hello, err
 	}
-	return hello, cmp.Or(hello.UnmarshalVT(data), api.PeerProtocol.Check(hello.Version), h.greet(hello))
+	if err := cmp.Or(hello.UnmarshalVT(data), api.PeerProtocol.Check(hello.Version), h.greet(hello)); err != nil {
+		return hello, err
+	}
+	w.run = hello.Run
+	return hello, h.learnIncarnations(hello.Yours)
 }
 
 // converse makes w the link's wire until it fails, and closes it.
@@ -193,6 +200,7 @@ func (t *transport) shakeHands(l *link, w *wire) error {
 }
 
 func (t *transport) speak(ctx context.Context, l *link, w *wire) error {
+	var told uint64
 	for room, out := []byte(nil), []byte(nil); ; room, out = reuse(room), reuse(out) {
 		select {
 		case <-l.wake:
@@ -212,6 +220,7 @@ func (t *transport) speak(ctx context.Context, l *link, w *wire) error {
 			frame.Messages = append(frame.Messages, p.Message)
 			l.sent.Store(true)
 		}
+		frame.Incarnations, told = t.host.incarnations.since(told) // last, so that it has all that came before the messages
 		out = api.AppendFrame(out, frame)
 		if _, err := w.Write(out); err != nil {
 			return err
@@ -232,13 +241,13 @@ func (t *transport) listen(ctx context.Context, l *link, w *wire) (err error) {
 			return err
 		}
 		w.proven.Store(true)
-		if err := t.deliverFrame(ctx, l, room); err != nil {
+		if err := t.deliverFrame(ctx, l, w.run, room); err != nil {
 			return err
 		}
 	}
 }
 
-func (t *transport) deliverFrame(ctx context.Context, l *link, data []byte) error {
+func (t *transport) deliverFrame(ctx context.Context, l *link, run uint64, data []byte) error {
 	l.delivering.Lock()
 	defer l.delivering.Unlock()
 	var frame replpb.Frame
@@ -246,6 +255,11 @@ func (t *transport) deliverFrame(ctx context.Context, l *link, data []byte) erro
 		return err
 	} else if t.host.Peers.Lost(l.node) {
 		return fmt.Errorf("node %d has been declared lost", l.node)
+	} else if err := t.host.learnIncarnations(frame.Incarnations...); err != nil {
+		return err
+	}
+	if t.host.incarnations.latestOf(l.node).GetRun() != run {
+		return errStale // the next hello tells it so
 	}
 	t.heard(l, &frame)
 	for _, m := range frame.Messages {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -141,7 +140,12 @@ func (w *writer) open(replicas []keys.ShardID) error {
 	}
 	batch := h.DB.NewBatch()
 	defer batch.Close()
-	if seen.Run == 0 || seen.Run != stored.Run || seen.Syncs > stored.Syncs {
+	h.firstRun = stored.Run == 0
+	doubted := h.AlwaysAsk || seen.Run == 0 || seen.Run != stored.Run || seen.Syncs > stored.Syncs
+	if err := h.incarnate(batch, !doubted); err != nil {
+		return err
+	}
+	if doubted {
 		if stored.Run != 0 {
 			h.Log.Info("this machine cannot vouch for the disk, so each replica will ask its peers", "replicas", len(replicas))
 		}
@@ -159,6 +163,6 @@ func (w *writer) open(replicas []keys.ShardID) error {
 		}
 	}
 	_ = batch.Delete(tallyKey(stored), nil)
-	w.tally = &replpb.Tally{Run: rand.Uint64() | 1}
+	w.tally = &replpb.Tally{Run: h.run}
 	return w.commit(batch)
 }

@@ -31,7 +31,7 @@ type writer struct {
 
 // A job is a write, if it has one, and what may happen only after that write and all earlier ones.
 type job struct {
-	group *Group
+	group *Group // nil for a write of the host's own, which nothing waits for
 	write func(*pebble.Batch)
 	// then runs under the group's lock.
 	then      func()
@@ -40,7 +40,9 @@ type job struct {
 
 // enqueue is called under the group's lock.
 func (w *writer) enqueue(j job) {
-	j.group.busy++
+	if j.group != nil {
+		j.group.busy++
+	}
 	w.mu.Lock()
 	w.queue = append(w.queue, j)
 	w.mu.Unlock()
@@ -68,6 +70,9 @@ func (w *writer) run() {
 			return
 		}
 		for _, j := range jobs {
+			if j.group == nil {
+				continue
+			}
 			j.group.do(func() {
 				if j.then != nil {
 					j.then()

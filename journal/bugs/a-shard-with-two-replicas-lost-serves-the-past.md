@@ -11,6 +11,6 @@
 
 **Fix.** The replica stores that it has been rolled back, until it has caught up. It then counts itself with the lost and emptied voters, and waits for good if they make a majority.
 Status says so, and does not advise `mews node lost`. The newest disk looks old too if the node has run on another in between, so `mews node confirm` lifts the mark, but only when no peer could.
-Where nothing shows that a disk is old, as after a reboot, the advice, the command's help and the operations guide give the condition under which `mews node lost` is safe.
+After a reboot, a peer that has seen a later run of the node gives the same proof. Where nothing shows that a disk is old, the advice, the command's help and the operations guide give the condition under which `mews node lost` is safe.
 
 **Cost.** Nothing with one replica lost. With two of three nodes put back from copies, the shard now stops even if the third is sound, until a person confirms one of them.

@@ -66,7 +66,10 @@ type Hello struct {
 	From    uint32                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	To      uint32                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	// Of the peer protocol. Only a wire needs it, for a call names it in a header.
-	Version       string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	// The sender's process, as in Incarnation, and the latest incarnation of the receiver that it knows of.
+	Run           uint64       `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
+	Yours         *Incarnation `protobuf:"bytes,6,opt,name=yours,proto3" json:"yours,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +132,99 @@ func (x *Hello) GetVersion() string {
 	return ""
 }
 
+func (x *Hello) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Hello) GetYours() *Incarnation {
+	if x != nil {
+		return x.Yours
+	}
+	return nil
+}
+
+// An Incarnation is one run of a node (incarnation.go). They are ordered by epoch, and then by restarts.
+type Incarnation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// It goes up whenever the node cannot trust its disk.
+	Epoch    uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Restarts uint64 `protobuf:"varint,3,opt,name=restarts,proto3" json:"restarts,omitempty"`
+	// Names the process, at random, and the one whose place it took.
+	Run           uint64 `protobuf:"fixed64,4,opt,name=run,proto3" json:"run,omitempty"`
+	Supersedes    uint64 `protobuf:"fixed64,5,opt,name=supersedes,proto3" json:"supersedes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Incarnation) Reset() {
+	*x = Incarnation{}
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Incarnation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Incarnation) ProtoMessage() {}
+
+func (x *Incarnation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
+func (*Incarnation) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Incarnation) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Incarnation) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Incarnation) GetRestarts() uint64 {
+	if x != nil {
+		return x.Restarts
+	}
+	return 0
+}
+
+func (x *Incarnation) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Incarnation) GetSupersedes() uint64 {
+	if x != nil {
+		return x.Supersedes
+	}
+	return 0
+}
+
 // A Frame carries the messages of all groups from one node to another, on a wire
 // (wire.go). One with nothing in it says that its sender is alive.
 type Frame struct {
@@ -137,14 +233,16 @@ type Frame struct {
 	// The sender asks to be watched closely, so the link must not doze.
 	Watch bool `protobuf:"varint,3,opt,name=watch,proto3" json:"watch,omitempty"`
 	// Some node may have died, so no link should.
-	Alarm         bool `protobuf:"varint,4,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	Alarm bool `protobuf:"varint,4,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	// Those that the sender knows of, and has yet to name on this wire.
+	Incarnations  []*Incarnation `protobuf:"bytes,5,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[2]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -156,7 +254,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[2]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -169,7 +267,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{2}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Frame) GetMessages() []*Message {
@@ -193,6 +291,13 @@ func (x *Frame) GetAlarm() bool {
 	return false
 }
 
+func (x *Frame) GetIncarnations() []*Incarnation {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -208,7 +313,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[3]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +325,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[3]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +338,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{3}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Message) GetShard() uint64 {
@@ -309,7 +414,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[4]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +426,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[4]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +439,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{4}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Testimony) GetRound() uint64 {
@@ -432,7 +537,7 @@ type AdoptRequest struct {
 
 func (x *AdoptRequest) Reset() {
 	*x = AdoptRequest{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[5]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +549,7 @@ func (x *AdoptRequest) String() string {
 func (*AdoptRequest) ProtoMessage() {}
 
 func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[5]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +562,7 @@ func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptRequest.ProtoReflect.Descriptor instead.
 func (*AdoptRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AdoptRequest) GetHello() *Hello {
@@ -496,7 +601,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[6]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +613,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[6]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +626,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Piece) GetHello() *Hello {
@@ -576,7 +681,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[7]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +693,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[7]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +706,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Split) GetAt() []byte {
@@ -633,7 +738,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[8]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +750,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[8]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +763,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Progress) GetReplica() uint64 {
@@ -711,14 +816,16 @@ type Vouching struct {
 	// Removed voters that it has promised to ignore.
 	Shunned []uint64 `protobuf:"fixed64,6,rep,packed,name=shunned,proto3" json:"shunned,omitempty"`
 	// Its disk is known to lack writes that the node once synced, and it has yet to catch up.
-	RolledBack    bool `protobuf:"varint,7,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	RolledBack bool `protobuf:"varint,7,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	// As the sole voter, it once went on with only an operator's word for its disk.
+	WentOnAlone   bool `protobuf:"varint,8,opt,name=went_on_alone,json=wentOnAlone,proto3" json:"went_on_alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Vouching) Reset() {
 	*x = Vouching{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[9]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +837,7 @@ func (x *Vouching) String() string {
 func (*Vouching) ProtoMessage() {}
 
 func (x *Vouching) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[9]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +850,7 @@ func (x *Vouching) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouching.ProtoReflect.Descriptor instead.
 func (*Vouching) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Vouching) GetDoubted() bool {
@@ -795,6 +902,13 @@ func (x *Vouching) GetRolledBack() bool {
 	return false
 }
 
+func (x *Vouching) GetWentOnAlone() bool {
+	if x != nil {
+		return x.WentOnAlone
+	}
+	return false
+}
+
 // A Bequest is keys that a replica gave up without applying the splits that gave them away.
 type Bequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -808,7 +922,7 @@ type Bequest struct {
 
 func (x *Bequest) Reset() {
 	*x = Bequest{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +934,7 @@ func (x *Bequest) String() string {
 func (*Bequest) ProtoMessage() {}
 
 func (x *Bequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +947,7 @@ func (x *Bequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
 func (*Bequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Bequest) GetReplica() uint64 {
@@ -868,7 +982,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +994,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1007,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tally) GetRun() uint64 {
@@ -915,16 +1029,27 @@ var File_internal_replication_replpb_replication_proto protoreflect.FileDescript
 const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"-internal/replication/replpb/replication.proto\x12\x10mews.replication\x1a\"internal/state/statepb/state.proto\"\x06\n" +
-	"\x04Done\"_\n" +
+	"\x04Done\"\xa6\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\rR\x02to\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\tR\aversion\"p\n" +
+	"\aversion\x18\x04 \x01(\tR\aversion\x12\x10\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03run\x123\n" +
+	"\x05yours\x18\x06 \x01(\v2\x1d.mews.replication.IncarnationR\x05yours\"\x85\x01\n" +
+	"\vIncarnation\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\brestarts\x18\x03 \x01(\x04R\brestarts\x12\x10\n" +
+	"\x03run\x18\x04 \x01(\x06R\x03run\x12\x1e\n" +
+	"\n" +
+	"supersedes\x18\x05 \x01(\x06R\n" +
+	"supersedes\"\xb3\x01\n" +
 	"\x05Frame\x125\n" +
 	"\bmessages\x18\x02 \x03(\v2\x19.mews.replication.MessageR\bmessages\x12\x14\n" +
 	"\x05watch\x18\x03 \x01(\bR\x05watch\x12\x14\n" +
-	"\x05alarm\x18\x04 \x01(\bR\x05alarmJ\x04\b\x01\x10\x02\"\xc5\x01\n" +
+	"\x05alarm\x18\x04 \x01(\bR\x05alarm\x12A\n" +
+	"\fincarnations\x18\x05 \x03(\v2\x1d.mews.replication.IncarnationR\fincarnationsJ\x04\b\x01\x10\x02\"\xc5\x01\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -966,7 +1091,7 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12!\n" +
 	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12\x1c\n" +
 	"\ttruncated\x18\x04 \x01(\x04R\ttruncated\x12%\n" +
-	"\x0etruncated_term\x18\x05 \x01(\x04R\rtruncatedTerm\"\xc1\x01\n" +
+	"\x0etruncated_term\x18\x05 \x01(\x04R\rtruncatedTerm\"\xe5\x01\n" +
 	"\bVouching\x12\x18\n" +
 	"\adoubted\x18\x01 \x01(\bR\adoubted\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -975,7 +1100,8 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\x05reach\x18\x05 \x01(\x04R\x05reach\x12\x18\n" +
 	"\ashunned\x18\x06 \x03(\x06R\ashunned\x12\x1f\n" +
 	"\vrolled_back\x18\a \x01(\bR\n" +
-	"rolledBack\"c\n" +
+	"rolledBack\x12\"\n" +
+	"\rwent_on_alone\x18\b \x01(\bR\vwentOnAlone\"c\n" +
 	"\aBequest\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\x18\n" +
@@ -999,44 +1125,47 @@ func file_internal_replication_replpb_replication_proto_rawDescGZIP() []byte {
 	return file_internal_replication_replpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_replication_replpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_replication_replpb_replication_proto_goTypes = []any{
 	(*Done)(nil),               // 0: mews.replication.Done
 	(*Hello)(nil),              // 1: mews.replication.Hello
-	(*Frame)(nil),              // 2: mews.replication.Frame
-	(*Message)(nil),            // 3: mews.replication.Message
-	(*Testimony)(nil),          // 4: mews.replication.Testimony
-	(*AdoptRequest)(nil),       // 5: mews.replication.AdoptRequest
-	(*Piece)(nil),              // 6: mews.replication.Piece
-	(*Split)(nil),              // 7: mews.replication.Split
-	(*Progress)(nil),           // 8: mews.replication.Progress
-	(*Vouching)(nil),           // 9: mews.replication.Vouching
-	(*Bequest)(nil),            // 10: mews.replication.Bequest
-	(*Tally)(nil),              // 11: mews.replication.Tally
-	(*statepb.Descriptor)(nil), // 12: mews.state.Descriptor
-	(*statepb.Span)(nil),       // 13: mews.state.Span
+	(*Incarnation)(nil),        // 2: mews.replication.Incarnation
+	(*Frame)(nil),              // 3: mews.replication.Frame
+	(*Message)(nil),            // 4: mews.replication.Message
+	(*Testimony)(nil),          // 5: mews.replication.Testimony
+	(*AdoptRequest)(nil),       // 6: mews.replication.AdoptRequest
+	(*Piece)(nil),              // 7: mews.replication.Piece
+	(*Split)(nil),              // 8: mews.replication.Split
+	(*Progress)(nil),           // 9: mews.replication.Progress
+	(*Vouching)(nil),           // 10: mews.replication.Vouching
+	(*Bequest)(nil),            // 11: mews.replication.Bequest
+	(*Tally)(nil),              // 12: mews.replication.Tally
+	(*statepb.Descriptor)(nil), // 13: mews.state.Descriptor
+	(*statepb.Span)(nil),       // 14: mews.state.Span
 }
 var file_internal_replication_replpb_replication_proto_depIdxs = []int32{
-	3,  // 0: mews.replication.Frame.messages:type_name -> mews.replication.Message
-	4,  // 1: mews.replication.Message.question:type_name -> mews.replication.Testimony
-	4,  // 2: mews.replication.Message.answer:type_name -> mews.replication.Testimony
-	12, // 3: mews.replication.Testimony.shard:type_name -> mews.state.Descriptor
-	12, // 4: mews.replication.Testimony.mapped:type_name -> mews.state.Descriptor
-	1,  // 5: mews.replication.AdoptRequest.hello:type_name -> mews.replication.Hello
-	12, // 6: mews.replication.AdoptRequest.shard:type_name -> mews.state.Descriptor
-	1,  // 7: mews.replication.Piece.hello:type_name -> mews.replication.Hello
-	3,  // 8: mews.replication.Piece.message:type_name -> mews.replication.Message
-	12, // 9: mews.replication.Piece.shard:type_name -> mews.state.Descriptor
-	13, // 10: mews.replication.Bequest.span:type_name -> mews.state.Span
-	5,  // 11: mews.replication.Replication.Adopt:input_type -> mews.replication.AdoptRequest
-	6,  // 12: mews.replication.Replication.Install:input_type -> mews.replication.Piece
-	0,  // 13: mews.replication.Replication.Adopt:output_type -> mews.replication.Done
-	0,  // 14: mews.replication.Replication.Install:output_type -> mews.replication.Done
-	13, // [13:15] is the sub-list for method output_type
-	11, // [11:13] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 0: mews.replication.Hello.yours:type_name -> mews.replication.Incarnation
+	4,  // 1: mews.replication.Frame.messages:type_name -> mews.replication.Message
+	2,  // 2: mews.replication.Frame.incarnations:type_name -> mews.replication.Incarnation
+	5,  // 3: mews.replication.Message.question:type_name -> mews.replication.Testimony
+	5,  // 4: mews.replication.Message.answer:type_name -> mews.replication.Testimony
+	13, // 5: mews.replication.Testimony.shard:type_name -> mews.state.Descriptor
+	13, // 6: mews.replication.Testimony.mapped:type_name -> mews.state.Descriptor
+	1,  // 7: mews.replication.AdoptRequest.hello:type_name -> mews.replication.Hello
+	13, // 8: mews.replication.AdoptRequest.shard:type_name -> mews.state.Descriptor
+	1,  // 9: mews.replication.Piece.hello:type_name -> mews.replication.Hello
+	4,  // 10: mews.replication.Piece.message:type_name -> mews.replication.Message
+	13, // 11: mews.replication.Piece.shard:type_name -> mews.state.Descriptor
+	14, // 12: mews.replication.Bequest.span:type_name -> mews.state.Span
+	6,  // 13: mews.replication.Replication.Adopt:input_type -> mews.replication.AdoptRequest
+	7,  // 14: mews.replication.Replication.Install:input_type -> mews.replication.Piece
+	0,  // 15: mews.replication.Replication.Adopt:output_type -> mews.replication.Done
+	0,  // 16: mews.replication.Replication.Install:output_type -> mews.replication.Done
+	15, // [15:17] is the sub-list for method output_type
+	13, // [13:15] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replpb_replication_proto_init() }
@@ -1050,7 +1179,7 @@ func file_internal_replication_replpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replpb_replication_proto_rawDesc), len(file_internal_replication_replpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

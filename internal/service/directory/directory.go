@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,8 @@ type Directory struct {
 	Stranger atomic.Bool
 	// confirmed is set by Confirm.
 	confirmed atomic.Bool
+	// hints has a hint for some NodeIDs.
+	hints sync.Map
 
 	// updating orders updates. It is held across a sync, and virtual time stands
 	// still while anyone waits for a mutex, so it is a channel with room for one.
@@ -159,7 +162,7 @@ func (d *Directory) addr(id statepb.NodeID) (string, error) {
 	if m == nil || m.Lost {
 		return "", workspace.Errorf(workspace.Unavailable, "node %d is not known as a member", id)
 	}
-	return m.Addr, nil
+	return d.Addr(m), nil
 }
 
 // Doubt asks for the map to be fetched again soon.

@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
@@ -66,7 +67,7 @@ func (s *Service) AskEveryone(ctx context.Context) error {
 		addrs := slices.Clone(s.leads())
 		for _, m := range s.Directory.Members() {
 			if !m.Lost {
-				addrs = append(addrs, m.Addr)
+				addrs = append(addrs, s.Directory.Addr(m))
 			}
 		}
 		addrs = slices.DeleteFunc(addrs, func(addr string) bool {
@@ -90,11 +91,31 @@ func (s *Service) askAt(ctx context.Context, addrs []string) (silent []string, _
 	for i, answer := range s.describeAll(ctx, asked, &peerpb.DescribeRequest{Everything: true}) {
 		if answer == nil {
 			silent = append(silent, addrs[i])
-		} else if err := s.Directory.Learn(answer.Map); err != nil {
+		} else if err := s.learn(answer.Map); err != nil {
 			return nil, err
+		} else if _, self := s.Directory.Self(); answer.Node != self {
+			s.Directory.Hint(answer.Node, answer.Addr)
 		}
 	}
 	return silent, nil
+}
+
+// learn takes in shards that other nodes have shown, unless they show that this node's history is not the cluster's.
+func (s *Service) learn(m *statepb.Map) error {
+	if err := s.Host.CheckHistory(m.GetShards()); err != nil {
+		return err
+	}
+	return s.Directory.Learn(m)
+}
+
+// awaitsSeeds refuses a confirmation while the operator's own --join names a node that could contradict it.
+func (s *Service) awaitsSeeds(ctx context.Context) error {
+	silent, err := s.askAt(ctx, slices.DeleteFunc(slices.Clone(s.Seeds), func(addr string) bool { return addr == s.Self.Addr }))
+	if err != nil || len(silent) == 0 {
+		return err
+	}
+	return workspace.Errorf(workspace.Invalid, "the --join of node %s names %s, where nothing answers, and a node there may have newer data; "+
+		"start it, or if none has ever joined from there, add --force", s.Self.Name, strings.Join(silent, " and "))
 }
 
 // everything has the node's own replicas as well as its routes, which a restart forgets.
@@ -116,11 +137,11 @@ func (s *Service) ConfirmDisk(ctx context.Context, r *api.ConfirmDiskRequest) (*
 		return nil, workspace.Errorf(workspace.NotExist, "no node is named %q; see mews status", r.Node)
 	}
 	if m.Name == s.Self.Name {
-		return &api.ConfirmDiskResponse{}, s.confirm(ctx)
+		return &api.ConfirmDiskResponse{}, s.confirm(ctx, r.Force)
 	}
-	peer, err := s.call(m.Addr)
+	peer, err := s.call(s.Directory.Addr(m))
 	if err == nil {
-		_, err = peer.Describe(ctx, s.addressed(m, &peerpb.DescribeRequest{Confirm: true}))
+		_, err = peer.Describe(ctx, s.addressed(m, &peerpb.DescribeRequest{Confirm: true, Force: r.Force}))
 	}
 	return &api.ConfirmDiskResponse{}, api.FromStatus(err)
 }
@@ -143,7 +164,7 @@ func (s *Service) stranded(ctx context.Context) (bool, error) {
 
 // confirm takes the operator's word, unless another node can show that it is mistaken.
 // The word holds only for this process, since the next may be given another disk.
-func (s *Service) confirm(ctx context.Context) error {
+func (s *Service) confirm(ctx context.Context, force bool) error {
 	if stranded, err := s.stranded(ctx); err != nil {
 		return err
 	} else if stranded {
@@ -154,6 +175,10 @@ func (s *Service) confirm(ctx context.Context) error {
 		}
 	}
 	if !s.Directory.Confirmed() {
+		var seeds error
+		if !force {
+			seeds = s.awaitsSeeds(ctx)
+		}
 		if err := s.AskEveryone(ctx); err != nil {
 			return err
 		} else if ctx.Err() != nil {
@@ -161,6 +186,8 @@ func (s *Service) confirm(ctx context.Context) error {
 		} else if !s.stillUnconfirmed() {
 			return workspace.Errorf(workspace.Invalid,
 				"node %s is not waiting to be confirmed: it can tell for itself whether its disk is up to date; see mews status", s.Self.Name)
+		} else if seeds != nil {
+			return seeds
 		}
 		s.Directory.Confirm()
 		s.Log.Info("an operator has confirmed that this disk is the newest")

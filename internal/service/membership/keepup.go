@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-works/mews/internal/replication"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
@@ -52,26 +53,36 @@ func (s *Service) refresh(ctx context.Context) (answered bool) {
 	response, err := s.Router.Send(soon, keys.System, &peerpb.Request{Op: &peerpb.Request_MapSince{MapSince: s.Directory.Version()}})
 	_ = s.Directory.Learn(response.GetMap()) // if the store has failed, the node is stopping
 	// The answer may have come from our own replica, which cannot catch up without the very node that it lacks.
-	stranger := s.Directory.Stranger.Swap(false)
-	if stranger || err != nil {
+	if s.unanswered.Store(err != nil); s.Directory.Stranger.Swap(false) || err != nil {
 		s.compare(ctx)
-	}
-	if stranger && err != nil {
-		s.askLead(ctx)
 	}
 	return err == nil
 }
 
-// askLead learns the map from an address that is not in it. After an old disk, every member that
-// the node knows may be as far behind as it is, while its replicas wait for voters that it cannot dial.
-func (s *Service) askLead(ctx context.Context) {
-	unknown := slices.DeleteFunc(slices.Clone(s.leads()), func(addr string) bool {
-		return slices.ContainsFunc(s.Directory.Members(), func(m *statepb.Member) bool { return m.Addr == addr })
-	})
-	if len(unknown) > 0 {
-		description, _ := s.describe(ctx, &statepb.Member{Addr: unknown[rand.N(len(unknown))]}, &peerpb.DescribeRequest{Everything: true})
-		_ = s.Directory.Learn(description.GetMap())
+// keepInTouch asks at the addresses that the map lacks, whenever the node may have lost touch with its cluster.
+// Every member that it knows may be gone, have moved, or be as far behind as it is, while its own replica of
+// the system shard still answers. A node that is alone with a shard cannot tell, so it always asks (confirm.go).
+func (s *Service) keepInTouch(ctx context.Context) error {
+	for {
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return nil
+		}
+		leaderless := slices.ContainsFunc(s.Host.Overlapping(keys.System), func(g *replication.Group) bool { return g.Leader() == 0 })
+		if s.calledByStranger.Swap(false) || s.unanswered.Load() || leaderless || !s.Replicas.Ready() || s.Host.Alone() {
+			if _, err := s.askAt(ctx, s.unknownLeads()); err != nil && ctx.Err() == nil {
+				return err
+			}
+		}
 	}
+}
+
+// unknownLeads is the leads at which the map has no member that is still in the cluster.
+func (s *Service) unknownLeads() []string {
+	return slices.DeleteFunc(slices.Clone(s.leads()), func(addr string) bool {
+		return addr == s.Self.Addr || slices.ContainsFunc(s.Directory.Members(), func(m *statepb.Member) bool { return m.Addr == addr && !m.Lost })
+	})
 }
 
 // compare learns the essentials of a member picked at random, if they differ from this node's.

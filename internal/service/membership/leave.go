@@ -57,7 +57,7 @@ func (s *Service) Remove(ctx context.Context, r *api.RemoveRequest) (*api.Remove
 	c, n, err := s.surveyed(ctx, m)
 	if err != nil {
 		return nil, err
-	} else if !m.Draining || len(n.Shards) > 0 || n.Status.Replicas > 0 {
+	} else if !m.Draining || len(n.Shards) > 0 || n.Up && n.Status.Replicas > 0 {
 		return nil, workspace.Errorf(workspace.NotEmpty, "node %[1]s may still hold replicas; first run: mews node drain %[1]s", m.Name)
 	} else if why := c.StillNeeds(n); why != "" {
 		return nil, workspace.Errorf(workspace.NotEmpty, "%s", why)

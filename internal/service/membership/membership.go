@@ -57,8 +57,11 @@ type Service struct {
 	reservedAt  time.Time
 	// givingUp is described in damage.go.
 	givingUp atomic.Bool
-	// caller is the address of a member that has been looking for this node.
-	caller atomic.Pointer[string]
+	// caller is the address of a member that has been looking for this node, and that the map lacked.
+	caller           atomic.Pointer[string]
+	calledByStranger atomic.Bool
+	// unanswered is set while the system shard does not answer for the map.
+	unanswered atomic.Bool
 	// unconfirmed is described in confirm.go. reviewing orders those who set it.
 	unconfirmed atomic.Bool
 	reviewing   sync.Mutex
@@ -102,6 +105,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.seekCluster(ctx) })
 	group.Go(func() error { return s.keepUp(ctx) })
+	group.Go(func() error { return s.keepInTouch(ctx) })
 	return group.Wait()
 }
 

@@ -24,18 +24,22 @@ import (
 func (s *Service) Describe(ctx context.Context, r *peerpb.DescribeRequest) (*peerpb.Description, error) {
 	cluster, self := s.Directory.Self()
 	ours := cluster != 0 && r.Cluster == cluster
-	if (cluster == 0 || ours) && r.Name == s.Self.Name && r.Caller != s.Self.Addr {
+	if ours && r.CallerNode != self {
+		s.Directory.Hint(r.CallerNode, r.Caller)
+	}
+	if (cluster == 0 || ours) && r.Name == s.Self.Name && r.Caller != s.Self.Addr && s.Directory.Member(r.CallerNode) == nil {
 		s.caller.Store(&r.Caller)
+		s.calledByStranger.Store(ours)
 	}
 	switch {
 	case r.Everything && ours:
-		return &peerpb.Description{Map: s.everything()}, nil
+		return &peerpb.Description{Map: s.everything(), Node: self, Addr: s.Self.Addr}, nil
 	case r.Everything:
 		return &peerpb.Description{}, nil
 	case !ours || r.Node != self:
 		return nil, workspace.Errorf(workspace.Unavailable, "this is not that node")
 	case r.Confirm:
-		return &peerpb.Description{}, s.confirm(ctx)
+		return &peerpb.Description{}, s.confirm(ctx, r.Force)
 	}
 	if m := s.Directory.Member(r.Lost); m != nil {
 		if err := s.Directory.Learn(&statepb.Map{Members: []*statepb.Member{lost(m)}}); err != nil {
@@ -81,12 +85,13 @@ func (s *Service) describe(ctx context.Context, m *statepb.Member, r *peerpb.Des
 	// The call may be one of a survey, which has a connection to open to every member.
 	ctx, cancel := context.WithTimeout(ctx, s.scaled(callTimeout/2, 4*time.Millisecond))
 	defer cancel()
-	peer, err := s.call(m.Addr)
+	addr := s.Directory.Addr(m)
+	peer, err := s.call(addr)
 	if err != nil {
 		return nil, err
 	}
 	description, err := peer.Describe(ctx, s.addressed(m, r))
-	if err != nil && s.Directory.Pool.Mesh.Path(m.Addr).Rerouted(ctx) { // the link failed, and not the node
+	if err != nil && s.Directory.Pool.Mesh.Path(addr).Rerouted(ctx) { // the link failed, and not the node
 		return peer.Describe(ctx, s.addressed(m, r), grpc.WaitForReady(true))
 	}
 	return description, err
@@ -94,9 +99,9 @@ func (s *Service) describe(ctx context.Context, m *statepb.Member, r *peerpb.Des
 
 // addressed is a copy of r that says who is asking whom.
 func (s *Service) addressed(m *statepb.Member, r *peerpb.DescribeRequest) *peerpb.DescribeRequest {
-	cluster, _ := s.Directory.Self()
+	cluster, self := s.Directory.Self()
 	return &peerpb.DescribeRequest{
-		Cluster: cmp.Or(r.Cluster, cluster), Node: m.Id, Name: m.Name, Caller: s.Self.Addr,
+		Cluster: cmp.Or(r.Cluster, cluster), Node: m.Id, Name: m.Name, Caller: s.Self.Addr, CallerNode: self, Force: r.Force,
 		Lost: r.Lost, Replicas: r.Replicas, Map: r.Map, Pulse: r.Pulse, Everything: r.Everything, Confirm: r.Confirm, Links: r.Links,
 		Digest: s.Directory.Digest(), Version: s.Directory.Version(),
 	}
@@ -125,7 +130,7 @@ func (s *Service) Survey(ctx context.Context) (*placement.Cluster, error) {
 			seen.Shards = append(seen.Shards, r.Shard)
 		}
 	}
-	if err := s.Directory.Learn(seen); err != nil {
+	if err := s.learn(seen); err != nil {
 		return nil, err
 	}
 	return placement.Survey(s.Directory.Settings(), members, descriptions, s.Directory.Routes()), nil

@@ -2272,6 +2272,10 @@ type DescribeRequest struct {
 	Everything bool `protobuf:"varint,11,opt,name=everything,proto3" json:"everything,omitempty"`
 	// The operator has confirmed that the node's disk is the newest.
 	Confirm bool `protobuf:"varint,12,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// With confirm: even if nodes in its --join do not answer.
+	Force bool `protobuf:"varint,30,opt,name=force,proto3" json:"force,omitempty"`
+	// Who the caller is.
+	CallerNode uint32 `protobuf:"varint,31,opt,name=caller_node,json=callerNode,proto3" json:"caller_node,omitempty"`
 	// Asks the node to test its links, and name those that are cut.
 	Links         bool `protobuf:"varint,15,opt,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2392,6 +2396,20 @@ func (x *DescribeRequest) GetConfirm() bool {
 	return false
 }
 
+func (x *DescribeRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *DescribeRequest) GetCallerNode() uint32 {
+	if x != nil {
+		return x.CallerNode
+	}
+	return 0
+}
+
 func (x *DescribeRequest) GetLinks() bool {
 	if x != nil {
 		return x.Links
@@ -2407,6 +2425,9 @@ type Description struct {
 	Pulse    *api.NodePulse         `protobuf:"bytes,4,opt,name=pulse,proto3" json:"pulse,omitempty"`
 	// With replicas: its load as the oracle or the hub, which no replica's includes.
 	Duty float32 `protobuf:"fixed32,5,opt,name=duty,proto3" json:"duty,omitempty"`
+	// With everything: who answers, and the address at which it says that it is.
+	Node uint32 `protobuf:"varint,30,opt,name=node,proto3" json:"node,omitempty"`
+	Addr string `protobuf:"bytes,31,opt,name=addr,proto3" json:"addr,omitempty"`
 	// With replicas: it is about to set its store aside, so no other node may.
 	GivingUpStore bool           `protobuf:"varint,20,opt,name=giving_up_store,json=givingUpStore,proto3" json:"giving_up_store,omitempty"`
 	CutLinks      []*api.CutLink `protobuf:"bytes,15,rep,name=cut_links,json=cutLinks,proto3" json:"cut_links,omitempty"`
@@ -2477,6 +2498,20 @@ func (x *Description) GetDuty() float32 {
 		return x.Duty
 	}
 	return 0
+}
+
+func (x *Description) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Description) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
 }
 
 func (x *Description) GetGivingUpStore() bool {
@@ -2820,7 +2855,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12!\n" +
-	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"\xc5\x02\n" +
+	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"\xfc\x02\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x12\n" +
@@ -2837,13 +2872,18 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"everything\x18\v \x01(\bR\n" +
 	"everything\x12\x18\n" +
 	"\aconfirm\x18\f \x01(\bR\aconfirm\x12\x14\n" +
-	"\x05links\x18\x0f \x01(\bR\x05links\"\xa8\x02\n" +
+	"\x05force\x18\x1e \x01(\bR\x05force\x12\x1f\n" +
+	"\vcaller_node\x18\x1f \x01(\rR\n" +
+	"callerNode\x12\x14\n" +
+	"\x05links\x18\x0f \x01(\bR\x05links\"\xd0\x02\n" +
 	"\vDescription\x12!\n" +
 	"\x03map\x18\x01 \x01(\v2\x0f.mews.state.MapR\x03map\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.mews.v1.NodeStatusR\x06status\x124\n" +
 	"\breplicas\x18\x03 \x03(\v2\x18.mews.peer.ReplicaStatusR\breplicas\x12(\n" +
 	"\x05pulse\x18\x04 \x01(\v2\x12.mews.v1.NodePulseR\x05pulse\x12\x12\n" +
-	"\x04duty\x18\x05 \x01(\x02R\x04duty\x12&\n" +
+	"\x04duty\x18\x05 \x01(\x02R\x04duty\x12\x12\n" +
+	"\x04node\x18\x1e \x01(\rR\x04node\x12\x12\n" +
+	"\x04addr\x18\x1f \x01(\tR\x04addr\x12&\n" +
 	"\x0fgiving_up_store\x18\x14 \x01(\bR\rgivingUpStore\x12-\n" +
 	"\tcut_links\x18\x0f \x03(\v2\x10.mews.v1.CutLinkR\bcutLinks\"\xfa\x02\n" +
 	"\rReplicaStatus\x12,\n" +
