@@ -10,6 +10,7 @@
 //	  bout    ...
 //	  a demand for full replication
 //	  link faults, one at a time, each with a demand for progress   links.go
+//	  damage to two stores, or the loss of a file                   stores.go
 //	  a demand for collection, the final read, the checker
 //	  the trees of all earlier rounds must be as they were
 //
@@ -98,6 +99,7 @@ type run struct {
 	dice        *rand.Rand
 	kinds, deck []fault
 	linkKinds   []string
+	damageKinds []string
 	bouts       int
 	steps       atomic.Uint64 // crashes ordered so far
 
@@ -196,7 +198,10 @@ func (r *run) chooseFaults() error {
 	r.linkKinds = slices.DeleteFunc(slices.Clone(workload.LinkKinds), func(name string) bool {
 		return len(r.Faults) > 0 && !slices.Contains(r.Faults, name) || r.Nodes < 3
 	})
-	if len(r.kinds)+len(r.linkKinds) == 0 {
+	r.damageKinds = slices.DeleteFunc(slices.Clone(workload.DamageKinds), func(name string) bool {
+		return len(r.Faults) > 0 && !slices.Contains(r.Faults, name) || r.Nodes < 3
+	})
+	if len(r.kinds)+len(r.linkKinds)+len(r.damageKinds) == 0 {
 		return errors.New("it takes three nodes to survive the loss of a disk or a link")
 	}
 	return nil

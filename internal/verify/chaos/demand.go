@@ -87,7 +87,7 @@ func checkReplication(ctx context.Context, admin *client.Client, nodes int) erro
 func shortfalls(status *api.StatusResponse) []string {
 	var shards []string
 	// To delete a store that has been set aside is for makeWhole, which first checks that it was corrupted.
-	wrong := slices.DeleteFunc(slices.Clone(status.Advice), func(advice string) bool { return strings.HasSuffix(advice, "Delete that, and suspect the disk.") })
+	wrong := slices.DeleteFunc(slices.Clone(status.Advice), workload.AsksOnlyToTidy)
 	due := map[string]uint32{}
 	for _, s := range status.Shards {
 		if s.UnderReplicated || s.Unavailable {

@@ -50,7 +50,7 @@ func FaultNames() (names []string) {
 	for _, f := range faults {
 		names = append(names, f.name)
 	}
-	return append(names, workload.LinkKinds...)
+	return slices.Concat(names, workload.LinkKinds, workload.DamageKinds)
 }
 
 func (s *strike) kill(ctx context.Context, victims []*member) {

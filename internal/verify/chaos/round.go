@@ -89,7 +89,10 @@ func (r *run) torment(ctx context.Context, w *workload.Workload, length time.Dur
 	if err := r.demand(ctx, "full replication", r.makeWhole); err != nil {
 		return err
 	}
-	return r.cutLinks(ctx, length, end)
+	if err := r.cutLinks(ctx, length, end); err != nil {
+		return err
+	}
+	return r.damageStores(ctx, end)
 }
 
 // watch shows how the load fares under somebody else's faults.

@@ -33,6 +33,8 @@ type machine struct {
 	held         int        // by how many faults it is kept down
 }
 
+const dataDir = "/var/mews"
+
 // A process is one run of a node.
 type process struct {
 	*node.Node
@@ -60,7 +62,7 @@ func (m *machine) start() {
 	w := m.world
 	p := &process{port: w.net.attach(m.host)}
 	n, err := node.Start(node.Config{
-		Name: m.name, Zone: m.zone, Addr: string(m.host), Dir: "/var/mews", Join: w.addrs, CacheBytes: 8 << 20,
+		Name: m.name, Zone: m.zone, Addr: string(m.host), Dir: dataDir, Join: w.addrs, CacheBytes: 8 << 20,
 		Log: w.log.With("node", m.name),
 		World: node.World{
 			Disk: m.disk, Memory: m.memory, Listener: p.port, Dial: p.port.dial, Unroutable: p.port.unroutable,
@@ -75,10 +77,23 @@ func (m *machine) start() {
 	}
 	p.Node, m.process = n, p
 	w.processes.Go(func() {
-		if err := n.Wait(); err != nil && (!m.dismissed.Load() || !errors.Is(err, node.ErrRemoved)) {
+		if err := n.Wait(); errors.Is(err, workspace.Corrupt) { // it has logged that, and set its store aside
+			m.startAgain(p)
+		} else if err != nil && (!m.dismissed.Load() || !errors.Is(err, node.ErrRemoved)) {
 			w.log.Error("the node failed by itself", "node", m.name, "err", err)
 		}
 	})
+}
+
+// startAgain does as node.Run would, unless the process has been crashed meanwhile.
+func (m *machine) startAgain(p *process) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.process == p {
+		m.process = nil
+		p.port.sever(false)
+		m.start()
+	}
 }
 
 // crash ends the node at this instant, and keeps it down until release is called.

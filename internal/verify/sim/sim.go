@@ -4,6 +4,7 @@
 //	plan.go, faults.go     a seed becomes a cluster, a load and storms of faults
 //	turnover.go            in each storm a node joins, and another leaves
 //	links.go               at the end one link is cut, and every node must keep committing
+//	damage.go              then two stores may be damaged, or one lose a file
 //	network.go, conn.go    connections that lag, stall and break
 //	machine.go, trap.go    disks, clocks and crashes, even in mid-commit
 //	sim.go                 the run, and what it demands
@@ -100,6 +101,9 @@ func (w *world) live(p *Plan, recorder *history.Recorder) error {
 		return err
 	}
 	if err := w.cutLink(p.Seed, load); err != nil {
+		return err
+	}
+	if err := w.damageStores(p.Seed, load); err != nil {
 		return err
 	}
 	return demand("the last reading", load.Finish)

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -137,21 +139,32 @@ func (w *world) health(ctx context.Context) error {
 		}
 	}
 	for _, advice := range status.GetAdvice() {
-		err = errors.Join(err, errors.New(advice))
+		if !workload.AsksOnlyToTidy(advice) { // to set a sound store aside raises an alarm
+			err = errors.Join(err, errors.New(advice))
+		}
 	}
 	return err
 }
 
-// alarms collects what is logged as an error. No fault here is an excuse for one.
+// alarms collects what is logged as an error. The only one that is excused is to report damage that was done.
 type alarms struct {
-	mu  sync.Mutex
-	err error
+	mu      sync.Mutex
+	err     error
+	damaged []string // nodes
+}
+
+func (a *alarms) excuseDamage(node string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.damaged = append(a.damaged, node)
 }
 
 func (a *alarms) Write(line []byte) (int, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.err == nil {
+	excused := bytes.Contains(line, []byte(`msg="the store is damaged`)) &&
+		slices.ContainsFunc(a.damaged, func(node string) bool { return bytes.Contains(line, []byte(" node="+node+" ")) })
+	if a.err == nil && !excused {
 		a.err = fmt.Errorf("a node failed: %s", line)
 	}
 	return len(line), nil

@@ -1,0 +1,305 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// DamageKinds are the faults of a DamageTrial: a bit flips on each of two nodes, in
+// different shards; or one node's store loses any one of its files.
+var DamageKinds = []string{"two-bits", "lost-file"}
+
+// A DamageTrial harms the stores of a whole cluster, and then kills nodes at random. All the
+// while no node may give a wrong answer about what it has committed, and the cluster must heal.
+type DamageTrial struct {
+	Admin *client.Client
+	Nodes map[string]*client.Client
+	// Dir is for the trial's own files, outside any recorded tree.
+	Dir string
+	// Down kills a node, and keeps it down until up is called. Only then may its Disk be used.
+	Down func(node string) (up func())
+	Disk func(node string) (disk vfs.FS, dir string)
+	// Whole returns once every shard has all its replicas, and no node knows of damage to its store.
+	Whole func(context.Context) error
+	Logf  func(format string, args ...any)
+
+	rng   *rand.Rand
+	names []string
+	// A small file is in a shard of the tree, a large one in a shard of chunks, and a long message in one of outcomes.
+	small, large, message []byte
+	txn                   workspace.TxnID
+}
+
+// AsksOnlyToTidy reports whether advice from mews status is only to delete a store that has been set aside.
+func AsksOnlyToTidy(advice string) bool {
+	return strings.HasSuffix(advice, "Delete that, and suspect the disk.")
+}
+
+// Run leaves no damage behind, and nothing set aside.
+func (t *DamageTrial) Run(ctx context.Context, rng *rand.Rand, kind string) error {
+	status, err := t.Admin.Status(ctx)
+	if err != nil {
+		return err
+	}
+	t.rng, t.names = rng, nil
+	for _, n := range status.Nodes {
+		t.names = append(t.names, n.Name)
+	}
+	slices.Sort(t.names)
+	rng.Shuffle(len(t.names), func(i, j int) { t.names[i], t.names[j] = t.names[j], t.names[i] })
+	victims, harm := t.names[:2], t.flipTwoBits
+	if kind == "lost-file" {
+		victims, harm = t.names[:1], t.loseFile
+	}
+	if err := errors.Join(t.commit(ctx), t.settle(ctx)); err != nil {
+		return err
+	}
+	for _, node := range victims { // a start moves all that it has into tables and files of contents
+		t.Down(node)()
+	}
+	if err := t.settle(ctx); err != nil {
+		return err
+	}
+	flipped, err := harm(ctx, victims)
+	for i := 0; i < 4 && err == nil; i++ {
+		err = t.killOne(ctx)
+	}
+	if err == nil {
+		err = t.settle(ctx)
+	}
+	if err == nil {
+		err = errors.Join(t.tidy(victims, flipped), t.settle(ctx))
+	}
+	if err != nil {
+		return err
+	}
+	return t.check(ctx, "")
+}
+
+func (t *DamageTrial) commit(ctx context.Context) error {
+	letters := func(n int) []byte { // in an order that does not compress, so that they can be found on a disk
+		data := make([]byte, n)
+		for i := range data {
+			data[i] = byte('!' + t.rng.IntN(94))
+		}
+		return data
+	}
+	noise := func(n int) []byte {
+		data := make([]byte, n)
+		for i := range data {
+			data[i] = byte(t.rng.Uint32())
+		}
+		return data
+	}
+	t.small, t.large, t.message = noise(2000), noise(workspace.MaxInlineBytes+2000), letters(600+t.rng.IntN(1000))
+	for {
+		tx, err := t.Admin.Begin(ctx)
+		if err == nil {
+			if err = errors.Join(tx.WriteFile(t.Dir+"/small", t.small, 0o644), tx.WriteFile(t.Dir+"/large", t.large, 0o644)); err == nil {
+				_, err = tx.Commit(string(t.message))
+			}
+			t.txn = tx.ID()
+			_ = tx.Close() // it keeps nothing
+		}
+		if err == nil || !Sleep(ctx, time.Second) {
+			return err
+		}
+	}
+}
+
+// settle also waits for every node to have applied what it has.
+func (t *DamageTrial) settle(ctx context.Context) error {
+	for {
+		if err := t.Whole(ctx); err != nil {
+			return err
+		}
+		status, err := t.Admin.Status(ctx)
+		if ready := err == nil && !slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return !n.Ready }); !Sleep(ctx, 500*time.Millisecond) {
+			return fmt.Errorf("not every node is ready: %v: %w", status, errors.Join(err, ctx.Err()))
+		} else if ready {
+			return nil
+		}
+	}
+}
+
+// flipTwoBits returns the bytes that it has made, by node.
+func (t *DamageTrial) flipTwoBits(_ context.Context, victims []string) (flipped map[string][]byte, err error) {
+	targets := map[string][]byte{"small file": t.small, "large file": t.large, "message": t.message}
+	names, order := slices.Sorted(maps.Keys(targets)), t.rng.Perm(len(targets))
+	flipped = map[string][]byte{}
+	for i, node := range victims {
+		defer t.Down(node)()
+		name := names[order[i]]
+		at := t.rng.IntN(500)
+		part := bytes.Clone(targets[name][at : at+32])
+		copies, flipErr := t.flip(node, part)
+		t.Logf("a bit flips in %d copies of the %s on %s", copies, name, node)
+		part[0] ^= 1
+		flipped[node], err = part, errors.Join(err, flipErr)
+	}
+	return flipped, err
+}
+
+// flip changes the first bit of each copy of part in a node's files of contents.
+// It makes new files, since the old ones may be linked into a copy of the disk.
+func (t *DamageTrial) flip(node string, part []byte) (copies int, _ error) {
+	disk, dir := t.Disk(node)
+	names, _ := disk.List(disk.PathJoin(dir, "store")) // it may have just been set aside
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".blob") }) {
+		path := disk.PathJoin(dir, "store", name)
+		file, err := disk.Open(path)
+		if err != nil {
+			return 0, err
+		}
+		data, err := io.ReadAll(file)
+		if err = errors.Join(err, file.Close()); err != nil {
+			return 0, err
+		} else if !bytes.Contains(data, part) {
+			continue
+		}
+		for i := bytes.Index(data, part); i >= 0; i = bytes.Index(data, part) {
+			data[i], copies = data[i]^1, copies+1
+		}
+		if file, err = disk.Create(path, vfs.WriteCategoryUnspecified); err != nil {
+			return 0, err
+		}
+		_, err = file.Write(data)
+		if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+			return 0, err
+		}
+	}
+	return copies, nil
+}
+
+var digits = regexp.MustCompile(`[0-9]+`)
+
+// loseFile takes each kind of file equally often. It may first split the trial's shard,
+// so that the log has some records of that shard, and the tables have the rest.
+func (t *DamageTrial) loseFile(ctx context.Context, victims []string) (map[string][]byte, error) {
+	if t.rng.IntN(4) > 0 {
+		t.Logf("a cut at %s: %v", t.Dir, t.Admin.Cut(ctx, t.Dir))
+		if err := t.settle(ctx); err != nil {
+			return nil, err
+		}
+	}
+	defer t.Down(victims[0])()
+	disk, dir := t.Disk(victims[0])
+	names, err := disk.List(disk.PathJoin(dir, "store"))
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	byKind := map[string][]string{}
+	for _, name := range names {
+		kind := digits.ReplaceAllString(name, "")
+		byKind[kind] = append(byKind[kind], name)
+	}
+	names = byKind[slices.Sorted(maps.Keys(byKind))[t.rng.IntN(len(byKind))]]
+	lost := names[t.rng.IntN(len(names))]
+	t.Logf("%s loses %s", victims[0], lost)
+	return nil, disk.Remove(disk.PathJoin(dir, "store", lost))
+}
+
+// killOne asks all nodes, and then the rest while one is down. Either may find a shard unavailable.
+func (t *DamageTrial) killOne(ctx context.Context) error {
+	node := t.names[t.rng.IntN(len(t.names))]
+	ask := func(except string) error {
+		soon, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		if err := t.check(soon, except); errors.Is(err, errWrongAnswer) {
+			return err
+		}
+		return ctx.Err()
+	}
+	Sleep(ctx, time.Duration(t.rng.IntN(1000))*time.Millisecond)
+	if err := ask(""); err != nil {
+		return err
+	}
+	t.Logf("a kill of %s", node)
+	defer t.Down(node)()
+	return ask(node)
+}
+
+var errWrongAnswer = errors.New("damage has led to a wrong answer")
+
+// check asks each node until it answers.
+func (t *DamageTrial) check(ctx context.Context, except string) error {
+	failures := make(chan error, len(t.names))
+	for _, node := range t.names {
+		go func() {
+			var err error
+			for node != except {
+				if err = t.ask(ctx, t.Nodes[node]); err == nil || errors.Is(err, errWrongAnswer) || !Sleep(ctx, 200*time.Millisecond) {
+					break
+				}
+			}
+			if err != nil {
+				err = fmt.Errorf("through %s: %w", node, err)
+			}
+			failures <- err
+		}()
+	}
+	var err error
+	for range t.names {
+		err = errors.Join(err, <-failures)
+	}
+	return err
+}
+
+func (t *DamageTrial) ask(ctx context.Context, c *client.Client) error {
+	if outcome, err := c.Outcome(ctx, t.txn); err == nil && !outcome.Committed {
+		return fmt.Errorf("%w: an acknowledged commit is now aborted", errWrongAnswer)
+	} else if err != nil && !errors.Is(err, workspace.Forgotten) {
+		return err
+	}
+	tx, err := c.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	defer tx.Close()
+	for name, want := range map[string][]byte{"small": t.small, "large": t.large} {
+		got, err := tx.ReadFile(t.Dir + "/" + name)
+		if errors.Is(err, workspace.NotExist) || errors.Is(err, workspace.MissingChunk) || err == nil && !bytes.Equal(got, want) {
+			return errors.Join(fmt.Errorf("%w: a committed file is missing or changed", errWrongAnswer), err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tidy puts back any bit that nobody has met, which would count as a loss later, and deletes what has been set aside.
+func (t *DamageTrial) tidy(victims []string, flipped map[string][]byte) (err error) {
+	for _, node := range victims {
+		defer t.Down(node)()
+		if part := flipped[node]; part != nil {
+			_, flipErr := t.flip(node, part)
+			err = errors.Join(err, flipErr)
+		}
+		disk, dir := t.Disk(node)
+		names, listErr := disk.List(dir)
+		err = errors.Join(err, listErr)
+		for _, name := range names {
+			if strings.HasPrefix(name, "damaged-") {
+				t.Logf("%s had set its store aside", node)
+				err = errors.Join(err, disk.RemoveAll(disk.PathJoin(dir, name)))
+			}
+		}
+	}
+	return err
+}
