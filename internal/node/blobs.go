@@ -26,7 +26,7 @@ import (
 type checkBlobs struct {
 	vfs.FS
 	fail      func(error)
-	rewriting atomic.Pointer[rewrite] // Pebble does one at a time
+	rewriting atomic.Pointer[string] // the name of the file; Pebble does one at a time
 }
 
 func (d *checkBlobs) Unwrap() vfs.FS { return d.FS }
@@ -38,7 +38,7 @@ func (d *checkBlobs) Open(name string, opts ...vfs.OpenOption) (vfs.File, error)
 	}
 	if err == nil {
 		if _, err = readFooter(f); err == nil {
-			return &blobFile{f, d, name}, nil
+			return f, nil
 		}
 		_ = f.Close()
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 )
 
 // No read comes here. Pebble itself meets the damage, as it rewrites a file that is mostly garbage.
@@ -20,7 +22,7 @@ func TestDamageThatARewriteMeetsIsReported(t *testing.T) {
 	for name, offset := range map[string]int64{"first block": 1000, "last block": -1000, "index": -50, "footer": -30} {
 		t.Run(name, func(t *testing.T) {
 			c := inMemory()
-			synctest.Test(t, func(t *testing.T) { // no further, since a rewrite that fails leaves a goroutine behind
+			synctest.Test(t, func(t *testing.T) {
 				if err := overwrite(c.World.Disk, dueForRewrite(t, c), offset); err != nil {
 					t.Fatal(err)
 				}
@@ -38,6 +40,36 @@ func TestDamageThatARewriteMeetsIsReported(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The file is open by then, so Pebble would have a hold on it when its rewrite failed.
+func TestAStoreClosesAfterARewriteHasMetDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := inMemory()
+		var damage atomic.Bool
+		s, err := openStore(c, func(error) { damage.Store(true) })
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.close(c, nil)
+		key := func(i int) []byte { return keys.Node(string(rune('A' + i))) }
+		for i := range 50 {
+			err = errors.Join(err, s.Set(key(i), make([]byte, 8<<10), nil))
+		}
+		err = errors.Join(err, s.Flush())
+		for i := 5; i < 45; i++ {
+			err = errors.Join(err, s.Delete(key(i), nil))
+		}
+		_, readErr := statepb.Get(s, key(0), func([]byte) error { return nil })
+		if err = errors.Join(err, readErr, overwrite(c.World.Disk, theBlob(c, s.DB), -1000), s.Compact(t.Context(), key(0), key(50), false)); err != nil {
+			t.Fatal(err)
+		}
+		for i := 0; !damage.Load(); i++ { // each flush makes Pebble look for work
+			if <-time.After(time.Minute); i == 10 || errors.Join(s.Set(key(60), nil, nil), s.Flush()) != nil {
+				t.Fatal("no rewrite has met the damage")
+			}
+		}
+	})
 }
 
 func TestAMissingFileIsFoundBeforeARewriteStarts(t *testing.T) {

@@ -64,6 +64,8 @@ type Config struct {
 
 	// lowOnSpace, if set, tells the store when to put up with less garbage.
 	lowOnSpace func() bool
+	// badBlocks, if set, is those that the store need not read again.
+	badBlocks *badBlocks
 }
 
 // DefaultCacheBytes is the default for Config.CacheBytes.
@@ -158,6 +160,7 @@ func Run(ctx context.Context, c Config) error {
 }
 
 func start(c Config) (*Node, error) {
+	c.badBlocks = new(badBlocks)
 	n := &Node{config: c, stopped: make(chan struct{})}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	if err := n.open(); err != nil {

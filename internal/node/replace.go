@@ -34,6 +34,7 @@ const asidePrefix = "damaged-"
 
 // noteDamage is told of each read that meets damage. It must not wait.
 func (n *Node) noteDamage(err error) {
+	n.config.badBlocks.note(err)
 	if n.damage.CompareAndSwap(nil, &err) {
 		n.config.Log.Error("the store is damaged; the node goes on with what it can read, and will be refilled if the others can do without it", "damage", err.Error())
 	}

@@ -89,6 +89,9 @@ func TestAnOnlyReplicaIsNeverSetAside(t *testing.T) {
 	if _, err := readFile(t, c.Client(), "bad"); !errors.Is(err, workspace.Corrupt) {
 		t.Errorf("reading the damaged file: %v", err)
 	}
+	if _, err := readFile(t, c.Client(), "bad"); err == nil || !strings.Contains(err.Error(), "has failed its checksum") {
+		t.Errorf("the bad block has been read again: %v", err)
+	}
 	untilStatus(t, c.Client(), "status advises a backup", func(s *api.StatusResponse) bool { return saysInAdvice(s, "restore a backup") })
 	put(t, c.Client(), "later")
 	expect(t, c.Client(), "good", "later")

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -10,33 +9,29 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A rewrite is Pebble copying what is still wanted from a file of contents. It survives an error
-// only at its first read from the disk, so that read must answer for the whole file.
-type rewrite struct {
-	file  string
-	check sync.Once
-	err   error
-}
+// A rewrite is Pebble copying what is still wanted from a file of contents. Once it has made its
+// new file it does not survive an error: it panics, then or when the store is closed. So the
+// old file is checked as the new one is asked for.
 
-// Pebble calls these with the whole store locked, so the checking is left to the read.
+// Pebble calls these with the whole store locked, so the checking is left to Create.
 func (d *checkBlobs) beginRewrite(info pebble.BlobFileRewriteInfo) {
-	d.rewriting.Store(&rewrite{file: info.Input.DiskFileNum.String() + ".blob"})
+	d.rewriting.Store(new(info.Input.DiskFileNum.String() + ".blob"))
 }
 func (d *checkBlobs) endRewrite(pebble.BlobFileRewriteInfo) { d.rewriting.Store(nil) }
 
-type blobFile struct {
-	vfs.File
-	disk *checkBlobs
-	name string
-}
-
-func (f *blobFile) ReadAt(p []byte, offset int64) (int, error) {
-	if r := f.disk.rewriting.Load(); r != nil && r.file == f.disk.PathBase(f.name) {
-		if r.check.Do(func() { r.err = f.disk.report(f.name, readBlocks(f.File)) }); r.err != nil {
-			return 0, r.err
+func (d *checkBlobs) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if old := d.rewriting.Load(); old != nil && category == "pebble-blob-file-rewrite" {
+		path := d.PathJoin(d.PathDir(name), *old)
+		f, err := d.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer f.Close()
+		if err := d.report(path, readBlocks(f)); err != nil {
+			return nil, err
 		}
 	}
-	return f.File.ReadAt(p, offset)
+	return d.FS.Create(name, category)
 }
 
 // readBlocks has Pebble check every block. Its decoder for the index is private, so the layout is repeated here.

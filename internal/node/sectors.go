@@ -3,7 +3,11 @@ package node
 import (
 	"errors"
 	"fmt"
+	"path"
+	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -17,6 +21,7 @@ import (
 type checkSectors struct {
 	vfs.FS
 	report func(error)
+	bad    *badBlocks
 }
 
 func (d checkSectors) Unwrap() vfs.FS { return d.FS }
@@ -24,27 +29,56 @@ func (d checkSectors) Unwrap() vfs.FS { return d.FS }
 func (d checkSectors) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	f, err := d.FS.Open(name, opts...)
 	if err == nil && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")) {
-		f = checkedFile{f, d.report}
+		f = checkedFile{f, d, strings.TrimSuffix(d.PathBase(name), path.Ext(name))}
 	}
 	return f, err
 }
 
 type checkedFile struct {
 	vfs.File
-	report func(error)
+	disk   checkSectors
+	number string
 }
 
 func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
 	const tries, pause = 3, 20 * time.Millisecond
+	if f.disk.bad.has(f.number, offset) {
+		return 0, fmt.Errorf("%w: file %s has failed its checksum at byte %d", replication.ErrUnreadable, f.number, offset)
+	}
 	for try := 1; ; try++ {
 		n, err := f.File.ReadAt(p, offset)
 		if !errors.Is(err, syscall.EIO) {
 			return n, err
 		} else if try == tries {
 			err = fmt.Errorf("%w: %w", replication.ErrUnreadable, err)
-			f.report(err)
+			f.disk.report(err)
 			return n, err
 		}
 		time.Sleep(pause)
 	}
+}
+
+// badBlocks is those that have failed their checksums. At each read of one, Pebble would
+// hunt for the flipped bit, and a few readers of one file would keep all the cores busy.
+type badBlocks struct {
+	any    atomic.Bool
+	blocks sync.Map // by file number and offset
+}
+
+// Pebble has no other way to say which. If its words change, only time is lost.
+var failedChecksum = regexp.MustCompile(`file (\d+): block (\d+)/\d+: \w+ checksum mismatch`)
+
+func (b *badBlocks) note(err error) {
+	if found := failedChecksum.FindStringSubmatch(err.Error()); found != nil {
+		b.blocks.Store(found[1]+"@"+found[2], true)
+		b.any.Store(true)
+	}
+}
+
+func (b *badBlocks) has(number string, offset int64) bool {
+	if b == nil || !b.any.Load() {
+		return false
+	}
+	_, bad := b.blocks.Load(fmt.Sprint(number, "@", offset))
+	return bad
 }

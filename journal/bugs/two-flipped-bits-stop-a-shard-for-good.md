@@ -16,6 +16,8 @@ only when the other voters of each of its shards say that they make a majority a
 go at once. A store with a shard's only replica is never set aside. Status says which of these holds. To drop only the damaged replica was not tried: Pebble
 would keep the damaged file, and fail to compact it. A store that cannot be opened at all, because the damage is in its manifest, its log or the node's own
 records, still counts as a lost disk. Nothing scrubs, so damage in cold data is still found late.
+Running on with damage brought two faults of Pebble's to light, both found by the simulation. It hunts for the flipped bit at each read of a bad block, so the node now
+remembers such blocks. And a rewrite that failed made it panic at closing, so the file is checked before the rewrite begins (`TestAStoreClosesAfterARewriteHasMetDamage`).
 
 **Cost.** A damaged node is refilled about a second later than before, and not while a shard needs it. Until then it gives back no space from its files of
 contents, and is given no new replicas.
