@@ -21,6 +21,11 @@ var (
 	collectedHead = guard{pkg: "internal/state/shard", test: "TestAHeadServesNoSnapshotThatHasBeenCollected", says: "is absent at 15"}
 )
 
+// damageSeeds runs seeds until the damage at the end of one does this harm.
+func damageSeeds(says string) guard {
+	return guard{"internal/verify/sim", "TestSeeds", []string{"-seeds=1-1000"}, says}
+}
+
 func pebblePanics(test string) guard {
 	return guard{pkg: "internal/node", test: test, says: "unknown metadata type"}
 }
@@ -406,6 +411,30 @@ var defences = []defence{
 		with:    "return names.Sync()",
 		without: "return nil",
 		guard:   guard{"internal/verify/sim", "TestSeeds", []string{"-seeds=1-1000"}, `the cluster stalled.*short of [a-z ]+`},
+	},
+	{
+		name: "failed-read", file: "internal/state/statepb/store.go",
+		with:    "if err := closer.Close(); err != nil {",
+		without: "if err := closer.Close(); false {",
+		guard:   damageSeeds(`an acknowledged commit is now aborted`),
+	},
+	{
+		name: "keep-damaged-store", file: "internal/node/replace.go",
+		with:    " && n.membership.MayGiveUpStore(n.ctx)",
+		without: "",
+		guard:   damageSeeds(`short of recovery from two-bits`),
+	},
+	{
+		name: "lost-beginning", file: "internal/node/damage.go",
+		with:    `case !hasManifest && (hasTables || has(".log")):`,
+		without: "case false:",
+		guard:   guard{pkg: "internal/node", test: "TestAStoreThatHasLostAFileIsNeverTakenForAWholeOne", says: "has been deleted"},
+	},
+	{
+		name: "second-census", file: "internal/service/router/census.go",
+		with:    "err != nil || !keys.Tree.Covers(span) {",
+		without: "true {",
+		guard:   guard{pkg: "internal/node", test: "TestNoChunkIsDroppedOnOneReplicasWord", says: "there is no chunk"},
 	},
 	{
 		name: "blob-footer", file: "internal/node/blobs.go",
