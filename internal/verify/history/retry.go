@@ -83,9 +83,7 @@ func (c *checker) followConflicts(t *txn, cs carriedConflicts) {
 				marked.relies, t.calls[i] = true, &marked
 			}
 		case e.Op == Drop:
-			for _, earlier := range t.calls[:t.carried] {
-				earlier.void = earlier.void || earlier.Path == e.Path && earlier.looks()
-			}
+			t.drop(e.Path)
 			cs = cs.dropped(e.Path)
 		case e.Op.mutates():
 			cs = cs.rewritten(e)
@@ -100,6 +98,17 @@ func (c *checker) followConflicts(t *txn, cs carriedConflicts) {
 		c.violate(Laundered, t, "it committed, and had not dealt with %q", left[0].Conflict).showPath(t, left[0].Via)
 	} else if t.outcome().Committed && len(t.begin.Conflicts) > 0 {
 		c.report.Remedies["repaired"]++
+	}
+}
+
+// drop gives up what was done at p before the retry: the reads, and the appends and swaps, which a conflict over a read leaves staged.
+func (t *txn) drop(p workspace.Path) {
+	var appended bool
+	for _, e := range t.calls[:t.carried] {
+		if !e.void && e.Path == p && (e.looks() || e.Op == Append || e.Op == Swap) {
+			e.void, appended = true, appended || e.Op == Append && !e.looks()
+		}
+		e.outdated = e.outdated || appended && e.Op == List && e.Path == p.Parent() // the append may have made the file
 	}
 }
 

@@ -53,3 +53,10 @@ func TestWhatWasGivenIsReliedOn(t *testing.T) {
 	expect(t, written+`r given d/f diff; r drop d/f;`+again, MissedConflict)
 	expect(t, written+`r drop d/f;`+again)
 }
+
+func TestWhatIsDroppedDoesNotLand(t *testing.T) {
+	const patched = `a begin 20; a read d/f f0; a append d/f x;` + edited + `a retry r@35 d/f,modified,b@30,read,d/f;`
+	expect(t, patched+`r drop d/f; r commit 40; z begin 41; z read d/f f1`)
+	expect(t, patched+`r drop d/f; r commit 40; z begin 41; z read d/f f1x`, WrongRead)
+	expect(t, patched+`r given d/f content; r commit 40; z begin 41; z read d/f f1x`)
+}
