@@ -146,9 +146,3 @@ func TestWorkThatGitHasHeldCanBeHadBack(t *testing.T) {
 		},
 	})
 }
-
-func TestManyCommitsShareALargeFile(t *testing.T) {
-	checkGitRuns(t, map[string]runCase{
-		"which is sent once": {script: "truncate -s 15M big1 big2 big3 big4; git add .; for i in 1 2 3; do echo $i >> f; git commit -qam $i; done; rm big?"},
-	})
-}

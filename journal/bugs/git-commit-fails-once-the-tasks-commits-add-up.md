@@ -2,7 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
-- **Test:** `TestManyCommitsShareALargeFile` in `cmd/mews`
+- **Test:** `TestManyCommitsShareALargeFile` in `internal/access/git/repo`
 - **Format or protocol:** the calls between the run's `git` and its mount have changed; both are one binary, so nothing need be done
 
 **How it showed.** With one new file of 15 MB, the thirteenth commit failed with "not in a mews mount".
