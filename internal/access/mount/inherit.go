@@ -74,7 +74,7 @@ func (n *node) revive(ctx context.Context, name string) error {
 		}
 	}
 	local, err := n.keepsLocal(name, e.Mode&syscall.S_IFMT)
-	if local && !n.m.rebuild.lacks(e.Sources) {
+	if local && !n.m.rebuild.withholds(n, name, e.Sources) {
 		n.adopt(ctx, n.m.nodeOf(ctx, e))
 	} else if err == nil {
 		n.mu.Lock()

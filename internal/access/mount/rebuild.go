@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
 	"time"
@@ -60,7 +61,7 @@ func (m *Mount) beginRebuild() (r *rebuild, stale []outdated, err error) {
 		}
 	}
 	m.root.eachNode(func(n *node) {
-		if n.local && r.lacks(n.file().sources) {
+		if n.local && r.withholds(n.parent, n.name, n.file().sources) {
 			delete(n.parent.children, n.name)
 			n.parent.listing, r.hidden, stale = nil, append(r.hidden, n), append(stale, outdated{dir: n.parent, name: n.name})
 		}
@@ -110,9 +111,15 @@ func (m *Mount) absent(p workspace.Path) (bool, error) {
 	return false, err
 }
 
-// lacks reports whether a product of these sources is to be done without. With no rebuild, none is.
-func (r *rebuild) lacks(sources []workspace.Path) bool {
-	return r != nil && slices.ContainsFunc(sources, func(p workspace.Path) bool { return r.gone[p] })
+// withholds reports whether the product of that name in dir is to be done without, and if so says why. With no rebuild, none is.
+func (r *rebuild) withholds(dir *node, name string, sources []workspace.Path) bool {
+	for _, p := range sources {
+		if r != nil && r.gone[p] {
+			dir.m.Warn(fmt.Errorf("verifying without %s, which was made from %s, since that has gone", dir.path().Join(name), p))
+			return true
+		}
+	}
+	return false
 }
 
 // shownTime needs n locked. A time that n has been given since the rebuild began is shown as it is.
