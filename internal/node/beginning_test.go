@@ -37,8 +37,8 @@ func TestAStoreThatHasLostAFileIsNeverTakenForAWholeOne(t *testing.T) {
 				t.Fatal(err)
 			}
 			s, err := openStore(c, func(error) {})
-			defer s.close(c, nil)
 			if damaged(err) {
+				s.close(c, nil) // which waits for any deletions
 				left, _ := c.World.Disk.List(dir)
 				for _, name := range files {
 					if name != lost && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")) && !slices.Contains(left, name) {
@@ -49,6 +49,7 @@ func TestAStoreThatHasLostAFileIsNeverTakenForAWholeOne(t *testing.T) {
 			} else if err != nil {
 				t.Fatal(err)
 			}
+			defer s.close(c, nil)
 			for _, key := range [][]byte{old, recent} {
 				if _, closer, err := s.Get(key); err != nil || closer.Close() != nil {
 					t.Errorf("the store opened, and %q gives %v", key, err)

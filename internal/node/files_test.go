@@ -8,12 +8,12 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-func commitFile(t *testing.T, c *client.Client, name string, data []byte, message string) workspace.Timestamp {
+func commitFile(t *testing.T, c *client.Client, name string, data []byte) workspace.Timestamp {
 	t.Helper()
 	tx, err := c.Begin(t.Context())
 	must(t, err)
 	must(t, tx.WriteFile(name, data, 0o644))
-	landed, err := tx.Commit(message)
+	landed, err := tx.Commit("")
 	must(t, err)
 	return landed
 }

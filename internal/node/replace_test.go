@@ -30,7 +30,7 @@ func TestDamageOnTwoNodesCostsNoGoodCopy(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Cuts: []string{"a", "b"}})
 	files := map[string][]byte{"a/f": noise(), "b/f": noise()}
 	for name, data := range files {
-		commitFile(t, c.Client(), name, data, "")
+		commitFile(t, c.Client(), name, data)
 	}
 	message := longMessage()
 	tx, err := c.Client().Begin(t.Context())
@@ -78,7 +78,7 @@ func TestDamageOnTwoNodesCostsNoGoodCopy(t *testing.T) {
 func TestAnOnlyReplicaIsNeverSetAside(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{Single: true}})
 	bad := noise()
-	commitFile(t, c.Client(), "bad", bad, "")
+	commitFile(t, c.Client(), "bad", bad)
 	intoFiles(t, c)
 	c.Restart(0)
 	put(t, c.Client(), "good")
@@ -128,7 +128,7 @@ func TestALeaderWithABadSectorHandsOverAndIsReplaced(t *testing.T) {
 		}))
 	}})
 	data := noise()
-	commitFile(t, c.Client(), "f", data, "")
+	commitFile(t, c.Client(), "f", data)
 	intoFiles(t, c)
 	stops := []func(){supervise(t, c, 0), supervise(t, c, 1), supervise(t, c, 2)}
 	var leader int

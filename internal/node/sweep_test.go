@@ -19,7 +19,7 @@ func TestNoChunkIsDroppedOnOneReplicasWord(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Settings: &api.Settings{RetentionMs: uint64(retention.Milliseconds())}})
 	large := make([]byte, 200<<10)
 	rand.Read(large)
-	landed := commitFile(t, c.Client(), "large", large, "")
+	landed := commitFile(t, c.Client(), "large", large)
 	for poll := time.Tick(50 * time.Millisecond); ; <-poll {
 		_, err := c.Node(0).Clock().Now(t.Context())
 		if must(t, err); c.Node(0).Clock().Floor(retention) > landed {
