@@ -37,7 +37,7 @@ func jobIsHalfway(w *world) {
 	s := w.run()
 	w.leave(s, "echo new >a.txt; "+until(w.tmp+"/go")+"; echo new >b.txt")
 	s.do(agents.Shell(until("a.txt")))
-	w.tells(s.stop(), "is still running")
+	w.tells(s.stop(), "has not landed", "process ")
 	w.holds("a.txt", "")
 	w.open("go")
 	s.do(agents.Shell(until("b.txt")))
