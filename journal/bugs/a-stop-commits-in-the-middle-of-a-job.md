@@ -2,7 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** fixed
-- **Test:** `TestProgramsLeftRunning` in `internal/verify/agents`
+- **Test:** `TestProgramsLeftRunning` in `internal/verify/agents`, and `TestASlowJobIsNotTakenForAServer` in `internal/access/repair`
 - **Format or protocol:** unchanged
 
 **How it showed.** A command that wrote 100 files outlived its call, the model stopped, and the first few landed.
@@ -11,4 +11,4 @@
 
 **Fix.** The mount notes which programs have changed the tree, and which started those. A stop gives them three seconds. If one is still changing the tree the model is kept going, and nothing lands at the exit either. If one is quiet, the model is told of it once.
 
-**Cost.** A stop takes three seconds longer while a server is running, and one more turn if that server has written in the tree. A job that has written nothing by the end of those three seconds is still taken for a server.
+**Cost.** A stop takes three seconds longer while a server is running, and one more turn if that server has written in the tree. A job that has written nothing by the end of those three seconds is still taken for a server, and so is one that stays quiet while the model, once told, stops again. Nothing tells those from an idle server.

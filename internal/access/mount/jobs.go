@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -101,6 +103,19 @@ func (m *Mount) startedByCall(p Process) bool {
 	return p.PID != 0 && p.PID != os.Getpid() && p.Exe != "" && m.calls.ofCall(p)
 }
 
+// isHelper recognises what a harness has started for itself since its first call, such as an MCP server.
+// That is still its descendant, and in its session, whereas each tool call is given another.
+func (m *Mount) isHelper(p Process) bool {
+	ours, _ := unix.Getsid(0)
+	if session, err := unix.Getsid(p.PID); err != nil || session != ours {
+		return false
+	}
+	for m.startedByCall(p) {
+		p = p.Parent()
+	}
+	return p.PID != 0 && p.PID != os.Getpid() && p.Started >= m.began
+}
+
 // Writers returns the programs that calls have left running, and that have changed the tree themselves or through a child. The oldest is first.
 func (m *Mount) Writers() (running []Process) {
 	j := &m.jobs
@@ -109,7 +124,9 @@ func (m *Mount) Writers() (running []Process) {
 	j.mu.Unlock()
 	for pid, started := range writers {
 		if p := ProcessOf(int(pid)); p.Started == started && p.Exe != "" {
-			running = append(running, p)
+			if !m.isHelper(p) {
+				running = append(running, p)
+			}
 			continue
 		}
 		j.mu.Lock()
@@ -123,7 +140,7 @@ func (m *Mount) Writers() (running []Process) {
 // HasJobs reports whether a program that a call has started is still running, other than the harness's hook.
 func (m *Mount) HasJobs() bool {
 	return m.Agent && (len(m.Writers()) > 0 || slices.ContainsFunc(m.LeftRunning(m.dir), func(p Process) bool {
-		return m.startedByCall(p) && !strings.Contains(strings.ReplaceAll(p.CommandLine(), "'", ""), " hook "+m.dir+" ")
+		return m.startedByCall(p) && !m.isHelper(p) && !strings.Contains(strings.ReplaceAll(p.CommandLine(), "'", ""), " hook "+m.dir+" ")
 	}))
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -175,10 +174,7 @@ func (t *Task) check(ctx context.Context) error {
 // isVerified reports whether just this work has passed. What the command read is relied on, and a change of that brings another transaction.
 func (t *Task) isVerified() bool {
 	tx := t.mount.Txn()
-	return t.verifiedIn == tx.ID() && slices.EqualFunc(t.verified, tx.Changes(), func(a, b client.Change) bool {
-		a.Since, a.Base = b.Since, b.Base
-		return reflect.DeepEqual(a, b)
-	})
+	return t.verifiedIn == tx.ID() && sameChanges(t.verified, tx.Changes())
 }
 
 func inConflict(tx *client.Txn) bool { return len(tx.Ungiven()) > 0 || setsAside(tx) }

@@ -75,6 +75,8 @@ type Task struct {
 	unfinished error           // what was still at work when the model last stopped
 	verified   []client.Change // that passed at a stop which did not commit them
 	verifiedIn workspace.TxnID
+	stopped    []client.Change // at the last stop that waited for a program
+	stoppedIn  workspace.TxnID
 
 	// verifyRan says that the verifying command has run, and calledSince that the model has made a call after that.
 	verifyRan, calledSince bool
@@ -124,7 +126,7 @@ func (t *Task) Started(call Call) error {
 	t.calledSince, t.verifyRan = t.verifyRan, t.verifyRan || call.Command == t.Verify
 	others := slices.Collect(maps.Values(t.running))
 	t.running[call.ID], t.idleStops = &runningCall{Call: call, txn: txn}, 0
-	t.verifiedIn = workspace.TxnID{}
+	t.verifiedIn, t.stoppedIn = workspace.TxnID{}, workspace.TxnID{}
 	t.credit(others)
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -104,7 +105,13 @@ func (t *Task) awaitPrograms(ctx context.Context) error {
 	} else if !t.mount.HasJobs() {
 		return nil
 	}
-	before := t.mount.Txn().Changes()
+	// A slow job shows itself between two stops, if the model has made no call meanwhile.
+	tx := t.mount.Txn()
+	before := tx.Changes()
+	if t.stoppedIn == tx.ID() {
+		before = t.stopped
+	}
+	defer func() { t.stopped, t.stoppedIn = tx.Changes(), tx.ID() }()
 	for deadline := time.Now().Add(grace); time.Now().Before(deadline) && ctx.Err() == nil; {
 		if time.Sleep(50 * time.Millisecond); !t.mount.HasJobs() {
 			return nil
@@ -114,7 +121,7 @@ func (t *Task) awaitPrograms(ctx context.Context) error {
 	name := func(p mount.Process) string {
 		return fmt.Sprintf("process %d (%.200q)", p.PID, p.CommandLine())
 	}
-	if len(writers) > 0 && !reflect.DeepEqual(before, t.mount.Txn().Changes()) {
+	if len(writers) > 0 && !sameChanges(before, tx.Changes()) {
 		return fmt.Errorf("%s was still changing the tree", name(writers[0]))
 	}
 	u := &t.unheard
@@ -140,4 +147,12 @@ func (t *Task) warnOfWatchers() {
 	for _, p := range t.mount.Watchers() {
 		t.Warn(fmt.Sprintf("process %d (%.200q) watches the tree, and has had no event for other agents' changes. If builds or tests use it, stop it first.", p.PID, p.CommandLine()))
 	}
+}
+
+// sameChanges compares what one transaction had staged at two moments, between which its snapshot may have advanced.
+func sameChanges(before, after []client.Change) bool {
+	return slices.EqualFunc(before, after, func(a, b client.Change) bool {
+		a.Since, a.Base = b.Since, b.Base
+		return reflect.DeepEqual(a, b)
+	})
 }

@@ -63,3 +63,24 @@ func TestAFileThatWasSearchedTooIsNotLeftToCat(t *testing.T) {
 	s.theyWrite("b", tooLong)
 	s.hears("is not shown here. Run `mews retry --show`")
 }
+
+// The job writes once between two stops, and never while one of them is waiting.
+func TestASlowJobIsNotTakenForAServer(t *testing.T) {
+	s := agentStage(t)
+	s.must(s.task.Started(repair.Call{ID: "job", Command: "job &"}))
+	job := s.shell("for f in x y z; do echo new > $f; echo; read _; done")
+	in, _ := job.StdinPipe()
+	out, _ := job.StdoutPipe()
+	s.must(job.Start())
+	defer func() { _, _ = in.Close(), job.Wait() }()
+	_, _ = out.Read(make([]byte, 1))
+	s.task.Finished("job")
+	s.task.Heard(s.told(s.task.Land, "is still running"))
+	_, _ = in.Write([]byte("\n"))
+	_, _ = out.Read(make([]byte, 1))
+	s.told(s.task.Land, "was still changing the tree")
+	if s.task.Finish(s.Context()) == nil {
+		s.Fatal("it has landed")
+	}
+	s.treeHolds("x", "")
+}
