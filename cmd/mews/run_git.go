@@ -20,6 +20,10 @@ import (
 // installGit gives the run's programs a git on their PATH, and a .git where they start.
 func (a *attempt) installGit(flags *mountFlags) error {
 	env, err := git.Install(a.berth.bin())
+	env = append(env, git.Unguarded+"=") // whatever a run around this one has said
+	if a.unsafeLinks {
+		env = append(env, git.Unguarded+"=1")
+	}
 	files := maps.Clone(git.Marker)
 	flags.inIndex = func(p workspace.Path) bool { return a.git.InIndex(p) } // a.git is made after the mount
 	if a.harness != nil && a.harness.InGit != nil {

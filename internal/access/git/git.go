@@ -72,10 +72,16 @@ func run(words []string) error {
 	return syscall.Exec(git, slices.Concat([]string{"git"}, bareGuard(), words), os.Environ())
 }
 
+// Unguarded is the variable by which a run says that its user trusts the repositories in the tree.
+const Unguarded = "MEWS_UNSAFE_LINKS"
+
 // bareGuard is the option that keeps the real git from obeying a directory of the tree that looks like a repository.
 // The run's environment has that setting too, or else the user's own, but a program may have trimmed it.
 func bareGuard() []string {
 	const key = "safe.bareRepository"
+	if os.Getenv(Unguarded) != "" {
+		return nil
+	}
 	count, _ := strconv.Atoi(strings.TrimSpace(os.Getenv("GIT_CONFIG_COUNT")))
 	for i := range min(count, len(os.Environ())) {
 		if strings.EqualFold(os.Getenv(fmt.Sprint("GIT_CONFIG_KEY_", i)), key) {
