@@ -45,6 +45,11 @@ func TestARetryLeavesOtherFilesInTheTasksCommits(t *testing.T) {
 				mv board h; git checkout -- h; git checkout HEAD -- h; prints '' git clean -fd; kept two`,
 			then: "holds h theirs",
 		},
+		"nor from a stash that holds half of the rename": {
+			script: `mv board h; git commit -qam gone; git stash -qu; git stash pop -q; git stash -qu; theirs 'echo theirs > board'; mv board h; git commit -qam again; mv h i
+				fails 'another commit has changed' git stash pop`,
+			then: "holds i theirs; test ! -e h",
+		},
 		"nor a renamed file that was rewritten": {
 			script: `git mv f h; echo mine > h; git commit -qam mine; theirs 'echo theirs > f'; mv f h; echo again >> h; git checkout -- h; kept mine`,
 			then:   "holds h theirs again",
@@ -134,8 +139,9 @@ func TestWorkThatGitHasHeldCanBeHadBack(t *testing.T) {
 		"but not over another's change": {
 			script: dropped + `theirs 'echo theirs > f'; fails 'has changed' git reset --hard $id; fails 'has changed' git checkout $id -- f; holds f theirs; kept mine; mews drop $D/f`,
 		},
-		"or from the archive": {script: dropped + "kept mine; kept new", says: "dropped"},
-		"a stash":             {script: "echo mine > f; git stash -q; id=$(git rev-parse stash); git stash drop; kept mine; git stash apply $id", then: "holds f mine"},
+		"even if the index has it still": {script: "echo mine > f; git commit -qam Mine; echo other > f; git reset --soft HEAD~; kept mine"},
+		"or from the archive":            {script: dropped + "kept mine; kept new", says: "dropped"},
+		"a stash":                        {script: "echo mine > f; git stash -q; id=$(git rev-parse stash); git stash drop; kept mine; git stash apply $id", then: "holds f mine"},
 		"a commit that an older version has displaced": {
 			given: "echo 2 > f", script: "echo fix > f; git commit -qam Fix; git checkout HEAD~2 -- f; kept fix", says: `not in the work tree: ["f"]`,
 		},

@@ -48,7 +48,7 @@ func TestGitLosesNothingAmongRivals(t *testing.T) {
 		run() { try "$@"; audit git "$@"; }
 		pop() { git stash show -p --include-untracked | added | mine > $T/popped; git stash show -p stash^2 | mine >> $T/popped; try stash pop "$@"
 			mews diff | added | mine | grep -xFf $T/popped > $T/back; grep -vxFf $T/back $T/ledger > $T/rest; mv $T/rest $T/ledger; audit git stash pop; }
-		catchup() { mews grep -l nothing-has-this; mews check || { mews retry --show; for f in a b c x y log; do mews drop $D/$f; done; rm -f $(old x y); }; }
+		catchup() { mews grep -l nothing-has-this; mews check || { mews retry --show; for f in a b c x y log; do mews drop $D/$f; done; }; }
 		append() { meanwhile 'echo theirs >> log'; catchup; }
 		revert() { meanwhile "echo $1 wrong > $1"; meanwhile "cp $T/$1 $1"; catchup; }
 		watch() { git ls-files > $T/tracked; "$@"; ! git ls-files -o --exclude-standard | grep -xFf $T/tracked || fail "$* made a tracked file untracked"; }

@@ -35,6 +35,9 @@ func (s *session) carryBack(m *miniature) error {
 	if err := s.verify(m.work, edits); err != nil {
 		return err
 	}
+	if len(state.Stashes) > len(m.slice.Stashes) {
+		state.Stashes[0].RestOnSources(m.slice.Base, work)
+	}
 	state.Displaced = s.displaced(m, &state, work)
 	state.Note(m.slice.Base, work.Over(m.slice.Base))
 	for _, f := range state.Under {

@@ -82,7 +82,7 @@ func (d dropped) lackedBy(work mini.Files) mini.Files {
 	return lacked
 }
 
-// lost returns, by directory of the archive, the dropped work that is neither in the work tree nor held by s.
+// lost returns, by directory of the archive, the dropped work that is neither in the work tree nor in the last commit of s.
 func (r *Repo) lost(s *State, work func([]string) mini.Files) map[string]mini.Files {
 	var paths []string
 	for _, d := range r.dropped {
@@ -91,7 +91,7 @@ func (r *Repo) lost(s *State, work func([]string) mini.Files) map[string]mini.Fi
 	dirs, now := map[string]mini.Files{}, work(paths)
 	for _, d := range r.dropped {
 		files := d.lackedBy(now)
-		maps.DeleteFunc(files, func(p string, f mini.File) bool { return f.Equal(s.Index[p]) || hasChange(s.Head()[p], f, d.from[p]) })
+		maps.DeleteFunc(files, func(p string, f mini.File) bool { return hasChange(s.Head()[p], f, d.from[p]) })
 		if len(files) > 0 {
 			dirs[d.name] = dirs[d.name].With(files)
 		}

@@ -93,6 +93,22 @@ func (r *Repo) findCopies(changed []string) {
 	}
 }
 
+// RestOnSources is for a new stash that holds only one half of a rename. It makes the stash rest on each
+// file that the work tree has removed and one of its new files resembles, so that it is outdated once that changes.
+func (s *Stash) RestOnSources(base, work mini.Files) {
+	const mostPairs = 10_000 // past which only files of one name are compared
+	made, removed := s.Work.With(s.Index, s.Untracked), base.With()
+	maps.DeleteFunc(made, func(p string, _ mini.File) bool { return base[p].Exists() })
+	maps.DeleteFunc(removed, func(p string, _ mini.File) bool { return work[p].Exists() || s.Under[p].Exists() })
+	for source, old := range removed {
+		for p, f := range made {
+			if (len(made)*len(removed) <= mostPairs || path.Base(p) == path.Base(source)) && resembles(f, old) {
+				s.Under[source] = old
+			}
+		}
+	}
+}
+
 // noteChanges remembers a transaction's renames, which a stash or a retry may take out of it, and gives a slice its patches.
 func (r *Repo) noteChanges(t tree, s *Slice) {
 	s.patches = map[string][]*api.Patch{}
