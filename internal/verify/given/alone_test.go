@@ -120,11 +120,13 @@ func (r reader) move() {
 		r.fail("%s was moved over %s", from, to)
 	}
 	// What it has read goes along, so that a rename is no way round.
-	maps.DeleteFunc(r.known, func(p, _ string) bool { return within(p, to) })
-	for p, text := range maps.Clone(r.known) {
-		if within(p, from) {
-			delete(r.known, p)
-			r.known[to+strings.TrimPrefix(p, from)] = text
+	for _, seen := range []tree{r.known, r.sampled} {
+		maps.DeleteFunc(seen, func(p, _ string) bool { return within(p, to) })
+		for p, text := range maps.Clone(seen) {
+			if within(p, from) {
+				delete(seen, p)
+				seen[to+strings.TrimPrefix(p, from)] = text
+			}
 		}
 	}
 	r.newest = r.committed()
