@@ -8,6 +8,7 @@
 //	  bout    one to three faults that overlap, then none           bout.go, faults.go, damage.go, turnover.go
 //	          a demand for progress                                 demand.go
 //	  bout    ...
+//	  an old copy, put back after moves and beside a laggard         oldcopy.go
 //	  a demand for full replication
 //	  link faults, one at a time, each with a demand for progress   links.go
 //	  damage to two stores, or the loss of a file                   stores.go
@@ -201,7 +202,7 @@ func (r *run) chooseFaults() error {
 	r.damageKinds = slices.DeleteFunc(slices.Clone(workload.DamageKinds), func(name string) bool {
 		return len(r.Faults) > 0 && !slices.Contains(r.Faults, name) || r.Nodes < 3
 	})
-	if len(r.kinds)+len(r.linkKinds)+len(r.damageKinds) == 0 {
+	if len(r.kinds)+len(r.linkKinds)+len(r.damageKinds) == 0 && !r.putsBackOldCopies() {
 		return errors.New("it takes three nodes to survive the loss of a disk or a link")
 	}
 	return nil

@@ -50,7 +50,7 @@ func FaultNames() (names []string) {
 	for _, f := range faults {
 		names = append(names, f.name)
 	}
-	return slices.Concat(names, workload.LinkKinds, workload.DamageKinds)
+	return slices.Concat(names, workload.LinkKinds, workload.DamageKinds, []string{workload.OldCopyKind})
 }
 
 func (s *strike) kill(ctx context.Context, victims []*member) {

@@ -86,6 +86,9 @@ func (r *run) torment(ctx context.Context, w *workload.Workload, length time.Dur
 			return err
 		}
 	}
+	if err := r.putBackOldCopies(ctx, end); err != nil {
+		return err
+	}
 	if err := r.demand(ctx, "full replication", r.makeWhole); err != nil {
 		return err
 	}

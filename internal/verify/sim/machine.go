@@ -28,9 +28,10 @@ type machine struct {
 	mu           sync.Mutex
 	rng          *rand.Rand
 	disk, memory *vfs.MemFS
-	backup       *vfs.MemFS // an old copy of the disk
-	process      *process   // nil while it is down
-	held         int        // by how many faults it is kept down
+	backup       *vfs.MemFS   // an old copy of the disk
+	backups      []*vfs.MemFS // every copy so far
+	process      *process     // nil while it is down
+	held         int          // by how many faults it is kept down
 }
 
 const dataDir = "/var/mews"
@@ -133,6 +134,7 @@ func (m *machine) backUp() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.backup = m.copy(m.disk, 100)
+	m.backups = append(m.backups, m.backup)
 }
 
 // forget swaps the disk of a machine that is down for an empty one, or for its backup.

@@ -5,6 +5,7 @@
 //	turnover.go            in each storm a node joins, and another leaves
 //	links.go               at the end one link is cut, and every node must keep committing
 //	damage.go              then two stores may be damaged, or one lose a file
+//	oldcopy.go             last, a node may be put back from a copy, beside one that lags
 //	network.go, conn.go    connections that lag, stall and break
 //	machine.go, trap.go    disks, clocks and crashes, even in mid-commit
 //	sim.go                 the run, and what it demands
@@ -104,6 +105,9 @@ func (w *world) live(p *Plan, recorder *history.Recorder) error {
 		return err
 	}
 	if err := w.damageStores(p.Seed, load); err != nil {
+		return err
+	}
+	if err := w.putBackOldCopy(p, load); err != nil {
 		return err
 	}
 	return demand("the last reading", load.Finish)

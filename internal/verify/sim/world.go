@@ -27,6 +27,7 @@ type world struct {
 	traps     traps
 	reshaping workload.Reshaping
 	linkGap   time.Duration
+	began     time.Time
 
 	// agents reaches every node, and each of probes only one. operator is spared by partitions.
 	agents, operator *client.Client
@@ -44,7 +45,7 @@ func probeHost(i int) host    { return host("probe-" + nodeName(i)) }
 
 // newWorld starts the founders, blank.
 func newWorld(p *Plan, log io.Writer) *world {
-	w := &world{net: newNetwork(dice(p.Seed, "network"), p.Latency), alarms: new(alarms), probes: map[string]*client.Client{}}
+	w := &world{began: time.Now(), net: newNetwork(dice(p.Seed, "network"), p.Latency), alarms: new(alarms), probes: map[string]*client.Client{}}
 	w.log = slog.New(slog.NewMultiHandler(
 		slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug}),
 		slog.NewTextHandler(w.alarms, &slog.HandlerOptions{Level: slog.LevelError}),
@@ -65,11 +66,16 @@ func newWorld(p *Plan, log io.Writer) *world {
 // addMachine adds one that is switched off. Once released, it waits to be founded or else joins.
 func (w *world) addMachine(p *Plan) {
 	i := len(w.machines)
-	m := &machine{
-		world: w, name: nodeName(i), zone: p.zones[i], host: nodeHost(i),
+	m := w.newMachine(p, p.zones[i])
+	w.machines, w.probes[m.name] = append(w.machines, m), w.dial(probeHost(i), string(m.host))
+}
+
+func (w *world) newMachine(p *Plan, zone string) *machine {
+	i := len(w.machines)
+	return &machine{
+		world: w, name: nodeName(i), zone: zone, host: nodeHost(i),
 		rng: dice(p.Seed, nodeName(i)), disk: vfs.NewCrashableMem(), memory: vfs.NewCrashableMem(), held: 1,
 	}
-	w.machines, w.probes[m.name] = append(w.machines, m), w.dial(probeHost(i), string(m.host))
 }
 
 func (w *world) dial(from host, addrs ...string) *client.Client {
