@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/node"
 	"github.com/kestrel-works/mews/internal/replication"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -113,6 +114,50 @@ func TestAWronglyConfirmedFounderStopsWhenItMeetsItsCluster(t *testing.T) {
 			expectSoon(t, c.Client(0), "past", "present")
 		})
 	}
+}
+
+// putBackSingle reboots a single node on a copy of its directory, and returns why it would not start or what it has lost.
+func putBackSingle(t *testing.T, wholeMachine bool) (refusal, loss error) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{Single: true}, Configure: func(_ int, config *node.Config) {
+		config.World.SystemDisk = vfs.NewMem()
+	}})
+	put(t, c.Client(), "past")
+	rebootFounder(c)
+	config, old, oldSystem := c.Config(0), t.TempDir(), vfs.NewMem()
+	must(t, os.CopyFS(old, os.DirFS(config.Dir)))
+	_, err := vfs.Clone(config.World.SystemDisk, oldSystem, "/", "/")
+	must(t, err)
+	c.Restart(0) // which nothing stands in the way of
+	put(t, c.Client(), "present")
+	rebootFounder(c)
+	if config.Dir = old; wholeMachine {
+		config.World.SystemDisk = oldSystem
+	}
+	n, err := node.Start(*config)
+	if err != nil {
+		return err, nil
+	}
+	defer func() { must(t, n.Stop()) }()
+	tx, err := c.Client().Begin(t.Context())
+	must(t, err)
+	_, err = tx.ReadFile("present")
+	return nil, err
+}
+
+func TestASingleNodeNoticesAnOldDirectoryAfterAReboot(t *testing.T) {
+	t.Parallel()
+	if refusal, loss := putBackSingle(t, false); refusal == nil || !strings.Contains(refusal.Error(), "is older than") {
+		t.Fatalf("it started with %v, and read with %v", refusal, loss)
+	}
+}
+
+func TestASingleNodeWhoseWholeMachineIsPutBack(t *testing.T) {
+	t.Parallel()
+	_, loss := putBackSingle(t, true)
+	if errors.Is(loss, workspace.NotExist) {
+		loss = errors.New("an acknowledged file is absent")
+	}
+	knownbug.Expect(t, "a-single-node-serves-an-old-copy-of-its-machine", loss, "an acknowledged file is absent")
 }
 
 func TestMostOfAClusterMovesToNewAddresses(t *testing.T) {

@@ -5,11 +5,15 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/node"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -56,6 +60,33 @@ func TestANodeIsNotRemovedWhileAnotherIsAway(t *testing.T) {
 		}
 	}
 	expect(t, admin, "f")
+}
+
+// It can never remove its own replicas, which takes a write.
+func TestANodeWhoseDiskHasStalledIsRemoved(t *testing.T) {
+	t.Parallel()
+	var stalled atomic.Bool
+	resume := make(chan struct{})
+	defer close(resume)
+	c := nodetest.Start(t, nodetest.Options{Nodes: 4, Configure: func(i int, config *node.Config) {
+		config.World.Disk = errorfs.Wrap(node.Disk(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if i == 0 && stalled.Load() && op.Kind == errorfs.OpFileWrite {
+				<-resume
+			}
+			return nil
+		}))
+	}})
+	admin := c.Client(1, 2, 3)
+	awaitShards(t, admin, someOn("n1"))
+	stalled.Store(true)
+	must(t, admin.Drain(t.Context(), "n1", true))
+	for began, poll := time.Now(), time.Tick(100*time.Millisecond); ; <-poll {
+		put(t, admin, "f")
+		if err := admin.Remove(t.Context(), "n1"); !errors.Is(err, workspace.NotEmpty) || time.Since(began) > time.Minute {
+			must(t, err)
+			break
+		}
+	}
 }
 
 func TestStatusDoesNotAdviseGivingUpTheOnlyCopyOfACommit(t *testing.T) {

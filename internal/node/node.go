@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,9 +80,11 @@ type World struct {
 	// SyncInterval makes the disk slow: it is the least time from one sync of the log to the next.
 	SyncInterval func() time.Duration
 	// Memory outlives the process but not the machine.
-	Memory   vfs.FS
-	Listener net.Listener
-	Dial     directory.Dialer
+	Memory vfs.FS
+	// SystemDisk outlives the machine, and is apart from the node's directory. It counts only along with Memory.
+	SystemDisk vfs.FS
+	Listener   net.Listener
+	Dial       directory.Dialer
 	// Unroutable keeps the node from routing around a cut link to an address, so that a fault test can make a partition last.
 	Unroutable func(addr string) bool
 	// Wall is the time of day. Durations are measured on the monotonic clock instead.
@@ -244,12 +248,23 @@ func (n *Node) refuseOldCopy() error {
 	if !n.directory.Settings().GetSingle() {
 		return nil
 	}
-	witness, err := n.host.Contradicted()
-	if witness == "" {
+	witnesses, err := n.host.Contradicted()
+	if len(witnesses) == 0 {
 		return err
 	}
 	return workspace.Errorf(workspace.Invalid, "%s is older than what this node last wrote. Put its newest data back; "+
-		"or if you mean to give up every commit since this copy, remove %s", n.config.Dir, witness)
+		"or if you mean to give up every commit since this copy, remove %s", n.config.Dir, strings.Join(witnesses, " and "))
+}
+
+// record is where a single node counts its writes on disk. It has no peer to ask, so after a reboot nothing else could show that its directory is old.
+func (n *Node) record() replication.Witness {
+	switch w := n.config.World; {
+	case !n.directory.Settings().GetSingle():
+		return replication.Witness{}
+	case w.Memory != nil: // a test's machine
+		return replication.Witness{FS: w.SystemDisk, Dir: "record"}
+	}
+	return witnessIn(fmt.Sprintf("/var/tmp/mews-%d", os.Getuid()), os.Getuid(), n.config.Log)
 }
 
 // wire connects the parts, from the bottom up.
@@ -259,7 +274,7 @@ func (n *Node) wire() {
 		DB: db, DBOptions: n.store.options, Scratch: c.World.Disk.PathJoin(c.Dir, "incoming"), Witness: witness(c.World.Memory, c.Log),
 		Peers: n.directory, Load: replica.Loader(db, shard.NewHeads(headBytes(c)), n.space), Fail: n.cancel, Log: c.Log,
 		Aside: n.space.Aside, AdmitSnapshot: n.space.AdmitSnapshot, Damaged: n.noteDamage,
-		FetchMaps: func(ctx context.Context) error { return n.membership.AskEveryone(ctx) }, AlwaysAsk: c.AlwaysAskPeers,
+		FetchMaps: func(ctx context.Context) error { return n.membership.AskEveryone(ctx) }, AlwaysAsk: c.AlwaysAskPeers, Record: n.record,
 	})
 	routes := &router.Router{Directory: n.directory, Silent: n.silent}
 	clock := oracle.NewClock(n.ctx, routes)

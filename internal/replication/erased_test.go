@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 )
 
 // tryMove gives the leader of "a" some seconds to move the shard, and reports whether it did.
@@ -177,6 +179,49 @@ func TestTwoLostReplicasOfThreeStopTheShard(t *testing.T) {
 			})
 		})
 	}
+}
+
+// staleRead gives m ten seconds to answer with something other than "present".
+func (m *machine) staleRead() error {
+	for range 100 {
+		if got, err := m.read("a"); err == nil && got != "present" {
+			return fmt.Errorf("a node read %q", got)
+		}
+		time.Sleep(tickInterval)
+	}
+	return nil
+}
+
+// C was replaced while it was down, and then A died, and was too. All that B and C can see is a reboot and a lost node.
+func TestAnOldDiskMeetsOnlyAVoterThatWasReplacedWhileAway(t *testing.T) {
+	withRig(t, 5, oneShard, func(r *rig) {
+		a, b, c, old := r.pastEverywhere()
+		c.stop()
+		r.moveTo(a.id, b.id, 4)
+		a.stop()
+		r.moveTo(b.id, 4, 5)
+		r.declareLost(a.id)
+		r.write("a", "present")
+		r.nodes[4].stop()
+		r.nodes[5].stop()
+		b.rebootOn(old)
+		c.start()
+		knownbug.Expect(r.T, "one-old-disk-loses-a-commit-after-a-former-voter-is-erased", c.staleRead(), `read "past"`)
+	})
+}
+
+// B's copy is from the run that C last saw, and B's machine has been rebooted. So nothing shows that it is old.
+func TestTwoLostReplicasOfWhichOneLeavesNoTrace(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		a, b, c, old := r.pastEverywhere()
+		c.stop()
+		r.write("a", "present")
+		a.stop()
+		r.declareLost(a.id)
+		b.rebootOn(old)
+		c.start()
+		knownbug.Expect(r.T, "a-shard-with-two-replicas-lost-serves-the-past", c.staleRead(), `read "past"`)
+	})
 }
 
 func TestADiskThatHasCaughtUpIsNoLongerTakenForOld(t *testing.T) {

@@ -71,8 +71,11 @@ type Config struct {
 	// Scratch is a directory, beside the store, for snapshots on their way in.
 	Scratch string
 	Witness Witness
-	Peers   Peers
-	Load    func(keys.ShardID, keys.Span) (Machine, error)
+	// Record, if set, is asked at the start for a second place to keep the witness's count: one that outlives
+	// a reboot. It is synced only once in a run, so it can show that a store is old, and never that it is not.
+	Record func() Witness
+	Peers  Peers
+	Load   func(keys.ShardID, keys.Span) (Machine, error)
 	// Aside, if set, makes the node fall silent for as long as it is true, so that its groups go on without it.
 	Aside func() bool
 	// AdmitSnapshot, if set, may refuse a snapshot for want of disk space.
@@ -136,6 +139,9 @@ func NewHost(c Config) *Host {
 	}
 	if h.AdmitSnapshot == nil {
 		h.AdmitSnapshot = func(bool) error { return nil }
+	}
+	if h.Record == nil {
+		h.Record = func() Witness { return Witness{} }
 	}
 	if h.FetchMaps == nil {
 		h.FetchMaps = func(context.Context) error { return nil }

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -60,6 +59,7 @@ func TestAVoterThatNeverMetTheCopyKnowsOfIt(t *testing.T) {
 		b.firewalled.Store(true)
 		d.firewalled.Store(true)
 		r.moveTo(a.id, b.id, d.id)
+		r.write("a", "past") // so that D knows on disk that it votes
 		d.expect("a", "past")
 		c.stop()
 		d.stop()
@@ -132,11 +132,8 @@ func (r *rig) revertUnseen(alwaysAsk bool) (stale error) {
 	a.stop()
 	revert()
 	c.start()
-	for range 100 {
-		if got, err := c.read("a"); err == nil && got != "present" {
-			return fmt.Errorf("C read %q", got)
-		}
-		time.Sleep(tickInterval)
+	if err := c.staleRead(); err != nil {
+		return err
 	}
 	a.start()
 	c.expect("a", "present")
@@ -149,6 +146,6 @@ func TestANodeThatAlwaysAsksSurvivesBeingPutBackWithItsMemory(t *testing.T) {
 
 func TestAMachinePutBackWithItsMemoryBesideAPeerThatSawNothing(t *testing.T) {
 	withRig(t, 3, oneShard, func(r *rig) {
-		knownbug.Expect(r.T, "a-machine-put-back-with-its-memory-vouches-for-itself", r.revertUnseen(false), `C read "past"`)
+		knownbug.Expect(r.T, "a-machine-put-back-with-its-memory-vouches-for-itself", r.revertUnseen(false), `read "past"`)
 	})
 }

@@ -100,22 +100,22 @@ func (h *Host) witnessName() string {
 	return fmt.Sprintf("%016x-%d", cluster, self)
 }
 
-// Contradicted returns the witness's file if that has seen writes which the store lacks. It is called before Start.
-func (h *Host) Contradicted() (file string, err error) {
+// Contradicted returns the files, of the witness and the record, that have seen writes which the store lacks. It is called before Start.
+func (h *Host) Contradicted() (files []string, _ error) {
 	stored, err := storedTally(h.DB)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	w := h.Witness
-	seen, err := w.open(h.witnessName())
-	defer w.close()
-	if err != nil || seen.Run == 0 {
-		return "", err
+	for _, w := range []Witness{h.Witness, h.Record()} {
+		w.log = h.Log
+		seen, err := w.open(h.witnessName())
+		if w.close(); err != nil {
+			return nil, err
+		} else if contradicts(seen, stored) {
+			files = append(files, w.path)
+		}
 	}
-	if contradicts(seen, stored) {
-		return w.FS.PathJoin(w.Dir, h.witnessName()), nil
-	}
-	return "", nil
+	return files, nil
 }
 
 // contradicts reports whether the witness has seen writes that the store lacks.
@@ -164,5 +164,16 @@ func (w *writer) open(replicas []keys.ShardID) error {
 	}
 	_ = batch.Delete(tallyKey(stored), nil)
 	w.tally = &replpb.Tally{Run: h.run}
-	return w.commit(batch)
+	w.record = h.Record()
+	w.record.log = h.Log
+	if _, err := w.record.open(h.witnessName()); err != nil {
+		return err
+	} else if err := w.commit(batch); err != nil || w.record.file == nil {
+		return err
+	}
+	// Or after a power cut it might name an earlier run, and make the store look like another's.
+	if err := w.record.file.Sync(); err != nil {
+		return w.record.doWithout(err)
+	}
+	return nil
 }

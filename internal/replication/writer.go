@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -24,7 +25,8 @@ type writer struct {
 	mu    sync.Mutex
 	queue []job
 
-	tally *replpb.Tally
+	tally  *replpb.Tally
+	record Witness
 	// syncing counts the ticks that the current write has taken, from one, and is zero between writes.
 	syncing atomic.Int32
 }
@@ -123,10 +125,13 @@ func (w *writer) commit(batch *pebble.Batch) error {
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}
-	return w.host.Witness.record(w.tally)
+	return errors.Join(w.host.Witness.record(w.tally), w.record.record(w.tally))
 }
 
-func (w *writer) close() { w.host.Witness.close() }
+func (w *writer) close() {
+	w.host.Witness.close()
+	w.record.close()
+}
 
 // write queues one of raft's requests to append.
 func (g *Group) write(m *raftpb.Message, mustSync bool) {
