@@ -39,3 +39,21 @@ func TestAReplicaThatCannotApplyStillMakesAMajority(t *testing.T) {
 		damaged.expect("a", "three")
 	})
 }
+
+func TestAReplicaThatCannotLoadStillMakesAMajority(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		damaged := r.write("a", "one")
+		sound, away := damaged.others()
+		sound.stop()
+		r.write("a", "two") // so only the damaged one can be elected
+		away.stop()
+		damaged.stop()
+		damaged.loadErr = ErrUnreadable
+		damaged.start()
+		sound.start()
+		sound.expect("a", "two")
+		if leader := r.write("a", "three"); leader != sound || !damaged.group("a").Damaged() {
+			r.Errorf("node %d answered; the other knows of its damage: %v", leader.id, damaged.group("a").Damaged())
+		}
+	})
+}

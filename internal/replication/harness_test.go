@@ -78,6 +78,8 @@ type machine struct {
 	// syncTime is the least time from one sync of its disk to the next.
 	syncTime atomic.Int64
 	received atomic.Int64 // bytes of frames
+	// loadErr is what loading a machine gives.
+	loadErr error
 	// ownMap is a descriptor that it knows, and others learn only by asking.
 	ownMap atomic.Pointer[statepb.Descriptor]
 	// takesNoCalls: it cannot be asked for that, and only its wires work.
@@ -175,7 +177,7 @@ func (m *machine) start(founded ...*statepb.Descriptor) {
 	}
 	m.Host = NewHost(Config{
 		DB: db, DBOptions: options, Scratch: "incoming", Witness: Witness{FS: m.memory, Dir: "witness"}, Peers: m, FetchMaps: m.fetchMaps, AlwaysAsk: m.alwaysAsk,
-		Load: func(keys.ShardID, keys.Span) (Machine, error) { return register{}, nil },
+		Load: func(keys.ShardID, keys.Span) (Machine, error) { return register{}, m.loadErr },
 		Fail: func(err error) { m.Errorf("node %d failed: %v", m.id, err) }, Log: slog.New(slog.DiscardHandler),
 	})
 	m.must(m.Start())

@@ -2,7 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
-- **Test:** `TestDamageOnTwoNodesCostsNoGoodCopy` and `TestAnOnlyReplicaIsNeverSetAside` in `internal/node`; `TestAReplicaThatCannotApplyStillMakesAMajority` in `internal/replication`
+- **Test:** `TestDamageOnTwoNodesCostsNoGoodCopy` and `TestAnOnlyReplicaIsNeverSetAside` in `internal/node`; `TestAReplicaThatCannotApplyStillMakesAMajority` and `TestAReplicaThatCannotLoadStillMakesAMajority` in `internal/replication`
 - **Format or protocol:** Peers' descriptions and `mews status` have new fields. Until all nodes that share its shards run this version, a damaged node keeps its store. A node with a shard's only replica keeps an empty file, `only-copy`, in its directory.
 
 **How it showed.** Node A met a bad bit in one shard, and set its whole store aside. To refill A, node B read another shard, met a bad bit of its own, and did
