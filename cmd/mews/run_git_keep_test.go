@@ -50,6 +50,11 @@ func TestARetryLeavesOtherFilesInTheTasksCommits(t *testing.T) {
 				fails 'another commit has changed' git stash pop`,
 			then: "holds i theirs; test ! -e h",
 		},
+		"nor from the stash that rescues it": {
+			script: `git mv board h; git commit -qam moved; git mv h i; theirs 'echo theirs > board'; git status 2>&1 | grep 'now in stash'
+				fails 'another commit has changed' git stash pop; git stash show -p | grep -x +two; mv board i`,
+			then: "holds i theirs; test ! -e h",
+		},
 		"nor a renamed file that was rewritten": {
 			script: `git mv f h; echo mine > h; git commit -qam mine; theirs 'echo theirs > f'; mv f h; echo again >> h; git checkout -- h; kept mine`,
 			then:   "holds h theirs again",

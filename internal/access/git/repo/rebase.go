@@ -55,7 +55,8 @@ func (r *Repo) rebase(slice *Slice, work mini.Files) {
 	}
 	if len(rescue.Index) > 0 {
 		rescue.ID = workspace.HashOf(fmt.Append(nil, rescue.When, r.rescued)).String()[:40]
-		rescue.Message, rescue.Work, rescue.Under = "On main: staged, and then changed by somebody else", rescue.Index, rescue.Head
+		rescue.Message, rescue.Work, rescue.Under = "On main: staged, and then changed by somebody else", rescue.Index, maps.Clone(r.originals)
+		maps.Copy(rescue.Under, rescue.Head)  // so it is outdated from the start, even if it has only a copy: it can be shown, but not popped
 		s.Stashes = append(s.Stashes, rescue) // last, so that the others keep their numbers
 	}
 }
@@ -71,7 +72,7 @@ func (r *Repo) findCopies(changed []string) {
 	others := map[string]bool{} // the contents of the removed files that are still current
 	for _, p := range slices.Compact(slices.Sorted(slices.Values(s.Removed))) {
 		if _, isChanged := slices.BinarySearch(changed, p); isChanged {
-			olds = append(olds, s.Under[p])
+			olds, r.originals[p] = append(olds, s.Under[p]), s.Under[p]
 		} else {
 			others[string(s.Under[p].Data)] = true
 		}
@@ -88,7 +89,9 @@ func (r *Repo) findCopies(changed []string) {
 		}
 		_, isRenamed := slices.BinarySearch(changed, origin)
 		if versions := s.versions(p); len(versions) > 0 && (isRenamed && origin != p || slices.ContainsFunc(versions, isCopy)) {
-			r.copies[p] = versions[0]
+			if r.copies[p] = versions[0]; isRenamed {
+				r.originals[origin] = s.Under[origin]
+			}
 		}
 	}
 }

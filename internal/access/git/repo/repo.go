@@ -51,13 +51,14 @@ type Repo struct {
 
 	renamed    map[string]string // the source of each rename that the transaction has had, by its target
 	copies     mini.Files        // see [Repo.findCopies]; each with the version that git held then
+	originals  mini.Files        // the old versions of the files that those may be copies of
 	dropped    []dropped
 	unarchived bool // a rebase has dropped something since the archive was written
 }
 
 // New returns a repository with nothing staged.
 func New(o Options) *Repo {
-	return &Repo{Options: o, renamed: map[string]string{}, copies: mini.Files{}}
+	return &Repo{Options: o, renamed: map[string]string{}, copies: mini.Files{}, originals: mini.Files{}}
 }
 
 const (
