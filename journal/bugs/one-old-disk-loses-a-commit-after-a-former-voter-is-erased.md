@@ -20,4 +20,4 @@ What remains has no fix. C is replaced while it is down, and then A's disk dies,
 had A died and B merely rebooted. Only never to go on without a lost voter would be safe, and then one reboot beside one dead disk would stop a shard for good.
 
 **Cost.** While a node is down and not declared lost, removals wait, and so do drains and balancing of the shards that it has, until those are repaired: five minutes by default, and until a person acts if its zone has no spare node.
-Repairs do not wait. A move takes one more log entry. A rebooted replica beside a lost or emptied voter waits for one round of calls, which takes a second if some address is silent.
+Repairs do not wait. A move takes one more log entry. A rebooted replica beside a lost or emptied voter waits for one round of calls, which takes a second if some address is silent. Not measured.
