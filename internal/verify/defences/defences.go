@@ -416,7 +416,7 @@ var defences = []defence{
 		name: "failed-read", file: "internal/state/statepb/store.go",
 		with:    "if err := closer.Close(); err != nil {",
 		without: "if err := closer.Close(); false {",
-		guard:   damageSeeds(`an acknowledged commit is now aborted`),
+		guard:   guard{pkg: "internal/state/shard", test: "TestARecordThatCannotBeReadIsNotTakenForAnEmptyOne", says: "the outcome is ABORTED"},
 	},
 	{
 		name: "keep-damaged-store", file: "internal/node/replace.go",

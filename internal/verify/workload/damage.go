@@ -76,8 +76,14 @@ func (t *DamageTrial) Run(ctx context.Context, rng *rand.Rand, kind string) erro
 		return err
 	}
 	flipped, err := harm(ctx, victims)
+	if err == nil && rng.IntN(2) == 0 { // before the cluster can have done without them, so that they come to lead
+		err = t.askWithout(ctx, t.names[len(t.names)-1])
+	}
 	for i := 0; i < 4 && err == nil; i++ {
-		err = t.killOne(ctx)
+		Sleep(ctx, time.Duration(rng.IntN(1000))*time.Millisecond)
+		if err = t.askWithout(ctx, ""); err == nil {
+			err = t.askWithout(ctx, t.names[rng.IntN(len(t.names))])
+		}
 	}
 	if err == nil {
 		err = t.settle(ctx)
@@ -215,24 +221,18 @@ func (t *DamageTrial) loseFile(ctx context.Context, victims []string) (map[strin
 	return nil, disk.Remove(disk.PathJoin(dir, "store", lost))
 }
 
-// killOne asks all nodes, and then the rest while one is down. Either may find a shard unavailable.
-func (t *DamageTrial) killOne(ctx context.Context) error {
-	node := t.names[t.rng.IntN(len(t.names))]
-	ask := func(except string) error {
-		soon, cancel := context.WithTimeout(ctx, 2*time.Second)
-		defer cancel()
-		if err := t.check(soon, except); errors.Is(err, errWrongAnswer) {
-			return err
-		}
-		return ctx.Err()
+// askWithout kills a node, if one is named, and asks the rest. It is no failure if they do not answer soon.
+func (t *DamageTrial) askWithout(ctx context.Context, node string) error {
+	if node != "" {
+		t.Logf("a kill of %s", node)
+		defer t.Down(node)()
 	}
-	Sleep(ctx, time.Duration(t.rng.IntN(1000))*time.Millisecond)
-	if err := ask(""); err != nil {
+	soon, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	if err := t.check(soon, node); errors.Is(err, errWrongAnswer) {
 		return err
 	}
-	t.Logf("a kill of %s", node)
-	defer t.Down(node)()
-	return ask(node)
+	return ctx.Err()
 }
 
 var errWrongAnswer = errors.New("damage has led to a wrong answer")
