@@ -25,7 +25,6 @@ import (
 	"github.com/go-git/go-git/v5/plumbing/format/index"
 	"github.com/go-git/go-git/v5/storage/filesystem"
 	"github.com/go-git/go-git/v5/storage/filesystem/dotgit"
-	"golang.org/x/sys/unix"
 )
 
 // A Hash names an object. The zero value names none.
@@ -112,7 +111,7 @@ var SyncAll = func(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(f.Fd()))), f.Close())
+	return errors.Join(syncFileSystem(f), f.Close())
 }
 
 // IsSparse reports whether the work tree is meant to have only some of the files.
