@@ -53,8 +53,10 @@ func newDesk(t *testing.T, cluster *nodetest.Cluster) *desk {
 // startServer takes the place of any server that is running. The new one knows nothing.
 func (d *desk) startServer() {
 	d.stopServer()
+	cmd := d.command("mcp")
+	cmd.Stderr = d.test.Output() // in case it dies
 	var err error
-	d.server, err = mcp.NewClient(&mcp.Implementation{Name: "test"}, nil).Connect(d.test.Context(), &mcp.CommandTransport{Command: d.command("mcp")}, nil)
+	d.server, err = mcp.NewClient(&mcp.Implementation{Name: "test"}, nil).Connect(d.test.Context(), &mcp.CommandTransport{Command: cmd}, nil)
 	if err != nil {
 		d.test.Fatal(err)
 	}
