@@ -46,6 +46,11 @@ func (c *checker) inherit(t *txn) carriedConflicts {
 		if slices.ContainsFunc(t.calls, func(e *Event) bool { return !cs.probedBy(e) }) {
 			c.violate(BadRecord, t, "the checker follows a repair only for plain files and listings")
 		}
+		for i, e := range t.calls { // the model has none of what was carried, which may be what fills a directory
+			if e.Op == Remove && e.Err == workspace.NotEmpty && t.prior.stagedUnder(e.Path) {
+				t.outdate(i)
+			}
+		}
 		return cs
 	}
 	var carried []*Event
@@ -83,7 +88,7 @@ func (c *checker) followConflicts(t *txn, cs carriedConflicts) {
 				marked.relies, t.calls[i] = true, &marked
 			}
 		case e.Op == Drop:
-			t.drop(e.Path)
+			t.drop(e.Path, i)
 			cs = cs.dropped(e.Path)
 		case e.Op.mutates():
 			cs = cs.rewritten(e)
@@ -102,14 +107,36 @@ func (c *checker) followConflicts(t *txn, cs carriedConflicts) {
 }
 
 // drop gives up what was done at p before the retry: the reads, and the appends and swaps, which a conflict over a read leaves staged.
-func (t *txn) drop(p workspace.Path) {
-	var appended bool
-	for _, e := range t.calls[:t.carried] {
-		if !e.void && e.Path == p && (e.looks() || e.Op == Append || e.Op == Swap) {
-			e.void, appended = true, appended || e.Op == Append && !e.looks()
+// The model voids those from the start, so what showed them before the drop, which is call n, need not hold.
+func (t *txn) drop(p workspace.Path, n int) {
+	var patched, appended bool
+	for i, e := range t.calls[:n] {
+		switch {
+		case e.void:
+		case i < t.carried && e.Path == p && (e.looks() || e.Op == Append || e.Op == Swap):
+			e.void, patched, appended = true, patched || !e.looks(), appended || e.Op == Append && !e.looks()
+		case patched && (e.Op == Read || e.Op == Stat) && e.Path == p, appended && e.Op == List && e.Path == p.Parent():
+			t.outdate(i)
 		}
-		e.outdated = e.outdated || appended && e.Op == List && e.Path == p.Parent() // the append may have made the file
 	}
+}
+
+// outdate excuses the answer to a call. The record stays as it is.
+func (t *txn) outdate(i int) {
+	marked := *t.calls[i]
+	if marked.outdated = true; t.conflicts != nil {
+		t.conflicts[&marked] = t.conflicts[t.calls[i]]
+	}
+	t.calls[i] = &marked
+}
+
+// stagedUnder reports whether t, or one that it retries, has made a name under dir.
+func (t *txn) stagedUnder(dir workspace.Path) bool {
+	under := func(p workspace.Path) bool { return p != dir && dir.Contains(p) }
+	return t != nil && (t.prior.stagedUnder(dir) ||
+		slices.ContainsFunc(t.calls, func(e *Event) bool {
+			return !e.looks() && e.Op != Remove && (under(e.Path) || e.Op == Rename && under(e.To))
+		}))
 }
 
 // looks reports whether e only learned something.

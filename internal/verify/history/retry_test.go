@@ -1,6 +1,9 @@
 package history
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestOnlyTheRightViewClosesAConflict(t *testing.T) {
 	const (
@@ -58,5 +61,13 @@ func TestWhatIsDroppedDoesNotLand(t *testing.T) {
 	const patched = `a begin 20; a read d/f f0; a append d/f x;` + edited + `a retry r@35 d/f,modified,b@30,read,d/f;`
 	expect(t, patched+`r drop d/f; r commit 40; z begin 41; z read d/f f1`)
 	expect(t, patched+`r drop d/f; r commit 40; z begin 41; z read d/f f1x`, WrongRead)
+	expect(t, patched+`r read d/f f1x; r drop d/f; r commit 40; z begin 41; z read d/f f1`)
+	expect(t, patched+`r drop d/f; r read d/f f1x`, WrongRead)
 	expect(t, patched+`r given d/f content; r commit 40; z begin 41; z read d/f f1x`)
+}
+
+func TestWhatWasCarriedMayFillADirectoryThatIsInConflict(t *testing.T) {
+	const rest = `a walk e; b begin 21; b mkdir e/s; b commit 30; a retry r@35 e/s,created,b@30,walked,e; r remove e/s !not-empty`
+	expect(t, `a begin 20; a write e/s/x x1;`+strings.Replace(rest, "walk e", "walk e s/ s/x", 1))
+	expect(t, `a begin 20;`+rest, WrongRead)
 }
