@@ -52,10 +52,11 @@ the journal is 14 MB, a check takes 0.45 s, and a retry by comparing 3.2 s.
 `TestComparingAgainstAReplay` found, after 956 cases, another commit making the same directory and the same file: only the directory was named.
 Later runs found that a search under a swap that did not apply was summed up in one way when made, and in another when compared.
 
-**Not done.** The history checker has no event for a snapshot that moves between calls. So the followers of the simulation and of `mews chaos` turn
-renewal off (`client.Expiring`), and behave as they did. `TestLongTasksUnderFaults` covers it with counters and restarts, which is much less.
-A trial, which was not kept, turned renewal on and recorded each move between calls as an event of its own. The checker had to let that event
-pass open conflicts, excuse it from freshness, and never take it for part of a peek. Then 130 seeds, with 646 such moves, broke no promise.
+**Under faults.** At first the history checker had no event for a snapshot that moves between calls, so the followers of the simulation and of `mews chaos` turn
+renewal off (`client.Expiring`). They still do, and other agents, with dice of their own, have it on. These look at the snapshot before and after each call, and record
+a move as an event, which may pass open conflicts. A trial had to excuse that event from freshness. Now each look first waits for any renewal that is under way,
+so the next one cannot have begun earlier, and the event has true times. Whether a move during a call came before it or after is still not known.
+So these agents make no call that lessens what they rely on, for which the order would matter.
 
 ## Blaming a crawl
 

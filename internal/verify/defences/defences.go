@@ -525,6 +525,12 @@ var defences = []defence{
 		guard:   outlasting("FAIL: .*an_idle_follower"),
 	},
 	{
+		name: "renewal-validation", file: "client/renew.go",
+		with:    "moved = len(found) == 0; !moved",
+		without: "moved = true; !moved",
+		guard:   simulation("torn-snapshot|missed-conflict"),
+	},
+	{
 		name: "renewal-uploads", file: "client/spare.go",
 		with:    "chunks = append(chunks, unstaged...)",
 		without: "_ = unstaged",

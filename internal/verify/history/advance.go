@@ -21,7 +21,7 @@ func (c *checker) addLegs(t *txn) {
 		if !e.moves() {
 			continue
 		}
-		if e.Snapshot < t.snapshot() || len(e.Conflicts) > 0 || e.Op != Advance && !t.origin().Follows {
+		if e.Snapshot < t.snapshot() || len(e.Conflicts) > 0 || e.Op != Advance && !t.origin().Follows || e.Op == Renew && !t.origin().Renews {
 			c.violate(TornSnapshot, t, "its snapshot moved from %d, when it should have stayed", t.snapshot()).show(t, e)
 		}
 		earlier := *t

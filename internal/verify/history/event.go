@@ -31,7 +31,7 @@ type Op string
 
 // The calls, with the fields of [Event] that each uses besides Txn and Path.
 const (
-	Begin Op = "begin" // Snapshot, Follows, Reserves
+	Begin Op = "begin" // Snapshot, Follows, Renews, Reserves
 
 	Read  Op = "read"  // Entry: the Kind and Digest of a file or link
 	Stat  Op = "stat"  // Entry, but for its Digest; Version
@@ -54,6 +54,7 @@ const (
 
 	Peek    Op = "peek"    // as Read
 	Advance Op = "advance" // Conflicts, if it is stuck
+	Renew   Op = "renew"   // Snapshot. It is no call: the snapshot was found to have moved, and its times bracket the move
 	Notice  Op = "notice"  // Conflicts: the transaction has heard that it is doomed
 	Retry   Op = "retry"   // Next, its Snapshot, Conflicts
 	Given   Op = "given"   // View, and the Query of a search: the caller says that the agent has been handed that
@@ -86,7 +87,7 @@ func (op Op) judges() bool { return op == Precheck || op == Advance || op == Not
 // An Event is one call and its answer: one line of a record.
 //
 // But for Ask, which anyone may call at any time, a transaction's calls are
-// made one after another and through one [Recorder].
+// made one after another and through one [Recorder]. A Renew may overlap a call, and then comes before it.
 type Event struct {
 	// Sent and Done bracket the call. They compare only with times on the same Clock.
 	Clock string        `json:"clock"`
@@ -108,6 +109,7 @@ type Event struct {
 	Matches []Match `json:"matches,omitempty"`
 
 	Follows  bool            `json:"follows,omitempty"`
+	Renews   bool            `json:"renews,omitempty"`
 	Reserves bool            `json:"reserves,omitempty"`
 	Next     workspace.TxnID `json:"next,omitzero"`
 	View     View            `json:"view,omitempty"`

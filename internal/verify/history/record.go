@@ -29,9 +29,14 @@ func NewRecorder(clock string, w io.Writer) *Recorder {
 
 // Record runs call, which fills in e's answer, and writes e with the times around it.
 func (r *Recorder) Record(e *Event, call func()) {
-	e.Clock, e.Sent = r.clock, r.now()
+	sent := r.Now()
 	call()
-	e.Done = r.now()
+	r.RecordSince(sent, e)
+}
+
+// RecordSince writes e as something that began no sooner than sent, and is over.
+func (r *Recorder) RecordSince(sent time.Duration, e *Event) {
+	e.Clock, e.Sent, e.Done = r.clock, sent, r.Now()
 	line, err := json.Marshal(e)
 
 	r.mu.Lock()
@@ -44,8 +49,8 @@ func (r *Recorder) Record(e *Event, call func()) {
 	}
 }
 
-// now never repeats itself, so that order survives a simulation's frozen clock.
-func (r *Recorder) now() time.Duration {
+// Now is the time in the record. It never repeats itself, so that order survives a simulation's frozen clock.
+func (r *Recorder) Now() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.last = max(r.last+1, time.Since(r.start))

@@ -76,7 +76,11 @@ func (c *checker) followConflicts(t *txn, cs carriedConflicts) {
 	for i := t.carried; i < len(t.calls); i++ {
 		e := t.calls[i]
 		t.conflicts[e] = cs
-		if e.moves() || e.Op.judges() && e.Op != Notice && e.Err == "" {
+		if e.Op == Renew { // it passes the conflicts, and leaves them open
+			if len(cs.certain()) > 0 {
+				c.report.Remedies["renewed in conflict"]++
+			}
+		} else if e.moves() || e.Op.judges() && e.Op != Notice && e.Err == "" {
 			c.checkStillNamed(t, e, cs)
 		}
 		switch {

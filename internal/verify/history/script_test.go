@@ -66,6 +66,7 @@ func fill(t testing.TB, e *Event, words []string) {
 	switch e.Op {
 	case Begin:
 		e.Snapshot, e.Follows, e.Reserves = stamp(t, words[0]), slices.Contains(words, "follows"), slices.Contains(words, "reserves")
+		e.Renews = slices.Contains(words, "renews")
 	case Append:
 		e.Text = words[0]
 	case Swap:

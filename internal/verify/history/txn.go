@@ -80,7 +80,7 @@ func (c *checker) gather(events []*Event) {
 			continue
 		}
 		t := c.txnOf(e.Txn)
-		if e.Err == "" && slices.Contains([]Op{Append, Swap, Peek, Advance, Notice, Retry, Given, Drop, Watch, Grep, Glob}, e.Op) {
+		if e.Err == "" && slices.Contains([]Op{Append, Swap, Peek, Advance, Renew, Notice, Retry, Given, Drop, Watch, Grep, Glob}, e.Op) {
 			c.report.Remedies[string(e.Op)]++
 		}
 		if e.Op == Retry && e.Err == "" {
@@ -91,7 +91,7 @@ func (c *checker) gather(events []*Event) {
 			c.noteBegin(t, e)
 		case e.Op == Commit:
 			t.commits = append(t.commits, e)
-		case e.Op.onTree(), e.Op.judges(), e.Op == Peek, e.Op == Given, e.Op == Drop, e.Op == Watch:
+		case e.Op.onTree(), e.Op.judges(), e.Op == Peek, e.Op == Given, e.Op == Drop, e.Op == Watch, e.Op == Renew:
 			t.calls = append(t.calls, e)
 		case e.Op != Ask:
 			c.violate(BadRecord, t, "the checker does not know the call %q", e.Op).show(t, e)

@@ -56,11 +56,14 @@ func TestSeeds(t *testing.T) {
 	if splits, moves := total.splits.Load(), total.moves.Load(); len(list) >= 6 && min(splits, moves) < ran.Load()-failed.Load() {
 		t.Errorf("only %d splits and %d moves: the runs prove too little", splits, moves)
 	}
+	if renewals := total.renewals.Load(); len(list) >= 6 && renewals < ran.Load()-failed.Load() {
+		t.Errorf("only %d snapshots were renewed: the runs prove too little", renewals)
+	}
 }
 
-type tally struct{ splits, moves atomic.Int64 }
+type tally struct{ splits, moves, renewals atomic.Int64 }
 
-const reshaped = "%d splits, %d moves"
+const reshaped = "%d splits, %d moves, %d renewals"
 
 // spawn keeps the evidence of a seed that fails.
 func spawn(t *testing.T, seed uint64, total *tally) (passed bool) {
@@ -77,10 +80,11 @@ func spawn(t *testing.T, seed uint64, total *tally) (passed bool) {
 	if err == nil {
 		_, summary, _ := strings.Cut(string(out), "passed: ")
 		summary, _, _ = strings.Cut(summary, "\n")
-		var splits, moves int64
-		_, _ = fmt.Sscanf(summary, reshaped, &splits, &moves) // or they stay zero, which TestSeeds notices
+		var splits, moves, renewals int64
+		_, _ = fmt.Sscanf(summary, reshaped, &splits, &moves, &renewals) // or they stay zero, which TestSeeds notices
 		total.splits.Add(splits)
 		total.moves.Add(moves)
+		total.renewals.Add(renewals)
 		t.Logf("seed %d: %s, %.1f CPU seconds", seed, summary, (cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Seconds())
 		return os.RemoveAll(dir) == nil
 	}
@@ -109,7 +113,7 @@ func simulate(t *testing.T, seed uint64, dir string) {
 			t.Fatal(err)
 		}
 		t.Logf("passed: "+reshaped+", %d calls, %d unanswered, %d commits, %d aborts, %d expired, %d forgotten, %v, link gap %.2fs, %.0f virtual seconds",
-			report.Splits, report.Moves, report.Events, report.Unanswered, report.Commits, report.Aborts, report.Expired, report.Forgotten, report.Remedies,
+			report.Splits, report.Moves, report.Remedies["renew"], report.Events, report.Unanswered, report.Commits, report.Aborts, report.Expired, report.Forgotten, report.Remedies,
 			report.LinkGap.Seconds(), time.Since(began).Seconds())
 	})
 }

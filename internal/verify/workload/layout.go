@@ -13,6 +13,7 @@ import (
 //	ROOT/area0/held/   files that only one transaction ever touches
 //	ROOT/area0/big     a chunked file, whose content has been used before
 //	ROOT/area1/desk/   a board, a log and some notes, which the contenders share; so is area2/work
+//	ROOT/area3/shelf/  files that seldom change, so that long tasks can land; so is area6/shelf
 const areas = 8
 
 // WideFiles is how many files a wide commit changes, evenly over all the shards.
@@ -72,3 +73,7 @@ func (a *agent) note() workspace.Path { return a.desk().Join(pick(a, "n0", "n1",
 func (a *agent) drawer() workspace.Path { return a.desk().Join(pick(a, "drawer", "drawer", "box")) }
 
 func (a *agent) deskOrDrawer() workspace.Path { return pick(a, a.desk, a.desk, a.desk, a.drawer)() }
+
+func (a *agent) shelf() workspace.Path { return area(a.config.Root, pick(a, 3, 6)).Join("shelf") }
+
+func (a *agent) book() workspace.Path { return a.shelf().Join(fmt.Sprint("b", a.rng.IntN(6))) }

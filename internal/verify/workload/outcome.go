@@ -41,6 +41,8 @@ func (s *session) send(asked bool) bool {
 	}
 	e := &history.Event{Op: history.Commit, Txn: s.tx.ID()}
 	var abort *workspace.AbortError
+	s.noteRenewal()
+	defer s.noteRenewal()
 	s.err = s.record(s.ctx, e, func() error {
 		at, err := s.tx.Commit("")
 		if errors.As(err, &abort) {

@@ -108,7 +108,7 @@ func (s *session) conflicted() bool {
 
 // retry carries the session on in a new transaction, and returns what conflicts there.
 func (s *session) retry() []workspace.Conflict {
-	next := s.tx
+	next, steady := s.tx, s.steady
 	e := s.call(history.Event{Op: history.Retry}, func(e *history.Event, _ string) error {
 		tx, conflicts, err := s.tx.Retry()
 		if err == nil {
@@ -116,6 +116,9 @@ func (s *session) retry() []workspace.Conflict {
 		}
 		return err
 	})
+	if next != s.tx {
+		s.snapshot, s.steady = e.Snapshot, steady
+	}
 	s.tx, s.doomed, s.abort = next, nil, nil
 	return e.Conflicts
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
@@ -27,6 +28,9 @@ type session struct {
 	// doomed ends once a session that listens has had notice.
 	doomed context.Context
 	abort  *workspace.AbortError // if its commit was answered with one
+	// For a session that renews: its snapshot as last recorded, and a time before any later move began.
+	snapshot workspace.Timestamp
+	steady   time.Duration
 }
 
 // record makes the call, and notes its error in e.
@@ -50,14 +54,14 @@ func (a *agent) begin(ctx context.Context) *session { return a.beginAs(ctx, fals
 func (a *agent) beginAs(ctx context.Context, follows bool, reserveFrom int) *session {
 	opts := []client.TxnOption{client.Reserving(reserveFrom)}
 	if follows {
-		opts = append(opts, client.Follow(), client.Expiring()) // the record has no place for a move between calls
+		opts = append(opts, client.Follow(), client.Expiring()) // renewal has agents of its own: see abide
 	}
 	how := history.Event{Op: history.Begin, Follows: follows, Reserves: reserveFrom > 0}
 	return a.open(ctx, how, func() (*client.Txn, error) { return a.client.Begin(ctx, opts...) })
 }
 
 func (a *agent) open(ctx context.Context, how history.Event, begin func() (*client.Txn, error)) *session {
-	s, e := &session{agent: a, ctx: ctx, how: how}, &how
+	s, e := &session{agent: a, ctx: ctx, how: how, steady: a.config.Recorder.Now()}, &how
 	s.err = a.record(ctx, e, func() error {
 		tx, err := begin()
 		if err == nil {
@@ -65,6 +69,7 @@ func (a *agent) open(ctx context.Context, how history.Event, begin func() (*clie
 		}
 		return err
 	})
+	s.snapshot = e.Snapshot
 	return s
 }
 
@@ -85,10 +90,12 @@ func (s *session) call(e history.Event, do func(e *history.Event, name string) e
 		return &e
 	}
 	e.Txn, s.intricate = s.tx.ID(), s.intricate || !e.Op.Plain()
+	s.noteRenewal()
+	defer s.noteRenewal()
 	err := s.record(s.ctx, &e, func() error {
 		before := s.tx.Snapshot()
 		err := do(&e, string(e.Path))
-		if after := s.tx.Snapshot(); after != before {
+		if after := s.tx.Snapshot(); after != before && !s.how.Renews {
 			e.Snapshot = after
 		}
 		return err

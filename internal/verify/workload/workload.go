@@ -44,7 +44,8 @@ type Config struct {
 	Contenders bool
 	// Leisure, if above one, stretches the rests between tasks by that factor, for a lighter load.
 	Leisure int
-	// Retention, if set, is the cluster's, and is short. It adds the agents that race with collection.
+	// Retention, if set, is the cluster's, and is short. It adds the agents that race with collection,
+	// and with Contenders, those whose snapshots are renewed.
 	Retention time.Duration
 	// Settler learns unknown outcomes before they are forgotten, so faults should spare it. It is Client by default.
 	Settler *client.Client
@@ -54,6 +55,7 @@ type Config struct {
 type Workload struct {
 	config     Config
 	agents     atomic.Uint64 // made so far
+	renewers   atomic.Uint64 // the same, for those of [Workload.newRenewer]
 	wideFlying atomic.Int32  // wide commits sent and not yet answered
 	ledger     ledger
 
@@ -125,6 +127,12 @@ func (w *Workload) Run(ctx context.Context) {
 			a := w.newAgent("")
 			a.contends = true
 			repeat(a, role.rest*leisure, role.task)
+		}
+	}
+	if w.config.Retention > 0 && w.config.Contenders {
+		repeat(w.newRenewer(), w.horizon()/3, (*agent).restock)
+		for range 4 {
+			repeat(w.newRenewer(), w.horizon()/20, (*agent).abide)
 		}
 	}
 	wg.Wait()
