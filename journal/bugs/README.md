@@ -1,0 +1,191 @@
+# Bugs
+
+A review of commit 6c829ff found the commit protocol sound, and over a hundred bugs around it. This folder has a file for each, and for
+those found while fixing them. Those that remain are also in the [README](../../README.md#known-issues).
+
+## Upgrading from 6c829ff
+
+Each bug's file says which format or protocol its fix changed. Together they come to this:
+
+1. **End every mount and `mews run` first.** The mount's socket has moved into `$MEWS_HOME`, so a new command does not see an old mount.
+   If a mount was killed, commit or abort its transaction with the old version, whose record of half-written files the new one does not read.
+   Other open transactions need nothing.
+2. **Stop every node, and then start the new version on all.** The peer protocol is now 6, and there is no rolling upgrade from 5. Stores, tokens,
+   backups and layers are read as they are. Install the new `deploy/mews.service`.
+3. **Upgrade clients after nodes.** A node now refuses a gRPC request with a field that it does not know.
+
+Some things that used to pass in silence now need a word from you:
+
+| If | Then |
+|---|---|
+| a command in `mews run` leaves a server running, as with `server &` | name it with `--server` |
+| you resume an agent's conversation that began under the old version | give `--resume-anyway` |
+| an agent's hooks are turned off | give `--harness none`, or it lands nothing |
+| an MCP client replaces a file | it must have read that file through this server |
+| the first `export --git` goes to a branch that has moved since the import | it stops, unless given `--overwrite` |
+| a node is drained or removed while another is down | it waits until that one is back, or declared lost |
+
+`--verify` now rebuilds in full with tools that go by times, such as make: see [what that costs](verify-passes-on-stale-products.md).
+
+## Every bug
+
+125 are fixed, 8 partly, and 1 not at all. Each file has the cause, the fix and what that cost.
+
+### Lost data
+
+| Bug | Status | Test |
+|---|---|---|
+| [A machine that is put back with its memory vouches for itself](a-machine-put-back-with-its-memory-vouches-for-itself.md) | **partly fixed** | `TestAPeerCatchesAMachineThatWasPutBackWithItsMemory` |
+| [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
+| [One old disk loses a commit after a former voter is erased](one-old-disk-loses-a-commit-after-a-former-voter-is-erased.md) | **partly fixed** | `TestNoVoterIsAddedBehindTheBackOfOneThatStays` |
+| [A background job is cut off, and part of its work lands with exit 0](a-background-job-is-cut-off-and-half-lands.md) | fixed | `TestAJobThatIsCutOffRefusesTheCommit` |
+| [A burst of large appends leaves a file that nobody can read](a-burst-of-appends-leaves-an-unreadable-file.md) | fixed | `TestABurstOfLargeAppendsIsFoldedAsItComes` |
+| [`mews commit` lands a file that is being written, as an empty one](a-commit-from-outside-lands-an-empty-file.md) | fixed | `TestACommitFromOutsideLandsOnlyWholeFiles` |
+| [A container's own uptime turns the fence off](a-containers-uptime-turns-the-fence-off.md) | fixed | `TestTicksDoNotGoByAContainersUptime` |
+| [A directory that has run on another machine, or still does, is trusted at home](a-directory-that-ran-elsewhere-is-trusted-at-home.md) | fixed | `TestADirectoryThatHasRunElsewhereIsNotVouchedForAtHome` |
+| [A fenced program lands old bytes through `mews put`](a-fenced-program-lands-old-bytes-through-put.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
+| [A finished export does not survive a power cut](a-finished-export-does-not-survive-a-power-cut.md) | fixed | `TestAnExportEndsOnlyOnceItIsOnDisk` |
+| [After a power cut, a half-written file commits with no refusal](a-half-written-file-commits-after-a-power-cut.md) | fixed | `TestTheJournalAloneTellsOfAHalfWrittenFile` |
+| [A job left by one task writes into the next, and undoes another's commit](a-job-of-one-task-writes-into-the-next.md) | fixed | `TestAProgramOfAnotherTaskChangesNothing` |
+| [A transaction's journal takes damage for a torn write, and the other way round](a-journal-takes-damage-for-a-torn-write.md) | fixed | `TestDamageToTheLastChangeIsNotTakenForATornWrite` |
+| [One missing empty file on one node deletes large files from every replica](a-missing-empty-file-deletes-large-files-everywhere.md) | fixed | `TestAStoreThatHasLostAFileIsNeverTakenForAWholeOne` |
+| [A mistaken `mews node confirm` is believed, and never noticed](a-mistaken-confirmation-is-believed-and-never-noticed.md) | fixed | `TestADiskIsNotConfirmedWhileItsSeedsAreSilent` |
+| [A mistyped flag leaves the shell outside any transaction](a-mistyped-flag-leaves-the-shell-outside-any-transaction.md) | fixed | `TestCommands/failed_begin` |
+| [A rename throws away an edit that was set aside](a-rename-throws-away-an-edit-that-was-set-aside.md) | fixed | `TestScripts/set-aside` |
+| [A resumed conversation has lost its reads and its work](a-resumed-conversation-has-lost-its-reads-and-its-work.md) | fixed | `TestResumedConversations` |
+| [A retry takes unrelated files out of the task's commits, and `git clean` deletes them](a-retry-takes-unrelated-files-out-of-the-tasks-commits.md) | fixed | `TestARetryLeavesOtherFilesInTheTasksCommits` |
+| [A staged large file is lost in a long power cut](a-staged-large-file-is-lost-in-a-long-power-cut.md) | fixed | `TestSpareCopiesAreSynced` |
+| [A staged revert of a large file is lost when the snapshot expires](a-staged-revert-of-a-large-file-is-lost-at-expiry.md) | fixed | `TestTasksThatOutlastTheirSnapshots` |
+| [A transaction commits on another cluster](a-transaction-commits-on-another-cluster.md) | fixed | `TestATransactionBelongsToItsCluster` |
+| [After mews is killed, a file that a child still had open commits with no refusal](a-truncated-file-commits-after-a-kill.md) | fixed | `TestAFileThatAChildStillHasOpenIsHalfWritten` |
+| [After a long pause, a write covers another's new file](after-a-pause-a-write-covers-anothers-new-file.md) | fixed | `TestAnExpiredSnapshotIsAnOrdinaryRetry` |
+| [An import and an export delete what the import left out](an-export-deletes-what-the-import-left-out.md) | fixed | `TestAnExportKeepsWhatTheImportLeftOut` |
+| [An interrupted agent's work is discarded](an-interrupted-agents-work-is-discarded.md) | fixed | `TestWorkIsKept` |
+| [Files that are no longer ignored vanish, and the rest lands](files-that-are-no-longer-ignored-vanish.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
+| [`git checkout REV -- path` undoes another's revert](git-checkout-undoes-anothers-revert.md) | fixed | `TestGitDoesNotUndoAnothersRevert` |
+| [git in an inherited clone acts on the task's own tree](git-in-an-inherited-clone-acts-on-the-tasks-tree.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
+| [`git reset` or `git stash` after a move deletes an imported history](git-reset-after-a-move-deletes-an-imported-history.md) | fixed | `TestAnImportedHistoryComesBackWithItsDirectory` |
+| [`git stash pop` drops a tracked file that an ignore rule matches](git-stash-pop-drops-a-tracked-file-that-a-rule-ignores.md) | fixed | `TestATrackedFileLandsWhateverTheIgnoreRulesSay` |
+| ["The work is kept" is said before the work is on disk](kept-work-is-not-on-disk.md) | fixed | `TestKeptWorkIsOnDisk` |
+| [MCP counts a read that was cancelled as its reply left](mcp-counts-a-read-that-was-cancelled-as-its-reply-left.md) | fixed | `TestACancellationMayCrossItsAnswer` |
+| [MCP replaces a file that its client has not been shown](mcp-replaces-a-file-that-its-client-has-not-been-shown.md) | fixed | `TestOnlyAFileThatHasBeenShownIsReplaced` |
+| [`mews append` is lost or mangled when a program in the mount writes the same file](mews-append-is-lost-beside-another-writer.md) | fixed | `TestCommandsBesideAProgramThatWritesTheSameFile` |
+| [Output that never reached the model clears a conflict](output-that-was-cut-clears-a-conflict.md) | fixed | `TestOnlyWhatReachesTheModelClearsAConflict` |
+| [The archive of stashes does not survive a power cut](the-archive-of-stashes-is-not-synced.md) | fixed | `TestTheArchiveIsOnDiskBeforeTheStateIsSaved` |
+| [The first export to a branch undoes what people have committed since the import](the-first-export-undoes-what-was-committed-since-the-import.md) | fixed | `TestAFirstExportUndoesNothingThatWasCommittedSinceTheImport` |
+| [The task's commit forgets a change that no conflict will bring back](the-tasks-commit-forgets-a-change-that-no-conflict-brings-back.md) | fixed | `TestTheTasksCommitsKeepWhatMeetsNoConflict` |
+| [Two flipped bits, in different shards on different nodes, stop a shard for good](two-flipped-bits-stop-a-shard-for-good.md) | fixed | `TestDamageOnTwoNodesCostsNoGoodCopy` |
+| [When a token ends and git or a `mews` command meets that first, the work is discarded](work-is-discarded-when-its-token-ends.md) | fixed | `TestWorkOutlivesItsTokenWhateverMeetsThatFirst` |
+| [Work that is only in one of the task's commits is lost with no copy](work-that-is-only-in-a-dropped-commit-is-lost.md) | fixed | `TestWorkThatGitHasHeldCanBeHadBack` |
+
+### Wrong answer
+
+| Bug | Status | Test |
+|---|---|---|
+| [A shard with two of three replicas lost serves the past](a-shard-with-two-replicas-lost-serves-the-past.md) | **partly fixed** | `TestTwoLostReplicasOfThreeStopTheShard` |
+| [A stamp outlives the work that it stands for, so the next attempt lands without that work](a-stamp-outlives-work-that-did-not-land.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
+| [Git prints the stand-in for a file of over 16 MiB as its content](git-prints-the-stand-in-for-a-large-file.md) | **partly fixed** | `TestGitNeverPrintsAStandIn` |
+| [`--verify` passes on stale products, and a broken tree lands](verify-passes-on-stale-products.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
+| [A build daemon misses a retry](a-build-daemon-misses-a-retry.md) | fixed | `TestAProgramThatWatchesTheTreeIsNamedAfterARetry` |
+| [A `mews` or git command that gets no answer does not stop a run from landing](a-command-that-gets-no-answer-lets-half-land.md) | fixed | `TestACommandThatGetsNoAnswerRefusesTheCommit` |
+| [A model is not told that a directory has gone, if `--verify` entered it first](a-model-is-not-told-of-a-directory-that-verify-entered-first.md) | fixed | `TestScripts/nor-is-a-directory-that-verify-entered-first` |
+| [A model is not told of a write that was refused](a-model-is-not-told-of-a-refused-write.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
+| [A commit that has landed is refused when it is sent again](a-repeat-of-a-landed-commit-is-refused.md) | fixed | `TestARepeatOfACommitThatLandedIsNeverRefused` |
+| [A stop commits in the middle of a job](a-stop-commits-in-the-middle-of-a-job.md) | fixed | `TestProgramsLeftRunning` |
+| [An MCP server's listing is not relied on](an-mcp-servers-listing-is-not-relied-on.md) | fixed | `TestAnMCPServersListingIsNotClaudesIndex` |
+| [`mews commit` exits 1 although it has landed](commit-exits-1-although-it-has-landed.md) | fixed | `TestCommands/unprinted` |
+| [After a retry in a mount, `mews commit` prints an ID whose outcome is "aborted"](commit-prints-an-id-whose-outcome-is-aborted.md) | fixed | `TestAnIDThatCommitPrintsHasTheOutcomeOfTheWork` |
+| ["Denied" is taken for "absent"](denied-is-taken-for-absent.md) | fixed | `TestDeniedIsNotTakenForAbsent` |
+| [`drop` leaves a swap staged, and it lands](drop-leaves-a-swap-staged.md) | fixed | `TestScripts/drop` |
+| [`fallocate` or a mapping changes a file while `--verify` runs](fallocate-passes-the-fence.md) | fixed | `TestNoWayOfWritingPassesAVerification` |
+| [`git grep` and `git ls-files` miss files under a directory with `[` in its path](git-grep-misses-files-under-a-directory-with-brackets.md) | fixed | `TestGitTakesADirectoryWithBracketsAsItIsSpelled` |
+| [Some operands make git answer from a miniature that lacks the files](git-runs-on-a-miniature-that-lacks-the-files.md) | fixed | `TestGitRefusesWhatAMiniatureWouldGetWrong` |
+| [Half the work lands when a model is halted](half-the-work-lands-when-a-model-is-halted.md) | fixed | `TestATaskThatIsCutShort` |
+| [MCP lands half of the calls that were sent together](mcp-lands-half-of-the-calls-that-were-sent-together.md) | fixed | `TestCallsThatWereSentTogetherDoNotLandInPart` |
+| [MCP writes without checking the other files that were read](mcp-writes-without-checking-the-other-files-that-were-read.md) | fixed | `TestAChangeToAnotherFileThatWasReadRefusesTheNextChangeOnce` |
+| [`mews grep -g` misses files that ripgrep finds](mews-grep-misses-files-with-some-globs.md) | fixed | `TestCommands/ripgrep_flags` |
+| [One flipped bit turns "committed" into "aborted"](one-flipped-bit-turns-committed-into-aborted.md) | fixed | `TestARecordThatCannotBeReadIsNotTakenForAnEmptyOne` |
+| [Claude Code's `grep` misses matches that span lines](ugrep-misses-matches-that-span-lines.md) | fixed | `TestWhatUgrepMatchesAcrossLinesIsRefused` |
+| [Work lands that the user's stop hook refuses](work-lands-that-a-stop-hook-refuses.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
+
+### Security
+
+| Bug | Status | Test |
+|---|---|---|
+| [A program's own `..` after a committed link climbs out of the mount](a-programs-dot-dot-after-a-link-climbs-out.md) | **partly fixed** | `TestTheTreeDoesNotLeadOutOfTheMount` |
+| [A committed link reaches the host through a link in the layer](a-committed-link-reaches-the-host-through-the-layer.md) | fixed | `TestALinkOfTheTreeDoesNotLeadOutThroughTheLayer` |
+| [Another's file name becomes shell syntax in a notice](a-file-name-becomes-shell-syntax-in-a-notice.md) | fixed | `TestNamesInANoticeAreNoShellSyntax` |
+| [A file that is ignored after it was made lands, and `git status` does not show it](a-file-that-is-ignored-after-it-was-made-lands.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
+| [A link of the tree is trusted once git or `cp -a` makes it again](a-link-is-trusted-once-git-or-cp-makes-it-again.md) | fixed | `TestTheTreeDoesNotLeadOutOfTheMount` |
+| [Any user can drive a mount, and a commit from another network namespace goes round it](a-mounts-socket-is-open-to-all-and-hidden-from-some.md) | fixed | `TestAMountIsReachedThroughTheHomeAlone` |
+| [A revoked founding token gets the authority's key](a-revoked-founding-token-gets-the-key.md) | fixed | `TestAnIdleNodeThatRestartsAloneKnowsWhatWasRevoked` |
+| [A web page whose name points at 127.0.0.1 reaches an open node](a-web-page-reaches-an-open-node.md) | fixed | `TestAnOpenNodeRefusesAPageWhoseNamePointsAtIt` |
+| [A wrong clock undoes a revocation, or makes new tokens expired](a-wrong-clock-undoes-a-revocation.md) | fixed | `TestAClockThatIsYearsBehindNeitherUndoesARevocationNorEndsAToken` |
+| [A file with an unknown field stops backups, searches and sweeps](an-unknown-field-stops-backups-and-sweeps.md) | fixed | `TestAnUnknownFieldIsRefusedAtAnyDepth` |
+| [Another local user can have a node overwrite a file, or keep it from starting](another-user-can-aim-a-node-at-any-file.md) | fixed | `TestTheWitnessIsOnlyWhereNobodyElseCanWrite` |
+| [`mews dev --secure` shows a join token to every user of the machine](dev-shows-a-join-token-to-every-user.md) | fixed | `TestALocalClusterPutsNoTokenOnACommandLine` |
+| [A token with no paths fills every disk with empty commits](empty-commits-fill-every-disk.md) | fixed | `TestLongMessagesCountAsContent` |
+| [Errors tell a narrow token the names at which shards start](errors-tell-where-shards-start.md) | fixed | `TestAnErrorDoesNotSayWhereAShardStarts` |
+| [The run's `git` obeys a committed `config` if its environment has been trimmed](the-runs-git-obeys-a-committed-config.md) | fixed | `TestNoCommitTurnsGitAgainstOthers` |
+
+### Crash or hang
+
+| Bug | Status | Test |
+|---|---|---|
+| [Every command in a transaction waits for ever for a mount that is stopped](a-command-waits-for-ever-for-a-stopped-mount.md) | fixed | `TestACommandGivesUpOnAProcessThatIsStopped` |
+| [One file with CRLF endings stops the export to a checked-out branch for good](a-file-with-crlf-stops-the-export-for-good.md) | fixed | `TestAFileThatGitWouldHaveConvertedIsNotUncommittedWork` |
+| [A forged history crashes every `mews run` that uses git](a-forged-history-crashes-mews-run.md) | fixed | `TestAForgedHistoryIsPassedOver` |
+| [A killed mews leaves `--verify` hanging in the dead mount](a-killed-mews-leaves-verify-hanging.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
+| [A commit that outlasts `--timeout` is begun again a thousand times, in silence](a-large-rename-starts-over-without-end.md) | fixed | `TestACommitThatMakesProgressOutlastsTheTimeout` |
+| [A node cannot start while `/dev/shm` is full](a-node-cannot-start-while-shared-memory-is-full.md) | fixed | `TestANodeDoesWithoutAWitnessThatItCannotWrite` |
+| [A node with a stalled disk cannot be removed](a-node-with-a-stalled-disk-cannot-be-removed.md) | fixed | `TestANodeWhoseDiskHasStalledIsRemoved` |
+| [A task that has searched a tree with a busy task board can neither commit nor retry](a-search-beside-a-busy-board-cannot-commit.md) | fixed | `TestSearchesOfABusyBoardDoNotEachGoThroughEveryVersionOfIt` |
+| [A stranger with no token takes a node past 2 GiB](a-stranger-fills-a-node-with-headers.md) | fixed | `TestAStrangerCanMakeANodeHoldLittle` |
+| [One write after an aborted commit blocks `mews retry` for good](a-write-after-an-aborted-commit-blocks-the-retry.md) | fixed | `TestAWriteAfterAnAbortedCommitDoesNotHinderARetry` |
+| [A mews that is killed as it mounts never ends](mews-killed-as-it-mounts-never-ends.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
+| [`mews node remove` never returns beside a dead member, and nothing says why](node-remove-never-returns-beside-a-dead-member.md) | fixed | `TestANodeIsNotRemovedWhileAnotherIsAway` |
+| [Nodes that know only old addresses never recover](nodes-that-know-only-old-addresses-never-recover.md) | fixed | `TestMostOfAClusterMovesToNewAddresses` |
+| [One listener stops `Outcome` and `Watch` for everyone](one-listener-stops-outcome-and-watch.md) | fixed | `TestComparingSwapsWithLandingsTakesBoundedEffort` |
+| [One slow check with a far deadline blocks all large commits](one-slow-check-blocks-all-large-commits.md) | fixed | `TestALargeRequestThatRunsOnMakesWayOnlyForAnotherIdentity` |
+| [One small check kills every replica](one-small-check-kills-every-replica.md) | fixed | `TestShortPatternsCannotFillANode` |
+| [One unread reply locks everybody out of a node](one-unread-reply-locks-everybody-out.md) | fixed | `TestAReplyOfAnySizeLeavesRoomForOthers` |
+| [`rg` spins for ever in a directory that cannot be listed](rg-spins-in-a-directory-that-cannot-be-listed.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
+| [Searches with many matches kill the replicas, or always fail](searches-with-many-matches-kill-the-replicas.md) | fixed | `TestAPageOfASearchHasOneLargeResultAtMost` |
+| [Stored versions make the sweep kill every node, again after each restart](stored-versions-make-the-sweep-kill-every-node.md) | fixed | `TestAPageOfTheCensusMayEndAmongTheVersionsOfOneFile` |
+| [Watchers of one large commit take nodes far past their memory](watchers-of-a-large-commit-fill-the-nodes.md) | fixed | `TestOnlyALargePageOfHistoryWaitsForATurn` |
+
+### Other promise
+
+| Bug | Status | Test |
+|---|---|---|
+| [A commit of many long paths is refused](a-commit-of-many-long-paths-is-refused.md) | **open** | `TestACommitMayHaveManyEntriesWithLongPaths` |
+| [A backup of a half-restored tree succeeds](a-backup-of-a-half-restored-tree-succeeds.md) | fixed | `TestAnInterruptedRestoreFinishes` |
+| [A bad sector is not taken for damage, and blocks the moves of its shard](a-bad-sector-blocks-a-shards-moves.md) | fixed | `TestALeaderWithABadSectorHandsOverAndIsReplaced` |
+| [A change that is over a limit cannot be taken back](a-change-over-a-limit-cannot-be-taken-back.md) | fixed | `TestScripts/drop` |
+| [One script of Codex sees half of a commit](a-codex-script-sees-half-a-commit.md) | fixed | `TestCodexLandsOnlyWholeWork` |
+| [A directory's time hides new names from `make`](a-directorys-time-hides-new-names-from-make.md) | fixed | `TestProductsAreNoFresherThanTheTree` |
+| [After a Codex subagent fails, the model hears no more news](a-failed-codex-subagent-silences-the-news.md) | fixed | `TestCodexLandsOnlyWholeWork` |
+| [A first `export --git` that is killed cannot be run again](a-first-export-that-is-killed-cannot-be-run-again.md) | fixed | `TestAnExportMendsWhatACrashLeft` |
+| [A commit of more than 5,000 paths can go past a reservation](a-large-commit-goes-past-a-reservation.md) | fixed | `TestEveryPathOfALargeCommitWaitsForAReservation` |
+| [After a lost election a shard waits one to two seconds more](a-lost-election-costs-two-more-seconds.md) | fixed | `TestALostElectionIsSoonHeldAgain` |
+| [One commit message that is not UTF-8 breaks `log` and `watch` over HTTP](a-message-that-is-not-text-breaks-the-log.md) | fixed | `TestAMessageMustBeText` |
+| [A node in a crash loop is never repaired](a-node-in-a-crash-loop-is-never-repaired.md) | fixed | `TestOutagesAddUpUntilANodeHasStayedUp` |
+| [A notice asks for a command that cannot clear its conflict](a-notice-asks-for-a-command-that-cannot-clear-it.md) | fixed | `TestAFileThatWasSearchedTooIsNotLeftToCat` |
+| [One refused hard link keeps a narrow token's work from landing](a-refused-hard-link-blocks-the-commit.md) | fixed | `TestRunWithANarrowToken` |
+| [A node whose disk stays stalled is "up" for ever](a-stalled-disk-is-up-for-ever.md) | fixed | `TestTheReplicasOnAStalledDiskAreRebuilt` |
+| [A `stat` clears a conflict over a removal under a directory](a-stat-clears-a-conflict-over-a-removal-under-a-directory.md) | fixed | `TestAStatDoesNotShowWhatHasGoneFromUnderADirectory` |
+| [A task that greps, globs, walks or renames a directory can lose for ever](a-task-that-searches-or-renames-loses-for-ever.md) | fixed | `TestATaskHoldsWhatItSearchesWalksOrRenamesAgainstOnlyThoseWhoWouldChangeIt` |
+| [After an outage, a second attempt holds others up for half the length of the outage](after-an-outage-writers-wait-for-half-its-length.md) | fixed | `TestATasksAgeIsToldByClusterTime` |
+| [An old `mews mount` unmounts its successor](an-old-mount-unmounts-its-successor.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
+| [`mews append` fails in Codex's sandbox](append-fails-in-codexs-sandbox.md) | fixed | `TestCodexLandsOnlyWholeWork` |
+| [Copying old content spends the disk quota many times over](copying-old-content-spends-the-disk-quota.md) | fixed | `TestNamingAnOldChunkCostsNoMoreThanStoringIt` |
+| [`cp -p` fails in a mount for every user but root](cp-p-fails-in-a-mount-for-all-but-root.md) | fixed | `TestAnOrdinaryUserWorksInAMount` |
+| [`find -size` with a unit relies on the whole tree](find-size-with-a-unit-relies-on-the-whole-tree.md) | fixed | `TestFindUnderstandsArgumentsThatItHasOverwritten` |
+| [With `--replicas 5`, the loss of one zone stops a cluster that status calls healthy](five-replicas-do-not-outlive-a-zone.md) | fixed | `TestFiveReplicasWaitForRoomForFive` |
+| [`git commit` fails for good once the task's commits add up to 190 MB](git-commit-fails-once-the-tasks-commits-add-up.md) | fixed | `TestManyCommitsShareALargeFile` |
+| [Junk under the history's name stops git for everybody](junk-under-the-historys-name-stops-git-for-everybody.md) | fixed | `TestNoCommitTurnsGitAgainstOthers` |
+| [With `--json-schema`, nothing is repaired at the stop](nothing-is-repaired-with-json-schema.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
+| [`mews put` fails if its input outlasts the retention time](put-fails-if-its-input-outlasts-the-retention-time.md) | fixed | `TestAnUploadMayOutlastTheRetentionTime` |
+| [A long task starves on a file that changes once a minute](the-seventeenth-writer-breaks-a-firm-reservation.md) | fixed | `TestAFirmHolderKeepsAFileThatManyWantOnlyNowAndThen` |
+| [`Transact` gives up when a doomed attempt was running a command](transact-gives-up-when-a-doomed-attempt-runs-a-command.md) | fixed | `TestADoomedAttemptIsRedoneHoweverItReportsItsCancellation` |
+| [Unread scrapes keep the metrics from everyone](unread-scrapes-keep-the-metrics-from-everyone.md) | fixed | `TestUnreadScrapesDoNotKeepTheMetricsFromOthers` |
