@@ -32,7 +32,7 @@ type mountFlags struct {
 	supervised, agent bool
 	killed            mount.Period
 	inIndex           func(workspace.Path) bool
-	scans             func(mount.Process) bool
+	scans, isServer   func(mount.Process) bool
 	view              func(p mount.Process, search func(mount.Process) mount.View) mount.View
 }
 
@@ -69,7 +69,8 @@ func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f
 	m, err := mount.New(ctx, a.conn, tx, dir, mount.Options{
 		Scratch: b.scratch(), Layer: lasting, Ignore: f.ignore, UnsafeLinks: f.unsafeLinks, AllowOther: f.allowOther,
 		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache}, Warn: warn,
-		Exclusive: dir == b.tree(), Killed: f.killed, Supervised: f.supervised, Agent: f.agent, Scans: f.scans, Marker: f.marker, InIndex: f.inIndex,
+		Exclusive: dir == b.tree(), Killed: f.killed, IsServer: f.isServer,
+		Supervised: f.supervised, Agent: f.agent, Scans: f.scans, Marker: f.marker, InIndex: f.inIndex,
 		Search: func(p mount.Process) mount.View {
 			if f.view != nil {
 				return f.view(p, searches)

@@ -27,11 +27,11 @@ func TestACommitFromOutsideLandsOnlyWholeFiles(t *testing.T) {
 	cluster := startForRuns(t)
 	for range 8 {
 		s := cluster.newShell(t)
-		// The job opens its next file as soon as a commit has seen the last one closed.
-		s.inMount(t, `mkfifo $T/begun
+		// The job opens its next file as soon as a commit has seen the last one closed. It starts that commit itself, or it would be waited for.
+		s.inMount(t, `code=0
 			perl -e 'for (1..100) { open F, ">empty/$_" or last; syswrite F, "head "; select undef, undef, undef, 0.01; syswrite F, "tail\n"; close F;
-				if ($_ == 2) { open B, ">$ENV{T}/begun"; close B } }' & job=$!
-			cd /; cat $T/begun; code=0; mews commit || code=1; wait $job; test $code = 0 || mews commit`)
+				if ($_ == 2 && !fork) { chdir "/"; exec "mews", "commit" } } wait; exit($? != 0)' || code=1
+			cd /; test $code = 0 || mews commit`)
 		s.must(t, `for f in empty/*; do holds $f 'head tail'; done`)
 	}
 }
@@ -205,7 +205,7 @@ except OSError:
 os._exit(0)
 `), 0o600))
 			got := s.run(t, "mkfifo $T/opened $T/go $T/stored $T/synced $T/done; python3 $T/job.py 4<> $T/done > /dev/null 2>&1 & cat $T/opened; echo 2 > g",
-				"--verify", "exec 4< $T/done; : > $T/go; cat $T/stored; sync f; : > $T/synced; cat <&4")
+				"--server", "job.py", "--verify", "exec 4< $T/done; : > $T/go; cat $T/stored; sync f; : > $T/synced; cat <&4")
 			if got.code != exitError || !strings.Contains(got.stderr, "being verified") {
 				t.Errorf("want a refusal, got %s", got)
 			}

@@ -132,7 +132,7 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, erro
 		flags.scans, flags.view = a.session.Scans, a.session.View
 	}
 	if err == nil {
-		flags.killed = b.noteRun()
+		flags.killed, flags.isServer = b.noteRun(), r.isServer
 		a.mount, err = r.mount(context.WithoutCancel(ctx), tx, b, b.tree(), flags)
 	}
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path"
-	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/internal/access/repair"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -24,39 +24,64 @@ const backgroundGrace = 3 * time.Second
 // awaitBackground keeps a commit from falling between two files of a job such as "cp -r a b &".
 // It lets such a job finish, and taints the transaction if it does not, or if anything goes on making changes.
 func (a *attempt) awaitBackground(ctx context.Context) error {
-	left := a.leftRunning()
+	// A daemon leaves the session that it was started in, and has no cause to change the tree. What an agent
+	// leaves in its session is its own helpers, since it gives each tool call another, and its model has been asked about the rest.
+	ours, _ := unix.Getsid(0)
+	cause := a.awaitLeft(ctx, 0, func(p mount.Process, wrote bool) bool {
+		session, _ := unix.Getsid(p.PID)
+		return a.session == nil && (session == ours || wrote)
+	})
+	if cause == nil {
+		return ctx.Err()
+	}
+	return errors.Join(cause, a.mount.Txn().Proxy().Taint(cause.Path.String(), cause))
+}
+
+// awaitVerifyJobs is the same for a verifying command that began at a tick, since what that writes lands too.
+// Tests leave all sorts of programs behind, so only one that has changed the tree is a job.
+func (a *attempt) awaitVerifyJobs(ctx context.Context, began mount.Tick) error {
+	if cause := a.awaitLeft(ctx, began, func(_ mount.Process, wrote bool) bool { return wrote }); cause != nil {
+		return fmt.Errorf("after --verify: %w", cause)
+	}
+	return ctx.Err()
+}
+
+// awaitLeft waits for the programs that have started since a tick, and says why the rest may not be cut off.
+func (a *attempt) awaitLeft(ctx context.Context, since mount.Tick, isJob func(p mount.Process, wrote bool) bool) *workspace.Error {
+	// A sleep does nothing itself, and whatever waits for it is found too. One that is alone is of a watchdog that has been killed.
+	find := func() []mount.Process {
+		return slices.DeleteFunc(a.leftRunning(), func(p mount.Process) bool { return p.Started < since || path.Base(p.Args[0]) == "sleep" })
+	}
+	left := find()
 	if len(left) == 0 {
 		return nil
 	}
 	before := a.mount.Txn().Changes()
 	for deadline := time.Now().Add(backgroundGrace); time.Now().Before(deadline); {
 		time.Sleep(50 * time.Millisecond)
-		if ctx.Err() != nil {
-			return ctx.Err()
-		} else if a.mount.Ended() {
+		if ctx.Err() != nil || a.mount.Ended() {
 			return nil
 		} else if !slices.ContainsFunc(left, mount.Process.Alive) {
-			if left = a.leftRunning(); len(left) == 0 {
+			if left = find(); len(left) == 0 {
 				return nil
 			}
 		}
 	}
-	if left = a.leftRunning(); len(left) == 0 {
+	if left = find(); len(left) == 0 {
 		return nil
-	}
-	tx := a.mount.Txn()
-	var cause *workspace.Error
-	if p, changed := firstDifference(before, tx.Changes()); changed {
-		cause = workspace.Errorf(workspace.Invalid, "a program that was left running changed it after the command had ended, "+
+	} else if p, changed := firstDifference(before, a.mount.Txn().Changes()); changed {
+		return workspace.Errorf(workspace.Invalid, "a program that was left running changed it after the command had ended, "+
 			"and may not have finished; wait for that program, or ignore the path. Still running: %s", nameProcesses(left)).At(p)
-	} else if jobs := slices.DeleteFunc(slices.Clone(left), a.isServer); len(jobs) > 0 {
-		cause = workspace.Errorf(workspace.Invalid, "a job that was left running may not have finished: %s. "+
-			"Wait for it, or if it is a server, name its program with --server", nameProcesses(jobs))
-	} else {
-		a.notef("mews: taken for a server, and left running without the tree: %s", nameProcesses(left))
-		return nil
 	}
-	return errors.Join(cause, tx.Proxy().Taint(cause.Path.String(), cause))
+	writers := a.mount.Writers()
+	if jobs := slices.DeleteFunc(slices.Clone(left), func(p mount.Process) bool {
+		return !isJob(p, slices.ContainsFunc(writers, func(w mount.Process) bool { return w.PID == p.PID })) || a.isServer(p)
+	}); len(jobs) > 0 {
+		return workspace.Errorf(workspace.Invalid, "a job that was left running may not have finished: %s. "+
+			"Wait for it, or if it is a server, name its program with --server", nameProcesses(jobs))
+	}
+	a.notef("mews: taken for a server, and left running without the tree: %s", nameProcesses(left))
+	return nil
 }
 
 func (a *attempt) leftRunning() []mount.Process {
@@ -64,17 +89,12 @@ func (a *attempt) leftRunning() []mount.Process {
 	return a.mount.LeftRunning(lock)
 }
 
-// isServer reports whether p may be cut off. A daemon leaves the session that it was started in, and a job does not.
-// What an agent leaves in its session is its own helpers, since it gives each tool call another.
-func (a *attempt) isServer(p mount.Process) bool {
-	ours, _ := unix.Getsid(0)
-	if session, err := unix.Getsid(p.PID); err != nil || session != ours || a.session != nil {
-		return true
-	}
+// isServer reports whether --server names p, or a program of this run that has started it.
+func (r *runner) isServer(p mount.Process) bool {
 	for self := mount.ProcessOf(os.Getpid()); p.PID != 0 && p.PID != self.PID && p.Started >= self.Started; p = p.Parent() {
 		// The second word is for a script, whose first is its interpreter.
 		for _, word := range append([]string{p.Thread}, p.Args[:min(2, len(p.Args))]...) {
-			if slices.Contains(a.servers, path.Base(word)) {
+			if slices.Contains(r.servers, path.Base(word)) {
 				return true
 			}
 		}
@@ -86,7 +106,7 @@ func nameProcesses(processes []mount.Process) string {
 	const shown = 5
 	var names []string
 	for _, p := range processes[:min(len(processes), shown)] {
-		names = append(names, fmt.Sprintf("%.100q (process %d)", p.CommandLine(), p.PID))
+		names = append(names, p.Name())
 	}
 	if more := len(processes) - shown; more > 0 {
 		names = append(names, fmt.Sprintf("and %d more", more))
@@ -96,7 +116,7 @@ func nameProcesses(processes []mount.Process) string {
 
 // firstDifference compares two lists of changes that are sorted by path.
 func firstDifference(a, b []client.Change) (_ workspace.Path, found bool) {
-	for len(a) > 0 && len(b) > 0 && reflect.DeepEqual(a[0], b[0]) {
+	for len(a) > 0 && len(b) > 0 && repair.SameChanges(a[:1], b[:1]) {
 		a, b = a[1:], b[1:]
 	}
 	switch {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/mount"
 )
 
 // A passedExit is how CMD ended, and so how mews does.
@@ -80,9 +81,13 @@ func (a *attempt) runVerify(ctx context.Context, command string) (output string,
 	cmd.Stdout, cmd.ExtraFiles = io.MultiWriter(&end, a.stderr), []*os.File{a.berth.lock}
 	cmd.Stderr = cmd.Stdout
 	a.notef("mews: verifying: %s", command)
+	began := mount.Now()
 	err = cmd.Run()
 	if _, exited := errors.AsType[*exec.ExitError](err); exited || errors.Is(err, exec.ErrWaitDelay) {
 		err = ctx.Err()
+	}
+	if err == nil { // even after a failure, or what a job still writes would not be taken back
+		err = a.awaitVerifyJobs(ctx, began)
 	}
 	return string(end), err == nil && cmd.ProcessState.Success(), err
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os/exec"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/local"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
@@ -25,10 +27,121 @@ func TestAJobThatIsCutOffRefusesTheCommit(t *testing.T) {
 		"one that has the ID of a retry":          {script: ready + "export MEWS_TXN=$(mews retry); " + job + " . h" + begun, code: exitError, says: "--server", then: "test ! -e h"},
 		"but not one that is said to be a server": {flags: "--server perl", script: ready + job + " . h" + begun, says: "taken for a server", then: "test -e h"},
 		"which excuses no other":                  {flags: "--server nginx", script: ready + job + " . h" + begun, code: exitError, then: "test ! -e h"},
-		"nor a daemon, which is named":            {script: ready + "setsid " + job + " . h" + begun, says: `without the tree: "perl -e`, then: "test -e h"},
+		"nor a daemon, which is named":            {script: ready + ": > h; setsid " + job + " . /dev/null" + begun, says: `without the tree: "perl -e`, then: "test -e h"},
+		"unless that has changed the tree":        {script: ready + "setsid " + job + " . h" + begun, code: exitError, says: "--server", then: "test ! -e h"},
+		"or its child has": {
+			script: ready + `setsid sh -c 'cp f h; : > $T/begun; while kill -0 $0; do sleep 0.05; done' $PPID` + begun, code: exitError, says: "--server", then: "test ! -e h",
+		},
+		"and is not said to be a server": {flags: "--server perl", script: ready + "setsid " + job + " . h" + begun, says: "taken for a server", then: "test -e h"},
+		"a watchdog's sleep is no job": {
+			script: ready + `(sleep 20 & : > $T/begun; wait; kill $$)` + begun + "; kill $!; echo 2 > f", then: "holds f 2",
+		},
+		"a daemon's read that moves the snapshot is no change": {
+			flags: "--follow", then: "holds f 2", script: `cat f; echo 2 > f; meanwhile 'echo new > news'
+				setsid sh -c 'while kill -0 $0; do sleep 0.05; done; sleep 0.5; cat news; exec tail --pid $1 -f /dev/null' $$ $PPID > /dev/null 2>&1 &`,
+		},
 		"unless that goes on making changes": {
 			script: `setsid env -i perl -e '1 while mkdir "d/" . ++$i' > /dev/null 2>&1 &`, code: exitError, says: "left running", then: "test ! -e d/1",
 		},
+	})
+}
+
+// pausing makes a file, says so, and then waits for as long as the process in its argument lasts.
+const pausing = `perl -e 'open F, ">h"; close F; open B, ">$ENV{T}/begun"; close B; select undef, undef, undef, 0.05 while kill 0, $ARGV[0]' `
+
+// twoFiles is a job that says when it is between its files.
+const twoFiles = `mkfifo $T/begun; (: > h; : > $T/begun; sleep 0.2; : > i) > /dev/null 2>&1 & cat $T/begun; `
+
+// checkWhole wants both files of twoFiles. Only if the machine kept that job waiting may there be neither.
+func checkWhole(t *testing.T, s *shell, got ran) {
+	t.Helper()
+	if got.code == exitDone {
+		s.must(t, "test -e h; test -e i")
+	} else if s.must(t, "test ! -e h"); !strings.Contains(got.stderr, "may not have finished") {
+		t.Error(got)
+	}
+}
+
+func TestAJobThatAVerificationLeavesLandsWholeOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	cluster := startForRuns(t)
+	const left = "mkfifo $T/begun; " + pausing + "$PPID > /dev/null 2>&1 & cat $T/begun"
+	t.Run("a short one", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		checkWhole(t, s, s.run(t, "echo 2 > f", "--verify", twoFiles))
+	})
+	t.Run("one that pauses", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		if got := s.run(t, "echo 2 > f", "--verify", left); got.code != exitError || !strings.Contains(got.stderr, "--server") || !strings.Contains(got.stderr, "the work is kept") {
+			t.Errorf("want a refusal, got %s", got)
+		}
+		s.must(t, "holds f 1; test ! -e h")
+	})
+	t.Run("one that is said to be a server", func(t *testing.T) {
+		t.Parallel()
+		cluster.newShell(t).must(t, "echo 2 > f", "--verify", left, "--server", "perl")
+	})
+	t.Run("one that has changed nothing", func(t *testing.T) {
+		t.Parallel()
+		cluster.newShell(t).must(t, "echo 2 > f", "--verify", "tail --pid $PPID -f /dev/null > /dev/null 2>&1 &")
+	})
+}
+
+func TestACommitBesideAJobLandsAllOfItOrNothing(t *testing.T) {
+	t.Parallel()
+	cluster := startForRuns(t)
+	const left = "mkfifo $T/begun; " + pausing + "$$ > /dev/null 2>&1 & cat $T/begun; "
+	const busy = `mkfifo $T/begun; perl -e 'mkdir "d/0"; open B, ">$ENV{T}/begun"; close B; select undef, undef, undef, 0.01 while mkdir "d/" . ++$i' & cat $T/begun; `
+	t.Run("a short one", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		checkWhole(t, s, s.run(t, twoFiles+"mews commit"))
+	})
+	t.Run("a busy one in a mount", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		if got := s.inMount(t, busy+"cd /; refused mews commit; kill $!; wait $! || true; mews commit"); !strings.Contains(got.stderr, `"perl -e`) {
+			t.Errorf("want the job named, got %s", got)
+		}
+	})
+	t.Run("but an agent that stays up in a mount is no job", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		s.inMount(t, left+"cd /; mews commit; kill $!")
+		s.must(t, "test -e h")
+	})
+	checkRuns(t, cluster, map[string]runCase{
+		"one that pauses in a run":                 {script: left + "mews commit", code: exitError, says: "--server", then: "test ! -e h"},
+		"but not one that is said to be a server":  {flags: "--server perl", script: left + "mews commit", then: "test -e h"},
+		"nor what has asked, or reads the verdict": {script: `(echo 2 > f; sh -c 'echo 2 > g; mews commit | grep committed'; :); :`, then: "holds f 2; holds g 2"},
+	})
+}
+
+// Nothing tells these jobs from a build's daemon, and from an agent that stays up, whose work must land.
+func TestAQuietJobIsNotTakenForAServer(t *testing.T) {
+	t.Parallel()
+	cluster := startForRuns(t)
+	// The job makes its file only once the process in its argument has gone.
+	const late = `sh -c ': > $T/begun; while kill -0 $0; do sleep 0.05; done; : > i' `
+	expect := func(t *testing.T, s *shell, got ran, bug string) {
+		var breach error
+		if got.code == exitDone && s.run(t, "test -e h && test ! -e i").code == exitDone {
+			breach = errors.New("h has landed without i")
+		}
+		knownbug.Expect(t, bug, breach, "without i")
+	}
+	t.Run("one that has left its session, and has yet to change anything", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		expect(t, s, s.run(t, "mkfifo $T/begun; : > h; setsid "+late+"$PPID > /dev/null 2>&1 & cat $T/begun"), "a-detached-job-is-taken-for-a-daemon")
+	})
+	t.Run("one that pauses in a mount", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		script := "mkfifo $T/begun; (: > h; " + late + "$$) > /dev/null 2>&1 & cat $T/begun; cd /; mews commit; kill $!"
+		expect(t, s, s.start(t, "sh", "-c", prelude+strings.Replace(mounted, "--timeout 3s ", "", 1)+script), "a-commit-falls-between-the-files-of-a-job")
 	})
 }
 

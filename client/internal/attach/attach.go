@@ -129,25 +129,25 @@ const (
 
 const pause, signOfLife = 5 * time.Millisecond, 100 * time.Millisecond
 
-// A Handler carries out a request. For a Hold or a Commit it calls turn, which returns once the caller has finished,
+// A Handler carries out the request of a process. For a Hold or a Commit it calls turn, which returns once the caller has finished,
 // or reports that it has not: it has been silent for so long that the mount cannot wait, and may yet go on.
-type Handler func(r Request, turn func() (finished bool)) error
+type Handler func(r Request, pid int, turn func() (finished bool)) error
 
 // longestTurn is how long a caller may be silent in its turn.
 const longestTurn = 10 * time.Second
 
 // Serve answers each [Place.Ask], until the attachment is closed.
 func (a *Attachment) Serve(handle Handler) {
-	for conn, err := a.listener.Accept(); !errors.Is(err, net.ErrClosed); conn, err = a.listener.Accept() {
+	for conn, err := a.listener.AcceptUnix(); !errors.Is(err, net.ErrClosed); conn, err = a.listener.AcceptUnix() {
 		if err != nil {
 			time.Sleep(100 * time.Millisecond) // out of descriptors, most likely
 			continue
 		}
-		go answer(conn, handle)
+		go answer(conn, peerOf(conn), handle)
 	}
 }
 
-func answer(conn net.Conn, handle Handler) {
+func answer(conn net.Conn, pid int, handle Handler) {
 	defer conn.Close()
 	var request [1]byte
 	if _, err := conn.Read(request[:]); err != nil {
@@ -157,15 +157,21 @@ func answer(conn net.Conn, handle Handler) {
 	}
 	reply := []byte{done}
 	if err := showingLife(conn, func() error {
-		return handle(Request(request[0]), func() bool {
-			_, _ = conn.Write([]byte{done})
+		return handle(Request(request[0]), pid, func() bool {
+			send(conn, done)
 			_, err := next(context.Background(), conn, longestTurn)
 			return !errors.Is(err, os.ErrDeadlineExceeded)
 		})
 	}); err != nil {
 		reply = append([]byte{failed}, err.Error()...)
 	}
-	_, _ = conn.Write(reply)
+	send(conn, reply...)
+}
+
+// send gives up on an end that is stopped, and reads nothing. All goroutines share the deadline, so each write sets a long one.
+func send(conn net.Conn, data ...byte) {
+	_ = conn.SetWriteDeadline(time.Now().Add(longestTurn))
+	_, _ = conn.Write(data)
 }
 
 // showingLife tells the other end that this one is at work, for as long as work takes.
@@ -176,9 +182,7 @@ func showingLife(conn net.Conn, work func() error) error {
 		for tick := time.Tick(signOfLife); ; {
 			select {
 			case <-tick:
-				_ = conn.SetWriteDeadline(time.Now().Add(signOfLife)) // for an end that is stopped, and reads nothing
-				_, _ = conn.Write([]byte{working})
-				_ = conn.SetWriteDeadline(time.Time{})
+				send(conn, working)
 			case <-stop:
 				return
 			}

@@ -17,13 +17,18 @@ import (
 // answer is for any other process that works in the transaction, as for "mews swap" by a program in the mount.
 // It shows all that has been staged elsewhere, and stages all that has been written here. Only before a commit
 // does it stage what is no longer ignored, which would be wrong while an ignore file is being rewritten.
-func (m *Mount) answer(r client.MountRequest, turn func() (finished bool)) error {
+func (m *Mount) answer(r client.MountRequest, pid int, turn func() (finished bool)) error {
 	if r == client.MountRetry {
 		return m.retryOnRequest()
 	} else if m.takeInForeign(); m.Ended() {
 		return nil
 	} else if r == client.MountCommit && m.Supervised {
 		return errors.New(`"mews run" commits by itself when the work is done, so there is no need to`)
+	}
+	if r == client.MountCommit && !m.Txn().Proxy().Sent() {
+		if err := m.awaitJobs(pid); err != nil {
+			return err
+		}
 	}
 	switch err := m.Flush(); {
 	case err != nil && r == client.MountSync && m.Txn().Proxy().Sent():

@@ -16,10 +16,11 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// jobs is what is known of the programs that an agent's calls have started, and that may be halfway through a job.
+// jobs is what is known of the programs that may be halfway through a job. Of an agent's, only those count that its calls have started.
 type jobs struct {
 	mu      sync.Mutex
 	last    process          // that has changed the tree
+	lastAt  time.Time        // and when
 	writers map[process]Tick // those that have, and the programs that started them, with their starts
 	refused []Refusal
 }
@@ -71,15 +72,15 @@ func (m *Mount) noteWriting(thread process) {
 	j := &m.jobs
 	j.mu.Lock()
 	known := j.last == thread
-	j.last = thread
-	if j.mu.Unlock(); known || !m.Agent {
+	j.last, j.lastAt = thread, time.Now()
+	if j.mu.Unlock(); known {
 		return
 	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		found := map[process]Tick{}
-		for p := ProcessOf(int(thread)); m.startedByCall(p); p = p.Parent() {
+		for p := ProcessOf(int(thread)); m.mayBeJob(p) && !j.has(p); p = p.Parent() {
 			found[process(p.PID)] = p.Started
 		}
 		j.mu.Lock()
@@ -98,25 +99,31 @@ func (m *Mount) noteWriting(thread process) {
 	}
 }
 
-// startedByCall is false for a process that has exited, even if nobody has yet waited for it.
-func (m *Mount) startedByCall(p Process) bool {
-	return p.PID != 0 && p.PID != os.Getpid() && p.Exe != "" && m.calls.ofCall(p)
+func (j *jobs) has(p Process) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.writers[process(p.PID)] == p.Started
+}
+
+// mayBeJob is false for a process that has exited, even if nobody has yet waited for it.
+func (m *Mount) mayBeJob(p Process) bool {
+	return p.PID != 0 && p.PID != os.Getpid() && p.Exe != "" && p.Started >= m.began && (!m.Agent || m.calls.ofCall(p))
 }
 
 // isHelper recognises what a harness has started for itself since its first call, such as an MCP server.
 // That is still its descendant, and in its session, whereas each tool call is given another.
 func (m *Mount) isHelper(p Process) bool {
 	ours, _ := unix.Getsid(0)
-	if session, err := unix.Getsid(p.PID); err != nil || session != ours {
+	if session, err := unix.Getsid(p.PID); err != nil || session != ours || !m.Agent {
 		return false
 	}
-	for m.startedByCall(p) {
+	for m.mayBeJob(p) {
 		p = p.Parent()
 	}
 	return p.PID != 0 && p.PID != os.Getpid() && p.Started >= m.began
 }
 
-// Writers returns the programs that calls have left running, and that have changed the tree themselves or through a child. The oldest is first.
+// Writers returns the programs that are still running, and that have changed the tree themselves or through a child. The oldest is first.
 func (m *Mount) Writers() (running []Process) {
 	j := &m.jobs
 	j.mu.Lock()
@@ -137,16 +144,40 @@ func (m *Mount) Writers() (running []Process) {
 	return running
 }
 
+// awaitJobs keeps a commit that a process asks for from falling between two files of a job, such as "cp -r a b &".
+// It lets a short one finish. The programs that have started that process have asked for the commit too.
+func (m *Mount) awaitJobs(committer int) error {
+	asking := map[int]bool{}
+	for p := ProcessOf(committer); m.mayBeJob(p); p = p.Parent() {
+		asking[p.PID] = true
+	}
+	for deadline := time.Now().Add(writerGrace); ; time.Sleep(20 * time.Millisecond) {
+		late := time.Now().After(deadline)
+		m.jobs.mu.Lock()
+		quiet := time.Since(m.jobs.lastAt) > writerGrace
+		m.jobs.mu.Unlock()
+		jobs := slices.DeleteFunc(m.Writers(), func(p Process) bool { return asking[p.PID] || quiet && (m.IsServer == nil || m.IsServer(p)) })
+		switch {
+		case len(jobs) == 0:
+			return nil
+		case late && quiet:
+			return fmt.Errorf("%s has changed the tree, and may not have finished. Wait for it, or if it is a server, name its program with --server", jobs[0].Name())
+		case late:
+			return fmt.Errorf("the tree is still being changed, and %s may not have finished. Wait for it, or stop it", jobs[0].Name())
+		}
+	}
+}
+
 // HasJobs reports whether a program that a call has started is still running, other than the harness's hook.
 func (m *Mount) HasJobs() bool {
 	return m.Agent && (len(m.Writers()) > 0 || slices.ContainsFunc(m.LeftRunning(m.dir), func(p Process) bool {
-		return m.startedByCall(p) && !m.isHelper(p) && !strings.Contains(strings.ReplaceAll(p.CommandLine(), "'", ""), " hook "+m.dir+" ")
+		return m.mayBeJob(p) && !m.isHelper(p) && !strings.Contains(strings.ReplaceAll(p.CommandLine(), "'", ""), " hook "+m.dir+" ")
 	}))
 }
 
 // Watchers returns the programs that calls have left running, and that use inotify on the tree. A retry sends them no event.
 func (m *Mount) Watchers() []Process {
-	return slices.DeleteFunc(m.LeftRunning(m.dir), func(p Process) bool { return !m.startedByCall(p) || !m.watchedBy(process(p.PID)) })
+	return slices.DeleteFunc(m.LeftRunning(m.dir), func(p Process) bool { return !m.mayBeJob(p) || !m.watchedBy(process(p.PID)) })
 }
 
 func (m *Mount) watchedBy(p process) bool {

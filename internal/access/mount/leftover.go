@@ -102,6 +102,9 @@ func (p Process) CommandLine() string {
 	return strings.Join(append([]string{path.Base(p.Args[0])}, p.Args[1:]...), " ")
 }
 
+// Name is p for a message.
+func (p Process) Name() string { return fmt.Sprintf("%.100q (process %d)", p.CommandLine(), p.PID) }
+
 // A Period is the ticks from one to another. The zero value has none.
 type Period struct{ From, To Tick }
 

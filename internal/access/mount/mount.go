@@ -69,6 +69,8 @@ type Options struct {
 	Supervised bool
 	// Exclusive refuses changes to the tree by the programs of any other run.
 	Exclusive bool
+	// IsServer, if set, reports whether a program that has changed the tree may be cut off by a commit. If not, any may that is quiet.
+	IsServer func(Process) bool
 	// Killed is when a run that was killed at this mount point may have started its programs.
 	Killed Period
 	// Agent says that the programs which start before the first tool call are an agent's harness.

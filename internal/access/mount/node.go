@@ -237,6 +237,8 @@ func (n *node) Setattr(ctx context.Context, _ fs.FileHandle, in *fuse.SetAttrIn,
 	defer n.lock()()
 	if fenced != nil && n.tracked() {
 		return n.errno(fenced)
+	} else if in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_MODE) != 0 && n.tracked() {
+		n.m.noteWriter(ctx)
 	}
 	n.touch()
 	err := n.rely()

@@ -174,7 +174,7 @@ func (t *Task) check(ctx context.Context) error {
 // isVerified reports whether just this work has passed. What the command read is relied on, and a change of that brings another transaction.
 func (t *Task) isVerified() bool {
 	tx := t.mount.Txn()
-	return t.verifiedIn == tx.ID() && sameChanges(t.verified, tx.Changes())
+	return t.verifiedIn == tx.ID() && SameChanges(t.verified, tx.Changes())
 }
 
 func inConflict(tx *client.Txn) bool { return len(tx.Ungiven()) > 0 || setsAside(tx) }

@@ -121,7 +121,7 @@ func (t *Task) awaitPrograms(ctx context.Context) error {
 	name := func(p mount.Process) string {
 		return fmt.Sprintf("process %d (%.200q)", p.PID, p.CommandLine())
 	}
-	if len(writers) > 0 && !sameChanges(before, tx.Changes()) {
+	if len(writers) > 0 && !SameChanges(before, tx.Changes()) {
 		return fmt.Errorf("%s was still changing the tree", name(writers[0]))
 	}
 	u := &t.unheard
@@ -149,8 +149,8 @@ func (t *Task) warnOfWatchers() {
 	}
 }
 
-// sameChanges compares what one transaction had staged at two moments, between which its snapshot may have advanced.
-func sameChanges(before, after []client.Change) bool {
+// SameChanges compares what one transaction had staged at two moments, between which its snapshot may have advanced.
+func SameChanges(before, after []client.Change) bool {
 	return slices.EqualFunc(before, after, func(a, b client.Change) bool {
 		a.Since, a.Base = b.Since, b.Base
 		return reflect.DeepEqual(a, b)

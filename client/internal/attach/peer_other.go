@@ -1,0 +1,7 @@
+//go:build !linux
+
+package attach
+
+import "net"
+
+func peerOf(*net.UnixConn) (pid int) { return 0 }
