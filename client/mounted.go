@@ -31,6 +31,9 @@ func (x Proxy) Attach() (*Attachment, error) {
 	if t.journal == nil {
 		return nil, workspace.Errorf(workspace.Invalid, "only a transaction that is kept on disk can be mounted; begin it with BeginIn")
 	}
+	if _, err := t.checkOlderMount(); err != nil {
+		return nil, err
+	}
 	a, err := t.mountPlace().Claim()
 	if err != nil {
 		return nil, err
@@ -57,6 +60,10 @@ func (t *Txn) withMount(r attach.Request, fn func(*Txn) error) error {
 	place := t.mountPlace()
 	return place.Ask(t.ctx, t.client.timeout, r, func(mounted bool) error {
 		if !mounted {
+			// An older mount finds what is staged by itself, and only a commit needs its word.
+			if running, err := t.checkOlderMount(); err != nil && (!running || r == attach.Commit) && !t.Ended() {
+				return err
+			}
 			if err := t.locked(func() error {
 				if len(t.draft.Writing) == 0 {
 					return nil
@@ -74,6 +81,12 @@ func (t *Txn) withMount(r attach.Request, fn func(*Txn) error) error {
 		turn.inTurn = true
 		return fn(&turn)
 	})
+}
+
+const killedWhileOpen = "it may be half written: the mount was killed while it was open"
+
+func (t *Txn) checkOlderMount() (running bool, _ error) {
+	return t.mountPlace().CheckOlder(func(name string) error { return t.Proxy().Taint(name, errors.New(killedWhileOpen)) })
 }
 
 // tiredOfWaiting is for the journal's lock. A mount never is, and anyone allows for a slow disk.
@@ -128,7 +141,7 @@ func (t *Txn) taintAbandoned() error {
 	}
 	e := t.draft.EndWriting()
 	for number, p := range t.draft.Writing {
-		cause := "it may be half written: the mount was killed while it was open"
+		cause := killedWhileOpen
 		if number == NewRules {
 			cause = "the mount was killed before it had applied the ignore rules that changed here, so files may be missing from the work, or in it against them"
 		}

@@ -80,6 +80,22 @@ func TestTheJournalAloneTellsOfAHalfWrittenFile(t *testing.T) {
 	}
 }
 
+func TestAMountOfAnOlderVersionIsHeeded(t *testing.T) {
+	t.Parallel()
+	cluster := startForRuns(t)
+	const older = "export MEWS_TXN=$(mews begin); echo 2 | mews put $D/f; old=$MEWS_HOME/writing/$MEWS_TXN; mkdir -p $old; "
+	const killed, accept = "printf $D/f > $old/1; ", "refused mews commit; mews drop $D/f; mews commit"
+	for name, c := range map[string]struct{ script, says string }{
+		"that is running":            {"refused flock $old mews commit; refused flock $old timeout 60 mews mount m; flock $old mews cat $D/f; mews commit", "older version"},
+		"that was killed":            {killed + accept, "half written"},
+		"that was killed, and retry": {killed + "MEWS_TXN=$(mews retry); " + accept, "half written"},
+	} {
+		if got := cluster.newShell(t).start(t, "sh", "-c", prelude+older+c.script); got.code != exitDone || !strings.Contains(got.stderr, c.says) {
+			t.Errorf("%s: %s", name, got)
+		}
+	}
+}
+
 func TestKeptWorkIsOnDisk(t *testing.T) {
 	t.Parallel()
 	s := startForRuns(t).newShell(t)

@@ -3,7 +3,7 @@
 - **Class:** lost data
 - **Status:** fixed
 - **Test:** `TestACommitFromOutsideLandsOnlyWholeFiles` in `cmd/mews`
-- **Format or protocol:** A mount's socket is now in `$MEWS_HOME/mounted`, and its requests have changed. End a running mount before replacing `mews`: a new command does not see an old mount.
+- **Format or protocol:** A mount's socket is now in `$MEWS_HOME/mounted`, and its requests have changed. End a running mount before replacing `mews`: a new `mews commit` refuses beside an old mount, and no other new command waits for it.
 
 **How it showed.** A job in `mews mount` wrote one file after another. `mews commit` beside it exited with 0, and the last file landed empty.
 

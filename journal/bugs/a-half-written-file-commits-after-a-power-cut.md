@@ -3,7 +3,7 @@
 - **Class:** lost data
 - **Status:** fixed
 - **Test:** `TestTheJournalAloneTellsOfAHalfWrittenFile` in `cmd/mews`
-- **Format or protocol:** An edit in a transaction's journal has a new field, `writing`, and `$MEWS_HOME/writing` is no longer used. Finish a transaction whose mount was killed with the version that mounted it.
+- **Format or protocol:** An edit in a transaction's journal has a new field, `writing`, and `$MEWS_HOME/writing` is only read, for what an older version left there.
 
 **How it showed.** `slow >data` was running, some other file was synced, and the power failed. `mews commit` landed an empty `data`.
 
