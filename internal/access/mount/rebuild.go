@@ -115,7 +115,7 @@ func (m *Mount) absent(p workspace.Path) (bool, error) {
 func (r *rebuild) withholds(dir *node, name string, sources []workspace.Path) bool {
 	for _, p := range sources {
 		if r != nil && r.gone[p] {
-			dir.m.Warn(fmt.Errorf("verifying without %s, which was made from %s, since that has gone", dir.path().Join(name), p))
+			dir.m.Warn(fmt.Errorf("verifying without %s, which was made from %s, since that has gone; if it is still wanted, write it again", dir.path().Join(name), p))
 			return true
 		}
 	}
