@@ -93,7 +93,7 @@ func TestACommitBesideAJobLandsAllOfItOrNothing(t *testing.T) {
 	t.Parallel()
 	cluster := startForRuns(t)
 	const left = "mkfifo $T/begun; " + pausing + "$$ > /dev/null 2>&1 & cat $T/begun; "
-	const busy = `mkfifo $T/begun; perl -e 'mkdir "d/0"; open B, ">$ENV{T}/begun"; close B; select undef, undef, undef, 0.01 while mkdir "d/" . ++$i' & cat $T/begun; `
+	const busy = `mkfifo $T/begun; perl -e 'mkdir "d/0"; open B, ">$ENV{T}/begun"; close B; select undef, undef, undef, 0.01 while mkdir "d/0/" . ++$i' & cat $T/begun; `
 	t.Run("a short one", func(t *testing.T) {
 		t.Parallel()
 		s := cluster.newShell(t)

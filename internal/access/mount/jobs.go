@@ -148,7 +148,7 @@ func (m *Mount) Writers() (running []Process) {
 // It lets a short one finish. The programs that have started that process have asked for the commit too.
 func (m *Mount) awaitJobs(committer int) error {
 	asking := map[int]bool{}
-	for p := ProcessOf(committer); m.mayBeJob(p); p = p.Parent() {
+	for p := ProcessOf(committer); p.PID != 0 && p.Started >= m.began; p = p.Parent() {
 		asking[p.PID] = true
 	}
 	for deadline := time.Now().Add(writerGrace); ; time.Sleep(20 * time.Millisecond) {
