@@ -116,7 +116,17 @@ func (w wire) call(t *testing.T, m protoreflect.MethodDescriptor, request string
 		"/"+string(m.Parent().FullName())+"/"+string(m.Name()))
 	if err == nil {
 		if err = stream.SendMsg(in); err == nil || errors.Is(err, io.EOF) {
+			_ = stream.CloseSend()
 			err = stream.RecvMsg(out)
+		}
+	}
+	// Listen sends its beats while a request waits to be checked, so only its end says whether that was allowed.
+	if m.Name() == "Listen" {
+		for err == nil {
+			err = stream.RecvMsg(out)
+		}
+		if errors.Is(err, io.EOF) {
+			err = nil
 		}
 	}
 	return out, api.FromStatus(err)
