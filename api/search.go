@@ -99,12 +99,15 @@ func (q *Query) Compile() (_ *Matcher, err error) {
 
 func (m *Matcher) compileLine(pattern string) error {
 	const mostSteps = 2 * workspace.MaxPatternBytes // for each byte that is searched
-	const mostRanges = 128 << 10
+	const mostRanges, mostParseWork = 128 << 10, 1 << 20
 	if m.Fixed {
 		pattern = regexp.QuoteMeta(pattern)
 	}
 	if m.IgnoreCase {
 		pattern = "(?i)" + pattern
+	}
+	if !m.Fixed && parseWork(pattern) > mostParseWork {
+		return workspace.Errorf(workspace.TooLarge, "the pattern's classes are over the limit of %d characters to spell out; use fewer such as \\pL, and narrower ranges if case is ignored", mostParseWork)
 	}
 	parsed, err := syntax.Parse(pattern, syntax.Perl)
 	if err == nil && steps(parsed) > mostSteps {
@@ -142,6 +145,33 @@ func (m *Matcher) compileLean(pattern string, parsed *syntax.Regexp) (*regexp.Re
 	}
 	m.weight += bytesPerStep*steps(parsed) + bytesPerRange*(ranges(parsed)+inTables)
 	return regexp.Compile(pattern)
+}
+
+var patternChars = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?s)\\x\{([[:xdigit:]]+)\}|\\?(.)`) })
+
+// parseWork is at least about how many characters the parser will visit in the classes of a pattern. To ignore case it goes
+// through each range one character at a time, which can take seconds and cannot be interrupted. So this goes by the text alone.
+func parseWork(pattern string) (work int) {
+	const perNamedClass, lastWithCase = 4 << 10, 0x1e943
+	work = perNamedClass * (strings.Count(pattern, `\p`) + strings.Count(pattern, `\P`))
+	first, last := strings.IndexByte(pattern, '['), strings.LastIndexByte(pattern, ']')
+	if first < 0 || last < first || !strings.Contains(pattern, "(?") {
+		return work
+	}
+	chars := patternChars().FindAllStringSubmatch(pattern[first:last], -1)
+	value := func(char []string) int {
+		if n, err := strconv.ParseUint(char[1], 16, 31); err == nil {
+			return int(n)
+		}
+		r, _ := utf8.DecodeRuneInString(char[2])
+		return int(r)
+	}
+	for i := 1; i+1 < len(chars); i++ {
+		if chars[i][0] == "-" {
+			work += max(min(value(chars[i+1]), lastWithCase)-value(chars[i-1]), 0)
+		}
+	}
+	return work
 }
 
 // ranges counts those in the classes of re. Repeats share them.
