@@ -2,6 +2,7 @@ package guard_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/node"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -119,4 +121,20 @@ func TestTokensLastAsAskedThoughTheClusterWasFoundedInTheFuture(t *testing.T) {
 			t.Fatalf("a token for a second got %v after a minute", err)
 		}
 	}
+}
+
+func TestANodeThatMissedARevocationRefusesEvenATokenJustMade(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{})
+	token := must(r.Authority.Issue(founder, time.Now(), time.Hour, 0))(t)
+	r.Stop(2)
+	must(0, r.Client(0).RevokeToken(t.Context(), token))(t)
+	r.Stop(0)
+	r.Stop(1)
+	r.Restart(2)
+	var breach error
+	if enlist, _ := r.administer(2, token); enlist == nil {
+		breach = errors.New("the revoked token was given the key")
+	}
+	knownbug.Expect(t, "a-cut-off-node-honours-a-new-token-that-was-revoked", breach, "given the key")
 }
