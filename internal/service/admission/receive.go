@@ -26,8 +26,8 @@ const (
 	// A request that takes more than largeFrom once decoded waits for its turn at largeBytes. The largest run alone.
 	largeFrom, largeBytes = 48 << 20, 256 << 20
 	longestTurn           = 5 * time.Minute
-	// Once it has had its turn for this long, and for so much more for each element, it is cut off if another identity needs the room.
-	fairTurn, fairTurnPerElement = 15 * time.Second, 100 * time.Microsecond
+	// Once it has had its turn for this long, and for so much more for each element and MiB, it is cut off if another identity needs the room.
+	fairTurn, fairTurnPerElement, fairTurnPerMiB = 15 * time.Second, 100 * time.Microsecond, 500 * time.Millisecond
 
 	// From this size, a request waits for its identity's share of CPU before it is read, and the time to decode it is measured.
 	heavyFrom = 64 << 10
@@ -120,7 +120,7 @@ func (h *Hold) Receive(r Request) error {
 		}
 	}
 	if size > uploadFrom || 2*size+elements*elementBytes > largeFrom {
-		h.limitTurn(fairTurn + time.Duration(elements)*fairTurnPerElement)
+		h.limitTurn(fairTurn + time.Duration(elements)*fairTurnPerElement + time.Duration(size>>20)*fairTurnPerMiB)
 	}
 	return h.inParts(r, body, r.Decode)
 }

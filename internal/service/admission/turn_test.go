@@ -56,3 +56,23 @@ func TestAGateThatWasFilledOnAQuietNodeStillLetsOthersIn(t *testing.T) {
 		}
 	})
 }
+
+func TestTheTurnOfARequestGrowsWithItsBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		first, second := r.arrive("alice"), r.arrive("bob")
+		defer second.Close()
+		if err := first.Receive(zeros(first, 200<<20, 200<<20, 0)); err != nil {
+			t.Fatal(err)
+		}
+		time.AfterFunc(time.Minute, func() { // about as long as it takes to store at a busy node's share of CPU
+			if first.ctx.Err() != nil {
+				t.Error("it was cut off")
+			}
+			first.Close()
+		})
+		if err := second.Receive(zeros(second, 12<<20, 12<<20, 0)); err != nil {
+			t.Error(err)
+		}
+	})
+}
