@@ -276,7 +276,7 @@ func (n *Node) wire() {
 		Aside: n.space.Aside, AdmitSnapshot: n.space.AdmitSnapshot, Damaged: n.noteDamage,
 		FetchMaps: func(ctx context.Context) error { return n.membership.AskEveryone(ctx) }, AlwaysAsk: c.AlwaysAskPeers, Record: n.record,
 	})
-	routes := &router.Router{Directory: n.directory, Silent: n.silent}
+	routes := &router.Router{Directory: n.directory, Silent: n.silent, Log: c.Log}
 	clock := oracle.NewClock(n.ctx, routes)
 	n.replicas = replica.NewServer(n.ctx, n.host, routes, n.space, clock, c.World.Wall)
 	routes.Local = n.replicas

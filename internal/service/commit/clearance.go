@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-works/mews/internal/service/shield"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -30,7 +31,8 @@ func (c *clearance) await() (granted bool, _ error) {
 func (j *job) seekClearance(ctx context.Context) *clearance {
 	var asking errgroup.Group
 	known := j.Clock.Known()
-	asking.Go(func() error { return j.yield(ctx, j.Txn, j.plan, known) })
+	ask := func(question func() error) { asking.Go(func() error { return shield.Run(j.Router.Log, question) }) }
+	ask(func() error { return j.yield(ctx, j.Txn, j.plan, known) })
 	var hashes [][]byte
 	for _, w := range j.writes {
 		for _, chunk := range w.content.GetChunks() {
@@ -39,7 +41,7 @@ func (j *job) seekClearance(ctx context.Context) *clearance {
 	}
 	if len(hashes) > 0 {
 		j.touched = j.Clock.Known()
-		asking.Go(func() error { return j.touch(ctx, hashes) })
+		ask(func() error { return j.touch(ctx, hashes) })
 	}
 	c := &clearance{done: make(chan struct{})}
 	go func() {

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/shield"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -56,7 +57,7 @@ func (r *Relay) Listen(stream api.Mews_ListenServer, c Client) error {
 		end(workspace.Errorf(workspace.Unavailable, "the stream was silent; send an empty request every %v", api.ListenBeat))
 	})
 	defer silence.Stop()
-	go func() { end(s.receive(stream, silence)) }()
+	go func() { end(shield.Run(r.router.Log, func() error { return s.receive(stream, silence) })) }()
 	for beat := time.NewTicker(api.ListenBeat); ; {
 		select {
 		case <-s.wake:

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -26,7 +28,7 @@ const snapshot = 100
 var listening = workspace.NewTxnID(snapshot)
 
 func newBench(t *testing.T) *bench {
-	r := NewRelay(t.Context(), nil)
+	r := NewRelay(t.Context(), &router.Router{Log: slog.New(slog.DiscardHandler)})
 	r.calling = true // so that it starts no calls of its own
 	return &bench{t, r.newSession(t.Context(), anyone("ann")), NewHub()}
 }
@@ -325,5 +327,15 @@ func TestAReleaseLastsWhileTheHolderListens(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAPanicOverAnInterestEndsOnlyItsStream(t *testing.T) {
+	b := newBench(t)
+	stream, in := quietStream{ctx: t.Context(), requests: make(chan *api.ListenRequest, 1)}, reservesF()
+	in.Txn = listening.String()
+	stream.requests <- &api.ListenRequest{Interests: []*api.Interest{in}}
+	if err := b.Listen(stream, Client{MayRead: func(workspace.Path) bool { panic("a bug") }}); !errors.Is(err, workspace.Internal) {
+		t.Errorf("it ended with %v", err)
 	}
 }

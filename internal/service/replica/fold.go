@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/service/shield"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/mvcc"
 	"github.com/kestrel-works/mews/internal/state/shard"
@@ -136,7 +137,11 @@ func (s *Server) keepFolding(r replica, k keys.Key, b *backlog) {
 	const failuresBeforeWarning, slowest = 10, 10
 	defer s.folding.CompareAndDelete(k, b)
 	for idle, failures := 0, 0; s.open.TryRLock(); idle++ {
-		folded, more, err := s.foldBacklog(r, k, b)
+		var folded, more bool
+		err := shield.Run(s.log, func() (err error) {
+			folded, more, err = s.foldBacklog(r, k, b)
+			return err
+		})
 		current, gone := s.owner(k.Only())
 		s.open.RUnlock()
 		if gone != nil || current.machine != r.machine || b.closeIfLight(!more && err == nil, err != nil) {

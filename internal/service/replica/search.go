@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/shield"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/mvcc"
 	"github.com/kestrel-works/mews/internal/state/shard"
@@ -78,7 +79,7 @@ func (s *Server) searchPage(ctx context.Context, reader *mvcc.Reader, m *api.Mat
 				defer cancel()
 				ctx, done := s.CPU.Pace(ctx)
 				defer done()
-				return match(ctx, file)
+				return shield.Run(s.log, func() error { return match(ctx, file) })
 			})
 			return fetching.Err() == nil, nil
 		}

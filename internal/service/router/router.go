@@ -6,6 +6,7 @@ package router
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/directory"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/shield"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
@@ -29,6 +31,8 @@ type Router struct {
 	Local peerpb.ShardsServer
 	// Silent, if set, knows of nodes that are dead. Without it, each shard that one of them led would cost a hedge to find that out.
 	Silent func(statepb.NodeID) bool
+	// Log is told of the panics in the goroutines that work for a call.
+	Log *slog.Logger
 
 	shunned shunned
 	reads   latency
@@ -117,7 +121,7 @@ func scatter[T any](ctx context.Context, r *Router, within keys.Span, items []T,
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallel)
 	for span := range dealt {
-		group.Go(func() error { return one(ctx, span) })
+		group.Go(func() error { return shield.Run(r.Log, func() error { return one(ctx, span) }) })
 	}
 	return group.Wait()
 }

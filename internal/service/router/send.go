@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/directory"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/service/shield"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
@@ -224,15 +225,19 @@ func (c *call) deliver(ctx context.Context, node statepb.NodeID, route *director
 	return c.invoke(ctx, node, c.request)
 }
 
-func (c *call) invoke(ctx context.Context, node statepb.NodeID, request *peerpb.Request) (*peerpb.Response, error) {
+func (c *call) invoke(ctx context.Context, node statepb.NodeID, request *peerpb.Request) (response *peerpb.Response, err error) {
 	if node == c.self {
-		return c.Local.Call(ctx, request)
+		err = shield.Run(c.Log, func() (err error) {
+			response, err = c.Local.Call(ctx, request)
+			return err
+		})
+		return response, err
 	}
 	conn, err := c.Directory.Dial(node, directory.Calls)
 	if err != nil {
 		return nil, err
 	}
-	response, err := peerpb.NewShardsClient(conn).Call(ctx, request)
+	response, err = peerpb.NewShardsClient(conn).Call(ctx, request)
 	return response, api.FromStatus(err)
 }
 

@@ -2,15 +2,21 @@ package router
 
 import (
 	"context"
+	"errors"
+	"log/slog"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-works/mews/internal/service/directory"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 func blankDirectory(t *testing.T) *directory.Directory {
@@ -80,4 +86,35 @@ func TestAChunkIsSentOnlyToALeader(t *testing.T) {
 			t.Errorf("%s got %+v, want %+v; answered: %v", name, *replica, tt.want, c.answered)
 		}
 	}
+}
+
+type buggy struct{}
+
+func (buggy) Call(context.Context, *peerpb.Request) (*peerpb.Response, error) { panic("in a replica") }
+
+func TestAPanicWhileWorkingForACallEndsOnlyThatCall(t *testing.T) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Comparer: keys.Comparer})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	halves, m := []keys.Span{{Start: "a", End: "m"}, {Start: "m", End: "z"}}, &statepb.Map{Version: 1, Members: []*statepb.Member{{Id: 1}}}
+	for i, span := range halves {
+		m.Shards = append(m.Shards, &statepb.Descriptor{Id: uint64(i + 1), Span: statepb.FromSpan(span), Generation: 1, Voters: []uint64{statepb.NewReplicaID(1)}})
+	}
+	known, err := directory.Open(db, nil)
+	if err = errors.Join(err, known.Become(&peerpb.Identity{Cluster: 1, Node: 1, Map: m}, db.NewBatch())); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		r := &Router{Directory: known, Local: buggy{}, Log: slog.New(slog.DiscardHandler)}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*hedgeCommand)
+		defer cancel()
+		if err := r.Each(ctx, keys.Span{Start: "a", End: "z"}, func(context.Context, keys.Span) error { panic("in a part") }); !errors.Is(err, workspace.Internal) {
+			t.Errorf("a scattered call got %v", err)
+		}
+		if _, err := r.Send(ctx, halves[0], new(peerpb.Request)); err == nil || !strings.Contains(err.Error(), "in a replica") {
+			t.Errorf("a hedged call got %v", err)
+		}
+	})
 }
