@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -14,7 +15,9 @@ import (
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/node"
 	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/shard"
 	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -124,4 +127,90 @@ func TestFoldsAreChargedToWhoeverPatches(t *testing.T) {
 		must(t, err)
 	}
 	t.Error("folds of many times the quota were not charged")
+}
+
+func TestOutcomesFromBeforeADiskFilledKeepNobodyFromDeleting(t *testing.T) {
+	c, disks := onSmallDisks(t, nodetest.Options{Nodes: 1})
+	cl := c.Client()
+	must(t, writeFile(t, cl, "doomed"))
+	for range 120 {
+		_, err := commitNothing(t, cl, strings.Repeat("m", shard.ShortMessageBytes))
+		must(t, err)
+	}
+	disks[0].free.Store(1 << 20)
+	awaitStatus(t, cl, "the disk is full", advises("is full"))
+	must(t, cl.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error { return tx.Remove("doomed") }))
+}
+
+func TestAnIdentityWhoseCommitsAreRefusedStillLearnsOutcomes(t *testing.T) {
+	c, disks := onSmallDisks(t, nodetest.Options{Nodes: 1})
+	cl := c.Client()
+	disks[0].free.Store(1 << 20)
+	awaitStatus(t, cl, "the disk is full", advises("is full"))
+	var id workspace.TxnID
+	var err error
+	for i := 0; err == nil && i < 600; i++ {
+		id, err = commitNothing(t, cl, strings.Repeat("m", shard.ShortMessageBytes))
+	}
+	if !errors.Is(err, workspace.NoSpace) {
+		t.Fatalf("the last of many commits got %v", err)
+	}
+	if outcome, err := cl.Outcome(t.Context(), id); err != nil || outcome.Committed {
+		t.Fatalf("its outcome is %+v, %v", outcome, err)
+	}
+	for i := 0; err == nil || i == 0; i++ {
+		if _, err = cl.Outcome(t.Context(), workspace.NewTxnID(id.Birth())); i == 3000 {
+			t.Fatal("there is no limit to the outcomes that it can store by asking")
+		}
+	}
+	if !errors.Is(err, workspace.NoSpace) {
+		t.Errorf("the last of many questions got %v", err)
+	}
+}
+
+func TestALongMessageThatAnEarlierVersionStoredIsDropped(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: 1000}})
+	cl, store := c.Client(), c.Node(0).Store().(*pebble.DB)
+	tx, err := cl.Begin(t.Context())
+	must(t, err)
+	decided := map[workspace.TxnID]workspace.Timestamp{}
+	for i := range 300 { // more than a page
+		id, at := workspace.NewTxnID(tx.Snapshot()), tx.Snapshot()+workspace.Timestamp(i)
+		record := &statepb.Outcome{State: api.Outcome_COMMITTED, Decision: &statepb.Decide{At: uint64(at), Message: longestMessage}}
+		must(t, store.Set(keys.Record(keys.Outcome(id)), statepb.Encode(record), pebble.NoSync))
+		decided[id] = at
+	}
+	must(t, store.Flush())
+	c.Restart(0)
+	eventually(t, "the messages are dropped", func() bool { return outcomeBytes(t, c.Node(0)) < len(longestMessage) })
+	for id, at := range decided {
+		if outcome, err := cl.Outcome(t.Context(), id); err != nil || !outcome.Committed || outcome.At != at {
+			t.Fatalf("what committed at %v is now %+v, %v", at, outcome, err)
+		}
+	}
+}
+
+func TestTheOutcomesOfARevokedTokenGiveTheirSpaceBack(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Secure: true, Settings: &api.Settings{RetentionMs: 2000}})
+	admin := c.Client()
+	var err error
+	c.Token, err = c.Authority.Issue(&api.Grant{Identity: "metrics"}, time.Now(), time.Hour, 0)
+	must(t, err)
+	flood := c.Client()
+	tx, err := flood.Begin(t.Context())
+	must(t, err)
+	_, err = tx.Outcome()
+	must(t, err)
+	stored := outcomeBytes(t, c.Node(0))
+	must(t, admin.RevokeToken(t.Context(), "metrics"))
+
+	// Once a later message has gone, a sweep has passed over that outcome.
+	eventually(t, "a commit lands", func() bool { _, err = commitNothing(t, admin, longestMessage); return err == nil })
+	eventually(t, "its message is swept", func() bool { return outcomeBytes(t, c.Node(0)) < len(longestMessage) })
+	if found, _ := statepb.Load(c.Node(0).Store(), keys.Record(keys.Outcome(tx.ID())), new(statepb.Outcome)); found {
+		err = fmt.Errorf("its record of %d bytes is still stored", stored)
+	}
+	knownbug.Expect(t, "outcomes-keep-their-space-after-a-revocation", err, "still stored")
 }

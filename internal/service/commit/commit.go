@@ -91,7 +91,7 @@ func (c *Coordinator) Commit(ctx context.Context, t *Txn) (workspace.Outcome, Pa
 
 // Outcome settles a transaction: if it has not been decided, it is now aborted.
 func (c *Coordinator) Outcome(ctx context.Context, id workspace.TxnID) (workspace.Outcome, error) {
-	if refusal := c.Router.RoomForOutcome(ctx, id, 0); refusal != nil {
+	if refusal := c.Router.RoomToSettle(ctx, id); refusal != nil {
 		record, err := c.refuseUnlessDecided(ctx, id, refusal)
 		if err != nil {
 			return workspace.Outcome{}, err

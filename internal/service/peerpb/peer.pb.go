@@ -53,6 +53,7 @@ type Request struct {
 	//	*Request_Split
 	//	*Request_Move
 	//	*Request_RoomForOutcome
+	//	*Request_RoomToSettle
 	//	*Request_Exchange
 	//	*Request_Yield
 	//	*Request_Loss
@@ -266,6 +267,15 @@ func (x *Request) GetRoomForOutcome() uint32 {
 	return 0
 }
 
+func (x *Request) GetRoomToSettle() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Request_RoomToSettle); ok {
+			return x.RoomToSettle
+		}
+	}
+	return false
+}
+
 func (x *Request) GetExchange() *Exchange {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Exchange); ok {
@@ -405,6 +415,11 @@ type Request_RoomForOutcome struct {
 	RoomForOutcome uint32 `protobuf:"varint,72,opt,name=room_for_outcome,json=roomForOutcome,proto3,oneof"`
 }
 
+type Request_RoomToSettle struct {
+	// Asks if it may store the record that aborts a transaction.
+	RoomToSettle bool `protobuf:"varint,79,opt,name=room_to_settle,json=roomToSettle,proto3,oneof"`
+}
+
 type Request_Exchange struct {
 	// These are for the hub, beside the leader of the first outcomes.
 	Exchange *Exchange `protobuf:"bytes,13,opt,name=exchange,proto3,oneof"`
@@ -469,6 +484,8 @@ func (*Request_Split) isRequest_Op() {}
 func (*Request_Move) isRequest_Op() {}
 
 func (*Request_RoomForOutcome) isRequest_Op() {}
+
+func (*Request_RoomToSettle) isRequest_Op() {}
 
 func (*Request_Exchange) isRequest_Op() {}
 
@@ -2681,7 +2698,7 @@ var File_internal_service_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\xea\b\n" +
+	"\"internal/service/peerpb/peer.proto\x12\tmews.peer\x1a\x0fapi/admin.proto\x1a\x0eapi/mews.proto\x1a\x0fapi/pulse.proto\x1a\"internal/state/statepb/state.proto\"\x92\t\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\x18\n" +
@@ -2704,7 +2721,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x05split\x18\n" +
 	" \x01(\v2\x10.mews.peer.SplitH\x00R\x05split\x12%\n" +
 	"\x04move\x18\v \x01(\v2\x0f.mews.peer.MoveH\x00R\x04move\x12*\n" +
-	"\x10room_for_outcome\x18H \x01(\rH\x00R\x0eroomForOutcome\x121\n" +
+	"\x10room_for_outcome\x18H \x01(\rH\x00R\x0eroomForOutcome\x12&\n" +
+	"\x0eroom_to_settle\x18O \x01(\bH\x00R\froomToSettle\x121\n" +
 	"\bexchange\x18\r \x01(\v2\x13.mews.peer.ExchangeH\x00R\bexchange\x12(\n" +
 	"\x05yield\x18\x0e \x01(\v2\x10.mews.peer.YieldH\x00R\x05yield\x12%\n" +
 	"\x04loss\x18\x0f \x01(\v2\x0f.mews.peer.LossH\x00R\x04loss\x12'\n" +
@@ -3087,6 +3105,7 @@ func file_internal_service_peerpb_peer_proto_init() {
 		(*Request_Split)(nil),
 		(*Request_Move)(nil),
 		(*Request_RoomForOutcome)(nil),
+		(*Request_RoomToSettle)(nil),
 		(*Request_Exchange)(nil),
 		(*Request_Yield)(nil),
 		(*Request_Loss)(nil),

@@ -20,7 +20,9 @@ func (s *Server) Groom(ctx context.Context) {
 	defer chores.Wait()
 	retention := s.router.Directory.Retention()
 	chores.Go(func() { s.every(ctx, time.Second, s.measure) })
-	chores.Go(func() { s.every(ctx, min(max(retention/32, 250*time.Millisecond), 10*time.Second), s.collectAndNote) })
+	pause := min(max(retention/32, 250*time.Millisecond), 10*time.Second)
+	chores.Go(func() { s.every(ctx, pause, s.collectAndNote) })
+	chores.Go(func() { s.every(ctx, pause, s.shortenRecords) })
 	chores.Go(func() { s.every(ctx, 2*time.Second, s.compact) })
 	chores.Go(func() { s.reclaim(ctx) })
 	chores.Go(func() { s.watchBacklog(ctx) })
@@ -104,6 +106,40 @@ func (s *Server) collect(ctx context.Context, r replica) error {
 		result, err = r.propose(ctx, &statepb.Command{Span: statepb.FromSpan(span), Op: &statepb.Command_Collect{Collect: &statepb.Collect{Floor: uint64(floor)}}})
 		more = result.GetMore()
 	}
+}
+
+// A recordScan is how far a replica has got in looking for long outcome records. One chore alone uses it.
+type recordScan struct {
+	next        keys.Key
+	again, done bool
+}
+
+// shortenRecords drops the long messages that earlier versions kept in outcome records, and so for weeks, once the log
+// no longer shows them. No new ones come, so one pass that leaves none is enough. It takes a page that has none at a time.
+func (s *Server) shortenRecords(ctx context.Context, r replica) error {
+	span, scan := r.View().Span, &r.recordScan
+	if !r.group.Leads() || span.Empty() || !keys.Outcomes.Covers(span) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	for !scan.done {
+		if !span.Contains(scan.next) {
+			*scan = recordScan{next: span.Start}
+		}
+		found, next, newer, err := r.LongRecords(keys.Span{Start: scan.next, End: span.End}, s.clock.Floor(s.space.Window()))
+		if err == nil && len(found) > 0 {
+			_, err = r.propose(ctx, &statepb.Command{Span: statepb.FromSpan(span), Op: &statepb.Command_Collect{Collect: &statepb.Collect{Shorten: found}}})
+		}
+		if err != nil {
+			return err
+		}
+		scan.next, scan.again = next, scan.again || newer
+		if scan.done = next == "" && !scan.again; len(found) == 0 {
+			break
+		}
+	}
+	return nil
 }
 
 // compact does not leave deleted data for Pebble to come across, which on a

@@ -37,7 +37,8 @@ type machine struct {
 	gauge gauge
 	line  line
 	// collected is when it last had no expired versions to drop, or when that was first tried.
-	collected atomic.Pointer[time.Time]
+	collected  atomic.Pointer[time.Time]
+	recordScan recordScan
 }
 
 // Loader opens shards for replication.Config.
@@ -214,7 +215,9 @@ func (s *Server) serve(ctx context.Context, r replica, span keys.Span, request *
 		result, err := s.command(ctx, r, op.Command)
 		return &peerpb.Response{Result: result}, err
 	case *peerpb.Request_RoomForOutcome:
-		return &peerpb.Response{}, s.roomForOutcome(ctx, r, int(op.RoomForOutcome))
+		return &peerpb.Response{}, s.roomForOutcome(ctx, r, int(op.RoomForOutcome), false)
+	case *peerpb.Request_RoomToSettle:
+		return &peerpb.Response{}, s.roomForOutcome(ctx, r, 0, true)
 	case *peerpb.Request_Timestamps:
 		return s.timestamps(ctx, r, op.Timestamps)
 	case *peerpb.Request_Split:
@@ -246,7 +249,7 @@ func revokedSince(ctx context.Context, r replica, version uint64) (*peerpb.Respo
 }
 
 // roomForOutcome treats a long message as new content. A short one must pass on a full disk, so that files can be deleted.
-func (s *Server) roomForOutcome(ctx context.Context, r replica, messageBytes int) error {
+func (s *Server) roomForOutcome(ctx context.Context, r replica, messageBytes int, settling bool) error {
 	if !r.group.Leads() {
 		return replication.ErrElsewhere
 	} else if messageBytes > shard.ShortMessageBytes {
@@ -254,7 +257,7 @@ func (s *Server) roomForOutcome(ctx context.Context, r replica, messageBytes int
 			return workspace.Errorf(workspace.NoSpace, "%v. A message of over %d bytes counts as new content, so give a deletion a shorter one", err, shard.ShortMessageBytes)
 		}
 	}
-	return s.space.AdmitRecord(r.group.Descriptor(), account.Of(ctx))
+	return s.space.AdmitRecord(r.group.Descriptor(), account.Of(ctx), settling)
 }
 
 var errMalformed = workspace.Errorf(workspace.Invalid, "malformed request")

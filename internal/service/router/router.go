@@ -58,9 +58,18 @@ func (r *Router) Amend(ctx context.Context, a *statepb.Amend) (*statepb.Outcome,
 // asked first because the write that decides a transaction is never refused: a copy of it may already be in the log.
 // A shard that is slow to answer is taken to have room.
 func (r *Router) RoomForOutcome(ctx context.Context, txn workspace.TxnID, messageBytes int) error {
+	return r.askForRoom(ctx, txn, &peerpb.Request{Op: &peerpb.Request_RoomForOutcome{RoomForOutcome: uint32(messageBytes)}})
+}
+
+// RoomToSettle is [Router.RoomForOutcome] for one who only asks how a transaction ended.
+func (r *Router) RoomToSettle(ctx context.Context, txn workspace.TxnID) error {
+	return r.askForRoom(ctx, txn, &peerpb.Request{Op: &peerpb.Request_RoomToSettle{RoomToSettle: true}})
+}
+
+func (r *Router) askForRoom(ctx context.Context, txn workspace.TxnID, question *peerpb.Request) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	_, err := r.Send(ctx, keys.Outcome(txn).Only(), &peerpb.Request{Op: &peerpb.Request_RoomForOutcome{RoomForOutcome: uint32(messageBytes)}})
+	_, err := r.Send(ctx, keys.Outcome(txn).Only(), question)
 	if errors.Is(err, workspace.NoSpace) {
 		return err
 	}

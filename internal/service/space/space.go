@@ -55,6 +55,8 @@ type Keeper struct {
 	ledger  ledger
 	// records is for outcome records, which an identity that is over its quota still needs.
 	records ledger
+	// rationed is when a record was last asked for with a disk low.
+	rationed atomic.Pointer[time.Time]
 
 	// Only Run uses these.
 	leaderlessSince map[uint64]time.Time
@@ -176,23 +178,29 @@ func (k *Keeper) Admit(shard *statepb.Descriptor, identity string) error {
 	return nil
 }
 
-// ChargeRecord records that an identity has written so many bytes of outcome records on this node.
+// ChargeRecord records that an identity has written so many bytes of outcome records on this node. Those from
+// while there was room are free, or a busy fleet could neither delete nor learn an outcome once a disk filled.
 func (k *Keeper) ChargeRecord(identity string, bytes int64) {
-	if bytes > 0 {
+	if since := k.rationed.Load(); bytes > 0 && since != nil && time.Since(*since) < k.Window() {
 		k.records.charge(identity, float64(bytes), time.Now(), k.Window())
 	}
 }
 
 // AdmitRecord is [Keeper.Admit] for an outcome record. Even on a full disk, each identity has a small share of what is left.
-func (k *Keeper) AdmitRecord(shard *statepb.Descriptor, identity string) error {
-	const shareOfFree, least = 64, 16 << 10
-	owed := k.records.owed(identity, time.Now(), k.Window())
+// Commits get only half of that, so that one which is left in doubt can still be settled.
+func (k *Keeper) AdmitRecord(shard *statepb.Descriptor, identity string, settling bool) error {
+	const shareOfFree, least = 32, 32 << 10
 	for _, voter := range shard.Electors() {
 		room := k.roomOn(statepb.NodeOf(voter))
-		if room == nil || room.Aside {
+		if room == nil || room.Aside || levelOf(room) > low {
 			continue
 		}
-		if allowed := max(defaultQuota(room.Free, room.Reserve), room.Free/shareOfFree, least); owed > allowed {
+		k.rationed.Store(new(time.Now()))
+		allowed := max(room.Free/shareOfFree, least)
+		if !settling {
+			allowed /= 2
+		}
+		if owed := k.records.owed(identity, time.Now(), k.Window()); owed > allowed {
 			k.Limited(identity, "disk")
 			return workspace.Errorf(workspace.NoSpace, "%s has lately ended so many transactions that their outcomes take %s, and with the disk of node %s nearly full the limit is %s. "+
 				"Try again later, since the charge fades over %v; an operator can add disk space", identity, size(owed), k.Name(statepb.NodeOf(voter)), size(allowed), k.Window())

@@ -37,6 +37,9 @@ func (s *step) collect(c *statepb.Collect) (_ *statepb.Result, err error) {
 	if s.next.Map != nil || c.Floor >= uint64(mvcc.Latest) {
 		return nil, malformed("collection")
 	}
+	if len(c.Shorten) > 0 {
+		return new(statepb.Result), s.shorten(c.Shorten)
+	}
 	s.next.Floor = max(s.next.Floor, workspace.Timestamp(c.Floor))
 	s.next.Closed = max(s.next.Closed, workspace.Timestamp(c.Closed))
 	// The floor is stored with the first deletions, and readers hear of it before them.
@@ -158,6 +161,52 @@ func (s *step) collectMessages(floor uint64) error {
 		ok = it.Next()
 	}
 	return it.Error()
+}
+
+// LongRecords is the outcomes in span that have a long message in the record itself, as earlier versions
+// stored it, and where the next page starts. It leaves out those that committed above floor, and says if there are any.
+func (s *Shard) LongRecords(span keys.Span, floor workspace.Timestamp) (found [][]byte, next keys.Key, newer bool, err error) {
+	const mostBytes = 16 << 20
+	read := 0
+	_, err = unlessEnough(statepb.Each(s.db, keys.Records(span), func(stored, value []byte) error {
+		if read >= mostBytes || len(found) == collectBound {
+			next = keys.Key(stored[1:])
+			return errEnough
+		}
+		if read += len(stored) + len(value); len(value) <= ShortMessageBytes {
+			return nil
+		}
+		var record statepb.Outcome
+		err := record.UnmarshalVTUnsafe(value)
+		switch d := record.Decision; {
+		case len(d.GetMessage()) <= ShortMessageBytes:
+		case d.At > uint64(floor):
+			newer = true
+		default:
+			found = append(found, bytes.Clone(stored[1:]))
+		}
+		return err
+	}))
+	return found, next, newer, err
+}
+
+// shorten takes the messages out of records, and leaves what they say of the outcome as it is.
+func (s *step) shorten(outcomes [][]byte) error {
+	if slices.ContainsFunc(outcomes, func(k []byte) bool { return !s.span.Contains(keys.Key(k)) || !keys.Outcomes.Contains(keys.Key(k)) }) {
+		return malformed("collection")
+	}
+	for _, k := range outcomes {
+		stored, record := keys.Record(keys.Key(k)), new(statepb.Outcome)
+		if _, err := statepb.Load(s.db, stored, record); err != nil {
+			return err
+		}
+		if d := record.Decision; d != nil {
+			s.Freed.Add(int64(len(d.Message)))
+			d.Message = ""
+			statepb.Store(s.batch, stored, record)
+		}
+	}
+	return nil
 }
 
 // dropChunks spares any that has been touched since it was found unused.

@@ -445,7 +445,9 @@ type Collect struct {
 	// For outcomes: no transaction born before this may commit any more.
 	Closed uint64 `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
 	// For outcomes: the log no longer shows the commits at or below this, so their long messages go.
-	LogFloor      uint64 `protobuf:"varint,3,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`
+	LogFloor uint64 `protobuf:"varint,3,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`
+	// For outcomes: records in which an earlier version has left a long message, to take that out of.
+	Shorten       [][]byte `protobuf:"bytes,4,rep,name=shorten,proto3" json:"shorten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +501,13 @@ func (x *Collect) GetLogFloor() uint64 {
 		return x.LogFloor
 	}
 	return 0
+}
+
+func (x *Collect) GetShorten() [][]byte {
+	if x != nil {
+		return x.Shorten
+	}
+	return nil
 }
 
 // A Version is what one commit left at one path.
@@ -2538,11 +2547,12 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x05sizes\x18\x04 \x03(\rR\x05sizes\x12\x16\n" +
 	"\x06raised\x18\x05 \x01(\bR\x06raised\x12*\n" +
 	"\x06member\x18\x06 \x01(\v2\x12.mews.state.MemberR\x06member\x12\x12\n" +
-	"\x04more\x18\a \x01(\bR\x04more\"T\n" +
+	"\x04more\x18\a \x01(\bR\x04more\"n\n" +
 	"\aCollect\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x04R\x06closed\x12\x1b\n" +
-	"\tlog_floor\x18\x03 \x01(\x04R\blogFloor\"\xc7\x02\n" +
+	"\tlog_floor\x18\x03 \x01(\x04R\blogFloor\x12\x18\n" +
+	"\ashorten\x18\x04 \x03(\fR\ashorten\"\xc7\x02\n" +
 	"\aVersion\x12!\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\r.mews.v1.KindR\x04kind\x12\x1e\n" +
 	"\n" +
