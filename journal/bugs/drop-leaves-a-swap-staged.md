@@ -12,4 +12,7 @@ behind it was no longer checked.
 
 **Fix.** The same edit unstages the path's swaps and appends, and the command says so.
 
+The checker of histories had taken the old behaviour for granted, and raised false alarms in the simulation. It now demands that a patch shows until
+it is dropped, and neither shows nor lands afterwards.
+
 **Cost.** None.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/kestrel-works/mews/workspace"
@@ -32,6 +33,8 @@ func (c *checker) carryOver() {
 	for _, t := range slices.SortedStableFunc(slices.Values(c.txns), bySent) {
 		if t.prior != nil {
 			c.followConflicts(t, c.inherit(t))
+		} else if slices.ContainsFunc(t.calls, func(e *Event) bool { return e.Op == Drop }) {
+			c.followConflicts(t, nil)
 		}
 	}
 	for _, t := range c.txns {
@@ -47,8 +50,8 @@ func (c *checker) inherit(t *txn) carriedConflicts {
 			c.violate(BadRecord, t, "the checker follows a repair only for plain files and listings")
 		}
 		for i, e := range t.calls { // the model has none of what was carried, which may be what fills a directory
-			if e.Op == Remove && e.Err == workspace.NotEmpty && t.prior.stagedUnder(e.Path) {
-				t.outdate(i)
+			if e.Op == Remove && e.Err == workspace.NotEmpty && t.prior.keepsNameIn(e.Path, cs) {
+				t.mark(i).outdated = true
 			}
 		}
 		return cs
@@ -92,7 +95,7 @@ func (c *checker) followConflicts(t *txn, cs carriedConflicts) {
 				marked.relies, t.calls[i] = true, &marked
 			}
 		case e.Op == Drop:
-			t.drop(e.Path, i)
+			c.drop(t, i)
 			cs = cs.dropped(e.Path)
 		case e.Op.mutates():
 			cs = cs.rewritten(e)
@@ -110,37 +113,60 @@ func (c *checker) followConflicts(t *txn, cs carriedConflicts) {
 	}
 }
 
-// drop gives up what was done at p before the retry: the reads, and the appends and swaps, which a conflict over a read leaves staged.
-// The model voids those from the start, so what showed them before the drop, which is call n, need not hold.
-func (t *txn) drop(p workspace.Path, n int) {
-	var patched, appended bool
-	for i, e := range t.calls[:n] {
-		switch {
-		case e.void:
-		case i < t.carried && e.Path == p && (e.looks() || e.Op == Append || e.Op == Swap):
-			e.void, patched, appended = true, patched || !e.looks(), appended || e.Op == Append && !e.looks()
-		case patched && (e.Op == Read || e.Op == Stat) && e.Path == p, appended && e.Op == List && e.Path == p.Parent():
-			t.outdate(i)
+// drop gives up what was read at a path before the retry, and its appends and swaps, which a conflict over a read leaves staged.
+// The model voids those from the start, so the calls that showed them are checked in a leg of their own, which ends at the drop, call n.
+func (c *checker) drop(t *txn, n int) {
+	p := t.calls[n].Path
+	staged := func(e *Event) bool { return e.Path == p && !e.void && !e.looks() }
+	whole := func(e *Event) bool { return staged(e) && e.Op != Append && e.Op != Swap }
+	// Once the file has been written or removed, a patch is part of that change, and stays with it.
+	if first := slices.IndexFunc(t.calls[:n], staged); first >= 0 && !slices.ContainsFunc(t.calls[:n], whole) {
+		earlier := *t
+		earlier.calls, earlier.commits, earlier.told = slices.Clone(t.calls[:n]), nil, nil
+		c.addLegs(&earlier)
+		for i := first; i < n; i++ {
+			if e := t.calls[i]; staged(e) {
+				t.mark(i).void = true
+			} else if e.Op.onTree() && e.looks() && (e.Path == p || e.Op == List && e.Path == p.Parent() || e.Op.searches() && e.Path.Contains(p)) {
+				t.mark(i).outdated = true
+			}
+		}
+	}
+	for i, e := range t.calls[:t.carried] {
+		if e.Path == p && e.looks() {
+			t.mark(i).void = true
 		}
 	}
 }
 
-// outdate excuses the answer to a call. The record stays as it is.
-func (t *txn) outdate(i int) {
+// mark puts a copy in the place of a call, and returns it. The record stays as it is.
+func (t *txn) mark(i int) *Event {
 	marked := *t.calls[i]
-	if marked.outdated = true; t.conflicts != nil {
-		t.conflicts[&marked] = t.conflicts[t.calls[i]]
+	if cs, own := t.conflicts[t.calls[i]]; own {
+		t.conflicts[&marked] = cs
 	}
 	t.calls[i] = &marked
+	return &marked
 }
 
-// stagedUnder reports whether t, or one that it retries, has made a name under dir.
-func (t *txn) stagedUnder(dir workspace.Path) bool {
-	under := func(p workspace.Path) bool { return p != dir && dir.Contains(p) }
-	return t != nil && (t.prior.stagedUnder(dir) ||
-		slices.ContainsFunc(t.calls, func(e *Event) bool {
-			return !e.looks() && e.Op != Remove && (under(e.Path) || e.Op == Rename && under(e.To))
-		}))
+// keepsNameIn reports whether t made a name in dir which it did not remove again, and which none of the conflicts sets aside.
+func (t *txn) keepsNameIn(dir workspace.Path, cs carriedConflicts) bool {
+	names := map[workspace.Path]bool{}
+	for _, e := range t.calls {
+		switch p := cmp.Or(e.To, e.Path); {
+		case e.void || e.looks() || e.Op == Chmod || e.Op == Swap:
+		case e.Op == Remove || e.Op == RemoveAll:
+			maps.DeleteFunc(names, func(name workspace.Path, _ bool) bool { return p.Contains(name) })
+		case p != dir && dir.Contains(p):
+			for p.Parent() != dir {
+				p = p.Parent()
+			}
+			if !cs.anyOpen(func(c carriedConflict) bool { return c.overChange() && c.Via.Contains(p) }) {
+				names[p] = true
+			}
+		}
+	}
+	return len(names) > 0
 }
 
 // looks reports whether e only learned something.

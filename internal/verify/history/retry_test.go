@@ -64,10 +64,32 @@ func TestWhatIsDroppedDoesNotLand(t *testing.T) {
 	expect(t, patched+`r read d/f f1x; r drop d/f; r commit 40; z begin 41; z read d/f f1`)
 	expect(t, patched+`r drop d/f; r read d/f f1x`, WrongRead)
 	expect(t, patched+`r given d/f content; r commit 40; z begin 41; z read d/f f1x`)
+
+	const swapped = `a begin 20; a read d/f f0; a swap d/f f x;` + edited + `a retry r@35 d/f,modified,b@30,read,d/f;`
+	expect(t, swapped+`r drop d/f; r commit 40; z begin 41; z read d/f f1`)
+	expect(t, swapped+`r drop d/f; r commit 40; z begin 41; z read d/f x1`, WrongRead)
+
+	const own = `a begin 20; a append d/f x; a drop d/f;`
+	expect(t, own+`a append d/f y; a commit 40; z begin 41; z read d/f f0y`)
+	expect(t, own+`a commit 40; z begin 41; z read d/f f0x`, WrongRead)
+}
+
+func TestAPatchShowsUntilItIsDropped(t *testing.T) {
+	const patched = `a begin 20; a read d/f f0; a append d/f x;` + edited + `a retry r@35 d/f,modified,b@30,read,d/f;`
+	expect(t, patched+`r read d/f f1; r drop d/f`, WrongRead)
+	expect(t, patched+`r read d/f f0x; r drop d/f`, WrongRead)
+	expect(t, patched+`r grep d x f=f1x; r drop d/f; r grep d x`)
+	expect(t, patched+`r grep d x; r drop d/f`, WrongRead)
+
+	expect(t, `a begin 20; a append e/n x; a list e n; a drop e/n; a list e; a commit 30; z begin 31; z list e`)
+	expect(t, `a begin 20; a append e/n x; a list e; a drop e/n`, WrongRead)
 }
 
 func TestWhatWasCarriedMayFillADirectoryThatIsInConflict(t *testing.T) {
 	const rest = `a walk e; b begin 21; b mkdir e/s; b commit 30; a retry r@35 e/s,created,b@30,walked,e; r remove e/s !not-empty`
 	expect(t, `a begin 20; a write e/s/x x1;`+strings.Replace(rest, "walk e", "walk e s/ s/x", 1))
 	expect(t, `a begin 20;`+rest, WrongRead)
+	expect(t, `a begin 20; a write e/s/x x1; a remove-all e/s;`+rest, WrongRead)
+	expect(t, `a begin 20; a write d/sub/x x1; a walk e; b begin 21; b remove-all d/sub; b mkdir d/sub; b commit 30;
+		a retry r@35 d/sub,replaced,b@30,made-in,d/sub; r remove d/sub !not-empty`, WrongRead)
 }
