@@ -30,11 +30,11 @@ func (s *session) allowed(context.Context, struct{}) (*reply, error) {
 	return say("Allowed directories:\n%s", cmp.Or(strings.Join(dirs, "\n"), string(s.root))), nil
 }
 
-// readDir also returns an empty reply, which is to show the listing.
-func (s *session) readDir(tx *client.Txn, name string) ([]fs.DirEntry, *reply, error) {
+// readDir also returns where the name leads, and an empty reply, which is to show the listing.
+func (s *session) readDir(tx *client.Txn, name string) (workspace.Path, []fs.DirEntry, *reply, error) {
 	p, err := s.root.parse(name)
 	if err != nil {
-		return nil, nil, err
+		return p, nil, nil, err
 	}
 	entries, err := tx.ReadDir(p.String())
 	if err == nil {
@@ -42,7 +42,7 @@ func (s *session) readDir(tx *client.Txn, name string) ([]fs.DirEntry, *reply, e
 	}
 	r := new(reply)
 	r.shows(client.Listing, p)
-	return entries, r, err
+	return p, entries, r, err
 }
 
 func label(e fs.DirEntry) string {
@@ -53,9 +53,9 @@ func label(e fs.DirEntry) string {
 }
 
 func (s *session) list(tx *client.Txn, args pathArgs) (*reply, error) {
-	entries, r, err := s.readDir(tx, args.Path)
+	dir, entries, r, err := s.readDir(tx, args.Path)
 	for i := 0; i < len(entries) && err == nil; i++ {
-		err = r.line("%s", label(entries[i]))
+		err = r.lineFor(dir.Join(entries[i].Name()), "%s", label(entries[i]))
 	}
 	return r.finish(err, emptyDir, fmt.Sprintf("There are %d names; use search_files to pick some out.", len(entries)))
 }
@@ -69,7 +69,7 @@ type sizesArgs struct {
 
 func (s *session) listSizes(tx *client.Txn, args sizesArgs) (*reply, error) {
 	const most, atOnce = 1000, 16
-	entries, r, err := s.readDir(tx, args.Path)
+	dir, entries, r, err := s.readDir(tx, args.Path)
 	if err != nil {
 		return nil, err
 	} else if len(entries) > most {
@@ -97,10 +97,10 @@ func (s *session) listSizes(tx *client.Txn, args sizesArgs) (*reply, error) {
 		slices.SortStableFunc(rows, func(a, b row) int { return cmp.Compare(b.size, a.size) })
 	}
 	for i := 0; i < len(rows) && err == nil; i++ {
-		if rows[i].IsDir() {
-			err = r.line("%s", label(rows[i]))
+		if p := dir.Join(rows[i].Name()); rows[i].IsDir() {
+			err = r.lineFor(p, "%s", label(rows[i]))
 		} else {
-			err = r.line("%s  %s", label(rows[i]), humanize.IBytes(uint64(rows[i].size)))
+			err = r.lineFor(p, "%s  %s", label(rows[i]), humanize.IBytes(uint64(rows[i].size)))
 		}
 	}
 	return r.finish(err, emptyDir, "Use get_file_info on the files that matter.")
@@ -137,7 +137,7 @@ func (s *session) tree(tx *client.Txn, args treeArgs) (*reply, error) {
 	if err = cmp.Or(err, args.Exclude.check()); err != nil {
 		return nil, err
 	}
-	top, room := &treeNode{Children: []*treeNode{}, path: p}, mostBytes
+	top, room, found := &treeNode{Children: []*treeNode{}, path: p}, mostBytes, map[workspace.Path]string{}
 	for todo := []*treeNode{top}; len(todo) > 0 && room > 0; todo = todo[1:] {
 		dir := todo[0]
 		entries, err := tx.ReadDir(dir.path.String())
@@ -156,7 +156,7 @@ func (s *session) tree(tx *client.Txn, args treeArgs) (*reply, error) {
 			if room -= n.cost(); room <= 0 {
 				break
 			}
-			dir.Children = append(dir.Children, n)
+			dir.Children, found[n.path] = append(dir.Children, n), n.Type
 		}
 		dir.Incomplete = room <= 0
 	}
@@ -168,5 +168,7 @@ func (s *session) tree(tx *client.Txn, args treeArgs) (*reply, error) {
 	if top.Incomplete {
 		advice = "Not even the top level is complete; use list_directory or search_files."
 	}
-	return say("%s", text).finish(err, "", advice)
+	r := say("%s", text)
+	r.found = found
+	return r.finish(err, "", advice)
 }

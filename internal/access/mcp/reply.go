@@ -24,6 +24,8 @@ type reply struct {
 	media  sdk.Content // in place of the body
 	notes  []string
 	failed bool
+	cut    bool
+	found  map[workspace.Path]string // what a listing or a search says of each path
 	// heldBack says that it has failed only because an earlier call did.
 	heldBack bool
 
@@ -32,6 +34,8 @@ type reply struct {
 	page       page          // that the body is, if any
 	sightings  []sighting
 	told       []workspace.Path // that have changed since it read them
+	watch      *result          // that the body is, if it is to be watched
+	settled    []*result        // that it has been shown again, or told of a change to
 	onlyLooked bool             // the sightings are not of the client's own changes
 }
 
@@ -60,6 +64,15 @@ func (r *reply) line(format string, args ...any) error {
 	return nil
 }
 
+// lineFor is line, for a listing or a search that has found something at p.
+func (r *reply) lineFor(p workspace.Path, format string, args ...any) error {
+	if r.found == nil {
+		r.found = map[workspace.Path]string{}
+	}
+	r.found[p] += fmt.Sprintf(format+"\n", args...)
+	return r.line(format, args...)
+}
+
 // shows notes that the body is the whole of a view.
 func (r *reply) shows(kind client.ViewKind, p workspace.Path) {
 	r.views = append(r.views, client.View{Kind: kind, Path: p})
@@ -73,7 +86,7 @@ func (r *reply) note(format string, args ...any) {
 func (r *reply) finish(err error, ifEmpty, ifCut string) (*reply, error) {
 	switch {
 	case errors.Is(err, errFull):
-		r.views = nil
+		r.views, r.cut = nil, true
 		r.note("CUT SHORT: there is more than one reply holds. %s", ifCut)
 	case err != nil:
 		return nil, err

@@ -34,7 +34,7 @@ func (s *session) searchFiles(tx *client.Txn, args searchArgs) (*reply, error) {
 			r.views = nil
 			return nil
 		}
-		return r.line("%s", s.root.show(name))
+		return r.lineFor(workspace.Path(name), "%s", s.root.show(name))
 	})
 	if r.body.Len() == 0 && !strings.Contains(args.Pattern, "**") {
 		r.note("The pattern is a glob of the whole path below %s. To look at every depth, start it with **/", args.Path)
@@ -66,17 +66,17 @@ func (s *session) grep(tx *client.Txn, args grepArgs) (*reply, error) {
 	}
 	r := &reply{views: []client.View{{Kind: client.Matches, Path: p, Query: q}}}
 	err = tx.Grep(p.String(), q, func(m client.Match) error {
-		name, text := s.root.show(m.Path), m.Text
+		at, name, text := workspace.Path(m.Path), s.root.show(m.Path), m.Text
 		if len(text) > mostOfLine {
 			text, r.views = prefix(text, mostOfLine)+" [cut]", nil
 		}
 		switch {
 		case q.FilesOnly:
-			return r.line("%s", name)
+			return r.lineFor(at, "%s", name)
 		case q.LineNumbers:
-			return r.line("%s:%d:%s", name, m.Line, text)
+			return r.lineFor(at, "%s:%d:%s", name, m.Line, text)
 		}
-		return r.line("%s:%s", name, text)
+		return r.lineFor(at, "%s:%s", name, text)
 	})
 	if passed, ok := errors.AsType[*client.PassedOverError](err); ok {
 		s.notePassedOver(r, passed.Files)

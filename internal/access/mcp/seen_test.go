@@ -2,6 +2,7 @@ package mcp_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/kestrel-works/mews/client"
@@ -157,12 +158,46 @@ func TestAChangeToAnotherFileThatWasReadRefusesTheNextChangeOnce(t *testing.T) {
 	m.does("commit")
 }
 
+func TestAChangeToAListingOrASearchRefusesTheNextChangeOnce(t *testing.T) {
+	m := newWorld(t, "d/old=call()").connect()
+	for i, call := range [][]any{
+		{"list_directory"}, {"list_directory_with_sizes"}, {"directory_tree"}, {"search_files", "pattern", "*"}, {"grep", "pattern", "call"},
+	} {
+		look := func() { m.does(call[0].(string), append([]any{"path", "d"}, call[1:]...)...) }
+		theirs := fmt.Sprint("d/theirs", i)
+		look()
+		m.put(fmt.Sprint("elsewhere=call()", i))
+		m.does("write_file", "path", fmt.Sprint("d/own", i, "/f"), "content", "call()")
+		m.put(theirs + "=call()")
+		m.fails("append", "path", "log", "content", "x").says("- /repo/" + theirs).omits("own").omits("old")
+		m.does("append", "path", "log", "content", "x")
+
+		look()
+		m.put(theirs + "b=call()")
+		look() // so it knows
+		m.does("begin")
+		m.does("append", "path", "log", "content", "x")
+		m.change(func(tx *client.Txn) error { return tx.Remove(theirs) })
+		m.fails("commit").says("- /repo/" + theirs)
+		m.does("commit")
+	}
+
+	m.does("list_directory", "path", "d")
+	m.change(func(tx *client.Txn) error { return errors.Join(tx.RemoveAll("d"), tx.WriteFile("d", nil, 0o644)) })
+	m.fails("append", "path", "log", "content", "x").says("- /repo/d/old")
+	m.does("append", "path", "log", "content", "x")
+}
+
 func TestTheClientsOwnChangesRefuseNothing(t *testing.T) {
 	m := newWorld(t).connect()
 	for _, end := range []string{"", "commit", "abort"} {
 		m.change(func(tx *client.Txn) error { return errors.Join(tx.RemoveAll("d"), tx.RemoveAll("e")) })
 		m.put("written=1", "edited=1", "patched=1", "d/moved=1")
 		m.does("read_multiple_files", "paths", []string{"written", "edited", "patched", "d/moved", "e/moved"})
+		m.does("directory_tree", "path", ".")
+		m.does("list_directory", "path", "d")
+		m.does("list_directory_with_sizes", "path", ".")
+		m.does("grep", "pattern", "[12]", "lineNumbers", true)
 		if end != "" {
 			m.does("begin")
 		}

@@ -67,7 +67,7 @@ consistent state of the tree, and nobody sees your changes. They land together, 
 looked at has changed, so look at no more than you need. If something has changed, a tool result says so:
 call retry with show set, which keeps your work, deal with each path that it names, and commit again.
 
-Read a file before you replace it. Outside a transaction each change lands at once, unless a file that you have read has changed since.`
+Read a file before you replace it. Outside a transaction each change lands at once, unless something that you have read has changed since.`
 
 // A session is the state of one client. Its calls come one at a time: see inOrder.
 type session struct {
@@ -84,8 +84,9 @@ type session struct {
 	wanted bool            // begin has failed, and what follows it must not land singly
 
 	known   map[workspace.Path]known
-	sending *reply // to the call that is under way
-	failing bool   // that call was to change something, and has failed
+	results []*result // that are watched, oldest first
+	sending *reply    // to the call that is under way
+	failing bool      // that call was to change something, and has failed
 
 	unheardFailures int // such calls whose answers the client did not have when it made this one
 }
@@ -104,6 +105,7 @@ func (s *session) answered(delivered bool) (settle func(heard bool)) {
 	if failed {
 		s.unheardFailures++
 	}
+	s.watchResult(r.watch)
 	remember := func() {
 		for _, seen := range r.sightings {
 			s.remember(seen, during)
@@ -120,6 +122,7 @@ func (s *session) answered(delivered bool) (settle func(heard bool)) {
 			return
 		}
 		remember()
+		s.results = slices.DeleteFunc(s.results, func(old *result) bool { return slices.Contains(r.settled, old) })
 		if len(r.told) > 0 {
 			s.unwatch(func(p workspace.Path) bool { return slices.Contains(r.told, p) })
 		}
@@ -160,6 +163,7 @@ func inTxn[A any](s *session, tool fileTool[A]) handler[A] {
 		case workspace.KindOf(err) == workspace.Unknown:
 			return failure("OUTCOME UNKNOWN: this change may have landed, so do not make it again yet. Call outcome with txn %s.\n%v", id, err), nil
 		case err == nil && len(changes) > 0:
+			s.landedOwn(changes)
 			r.sightings = append(r.sightings, s.patched(ctx, id, changes[len(changes)-1])...)
 			r.note("No transaction is open, so this was committed at once.")
 		}

@@ -2,6 +2,7 @@ package mcp_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -12,6 +13,8 @@ import (
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"github.com/kestrel-works/mews/internal/access/mcp"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // A batcher is a client that sends its calls in batches. No call of one is answered before all have been read.
@@ -93,6 +96,19 @@ func TestCallsThatWereSentTogetherDoNotLandInPart(t *testing.T) {
 		b.send(writeOf(alone))
 		w.holds(alone, "mine")
 	}
+}
+
+func TestWithoutBeginCallsThatWereSentTogetherDoNotLandInPart(t *testing.T) {
+	w := newWorld(t, "unread=theirs")
+	w.batcher().send(writeOf("first"), writeOf("unread"))
+	w.holds("unread", "theirs")
+	_, err := w.other.Peek(w.Context(), "first")
+	if err == nil {
+		err = errors.New("the first has landed alone")
+	} else if errors.Is(err, workspace.NotExist) {
+		err = nil
+	}
+	knownbug.Expect(t, "without-begin-mcp-lands-the-calls-ahead-of-a-failed-one", err, "landed alone")
 }
 
 func TestAReadDoesNotClearTheWayForAWriteThatWasSentWithIt(t *testing.T) {

@@ -22,20 +22,20 @@ func (s *session) addReferenceTools() {
 	add(s, "move_file", changes, changing(s, s.move),
 		"Move or rename a file or a directory. The destination must not exist.")
 
-	add(s, "list_directory", looks, inTxn(s, s.list),
+	add(s, "list_directory", looks, searching(s, s.list),
 		"List the names in a directory, each marked [FILE] or [DIR]. A name that comes or goes there is a conflict, but an edit is not.")
-	add(s, "list_directory_with_sizes", looks, inTxn(s, s.listSizes),
+	add(s, "list_directory_with_sizes", looks, searching(s, s.listSizes),
 		"List a directory with the size of each file. This counts as reading every one of them, so prefer list_directory.")
-	add(s, "directory_tree", looks, inTxn(s, s.tree),
+	add(s, "directory_tree", looks, searching(s, s.tree),
 		"Show what is under a directory as JSON, to the depth that fits in a reply. This counts as listing each directory shown, so prefer search_files.")
-	add(s, "search_files", looks, inTxn(s, s.searchFiles),
+	add(s, "search_files", looks, searching(s, s.searchFiles),
 		"Find paths by a glob, such as **/*.go. Only a matching path that comes or goes is a conflict.")
 	add(s, "list_allowed_directories", looks, s.allowed,
 		"Show the directories that you may use. Paths are absolute, or relative to the top of the tree.")
 }
 
 func (s *session) addSharingTools() {
-	add(s, "grep", looks, inTxn(s, s.grep),
+	add(s, "grep", looks, searching(s, s.grep),
 		"Find lines in the files under a path. It is quick on a tree of any size, and only a change to the result is a conflict, so prefer it to reading files.")
 	add(s, "peek", looks, s.peek,
 		"Show a file as the newest commit left it, without your staged changes. This is never a conflict. Use it with swap and append on files that many agents change.")

@@ -115,6 +115,7 @@ func (s *session) commit(ctx context.Context, args commitArgs) (*reply, error) {
 	switch {
 	case err == nil:
 		r := say("Committed transaction %s. %s", s.land(), alone)
+		s.landedOwn(changes)
 		for _, c := range changes {
 			r.sightings = append(r.sightings, s.patched(ctx, t.ID(), c)...)
 		}

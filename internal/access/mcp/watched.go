@@ -32,23 +32,27 @@ func changing[A any](s *session, tool fileTool[A]) handler[A] {
 // does not, since they may be of other tasks, so this is asked again before each of its changes and before its commit.
 func (s *session) checkWatched(tx *client.Txn) (_ *reply, err error) {
 	paths := s.watched()
-	if len(paths) > 0 && s.txn != nil {
+	if len(paths)+len(s.results) > 0 && s.txn != nil {
 		paths = slices.DeleteFunc(paths, covered(tx.Changes()))
 		if tx, err = s.client.Begin(s.ctx); err != nil {
 			return nil, err
 		}
 	}
 	changed, err := s.changedAmong(tx, paths)
-	if len(changed) == 0 || err != nil {
+	if err != nil {
+		return nil, err
+	}
+	results, found, err := s.changedResults(tx)
+	if len(changed)+len(results) == 0 || err != nil {
 		return nil, err
 	}
 	var names []string
-	for _, p := range changed {
+	for _, p := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(changed, found)))) {
 		names = append(names, s.root.show(string(p)))
 	}
 	r := failure("CONFLICT: nothing was done, because something that you have read has changed since:\n%s\n"+
-		"Read it again if your work rests on it, and then make this call again.", bulleted(names))
-	r.told = changed
+		"Read it again, or repeat your listing or search, if your work rests on it, and then make this call again.", bulleted(names))
+	r.told, r.settled = changed, results
 	return r, nil
 }
 
