@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -26,7 +28,10 @@ import (
 type checkBlobs struct {
 	vfs.FS
 	fail      func(error)
+	log       *slog.Logger
 	rewriting atomic.Pointer[string] // the name of the file; Pebble does one at a time
+	// rewriteFailed is when the last one did.
+	rewriteFailed atomic.Pointer[time.Time]
 }
 
 func (d *checkBlobs) Unwrap() vfs.FS { return d.FS }

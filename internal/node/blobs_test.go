@@ -170,3 +170,39 @@ func (d slowToStat) Stat(name string) (vfs.FileInfo, error) {
 	}
 	return d.FS.Stat(name)
 }
+
+func TestARewriteThatFailsIsTriedAgainLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const failures = 3
+		c := inMemory()
+		old := dueForRewrite(t, c)
+		disk := &failRewrites{FS: c.World.Disk}
+		disk.left.Store(failures)
+		c.World.Disk = disk
+		s, err := openStore(c, func(err error) { t.Error(err) })
+		defer s.close(c, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if synctest.Wait(); disk.left.Load() != failures-1 {
+			t.Errorf("it was tried %d times with no pause", failures-disk.left.Load())
+		}
+		for i := 0; theBlob(c, s.DB) == old; i++ { // each flush makes Pebble look for work
+			if <-time.After(time.Minute); i == 10 || errors.Join(s.Set(keys.Node("z"), nil, nil), s.Flush()) != nil {
+				t.Fatal("the file is never rewritten")
+			}
+		}
+	})
+}
+
+type failRewrites struct {
+	vfs.FS
+	left atomic.Int32
+}
+
+func (d *failRewrites) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-blob-file-rewrite" && d.left.Add(-1) >= 0 {
+		return nil, errors.New("too many open files")
+	}
+	return d.FS.Create(name, category)
+}

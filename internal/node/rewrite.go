@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -17,7 +19,27 @@ import (
 func (d *checkBlobs) beginRewrite(info pebble.BlobFileRewriteInfo) {
 	d.rewriting.Store(new(info.Input.DiskFileNum.String() + ".blob"))
 }
-func (d *checkBlobs) endRewrite(pebble.BlobFileRewriteInfo) { d.rewriting.Store(nil) }
+
+// endRewrite is the only one to hear of a failure. Pebble would begin again at once, for as long as the cause lasts.
+func (d *checkBlobs) endRewrite(info pebble.BlobFileRewriteInfo) {
+	d.rewriting.Store(nil)
+	if info.Err == nil || errors.Is(info.Err, pebble.ErrCancelledCompaction) {
+		return
+	}
+	d.rewriteFailed.Store(new(time.Now()))
+	if damaged(info.Err) {
+		d.fail(info.Err)
+	} else {
+		d.log.Warn("a file of contents could not be rewritten, so its garbage stays for now", "err", info.Err)
+	}
+}
+
+// rewritesPaused is true for a while after one has failed.
+func (d *checkBlobs) rewritesPaused() bool {
+	const pause = 10 * time.Second
+	failed := d.rewriteFailed.Load()
+	return failed != nil && time.Since(*failed) < pause
+}
 
 func (d *checkBlobs) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if old := d.rewriting.Load(); old != nil && category == "pebble-blob-file-rewrite" {

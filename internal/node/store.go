@@ -97,7 +97,7 @@ func headBytes(c Config) int64 { return c.CacheBytes / 2 / 3 }
 func storeOptions(c Config, report func(error)) *pebble.Options {
 	var metDamage atomic.Bool
 	fail := func(err error) { metDamage.Store(true); report(err) }
-	blobs := &checkBlobs{FS: checkSectors{stopWhenFull(c), fail, c.badBlocks}, fail: fail}
+	blobs := &checkBlobs{FS: checkSectors{stopWhenFull(c), fail, c.badBlocks}, fail: fail, log: c.Log}
 	o := &pebble.Options{
 		FS: gatherWrites{blobs}, Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
 		Logger: storeLogger{c.Log}, Cleaner: noRecycling{},
@@ -124,7 +124,7 @@ func storeOptions(c Config, report func(error)) *pebble.Options {
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		garbage := 0.4
-		if metDamage.Load() {
+		if metDamage.Load() || blobs.rewritesPaused() {
 			garbage = 1 // no rewrites: one that fails is tried again at once
 		} else if c.lowOnSpace != nil && c.lowOnSpace() {
 			garbage = 0.02
