@@ -7,8 +7,9 @@ import (
 )
 
 // mounted begins a transaction, and goes to $D in a mount of it whose process is $MOUNT.
+// If a script has ended that, its number may be another test's by the time of the trap.
 const mounted = `export MEWS_TXN=$(mews begin); mkfifo ready; mews --timeout 3s mount m > ready & MOUNT=$!; read _ < ready
-trap 'cd /; kill $MOUNT 2> /dev/null || true; wait; umount -l $T/m 2> /dev/null || fusermount3 -uqz $T/m || true' EXIT
+trap 'cd /; grep -qsx "PPid:.$$" /proc/$MOUNT/status && kill $MOUNT 2> /dev/null || true; wait; umount -l $T/m 2> /dev/null || fusermount3 -uqz $T/m || true' EXIT
 cd m/$D
 `
 
