@@ -206,3 +206,36 @@ func (d *failRewrites) Create(name string, category vfs.DiskWriteCategory) (vfs.
 	}
 	return d.FS.Create(name, category)
 }
+
+// Pebble keeps away from the keys of a compaction that has failed, but not in the first level.
+func TestACompactionThatMeetsAKnownBadBlockPauses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const plenty = 1000
+		c := inMemory()
+		c.badBlocks = new(badBlocks)
+		var reports atomic.Int32
+		s, err := openStore(c, func(err error) {
+			if c.badBlocks.note(err); reports.Add(1) > plenty {
+				c.badBlocks.blocks.Clear() // or time would stand still
+				c.badBlocks.any.Store(false)
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.close(c, nil)
+		for i := range 8 {
+			err = errors.Join(err, s.Set(keys.Node("a"), make([]byte, 100), nil), s.Set(keys.Node("z"), nil, nil), s.Flush())
+			if i == 0 {
+				tables, listErr := s.SSTables()
+				err = errors.Join(err, listErr, overwrite(c.World.Disk, c.World.Disk.PathJoin(c.Dir, storeDir, tables[0][0].BackingSSTNum.String()+".sst"), 20))
+			}
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if <-time.After(time.Second); reports.Load() == 0 || reports.Load() > plenty {
+			t.Errorf("the damage was met %d times in a second", reports.Load())
+		}
+	})
+}

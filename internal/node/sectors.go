@@ -43,6 +43,7 @@ type checkedFile struct {
 func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
 	const tries, pause = 3, 20 * time.Millisecond
 	if f.disk.bad.has(f.number, offset) {
+		time.Sleep(pause) // a compaction that fails is begun again at once
 		return 0, fmt.Errorf("%w: file %s has failed its checksum at byte %d", replication.ErrUnreadable, f.number, offset)
 	}
 	for try := 1; ; try++ {
