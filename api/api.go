@@ -6,7 +6,6 @@ package api
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,16 +28,32 @@ func Escape[S ~string](raw S) string {
 		return s
 	}
 	var b strings.Builder
+	b.Grow(EscapedLen(s))
 	for len(s) > 0 {
 		r, n := utf8.DecodeRuneInString(s)
 		if r == utf8.RuneError && n == 1 {
-			fmt.Fprintf(&b, "\x00%02x", s[0])
+			const digits = "0123456789abcdef"
+			b.Write([]byte{0, digits[s[0]>>4], digits[s[0]&15]})
 		} else {
 			b.WriteString(s[:n])
 		}
 		s = s[n:]
 	}
 	return b.String()
+}
+
+// EscapedLen is the length of what Escape returns.
+func EscapedLen[S ~string](raw S) int {
+	s, n := string(raw), len(raw)
+	if utf8.ValidString(s) {
+		return n
+	}
+	for i, r := range s {
+		if r == utf8.RuneError && !strings.HasPrefix(s[i:], "\uFFFD") {
+			n += 2
+		}
+	}
+	return n
 }
 
 // Unescape is the inverse of Escape. It leaves a NUL that escapes nothing in place.

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -85,5 +86,57 @@ func TestWatchersThatShareALargePageEachGetExactlyTheirOwnCommits(t *testing.T) 
 		if next <= span[1] {
 			t.Errorf("after %d and up to %d, commit %d was left out", span[0], span[1], next)
 		}
+	}
+}
+
+func TestAPageOfHistoryIsBoundedHoweverManyShardsHaveLargeCommits(t *testing.T) {
+	t.Parallel()
+	const files = 2400
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1})
+	cl, mews, dirs := c.Client(), rawClient(t, c), []string{"c", "a", "d", "b"}
+	must(t, cl.Cut(t.Context(), dirs...))
+	deep := strings.Repeat("/"+strings.Repeat("\xff", 250), 5) // each commit has 9 MB of paths, as they are sent
+	var ats []uint64
+	for _, dir := range dirs {
+		tx, err := cl.Begin(t.Context())
+		must(t, err)
+		for i := range files {
+			must(t, tx.WriteFile(fmt.Sprint(dir, deep, "/", i), nil, 0o644))
+		}
+		at, err := tx.Commit("")
+		must(t, err)
+		ats = append(ats, uint64(at))
+	}
+	var got []uint64
+	take := func(commits []*api.Commit) {
+		if len(commits) > 2 {
+			t.Errorf("a page has %d of them", len(commits))
+		}
+		for _, commit := range commits {
+			if got = append(got, commit.At); len(commit.Changes) != files+6 {
+				t.Errorf("a commit has %d changes", len(commit.Changes))
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	for after, last := ats[0]-1, ats[len(ats)-1]; after < last; {
+		page, err := mews.Watch(ctx, &api.WatchRequest{After: after, Until: last})
+		must(t, err)
+		take(page.Commits)
+		after = page.Through
+	}
+	if !slices.Equal(got, ats) {
+		t.Errorf("a watcher got %v, want %v", got, ats)
+	}
+	got = nil
+	for until := ats[len(ats)-1]; until != 0; {
+		page, err := mews.Log(ctx, &api.LogRequest{Until: until})
+		must(t, err)
+		take(page.Commits)
+		until = page.Next
+	}
+	if slices.Reverse(got); !slices.Equal(got, ats) {
+		t.Errorf("the log has %v, want %v", got, ats)
 	}
 }

@@ -18,7 +18,7 @@ import (
 type expansion struct{ entries, pathBytes int }
 
 func (e *expansion) add(p workspace.Path) {
-	e.entries, e.pathBytes = e.entries+1, e.pathBytes+len(p)
+	e.entries, e.pathBytes = e.entries+1, e.pathBytes+api.EscapedLen(p) // as a watcher will get it
 }
 
 func (e expansion) check() error {

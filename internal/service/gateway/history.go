@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -9,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 	"weak"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/admission"
@@ -56,6 +59,61 @@ func (g *Gateway) askForLittle(hold *admission.Hold) asker {
 		}
 		return answer, nil
 	}
+}
+
+// A gathering is the shards' answers for one page. Each shard may have large commits of its own,
+// so it keeps only the parts of those that are nearest to where the page starts.
+type gathering struct {
+	asked *peerpb.Chronicle
+
+	mu      sync.Mutex
+	parts   []*api.Commit
+	reaches []uint64
+	bytes   int // of the parts
+}
+
+func (g *gathering) add(answers []*peerpb.Response) {
+	const pageBytes = 16 << 20 // and then the rest of a commit
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, answer := range answers {
+		g.parts, g.reaches = append(g.parts, answer.Commits...), append(g.reaches, answer.Timestamp)
+		g.bytes += answer.SizeVT()
+	}
+	if g.bytes <= pageBytes {
+		return
+	}
+	backwards := g.asked.Newest > 0
+	if slices.SortFunc(g.parts, func(a, b *api.Commit) int { return cmp.Compare(a.At, b.At) }); backwards {
+		slices.Reverse(g.parts)
+	}
+	g.bytes = 0
+	for i, part := range g.parts {
+		if g.bytes > pageBytes && part.At != g.parts[i-1].At {
+			reach := g.parts[i-1].At // as a shard would say it: the last that is whole, or going backwards, the first that is not
+			if backwards {
+				reach = part.At
+			}
+			g.parts, g.reaches = slices.Delete(g.parts, i, len(g.parts)), append(g.reaches, reach)
+			return
+		}
+		g.bytes += part.SizeVT()
+	}
+}
+
+// stillWanted is the question without the time that the page cannot reach.
+func (g *gathering) stillWanted() *peerpb.Chronicle {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	c := proto.CloneOf(g.asked)
+	for _, reach := range g.reaches {
+		if c.Newest > 0 {
+			c.After = min(max(c.After, reach), c.Until)
+		} else {
+			c.Until = max(min(c.Until, reach), c.After)
+		}
+	}
+	return c
 }
 
 // largePages is the latest large pages of commits, by the path that they are for. What has been committed

@@ -137,24 +137,30 @@ func (g *Gateway) gatherWith(ctx context.Context, ask asker, p workspace.Path, c
 	if p != workspace.Root {
 		spans = append(spans, keys.Entry(p).Only())
 	}
-	var mu sync.Mutex
+	all := &gathering{asked: c}
+	var large sync.Mutex // one large answer comes at a time, and narrows the next question
 	err = router.Scatter(ctx, g.Router, spans, func(s keys.Span) keys.Span { return s }, func(ctx context.Context, shard keys.Span, spans []keys.Span) error {
 		var answers []*peerpb.Response // kept back until all have come, since a split has them asked for again
+		locked := false
 		for _, span := range spans {
-			answer, err := ask(ctx, span.Clip(shard), &peerpb.Request{Op: &peerpb.Request_Chronicle{Chronicle: c}})
+			answer, err := ask(ctx, span.Clip(shard), &peerpb.Request{Small: true, Op: &peerpb.Request_Chronicle{Chronicle: c}})
+			if answer.GetTooLarge() { // so the call has a turn
+				if !locked {
+					large.Lock()
+					defer large.Unlock()
+					locked = true
+				}
+				answer, err = ask(ctx, span.Clip(shard), &peerpb.Request{Op: &peerpb.Request_Chronicle{Chronicle: all.stillWanted()}})
+			}
 			if err != nil {
 				return err
 			}
 			answers = append(answers, answer)
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		for _, answer := range answers {
-			parts, reaches = append(parts, answer.Commits...), append(reaches, answer.Timestamp)
-		}
+		all.add(answers)
 		return nil
 	})
-	return parts, reaches, err
+	return all.parts, all.reaches, err
 }
 
 const pageCommits, pageChanges = 500, 20_000

@@ -32,11 +32,17 @@ func (s *Server) chronicle(ctx context.Context, r replica, span keys.Span, c *pe
 		return nil, err
 	}
 	defer reader.Close()
-	_, done := s.CPU.Measure(ctx)
-	defer done()
 	if small {
 		reader.LimitChanges(peerpb.SmallBytes)
+	} else {
+		leave, err := s.largeChronicles.Take(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer leave()
 	}
+	_, done := s.CPU.Measure(ctx)
+	defer done()
 	var commits []*api.Commit
 	if c.Newest > 0 {
 		commits, through, err = reader.Newest(span, after, until, int(c.Newest))

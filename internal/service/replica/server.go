@@ -95,6 +95,8 @@ type Server struct {
 	searching, swapping turns
 	// largeResults is for searches of files with megabytes of matches.
 	largeResults admission.Turns
+	// largeChronicles is for pages of history that are not small, which every gateway may ask for at once.
+	largeChronicles admission.Turns
 	// matcherBytes is the weight of the compiled queries that validations are keeping.
 	matcherBytes atomic.Int64
 	// Each fold holds a part of a file in memory.
@@ -117,7 +119,7 @@ func NewServer(ctx context.Context, host *replication.Host, r *router.Router, sp
 	s := &Server{host: host, router: r, space: space, clock: clock, settler: newSettler(ctx, r), assembler: newAssembler(r), hub: notice.NewHub(), log: host.Log}
 	s.searching, s.swapping = make(turns, (3*runtime.GOMAXPROCS(0)+1)/4), make(turns, (runtime.GOMAXPROCS(0)+3)/4)
 	s.folds = make(turns, foldsAtOnce)
-	s.largeResults = admission.NewTurns(4)
+	s.largeResults, s.largeChronicles = admission.NewTurns(4), admission.NewTurns(4)
 	s.oracle = oracle.New(ctx, ceiling{s}, wall)
 	return s
 }

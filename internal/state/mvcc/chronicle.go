@@ -13,6 +13,7 @@ import (
 
 const (
 	keysPerChange   = 16 // what describing one costs, against passing over one
+	pathBytesPerKey = 64
 	chronicleBudget = 5000 * keysPerChange
 )
 
@@ -98,7 +99,7 @@ func (r *Reader) describe(span keys.Span, it *pebble.Iterator) (_ *api.Commit, c
 		if !span.Contains(k) {
 			continue
 		}
-		if r.describable -= ChangeBytes + len(k); r.describable < 0 {
+		if r.describable -= ChangeBytes + api.EscapedLen(k.Path()); r.describable < 0 {
 			return nil, 0, ErrTooManyChanges
 		}
 		after, err := r.Get(k, workspace.Timestamp(commit.At))
@@ -114,5 +115,5 @@ func (r *Reader) describe(span keys.Span, it *pebble.Iterator) (_ *api.Commit, c
 			commit.Changes = append(commit.Changes, &api.Commit_Changed{Path: api.Escape(k.Path()), Effect: string(effect), Kind: after.Kind, Was: before.GetKind()})
 		}
 	}
-	return commit, len(record.Keys) + keysPerChange*len(commit.Changes), nil
+	return commit, len(record.Keys) + keysPerChange*len(commit.Changes) + commit.SizeVT()/pathBytesPerKey, nil
 }
