@@ -17,9 +17,9 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// administer has a node give out the key, and declare another lost, and returns how each went.
-func (r *rig) administer(node int, token string) (enlist, declareLost error) {
-	w := r.wire(node, token)
+// administer has the third node give out the key, and declare another lost, and returns how each went.
+func (r *rig) administer(token string) (enlist, declareLost error) {
+	w := r.wire(2, token)
 	ctx, cancel := context.WithTimeout(w.context(r.t), 20*time.Second)
 	defer cancel()
 	if _, enlist = api.NewAdminClient(w).Enlist(ctx, &api.EnlistRequest{}); enlist == nil {
@@ -44,7 +44,7 @@ func TestAnIdleNodeThatRestartsAloneKnowsWhatWasRevoked(t *testing.T) {
 	r.Stop(0)
 	r.Stop(1)
 	r.Restart(2)
-	enlist, declareLost := r.administer(2, token)
+	enlist, declareLost := r.administer(token)
 	wantKind(t, "Enlist", enlist, workspace.Unauthenticated)
 	wantKind(t, "DeclareLost", declareLost, workspace.Unauthenticated)
 }
@@ -58,10 +58,10 @@ func TestANodeThatMissedARevocationTrustsOnlyATokenJustMade(t *testing.T) {
 	r.Stop(0)
 	r.Stop(1)
 	r.Restart(2)
-	enlist, declareLost := r.administer(2, token)
+	enlist, declareLost := r.administer(token)
 	wantKind(t, "Enlist", enlist, workspace.Unavailable)
 	wantKind(t, "DeclareLost", declareLost, workspace.Unavailable)
-	enlist, _ = r.administer(2, must(r.Authority.Issue(founder, time.Now(), time.Hour, 0))(t))
+	enlist, _ = r.administer(must(r.Authority.Issue(founder, time.Now(), time.Hour, 0))(t))
 	must(0, enlist)(t)
 }
 
@@ -133,7 +133,7 @@ func TestANodeThatMissedARevocationRefusesEvenATokenJustMade(t *testing.T) {
 	r.Stop(1)
 	r.Restart(2)
 	var breach error
-	if enlist, _ := r.administer(2, token); enlist == nil {
+	if enlist, _ := r.administer(token); enlist == nil {
 		breach = errors.New("the revoked token was given the key")
 	}
 	knownbug.Expect(t, "a-cut-off-node-honours-a-new-token-that-was-revoked", breach, "given the key")
