@@ -113,6 +113,8 @@ type attempt struct {
 	task  *repair.Task
 	git   *repo.Repo
 	env   []string
+	// gitMade is closed once git is there. The mount comes first, and may be asked to commit by another process at any time.
+	gitMade chan struct{}
 
 	session *harness.Session // nil unless the command is an agent
 }

@@ -25,7 +25,15 @@ func (a *attempt) installGit(flags *mountFlags) error {
 		env = append(env, git.Unguarded+"=1")
 	}
 	files := maps.Clone(git.Marker)
-	flags.inIndex = func(p workspace.Path) bool { return a.git.InIndex(p) } // a.git is made after the mount
+	a.gitMade = make(chan struct{})
+	flags.inIndex = func(p workspace.Path) bool {
+		select {
+		case <-a.gitMade:
+			return a.git.InIndex(p)
+		default:
+			return false
+		}
+	}
 	if a.harness != nil && a.harness.InGit != nil {
 		maps.Copy(files, a.harness.InGit(a.dir))
 	}
@@ -56,6 +64,7 @@ func (a *attempt) serveGit(first workspace.TxnID) {
 		}
 	}
 	a.git.Handle(a.mount.Control)
+	close(a.gitMade)
 	history.Handle(a.mount.Control)
 	git.HandleTrouble(a.mount.Control)
 }
