@@ -13,4 +13,7 @@ one subdirectory, the `.gitignore` above it was not honoured, and `.env` landed.
 **Fix.** Git fails for a path that was named and may not be read. A token may read the `.gitignore` and `.mewsignore` of each directory on the way to
 a path that it can write.
 
+At first that also showed the target of a link with such a name, and the entry of a directory. Now it holds only for a plain file
+(`TestOnlyTheIgnoreFilesThatRuleAWriterAreOpenToIt` in `internal/service/guard`). The token can still tell that something is there, and when it changes.
+
 **Cost.** A narrow token sees those two files, and conflicts when one that it has relied on changes.

@@ -70,7 +70,7 @@ func (c *Caller) may(request any) error {
 func (c *Caller) mayLookUp(p workspace.Path) bool { return c.read.reach(p) || c.isRuledBy(p) }
 
 // isRuledBy reports whether p is an ignore file in a directory on the way to something that the caller may write.
-// A mount must read those, or it would commit the secrets and the products that they name.
+// A mount must read those, or it would commit the secrets and the products that they name. A link or a directory of that name holds no rules, and stays hidden.
 func (c *Caller) isRuledBy(p workspace.Path) bool {
 	return (p.Name() == ".gitignore" || p.Name() == ".mewsignore") && c.write.reach(p.Parent())
 }
@@ -161,8 +161,10 @@ func (c *Caller) censor(request any, run func(request any) (any, error)) (any, e
 	hidden := func(path string) bool { return !c.read.cover(workspace.Path(api.Unescape(path))) }
 	switch r := response.(type) {
 	case *api.ReadResponse:
-		if kind := r.Entry.GetKind(); kind != api.Kind_DIR && kind != api.Kind_NONE {
-			err = c.check(request.(*api.ReadRequest).Path, "read", func(p workspace.Path) bool { return c.read.cover(p) || c.isRuledBy(p) })
+		if kind := r.Entry.GetKind(); kind != api.Kind_NONE {
+			err = c.check(request.(*api.ReadRequest).Path, "read", func(p workspace.Path) bool {
+				return c.read.cover(p) || kind == api.Kind_DIR && c.read.reach(p) || kind == api.Kind_FILE && c.isRuledBy(p)
+			})
 		}
 		r.Content = c.sealed(r.Content)
 	case *api.ListResponse:

@@ -112,6 +112,43 @@ func TestNothingHiddenLeaks(t *testing.T) {
 	}
 }
 
+func TestOnlyTheIgnoreFilesThatRuleAWriterAreOpenToIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{Nodes: 1})
+	token, old := r.token(&api.Grant{Identity: "team", Write: []string{"apps/team"}, Read: []string{"lib/public"}}), r.begin().Snapshot
+	r.write(secret, map[string]string{
+		".gitignore": "rule", ".mewsignore/" + secret: secret, ".mewsignore/.gitignore": secret, "apps/other/.gitignore": secret, "lib/.gitignore": secret,
+	})
+	must(0, r.admin.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error { return tx.Symlink(secret, "apps/.gitignore") }))(t)
+	w, fill := r.wire(0, token), strings.NewReplacer("OLD", fmt.Sprint(old), "NOW", fmt.Sprint(r.begin().Snapshot)).Replace
+	const denied, allowed = workspace.Denied, ""
+	for _, c := range []struct {
+		method, request string
+		want            workspace.ErrorKind
+	}{
+		{"Read", `{"snapshot": NOW, "path": ".gitignore"}`, allowed},
+		{"Read", `{"snapshot": NOW, "path": "apps/.mewsignore"}`, allowed}, // which is absent
+		{"Read", `{"snapshot": NOW, "path": "apps/.gitignore"}`, denied},
+		{"Read", `{"snapshot": NOW, "path": ".mewsignore"}`, denied},
+		{"Read", `{"snapshot": NOW, "path": ".mewsignore/.gitignore"}`, denied},
+		{"Read", `{"snapshot": NOW, "path": "apps/other/.gitignore"}`, denied},
+		{"Read", `{"snapshot": NOW, "path": "lib/.gitignore"}`, denied},
+		{"List", `{"snapshot": NOW, "path": ".mewsignore"}`, denied},
+		{"Search", `{"snapshot": NOW, "path": ".mewsignore", "query": {"pattern": "S"}}`, denied},
+		{"Log", `{"path": ".gitignore"}`, denied},
+		{"Check", `{"snapshot": OLD, "reads": [{"path": ".gitignore"}, {"path": ".mewsignore"}, {"path": "apps/.gitignore"}]}`, allowed},
+		{"Check", `{"snapshot": OLD, "reads": [{"path": ".mewsignore", "how": "WALK"}]}`, denied},
+		{"Check", `{"snapshot": NOW, "changes": [{"path": ".gitignore", "put": {"text": "x"}}]}`, denied},
+		{"Check", `{"snapshot": NOW, "changes": [{"path": "apps/team/d", "move": {"from": ".mewsignore"}}]}`, denied},
+	} {
+		response, err := w.call(t, method(c.method), fill(c.request))
+		wantKind(t, c.method+" "+c.request, err, c.want)
+		if said := fmt.Sprint(prototext.Format(response), err); strings.Contains(said, secret) {
+			t.Errorf("%s %s answered: %.500s", c.method, c.request, said)
+		}
+	}
+}
+
 func TestANarrowTokenDoesItsOwnWork(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nodetest.Options{})
