@@ -65,7 +65,7 @@ func Open(dir string) (*Repo, error) {
 
 // OpenOrCreate makes a repository if dir is missing or empty: a bare one, if its name ends in ".git".
 func OpenOrCreate(dir string) (*Repo, error) {
-	if names, err := os.ReadDir(dir); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 || exists(filepath.Join(dir, unfinished)) {
+	if names, err := os.ReadDir(dir); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 || isUnfinished(dir) {
 		if err := create(dir); err != nil {
 			return nil, err
 		}
@@ -79,6 +79,17 @@ func OpenOrCreate(dir string) (*Repo, error) {
 
 // unfinished is in a directory from before a repository is begun there until all of that is on disk.
 const unfinished = ".mews-making-a-repository"
+
+// isUnfinished takes only an empty directory for that mark. Anything else of its name is a file that somebody has committed.
+func isUnfinished(dir string) bool {
+	name := filepath.Join(dir, unfinished)
+	info, err := os.Lstat(name)
+	if err != nil || !info.IsDir() {
+		return false
+	}
+	names, err := os.ReadDir(name)
+	return err == nil && len(names) == 0
+}
 
 // create adds whatever an empty repository lacks, and so also finishes one that a crash has cut short.
 func create(dir string) error {
@@ -102,7 +113,7 @@ func create(dir string) error {
 	} else if err := SyncAll(dir); err != nil {
 		return err
 	}
-	return cmp.Or(os.RemoveAll(marker), syncDir(dir))
+	return cmp.Or(os.Remove(marker), syncDir(dir))
 }
 
 // SyncAll returns once all that has been written to the file system that dir is in is on disk. It is a variable so that a test can watch it.

@@ -159,3 +159,14 @@ func TestAnExportMendsWhatACrashLeft(t *testing.T) {
 		d.expect("cat a d/new later; git status --short", want[from == "after"])
 	}
 }
+
+func TestACommittedFileIsNotTakenForAnUnfinishedRepository(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	for from, name := range map[workspace.Path]string{"file": ".mews-making-a-repository", "dir": ".mews-making-a-repository/a"} {
+		put(t, c, string(from)+"/"+name, "theirs")
+		d := mirrored(t, c, from, "out")
+		put(t, c, string(from)+"/later", "later")
+		mustExport(t, c, from, d.dir, 1)
+		d.expect("git status --short; cat "+name, "theirs")
+	}
+}
