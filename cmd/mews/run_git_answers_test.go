@@ -1,15 +1,12 @@
 package main
 
 import (
-	"fmt"
 	"os/exec"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
-	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/local"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
@@ -37,14 +34,20 @@ func TestGitNeverPrintsAStandIn(t *testing.T) {
 	})
 }
 
-func TestGitGivesTheSizeOfALargeFile(t *testing.T) {
-	t.Parallel()
-	got := startForGit(t).newShell(t).run(t, "truncate -s 17M big; git add big; git diff --cached --stat; rm big")
-	var breach error
-	if !strings.Contains(got.stdout, fmt.Sprint(17<<20)) {
-		breach = fmt.Errorf("got %s", got)
-	}
-	knownbug.Expect(t, "git-prints-the-stand-in-for-a-large-file", breach, "big | Bin 0 -> ")
+func TestGitGivesNoFalseSizeOrHashOfALargeFile(t *testing.T) {
+	const helpers = `says() { want=$1; shift; git "$@" > $T/said; tr '\0' '\n' < $T/said | grep -qxE -e "$want" || { echo "git $*:"; cat $T/said; exit 9; } >&2; }
+		check() { says ' big +\| +Bin' "$@" --stat; says ' big +\| +Bin' "$@" --stat --color; says ' small +\| +Bin 0 -> 3 bytes' "$@" --stat
+			says ':100644 100644 0+ 0+ M' "$@" --raw -z; says 'Binary files a/big and b/big differ' "$@" -p; says 'index 0+\.\.[0-9a-f]+' "$@" -p --full-index
+			[ $(grep -c ^index $T/said) = 1 ]; }
+	`
+	checkGitRuns(t, map[string]runCase{
+		"in any diff": {
+			given: "truncate -s 17M big",
+			script: helpers + `truncate -s 18M big; printf 'a\0b' > small; git add -N small; check diff; git add -A; check diff --cached
+				says '1 M. N... 100644 100644 100644 0+ 0+ big' status --porcelain=v2; git commit -qm mine; check show; check log -1; check diff HEAD~`,
+			then: helpers + "check show",
+		},
+	})
 }
 
 func TestGitRefusesWhatAMiniatureWouldGetWrong(t *testing.T) {

@@ -338,7 +338,26 @@ func (s *session) git(m *miniature, stdout, stderr io.Writer) error {
 	} else if term.IsTerminal(0) {
 		cmd.Stdin = nil // since nobody would see a prompt
 	}
-	return mini.Run(cmd)
+	if s.request.Brief { // which prints no size or hash
+		return mini.Run(cmd)
+	}
+	return mini.RunHiding(cmd, m.standIns())
+}
+
+// standIns returns those for large files.
+func (m *miniature) standIns() (large []mini.File) {
+	all := []mini.Files{m.slice.Base, m.slice.Index, m.work}
+	for _, c := range slices.Concat(m.slice.Commits, m.slice.Recalled.Commits) {
+		all = append(all, c.Files)
+	}
+	for _, files := range all {
+		for _, f := range files {
+			if f.IsLarge() && !repo.IsStandIn(f) {
+				large = append(large, f)
+			}
+		}
+	}
+	return large
 }
 
 // configure runs "git config", which alone sees the user's own files, and what it has set before.

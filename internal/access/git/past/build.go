@@ -50,7 +50,7 @@ func (h *History) miniature(ctx context.Context, tx *client.Txn, q query) (minia
 	if b.out.Work, err = h.guides(ctx, tx); err != nil {
 		return miniature{}, err
 	}
-	b.out.Refs, b.out.Warnings, b.out.HasLarge = b.refs.String(), l.warnings, b.store.hasLarge
+	b.out.Refs, b.out.Warnings, b.out.StandIns = b.refs.String(), l.warnings, b.store.standIns
 	b.out.InIndex = len(q.Files) == 1 && h.InIndex(h.Top.Join(q.Files[0]))
 	b.out.Pack, b.out.Index, err = b.store.pack.Finish()
 	return b.out, err

@@ -102,8 +102,8 @@ type miniature struct {
 	Abbrev      int        // how many digits a clone of the imported repository would show of a hash
 	Work        mini.Files // the files in a work tree by which git is guided
 	Warnings    []string
-	InIndex     bool // the task has added the query's one file
-	HasLarge    bool // it has a stand-in for a large file
+	InIndex     bool        // the task has added the query's one file
+	StandIns    []mini.File // for the large files in it
 
 	// Boundary, if set, is the commit at which the miniature stops short. It is there only as a parent.
 	Boundary string

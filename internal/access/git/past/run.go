@@ -189,7 +189,9 @@ func (r *runner) hasEnough(limit int) bool {
 	return cmd.Run() != nil || strings.Count(marks.String(), mark) >= limit
 }
 
-func (r *runner) git(out io.Writer) error { return mini.Run(r.command(out)) }
+func (r *runner) git(out io.Writer) error {
+	return mini.RunHiding(r.command(out), r.miniature.StandIns)
+}
 
 // command is the caller's, in the miniature and with some more options.
 func (r *runner) command(out io.Writer, more ...string) *exec.Cmd {
@@ -227,7 +229,7 @@ func (r *runner) within(fn func() error) (err error) {
 
 // checkLarge keeps git from printing the stand-in for a large file as its content.
 func (r *runner) checkLarge() error {
-	if !r.miniature.HasLarge {
+	if len(r.miniature.StandIns) == 0 {
 		return nil
 	} else if r.hasAny("--binary", "--text", "-a") || r.isBlame() {
 		return mini.TooLarge("one of those files")

@@ -46,7 +46,7 @@ type store struct {
 
 	mu       sync.Mutex
 	pack     *gitrepo.Pack
-	hasLarge bool
+	standIns []mini.File
 }
 
 // A want is a version to be fetched.
@@ -139,7 +139,9 @@ func (s *store) add(f mini.File) version {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.hasLarge = s.hasLarge || f.IsLarge()
+	if f.IsLarge() {
+		s.standIns = append(s.standIns, f)
+	}
 	return version{mode: f.Mode, object: s.pack.Add(plumbing.BlobObject, f.Data)}
 }
 
