@@ -47,7 +47,7 @@ func (a *attempt) serveGit(first workspace.TxnID) {
 	a.git = repo.New(repo.Options{
 		Client: a.conn, Top: workspace.Path(a.dir), Author: a.who(), Began: a.mount.Txn().Snapshot(), Unignored: a.mount.Unignored,
 		Archive: filepath.Join(home, "unlanded", first.String()+".tar"),
-		Track:   a.mount.Exempt,
+		Exempt:  a.mount.Exempt,
 		Txn: func(from control.Caller) (*client.Txn, error) {
 			a.mount.Txn().Proxy().Renew()
 			return a.mount.TxnFor(from.PID), a.mount.Flush()

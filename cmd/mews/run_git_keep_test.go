@@ -55,6 +55,12 @@ func TestARetryLeavesOtherFilesInTheTasksCommits(t *testing.T) {
 				fails 'another commit has changed' git stash pop; git stash show -p | grep -x +two; mv board i`,
 			then: "holds i theirs; test ! -e h",
 		},
+		"a file that only resembles it keeps its commits": {
+			given: "seq 100 130 > old",
+			script: `cp old n; git add n; git rm -q old; git commit -qm mine; theirs 'echo theirs >> old'; git rm -q old; git commit -qm again
+				echo trial >> n; prints ' M n' git status -s; git checkout -- n; refused grep trial n; echo theirs >> n; git checkout -- n`,
+			then: "grep -x theirs n",
+		},
 		"nor a renamed file that was rewritten": {
 			script: `git mv f h; echo mine > h; git commit -qam mine; theirs 'echo theirs > f'; mv f h; echo again >> h; git checkout -- h; kept mine`,
 			then:   "holds h theirs again",
@@ -103,12 +109,14 @@ func TestGitDoesNotUndoAnothersRevert(t *testing.T) {
 func TestAnImportedHistoryComesBackWithItsDirectory(t *testing.T) {
 	cases := map[string]runCase{}
 	for script, dir := range map[string]string{
-		"git mv lib lib2; git reset -q --hard":                                "lib",
-		"git mv lib lib2; git stash -q; git stash pop -q":                     "lib2",
-		"rm -r lib; git checkout -- lib; rm -r lib; git checkout -- lib":      "lib",
-		"git mv lib d; git commit -qm moved; rm -r d; git checkout .":         "d/lib",
-		"echo '.mews*' > .gitignore; git rm -qr lib; git restore -SW lib":     "lib",
-		"mv lib lib2; git stash -qu; git stash pop -q; git add -A; git stash": "lib",
+		"git mv lib lib2; git reset -q --hard":                                 "lib",
+		"git mv lib lib2; git stash -q; git stash pop -q":                      "lib2",
+		"rm -r lib; git checkout -- lib; rm -r lib; git checkout -- lib":       "lib",
+		"git mv lib d; git commit -qm moved; rm -r d; git checkout .":          "d/lib",
+		"echo '.mews*' > .gitignore; git rm -qr lib; git restore -SW lib":      "lib",
+		"rm -r lib; mkdir -p lib/sub; : > lib/a; : > lib/sub/b; git restore .": "lib",
+		"git mv lib lib2; mkdir lib; : > lib/n; git reset -q --hard":           "lib",
+		"mv lib lib2; git stash -qu; git stash pop -q; git add -A; git stash":  "lib",
 	} {
 		cases[script] = runCase{
 			given: "imports lib", script: script + "; echo 2 > g; prints ./" + dir + " find . -name 'lib*'",
@@ -125,12 +133,33 @@ func TestATrackedFileLandsWhateverTheIgnoreRulesSay(t *testing.T) {
 			given: locked, script: "git mv d e; git stash -q; git stash pop -q; git add -A; git commit -qm moved; prints '' git status -s; : > e/out/y; : > e/y.lock",
 			then: "mews stat $D/e/x.lock; mews stat $D/e/out/x; refused mews stat $D/e/out/y; refused mews stat $D/e/y.lock",
 		},
+		"even if its move is then unstaged": {
+			given: locked, script: "git mv d e; git stash -q; git stash pop -q; git reset -q", then: "mews stat $D/e/x.lock; mews stat $D/e/out/x",
+		},
 		"from one of the task's commits": {
 			given: locked, script: "git mv d e; git commit -qm moved; rm -r e; mkdir -p e/out; : > e/out/y; git reset -q --hard; prints '' git status -s",
 			then: "mews stat $D/e/x.lock; mews stat $D/e/out/x; refused mews stat $D/e/out/y",
 		},
 		"from an older commit": {given: locked + "; meanwhile 'rm d/x.lock'", script: "git checkout HEAD~ -- d/x.lock", then: "mews stat $D/d/x.lock"},
+		"or made again by another program": {
+			script: "mkdir out; echo 1 | tee n.lock > out/x; git add -A; printf '*.lock\nout\n' > .gitignore; rm -r n.lock out; mkdir out; echo 2 | tee n.lock out/x > out/y",
+			then:   "mews cat $D/n.lock | grep -x 2; mews cat $D/out/x | grep -x 2; refused mews stat $D/out/y",
+		},
 	})
+}
+
+func TestAnIgnoredFileThatGitNoLongerTracksStaysLocal(t *testing.T) {
+	cases := map[string]runCase{}
+	for _, script := range []string{
+		"git checkout HEAD~ -- .env; git reset -q", "git checkout HEAD~ -- .env; git reset -q --hard", "git restore -s HEAD~ .env",
+		"git checkout HEAD~ -- .env; git stash -q; git stash pop -q; git rm -q --cached .env",
+	} {
+		cases[script] = runCase{
+			given:  "meanwhile 'echo sample > .env'; meanwhile 'rm .env; echo .env > .gitignore'",
+			script: script + "; echo secret > .env; prints '' git status -s; echo 2 > f", then: "holds f 2; refused mews stat $D/.env",
+		}
+	}
+	checkGitRuns(t, cases)
 }
 
 func TestWorkThatGitHasHeldCanBeHadBack(t *testing.T) {
@@ -147,6 +176,9 @@ func TestWorkThatGitHasHeldCanBeHadBack(t *testing.T) {
 		"even if the index has it still": {script: "echo mine > f; git commit -qam Mine; echo other > f; git reset --soft HEAD~; kept mine"},
 		"or from the archive":            {script: dropped + "kept mine; kept new", says: "dropped"},
 		"a stash":                        {script: "echo mine > f; git stash -q; id=$(git rev-parse stash); git stash drop; kept mine; git stash apply $id", then: "holds f mine"},
+		"one that was applied before it was dropped": {
+			script: "echo mine > f; git stash -q; git stash apply -q; git stash drop; prints '' ls $MEWS_HOME/unlanded; git reset -q --hard; kept mine", says: "dropped",
+		},
 		"a commit that an older version has displaced": {
 			given: "echo 2 > f", script: "echo fix > f; git commit -qam Fix; git checkout HEAD~2 -- f; kept fix", says: `not in the work tree: ["f"]`,
 		},

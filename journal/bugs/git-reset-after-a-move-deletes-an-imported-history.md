@@ -13,4 +13,7 @@ checkout -- lib`.
 **Fix.** When git makes a directory, it copies in the history that the snapshot has there, or at the path that the task had renamed to it. That showed
 two more faults, also mended: git listed a staged history as untracked, and one kept its directory from being removed.
 
+At first the history came back only with a directory that git itself made, so it was still lost after `rm -r lib; mkdir lib; git restore .`.
+Now it also comes back when git writes into one that the task has made anew.
+
 **Cost.** The history is downloaded and written again. As after a move, `git log` there then shows the cluster's earlier commits as one. Not measured.

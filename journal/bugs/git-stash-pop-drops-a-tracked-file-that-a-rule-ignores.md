@@ -10,6 +10,6 @@ and the file did not.
 
 **Cause.** Git wrote it under a name that the snapshot lacked, so the mount kept it local.
 
-**Fix.** Before git makes a file that it tracks, it has the mount exempt that path from the rules. A file that is local already cannot be exempted.
+**Fix.** Before git writes files, it has the mount exempt from the rules those that it tracks. A file that is local already cannot be exempted.
 
-**Cost.** One more call to the mount for a command that makes files. Not measured.
+**Cost.** One more call to the mount for a command that writes files. Not measured.

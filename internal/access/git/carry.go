@@ -38,7 +38,7 @@ func (s *session) carryBack(m *miniature) error {
 	if len(state.Stashes) > len(m.slice.Stashes) {
 		state.Stashes[0].RestOnSources(m.slice.Base, work)
 	}
-	state.Displaced = s.displaced(m, &state, work)
+	state.Displaced, state.Popped = s.displaced(m, &state, work), s.Name == "stash" && s.operand(0) == "pop"
 	state.Note(m.slice.Base, work.Over(m.slice.Base))
 	for _, f := range state.Under {
 		if repo.IsStandIn(f) {
@@ -48,7 +48,7 @@ func (s *session) carryBack(m *miniature) error {
 	if err := state.Check(); err != nil {
 		return unchanged(err.Error())
 	}
-	write := func() error { return s.write(m, edits, m.slice.Base.With(state.Index)) }
+	write := func() error { return s.write(m, edits, state.Index) }
 	if s.Name == "mv" {
 		write = func() error { return s.rename(m) }
 	}
@@ -137,7 +137,13 @@ func (s *session) write(m *miniature, edits, index mini.Files) error {
 	}
 	s.prune(m, dirs)
 	files, rules := edits.With(), mini.Files{}
+	if len(files) == 0 {
+		return nil
+	}
 	histories, err := s.findHistories(files)
+	if err == nil {
+		err = repo.Track(s.Top, slices.Collect(maps.Keys(index.With())))
+	}
 	for p, f := range files {
 		if name := path.Base(p); name == ".gitignore" || name == ".mewsignore" { // first, since they bear on the rest
 			rules[p] = f
@@ -146,7 +152,7 @@ func (s *session) write(m *miniature, edits, index mini.Files) error {
 	}
 	for _, files := range []mini.Files{rules, files} {
 		if err == nil {
-			err = s.writeFiles(m, files, index)
+			err = s.writeFiles(files)
 		}
 	}
 	for dir, source := range histories {
@@ -157,19 +163,8 @@ func (s *session) write(m *miniature, edits, index mini.Files) error {
 	return err
 }
 
-// writeFiles sees to it that those which git tracks will land, even where an ignore rule matches a new one.
-func (s *session) writeFiles(m *miniature, files, index mini.Files) error {
-	paths, stash := slices.Sorted(maps.Keys(files)), stashNamed(m.slice, s.restoresFrom)
-	made := slices.DeleteFunc(slices.Clone(paths), func(p string) bool {
-		isTracked := index[p].Exists() || s.takesFiles() || stash != nil && stash.Work[p].Exists()
-		return m.work[p].Exists() && m.work[p].Mode != filemode.Symlink && files[p].Mode != filemode.Symlink || !isTracked
-	})
-	if len(made) > 0 {
-		if err := repo.Track(s.Top, made); err != nil {
-			return err
-		}
-	}
-	for _, p := range paths {
+func (s *session) writeFiles(files mini.Files) error {
+	for _, p := range slices.Sorted(maps.Keys(files)) {
 		if err := writeFile(filepath.Join(s.Top, p), files[p]); err != nil {
 			return err
 		}
@@ -177,20 +172,17 @@ func (s *session) writeFiles(m *miniature, files, index mini.Files) error {
 	return nil
 }
 
-// findHistories returns the imported histories that belong in the directories that must be made for some files.
+// findHistories returns the imported histories that belong in the directories of some files.
 func (s *session) findHistories(files mini.Files) (map[string]string, error) {
-	made := slices.DeleteFunc(slices.Collect(maps.Keys(files.Dirs())), func(dir string) bool { return isDir(filepath.Join(s.Top, dir)) })
-	if len(made) == 0 {
-		return nil, nil
+	isMissing := files.Dirs()
+	for dir := range isMissing {
+		isMissing[dir] = !isDir(filepath.Join(s.Top, dir))
 	}
-	return repo.Histories(s.Top, made)
+	return repo.Histories(s.Top, isMissing)
 }
 
 func (s *session) restoreHistory(dir, source string) error {
 	name := filepath.Join(s.Top, dir, workspace.HistoryName)
-	if err := repo.Track(s.Top, []string{path.Join(dir, workspace.HistoryName)}); err != nil {
-		return err
-	}
 	f, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if errors.Is(err, fs.ErrExist) {
 		return nil

@@ -45,7 +45,9 @@ func (r *Repo) noteDropped(next *State, work func([]string) mini.Files) {
 			continue
 		}
 		d := dropped{"stash-" + s.ID[:7], s.Work.Over(s.Head).With(s.Untracked), s.Head, s.ID, State{Stashes: []Stash{s}}}
-		d.files = d.lackedBy(work(slices.Collect(maps.Keys(d.lackedBy(nil))))) // the rest has been popped, and is ordinary work again
+		if next.Popped { // so what the work tree has of it is ordinary work again
+			d.files = d.lackedBy(work(slices.Collect(maps.Keys(d.lackedBy(nil)))))
+		}
 		gone = append(gone, d, dropped{name: d.name + "-index", files: s.Index.Over(s.Head).With().Over(s.Work).With(), from: s.Head})
 	}
 	r.dropped = append(r.dropped, gone...)

@@ -6,7 +6,9 @@ import (
 	"encoding/gob"
 	"errors"
 	"io"
+	"maps"
 	"path"
+	"slices"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
@@ -18,9 +20,9 @@ import (
 // An imported history is a file that no listing shows, and no slice has. It goes when its directory is removed,
 // so when git makes that directory again, under its own name or one that the task gave it, it must put the history back.
 
-// Histories says, for each of some directories that are about to be made, where the snapshot has the history that belongs in it, if any.
-func Histories(dir string, made []string) (sources map[string]string, err error) {
-	err = call(dir, historiesMethod, made, &sources)
+// Histories says, for each of some directories that is missing or that the task has made anew, where the snapshot has the history that belongs in it, if any.
+func Histories(dir string, isMissing map[string]bool) (sources map[string]string, err error) {
+	err = call(dir, historiesMethod, isMissing, &sources)
 	return sources, err
 }
 
@@ -33,11 +35,18 @@ func CopyHistory(dir, source string, w io.Writer) error {
 	return control.Call(dir, copyHistoryMethod, request.Bytes(), w)
 }
 
-func (r *Repo) histories(ctx context.Context, from control.Caller, made []string) (map[string]string, error) {
+func (r *Repo) histories(ctx context.Context, from control.Caller, isMissing map[string]bool) (map[string]string, error) {
 	tx, err := r.Txn(from)
 	if err != nil {
 		return nil, err
 	}
+	isNew := map[workspace.Path]bool{}
+	for _, c := range tx.Changes() {
+		if c.Kind == workspace.Dir && !c.SetAside {
+			isNew[c.Path] = true
+		}
+	}
+	made := slices.DeleteFunc(slices.Collect(maps.Keys(isMissing)), func(dir string) bool { return !isMissing[dir] && !isNew[r.Top.Join(dir)] })
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	snapshot, found := r.Client.At(ctx, tx.Snapshot()), mini.Files{}

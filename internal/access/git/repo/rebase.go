@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
@@ -26,7 +27,7 @@ func (r *Repo) rebase(slice *Slice, work mini.Files) {
 			changed = append(changed, p)
 		}
 	}
-	r.findCopies(changed)
+	r.findCopies(changed, base)
 	rescue := Stash{Head: mini.Files{}, Index: mini.Files{}, When: time.Now()}
 	letGo := func(p string) {
 		if mine := s.unlanded(p); slices.Contains(s.Stranded, p) && !mine.Equal(base[p]) {
@@ -43,10 +44,11 @@ func (r *Repo) rebase(slice *Slice, work mini.Files) {
 	}
 	// A copy is harmless while the work tree has it too, since it lands anyway. After that, git takes the work
 	// tree's version in its place. To forget the path would make the file untracked, and "git clean" would remove it.
-	for p, copied := range r.copies {
-		if now, edited := work[p]; !now.Equal(copied) {
+	for p, c := range r.copies {
+		now := work[p]
+		if isThere := now.Exists() && !IsStandIn(now); !isThere || c.isOvertakenBy(now) {
 			letGo(p)
-			if delete(r.copies, p); edited && now.Exists() && !IsStandIn(now) {
+			if delete(r.copies, p); isThere {
 				s.replace(p, now)
 			} else {
 				s.forget(p)
@@ -61,35 +63,66 @@ func (r *Repo) rebase(slice *Slice, work mini.Files) {
 	}
 }
 
+// A copied is a file that may have been made from the old version of another.
+type copied struct {
+	held    mini.File // as git had it when that other changed
+	renamed bool      // so it is certain
+	changes []change  // otherwise, to the files that it resembles
+}
+
+type change struct{ old, now mini.File }
+
+// isOvertakenBy reports whether to put the copy back in the place of f could undo another's change. A file that only
+// resembles the changed one may have nothing to do with it, so there f must have gained or lost some line as that one has.
+func (c copied) isOvertakenBy(f mini.File) bool {
+	if f.Equal(c.held) || c.renamed {
+		return !f.Equal(c.held)
+	}
+	held, has := countLines(c.held), countLines(f)
+	return slices.ContainsFunc(c.changes, func(theirs change) bool {
+		old, now, telling := countLines(theirs.old), countLines(theirs.now), false
+		for _, lines := range []map[string]int{old, now} {
+			for line := range lines {
+				if moved := now[line] - old[line]; moved != 0 && strings.Trim(line, " \t\r\n(){}[];,") != "" {
+					if telling = true; moved*(has[line]-held[line]) > 0 {
+						return true
+					}
+				}
+			}
+		}
+		return !telling
+	})
+}
+
 // findCopies notes the paths at which git may hold the old version of a changed file under another name: where the task
 // has renamed that file to, and, since a rename may be a copy and a removal, whatever resembles one that it has removed.
-func (r *Repo) findCopies(changed []string) {
+func (r *Repo) findCopies(changed []string, base mini.Files) {
 	if len(changed) == 0 {
 		return
 	}
 	s := &r.state
-	var olds []mini.File
+	var changes []change
 	others := map[string]bool{} // the contents of the removed files that are still current
 	for _, p := range slices.Compact(slices.Sorted(slices.Values(s.Removed))) {
 		if _, isChanged := slices.BinarySearch(changed, p); isChanged {
-			olds, r.originals[p] = append(olds, s.Under[p]), s.Under[p]
+			changes, r.originals[p] = append(changes, change{s.Under[p], base[p]}), s.Under[p]
 		} else {
 			others[string(s.Under[p].Data)] = true
 		}
 	}
 	for p, was := range s.Under {
-		origin := r.origin(p)
-		isCopy := func(f mini.File) bool {
-			if origin != p && resembles(f, s.Under[origin]) { // it is known to come from another file
-				return false
-			}
-			return slices.ContainsFunc(olds, func(old mini.File) bool {
-				return resembles(f, old) && !resembles(f, was) && (!others[string(f.Data)] || bytes.Equal(f.Data, old.Data))
-			})
-		}
+		origin, versions, c := r.origin(p), s.versions(p), r.copies[p]
 		_, isRenamed := slices.BinarySearch(changed, origin)
-		if versions := s.versions(p); len(versions) > 0 && (isRenamed && origin != p || slices.ContainsFunc(versions, isCopy)) {
-			if r.copies[p] = versions[0]; isRenamed {
+		resembled := slices.DeleteFunc(slices.Clone(changes), func(theirs change) bool {
+			return !slices.ContainsFunc(versions, func(f mini.File) bool {
+				if origin != p && resembles(f, s.Under[origin]) { // it is known to come from another file
+					return false
+				}
+				return resembles(f, theirs.old) && !resembles(f, was) && (!others[string(f.Data)] || bytes.Equal(f.Data, theirs.old.Data))
+			})
+		})
+		if len(versions) > 0 && (isRenamed && origin != p || len(resembled) > 0) {
+			if r.copies[p] = (copied{versions[0], c.renamed || isRenamed && origin != p, append(c.changes, resembled...)}); isRenamed {
 				r.originals[origin] = s.Under[origin]
 			}
 		}

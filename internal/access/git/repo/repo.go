@@ -33,8 +33,8 @@ type Options struct {
 	Commit func(context.Context, workspace.Timestamp) (mini.Commit, error)
 	// Unignored returns the local files that no ignore rule matches any more.
 	Unignored func() ([]workspace.Path, error)
-	// Track exempts from the ignore rules some files that git is about to make.
-	Track func([]workspace.Path) error
+	// Exempt is given all the files that the task has put in the index, or is about to. No ignore rule holds for those.
+	Exempt func([]workspace.Path)
 	// Began is the task's first snapshot.
 	Began workspace.Timestamp
 	// Archive is the file in which to keep a copy of any work that is not in the work tree.
@@ -50,7 +50,8 @@ type Repo struct {
 	rescued []string // that nobody has been told of
 
 	renamed    map[string]string // the source of each rename that the transaction has had, by its target
-	copies     mini.Files        // see [Repo.findCopies]; each with the version that git held then
+	moved      map[string]bool   // see [Repo.track]
+	copies     map[string]copied // see [Repo.findCopies]
 	originals  mini.Files        // the old versions of the files that those may be copies of
 	dropped    []dropped
 	unarchived bool // a rebase has dropped something since the archive was written
@@ -58,7 +59,7 @@ type Repo struct {
 
 // New returns a repository with nothing staged.
 func New(o Options) *Repo {
-	return &Repo{Options: o, renamed: map[string]string{}, copies: mini.Files{}, originals: mini.Files{}}
+	return &Repo{Options: o, renamed: map[string]string{}, moved: map[string]bool{}, copies: map[string]copied{}, originals: mini.Files{}}
 }
 
 const (
@@ -89,9 +90,13 @@ func (r *Repo) Handle(mux *control.Mux) {
 		if err != nil {
 			return false, err
 		}
+		defer r.track(nil)
 		return true, r.save(ctx, s)
 	})
-	handle(mux, trackMethod, r.track)
+	handle(mux, trackMethod, func(_ context.Context, _ control.Caller, paths []string) (bool, error) {
+		r.track(paths)
+		return true, nil
+	})
 	handle(mux, historiesMethod, r.histories)
 	control.Handle(mux, copyHistoryMethod, r.copyHistory)
 	handle(mux, configureMethod, func(_ context.Context, _ control.Caller, config string) (bool, error) {
@@ -123,14 +128,24 @@ type packedSlice struct {
 // Track comes before git makes files that it tracks. An ignore rule does not keep those out of the tree, as it would not in a clone.
 func Track(dir string, paths []string) error { return call(dir, trackMethod, paths, new(bool)) }
 
-func (r *Repo) track(_ context.Context, _ control.Caller, paths []string) (bool, error) {
+// track exempts the files of the index, those that it has had as the new names of the tree's files, and until the next save some more.
+func (r *Repo) track(paths []string) {
+	r.mu.Lock()
+	for p := range r.state.Index.With() {
+		if origin := r.origin(p); origin != p && r.state.Under[origin].Exists() {
+			r.moved[p] = true
+		}
+		paths = append(paths, p)
+	}
+	paths = slices.AppendSeq(paths, maps.Keys(r.moved))
+	r.mu.Unlock()
 	var names []workspace.Path
 	for _, p := range paths {
 		if name, err := workspace.ParsePath(p); err == nil && name != workspace.Root && !gitrepo.InDotGit(string(name)) {
 			names = append(names, name.Rebase(workspace.Root, r.Top))
 		}
 	}
-	return true, r.Track(names)
+	r.Exempt(names)
 }
 
 // Save replaces the state of the mount that dir is in.

@@ -27,6 +27,7 @@ type State struct {
 	// the last commit has them: by taking the file from another commit, or by setting a mode in the index alone.
 	Displaced mini.Files
 	Stashes   []Stash // newest first
+	Popped    bool    // the command that has left this state was "git stash pop"
 }
 
 // A Stash holds only the paths that were stashed.
