@@ -15,6 +15,7 @@
 package attach
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -124,7 +125,8 @@ const (
 const (
 	working byte = iota // a sign of life
 	done
-	failed // and the rest says why
+	failed   // and the rest says why
+	failedAs // as failed, with the kind of the error and a space before the rest
 )
 
 const pause, signOfLife = 5 * time.Millisecond, 100 * time.Millisecond
@@ -162,7 +164,9 @@ func answer(conn net.Conn, pid int, handle Handler) {
 			_, err := next(context.Background(), conn, longestTurn)
 			return !errors.Is(err, os.ErrDeadlineExceeded)
 		})
-	}); err != nil {
+	}); err != nil && Request(request[0]) == Retry && workspace.KindOf(err) != workspace.Internal {
+		reply = fmt.Appendf([]byte{failedAs}, "%s %v", string(workspace.KindOf(err)), err) // only a retry is wholly the mount's to make
+	} else if err != nil {
 		reply = append([]byte{failed}, err.Error()...)
 	}
 	send(conn, reply...)
@@ -247,7 +251,8 @@ func (c *call) make(r Request, turn func(mounted bool) error) (answered bool, er
 }
 
 func (c *call) await(refusal workspace.ErrorKind) error {
-	switch b, err := next(c.ctx, c.conn, c.timeout); {
+	b, err := next(c.ctx, c.conn, c.timeout)
+	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return c.place.silent(c.timeout)
 	case err != nil || b == done:
@@ -255,6 +260,9 @@ func (c *call) await(refusal workspace.ErrorKind) error {
 	}
 	_ = c.conn.SetReadDeadline(time.Now().Add(c.timeout))
 	why, _ := io.ReadAll(c.conn)
+	if kind, rest, whole := bytes.Cut(why, []byte(" ")); b == failedAs && whole {
+		refusal, why = workspace.ErrorKind(kind), rest
+	}
 	return workspace.Errorf(refusal, "in the mount: %s", why)
 }
 

@@ -2,10 +2,14 @@ package attach
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // A stalledConn keeps the goroutine that sends the first periodic sign of life waiting, as a busy machine may.
@@ -46,5 +50,30 @@ func TestATurnIsGivenWhileASignOfLifeIsHeldUp(t *testing.T) {
 	}
 	if b, err := next(context.Background(), theirs, 20*time.Second); err != nil || b != done {
 		t.Errorf("the caller was not given its turn: got %d, %v", b, err)
+	}
+}
+
+// A script tries again after an outage, and gives up on what is invalid.
+func TestARetryInAMountFailsWithTheKindOfItsCause(t *testing.T) {
+	for _, test := range []struct {
+		request Request
+		cause   error
+		want    workspace.ErrorKind
+	}{
+		{Retry, fmt.Errorf("retry: %w", workspace.Errorf(workspace.Unavailable, "no answer in time")), workspace.Unavailable},
+		{Retry, workspace.Errorf(workspace.Unauthenticated, "the token has ended"), workspace.Unauthenticated},
+		{Retry, errors.New("a program is in the way"), workspace.Invalid},
+		{Commit, workspace.Errorf(workspace.Conflicted, "a path is in conflict"), workspace.Invalid}, // which must not pass for an abort
+	} {
+		place := Place(t.TempDir())
+		a, err := place.Claim()
+		if err != nil {
+			t.Fatal(err)
+		}
+		go a.Serve(func(Request, int, func() bool) error { return test.cause })
+		err = place.Ask(t.Context(), time.Minute, test.request, func(bool) error { return nil })
+		if a.Close(); workspace.KindOf(err) != test.want || err.Error() != "in the mount: "+test.cause.Error() {
+			t.Errorf("for %q got %q, of the kind %s; want %s", test.cause, err, workspace.KindOf(err), test.want)
+		}
 	}
 }
