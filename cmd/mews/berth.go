@@ -59,7 +59,7 @@ func (a *app) takeBerth(tx *client.Txn, place string, f mountFlags) (*berth, err
 	}
 	berths := filepath.Join(filepath.Dir(state), "run")
 	if f.layer == noLayer {
-		return firstFree(nil, berths+"/")
+		return firstFree(f.preferred(berths, func(name string) bool { return !strings.Contains(name, "-") }), berths+"/")
 	}
 	cluster, err := tx.Proxy().Cluster()
 	if err != nil {
@@ -74,6 +74,7 @@ func (a *app) takeBerth(tx *client.Txn, place string, f mountFlags) (*berth, err
 	} else if a.txn != "" || tx.Proxy().Task() != tx.ID() {
 		earlier = berthsOf(task, berths, who)
 	}
+	earlier = append(f.preferred(berths, func(name string) bool { return strings.HasPrefix(name, who+"-") }), earlier...)
 	b, err := firstFree(earlier, filepath.Join(berths, who+"-"+digest(3, place)+"-"))
 	if err != nil {
 		return nil, err
@@ -82,6 +83,14 @@ func (a *app) takeBerth(tx *client.Txn, place string, f mountFlags) (*berth, err
 		err = layer.Remove(b.layer())
 	}
 	return b, err
+}
+
+// preferred is the berth that has been asked for, if it is of the right kind.
+func (f mountFlags) preferred(berths string, fits func(name string) bool) []string {
+	if f.berth == "" || !fits(f.berth) {
+		return nil
+	}
+	return []string{filepath.Join(berths, f.berth)}
 }
 
 func digest(bytes int, parts ...any) string {

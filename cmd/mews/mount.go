@@ -34,6 +34,8 @@ type mountFlags struct {
 	inIndex           func(workspace.Path) bool
 	scans, isServer   func(mount.Process) bool
 	view              func(p mount.Process, search func(mount.Process) mount.View) mount.View
+
+	berth string // the name of one to take, if it is free
 }
 
 func (f *mountFlags) add(cmd *cobra.Command) {

@@ -27,12 +27,14 @@ type runner struct {
 	verify           string
 	command, servers []string
 	input            input
+	spool            *spool
 	inherited        map[int]*os.File
 	// landed is the last commit at an agent's stop. After one the command is not started again, or it would do that work twice.
 	landed mount.Landing
-	// records are those of the conversations that the attempt has had, by name. One that was resumed cannot start again from nothing.
-	records map[string]*os.File
+	// record is that of the attempt's conversation. One that was resumed cannot start again from nothing.
+	record  record
 	resumed bool
+	leftIn  map[string]workspace.TxnID // for the record of each that the user has left with work staged
 }
 
 func runCommand(a *app) *cobra.Command {
@@ -99,7 +101,7 @@ func (r *runner) run(ctx context.Context) error {
 		}
 		r.notef("mews: %v\nmews: running it again", abort)
 		r.clean = false
-		r.forgetConversations()
+		r.forgetConversation()
 		tx, err = tx.Restart()
 	}
 	return err
@@ -121,16 +123,17 @@ type attempt struct {
 
 // attempt returns the mount's last transaction. It leaves that open if, and only if, it holds work that has not landed and might.
 func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, error) {
-	b, err := r.takeBerth(tx, r.dir, r.mountFlags)
+	flags := r.mountFlags
+	flags.berth = r.lastBerth(tx)
+	b, err := r.takeBerth(tx, r.dir, flags)
 	if err != nil {
 		return tx, errors.Join(err, tx.Discard())
 	}
 	defer b.release(r.layerSpace)
 	a := &attempt{runner: r, berth: b, env: r.environment(tx, b)}
-	flags := r.mountFlags
 	if err = cmp.Or(b.link("mews"), a.installGit(&flags), a.openSession(ctx)); a.session != nil {
 		defer a.session.Close()
-		defer a.releaseRecords()
+		defer a.releaseRecord()
 		flags.scans, flags.view = a.session.Scans, a.session.View
 	}
 	if err == nil {

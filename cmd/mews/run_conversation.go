@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/harness"
 	"github.com/kestrel-works/mews/internal/access/repair"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -24,44 +24,96 @@ import (
 // conversationsLast is how long a conversation's record and reads are kept.
 const conversationsLast = 30 * 24 * time.Hour
 
+// A record is the file that names a conversation's last transaction and its berth. It is locked while a run has that conversation.
+type record struct{ *os.File }
+
+func (r record) shelf() string { return r.Name() + ".reads" }
+
+func (r record) write(id workspace.TxnID, b *berth) error {
+	_, err := r.WriteAt(fmt.Appendln(nil, id, filepath.Base(b.dir)), 0)
+	return cmp.Or(err, r.Sync())
+}
+
+// readRecord returns zeros if there is none.
+func readRecord(name string) (id workspace.TxnID, berth string) {
+	text, _ := os.ReadFile(name)
+	line, _, _ := strings.Cut(string(text), "\n")
+	first, berth, _ := strings.Cut(line, " ")
+	id, _ = workspace.ParseTxnID(first)
+	return id, berth
+}
+
 func (a *attempt) home() string          { return filepath.Dir(filepath.Dir(a.berth.dir)) }
 func (a *attempt) conversations() string { return filepath.Join(a.home(), "conversations") }
 
-// takeUp is for [harness.Launch.Conversation].
-func (a *attempt) takeUp(ctx context.Context, task *repair.Task, id string, resumed bool) (notes string, _ error) {
-	tx := a.mount.Txn()
-	cluster, err := tx.Proxy().Cluster()
-	if err = cmp.Or(err, os.MkdirAll(a.conversations(), 0o700)); err != nil {
-		return "", err
-	}
-	name := filepath.Join(a.conversations(), digest(16, cluster, a.harness.Name, id))
-	if a.records[name] != nil { // the user has gone back to one of this run's
-		return name + ".notes", nil
-	}
-	record, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return "", err
-	} else if syscall.Flock(int(record.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
-		return "", errors.Join(errors.New("another run has this conversation; wait for that to end"), record.Close())
-	}
-	if err := a.takeOver(ctx, task, record, resumed); err != nil {
-		return "", errors.Join(err, record.Close())
-	}
-	a.records[name] = record
-	return name + ".notes", writeRecord(record, a.mount.Txn().ID())
+func recordName(home string, cluster any, harness, id string) string {
+	return filepath.Join(home, "conversations", digest(16, cluster, harness, id))
 }
 
-func (a *attempt) takeOver(ctx context.Context, task *repair.Task, record *os.File, resumed bool) error {
-	text, err := io.ReadAll(record)
-	if err != nil {
-		return err
+// lastBerth is that of a conversation which the command line names. The agent and its model both remember the paths there.
+func (r *runner) lastBerth(tx *client.Txn) string {
+	state, err := r.stateDir()
+	if err != nil || r.harness == nil {
+		return ""
 	}
-	id, err := workspace.ParseTxnID(strings.TrimSpace(string(text)))
-	if err != nil && !resumed {
+	cluster, _ := tx.Proxy().Cluster() // without it there is no berth either
+	for _, arg := range r.command {
+		if _, berth := readRecord(recordName(filepath.Dir(state), cluster, r.harness.Name, arg[strings.LastIndex(arg, "=")+1:])); berth != "" {
+			return berth
+		}
+	}
+	return ""
+}
+
+// takeUp is for [harness.Launch.Conversation].
+func (a *attempt) takeUp(ctx context.Context, task *repair.Task, c harness.Conversation) (notes string, _ error) {
+	cluster, err := a.mount.Txn().Proxy().Cluster()
+	if err = cmp.Or(err, os.MkdirAll(a.conversations(), 0o700), a.leaveConversation()); err != nil {
+		return "", err
+	} else if c.Resumed && c.Dir != "" && !strings.Contains(c.Dir+"/", "/"+filepath.Base(a.berth.dir)+"/tree/") {
+		return "", fmt.Errorf("%s was stopped, because it would go on with this conversation in %s, which is not in this run's mount. "+
+			"Resume it by its ID once no run, and no program that a run has left, is using that place", a.harness.Name, c.Dir)
+	}
+	file, err := os.OpenFile(recordName(a.home(), cluster, a.harness.Name, c.ID), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return "", err
+	} else if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
+		return "", errors.Join(errors.New("another run has this conversation; wait for that to end"), file.Close())
+	}
+	if a.leftIn[file.Name()] != a.mount.Txn().ID() { // or else no other's change has come into the mount since the user left it
+		if err := a.takeOver(ctx, task, record{file}, c.Resumed); err != nil {
+			return "", errors.Join(err, file.Close())
+		}
+	}
+	a.record = record{file}
+	return file.Name() + ".notes", a.record.write(a.mount.Txn().ID(), a.berth)
+}
+
+// leaveConversation is for when the user turns to another. That one will hear of changes which this one has not, so this one's reads
+// are shelved as they are now. Work that has not landed goes on with the other, and this one is then left with no record.
+func (a *attempt) leaveConversation() (err error) {
+	if a.record.File == nil {
 		return nil
+	} else if a.mount.Flush() == nil && len(a.mount.Txn().Changes()) == 0 {
+		err = a.shelveReads()
+	} else {
+		a.leftIn[a.record.Name()], err = a.mount.Txn().ID(), cmp.Or(a.record.Truncate(0), a.record.Sync())
+	}
+	if err == nil {
+		err, a.record = a.record.Close(), record{}
+	}
+	return err
+}
+
+func (a *attempt) takeOver(ctx context.Context, task *repair.Task, r record, resumed bool) error {
+	id, berth := readRecord(r.Name())
+	if id == (workspace.TxnID{}) && !resumed {
+		return nil
+	} else if berth != "" && berth != filepath.Base(a.berth.dir) {
+		task.Warn(fmt.Sprintf("the tree is now at %s. Use no path under %s, which is no longer yours.", a.berth.tree(), filepath.Join(a.home(), "run", berth)))
 	}
 	a.resumed = true
-	if err := a.carryOn(ctx, task, id); err != nil && !a.resumeAnyway {
+	if err := a.carryOn(ctx, task, r, id); err != nil && !a.resumeAnyway {
 		return fmt.Errorf("%s was stopped, because its model could overwrite changes that it has not seen: %v. Start a new conversation, or give --resume-anyway", a.harness.Name, err) //nolint:errorlint // its kind is not the run's
 	} else if err != nil {
 		task.Warn("this conversation has been resumed in a tree that may have changed, and may lack your own earlier changes. Read each file again before you rely on it.")
@@ -69,8 +121,8 @@ func (a *attempt) takeOver(ctx context.Context, task *repair.Task, record *os.Fi
 	return nil
 }
 
-func (a *attempt) carryOn(ctx context.Context, task *repair.Task, id workspace.TxnID) error {
-	for _, dir := range []string{filepath.Join(a.home(), "txn"), a.conversations()} {
+func (a *attempt) carryOn(ctx context.Context, task *repair.Task, r record, id workspace.TxnID) error {
+	for _, dir := range []string{r.shelf(), filepath.Join(a.home(), "txn")} {
 		earlier, err := a.conn.Resume(ctx, dir, client.Latest(dir, id))
 		if errors.Is(err, workspace.NotExist) {
 			continue
@@ -87,50 +139,48 @@ func (a *attempt) carryOn(ctx context.Context, task *repair.Task, id workspace.T
 	return errors.New("there is no record of what this conversation has read and written. It began elsewhere, is a fork, is too old, or had its transaction ended by hand")
 }
 
-func writeRecord(record *os.File, id workspace.TxnID) error {
-	_, err := record.WriteAt([]byte(id.String()+"\n"), 0)
-	return cmp.Or(err, record.Sync())
+func (a *attempt) shelveReads() error {
+	tx, shelf := a.mount.Txn(), a.record.shelf()
+	if err := cmp.Or(os.RemoveAll(shelf), os.Mkdir(shelf, 0o700), tx.Proxy().Shelve(shelf)); err != nil {
+		return err
+	}
+	return a.record.write(tx.ID(), a.berth)
 }
 
 // shelve comes once the mount has closed, and before a transaction that has no work is discarded.
 func (a *attempt) shelve() {
-	tx := a.mount.Txn()
-	if len(a.records) == 0 || tx.Ended() {
-		return
-	}
 	var err error
-	if len(tx.Changes()) == 0 {
-		err = tx.Proxy().Shelve(a.conversations())
-	}
-	for _, record := range a.records {
-		err = cmp.Or(err, writeRecord(record, tx.ID()))
+	switch tx := a.mount.Txn(); {
+	case a.record.File == nil || tx.Ended():
+	case len(tx.Changes()) == 0:
+		err = a.shelveReads()
+	default:
+		err = a.record.write(tx.ID(), a.berth)
 	}
 	if err != nil {
 		a.notef("mews: this conversation cannot be resumed: %v", err)
 	}
 }
 
-// releaseRecords also removes what is too old.
-func (a *attempt) releaseRecords() {
-	for _, record := range a.records {
-		_ = record.Close() // it has been synced
-	}
-	if len(a.records) == 0 {
+// releaseRecord also removes what is too old.
+func (a *attempt) releaseRecord() {
+	if a.record.File == nil {
 		return
 	}
+	_ = a.record.Close() // it has been synced
 	entries, _ := os.ReadDir(a.conversations())
 	for _, e := range entries {
-		// Notes last as long as their record does.
-		info, err := os.Stat(filepath.Join(a.conversations(), strings.TrimSuffix(e.Name(), ".notes")))
+		// Notes and reads last as long as their record does.
+		info, err := os.Stat(filepath.Join(a.conversations(), strings.TrimSuffix(e.Name(), filepath.Ext(e.Name()))))
 		if errors.Is(err, os.ErrNotExist) || err == nil && time.Since(info.ModTime()) > conversationsLast {
-			_ = os.Remove(filepath.Join(a.conversations(), e.Name())) // or the next run will
+			_ = os.RemoveAll(filepath.Join(a.conversations(), e.Name())) // or the next run will
 		}
 	}
 }
 
-// forgetConversations is for a task that starts again from nothing. The records would lead to the new attempt's work.
-func (r *runner) forgetConversations() {
-	for name := range r.records {
-		_ = os.Remove(name) // or it has gone already
+// forgetConversation is for a task that starts again from nothing. The record would lead to the new attempt's work.
+func (r *runner) forgetConversation() {
+	if r.record.File != nil {
+		_ = os.Remove(r.record.Name()) // or it has gone already
 	}
 }

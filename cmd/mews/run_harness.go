@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -12,6 +11,7 @@ import (
 
 	"github.com/kestrel-works/mews/internal/access/harness"
 	"github.com/kestrel-works/mews/internal/access/repair"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // harnessFlags say which agent a run's command is.
@@ -48,12 +48,11 @@ func (a *attempt) openSession(ctx context.Context) (err error) {
 		return nil
 	}
 	b := a.berth
-	a.records = map[string]*os.File{}
+	a.record, a.leftIn = record{}, map[string]workspace.TxnID{}
 	a.session, err = a.harness.Open(ctx, &harness.Launch{
 		Args: a.command, Root: b.tree(), Dir: filepath.Join(b.tree(), a.dir), Scratch: filepath.Join(b.dir, "harness"), Strict: a.strict,
-		Conversation: func(task *repair.Task, id string, resumed bool) (string, error) {
-			return a.takeUp(ctx, task, id, resumed)
-		},
+		Input:        a.inputSoFar,
+		Conversation: func(task *repair.Task, c harness.Conversation) (string, error) { return a.takeUp(ctx, task, c) },
 	}, filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "versions"), func(err error) { a.notef("mews: %v", err) })
 	return err
 }

@@ -19,7 +19,7 @@ import (
 
 // claude is Claude Code. It has a hook for the end of a whole batch of tool calls, which is exactly when there can be news.
 var claude = &Harness{
-	Name: "claude", Tested: []string{"2.1.358"}, Attach: attachClaude,
+	Name: "claude", Tested: []string{"2.1.358"}, Attach: attachClaude, HooksInInput: claudeIsDriven,
 	Scans: claudeIndexes, Needless: claudeCountsFiles, Greps: claudeGreps,
 }
 
@@ -85,6 +85,7 @@ type claudeRun struct {
 
 	transcriptPath string
 	resumed        bool
+	hasAgent       bool            // the main conversation runs as one that the user has defined, which may bring hooks
 	skills         []string        // that have been used, each of which may bring hooks
 	announced      map[string]bool // the subagents that do the task's work, unlike those of a hook
 
@@ -100,6 +101,7 @@ type stopState int
 const (
 	working  stopState = iota
 	declined           // the model had not finished, or was kept going
+	serving            // it has finished, unless a server that it has left in the background ends and wakes it
 	checked            // it has finished, unless one of the user's hooks objects
 	accepted
 )
@@ -108,11 +110,12 @@ type claudeEvent struct {
 	hookEvent
 	claudeCall
 	Cwd, Source, Prompt string
+	AgentType           string           `json:"agent_type"`
 	Batch               []claudeCall     `json:"tool_calls"`
 	Background          []backgroundTask `json:"background_tasks"`
 }
 
-type backgroundTask struct{ ID string }
+type backgroundTask struct{ ID, Type string }
 
 type claudeCall struct {
 	ID       string          `json:"tool_use_id"`
@@ -175,10 +178,10 @@ func (c *claudeRun) mainEvent(ctx context.Context, task *repair.Task, e claudeEv
 	if e.Name == "UserPromptSubmit" && c.stop == checked && c.hasFinished(task) {
 		_, _ = task.Land(ctx, claudeRoom) // whatever stands in its way comes up again as news, or at the next stop
 	}
-	if err := c.converse(ctx, task, e.Session, c.resumed); err != nil {
+	if err := c.converse(ctx, task, Conversation{ID: e.Session, Resumed: c.resumed}); err != nil {
 		return err
 	}
-	c.transcriptPath, c.stop = e.Transcript, working
+	c.transcriptPath, c.stop, c.hasAgent = e.Transcript, working, c.hasAgent || e.AgentType != ""
 	if e.Name != "UserPromptSubmit" { // any other event follows an answer from the model
 		return c.awaitEvidence(ctx, task, e.Transcript)
 	} else if words := strings.Fields(e.Prompt); len(words) > 0 && strings.HasPrefix(words[0], "/") {
@@ -275,14 +278,19 @@ var cutShort = []string{"pause_turn", "max_tokens", "model_context_window_exceed
 // judgeStop says whether a stop is the end of the task. It is not if Claude Code is going to wake the model.
 func (c *claudeRun) judgeStop(ctx context.Context, task *repair.Task, e claudeEvent) stopState {
 	for agent := range c.subagents { // one that was killed, or whose request failed, has no event of its own
-		if slices.Contains(e.Background, backgroundTask{agent}) {
+		if slices.ContainsFunc(e.Background, func(b backgroundTask) bool { return b.ID == agent }) {
 			continue
 		} else if c.subagents.stopped(task, agent); c.announced[agent] {
 			task.Warn(subagentFailed)
 		}
 	}
-	if c.background = len(e.Background) > 0; c.background || c.usersHooksObject(ctx, task, e.Transcript) || slices.Contains(cutShort, c.stopReason) {
+	c.background = len(e.Background) > 0
+	if c.background && (slices.ContainsFunc(e.Background, func(b backgroundTask) bool { return b.Type != "shell" }) || task.Servers() < len(e.Background)) {
 		return declined
+	} else if c.usersHooksObject(ctx, task, e.Transcript) || slices.Contains(cutShort, c.stopReason) {
+		return declined
+	} else if c.background {
+		return serving
 	} else if c.unawaitable() {
 		return checked
 	}
@@ -302,7 +310,7 @@ func (c *claudeRun) hasFinished(task *repair.Task) bool {
 	} else if c.stop == declined || c.readTranscript(task, c.transcriptPath) != nil || c.objected || slices.Contains(cutShort, c.stopReason) {
 		return false
 	}
-	return c.stop == checked || c.stopReason == "end_turn" && !c.background // then the hook at the stop has been lost
+	return c.stop == checked || c.stop == serving || c.stopReason == "end_turn" && !c.background // then the hook at the stop has been lost
 }
 
 // command names a call, so that two have the same name only if they show the model the same things.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -38,10 +39,17 @@ func attachCodex(l *Launch) (Hooks, error) {
 		approvals = append(approvals, fmt.Sprintf(`"/<session-flags>/config.toml:%s:0:0"={trusted_hash="sha256:%x"}`, event[1], sha256.Sum256([]byte(identity))))
 	}
 	flags = append(flags, "-c", "hooks.state={"+strings.Join(approvals, ",")+"}")
+	if args := l.Args[l.words:]; (slices.Contains(args, "resume") || slices.Contains(args, "fork")) && !slices.ContainsFunc(args, namesCodexDir) {
+		flags = append(flags, "-C", l.Dir) // or it goes back to where the conversation began, which may now be another task's mount
+	}
 	l.addFlags(flags...)
 	c := &codexRun{Launch: l, transcript: Transcript{Root: l.Root}, rollout: newRollout(), subagents: subagents{}, results: results{}, children: map[string]*codexChild{}}
 	l.Finished = c.finished
 	return c.handle, nil
+}
+
+func namesCodexDir(arg string) bool {
+	return strings.HasPrefix(arg, "-C") || strings.HasPrefix(arg, "--cd")
 }
 
 // checkCodexFlags refuses those under which no conflict could ever be repaired.

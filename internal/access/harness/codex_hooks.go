@@ -41,6 +41,7 @@ type codexChild struct {
 
 type codexEvent struct {
 	hookEvent
+	Cwd      string
 	Call     string          `json:"tool_use_id"`
 	Tool     string          `json:"tool_name"`
 	Input    json.RawMessage `json:"tool_input"`
@@ -96,7 +97,7 @@ func (c *codexRun) mainEvent(ctx context.Context, task *repair.Task, e codexEven
 		_, _ = task.Land(ctx, codexRoom) // whatever stands in its way comes up again as news, or at the next stop
 	}
 	c.stopped, c.checked = e.Name == "Stop", false
-	return c.converse(ctx, task, e.Session, c.rollout.answered > 0 && e.Name == "UserPromptSubmit")
+	return c.converse(ctx, task, Conversation{e.Session, c.rollout.answered > 0 && e.Name == "UserPromptSubmit", e.Cwd})
 }
 
 // beforeCall gives news before a script of several calls, since no event tells which of those is the last.

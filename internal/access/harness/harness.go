@@ -14,6 +14,7 @@ package harness
 
 import (
 	"context"
+	"io"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -32,6 +33,9 @@ type Harness struct {
 
 	// Attach edits the launch so that the hook is run. There is no mount yet.
 	Attach func(*Launch) (Hooks, error)
+
+	// HooksInInput reports whether, with these arguments, the user may add hooks through the standard input. It may be nil.
+	HooksInInput func(args []string) bool
 
 	// InGit returns the files that the harness should find in .git, for the repository at a directory of the tree. It may be nil.
 	InGit func(top string) map[string]string
@@ -84,6 +88,9 @@ type Launch struct {
 	Scratch string   // a private directory outside the tree, which lasts as long as the run
 	Strict  bool     // no scan is exempt
 
+	// Input returns what has been passed to the standard input so far, if [Harness.HooksInInput] has asked for that.
+	Input func() io.Reader
+
 	// Resume is set by an adapter whose harness has no hook at the stop. It is called when the command has exited with 0,
 	// and lands the work. If the model must go on instead, it returns the arguments that resume the conversation.
 	Resume func(context.Context, *repair.Task) []string
@@ -92,9 +99,9 @@ type Launch struct {
 	// It is called after such an exit, and reports whether there is evidence that the model had finished.
 	Finished func(*repair.Task) bool
 
-	// Conversation is told of each conversation that the harness takes up, and whether that has a past, before its model is asked.
+	// Conversation is told of each conversation that the harness takes up, before its model is asked.
 	// It returns the name of a file in which the adapter may keep notes on that conversation. If it fails, the harness is stopped.
-	Conversation func(task *repair.Task, id string, resumed bool) (notes string, _ error)
+	Conversation func(task *repair.Task, c Conversation) (notes string, _ error)
 
 	words     int // how many of Args start the harness: more than one behind a program such as env or npx
 	mews, key string
@@ -103,6 +110,13 @@ type Launch struct {
 	mu                  sync.Mutex
 	conversation, notes string
 	refusal             error // to take up a conversation
+}
+
+// A Conversation is one that the harness is about to go on with.
+type Conversation struct {
+	ID      string
+	Resumed bool   // it has a past
+	Dir     string // where it works, for a harness that goes back to where a conversation began
 }
 
 // addFlags gives the harness these flags, before the user's own.

@@ -59,7 +59,7 @@ type pluginEvent struct {
 	Kind        string
 	ID, Command string   // of a call
 	File        string   // the whole of which it works on, if its Command is only the tool's name
-	Dir         string   // where a shell command runs
+	Dir         string   // where a shell command runs, or at a turn, the conversation
 	Session     string   // at a turn, the main conversation; at a start, any other
 	Resumed     bool     // at a turn, the model has answered in that conversation before
 	Output      *string  // at the finish of a call that has succeeded
@@ -99,7 +99,7 @@ func newPluginHooks(l *Launch) *pluginHooks {
 
 func (p *pluginHooks) handle(ctx context.Context, task *repair.Task, e pluginEvent) (pluginReply, error) {
 	if e.Kind == "turn" {
-		if err := p.launch.converse(ctx, task, e.Session, e.Resumed); err != nil {
+		if err := p.launch.converse(ctx, task, Conversation{e.Session, e.Resumed, e.Dir}); err != nil {
 			return pluginReply{}, err
 		}
 	}

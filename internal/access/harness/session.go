@@ -75,11 +75,11 @@ func (s *Session) View(p mount.Process, otherwise func(mount.Process) mount.View
 }
 
 // converse comes first at each event of the main conversation.
-func (l *Launch) converse(ctx context.Context, task *repair.Task, id string, resumed bool) error {
+func (l *Launch) converse(ctx context.Context, task *repair.Task, c Conversation) error {
 	l.mu.Lock()
-	if id != "" && id != l.conversation && l.refusal == nil {
-		l.conversation = id
-		l.notes, l.refusal = l.Conversation(task, id, resumed)
+	if c.ID != "" && c.ID != l.conversation && l.refusal == nil {
+		l.conversation = c.ID
+		l.notes, l.refusal = l.Conversation(task, c)
 	}
 	refusal := l.refusal
 	if l.mu.Unlock(); refusal == nil {

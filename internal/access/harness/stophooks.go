@@ -3,6 +3,7 @@ package harness
 import (
 	"cmp"
 	"encoding/json"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,23 +33,18 @@ func hasStopHook(settings []byte, hookType *regexp.Regexp) bool {
 	return stopKey.Match(settings) && hookType.Match(settings)
 }
 
-// anyStopHook looks in the files that match these patterns, and in the files of these names in the mount.
-func (l *Launch) anyStopHook(hookType *regexp.Regexp, patterns, inMount []string) bool {
-	for _, pattern := range patterns {
-		if strings.HasPrefix(pattern, l.Root+"/") {
-			inMount = append(inMount, pattern)
-			continue
+// anyStopHook looks in the files that match these patterns.
+func (l *Launch) anyStopHook(hookType *regexp.Regexp, patterns ...string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		if inMount, ok := strings.CutPrefix(pattern, l.Root+"/"); ok { // on which this process must not wait
+			settings, _ := exec.Command("sh", "-c", `IFS=; exec cat "$0"/$1`, l.Root, inMount).Output()
+			return hasStopHook(settings, hookType)
 		}
 		files, _ := filepath.Glob(pattern)
-		for _, file := range files {
-			if settings, _ := os.ReadFile(file); hasStopHook(settings, hookType) {
-				return true
-			}
-		}
-	}
-	return slices.ContainsFunc(inMount, func(file string) bool {
-		settings, _ := exec.Command("cat", file).Output() // since this process must not wait on its own mount
-		return hasStopHook(settings, hookType)
+		return slices.ContainsFunc(files, func(file string) bool {
+			settings, _ := os.ReadFile(file)
+			return hasStopHook(settings, hookType)
+		})
 	})
 }
 
@@ -58,17 +54,31 @@ func (l *Launch) configDir(variable, name string) string {
 	return cmp.Or(harness.Getenv(variable), filepath.Join(harness.Getenv("HOME"), name))
 }
 
+// claudeIsDriven recognises how an SDK starts Claude Code.
+func claudeIsDriven(args []string) bool {
+	return strings.Contains(strings.ReplaceAll(strings.Join(args, " "), "=", " "), " --input-format stream-json")
+}
+
+// hasCallback reports whether the program that drives Claude Code has asked to be called at the stop.
+func hasCallback(input io.Reader) bool {
+	for messages := json.NewDecoder(input); ; {
+		var message struct{ Request json.RawMessage }
+		if messages.Decode(&message) != nil {
+			return false
+		} else if stopKey.Match(message.Request) {
+			return true
+		}
+	}
+}
+
 // unawaitable reports whether Claude Code has a stop hook that runs inside it, and not as a process.
 func (c *claudeRun) unawaitable() bool {
 	home := c.configDir("CLAUDE_CONFIG_DIR", ".claude")
 	patterns := []string{
 		home + "/settings.json", home + "/remote-settings.json", "/etc/claude-code/managed-settings.json", "/etc/claude-code/managed-settings.d/*.json",
-		home + "/plugins/cache/*/*/*/hooks/hooks.json", home + "/plugins/cache/*/*/*/.claude-plugin/plugin.json",
+		c.Dir + "/.claude/settings.json", c.Dir + "/.claude/settings.local.json",
 	}
-	inMount := []string{c.Dir + "/.claude/settings.json", c.Dir + "/.claude/settings.local.json"}
-	for _, skill := range c.skills {
-		patterns, inMount = append(patterns, home+"/skills/"+skill+"/SKILL.md"), append(inMount, c.Dir+"/.claude/skills/"+skill+"/SKILL.md")
-	}
+	plugins := []string{home + "/plugins/cache/*/*/*"}
 	for i, arg := range c.Args {
 		flag, value, joined := strings.Cut(arg, "=")
 		if !joined && i+1 < len(c.Args) {
@@ -79,21 +89,33 @@ func (c *claudeRun) unawaitable() bool {
 			file = filepath.Join(c.Dir, file)
 		}
 		switch {
-		case flag == "--settings" && hasStopHook([]byte(value), runsInside):
+		case flag == "--settings" && hasStopHook([]byte(value), runsInside), flag == "--agents" && stopKey.MatchString(value) && runsInside.MatchString(value):
 			return true
 		case flag == "--settings" && !json.Valid([]byte(value)):
 			patterns = append(patterns, file)
-		case flag == "--plugin-dir":
-			patterns = append(patterns, file+"/hooks/hooks.json", file+"/.claude-plugin/plugin.json")
+		case flag == "--plugin-dir" && file != c.Scratch:
+			plugins = append(plugins, file)
 		}
 	}
-	return slices.Contains(c.skills, "goal") || c.anyStopHook(runsInside, patterns, inMount)
+	for _, dir := range plugins {
+		patterns = append(patterns, dir+"/*.json", dir+"/hooks/*.json", dir+"/.claude-plugin/plugin.json")
+	}
+	for _, dir := range append(plugins, home, c.Dir+"/.claude") {
+		for _, skill := range c.skills {
+			skill = skill[strings.LastIndex(skill, ":")+1:] // without its plugin's name
+			patterns = append(patterns, dir+"/skills/"+skill+"/SKILL.md", dir+"/commands/"+skill+".md")
+		}
+		if c.hasAgent {
+			patterns = append(patterns, dir+"/agents/*.md")
+		}
+	}
+	return slices.Contains(c.skills, "goal") || hasCallback(c.Input()) || c.anyStopHook(runsInside, patterns...)
 }
 
 // unawaitable reports whether Codex has any stop hook but ours, since it records their verdicts only once ours has ended too.
 func (c *codexRun) unawaitable() bool {
 	home := c.configDir("CODEX_HOME", ".codex")
-	return c.anyStopHook(anyHookType, []string{
-		home + "/hooks.json", home + "/*.toml", home + "/plugins/cache/*/*/*/hooks/hooks.json", "/etc/codex/*.toml", "/etc/codex/hooks.json",
-	}, []string{c.Dir + "/.codex/hooks.json", c.Dir + "/.codex/config.toml"})
+	return c.anyStopHook(anyHookType,
+		home+"/hooks.json", home+"/*.toml", home+"/plugins/cache/*/*/*/hooks/hooks.json", "/etc/codex/*.toml", "/etc/codex/hooks.json",
+		c.Dir+"/.codex/hooks.json", c.Dir+"/.codex/config.toml")
 }

@@ -169,25 +169,38 @@ func (m *Mount) awaitJobs(committer int) error {
 }
 
 // HasJobs reports whether a program that a call has started is still running, other than the harness's hook.
-func (m *Mount) HasJobs() bool {
-	return m.Agent && (len(m.Writers()) > 0 || slices.ContainsFunc(m.LeftRunning(m.dir), func(p Process) bool {
-		return m.mayBeJob(p) && !m.isHelper(p) && !strings.Contains(strings.ReplaceAll(p.CommandLine(), "'", ""), " hook "+m.dir+" ")
-	}))
+func (m *Mount) HasJobs() bool { return m.Agent && (len(m.Writers()) > 0 || len(m.leftByCalls()) > 0) }
+
+func (m *Mount) leftByCalls() []Process {
+	return slices.DeleteFunc(m.LeftRunning(m.dir), func(p Process) bool {
+		return !m.mayBeJob(p) || m.isHelper(p) || strings.Contains(strings.ReplaceAll(p.CommandLine(), "'", ""), " hook "+m.dir+" ")
+	})
 }
 
-// Watchers returns the programs that calls have left running, and that use inotify on the tree. A retry sends them no event.
-func (m *Mount) Watchers() []Process {
-	return slices.DeleteFunc(m.LeftRunning(m.dir), func(p Process) bool { return !m.mayBeJob(p) || !m.watchedBy(process(p.PID)) })
+// Watchers returns the programs that use inotify on the tree, to which a retry sends no event. The first are those that a call or an
+// earlier run has left. The others have come to work in the mount in some other way, or serve the harness.
+func (m *Mount) Watchers() (ours, others []Process) {
+	minor := m.minor()
+	for pid := range Processes {
+		if (Process{PID: pid}).Getenv("MEWS_ROOT") == "" || !watches(process(pid), minor) {
+			continue
+		} else if p := ProcessOf(pid); p.PID != 0 && (p.Started < m.began || m.mayBeJob(p) && !m.isHelper(p)) {
+			ours = append(ours, p)
+		}
+	}
+	return ours, slices.DeleteFunc(m.LeftRunning(m.dir), func(p Process) bool {
+		return !m.mayBeJob(p) || !watches(process(p.PID), minor) || slices.ContainsFunc(ours, func(o Process) bool { return o.PID == p.PID })
+	})
 }
 
-func (m *Mount) watchedBy(p process) bool {
+func watches(p process, minor int) bool {
 	fds, _ := os.ReadDir(p.file("fd"))
 	return slices.ContainsFunc(fds, func(fd os.DirEntry) bool {
 		if target, _ := os.Readlink(p.file("fd/" + fd.Name())); target != "anon_inode:inotify" {
 			return false
 		}
 		watches, _ := os.ReadFile(p.file("fdinfo/" + fd.Name()))
-		return strings.Contains(string(watches), fmt.Sprintf(" sdev:%x ", m.minor()))
+		return strings.Contains(string(watches), fmt.Sprintf(" sdev:%x ", minor))
 	})
 }
 

@@ -60,7 +60,7 @@ func (t *Task) stop(ctx context.Context, room int, step func(context.Context) er
 		notice = t.notice(t.mount.Txn(), head+tail(failed.Output, room-len(head)-markBytes), nil)
 	} else if errors.Is(err, errOpen) || errors.Is(err, errWarned) {
 		notice = t.describe(ctx, room, true)
-	} else if errors.Is(err, workspace.Invalid) || errors.Is(err, workspace.TooLarge) {
+	} else if errors.Is(err, errWatched) || errors.Is(err, workspace.Invalid) || errors.Is(err, workspace.TooLarge) {
 		notice = t.notice(t.mount.Txn(), fmt.Sprintf("mews: your work has not landed: %.1000s", err), nil)
 	} else {
 		return nil, err
@@ -149,7 +149,7 @@ func (t *Task) prepare(ctx context.Context) (needed bool, _ error) {
 		return false, err
 	} else if inConflict(t.mount.Txn()) {
 		return false, errOpen
-	} else if err := t.checkHeard(); err != nil {
+	} else if err := cmp.Or(t.checkWatchers(), t.checkHeard()); err != nil {
 		return false, err
 	} else if err := t.verify(ctx); err != nil {
 		return false, err

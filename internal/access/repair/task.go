@@ -37,7 +37,7 @@ type Options struct {
 	// Verify, if set, is a command that must succeed before each commit. Run runs it, and returns the end of its output.
 	Verify string
 	Run    func(ctx context.Context, command string) (output string, ok bool, err error)
-	// Silent leaves everything to [Task.Finish], so the model is told nothing.
+	// Silent leaves everything to [Task.Finish], so the model is told of no conflict.
 	Silent bool
 	// Message is what the next commit is for.
 	Message func() string
@@ -77,6 +77,7 @@ type Task struct {
 	verifiedIn workspace.TxnID
 	stopped    []client.Change // at the last stop that waited for a program
 	stoppedIn  workspace.TxnID
+	watchers   []mount.Process // of the task's own, that have missed a retry
 
 	// verifyRan says that the verifying command has run, and calledSince that the model has made a call after that.
 	verifyRan, calledSince bool
@@ -164,6 +165,8 @@ func (t *Task) Finished(id string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.finish(id)
+	// The conversation is about to record the call, and if it is resumed after a power cut, counts on what that read and wrote.
+	_ = t.mount.Txn().Proxy().Sync() // or the mount's end tries again, and reports a failure
 }
 
 // Idle says that no call of the main conversation is running, which makes up for any Finished that was lost.
@@ -266,7 +269,9 @@ func (t *Task) commands() string {
 func (t *Task) News(ctx context.Context, room int) (*Notice, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.mayMove() {
+	if t.Silent {
+		return t.onlyWarnings(room), nil
+	} else if !t.mayMove() {
 		return nil, nil
 	}
 	if err := t.catchUp(false); err != nil {

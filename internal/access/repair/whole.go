@@ -17,11 +17,14 @@ import (
 // That the model has stopped does not make its work whole. A program or a subagent may be halfway through
 // a part of it, or may have been cut off. Nothing lands while one is at work, or before the model has heard of one that was cut off.
 
-// grace is how long a stop waits for the programs that calls have left running. One that changes nothing in that time may be a server.
+// grace is how long a stop waits for the programs that calls have left running. One that is idle in that time may be a server.
 const grace = 3 * time.Second
 
 // errWarned says that there is a warning which the model has not heard.
 var errWarned = errors.New("nothing was committed, because no model has heard this")
+
+// errWatched says that the verifying command might be answered by a program that has not seen the tree as it is.
+var errWatched = errors.New("it has had no event for other agents' changes, and might pass --verify on the tree as it was; stop it")
 
 // A program is a process, told from any other that has had its number.
 type program struct {
@@ -89,6 +92,17 @@ func (t *Task) warnOfRefusals() {
 		strings.Join(names, " and "), why))
 }
 
+// onlyWarnings is the news for a model that is told of no conflict.
+func (t *Task) onlyWarnings(room int) *Notice {
+	some, text := t.warnings(room / 2)
+	if len(some) == 0 {
+		return nil
+	}
+	n := t.notice(t.mount.Txn(), text, nil)
+	n.warnings = some
+	return n
+}
+
 // checkHeard fails while there is a warning.
 func (t *Task) checkHeard() error {
 	if some, _ := t.warnings(0); len(some) > 0 {
@@ -112,10 +126,9 @@ func (t *Task) awaitPrograms(ctx context.Context) error {
 		before = t.stopped
 	}
 	defer func() { t.stopped, t.stoppedIn = tx.Changes(), tx.ID() }()
-	for deadline := time.Now().Add(grace); time.Now().Before(deadline) && ctx.Err() == nil; {
-		if time.Sleep(50 * time.Millisecond); !t.mount.HasJobs() {
-			return nil
-		}
+	busy, ended := t.watchJobs(ctx)
+	if ended {
+		return nil
 	}
 	writers := t.mount.Writers()
 	name := func(p mount.Process) string {
@@ -133,20 +146,58 @@ func (t *Task) awaitPrograms(ctx context.Context) error {
 	if i := slices.IndexFunc(writers, func(p mount.Process) bool { return !u.named[program{p.PID, p.Started}] }); i >= 0 {
 		u.warn(name(writers[i]) + " has changed the tree, and is still running. Wait for it or stop it, unless it is a server with nothing more to write.")
 	}
-	for _, p := range writers {
+	for _, p := range busy {
+		if !slices.ContainsFunc(writers, func(w mount.Process) bool { return w.PID == p.PID }) && !u.named[program{p.PID, p.Started}] {
+			u.warn(name(p) + " is still at work. Wait for it or stop it, unless it is a server with nothing to write.")
+		}
+	}
+	for _, p := range append(writers, busy...) {
 		u.named[program{p.PID, p.Started}] = true
 	}
 	return ctx.Err()
 }
 
+// watchJobs waits for the programs that calls have left running. If they do not end, but were hardly ever idle, it returns those last at work.
+func (t *Task) watchJobs(ctx context.Context) (busy []mount.Process, ended bool) {
+	const fewestLooks = 10
+	looks, idle := 0, 0
+	for deadline := time.Now().Add(grace); (time.Now().Before(deadline) || looks < fewestLooks) && ctx.Err() == nil; looks++ {
+		if time.Sleep(50 * time.Millisecond); !t.mount.HasJobs() {
+			return nil, true
+		} else if now := t.mount.AtWork(); len(now) == 0 {
+			idle++
+		} else {
+			busy = now
+		}
+	}
+	if idle > looks/fewestLooks {
+		return nil, false
+	}
+	return busy, false
+}
+
+// Servers counts the calls that have left programs running, if each has left only a server: see [mount.Mount.Servers].
+func (t *Task) Servers() int { return t.mount.Servers() }
+
 // warnOfWatchers follows a retry. A build daemon that waits for events would pass the verifying command on the tree as it was.
+// One that a run has started must go. Any other may be the user's editor, so the model is only told of it.
 func (t *Task) warnOfWatchers() {
 	if t.Verify == "" {
 		return
 	}
-	for _, p := range t.mount.Watchers() {
-		t.Warn(fmt.Sprintf("process %d (%.200q) watches the tree, and has had no event for other agents' changes. If builds or tests use it, stop it first.", p.PID, p.CommandLine()))
+	ours, others := t.mount.Watchers()
+	t.watchers = append(slices.DeleteFunc(t.watchers, func(p mount.Process) bool { return !p.Alive() }), ours...)
+	for _, p := range append(ours, others...) {
+		t.Warn(fmt.Sprintf("process %d (%.200q) watches the tree, and has had no event for other agents' changes. If builds or tests may use it, stop it first.", p.PID, p.CommandLine()))
 	}
+}
+
+// checkWatchers fails while one of those that must go is still there.
+func (t *Task) checkWatchers() error {
+	if i := slices.IndexFunc(t.watchers, mount.Process.Alive); i >= 0 {
+		return fmt.Errorf("nothing was committed, because process %d (%.200q) watches the tree: %w", t.watchers[i].PID, t.watchers[i].CommandLine(), errWatched)
+	}
+	return nil
 }
 
 // SameChanges compares what one transaction had staged at two moments, between which its snapshot may have advanced.

@@ -2,14 +2,17 @@ package repair_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/repair"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
@@ -37,23 +40,100 @@ func TestAWriteThatIsRefusedDuringVerifyingIsTold(t *testing.T) {
 	s.treeHolds("b", "1\n")
 }
 
-func TestAProgramThatWatchesTheTreeIsNamedAfterARetry(t *testing.T) {
-	s := agentStage(t)
-	s.verifyWith("true")
-	s.call("cat a")
+// watch starts a program that has a watch on the tree, and returns what ends it.
+func (s *stage) watch(env ...string) (stop func()) {
 	events, err := unix.InotifyInit1(unix.IN_CLOEXEC)
 	s.must(err)
 	_, err = unix.InotifyAddWatch(events, s.dir, unix.IN_ALL_EVENTS)
 	s.must(err)
 	daemon := exec.Command("sh", "-c", `sh -c "echo; read _"; true`)
-	daemon.Env, daemon.ExtraFiles = []string{"MEWS_ROOT=" + s.mount.Dir()}, []*os.File{os.NewFile(uintptr(events), "events")}
+	daemon.Env, daemon.ExtraFiles = append([]string{}, env...), []*os.File{os.NewFile(uintptr(events), "events")}
+	daemon.SysProcAttr = &unix.SysProcAttr{Setsid: true}
 	in, _ := daemon.StdinPipe()
 	out, _ := daemon.StdoutPipe()
 	s.must(daemon.Start())
+	s.must(daemon.ExtraFiles[0].Close())
 	_, _ = out.Read(make([]byte, 1))
-	defer func() { _, _, _ = in.Close(), daemon.Wait(), daemon.ExtraFiles[0].Close() }()
+	stop = func() { _, _ = in.Close(), daemon.Wait() }
+	s.Cleanup(stop)
+	return stop
+}
+
+func TestAProgramThatWatchesTheTreeIsNamedAfterARetry(t *testing.T) {
+	s := agentStage(t)
+	s.verifyWith("true")
+	s.call("cat a; echo mine > b")
+	stop := s.watch("MEWS_ROOT=" + s.mount.Dir())
 	s.theyWrite("a", "2\n")
 	s.hears("+2", `("sh -c echo; read _") watches the tree`)
+	s.task.Heard(s.told(s.task.Land, "watches the tree", "stop it"))
+	s.treeHolds("b", "1\n")
+	stop()
+	s.lands()
+	s.treeHolds("b", "mine\n")
+}
+
+func TestAWatcherThatNoRunHasStartedHoldsTheWorkUp(t *testing.T) {
+	s := agentStage(t)
+	s.verifyWith("true")
+	s.call("cat a; echo mine > b")
+	s.watch()
+	s.theyWrite("a", "2\n")
+	s.hears("+2")
+	knownbug.Expect(t, "a-build-daemon-misses-a-retry", s.landsAtOnce(), "has landed")
+}
+
+func (s *stage) landsAtOnce() error {
+	_, err := s.task.Land(s.Context(), room)
+	if s.must(err); s.task.Landed().At != 0 {
+		return errors.New("the work has landed")
+	}
+	return nil
+}
+
+// leaveJob has a call change one file, and leave a job that will change another once it has done the first part.
+func (s *stage) leaveJob(first string) {
+	s.call("echo mine > b")
+	s.must(s.task.Started(repair.Call{ID: "job", Command: "job &"}))
+	job := s.shell("echo; " + first + "; echo mine > a")
+	job.SysProcAttr = &unix.SysProcAttr{Setsid: true}
+	_, _ = job.StdinPipe()
+	out, _ := job.StdoutPipe()
+	job.Args = append([]string{"sh", "-c", `"$@"; true`, "sh"}, job.Args...) // since the mount passes over its own children
+	s.must(job.Start())
+	s.Cleanup(func() { _, _ = unix.Kill(-job.Process.Pid, unix.SIGKILL), job.Wait() })
+	_, _ = out.Read(make([]byte, 1))
+	s.task.Finished("job")
+}
+
+func TestAJobThatComputesIsNotTakenForAServer(t *testing.T) {
+	s := agentStage(t)
+	s.leaveJob("while :; do :; done")
+	s.task.Heard(s.told(s.task.Land, "is still at work"))
+	s.treeHolds("b", "1\n")
+	s.lands() // the model is asked only once
+	s.treeHolds("b", "mine\n")
+}
+
+func TestAJobThatWaitsIsNotTakenForAServer(t *testing.T) {
+	s := agentStage(t)
+	s.leaveJob("read _")
+	knownbug.Expect(t, "a-stop-commits-in-the-middle-of-a-job", s.landsAtOnce(), "has landed")
+}
+
+func TestWhatACallHasStagedIsOnDiskWhenItEnds(t *testing.T) {
+	s := agentStage(t)
+	s.call("for i in 1 2 3 4; do head -c 30000 /dev/urandom > work$i; done")
+	journals, _ := filepath.Glob(s.state + "/*.txn")
+	file, err := os.Open(journals[0])
+	s.must(err)
+	defer file.Close()
+	var pages unix.Cachestat_t
+	if err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &pages, 0); err != nil {
+		t.Skipf("this kernel does not tell which pages are on disk: %v", err)
+	} else if pages.Dirty > 2 { // which what follows a sync may take up
+		t.Errorf("%d pages of the journal are not on disk", pages.Dirty)
+	}
 }
 
 func TestAFileThatWasSearchedTooIsNotLeftToCat(t *testing.T) {

@@ -58,7 +58,12 @@ var cuts = map[string]cut{
 
 // signalAgent signals all that "mews run" has started, but not that itself.
 func (s *session) signalAgent(signal syscall.Signal) {
-	var pids []int
+	for _, pid := range s.descendants() {
+		_ = syscall.Kill(pid, signal) // it may have ended with its parent
+	}
+}
+
+func (s *session) descendants() (pids []int) {
 	for todo := []int{s.PID()}; len(todo) > 0; todo = todo[1:] {
 		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", todo[0]))
 		for _, list := range lists {
@@ -69,9 +74,7 @@ func (s *session) signalAgent(signal syscall.Signal) {
 			}
 		}
 	}
-	for _, pid := range pids {
-		_ = syscall.Kill(pid, signal) // it may have ended with its parent
-	}
+	return pids
 }
 
 // twoFiles is a task, turn by turn.
@@ -123,6 +126,7 @@ func cutShort(w *world, c cut, at int) {
 		if c.only == agents.Gemini {
 			w.commit(map[string]string{".gemini/settings.json": "{}"})
 		}
+		w.awaitEnd(s)
 		s = w.runWith(w.resuming(opts.Home))
 		for _, steps := range twoFiles[done : len(twoFiles)-1] {
 			s.do(steps...)

@@ -130,8 +130,8 @@ func claudeFencedCommand(w *world) {
 	w.holds("a.txt", "new\n")
 }
 
-// claudeHTTPStopHook has a hook that runs inside Claude Code, and gives its verdict only once ours has verified the work.
-func claudeHTTPStopHook(w *world) {
+// lateHook is the address of a stop hook that runs inside Claude Code, and gives its verdict only once ours has verified the work.
+func (w *world) lateHook() string {
 	var asked atomic.Int32
 	hook := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
 		for _, err := os.Stat(w.tmp + "/verified"); err != nil && r.Context().Err() == nil; _, err = os.Stat(w.tmp + "/verified") {
@@ -144,8 +144,12 @@ func claudeHTTPStopHook(w *world) {
 		}
 	}))
 	w.Cleanup(hook.Close)
+	return hook.URL
+}
+
+func claudeHTTPStopHook(w *world) {
 	type object = map[string]any
-	settings, err := json.Marshal(object{"hooks": object{"Stop": []object{{"hooks": []object{{"type": "http", "url": hook.URL}}}}}})
+	settings, err := json.Marshal(object{"hooks": object{"Stop": []object{{"hooks": []object{{"type": "http", "url": w.lateHook()}}}}}})
 	check(w.T, err)
 	w.commit(map[string]string{".claude/settings.json": string(settings)})
 	w.refusedAtFirst(w.run("--verify", "touch "+w.tmp+"/verified"))

@@ -2,17 +2,19 @@
 
 import { answered, bounded, describe, launch, setFinished, tell } from "./mews.mjs";
 
-export const Mews = async () => {
+export const Mews = async ({ client, directory }) => {
   for (const name of launch.unset ?? []) delete process.env[name];
   process.env[launch.own] = "1";
 
-  let main; // the session that was prompted first; any other is a subagent's
+  let main; // the session that the user last prompted; any other is taken for a subagent's
+  let known; // the last that has had a turn
   let request = []; // the messages that the main session last sent to the model
   let compacting = false;
   let config;
   let mainFinished = false;
   const steps = new Map(); // for each session that awaits an answer, whether that can still be its last
-  const busy = new Set(); // other sessions that are at work
+  const busy = new Set(); // the sessions that are at work
+  const onlyAtWork = (session) => [...busy].every((other) => other === main || other === session);
   const notices = new Map(); // by their text, the message that each follows
 
   // onAnswer is called for the text and the tool calls of each answer, which cannot come before its request.
@@ -26,7 +28,7 @@ export const Mews = async () => {
     const last = steps.get(session) && reason === "stop";
     steps.delete(session);
     if (session === main) mainFinished = last;
-    setFinished(last && mainFinished && [...busy].every((other) => other === session));
+    setFinished(last && mainFinished && known === main && onlyAtWork(session));
   };
 
   return {
@@ -35,6 +37,10 @@ export const Mews = async () => {
     },
     "chat.message": async ({ sessionID }) => {
       main ??= sessionID;
+      if (sessionID !== main) {
+        const { data } = await client.session.get({ path: { id: sessionID } });
+        if (data && !data.parentID) [main, request, compacting] = [sessionID, [], false];
+      }
       setFinished(false);
     },
     "experimental.session.compacting": async ({ sessionID }) => {
@@ -49,9 +55,10 @@ export const Mews = async () => {
         setFinished(false);
       }
       if (last.sessionID !== main) return;
-      if (!compacting && busy.size === 0) {
+      if (!compacting && onlyAtWork(main)) {
+        known = main;
         const resumed = messages.some(({ info }) => info.role === "assistant");
-        const reply = await tell("turn", { session: main, resumed, after: last.id, results: resultsOf(messages.slice(-1)) });
+        const reply = await tell("turn", { session: main, resumed, dir: directory, after: last.id, results: resultsOf(messages.slice(-1)) });
         for (const { text, after } of reply.notices ?? []) notices.set(text, after);
       }
       for (const [text, after] of [...notices].reverse()) insert(messages, text, after);
@@ -73,7 +80,7 @@ export const Mews = async () => {
     },
     event: async ({ event: { type, properties } }) => {
       const { sessionID, status, part } = properties ?? {};
-      if (type === "session.status" && sessionID !== main) {
+      if (type === "session.status") {
         status.type === "idle" ? busy.delete(sessionID) : busy.add(sessionID);
       } else if (type === "message.part.updated" && part.type === "step-finish") {
         onStep(part.sessionID, part.reason);
