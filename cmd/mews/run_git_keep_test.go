@@ -159,6 +159,11 @@ func TestAnIgnoredFileThatGitNoLongerTracksStaysLocal(t *testing.T) {
 			script: script + "; echo secret > .env; prints '' git status -s; echo 2 > f", then: "holds f 2; refused mews stat $D/.env",
 		}
 	}
+	cases["nor is it published by a path that goes through it"] = runCase{
+		given:  "echo .env > .gitignore",
+		script: `echo secret > .env; printf '%s\n' '--- /dev/null' '+++ b/.env/x' '@@ -0,0 +1 @@' +x | git apply --cached; echo 2 > f`,
+		then:   "holds f 2; refused mews stat $D/.env",
+	}
 	checkGitRuns(t, cases)
 }
 

@@ -13,4 +13,6 @@ matched it and `git status` showed nothing. The other way round, a file that was
 **Fix.** What is exempt is what the index has, as in a clone, and it is set anew by each git command that changes something.
 A file of the tree that the task has moved stays exempt if the move is unstaged.
 
+An exemption for a directory does not hold for a file of that name, or staging `.env/x` would publish a local `.env`.
+
 **Cost.** Each such command goes through the files that the task has staged. Not measured.

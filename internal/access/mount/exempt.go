@@ -6,38 +6,45 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
+// An exemption holds for a file or for a directory, and not for the other at the same path.
+type exemption struct {
+	path  workspace.Path
+	isDir bool
+}
+
 // Exempt keeps the ignore rules from the files that git tracks, and from the directories on the way to them, until it is next called.
 // A file that is local already stays so, since a caller may not publish what it could not write.
 func (m *Mount) Exempt(files []workspace.Path) {
 	m.names.Lock()
 	defer m.names.Unlock()
-	was, now := m.ignores.exempted(), map[workspace.Path]bool{}
+	was, now := m.ignores.exempted(), map[exemption]bool{}
 	for _, file := range files {
-		if _, n := m.nodeAt(file); n != nil && n.local && !was[file] {
+		e := exemption{file, false}
+		if _, n := m.nodeAt(file); n != nil && n.local && !was[e] {
 			continue
 		}
-		for p := file; p != workspace.Root && !now[p]; p = p.Parent() {
-			now[p] = true
+		for ; e.path != workspace.Root && !now[e]; e = (exemption{e.path.Parent(), true}) {
+			now[e] = true
 		}
 	}
 	m.ignores.exempt.Store(&now)
-	for p := range now {
-		if _, n := m.nodeAt(p); n != nil && n.local && !was[p] { // so what is made in it will be too, until the rules are applied again
-			m.rulesChanged(p)
+	for e := range now {
+		if _, n := m.nodeAt(e.path); n != nil && n.local && !was[e] { // so what is made in it will be too, until the rules are applied again
+			m.rulesChanged(e.path)
 		}
 	}
-	for p := range was {
-		if _, n := m.nodeAt(p); n != nil && n.added && !now[p] {
-			if ignored, err := m.ignored(p, n.kind() == syscall.S_IFDIR); ignored || err != nil { // the commit will ask again
-				m.rulesChanged(p)
+	for e := range was {
+		if _, n := m.nodeAt(e.path); n != nil && n.added && !now[e] {
+			if ignored, err := m.ignored(e.path, n.kind() == syscall.S_IFDIR); ignored || err != nil { // the commit will ask again
+				m.rulesChanged(e.path)
 			}
 		}
 	}
 }
 
-func (i *ignores) exempted() map[workspace.Path]bool {
-	if paths := i.exempt.Load(); paths != nil {
-		return *paths
+func (i *ignores) exempted() map[exemption]bool {
+	if all := i.exempt.Load(); all != nil {
+		return *all
 	}
 	return nil
 }

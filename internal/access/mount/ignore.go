@@ -30,7 +30,7 @@ type ignores struct {
 	marked  atomic.Bool
 	failed  bool // to be applied, the last time; Mount.names guards it
 	// exempt has the paths that no rule keeps local: see [Mount.Exempt].
-	exempt atomic.Pointer[map[workspace.Path]bool]
+	exempt atomic.Pointer[map[exemption]bool]
 }
 
 func isIgnoreFile(name string) bool { return slices.Contains(ignoreFiles, name) }
@@ -73,7 +73,7 @@ func (i *ignores) forget() {
 // ignored reports whether a rule matches p. The transaction reads the ignore files, since what it commits rests on them.
 // The caller holds Mount.names, and the lock of no node.
 func (m *Mount) ignored(p workspace.Path, isDir bool) (bool, error) {
-	if m.ignores.exempted()[p] || !isDir && p.IsHistory() {
+	if m.ignores.exempted()[exemption{p, isDir}] || !isDir && p.IsHistory() {
 		return false, nil
 	}
 	rules, err := m.rules(p.Parent())
