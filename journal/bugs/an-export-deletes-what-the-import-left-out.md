@@ -12,4 +12,7 @@
 **Fix.** The import names what a sparse checkout lacks, and records in the history all that it left out. A snapshot begins with those files and the
 branch's submodules. What mews has inside a submodule is left out, and named.
 
+At first that missed a file that is off the disk by `git update-index --skip-worktree` alone (`TestAnExportKeepsAFileThatGitWasToldToSkip`).
+A file that a commit in mews puts at such a path does replace the branch's. To leave it out would hold back files that came in by another import.
+
 **Cost.** A snapshot reads all of the branch's directories. Not measured.

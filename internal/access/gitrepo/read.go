@@ -61,16 +61,22 @@ func (r *Repo) Entries(tree Hash) ([]object.TreeEntry, error) {
 
 // Holds reports whether a tree has exactly this entry at path.
 func (r *Repo) Holds(tree Hash, path string, mode filemode.FileMode, blob Hash) (bool, error) {
+	e, err := r.Find(tree, path)
+	return e.Mode == mode && e.Hash == blob, err
+}
+
+// Find returns a tree's entry at path, or a zero one.
+func (r *Repo) Find(tree Hash, path string) (object.TreeEntry, error) {
 	entries, err := r.Entries(tree)
 	name, rest, deeper := strings.Cut(path, "/")
 	for _, e := range entries {
 		if e.Name == name && deeper && e.Mode == filemode.Dir {
-			return r.Holds(e.Hash, rest, mode, blob)
-		} else if e.Name == name {
-			return !deeper && e.Mode == mode && e.Hash == blob, nil
+			return r.Find(e.Hash, rest)
+		} else if e.Name == name && !deeper {
+			return e, nil
 		}
 	}
-	return false, err
+	return object.TreeEntry{}, err
 }
 
 // Has reports whether the repository has an object.

@@ -130,10 +130,14 @@ func (r *Repo) IsSparse() bool {
 	for _, name := range []string{filepath.Join(r.own, "config.worktree"), filepath.Join(r.Dir, "config")} {
 		text, _ := os.ReadFile(name)
 		if c, err := config.ReadConfig(bytes.NewReader(text)); err == nil && c.Raw.Section("core").HasOption("sparseCheckout") {
-			return c.Raw.Section("core").Option("sparseCheckout") != "false"
+			if c.Raw.Section("core").Option("sparseCheckout") != "false" {
+				return true
+			}
+			break
 		}
 	}
-	return false
+	entries, _ := r.indexEntries() // Tracked reports a failure
+	return slices.ContainsFunc(entries, func(e *index.Entry) bool { return e.SkipWorktree })
 }
 
 // HasWorkTree reports whether the repository was opened by way of a work tree.
@@ -161,6 +165,16 @@ func (r *Repo) newStore() *filesystem.Storage {
 
 // Tracked returns the paths in the work tree's index, sorted.
 func (r *Repo) Tracked() ([]string, error) {
+	entries, err := r.indexEntries()
+	paths := make([]string, len(entries))
+	for i, e := range entries {
+		paths[i] = e.Name
+	}
+	slices.Sort(paths)
+	return paths, err
+}
+
+func (r *Repo) indexEntries() ([]*index.Entry, error) {
 	f, err := os.Open(filepath.Join(r.own, "index"))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -172,12 +186,7 @@ func (r *Repo) Tracked() ([]string, error) {
 	if err := index.NewDecoder(f).Decode(&idx); err != nil {
 		return nil, fmt.Errorf("read %s: %w", f.Name(), err)
 	}
-	paths := make([]string, len(idx.Entries))
-	for i, e := range idx.Entries {
-		paths[i] = e.Name
-	}
-	slices.Sort(paths)
-	return paths, nil
+	return idx.Entries, nil
 }
 
 // follow returns the path that a file names after prefix, or otherwise if there is no such file.

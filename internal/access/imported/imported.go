@@ -36,6 +36,8 @@ type Header struct {
 	Commits, Objects int64
 	// LeftOut has the files and directories that did not come in with the rest, sorted. That the tree lacks them is nobody's change.
 	LeftOut []string
+	// Removed has the files of earlier imports that the commit lacks, sorted. An import removes nothing, so the tree may have them still.
+	Removed []string
 }
 
 // An Entry is a file, a link, a submodule or a directory of the commit that was imported.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/go-git/go-git/v5/plumbing"
 	"github.com/go-git/go-git/v5/plumbing/filemode"
+	"github.com/go-git/go-git/v5/plumbing/object"
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
@@ -56,6 +57,20 @@ func missingFrom(root *os.Root, repo *gitrepo.Repo, tree gitrepo.Hash, dir strin
 	return missing, nil
 }
 
+// removedSince returns [imported.Header.Removed] for a commit. It knows nothing of an earlier one that the repository lacks.
+func removedSince(repo *gitrepo.Repo, earlier imported.Header, tip gitrepo.Hash) []string {
+	was, _ := repo.TreeOf(earlier.Tip)
+	now, _ := repo.TreeOf(tip) // writing the history reports a failure
+	removed := slices.DeleteFunc(earlier.Removed, func(p string) bool { e, _ := repo.Find(now, p); return e.Mode.IsFile() })
+	_ = repo.Compare([]gitrepo.Hash{was, now}, func(t []gitrepo.Hash) bool { return t[0].IsZero() || t[0] == t[1] }, func(p string, e []object.TreeEntry) error {
+		if e[0].Mode.IsFile() && !e[1].Mode.IsFile() {
+			removed = append(removed, p)
+		}
+		return nil
+	})
+	return slices.Compact(slices.Sorted(slices.Values(removed)))
+}
+
 // noting returns options that also add to a list, by its path under to, whatever is left out.
 func (o Options) noting(to workspace.Path, leftOut *[]string) Options {
 	if tell := o.LeftOut; tell != nil {
@@ -77,14 +92,18 @@ func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip 
 	}
 	defer tx.Close()
 	shallow, _ := repo.Shallow() // Write reports a failure
-	if kept, err := imported.Open(tx, to); err == nil && kept.Tip == tip && imported.Lines(kept.Shallow) == imported.Lines(shallow) && slices.Equal(kept.LeftOut, leftOut) {
-		return kept.Commits, nil
+	var removed []string
+	if kept, err := imported.Open(tx, to); err == nil {
+		if kept.Tip == tip && imported.Lines(kept.Shallow) == imported.Lines(shallow) && slices.Equal(kept.LeftOut, leftOut) {
+			return kept.Commits, nil
+		}
+		removed = removedSince(repo, kept.Header, tip)
 	}
 	r, w := io.Pipe()
 	defer r.Close()
 	written := make(chan imported.Header, 1)
 	go func() {
-		h, err := imported.Write(ctx, w, repo, tip, leftOut)
+		h, err := imported.Write(ctx, w, repo, tip, leftOut, removed)
 		written <- h
 		w.CloseWithError(err)
 	}()

@@ -19,8 +19,8 @@ import (
 
 // An origin is the commit that was imported. It is zero if there is none, or the repository lacks it.
 type origin struct {
-	commit, tree gitrepo.Hash
-	leftOut      []string
+	commit, tree     gitrepo.Hash
+	leftOut, removed []string
 }
 
 func (r *replay) findImport(tx *client.Txn) (o origin, err error) {
@@ -36,7 +36,7 @@ func (r *replay) findImport(tx *client.Txn) (o origin, err error) {
 	if err != nil || !r.repo.Has(history.Tip) {
 		return o, err
 	}
-	o.commit, o.leftOut = history.Tip, history.LeftOut
+	o.commit, o.leftOut, o.removed = history.Tip, history.LeftOut, history.Removed
 	o.tree, err = r.repo.TreeOf(o.commit)
 	return o, err
 }
@@ -65,7 +65,8 @@ func (r *replay) startSnapshot(came origin) error {
 	})
 }
 
-// checkUndoes refuses a first export that would change a file which the branch does not have as it was imported.
+// checkUndoes refuses a first export that would change a file which the branch does not have as it was imported,
+// or bring back one that only an earlier import had.
 func (r *replay) checkUndoes(came origin) error {
 	if !r.first || r.saved.commit.IsZero() || r.opts.Overwrite {
 		return nil
@@ -75,9 +76,9 @@ func (r *replay) checkUndoes(came origin) error {
 		return err
 	}
 	var undone []string
-	settled := func(t []gitrepo.Hash) bool { return t[0] == t[1] || t[0] == t[2] }
+	settled := func(t []gitrepo.Hash) bool { return t[0] == t[2] || t[0] == t[1] && len(came.removed) == 0 }
 	err = r.repo.Compare([]gitrepo.Hash{r.baseTree, came.tree, next}, settled, func(p string, e []object.TreeEntry) error {
-		if e[0] != e[1] && e[0] != e[2] {
+		if _, removed := slices.BinarySearch(came.removed, p); e[0] != e[2] && (e[0] != e[1] || removed) {
 			undone = append(undone, p)
 		}
 		return nil

@@ -64,6 +64,30 @@ func TestAFirstExportUndoesNothingThatWasCommittedSinceTheImport(t *testing.T) {
 	d.expect("ls", "a")
 }
 
+func TestAFirstExportDoesNotBringBackWhatWasRemovedBetweenTwoImports(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, "mkdir d; echo 1 > a; echo 1 > d/b")
+	for _, theirs := range []string{"echo 2 > a", "rm d/b", "echo 3 > a"} {
+		d.sh(theirs + "; git commit -qam theirs")
+		importFiles(t, c, d, "tree")
+	}
+	put(t, c, "tree/d/new", "ours")
+	mustRefuse(t, c, "tree", d.dir, "", `["d/b"]`)
+	commit(t, c, "", func(tx *client.Txn) error { return tx.Remove("tree/d/b") })
+	mustExport(t, c, "tree", d.dir, 1)
+	d.expect("git ls-files", "a\nd/new")
+}
+
+func TestAnExportKeepsAFileThatGitWasToldToSkip(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, "echo 1 > a; echo 1 > b")
+	d.sh("git update-index --skip-worktree b; rm b")
+	if left := importFiles(t, c, d, "tree"); !slices.Equal(left, []workspace.Path{"tree/b"}) {
+		t.Errorf("the import left out %q", left)
+	}
+	mustExport(t, c, "tree", d.dir, 0)
+}
+
 func TestAnExportKeepsWhatTheImportLeftOut(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
 	d := newRepo(t, "mkdir in out; echo 1 > in/a; echo 1 > out/b")
