@@ -23,6 +23,8 @@ import (
 	"context"
 	"errors"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/notice"
 	"github.com/kestrel-works/mews/internal/service/oracle"
@@ -172,10 +174,14 @@ type job struct {
 
 // run returns the decided record.
 func (j *job) run(ctx context.Context) (record *statepb.Outcome, err error) {
-	room := make(chan error, 1)
-	go func() { room <- j.Router.RoomForOutcome(ctx, j.id, len(j.message)) }()
+	var room errgroup.Group
+	var attempted bool
+	room.Go(func() (err error) {
+		attempted, err = j.Router.RoomForOutcome(ctx, j.id, len(j.message))
+		return err
+	})
 	j.plan, err = makePlan(ctx, j.Txn, j.Router)
-	if err = cmp.Or(<-room, err); err != nil {
+	if err = cmp.Or(room.Wait(), err); err != nil {
 		return nil, err
 	} else if j.inConflict {
 		return j.abort(ctx, j.id, workspace.Conflicted)
@@ -187,8 +193,11 @@ func (j *job) run(ctx context.Context) (record *statepb.Outcome, err error) {
 	j.reached(Planned)
 	// An attempt that loses a race is nobody's conflict, so the client never hears of it.
 	for round := 0; len(j.conflicts) == 0; round++ {
-		if round > 0 {
-			<-j.clearance.done // holding nothing
+		// The record has room for only so many attempts, so after the first, none is spent on being told to wait.
+		if round > 0 || attempted {
+			if <-j.clearance.done; errors.Is(j.clearance.err, workspace.Reserved) { // holding nothing
+				return j.standBack(ctx, j.clearance.err)
+			}
 		}
 		if record, err = j.attempt(ctx); errors.Is(err, workspace.Reserved) {
 			return j.standBack(ctx, err)

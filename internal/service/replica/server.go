@@ -217,7 +217,9 @@ func (s *Server) serve(ctx context.Context, r replica, span keys.Span, request *
 		result, err := s.command(ctx, r, op.Command)
 		return &peerpb.Response{Result: result}, err
 	case *peerpb.Request_RoomForOutcome:
-		return &peerpb.Response{}, s.roomForOutcome(ctx, r, int(op.RoomForOutcome), false)
+		record := new(statepb.Outcome)
+		_, _ = statepb.Load(s.host.DB, keys.Record(span.Start), record) // it is only a hint
+		return &peerpb.Response{Result: &statepb.Result{Outcome: &statepb.Outcome{Standings: record.Standings}}}, s.roomForOutcome(ctx, r, int(op.RoomForOutcome), false)
 	case *peerpb.Request_RoomToSettle:
 		return &peerpb.Response{}, s.roomForOutcome(ctx, r, 0, true)
 	case *peerpb.Request_Timestamps:

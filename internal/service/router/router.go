@@ -56,24 +56,25 @@ func (r *Router) Amend(ctx context.Context, a *statepb.Amend) (*statepb.Outcome,
 
 // RoomForOutcome fails if the caller may not store a transaction's outcome, with a message of so many bytes. It is
 // asked first because the write that decides a transaction is never refused: a copy of it may already be in the log.
-// A shard that is slow to answer is taken to have room.
-func (r *Router) RoomForOutcome(ctx context.Context, txn workspace.TxnID, messageBytes int) error {
+// A shard that is slow to answer is taken to have room. It also reports whether the record is known to name any attempts.
+func (r *Router) RoomForOutcome(ctx context.Context, txn workspace.TxnID, messageBytes int) (attempted bool, _ error) {
 	return r.askForRoom(ctx, txn, &peerpb.Request{Op: &peerpb.Request_RoomForOutcome{RoomForOutcome: uint32(messageBytes)}})
 }
 
 // RoomToSettle is [Router.RoomForOutcome] for one who only asks how a transaction ended.
 func (r *Router) RoomToSettle(ctx context.Context, txn workspace.TxnID) error {
-	return r.askForRoom(ctx, txn, &peerpb.Request{Op: &peerpb.Request_RoomToSettle{RoomToSettle: true}})
+	_, err := r.askForRoom(ctx, txn, &peerpb.Request{Op: &peerpb.Request_RoomToSettle{RoomToSettle: true}})
+	return err
 }
 
-func (r *Router) askForRoom(ctx context.Context, txn workspace.TxnID, question *peerpb.Request) error {
+func (r *Router) askForRoom(ctx context.Context, txn workspace.TxnID, question *peerpb.Request) (attempted bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	_, err := r.Send(ctx, keys.Outcome(txn).Only(), question)
+	response, err := r.Send(ctx, keys.Outcome(txn).Only(), question)
 	if errors.Is(err, workspace.NoSpace) {
-		return err
+		return false, err
 	}
-	return nil
+	return len(response.GetResult().GetOutcome().GetStandings()) > 0, nil
 }
 
 // First is the part of span that lies in its first shard.
