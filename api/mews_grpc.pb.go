@@ -59,7 +59,8 @@ type MewsClient interface {
 	Begin(ctx context.Context, in *BeginRequest, opts ...grpc.CallOption) (*BeginResponse, error)
 	// Read returns one entry and its content. An absent path is an answer, not an error.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
-	// List returns one page of a directory or a subtree.
+	// List returns one page of a directory or a subtree. Over gRPC it includes the files called
+	// .mews-history-7c1f9a4e52d8b360, which only a backup should not pass over. Over HTTP it leaves them out.
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	// Search returns one page of a grep or a glob.
 	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
@@ -258,7 +259,8 @@ type MewsServer interface {
 	Begin(context.Context, *BeginRequest) (*BeginResponse, error)
 	// Read returns one entry and its content. An absent path is an answer, not an error.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
-	// List returns one page of a directory or a subtree.
+	// List returns one page of a directory or a subtree. Over gRPC it includes the files called
+	// .mews-history-7c1f9a4e52d8b360, which only a backup should not pass over. Over HTTP it leaves them out.
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// Search returns one page of a grep or a glob.
 	Search(context.Context, *SearchRequest) (*SearchResponse, error)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -37,8 +38,14 @@ func (c wholeFiles) Read(ctx context.Context, r *api.ReadRequest, opts ...grpc.C
 
 func (c wholeFiles) List(ctx context.Context, r *api.ListRequest, opts ...grpc.CallOption) (*api.ListResponse, error) {
 	response, err := c.MewsClient.List(ctx, r, opts...)
-	if err != nil || r.Chunks || r.Detail != api.ListRequest_CONTENT {
-		return response, err
+	if err != nil {
+		return nil, err
+	}
+	response.Items = slices.DeleteFunc(response.Items, func(item *api.ListResponse_Item) bool { // as the Go client does
+		return item.Entry.GetKind() == api.Kind_FILE && workspace.Path(item.Path).IsHistory()
+	})
+	if r.Chunks || r.Detail != api.ListRequest_CONTENT {
+		return response, nil
 	}
 	var total uint64
 	for i, item := range response.Items {

@@ -221,7 +221,8 @@ func (p *planner) clear(ctx context.Context, c *change, hidden bool) error {
 	var err error
 	span := keys.Subtree(c.path)
 	p.staged.AscendRange(&write{key: span.Start}, &write{key: span.End}, func(w *write) bool {
-		if !c.replace && w.version.Kind != api.Kind_NONE && !p.leaves(w.key.Path(), c.path) {
+		listed := w.version.Kind != api.Kind_NONE && (w.version.Kind != api.Kind_FILE || !w.key.Path().IsHistory())
+		if !c.replace && listed && !p.leaves(w.key.Path(), c.path) {
 			err = workspace.Errorf(workspace.NotEmpty, "the directory is not empty; remove it with all that is in it").At(c.path)
 		}
 		w.version, w.source = &statepb.Version{}, workspace.Root
