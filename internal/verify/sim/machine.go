@@ -78,7 +78,7 @@ func (m *machine) start() {
 	}
 	p.Node, m.process = n, p
 	w.processes.Go(func() {
-		if err := n.Wait(); errors.Is(err, workspace.Corrupt) { // it has logged that, and set its store aside
+		if err := n.Wait(); errors.Is(err, workspace.Corrupt) && w.alarms.harmed(m.name) { // it has logged that, and set its store aside
 			m.startAgain(p)
 		} else if err != nil && (!m.dismissed.Load() || !errors.Is(err, node.ErrRemoved)) {
 			w.log.Error("the node failed by itself", "node", m.name, "err", err)

@@ -165,6 +165,12 @@ func (a *alarms) excuseDamage(node string) {
 	a.damaged = append(a.damaged, node)
 }
 
+func (a *alarms) harmed(node string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Contains(a.damaged, node)
+}
+
 func (a *alarms) Write(line []byte) (int, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

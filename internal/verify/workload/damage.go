@@ -94,7 +94,21 @@ func (t *DamageTrial) Run(ctx context.Context, rng *rand.Rand, kind string) erro
 	if err != nil {
 		return err
 	}
-	return t.check(ctx, "")
+	return errors.Join(t.check(ctx, ""), t.checkNothingAside(ctx))
+}
+
+// checkNothingAside is for once the victims have been tidied. Whole passes over stores that have been set aside.
+func (t *DamageTrial) checkNothingAside(ctx context.Context) error {
+	status, err := t.Admin.Status(ctx)
+	for err != nil && Sleep(ctx, 200*time.Millisecond) {
+		status, err = t.Admin.Status(ctx)
+	}
+	for _, n := range status.GetNodes() {
+		if len(n.SetAside) > 0 {
+			err = errors.Join(err, fmt.Errorf("%s has set aside a store that nobody had harmed: %v", n.Name, n.SetAside))
+		}
+	}
+	return err
 }
 
 func (t *DamageTrial) commit(ctx context.Context) error {
