@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,8 +37,9 @@ func TestAStoreThatHasLostAFileIsNeverTakenForAWholeOne(t *testing.T) {
 			if err := c.World.Disk.Remove(c.World.Disk.PathJoin(dir, lost)); err != nil {
 				t.Fatal(err)
 			}
-			s, err := openStore(c, func(error) {})
-			if damaged(err) {
+			var reported atomic.Bool
+			s, err := openStore(c, func(err error) { reported.CompareAndSwap(false, damaged(err)) })
+			if damaged(err) || reported.Load() {
 				s.close(c, nil) // which waits for any deletions
 				left, _ := c.World.Disk.List(dir)
 				for _, name := range files {

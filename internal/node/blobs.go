@@ -82,11 +82,26 @@ func findBlobs(c Config, dir string, fail func(error)) error {
 	defer db.Close()
 	for file := range db.DebugCurrentVersion().BlobFiles.All() {
 		name := options.FS.PathJoin(dir, file.Physical.FileNum.String()+".blob")
-		if _, err := options.FS.Stat(name); errors.Is(err, os.ErrNotExist) {
-			return fmt.Errorf("%w: %s is missing", workspace.Corrupt, name)
+		info, err := options.FS.Stat(name)
+		if missing := errors.Is(err, os.ErrNotExist); missing || err == nil && info.Size() == 0 {
+			damage := fmt.Errorf("%w: %s is missing", workspace.Corrupt, name)
+			// An only replica is left as it is, for the file to be put back.
+			if missing && (hasOnlyCopy(c) || createEmpty(c.World.Disk, name) != nil) {
+				return damage
+			}
+			fail(damage)
 		}
 	}
 	return nil
+}
+
+// createEmpty makes a stand-in for a missing file. Only the reads that need it then fail, and the rest of the store can serve.
+func createEmpty(disk vfs.FS, name string) error {
+	file, err := disk.Create(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 // withoutLogs saves replaying them twice. They name no file of contents.

@@ -79,9 +79,19 @@ func TestAMissingFileIsFoundBeforeARewriteStarts(t *testing.T) {
 			t.Fatal(err)
 		}
 		c.World.Disk = slowToStat{c.World.Disk}
-		s, err := openStore(c, func(error) {})
-		if s.close(c, nil); !damaged(err) {
-			t.Errorf("got %v, want damage", err)
+		for range 2 { // the second time, its stand-in is there
+			var reported atomic.Bool
+			s, err := openStore(c, func(err error) { reported.CompareAndSwap(false, damaged(err)) })
+			if err != nil || !reported.Load() {
+				t.Errorf("got %v; damage has been reported: %v", err, reported.Load())
+			}
+			if err == nil {
+				if _, err := statepb.Get(s, keys.Node("A"), func([]byte) error { return nil }); !damaged(err) {
+					t.Errorf("reading what was in the file: got %v, want damage", err)
+				}
+			}
+			<-time.After(time.Minute)
+			s.close(c, nil)
 		}
 	})
 }

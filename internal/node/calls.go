@@ -171,5 +171,8 @@ var unconfirmedCalls = map[string]bool{
 }
 
 func (n *Node) errBlank() error {
+	if former := formerStores(n.config); former != "" {
+		return workspace.Errorf(workspace.Unavailable, "%s", former)
+	}
 	return workspace.Errorf(workspace.Unavailable, "node %s is not in a cluster yet; found one with mews init, or start the node with --join", n.config.Name)
 }

@@ -298,6 +298,7 @@ func (n *Node) wire() {
 		Self: &statepb.Member{Name: c.Name, Zone: c.Zone, Addr: c.Addr}, Seeds: c.Join,
 		DB: db, Directory: n.directory, Router: routes, Host: n.host, Replicas: n.replicas,
 		Meter: n.meter, Space: n.space, Wall: c.World.Wall, Log: c.Log, Serve: n.serve,
+		FormerStores: func() string { return formerStores(c) },
 		DescribeStore: func(s *api.NodeStatus) {
 			n.describeStore(s)
 			s.SweepFailure, s.FailingFolds = n.steward.SweepFailure(), n.replicas.FailingFolds()

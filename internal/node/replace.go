@@ -27,8 +27,9 @@ import (
 // to them as it is, and sets its store aside at once, unless that has a shard's only replica.
 
 // onlyCopyFile is there while the store has a shard's only replica. It is beside
-// the store, because it must be known when the store cannot be opened.
-const onlyCopyFile = "only-copy"
+// the store, because it must be known when the store cannot be opened. It is not empty, or it
+// would be lost along with the store's own empty files.
+const onlyCopyFile, onlyCopyText = "only-copy", "This node has the only replica of some data. Do not empty its directory.\n"
 
 const asidePrefix = "damaged-"
 
@@ -43,8 +44,7 @@ func (n *Node) noteDamage(err error) {
 // watchStore runs for as long as the node serves.
 func (n *Node) watchStore() {
 	for {
-		names, _ := n.config.World.Disk.List(n.config.Dir) // they are only for mews status
-		n.setAside.Store(new(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, asidePrefix) })))
+		n.setAside.Store(new(storesSetAside(n.config)))
 		if err := n.markOnlyCopy(); err != nil {
 			n.config.Log.Warn("could not note whether this node has a shard's only replica", "err", err)
 		}
@@ -65,12 +65,33 @@ func (n *Node) describeStore(s *api.NodeStatus) {
 	if damage := n.damage.Load(); damage != nil {
 		s.Damage = strings.ToValidUTF8(fmt.Sprintf("%.300s", *damage), "?")
 	}
-	if names := n.setAside.Load(); names != nil {
-		for _, name := range *names {
-			s.SetAside = append(s.SetAside, strings.ToValidUTF8(n.config.World.Disk.PathJoin(n.config.Dir, name), "?"))
-		}
+	if paths := n.setAside.Load(); paths != nil {
+		s.SetAside = *paths
 	}
 	s.Stalled = n.host.Stalled()
+}
+
+// storesSetAside returns their paths, for messages.
+func storesSetAside(c Config) (paths []string) {
+	names, _ := c.World.Disk.List(c.Dir) // a disk that will not say is found out elsewhere
+	for _, name := range names {
+		if strings.HasPrefix(name, asidePrefix) {
+			paths = append(paths, strings.ToValidUTF8(c.World.Disk.PathJoin(c.Dir, name), "?"))
+		}
+	}
+	return paths
+}
+
+// formerStores is what a blank node must say if it has set a store aside, and is otherwise empty.
+// Every node may have done so, and a new cluster on them would pass for the old one, with no files.
+func formerStores(c Config) string {
+	paths := storesSetAside(c)
+	if len(paths) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("node %s has set its damaged store aside, as %s, and is waiting for its cluster to refill it. "+
+		"If no node has a sound store, those are the only copies: keep them. To found a new cluster, first move them elsewhere",
+		c.Name, strings.Join(paths, " and "))
 }
 
 func (n *Node) markOnlyCopy() error {
@@ -90,7 +111,8 @@ func (n *Node) markOnlyCopy() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close(), syncDir(disk, n.config.Dir))
+	_, err = file.Write([]byte(onlyCopyText))
+	return errors.Join(err, file.Sync(), file.Close(), syncDir(disk, n.config.Dir))
 }
 
 // hasOnlyCopy is also true if the disk will not say.

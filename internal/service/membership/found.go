@@ -183,6 +183,8 @@ func (s *Service) Reserve(_ context.Context, f *peerpb.Founding) (*statepb.Membe
 	defer s.mu.Unlock()
 	if !s.blank() {
 		return nil, s.errFounded()
+	} else if former := s.FormerStores(); former != "" {
+		return nil, workspace.Errorf(workspace.Invalid, "%s", former)
 	}
 	s.reservedFor, s.reservedAt = f.Cluster, time.Now()
 	return s.Self.Edit(), nil

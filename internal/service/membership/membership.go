@@ -50,6 +50,8 @@ type Service struct {
 	Serve func() error
 	// DescribeStore adds what is wrong with the store to the node's status.
 	DescribeStore func(*api.NodeStatus)
+	// FormerStores says why a blank node may not be founded, or is empty.
+	FormerStores func() string
 
 	// mu orders the two ways of becoming a member.
 	mu          sync.Mutex

@@ -1,0 +1,155 @@
+package node_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/node"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// dropEmptyFiles does to a directory what a tidying script or a careless copy may.
+func dropEmptyFiles(t *testing.T, dir string) {
+	must(t, filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
+		if err != nil || info.IsDir() || info.Size() > 0 {
+			return err
+		}
+		return os.Remove(path)
+	}))
+}
+
+func TestAnOnlyReplicaIsKeptWhenEveryEmptyFileHasGone(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{Single: true}})
+	put(t, c.Client(), "f")
+	c.Stop(0)
+	dropEmptyFiles(t, c.Config(0).Dir)
+	if n, err := node.Start(*c.Config(0)); err == nil {
+		t.Errorf("it started, and has set aside %v", setAside(*c.Config(0)))
+		must(t, n.Stop())
+	} else if !strings.Contains(err.Error(), "left as it is") {
+		t.Error(err)
+	}
+}
+
+func TestNodesThatHaveAllSetTheirStoresAsideAreNotFoundedAgain(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{})
+	put(t, c.Client(), "f")
+	for i := range 3 {
+		c.Stop(i)
+		dropEmptyFiles(t, c.Config(i).Dir)
+	}
+	for i := range 3 {
+		c.Restart(i)
+	}
+	health, err := http.Get("http://" + c.Addrs()[0] + "/healthz") //nolint:noctx // it is answered at once
+	must(t, err)
+	defer health.Body.Close()
+	if why, _ := io.ReadAll(health.Body); !strings.Contains(string(why), "damaged-") || strings.Contains(string(why), "mews init") {
+		t.Errorf("the node says: %s", why)
+	}
+	if err := c.Client().Init(t.Context(), c.Addrs(), nil); !errors.Is(err, workspace.Invalid) || !strings.Contains(err.Error(), "damaged-") {
+		t.Fatalf("founding an empty cluster over the old one: %v", err)
+	}
+
+	for i := range 3 {
+		must(t, os.RemoveAll(setAside(*c.Config(i))[0]))
+	}
+	must(t, c.Client().Init(t.Context(), c.Addrs(), nil))
+}
+
+// Each of the two has lost one bit of its manifest, and still has every byte of the file.
+func TestTwoStoresThatCannotBeOpenedStopTheirShards(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{})
+	put(t, c.Client(), "f")
+	intoFiles(t, c)
+	flipManifests := func(i int) {
+		names, _ := filepath.Glob(filepath.Join(c.Config(i).Dir, "store", "MANIFEST-*"))
+		for _, name := range names {
+			data, err := os.ReadFile(name)
+			must(t, err)
+			data[10] ^= 1
+			must(t, os.WriteFile(name, data, 0o600))
+		}
+	}
+	flipManifests(0)
+	flipManifests(1)
+	for i := range 3 {
+		c.Restart(i)
+	}
+	impatient, err := client.Dial(c.Addrs(), client.WithTimeout(3*time.Second))
+	must(t, err)
+	defer impatient.Close()
+	_, breach := readFile(t, impatient, "f")
+	if errors.Is(breach, workspace.Unavailable) {
+		breach = fmt.Errorf("nothing is served: %w", breach)
+	}
+
+	// Nothing has been deleted, so whoever can mend the stores has the cluster back.
+	for i := range 2 {
+		c.Stop(i)
+		aside, store := setAside(*c.Config(i)), filepath.Join(c.Config(i).Dir, "store")
+		if len(aside) != 1 {
+			t.Fatalf("node %d has set aside %v", i, aside)
+		}
+		must(t, errors.Join(os.RemoveAll(store), os.Rename(aside[0], store)))
+		flipManifests(i)
+		c.Restart(i)
+	}
+	untilStatus(t, c.Client(2), "the shards are back", func(s *api.StatusResponse) bool {
+		for i := range 2 { // each has run on an empty store meanwhile
+			_ = c.Client(i).ConfirmDisk(t.Context(), c.Config(i).Name) // it is refused while there is no need
+		}
+		return allWhole(s)
+	})
+	expectSoon(t, c.Client(), "f")
+	knownbug.Expect(t, "a-store-that-cannot-open-costs-all-its-replicas", breach, "nothing is served")
+}
+
+// The third node is away, so the shards need all that the first can still do.
+func TestAMissingFileOfContentsCostsNoGoodCopy(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{})
+	intoFiles(t, c) // so that the node's own records are in another file
+	for i := range 3 {
+		c.Restart(i)
+	}
+	data := noise()
+	commitFile(t, c.Client(), "f", data)
+	intoFiles(t, c)
+	blobs, _ := filepath.Glob(filepath.Join(c.Config(0).Dir, "store", "*.blob"))
+	for _, name := range blobs {
+		if stored, err := os.ReadFile(name); err == nil && bytes.Contains(stored, data[:32]) {
+			must(t, os.Remove(name))
+		}
+	}
+	supervise(t, c, 0)
+	c.Restart(1)
+	untilStatus(t, c.Client(1), "n1 reports its damage", func(s *api.StatusResponse) bool {
+		if aside := setAside(*c.Config(0)); len(aside) > 0 {
+			t.Fatalf("set aside while it was needed: %v", aside)
+		}
+		return saysInAdvice(s, "The store of n1 is damaged")
+	})
+	put(t, c.Client(0, 1), "meanwhile")
+	if got, err := readFile(t, c.Client(0), "f"); err != nil || !bytes.Equal(got, data) {
+		t.Fatalf("got %d bytes, %v", len(got), err)
+	}
+	c.Restart(2)
+	untilStatus(t, c.Client(2), "n1 is refilled", func(s *api.StatusResponse) bool { return saysInAdvice(s, "Delete that") && allWhole(s) })
+}
