@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -92,6 +93,28 @@ func TestAMissingFileIsFoundBeforeARewriteStarts(t *testing.T) {
 			}
 			<-time.After(time.Minute)
 			s.close(c, nil)
+		}
+	})
+}
+
+func TestAnOnlyReplicaThatHasLostAFileOfContentsIsLeftAsItIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := inMemory()
+		disk := c.World.Disk
+		if err := errors.Join(disk.Remove(dueForRewrite(t, c)), createEmpty(disk, disk.PathJoin(c.Dir, onlyCopyFile))); err != nil {
+			t.Fatal(err)
+		}
+		files := func() []string {
+			names, _ := disk.List(disk.PathJoin(c.Dir, storeDir))
+			return slices.Sorted(slices.Values(names))
+		}
+		before := files()
+		s, err := openStore(c, func(error) {})
+		if s.close(c, err); !damaged(err) {
+			t.Errorf("got %v, want damage", err)
+		}
+		if after := files(); !slices.Equal(after, before) {
+			t.Errorf("the store has been changed, from %v to %v", before, after)
 		}
 	})
 }

@@ -458,7 +458,7 @@ var defences = []defence{
 		name: "blob-read-only", file: "internal/node/blobs.go",
 		with:    "withoutLogs{options.FS}, true",
 		without: "withoutLogs{options.FS}, false",
-		guard:   pebblePanics("TestAMissingFileIsFoundBeforeARewriteStarts"),
+		guard:   guard{pkg: "internal/node", test: "TestAnOnlyReplicaThatHasLostAFileOfContentsIsLeftAsItIs", says: "the store has been changed"},
 	},
 	{
 		name: "wire-order", file: "internal/replication/wire.go",
