@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 )
 
 // inMount runs a script in a mount, and wants it to succeed.
@@ -67,6 +70,29 @@ func TestAFileThatAChildStillHasOpenIsHalfWritten(t *testing.T) {
 	if !strings.Contains(got.stderr, "half written") {
 		t.Error(got)
 	}
+}
+
+func TestAFileThatWasPassedOverASocketIsHalfWritten(t *testing.T) {
+	t.Parallel()
+	cluster := startForRuns(t)
+	// The program truncates f, sends its descriptor to a server that has yet to write, and closes it.
+	commit := func(t *testing.T, beforeClosing string) ran {
+		return cluster.newShell(t).inMount(t, `mkfifo $T/up $T/go
+			(cd $T; exec python3 -c 'import socket; s = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM); s.bind("server"); open("up", "w").close(); open("go").close()') & cat $T/up
+			python3 -c 'import os, socket; f = open("f", "w"); os.chdir(os.environ["T"]); s = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM); s.connect("server")
+socket.send_fds(s, [b"f"], [f.fileno()]); `+beforeClosing+`; f.close()'
+			cd /; kill -KILL $MOUNT; wait $MOUNT || true; : > $T/go; mews commit || true`)
+	}
+	if got := commit(t, "pass"); !strings.Contains(got.stderr, "half written") {
+		t.Error(got)
+	}
+	t.Run("even if the socket is closed first", func(t *testing.T) {
+		var breach error
+		if got := commit(t, "s.close()"); !strings.Contains(got.stderr, "half written") {
+			breach = errors.New(got.String())
+		}
+		knownbug.Expect(t, "a-truncated-file-commits-after-a-kill", breach, "committed")
+	})
 }
 
 // After a loss of power, the journal may be all that has reached the disk.
@@ -196,6 +222,17 @@ func TestACommandGivesUpOnAProcessThatIsStopped(t *testing.T) {
 			t.Error(got)
 		}
 	})
+}
+
+// A process closes its files before it gives up its locks, and the mount needs the journal to stage a file.
+func TestACommandThatIsKilledWithTheJournalLockedDoesNotHangTheMount(t *testing.T) {
+	t.Parallel()
+	s := startForRuns(t).newShell(t)
+	script := `perl -e 'open F, ">h"; syswrite F, "1\n"; open J, "$ENV{MEWS_HOME}/txn/$ENV{MEWS_TXN}.txn" or die; flock J, 2; kill 9, $$' || true; echo 2 > f`
+	if got := s.start(t, "timeout", "-s", "KILL", "120", "mews", "run", "-C", s.dir, "--", "sh", "-c", script); got.code != exitDone {
+		t.Fatal(got)
+	}
+	s.must(t, "holds f 2; holds h 1")
 }
 
 func TestNoWayOfWritingPassesAVerification(t *testing.T) {

@@ -357,9 +357,30 @@ func (n *node) put(data io.Reader, names ...*node) error {
 	return nil
 }
 
+// Flush does not keep a process waiting that exits with a file locked. It closes its files before it gives up
+// its locks, and that file may be the journal, for which this request, or one that is ahead of it, is waiting.
 func (n *node) Flush(ctx context.Context, fh fs.FileHandle) syscall.Errno {
+	h, done := fh.(*handle), make(chan syscall.Errno, 1)
+	h.flushing.RLock()
+	go func() {
+		defer h.flushing.RUnlock()
+		done <- n.flush(ctx, h)
+	}()
+	for {
+		select {
+		case errno := <-done:
+			return errno
+		case <-time.After(time.Second):
+		}
+		if caller := callerOf(ctx); caller.exitsWithLock() {
+			h.killed.Store(h.killed.Load() || caller.killed())
+			return 0 // which it would not hear in any case
+		}
+	}
+}
+
+func (n *node) flush(ctx context.Context, h *handle) syscall.Errno {
 	defer n.lock()()
-	h := fh.(*handle)
 	if h.blind != nil {
 		n.m.checkBlind(ctx, h.blind)
 	}
@@ -377,9 +398,12 @@ func (n *node) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
 	return n.errno(n.m.tx.Proxy().Sync())
 }
 
-func (n *node) Release(_ context.Context, h fs.FileHandle) syscall.Errno {
+func (n *node) Release(_ context.Context, fh fs.FileHandle) syscall.Errno {
+	h := fh.(*handle)
+	h.flushing.Lock()
+	defer h.flushing.Unlock()
 	defer n.lock()()
-	return n.errno(n.detach(h.(*handle)))
+	return n.errno(n.detach(h))
 }
 
 // release is for a file that nobody has open.

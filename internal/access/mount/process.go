@@ -53,9 +53,24 @@ func (p process) running() bool {
 	return len(fields) > 3 && fields[3] != "0"
 }
 
-// killed reports whether p is exiting because of a signal. Only then is it safe to ask for its status: see running.
+// exiting reports whether p has given up its memory. Only then is it safe to ask for its status: see running.
+func (p process) exiting() bool {
+	sizes, _ := os.ReadFile(p.file("statm"))
+	return strings.HasPrefix(string(sizes), "0 ")
+}
+
+// exitsWithLock reports whether p is exiting, and still has some file locked.
+func (p process) exitsWithLock() bool {
+	if !p.exiting() {
+		return false
+	}
+	locks, _ := os.ReadFile("/proc/locks")
+	return strings.Contains(string(locks), fmt.Sprintf(": FLOCK  ADVISORY  WRITE %d ", ProcessOf(int(p)).PID))
+}
+
+// killed reports whether p is exiting because of a signal.
 func (p process) killed() bool {
-	if sizes, _ := os.ReadFile(p.file("statm")); !strings.HasPrefix(string(sizes), "0 ") {
+	if !p.exiting() {
 		return false
 	}
 	const exitCode = 52 - 3 // the fields after the name start with the third
@@ -115,7 +130,7 @@ func (p process) isMkdirP() bool {
 		!slices.ContainsFunc(args[2:], func(arg string) bool { return strings.HasPrefix(arg, "-") && arg != "--" })
 }
 
-// mayHold reports whether p may have a descriptor for a file of that name.
+// mayHold reports whether p may have a descriptor for a file of that name, or may have sent one over a socket.
 func (p process) mayHold(name string) bool {
 	if !p.running() {
 		return true
@@ -123,7 +138,7 @@ func (p process) mayHold(name string) bool {
 	fds, err := os.ReadDir(p.file("fd"))
 	return err != nil || len(fds) > 32 || slices.ContainsFunc(fds, func(fd os.DirEntry) bool {
 		target, _ := os.Readlink(p.file("fd/" + fd.Name()))
-		return path.Base(target) == name
+		return path.Base(target) == name || strings.HasPrefix(target, "socket:")
 	})
 }
 

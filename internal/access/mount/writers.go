@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,6 +24,9 @@ type handle struct {
 	opener  process
 	blind   *blindAppend
 	covered bool // by its opener's view
+
+	flushing sync.RWMutex // held for reading by each flush, which may outlast its request
+	killed   atomic.Bool  // as was a process that did not wait for its flush
 
 	// Of an open for writing.
 	children    []string     // that the opener had then, or nil if that is not known
@@ -97,7 +101,7 @@ func (n *node) beginChange() error {
 // and cannot have passed one on: no other process has closed one, and it has no child that is younger than the open.
 func (n *node) closedBy(ctx context.Context, h *handle) error {
 	n.flushed = true
-	n.torn = n.torn || n.written && h.writes() && n.m.Layer != "" && callerOf(ctx).killed()
+	n.torn = n.torn || n.written && h.writes() && n.m.Layer != "" && (callerOf(ctx).killed() || h.killed.Load())
 	h.shared = h.shared || callerOf(ctx) != h.opener
 	if n.marker == "" || n.writers != 1 || !h.writes() || h.mappable() || h.shared || h.opener.mayHold(n.name) || h.opener.mayHaveForked(h.children) {
 		return nil
