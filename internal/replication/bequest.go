@@ -28,10 +28,11 @@ func (g *Group) bequest(d *statepb.Descriptor) ([]byte, *replpb.Bequest) {
 		return nil, nil
 	}
 	g.mu.Lock()
-	next := g.log.applied + 1
+	next, rolledBack := g.log.applied+1, g.vouching.RolledBack
 	g.mu.Unlock()
 	key := fmt.Appendf(keys.Node("bequest/"), "%016x/%016x", g.id, d.Generation)
-	return key, &replpb.Bequest{Replica: g.self, Span: statepb.FromSpan(skipped), Doubted: g.mayHaveApplied(next)}
+	doubted := g.mayHaveApplied(next)
+	return key, &replpb.Bequest{Replica: g.self, Span: statepb.FromSpan(skipped), Doubted: doubted, RolledBack: doubted && rolledBack}
 }
 
 // mayHaveApplied reports whether the replica could have got this far before its
@@ -62,9 +63,9 @@ func (h *Host) eachBequest(fn func(key []byte, b *replpb.Bequest)) error {
 }
 
 // doubtBequests is for a disk that may have forgotten their heirs.
-func (h *Host) doubtBequests(batch *pebble.Batch) error {
+func (h *Host) doubtBequests(batch *pebble.Batch, rolledBack bool) error {
 	return h.eachBequest(func(key []byte, b *replpb.Bequest) {
-		b.Doubted = true
+		b.Doubted, b.RolledBack = true, b.RolledBack || rolledBack
 		statepb.Store(batch, key, b)
 	})
 }
@@ -85,7 +86,7 @@ func (h *Host) inherit(id statepb.ReplicaID, d *statepb.Descriptor) *Group {
 	due, vouching := false, new(replpb.Vouching)
 	err1 := h.eachBequest(func(_ []byte, b *replpb.Bequest) {
 		if b.Replica == id && b.Span.Keys().Covers(span) {
-			due, vouching.Doubted = true, vouching.Doubted || b.Doubted
+			due, vouching.Doubted, vouching.RolledBack = true, vouching.Doubted || b.Doubted, vouching.RolledBack || b.RolledBack
 		}
 	})
 	buried, err2 := statepb.Load(h.DB, keys.Group(d.Shard(), keys.Tombstone), new(statepb.Descriptor))

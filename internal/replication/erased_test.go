@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,6 +85,7 @@ func TestAnOldDiskAsksTheLearnerIfAVoterIsGone(t *testing.T) {
 				r.write("a", "present")
 				c.stop()
 				r.nodes[4].stop()
+				r.nodes[4].unheardOf.Store(true)
 				b.stop()
 				erase(a)
 				r.losing.Store(nil)
@@ -110,8 +112,10 @@ func TestAnEmptiedVoterTellsAnOldDiskWhereTheShardWent(t *testing.T) {
 		a.rebootOn(vfs.NewCrashableMem())
 		a.ownMap.Store(b.group("a").Descriptor())
 		a.takesNoCalls.Store(true)
-		r.nodes[4].stop()
-		r.nodes[5].stop()
+		for _, m := range r.nodes[4:] {
+			m.stop()
+			m.unheardOf.Store(true)
+		}
 		b.rebootOn(old)
 		c.start()
 		r.refuses("a", b, c)
@@ -192,21 +196,86 @@ func (m *machine) staleRead() error {
 	return nil
 }
 
-// C was replaced while it was down, and then A died, and was too. All that B and C can see is a reboot and a lost node.
+// outliveBothPeers replaces C while it is down, and then A, which is lost. B comes back on a copy
+// from before all that, and meets only C. The nodes that now have the shard are down.
+func (r *rig) outliveBothPeers(unheardOf bool) (b, c *machine) {
+	a, b, c, old := r.pastEverywhere()
+	c.stop()
+	r.moveTo(a.id, b.id, 4)
+	a.stop()
+	r.moveTo(b.id, 4, 5)
+	r.declareLost(a.id)
+	r.write("a", "present")
+	for _, m := range r.nodes[4:] {
+		m.ownMap.Store(b.group("a").Descriptor())
+		m.unheardOf.Store(unheardOf)
+		m.stop()
+	}
+	b.rebootOn(old)
+	c.start()
+	return b, c
+}
+
+func TestAnOldDiskDoesWithoutAVoterOnlyOnceEveryMemberHasAnswered(t *testing.T) {
+	withRig(t, 5, oneShard, func(r *rig) {
+		b, c := r.outliveBothPeers(false)
+		r.refuses("a", b, c)
+		if awaits := b.group("a").Awaits(); !slices.Equal(awaits, []statepb.NodeID{4, 5}) {
+			r.Errorf("B says that it awaits %v", awaits)
+		}
+		r.nodes[4].start()
+		r.nodes[5].start()
+		b.expect("a", "present")
+	})
+}
+
+func TestAMemberThatIsLostIsNotAskedForItsMap(t *testing.T) {
+	withRig(t, 4, oneShard, func(r *rig) {
+		a, b, _, _ := r.pastEverywhere()
+		a.stop()
+		r.nodes[4].stop()
+		r.declareLost(a.id)
+		b.reboot()
+		time.Sleep(5 * time.Second)
+		r.declareLost(4)
+		b.expect("a", "past")
+	})
+}
+
+// Both of the new voters joined the cluster after B was copied and C went down. All that those two can see is a reboot and a lost node.
 func TestAnOldDiskMeetsOnlyAVoterThatWasReplacedWhileAway(t *testing.T) {
 	withRig(t, 5, oneShard, func(r *rig) {
-		a, b, c, old := r.pastEverywhere()
-		c.stop()
-		r.moveTo(a.id, b.id, 4)
-		a.stop()
-		r.moveTo(b.id, 4, 5)
-		r.declareLost(a.id)
-		r.write("a", "present")
-		r.nodes[4].stop()
-		r.nodes[5].stop()
-		b.rebootOn(old)
-		c.start()
+		_, c := r.outliveBothPeers(true)
 		knownbug.Expect(r.T, "one-old-disk-loses-a-commit-after-a-former-voter-is-erased", c.staleRead(), `read "past"`)
+	})
+}
+
+// B's old disk is from before a split, and a snapshot takes it past that. So its replica of the new shard starts out empty.
+func TestAReplicaThatMissedASplitIsKnownToBeOldToo(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		a, b, c, old := r.pastEverywhere()
+		r.onLeader("a", func(ctx context.Context, g *Group) error { return g.Split(ctx, "a5", 2) })
+		r.write("a7", "past")
+		for range 100 {
+			r.write("a", "present")
+			time.Sleep(tickInterval)
+		}
+		c.expect("a7", "past")
+		c.stop()
+		r.write("a7", "present")
+		b.stop()
+		a.silenced.Store(2)
+		b.disk = old
+		b.start()
+		c.start()
+		b.expect("a", "present")
+		r.eventually("B has a replica of the new shard", func() bool { return b.group("a7") != nil })
+		if b.group("a7").Machine() != nil {
+			r.Fatal("B has applied the split")
+		}
+		a.stop()
+		r.declareLost(a.id)
+		r.refuses("a7", b, c)
 	})
 }
 

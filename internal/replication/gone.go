@@ -19,7 +19,7 @@ import (
 //
 //   - No learner is promoted until the voters that stay have it on disk as a learner, and a
 //     doubted replica that finds a voter gone asks the learners too.
-//   - It also has its node ask every other for the shard's descriptor.
+//   - It also has its node ask every other for the shard's descriptor, and waits for all that are not lost.
 //   - A replica whose disk is known to have been rolled back is as good as gone itself. It
 //     waits for ever if the voters that are gone could have committed something on their own.
 
@@ -103,14 +103,25 @@ func (g *Group) anyVoterGone() bool {
 	return slices.ContainsFunc(g.inquiry.newest.Electors(), g.isGone)
 }
 
-// askedAround reports whether the other nodes have been asked for their maps since it was first called in this inquiry.
+// askedAround reports whether all the other nodes have shown their maps since it was first called in this inquiry.
 func (g *Group) askedAround() bool {
 	h, q := g.host, g.inquiry
 	if q.searchesNeeded == 0 {
 		q.searchesNeeded = h.searchesBegun.Load() + 1
+	}
+	done := h.searchesEnded.Load() >= q.searchesNeeded
+	if !done {
 		signal(h.searchWanted)
 	}
-	return h.searchesEnded.Load() >= q.searchesNeeded
+	return done
+}
+
+// silentMembers is the nodes whose maps the replica is waiting for.
+func (g *Group) silentMembers() []statepb.NodeID {
+	if g.inquiry.searchesNeeded <= g.host.searchesEnded.Load() || !g.anyVoterGone() {
+		return nil
+	}
+	return *g.host.silentMembers.Load()
 }
 
 // searchForever asks around once for all the replicas that want it at a time.
@@ -122,11 +133,19 @@ func (h *Host) searchForever() {
 			return
 		}
 		begun := h.searchesBegun.Add(1)
-		if err := h.FetchMaps(h.ctx); err != nil {
+		silent, err := h.FetchMaps(h.ctx)
+		if err != nil {
 			h.fail(err)
 			return
 		}
-		h.searchesEnded.Store(begun)
+		if h.silentMembers.Store(&silent); len(silent) == 0 {
+			h.searchesEnded.Store(begun)
+			continue
+		}
+		select {
+		case <-time.After(5 * tickInterval):
+		case <-h.ctx.Done():
+		}
 	}
 }
 

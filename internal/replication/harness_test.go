@@ -60,6 +60,8 @@ type rig struct {
 	published   atomic.Pointer[statepb.Descriptor]
 	unconfirmed atomic.Bool
 	losing      atomic.Pointer[loss]
+	// registrarsInUse is left off by the tests of other defences, which a silent node would pass by itself.
+	registrarsInUse bool
 
 	mu   sync.Mutex
 	lost map[statepb.NodeID]bool
@@ -84,7 +86,9 @@ type machine struct {
 	ownMap atomic.Pointer[statepb.Descriptor]
 	// takesNoCalls: it cannot be asked for that, and only its wires work.
 	takesNoCalls atomic.Bool
-	alwaysAsk    bool
+	// unheardOf: it joined so late that those who ask around do not miss it.
+	unheardOf atomic.Bool
+	alwaysAsk bool
 
 	*Host
 	server    *grpc.Server
@@ -126,13 +130,25 @@ func (m *machine) Newest(keys.Key) *statepb.Descriptor {
 	return cmp.Or(m.ownMap.Load(), m.published.Load())
 }
 
-func (m *machine) fetchMaps(context.Context) error {
+func (m *machine) fetchMaps(context.Context) (silent []statepb.NodeID, _ error) {
 	for _, other := range m.nodes[1:] {
-		if other.listener.Load() != nil && !other.takesNoCalls.Load() {
+		if other.listener.Load() == nil && !other.unheardOf.Load() && !m.Lost(other.id) {
+			silent = append(silent, other.id)
+		} else if other.listener.Load() != nil && !other.takesNoCalls.Load() {
 			m.ownMap.CompareAndSwap(nil, other.ownMap.Load())
 		}
 	}
-	return nil
+	return silent, nil
+}
+
+func (m *machine) members() (members []*statepb.Member) {
+	if !m.registrarsInUse {
+		return nil
+	}
+	for _, other := range m.nodes[1:] {
+		members = append(members, &statepb.Member{Id: other.id, Zone: m.Zone(other.id), Lost: m.Lost(other.id)})
+	}
+	return members
 }
 
 func (m *machine) Lost(id statepb.NodeID) bool {
@@ -176,7 +192,8 @@ func (m *machine) start(founded ...*statepb.Descriptor) {
 		m.must(err)
 	}
 	m.Host = NewHost(Config{
-		DB: db, DBOptions: options, Scratch: "incoming", Witness: Witness{FS: m.memory, Dir: "witness"}, Peers: m, FetchMaps: m.fetchMaps, AlwaysAsk: m.alwaysAsk,
+		DB: db, DBOptions: options, Scratch: "incoming", Witness: Witness{FS: m.memory, Dir: "witness"}, Peers: m,
+		Members: m.members, FetchMaps: m.fetchMaps, AlwaysAsk: m.alwaysAsk,
 		Load: func(keys.ShardID, keys.Span) (Machine, error) { return register{}, m.loadErr },
 		Fail: func(err error) { m.Errorf("node %d failed: %v", m.id, err) }, Log: slog.New(slog.DiscardHandler),
 	})

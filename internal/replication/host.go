@@ -84,8 +84,10 @@ type Config struct {
 	Damaged func(error)
 	// AlwaysAsk makes every start a doubted one, for a machine whose memory may be rolled back with its disk.
 	AlwaysAsk bool
-	// FetchMaps, if set, returns once Peers.Newest knows what every node that answers does.
-	FetchMaps func(context.Context) error
+	// Members, if set, is the cluster's nodes in the order that they joined.
+	Members func() []*statepb.Member
+	// FetchMaps, if set, returns once Peers.Newest knows what every node that answers does. It names the members that did not.
+	FetchMaps func(context.Context) (silent []statepb.NodeID, _ error)
 	// Fail is told of an error after which the node must stop.
 	Fail func(error)
 	Log  *slog.Logger
@@ -100,6 +102,8 @@ type Host struct {
 	firstRun     bool
 	run          uint64
 	incarnations incarnations
+	// awaitedRegistrars is nil unless the node is registering (register.go).
+	awaitedRegistrars atomic.Pointer[[]statepb.NodeID]
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -111,9 +115,10 @@ type Host struct {
 	sending, receiving chan struct{}
 	pace               *rate.Limiter
 
-	// Calls of FetchMaps.
+	// Calls of FetchMaps. One counts as ended only if no member was silent.
 	searchWanted                 chan struct{}
 	searchesBegun, searchesEnded atomic.Uint64
+	silentMembers                atomic.Pointer[[]statepb.NodeID]
 
 	// mu orders changes to the set of groups. It is taken before any group's lock.
 	mu     sync.Mutex
@@ -144,8 +149,12 @@ func NewHost(c Config) *Host {
 		h.Record = func() Witness { return Witness{} }
 	}
 	if h.FetchMaps == nil {
-		h.FetchMaps = func(context.Context) error { return nil }
+		h.FetchMaps = func(context.Context) ([]statepb.NodeID, error) { return nil, nil }
 	}
+	if h.Members == nil {
+		h.Members = func() []*statepb.Member { return nil }
+	}
+	h.silentMembers.Store(new([]statepb.NodeID))
 	h.run = rand.Uint64() | 1
 	h.searchWanted = make(chan struct{}, 1)
 	h.pace = rate.NewLimiter(snapshotBytesPerSecond, 4*pieceBytes)
@@ -169,6 +178,11 @@ func (h *Host) Start() error {
 	if err := h.clearScratch(); err != nil {
 		return err
 	}
+	own, registrars := h.incarnations.latestOf(h.self), h.registrars()
+	if vouched := own.Restarts > 0; vouched && len(registrars) > 0 {
+		h.awaitedRegistrars.Store(&registrars)
+		h.transport.muted.Store(true)
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, id := range stored {
@@ -181,6 +195,9 @@ func (h *Host) Start() error {
 	h.running.Go(h.writer.run)
 	h.running.Go(h.tickForever)
 	h.running.Go(h.searchForever)
+	if h.registering() {
+		h.running.Go(func() { h.register(registrars, own) })
+	}
 	return nil
 }
 

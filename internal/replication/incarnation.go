@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,9 +34,15 @@ type incarnations struct {
 	latest map[statepb.NodeID]learnt // this node's own too
 	// changes counts those to latest.
 	changes uint64
-	// accounted is the latest earlier incarnation of this node whose writes the disk has, or is known to lack.
-	accounted *replpb.Incarnation
+	// accounted is this node's earlier incarnations whose writes the disk has, or is known to lack, in order.
+	// Those before the first are taken to be accounted for too. The last alone would not do, since
+	// an old disk that is restarted a few times before it meets a peer gets past the runs that it has missed.
+	accounted []*replpb.Incarnation
 }
+
+const mostAccounted = 256
+
+var accountedKey = keys.Node("earlier-runs")
 
 type learnt struct {
 	*replpb.Incarnation
@@ -72,7 +79,14 @@ func (h *Host) incarnate(batch *pebble.Batch, vouched bool) error {
 	if vouched {
 		own.Epoch, own.Restarts = last.GetEpoch(), last.GetRestarts()+1
 	}
-	k.accounted = last
+	earlier := new(replpb.Runs)
+	if _, err := statepb.Load(h.DB, accountedKey, earlier); err != nil {
+		return err
+	} else if last != nil {
+		earlier.Runs = append(earlier.Runs[max(len(earlier.Runs)-mostAccounted, 0):], last)
+	}
+	k.accounted = earlier.Runs
+	statepb.Store(batch, accountedKey, earlier)
 	k.set(own)
 	statepb.Store(batch, incarnationKey(h.self), own)
 	return nil
@@ -130,7 +144,7 @@ func (h *Host) meetOwn(i *replpb.Incarnation) error {
 	own := k.latest[h.self].Incarnation
 	superseded := compareIncarnations(i, own) >= 0
 	switch {
-	case i.Run == h.run || !superseded && (i.Run == k.accounted.GetRun() || compareIncarnations(i, k.accounted) < 0):
+	case i.Run == h.run || !superseded && k.accountsFor(i):
 		return nil
 	case superseded && i.Supersedes == h.run:
 		return ErrInUseElsewhere
@@ -138,12 +152,24 @@ func (h *Host) meetOwn(i *replpb.Incarnation) error {
 	if len(h.Groups()) > 0 {
 		h.Log.Warn("this node has run on another disk since it last ran on this one, so each replica will ask its peers")
 	}
-	k.accounted = i
-	if err := h.distrustDisk(superseded); err != nil || !superseded {
+	trusted := i.Epoch >= own.Epoch // a later epoch began with every replica in doubt
+	if err := h.distrustDisk(trusted); err != nil {
 		return err
 	}
-	h.saveIncarnation(&replpb.Incarnation{Node: h.self, Epoch: i.Epoch + 1, Run: h.run, Supersedes: i.Run})
+	later := slices.DeleteFunc(slices.Clone(k.accounted), func(a *replpb.Incarnation) bool { return compareIncarnations(a, i) < 0 })
+	earlier := &replpb.Runs{Runs: slices.Insert(later, 0, i)}
+	k.accounted = earlier.Runs
+	h.writer.enqueue(job{write: func(batch *pebble.Batch) { statepb.Store(batch, accountedKey, earlier) }})
+	if trusted {
+		h.saveIncarnation(&replpb.Incarnation{Node: h.self, Epoch: i.Epoch + 1, Run: h.run, Supersedes: i.Run})
+	}
 	return nil
+}
+
+// accountsFor needs the lock.
+func (k *incarnations) accountsFor(i *replpb.Incarnation) bool {
+	return slices.ContainsFunc(k.accounted, func(a *replpb.Incarnation) bool { return a.Run == i.Run }) ||
+		len(k.accounted) > 0 && compareIncarnations(i, k.accounted[0]) < 0
 }
 
 // distrustDisk marks the doubted replicas as rolled back. With all, it first doubts the others, which may be at work.
@@ -163,7 +189,7 @@ func (h *Host) distrustDisk(all bool) error {
 	}
 	batch := h.DB.NewBatch()
 	defer batch.Close()
-	if err := h.doubtBequests(batch); err != nil {
+	if err := h.doubtBequests(batch, true); err != nil {
 		return err
 	}
 	return batch.Commit(pebble.NoSync) // the new incarnation syncs this too

@@ -149,3 +149,44 @@ func TestAMachinePutBackWithItsMemoryBesideAPeerThatSawNothing(t *testing.T) {
 		knownbug.Expect(r.T, "a-machine-put-back-with-its-memory-vouches-for-itself", r.revertUnseen(false), `read "past"`)
 	})
 }
+
+func TestRestartsDoNotHideThatAMachineWasPutBack(t *testing.T) {
+	for _, restarts := range []int{1, 5} {
+		withRig(t, 3, oneShard, func(r *rig) {
+			a, b, c, _ := r.pastEverywhere()
+			b.stop()
+			revert := b.snapshot()
+			b.start()
+			time.Sleep(5 * time.Second)
+			c.stop()
+			r.write("a", "present")
+			a.stop()
+			revert()
+			for range restarts {
+				b.stop()
+				b.start()
+			}
+			c.start()
+			r.refuses("a", b, c)
+
+			a.start()
+			b.expect("a", "present")
+		})
+	}
+}
+
+// C knows only of a run that is long past, which is no reason to doubt B while A is down.
+func TestAPeerThatHasMissedSomeRestartsCastsNoDoubt(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		a, b, c, _ := r.pastEverywhere()
+		c.stop()
+		for range mostAccounted + 5 {
+			b.stop()
+			b.start()
+		}
+		r.write("a", "present")
+		a.stop()
+		c.start()
+		b.expect("a", "present")
+	})
+}

@@ -43,7 +43,7 @@ func (h *Host) tickForever() {
 		case <-h.ctx.Done():
 			return
 		}
-		disturbed := h.transport.tick(h.writer.tick() || h.Aside())
+		disturbed := h.transport.tick(h.writer.tick() || h.Aside() || h.registering())
 		for _, g := range h.Groups() {
 			g.do(func() { g.tick(disturbed) })
 		}

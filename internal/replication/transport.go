@@ -190,7 +190,7 @@ func (h *Host) greet(hello *replpb.Hello) error {
 }
 
 func (h *Host) deliver(from statepb.NodeID, m *replpb.Message) {
-	if statepb.NodeOf(m.From) != from {
+	if statepb.NodeOf(m.From) != from || h.registering() {
 		return
 	}
 	g := h.replica(m.Shard, m.To)

@@ -49,7 +49,7 @@ func (g *Group) inquire() {
 	for _, id := range g.awaited() {
 		g.ask(id, g.inquiry.round)
 	}
-	if g.tooFewLeft() { // one that was absent may yet split off, or be given its newest disk again
+	if g.tooFewLeft() || len(g.silentMembers()) > 0 { // one that was absent may yet split off, or be given its newest disk again
 		for id := range g.inquiry.answers {
 			g.ask(id, g.inquiry.round)
 		}
@@ -136,10 +136,15 @@ func (g *Group) awaited() []statepb.ReplicaID {
 // Awaits is the nodes that a doubted replica has yet to hear from, or that
 // have fallen silent with a log which it must have before it can help elect a leader.
 func (g *Group) Awaits() (nodes []statepb.NodeID) {
+	if registrars := g.host.awaitedRegistrars.Load(); registrars != nil {
+		return slices.Clone(*registrars)
+	}
 	g.do(func() {
 		var awaited []statepb.ReplicaID
 		if g.inquiry != nil {
-			awaited = g.awaited()
+			if awaited = g.awaited(); len(awaited) == 0 {
+				nodes = slices.Clone(g.silentMembers())
+			}
 		} else if g.stuck() {
 			awaited = g.silentVoters()
 		}

@@ -149,7 +149,7 @@ func (w *writer) open(replicas []keys.ShardID) error {
 		if stored.Run != 0 {
 			h.Log.Info("this machine cannot vouch for the disk, so each replica will ask its peers", "replicas", len(replicas))
 		}
-		if err := h.doubtBequests(batch); err != nil {
+		if err := h.doubtBequests(batch, contradicts(seen, stored)); err != nil {
 			return err
 		}
 		for _, id := range replicas {

@@ -33,9 +33,9 @@ type writer struct {
 
 // A job is a write, if it has one, and what may happen only after that write and all earlier ones.
 type job struct {
-	group *Group // nil for a write of the host's own, which nothing waits for
+	group *Group // nil for a job of the host's own
 	write func(*pebble.Batch)
-	// then runs under the group's lock.
+	// then runs under the group's lock, if there is a group.
 	then      func()
 	responses []*raftpb.Message
 }
@@ -73,6 +73,9 @@ func (w *writer) run() {
 		}
 		for _, j := range jobs {
 			if j.group == nil {
+				if j.then != nil {
+					j.then()
+				}
 				continue
 			}
 			j.group.do(func() {

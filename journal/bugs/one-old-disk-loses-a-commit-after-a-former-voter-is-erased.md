@@ -2,9 +2,9 @@
 
 - **Class:** lost data
 - **Status:** partly fixed
-- **Test:** `TestNoVoterIsAddedBehindTheBackOfOneThatStays`, `TestAnOldDiskAsksTheLearnerIfAVoterIsGone`, `TestAnEmptiedVoterTellsAnOldDiskWhereTheShardWent` and `TestAnOldDiskAsksAroundBeforeItDoesWithoutAVoter` in `internal/replication`, where `TestAnOldDiskMeetsOnlyAVoterThatWasReplacedWhileAway` is expected to fail; `TestANodeIsNotRemovedWhileAnotherIsAway` in `internal/node`
+- **Test:** `TestNoVoterIsAddedBehindTheBackOfOneThatStays`, `TestAnOldDiskAsksTheLearnerIfAVoterIsGone`, `TestAnEmptiedVoterTellsAnOldDiskWhereTheShardWent`, `TestAnOldDiskAsksAroundBeforeItDoesWithoutAVoter` and `TestAnOldDiskDoesWithoutAVoterOnlyOnceEveryMemberHasAnswered` in `internal/replication`, where `TestAnOldDiskMeetsOnlyAVoterThatWasReplacedWhileAway` is expected to fail; `TestANodeIsNotRemovedWhileAnotherIsAway` in `internal/node`
 - **Format or protocol:** the peer protocol is version 6, so stop every node before starting the new version; stores are read as they are
-- **Known issue:** A node that is put back from a copy can lose commits if, since the copy, one of its peers was replaced while down and the other lost its disk, and the first returns while no node that knows better can be reached. Empty a node's directory instead of restoring it.
+- **Known issue:** A node that is put back from a copy can lose commits if, since the copy, one of its peers was replaced while down and the other lost its disk, both by nodes that joined later still, and it then reaches only nodes that have never heard of those. Empty a node's directory instead of restoring it.
 
 **How it showed.** A shard moved from A to E while C was down, and A was then removed or emptied. B came back on a copy of its disk from before the move.
 B and C served the old tree, took commits, and overwrote what B and E had acknowledged. `mews status` even advised `mews node lost A`.
@@ -16,8 +16,11 @@ and a replica that finds a voter gone asks the learners too. A check just before
 So `mews node remove` waits until every member that is not lost is up, and no replica names the leaver. Besides, answers now carry the descriptor from the node's map, a replica has every node
 asked for its map before it does without a voter, and a node makes no empty replica for a voter that its map shows to have left long ago.
 
-What remains has no fix. C is replaced while it is down, and then A's disk dies, which no wait can prevent. If B comes back on a copy from before both, and reaches only C, the two hold exactly what they would
-had A died and B merely rebooted. Only never to go on without a lost voter would be safe, and then one reboot beside one dead disk would stop a shard for good.
+A's disk may also die, which no wait can prevent. At first a replica made do with the maps of the nodes that answered, so B and C still served the past while the shard's new voters were down or cut off.
+It now waits for every member that is not lost, and for every one that those know of.
+
+What remains has no fix. The new voters joined the cluster after B was copied and after C went down, and every other member that knew of them is lost or emptied. B and C then hold exactly what they would
+had A died and B merely rebooted. Only never to go on without a lost voter would be safe, and then one reboot beside one dead disk would stop a shard for good, though a majority of its replicas were sound.
 
 **Cost.** While a node is down and not declared lost, removals wait, and so do drains and balancing of the shards that it has, until those are repaired: five minutes by default, and until a person acts if its zone has no spare node.
-Repairs do not wait. A move takes one more log entry. A rebooted replica beside a lost or emptied voter waits for one round of calls, which takes a second if some address is silent. Not measured.
+Repairs do not wait. A move takes one more log entry. A rebooted replica beside a lost or emptied voter waits until every member has answered or been declared lost; `mews status` names them. Not measured.

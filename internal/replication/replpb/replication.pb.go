@@ -225,6 +225,104 @@ func (x *Incarnation) GetSupersedes() uint64 {
 	return 0
 }
 
+// Runs is some of one node's incarnations, in order.
+type Runs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runs          []*Incarnation         `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Runs) Reset() {
+	*x = Runs{}
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Runs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Runs) ProtoMessage() {}
+
+func (x *Runs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Runs.ProtoReflect.Descriptor instead.
+func (*Runs) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Runs) GetRuns() []*Incarnation {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+type RegisterRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hello *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
+	// Without it, the call only asks.
+	Own           *Incarnation `protobuf:"bytes,2,opt,name=own,proto3" json:"own,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterRequest) Reset() {
+	*x = RegisterRequest{}
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterRequest) ProtoMessage() {}
+
+func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterRequest.ProtoReflect.Descriptor instead.
+func (*RegisterRequest) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RegisterRequest) GetHello() *Hello {
+	if x != nil {
+		return x.Hello
+	}
+	return nil
+}
+
+func (x *RegisterRequest) GetOwn() *Incarnation {
+	if x != nil {
+		return x.Own
+	}
+	return nil
+}
+
 // A Frame carries the messages of all groups from one node to another, on a wire
 // (wire.go). One with nothing in it says that its sender is alive.
 type Frame struct {
@@ -242,7 +340,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[3]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +352,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[3]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +365,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{3}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Frame) GetMessages() []*Message {
@@ -313,7 +411,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[4]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +423,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[4]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +436,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{4}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Message) GetShard() uint64 {
@@ -414,7 +512,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[5]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +524,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[5]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +537,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Testimony) GetRound() uint64 {
@@ -537,7 +635,7 @@ type AdoptRequest struct {
 
 func (x *AdoptRequest) Reset() {
 	*x = AdoptRequest{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[6]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +647,7 @@ func (x *AdoptRequest) String() string {
 func (*AdoptRequest) ProtoMessage() {}
 
 func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[6]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +660,7 @@ func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptRequest.ProtoReflect.Descriptor instead.
 func (*AdoptRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AdoptRequest) GetHello() *Hello {
@@ -601,7 +699,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[7]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +711,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[7]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +724,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Piece) GetHello() *Hello {
@@ -681,7 +779,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[8]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +791,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[8]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +804,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Split) GetAt() []byte {
@@ -738,7 +836,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[9]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +848,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[9]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +861,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Progress) GetReplica() uint64 {
@@ -825,7 +923,7 @@ type Vouching struct {
 
 func (x *Vouching) Reset() {
 	*x = Vouching{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +935,7 @@ func (x *Vouching) String() string {
 func (*Vouching) ProtoMessage() {}
 
 func (x *Vouching) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +948,7 @@ func (x *Vouching) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouching.ProtoReflect.Descriptor instead.
 func (*Vouching) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Vouching) GetDoubted() bool {
@@ -915,14 +1013,16 @@ type Bequest struct {
 	Replica uint64                 `protobuf:"fixed64,1,opt,name=replica,proto3" json:"replica,omitempty"`
 	Span    *statepb.Span          `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
 	// Its heirs may have lived on this node before, and been forgotten.
-	Doubted       bool `protobuf:"varint,3,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Doubted bool `protobuf:"varint,3,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// As in Vouching.
+	RolledBack    bool `protobuf:"varint,4,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bequest) Reset() {
 	*x = Bequest{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1034,7 @@ func (x *Bequest) String() string {
 func (*Bequest) ProtoMessage() {}
 
 func (x *Bequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1047,7 @@ func (x *Bequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
 func (*Bequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Bequest) GetReplica() uint64 {
@@ -971,6 +1071,13 @@ func (x *Bequest) GetDoubted() bool {
 	return false
 }
 
+func (x *Bequest) GetRolledBack() bool {
+	if x != nil {
+		return x.RolledBack
+	}
+	return false
+}
+
 // A Tally counts one run's synced writes.
 type Tally struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -982,7 +1089,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1101,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1114,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_replication_replpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Tally) GetRun() uint64 {
@@ -1044,7 +1151,12 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\x06R\x03run\x12\x1e\n" +
 	"\n" +
 	"supersedes\x18\x05 \x01(\x06R\n" +
-	"supersedes\"\xb3\x01\n" +
+	"supersedes\"9\n" +
+	"\x04Runs\x121\n" +
+	"\x04runs\x18\x01 \x03(\v2\x1d.mews.replication.IncarnationR\x04runs\"q\n" +
+	"\x0fRegisterRequest\x12-\n" +
+	"\x05hello\x18\x01 \x01(\v2\x17.mews.replication.HelloR\x05hello\x12/\n" +
+	"\x03own\x18\x02 \x01(\v2\x1d.mews.replication.IncarnationR\x03own\"\xb3\x01\n" +
 	"\x05Frame\x125\n" +
 	"\bmessages\x18\x02 \x03(\v2\x19.mews.replication.MessageR\bmessages\x12\x14\n" +
 	"\x05watch\x18\x03 \x01(\bR\x05watch\x12\x14\n" +
@@ -1101,17 +1213,20 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\ashunned\x18\x06 \x03(\x06R\ashunned\x12\x1f\n" +
 	"\vrolled_back\x18\a \x01(\bR\n" +
 	"rolledBack\x12\"\n" +
-	"\rwent_on_alone\x18\b \x01(\bR\vwentOnAlone\"c\n" +
+	"\rwent_on_alone\x18\b \x01(\bR\vwentOnAlone\"\x84\x01\n" +
 	"\aBequest\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12$\n" +
 	"\x04span\x18\x02 \x01(\v2\x10.mews.state.SpanR\x04span\x12\x18\n" +
-	"\adoubted\x18\x03 \x01(\bR\adoubted\"/\n" +
+	"\adoubted\x18\x03 \x01(\bR\adoubted\x12\x1f\n" +
+	"\vrolled_back\x18\x04 \x01(\bR\n" +
+	"rolledBack\"/\n" +
 	"\x05Tally\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs2\x8c\x01\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs2\xda\x01\n" +
 	"\vReplication\x12?\n" +
 	"\x05Adopt\x12\x1e.mews.replication.AdoptRequest\x1a\x16.mews.replication.Done\x12<\n" +
-	"\aInstall\x12\x17.mews.replication.Piece\x1a\x16.mews.replication.Done(\x01B;Z9github.com/kestrel-works/mews/internal/replication/replpbb\x06proto3"
+	"\aInstall\x12\x17.mews.replication.Piece\x1a\x16.mews.replication.Done(\x01\x12L\n" +
+	"\bRegister\x12!.mews.replication.RegisterRequest\x1a\x1d.mews.replication.IncarnationB;Z9github.com/kestrel-works/mews/internal/replication/replpbb\x06proto3"
 
 var (
 	file_internal_replication_replpb_replication_proto_rawDescOnce sync.Once
@@ -1125,47 +1240,54 @@ func file_internal_replication_replpb_replication_proto_rawDescGZIP() []byte {
 	return file_internal_replication_replpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_replication_replpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_replication_replpb_replication_proto_goTypes = []any{
 	(*Done)(nil),               // 0: mews.replication.Done
 	(*Hello)(nil),              // 1: mews.replication.Hello
 	(*Incarnation)(nil),        // 2: mews.replication.Incarnation
-	(*Frame)(nil),              // 3: mews.replication.Frame
-	(*Message)(nil),            // 4: mews.replication.Message
-	(*Testimony)(nil),          // 5: mews.replication.Testimony
-	(*AdoptRequest)(nil),       // 6: mews.replication.AdoptRequest
-	(*Piece)(nil),              // 7: mews.replication.Piece
-	(*Split)(nil),              // 8: mews.replication.Split
-	(*Progress)(nil),           // 9: mews.replication.Progress
-	(*Vouching)(nil),           // 10: mews.replication.Vouching
-	(*Bequest)(nil),            // 11: mews.replication.Bequest
-	(*Tally)(nil),              // 12: mews.replication.Tally
-	(*statepb.Descriptor)(nil), // 13: mews.state.Descriptor
-	(*statepb.Span)(nil),       // 14: mews.state.Span
+	(*Runs)(nil),               // 3: mews.replication.Runs
+	(*RegisterRequest)(nil),    // 4: mews.replication.RegisterRequest
+	(*Frame)(nil),              // 5: mews.replication.Frame
+	(*Message)(nil),            // 6: mews.replication.Message
+	(*Testimony)(nil),          // 7: mews.replication.Testimony
+	(*AdoptRequest)(nil),       // 8: mews.replication.AdoptRequest
+	(*Piece)(nil),              // 9: mews.replication.Piece
+	(*Split)(nil),              // 10: mews.replication.Split
+	(*Progress)(nil),           // 11: mews.replication.Progress
+	(*Vouching)(nil),           // 12: mews.replication.Vouching
+	(*Bequest)(nil),            // 13: mews.replication.Bequest
+	(*Tally)(nil),              // 14: mews.replication.Tally
+	(*statepb.Descriptor)(nil), // 15: mews.state.Descriptor
+	(*statepb.Span)(nil),       // 16: mews.state.Span
 }
 var file_internal_replication_replpb_replication_proto_depIdxs = []int32{
 	2,  // 0: mews.replication.Hello.yours:type_name -> mews.replication.Incarnation
-	4,  // 1: mews.replication.Frame.messages:type_name -> mews.replication.Message
-	2,  // 2: mews.replication.Frame.incarnations:type_name -> mews.replication.Incarnation
-	5,  // 3: mews.replication.Message.question:type_name -> mews.replication.Testimony
-	5,  // 4: mews.replication.Message.answer:type_name -> mews.replication.Testimony
-	13, // 5: mews.replication.Testimony.shard:type_name -> mews.state.Descriptor
-	13, // 6: mews.replication.Testimony.mapped:type_name -> mews.state.Descriptor
-	1,  // 7: mews.replication.AdoptRequest.hello:type_name -> mews.replication.Hello
-	13, // 8: mews.replication.AdoptRequest.shard:type_name -> mews.state.Descriptor
-	1,  // 9: mews.replication.Piece.hello:type_name -> mews.replication.Hello
-	4,  // 10: mews.replication.Piece.message:type_name -> mews.replication.Message
-	13, // 11: mews.replication.Piece.shard:type_name -> mews.state.Descriptor
-	14, // 12: mews.replication.Bequest.span:type_name -> mews.state.Span
-	6,  // 13: mews.replication.Replication.Adopt:input_type -> mews.replication.AdoptRequest
-	7,  // 14: mews.replication.Replication.Install:input_type -> mews.replication.Piece
-	0,  // 15: mews.replication.Replication.Adopt:output_type -> mews.replication.Done
-	0,  // 16: mews.replication.Replication.Install:output_type -> mews.replication.Done
-	15, // [15:17] is the sub-list for method output_type
-	13, // [13:15] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 1: mews.replication.Runs.runs:type_name -> mews.replication.Incarnation
+	1,  // 2: mews.replication.RegisterRequest.hello:type_name -> mews.replication.Hello
+	2,  // 3: mews.replication.RegisterRequest.own:type_name -> mews.replication.Incarnation
+	6,  // 4: mews.replication.Frame.messages:type_name -> mews.replication.Message
+	2,  // 5: mews.replication.Frame.incarnations:type_name -> mews.replication.Incarnation
+	7,  // 6: mews.replication.Message.question:type_name -> mews.replication.Testimony
+	7,  // 7: mews.replication.Message.answer:type_name -> mews.replication.Testimony
+	15, // 8: mews.replication.Testimony.shard:type_name -> mews.state.Descriptor
+	15, // 9: mews.replication.Testimony.mapped:type_name -> mews.state.Descriptor
+	1,  // 10: mews.replication.AdoptRequest.hello:type_name -> mews.replication.Hello
+	15, // 11: mews.replication.AdoptRequest.shard:type_name -> mews.state.Descriptor
+	1,  // 12: mews.replication.Piece.hello:type_name -> mews.replication.Hello
+	6,  // 13: mews.replication.Piece.message:type_name -> mews.replication.Message
+	15, // 14: mews.replication.Piece.shard:type_name -> mews.state.Descriptor
+	16, // 15: mews.replication.Bequest.span:type_name -> mews.state.Span
+	8,  // 16: mews.replication.Replication.Adopt:input_type -> mews.replication.AdoptRequest
+	9,  // 17: mews.replication.Replication.Install:input_type -> mews.replication.Piece
+	4,  // 18: mews.replication.Replication.Register:input_type -> mews.replication.RegisterRequest
+	0,  // 19: mews.replication.Replication.Adopt:output_type -> mews.replication.Done
+	0,  // 20: mews.replication.Replication.Install:output_type -> mews.replication.Done
+	2,  // 21: mews.replication.Replication.Register:output_type -> mews.replication.Incarnation
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replpb_replication_proto_init() }
@@ -1179,7 +1301,7 @@ func file_internal_replication_replpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replpb_replication_proto_rawDesc), len(file_internal_replication_replpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

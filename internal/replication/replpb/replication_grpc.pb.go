@@ -21,8 +21,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Replication_Adopt_FullMethodName   = "/mews.replication.Replication/Adopt"
-	Replication_Install_FullMethodName = "/mews.replication.Replication/Install"
+	Replication_Adopt_FullMethodName    = "/mews.replication.Replication/Adopt"
+	Replication_Install_FullMethodName  = "/mews.replication.Replication/Install"
+	Replication_Register_FullMethodName = "/mews.replication.Replication/Register"
 )
 
 // ReplicationClient is the client API for Replication service.
@@ -33,6 +34,8 @@ type ReplicationClient interface {
 	Adopt(ctx context.Context, in *AdoptRequest, opts ...grpc.CallOption) (*Done, error)
 	// Install replaces a replica's state with its leader's.
 	Install(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Piece, Done], error)
+	// Register tells a node of the caller's incarnation, and returns the latest that the node then has on disk.
+	Register(ctx context.Context, in *RegisterRequest, opts ...grpc.CallOption) (*Incarnation, error)
 }
 
 type replicationClient struct {
@@ -66,6 +69,16 @@ func (c *replicationClient) Install(ctx context.Context, opts ...grpc.CallOption
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replication_InstallClient = grpc.ClientStreamingClient[Piece, Done]
 
+func (c *replicationClient) Register(ctx context.Context, in *RegisterRequest, opts ...grpc.CallOption) (*Incarnation, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Incarnation)
+	err := c.cc.Invoke(ctx, Replication_Register_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ReplicationServer is the server API for Replication service.
 // All implementations should embed UnimplementedReplicationServer
 // for forward compatibility.
@@ -74,6 +87,8 @@ type ReplicationServer interface {
 	Adopt(context.Context, *AdoptRequest) (*Done, error)
 	// Install replaces a replica's state with its leader's.
 	Install(grpc.ClientStreamingServer[Piece, Done]) error
+	// Register tells a node of the caller's incarnation, and returns the latest that the node then has on disk.
+	Register(context.Context, *RegisterRequest) (*Incarnation, error)
 }
 
 // UnimplementedReplicationServer should be embedded to have
@@ -88,6 +103,9 @@ func (UnimplementedReplicationServer) Adopt(context.Context, *AdoptRequest) (*Do
 }
 func (UnimplementedReplicationServer) Install(grpc.ClientStreamingServer[Piece, Done]) error {
 	return status.Error(codes.Unimplemented, "method Install not implemented")
+}
+func (UnimplementedReplicationServer) Register(context.Context, *RegisterRequest) (*Incarnation, error) {
+	return nil, status.Error(codes.Unimplemented, "method Register not implemented")
 }
 func (UnimplementedReplicationServer) testEmbeddedByValue() {}
 
@@ -134,6 +152,24 @@ func _Replication_Install_Handler(srv interface{}, stream grpc.ServerStream) err
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replication_InstallServer = grpc.ClientStreamingServer[Piece, Done]
 
+func _Replication_Register_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RegisterRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicationServer).Register(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replication_Register_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicationServer).Register(ctx, req.(*RegisterRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Replication_ServiceDesc is the grpc.ServiceDesc for Replication service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -144,6 +180,10 @@ var Replication_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Adopt",
 			Handler:    _Replication_Adopt_Handler,
+		},
+		{
+			MethodName: "Register",
+			Handler:    _Replication_Register_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

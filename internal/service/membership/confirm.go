@@ -47,7 +47,7 @@ func (s *Service) seekCluster(ctx context.Context) error {
 	const logInterval = time.Minute
 	for began, logged := time.Now(), (time.Time{}); ; {
 		if s.stillUnconfirmed() {
-			if err := s.AskEveryone(ctx); err != nil {
+			if _, err := s.AskEveryone(ctx); err != nil {
 				return err
 			}
 			if s.stillUnconfirmed() && time.Since(logged) > logInterval {
@@ -61,13 +61,15 @@ func (s *Service) seekCluster(ctx context.Context) error {
 	}
 }
 
-// AskEveryone learns the members and shards that are known at every address that this node has, or comes to have.
-func (s *Service) AskEveryone(ctx context.Context) error {
-	for asked := map[string]bool{s.Self.Addr: true}; ; {
+// AskEveryone learns the members and shards that are known at every address that this node has,
+// or comes to have. It returns the other members that are not lost, and did not answer.
+func (s *Service) AskEveryone(ctx context.Context) (silent []statepb.NodeID, _ error) {
+	_, self := s.Directory.Self()
+	for asked, heard := map[string]bool{s.Self.Addr: true}, map[statepb.NodeID]bool{self: true}; ; silent = nil {
 		addrs := slices.Clone(s.leads())
 		for _, m := range s.Directory.Members() {
-			if !m.Lost {
-				addrs = append(addrs, s.Directory.Addr(m))
+			if !m.Lost && !heard[m.Id] {
+				addrs, silent = append(addrs, s.Directory.Addr(m)), append(silent, m.Id)
 			}
 		}
 		addrs = slices.DeleteFunc(addrs, func(addr string) bool {
@@ -75,29 +77,35 @@ func (s *Service) AskEveryone(ctx context.Context) error {
 			return asked[addr]
 		})
 		if len(addrs) == 0 {
-			return nil
-		} else if _, err := s.askAt(ctx, addrs); err != nil {
-			return err
+			return silent, nil
+		}
+		answers, err := s.askAt(ctx, addrs)
+		if err != nil {
+			return nil, err
+		}
+		for _, answer := range answers {
+			heard[answer.GetNode()] = true
 		}
 	}
 }
 
-// askAt learns all that is known at these addresses, and returns those at which nobody answered.
-func (s *Service) askAt(ctx context.Context, addrs []string) (silent []string, _ error) {
+// askAt learns all that is known at these addresses. It has nil for each at which nobody answered.
+func (s *Service) askAt(ctx context.Context, addrs []string) ([]*peerpb.Description, error) {
 	var asked []*statepb.Member
 	for _, addr := range addrs {
 		asked = append(asked, &statepb.Member{Addr: addr})
 	}
-	for i, answer := range s.describeAll(ctx, asked, &peerpb.DescribeRequest{Everything: true}) {
+	answers := s.describeAll(ctx, asked, &peerpb.DescribeRequest{Everything: true})
+	for _, answer := range answers {
 		if answer == nil {
-			silent = append(silent, addrs[i])
+			continue
 		} else if err := s.learn(answer.Map); err != nil {
 			return nil, err
 		} else if _, self := s.Directory.Self(); answer.Node != self {
 			s.Directory.Hint(answer.Node, answer.Addr)
 		}
 	}
-	return silent, nil
+	return answers, nil
 }
 
 // learn takes in shards that other nodes have shown, unless they show that this node's history is not the cluster's.
@@ -110,7 +118,14 @@ func (s *Service) learn(m *statepb.Map) error {
 
 // awaitsSeeds refuses a confirmation while the operator's own --join names a node that could contradict it.
 func (s *Service) awaitsSeeds(ctx context.Context) error {
-	silent, err := s.askAt(ctx, slices.DeleteFunc(slices.Clone(s.Seeds), func(addr string) bool { return addr == s.Self.Addr }))
+	seeds := slices.DeleteFunc(slices.Clone(s.Seeds), func(addr string) bool { return addr == s.Self.Addr })
+	answers, err := s.askAt(ctx, seeds)
+	var silent []string
+	for i, answer := range answers {
+		if answer == nil {
+			silent = append(silent, seeds[i])
+		}
+	}
 	if err != nil || len(silent) == 0 {
 		return err
 	}
@@ -150,7 +165,7 @@ func (s *Service) ConfirmDisk(ctx context.Context, r *api.ConfirmDiskRequest) (*
 func (s *Service) stranded(ctx context.Context) (bool, error) {
 	if !slices.ContainsFunc(s.Host.Groups(), (*replication.Group).Stranded) {
 		return false, nil
-	} else if err := s.AskEveryone(ctx); err != nil {
+	} else if _, err := s.AskEveryone(ctx); err != nil {
 		return false, err
 	}
 	members, up := s.Directory.Members(), map[statepb.NodeID]bool{}
@@ -179,7 +194,7 @@ func (s *Service) confirm(ctx context.Context, force bool) error {
 		if !force {
 			seeds = s.awaitsSeeds(ctx)
 		}
-		if err := s.AskEveryone(ctx); err != nil {
+		if _, err := s.AskEveryone(ctx); err != nil {
 			return err
 		} else if ctx.Err() != nil {
 			return ctx.Err() // the others were not given their time to answer

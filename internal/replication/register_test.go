@@ -1,0 +1,73 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// Only A has shared a shard with B's second run, and C has been down since before that.
+func TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory(t *testing.T) {
+	withRig(t, 6, oneShard, func(r *rig) {
+		r.registrarsInUse = true
+		a, b, c, _ := r.pastEverywhere()
+		time.Sleep(time.Second)
+		c.stop()
+		b.stop()
+		revert := b.snapshot()
+		b.start()
+		r.write("a", "present")
+		a.stop()
+		for _, m := range r.nodes[4:] {
+			m.stop()
+		}
+		revert()
+		c.start()
+		r.refuses("a", b, c)
+		if awaits := b.group("a").Awaits(); !slices.Contains(awaits, 4) || slices.Contains(awaits, c.id) {
+			r.Errorf("B says that it awaits %v", awaits)
+		}
+		for _, m := range r.nodes[4:] {
+			m.start()
+		}
+		r.refuses("a", b, c)
+
+		a.start()
+		b.expect("a", "present")
+	})
+}
+
+func TestARestartDoesNotWaitForAZoneThatIsDown(t *testing.T) {
+	for nodes := 3; nodes <= 12; nodes++ {
+		withRig(t, nodes, oneShard, func(r *rig) {
+			r.registrarsInUse = true
+			a, b, c, _ := r.pastEverywhere()
+			for _, m := range r.nodes[1:] {
+				m.stop()
+			}
+			for _, m := range r.nodes[1:] {
+				if m.Zone(m.id) != m.Zone(a.id) {
+					m.start()
+				}
+			}
+			b.expect("a", "past")
+			c.expect("a", "past")
+		})
+	}
+}
+
+func TestARestartDoesNotWaitForMembersThatAreLost(t *testing.T) {
+	withRig(t, 6, oneShard, func(r *rig) {
+		r.registrarsInUse = true
+		_, b, _, _ := r.pastEverywhere()
+		for _, m := range r.nodes[4:] {
+			m.stop()
+		}
+		b.stop()
+		b.start()
+		r.refuses("a", b)
+		r.declareLost(4)
+		r.declareLost(5)
+		b.expect("a", "past")
+	})
+}
