@@ -199,6 +199,13 @@ func TestAShardSplitsAndMovesWithItsData(t *testing.T) {
 		r.write("a1", "left")
 		r.write("a9", "right")
 		r.onLeader("a1", func(ctx context.Context, g *Group) error { return g.Split(ctx, "a5", 2) })
+		// Two first calls that cross may lose a message, and the move is over before the tick that would repeat it to a leaver.
+		for _, m := range r.nodes[1:] {
+			for _, higher := range r.nodes[m.id+1:] {
+				m.transport.use(higher.id)
+			}
+		}
+		time.Sleep(time.Second)
 		target := []statepb.NodeID{5, 4, 6}
 		if leader := r.onLeader("a9", func(ctx context.Context, g *Group) error { return g.Move(ctx, target) }); leader.id != 5 {
 			r.Errorf("node %d leads, want 5", leader.id)
