@@ -118,12 +118,7 @@ func (a *agent) draw(step func() string) *program {
 func (a *agent) inMount(script string, env ...string) (string, error) {
 	cmd := a.command(a.ctx, "sh", "-c", "cd "+filepath.Join(a.root(), a.path(""))+" || exit; "+script)
 	cmd.Env, cmd.Stdin = append(append(cmd.Env, env...), "T="+a.scratch), strings.NewReader("a line\n")
-	var complaints strings.Builder
-	cmd.Stderr = &complaints
 	printed, err := cmd.Output()
-	if len(env) == 0 && complaints.Len() > 0 { // a scan runs beside the story
-		a.story.WriteString(indent(complaints.String()))
-	}
 	output, _, _ := lastAttempt(string(printed))
 	return output, err
 }
