@@ -25,18 +25,31 @@ Some things that used to pass in silence now need a word from you:
 | the first `export --git` goes to a branch that has moved since the import | it stops, unless given `--overwrite` |
 | a node is drained or removed while another is down | it waits until that one is back, or declared lost |
 
+## What the fixes cost
+
+`bench/run 3 --workload fleet --duration 60s` on 32 cores, in three alternating runs of 6c829ff and of 0380a39, which has most of the fixes:
+
+| | Before | After |
+|---|---|---|
+| Agents' lost time | 6.7, 7.1, 6.2% | 7.4, 7.1, 6.5% |
+| CPU of the whole run, clients and loading included | 557, 582, 523 s | 588, 587, 535 s |
+
 `--verify` now rebuilds in full with tools that go by times, such as make: see [what that costs](verify-passes-on-stale-products.md).
 
 ## Every bug
 
-125 are fixed, 8 partly, and 1 not at all. Each file has the cause, the fix and what that cost.
+144 are fixed, 14 partly, and 4 not at all. Each file has the cause, the fix and what that cost.
 
 ### Lost data
 
 | Bug | Status | Test |
 |---|---|---|
+| [`mews commit` falls between the files of a job, and lands half of it](a-commit-falls-between-the-files-of-a-job.md) | **partly fixed** | `TestACommitBesideAJobLandsAllOfItOrNothing` |
+| [A job that has left its session is taken for a daemon, and cut off with exit 0](a-detached-job-is-taken-for-a-daemon.md) | **partly fixed** | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A machine that is put back with its memory vouches for itself](a-machine-put-back-with-its-memory-vouches-for-itself.md) | **partly fixed** | `TestAPeerCatchesAMachineThatWasPutBackWithItsMemory` |
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
+| [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestTwoStoresThatCannotBeOpenedStopTheirShards` |
+| [After mews is killed, a file that a child still had open commits with no refusal](a-truncated-file-commits-after-a-kill.md) | **partly fixed** | `TestAFileThatAChildStillHasOpenIsHalfWritten` |
 | [One old disk loses a commit after a former voter is erased](one-old-disk-loses-a-commit-after-a-former-voter-is-erased.md) | **partly fixed** | `TestNoVoterIsAddedBehindTheBackOfOneThatStays` |
 | [A background job is cut off, and part of its work lands with exit 0](a-background-job-is-cut-off-and-half-lands.md) | fixed | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A burst of large appends leaves a file that nobody can read](a-burst-of-appends-leaves-an-unreadable-file.md) | fixed | `TestABurstOfLargeAppendsIsFoldedAsItComes` |
@@ -47,18 +60,20 @@ Some things that used to pass in silence now need a word from you:
 | [A finished export does not survive a power cut](a-finished-export-does-not-survive-a-power-cut.md) | fixed | `TestAnExportEndsOnlyOnceItIsOnDisk` |
 | [After a power cut, a half-written file commits with no refusal](a-half-written-file-commits-after-a-power-cut.md) | fixed | `TestTheJournalAloneTellsOfAHalfWrittenFile` |
 | [A job left by one task writes into the next, and undoes another's commit](a-job-of-one-task-writes-into-the-next.md) | fixed | `TestAProgramOfAnotherTaskChangesNothing` |
+| [A job that `--verify` leaves running lands in part](a-job-that-a-verification-leaves-lands-in-part.md) | fixed | `TestAJobThatAVerificationLeavesLandsWholeOrNotAtAll` |
 | [A transaction's journal takes damage for a torn write, and the other way round](a-journal-takes-damage-for-a-torn-write.md) | fixed | `TestDamageToTheLastChangeIsNotTakenForATornWrite` |
 | [One missing empty file on one node deletes large files from every replica](a-missing-empty-file-deletes-large-files-everywhere.md) | fixed | `TestAStoreThatHasLostAFileIsNeverTakenForAWholeOne` |
 | [A mistaken `mews node confirm` is believed, and never noticed](a-mistaken-confirmation-is-believed-and-never-noticed.md) | fixed | `TestADiskIsNotConfirmedWhileItsSeedsAreSilent` |
 | [A mistyped flag leaves the shell outside any transaction](a-mistyped-flag-leaves-the-shell-outside-any-transaction.md) | fixed | `TestCommands/failed_begin` |
 | [A rename throws away an edit that was set aside](a-rename-throws-away-an-edit-that-was-set-aside.md) | fixed | `TestScripts/set-aside` |
+| [A resumed agent works in another task's mount](a-resumed-agent-works-in-another-tasks-mount.md) | fixed | `TestResumingAmongOtherTasks` |
 | [A resumed conversation has lost its reads and its work](a-resumed-conversation-has-lost-its-reads-and-its-work.md) | fixed | `TestResumedConversations` |
 | [A retry takes unrelated files out of the task's commits, and `git clean` deletes them](a-retry-takes-unrelated-files-out-of-the-tasks-commits.md) | fixed | `TestARetryLeavesOtherFilesInTheTasksCommits` |
 | [A staged large file is lost in a long power cut](a-staged-large-file-is-lost-in-a-long-power-cut.md) | fixed | `TestSpareCopiesAreSynced` |
 | [A staged revert of a large file is lost when the snapshot expires](a-staged-revert-of-a-large-file-is-lost-at-expiry.md) | fixed | `TestTasksThatOutlastTheirSnapshots` |
 | [A transaction commits on another cluster](a-transaction-commits-on-another-cluster.md) | fixed | `TestATransactionBelongsToItsCluster` |
-| [After mews is killed, a file that a child still had open commits with no refusal](a-truncated-file-commits-after-a-kill.md) | fixed | `TestAFileThatAChildStillHasOpenIsHalfWritten` |
 | [After a long pause, a write covers another's new file](after-a-pause-a-write-covers-anothers-new-file.md) | fixed | `TestAnExpiredSnapshotIsAnOrdinaryRetry` |
+| [After an upgrade, a half-written file commits with no refusal](after-an-upgrade-a-half-written-file-commits.md) | fixed | `TestAMountOfAnOlderVersionIsHeeded` |
 | [An import and an export delete what the import left out](an-export-deletes-what-the-import-left-out.md) | fixed | `TestAnExportKeepsWhatTheImportLeftOut` |
 | [An interrupted agent's work is discarded](an-interrupted-agents-work-is-discarded.md) | fixed | `TestWorkIsKept` |
 | [Files that are no longer ignored vanish, and the rest lands](files-that-are-no-longer-ignored-vanish.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
@@ -70,6 +85,7 @@ Some things that used to pass in silence now need a word from you:
 | [MCP counts a read that was cancelled as its reply left](mcp-counts-a-read-that-was-cancelled-as-its-reply-left.md) | fixed | `TestACancellationMayCrossItsAnswer` |
 | [MCP replaces a file that its client has not been shown](mcp-replaces-a-file-that-its-client-has-not-been-shown.md) | fixed | `TestOnlyAFileThatHasBeenShownIsReplaced` |
 | [`mews append` is lost or mangled when a program in the mount writes the same file](mews-append-is-lost-beside-another-writer.md) | fixed | `TestCommandsBesideAProgramThatWritesTheSameFile` |
+| [One conversation of a run clears another's conflicts](one-conversation-clears-anothers-conflicts.md) | fixed | `TestEachConversationOfARunKeepsItsOwnReads` |
 | [Output that never reached the model clears a conflict](output-that-was-cut-clears-a-conflict.md) | fixed | `TestOnlyWhatReachesTheModelClearsAConflict` |
 | [The archive of stashes does not survive a power cut](the-archive-of-stashes-is-not-synced.md) | fixed | `TestTheArchiveIsOnDiskBeforeTheStateIsSaved` |
 | [The first export to a branch undoes what people have committed since the import](the-first-export-undoes-what-was-committed-since-the-import.md) | fixed | `TestAFirstExportUndoesNothingThatWasCommittedSinceTheImport` |
@@ -82,37 +98,42 @@ Some things that used to pass in silence now need a word from you:
 
 | Bug | Status | Test |
 |---|---|---|
+| [A build daemon misses a retry](a-build-daemon-misses-a-retry.md) | **partly fixed** | `TestAProgramThatWatchesTheTreeIsNamedAfterARetry` |
 | [A shard with two of three replicas lost serves the past](a-shard-with-two-replicas-lost-serves-the-past.md) | **partly fixed** | `TestTwoLostReplicasOfThreeStopTheShard` |
 | [A stamp outlives the work that it stands for, so the next attempt lands without that work](a-stamp-outlives-work-that-did-not-land.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
-| [Git prints the stand-in for a file of over 16 MiB as its content](git-prints-the-stand-in-for-a-large-file.md) | **partly fixed** | `TestGitNeverPrintsAStandIn` |
+| [A stop commits in the middle of a job](a-stop-commits-in-the-middle-of-a-job.md) | **partly fixed** | `TestProgramsLeftRunning` |
 | [`--verify` passes on stale products, and a broken tree lands](verify-passes-on-stale-products.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
-| [A build daemon misses a retry](a-build-daemon-misses-a-retry.md) | fixed | `TestAProgramThatWatchesTheTreeIsNamedAfterARetry` |
+| [Work lands that the user's stop hook refuses](work-lands-that-a-stop-hook-refuses.md) | **partly fixed** | `TestClaudeLandsOnlyWholeWork` |
 | [A `mews` or git command that gets no answer does not stop a run from landing](a-command-that-gets-no-answer-lets-half-land.md) | fixed | `TestACommandThatGetsNoAnswerRefusesTheCommit` |
 | [A model is not told that a directory has gone, if `--verify` entered it first](a-model-is-not-told-of-a-directory-that-verify-entered-first.md) | fixed | `TestScripts/nor-is-a-directory-that-verify-entered-first` |
 | [A model is not told of a write that was refused](a-model-is-not-told-of-a-refused-write.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
+| [A power cut takes half of a resumed conversation's work](a-power-cut-takes-half-of-a-resumed-conversations-work.md) | fixed | `TestWhatACallHasStagedIsOnDiskWhenItEnds` |
 | [A commit that has landed is refused when it is sent again](a-repeat-of-a-landed-commit-is-refused.md) | fixed | `TestARepeatOfACommitThatLandedIsNeverRefused` |
-| [A stop commits in the middle of a job](a-stop-commits-in-the-middle-of-a-job.md) | fixed | `TestProgramsLeftRunning` |
 | [An MCP server's listing is not relied on](an-mcp-servers-listing-is-not-relied-on.md) | fixed | `TestAnMCPServersListingIsNotClaudesIndex` |
 | [`mews commit` exits 1 although it has landed](commit-exits-1-although-it-has-landed.md) | fixed | `TestCommands/unprinted` |
 | [After a retry in a mount, `mews commit` prints an ID whose outcome is "aborted"](commit-prints-an-id-whose-outcome-is-aborted.md) | fixed | `TestAnIDThatCommitPrintsHasTheOutcomeOfTheWork` |
 | ["Denied" is taken for "absent"](denied-is-taken-for-absent.md) | fixed | `TestDeniedIsNotTakenForAbsent` |
 | [`drop` leaves a swap staged, and it lands](drop-leaves-a-swap-staged.md) | fixed | `TestScripts/drop` |
 | [`fallocate` or a mapping changes a file while `--verify` runs](fallocate-passes-the-fence.md) | fixed | `TestNoWayOfWritingPassesAVerification` |
+| [`git checkout` keeps an edit to a file that only resembles another](git-checkout-keeps-an-edit-to-a-file-that-resembles-another.md) | fixed | `TestARetryLeavesOtherFilesInTheTasksCommits` |
 | [`git grep` and `git ls-files` miss files under a directory with `[` in its path](git-grep-misses-files-under-a-directory-with-brackets.md) | fixed | `TestGitTakesADirectoryWithBracketsAsItIsSpelled` |
+| [Git prints the stand-in for a file of over 16 MiB as its content](git-prints-the-stand-in-for-a-large-file.md) | fixed | `TestGitNeverPrintsAStandIn` |
 | [Some operands make git answer from a miniature that lacks the files](git-runs-on-a-miniature-that-lacks-the-files.md) | fixed | `TestGitRefusesWhatAMiniatureWouldGetWrong` |
 | [Half the work lands when a model is halted](half-the-work-lands-when-a-model-is-halted.md) | fixed | `TestATaskThatIsCutShort` |
 | [MCP lands half of the calls that were sent together](mcp-lands-half-of-the-calls-that-were-sent-together.md) | fixed | `TestCallsThatWereSentTogetherDoNotLandInPart` |
 | [MCP writes without checking the other files that were read](mcp-writes-without-checking-the-other-files-that-were-read.md) | fixed | `TestAChangeToAnotherFileThatWasReadRefusesTheNextChangeOnce` |
 | [`mews grep -g` misses files that ripgrep finds](mews-grep-misses-files-with-some-globs.md) | fixed | `TestCommands/ripgrep_flags` |
+| [Nodes that lose their empty files ask to be founded again, and a single node sets its only replica aside](nodes-that-lose-their-empty-files-ask-to-be-founded-again.md) | fixed | `TestAnOnlyReplicaIsKeptWhenEveryEmptyFileHasGone` |
 | [One flipped bit turns "committed" into "aborted"](one-flipped-bit-turns-committed-into-aborted.md) | fixed | `TestARecordThatCannotBeReadIsNotTakenForAnEmptyOne` |
 | [Claude Code's `grep` misses matches that span lines](ugrep-misses-matches-that-span-lines.md) | fixed | `TestWhatUgrepMatchesAcrossLinesIsRefused` |
-| [Work lands that the user's stop hook refuses](work-lands-that-a-stop-hook-refuses.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
 
 ### Security
 
 | Bug | Status | Test |
 |---|---|---|
+| [A node that is cut off honours a new token that has been revoked](a-cut-off-node-honours-a-new-token-that-was-revoked.md) | **open** | `TestANodeThatMissedARevocationRefusesEvenATokenJustMade` |
 | [A program's own `..` after a committed link climbs out of the mount](a-programs-dot-dot-after-a-link-climbs-out.md) | **partly fixed** | `TestTheTreeDoesNotLeadOutOfTheMount` |
+| [A token's outcomes keep their space long after it is revoked](outcomes-keep-their-space-after-a-revocation.md) | **open** | `TestTheOutcomesOfARevokedTokenGiveTheirSpaceBack` |
 | [A committed link reaches the host through a link in the layer](a-committed-link-reaches-the-host-through-the-layer.md) | fixed | `TestALinkOfTheTreeDoesNotLeadOutThroughTheLayer` |
 | [Another's file name becomes shell syntax in a notice](a-file-name-becomes-shell-syntax-in-a-notice.md) | fixed | `TestNamesInANoticeAreNoShellSyntax` |
 | [A file that is ignored after it was made lands, and `git status` does not show it](a-file-that-is-ignored-after-it-was-made-lands.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
@@ -121,6 +142,7 @@ Some things that used to pass in silence now need a word from you:
 | [A revoked founding token gets the authority's key](a-revoked-founding-token-gets-the-key.md) | fixed | `TestAnIdleNodeThatRestartsAloneKnowsWhatWasRevoked` |
 | [A web page whose name points at 127.0.0.1 reaches an open node](a-web-page-reaches-an-open-node.md) | fixed | `TestAnOpenNodeRefusesAPageWhoseNamePointsAtIt` |
 | [A wrong clock undoes a revocation, or makes new tokens expired](a-wrong-clock-undoes-a-revocation.md) | fixed | `TestAClockThatIsYearsBehindNeitherUndoesARevocationNorEndsAToken` |
+| [An ignored file lands because git once wrote it](an-ignored-file-lands-because-git-once-wrote-it.md) | fixed | `TestAnIgnoredFileThatGitNoLongerTracksStaysLocal` |
 | [A file with an unknown field stops backups, searches and sweeps](an-unknown-field-stops-backups-and-sweeps.md) | fixed | `TestAnUnknownFieldIsRefusedAtAnyDepth` |
 | [Another local user can have a node overwrite a file, or keep it from starting](another-user-can-aim-a-node-at-any-file.md) | fixed | `TestTheWitnessIsOnlyWhereNobodyElseCanWrite` |
 | [`mews dev --secure` shows a join token to every user of the machine](dev-shows-a-join-token-to-every-user.md) | fixed | `TestALocalClusterPutsNoTokenOnACommandLine` |
@@ -132,16 +154,22 @@ Some things that used to pass in silence now need a word from you:
 
 | Bug | Status | Test |
 |---|---|---|
+| [On a busy machine a command misses its turn in a mount, and the commit is refused](a-busy-machine-loses-a-commands-turn.md) | fixed | `TestATurnIsGivenWhileASignOfLifeIsHeldUp` |
 | [Every command in a transaction waits for ever for a mount that is stopped](a-command-waits-for-ever-for-a-stopped-mount.md) | fixed | `TestACommandGivesUpOnAProcessThatIsStopped` |
+| [A compaction that fails is repeated without pause](a-failed-compaction-is-repeated-without-pause.md) | fixed | `TestACompactionThatMeetsAKnownBadBlockPauses` |
 | [One file with CRLF endings stops the export to a checked-out branch for good](a-file-with-crlf-stops-the-export-for-good.md) | fixed | `TestAFileThatGitWouldHaveConvertedIsNotUncommittedWork` |
 | [A forged history crashes every `mews run` that uses git](a-forged-history-crashes-mews-run.md) | fixed | `TestAForgedHistoryIsPassedOver` |
+| [A command that is killed with the journal locked hangs its mount for ever](a-killed-command-hangs-its-mount.md) | fixed | `TestACommandThatIsKilledWithTheJournalLockedDoesNotHangTheMount` |
 | [A killed mews leaves `--verify` hanging in the dead mount](a-killed-mews-leaves-verify-hanging.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
 | [A commit that outlasts `--timeout` is begun again a thousand times, in silence](a-large-rename-starts-over-without-end.md) | fixed | `TestACommitThatMakesProgressOutlastsTheTimeout` |
 | [A node cannot start while `/dev/shm` is full](a-node-cannot-start-while-shared-memory-is-full.md) | fixed | `TestANodeDoesWithoutAWitnessThatItCannotWrite` |
 | [A node with a stalled disk cannot be removed](a-node-with-a-stalled-disk-cannot-be-removed.md) | fixed | `TestANodeWhoseDiskHasStalledIsRemoved` |
+| [A panic in a goroutine that works for a call ends the node](a-panic-beside-a-call-ends-the-node.md) | fixed | `TestAPanicWhileWorkingForACallEndsOnlyThatCall` |
 | [A task that has searched a tree with a busy task board can neither commit nor retry](a-search-beside-a-busy-board-cannot-commit.md) | fixed | `TestSearchesOfABusyBoardDoNotEachGoThroughEveryVersionOfIt` |
+| [A short pattern takes seconds to compile, and holds up others' commits](a-short-pattern-takes-seconds-to-compile.md) | fixed | `TestAPatternThatWouldTakeSecondsToCompileIsRefused` |
 | [A stranger with no token takes a node past 2 GiB](a-stranger-fills-a-node-with-headers.md) | fixed | `TestAStrangerCanMakeANodeHoldLittle` |
 | [One write after an aborted commit blocks `mews retry` for good](a-write-after-an-aborted-commit-blocks-the-retry.md) | fixed | `TestAWriteAfterAnAbortedCommitDoesNotHinderARetry` |
+| [Commits of long paths stop the log for everyone, after their token is revoked](commits-of-long-paths-stop-the-log-for-everyone.md) | fixed | `TestAPageOfHistoryIsBoundedHoweverManyShardsHaveLargeCommits` |
 | [A mews that is killed as it mounts never ends](mews-killed-as-it-mounts-never-ends.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
 | [`mews node remove` never returns beside a dead member, and nothing says why](node-remove-never-returns-beside-a-dead-member.md) | fixed | `TestANodeIsNotRemovedWhileAnotherIsAway` |
 | [Nodes that know only old addresses never recover](nodes-that-know-only-old-addresses-never-recover.md) | fixed | `TestMostOfAClusterMovesToNewAddresses` |
@@ -159,23 +187,30 @@ Some things that used to pass in silence now need a word from you:
 | Bug | Status | Test |
 |---|---|---|
 | [A commit of many long paths is refused](a-commit-of-many-long-paths-is-refused.md) | **open** | `TestACommitMayHaveManyEntriesWithLongPaths` |
+| [Without `begin`, MCP lands the calls ahead of a failed one](without-begin-mcp-lands-the-calls-ahead-of-a-failed-one.md) | **open** | `TestWithoutBeginCallsThatWereSentTogetherDoNotLandInPart` |
 | [A backup of a half-restored tree succeeds](a-backup-of-a-half-restored-tree-succeeds.md) | fixed | `TestAnInterruptedRestoreFinishes` |
 | [A bad sector is not taken for damage, and blocks the moves of its shard](a-bad-sector-blocks-a-shards-moves.md) | fixed | `TestALeaderWithABadSectorHandsOverAndIsReplaced` |
 | [A change that is over a limit cannot be taken back](a-change-over-a-limit-cannot-be-taken-back.md) | fixed | `TestScripts/drop` |
 | [One script of Codex sees half of a commit](a-codex-script-sees-half-a-commit.md) | fixed | `TestCodexLandsOnlyWholeWork` |
+| [A commit that keeps being told "reserved" is aborted](a-commit-that-keeps-being-told-reserved-is-aborted.md) | fixed | `TestACommitThatIsToldReservedAgainAndAgainStaysOpen` |
+| [A committed file passes for the mark of an unfinished repository](a-committed-file-passes-for-an-unfinished-repository.md) | fixed | `TestACommittedFileIsNotTakenForAnUnfinishedRepository` |
 | [A directory's time hides new names from `make`](a-directorys-time-hides-new-names-from-make.md) | fixed | `TestProductsAreNoFresherThanTheTree` |
 | [After a Codex subagent fails, the model hears no more news](a-failed-codex-subagent-silences-the-news.md) | fixed | `TestCodexLandsOnlyWholeWork` |
 | [A first `export --git` that is killed cannot be run again](a-first-export-that-is-killed-cannot-be-run-again.md) | fixed | `TestAnExportMendsWhatACrashLeft` |
+| [A full disk refuses a busy fleet's deletions and outcomes](a-full-disk-refuses-a-busy-fleets-deletions-and-outcomes.md) | fixed | `TestOutcomesFromBeforeADiskFilledKeepNobodyFromDeleting` |
 | [A commit of more than 5,000 paths can go past a reservation](a-large-commit-goes-past-a-reservation.md) | fixed | `TestEveryPathOfALargeCommitWaitsForAReservation` |
 | [After a lost election a shard waits one to two seconds more](a-lost-election-costs-two-more-seconds.md) | fixed | `TestALostElectionIsSoonHeldAgain` |
 | [One commit message that is not UTF-8 breaks `log` and `watch` over HTTP](a-message-that-is-not-text-breaks-the-log.md) | fixed | `TestAMessageMustBeText` |
 | [A node in a crash loop is never repaired](a-node-in-a-crash-loop-is-never-repaired.md) | fixed | `TestOutagesAddUpUntilANodeHasStayedUp` |
 | [A notice asks for a command that cannot clear its conflict](a-notice-asks-for-a-command-that-cannot-clear-it.md) | fixed | `TestAFileThatWasSearchedTooIsNotLeftToCat` |
 | [One refused hard link keeps a narrow token's work from landing](a-refused-hard-link-blocks-the-commit.md) | fixed | `TestRunWithANarrowToken` |
+| [A retry in a mount calls an outage "invalid"](a-retry-in-a-mount-calls-an-outage-invalid.md) | fixed | `TestARetryInAMountFailsWithTheKindOfItsCause` |
+| [A server in Claude Code's background keeps its work from landing](a-server-in-claudes-background-keeps-its-work-from-landing.md) | fixed | `TestClaudeLeavesAServerInTheBackground` |
 | [A node whose disk stays stalled is "up" for ever](a-stalled-disk-is-up-for-ever.md) | fixed | `TestTheReplicasOnAStalledDiskAreRebuilt` |
 | [A `stat` clears a conflict over a removal under a directory](a-stat-clears-a-conflict-over-a-removal-under-a-directory.md) | fixed | `TestAStatDoesNotShowWhatHasGoneFromUnderADirectory` |
 | [A task that greps, globs, walks or renames a directory can lose for ever](a-task-that-searches-or-renames-loses-for-ever.md) | fixed | `TestATaskHoldsWhatItSearchesWalksOrRenamesAgainstOnlyThoseWhoWouldChangeIt` |
 | [After an outage, a second attempt holds others up for half the length of the outage](after-an-outage-writers-wait-for-half-its-length.md) | fixed | `TestATasksAgeIsToldByClusterTime` |
+| [An imported history shows in listings over HTTP, and keeps its directory from being removed](an-imported-history-shows-over-http-and-keeps-its-directory.md) | fixed | `TestOverHTTPAnImportedHistoryIsNotListedAndGoesWithItsDirectory` |
 | [An old `mews mount` unmounts its successor](an-old-mount-unmounts-its-successor.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
 | [`mews append` fails in Codex's sandbox](append-fails-in-codexs-sandbox.md) | fixed | `TestCodexLandsOnlyWholeWork` |
 | [Copying old content spends the disk quota many times over](copying-old-content-spends-the-disk-quota.md) | fixed | `TestNamingAnOldChunkCostsNoMoreThanStoringIt` |
@@ -184,8 +219,10 @@ Some things that used to pass in silence now need a word from you:
 | [With `--replicas 5`, the loss of one zone stops a cluster that status calls healthy](five-replicas-do-not-outlive-a-zone.md) | fixed | `TestFiveReplicasWaitForRoomForFive` |
 | [`git commit` fails for good once the task's commits add up to 190 MB](git-commit-fails-once-the-tasks-commits-add-up.md) | fixed | `TestManyCommitsShareALargeFile` |
 | [Junk under the history's name stops git for everybody](junk-under-the-historys-name-stops-git-for-everybody.md) | fixed | `TestNoCommitTurnsGitAgainstOthers` |
+| [Kept work never lands if it is resumed with `--no-repair`](kept-work-never-lands-with-no-repair.md) | fixed | `TestKeptWorkLandsWhenItIsResumedWithNoRepair` |
 | [With `--json-schema`, nothing is repaired at the stop](nothing-is-repaired-with-json-schema.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
 | [`mews put` fails if its input outlasts the retention time](put-fails-if-its-input-outlasts-the-retention-time.md) | fixed | `TestAnUploadMayOutlastTheRetentionTime` |
+| [`tar` fails, saying that a file changed as it was read](tar-says-that-a-file-changed-as-it-was-read.md) | fixed | `TestScripts/a-read-does-not-change-the-time-of-an-append-that-has-landed` |
 | [A long task starves on a file that changes once a minute](the-seventeenth-writer-breaks-a-firm-reservation.md) | fixed | `TestAFirmHolderKeepsAFileThatManyWantOnlyNowAndThen` |
 | [`Transact` gives up when a doomed attempt was running a command](transact-gives-up-when-a-doomed-attempt-runs-a-command.md) | fixed | `TestADoomedAttemptIsRedoneHoweverItReportsItsCancellation` |
 | [Unread scrapes keep the metrics from everyone](unread-scrapes-keep-the-metrics-from-everyone.md) | fixed | `TestUnreadScrapesDoNotKeepTheMetricsFromOthers` |

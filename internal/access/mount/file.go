@@ -131,8 +131,10 @@ func (n *node) scratchPath() string {
 
 // content is what the file holds.
 func (n *node) content() (_ io.ReaderAt, err error) {
-	if n.hash == nil && n.size > 0 && !n.copied && n.source == nil && n.lasting == "" {
-		n.known = false // it has been appended to
+	if n.known && n.hash == nil && n.size > 0 && !n.copied && n.source == nil && n.lasting == "" {
+		// It has been appended to, so its hash is to be learned. Nothing else has changed, and nor may its time.
+		defer func(shown time.Time) { n.mtime = shown }(n.mtime)
+		n.known = false
 	}
 	switch err = n.refresh(); {
 	case err != nil:

@@ -141,6 +141,11 @@ var scripts = map[string]func(*stage){
 		s.lands()
 		s.treeHolds("b", "mine\n")
 	},
+	"a-read-does-not-change-the-time-of-an-append-that-has-landed": func(s *stage) {
+		s.call("mv d e; exec 3>> e/c; echo mine >&3; ls -l e/c")
+		s.lands()
+		s.call(`before=$(stat -c %y e/c); cat e/c; test "$(stat --cached=never -c %y e/c)" = "$before"`)
+	},
 	"a-model-that-only-has-to-hear-is-not-let-go": func(s *stage) {
 		s.call("cat a; echo mine > b")
 		for i := range 5 {
