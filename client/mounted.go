@@ -49,6 +49,9 @@ func (x Proxy) Attach() (*Attachment, error) {
 	return a, nil
 }
 
+// HasAgent reports whether the transaction is mounted for an agent just now. What is printed may then never reach the model, and must clear no conflict.
+func (x Proxy) HasAgent() bool { return x.tx.journal != nil && x.tx.mountPlace().HasAgent() }
+
 func (t *Txn) mountPlace() attach.Place { return attach.PlaceOf(t.journal.Dir(), t.mountID()) }
 
 // withMount calls fn once the mount, if there is one, has carried out a request. It needs no lock to be held.

@@ -137,21 +137,12 @@ func (a *app) serveForwarded(m *mount.Mount, dir string) {
 	})
 }
 
-// agentVariable names the transaction of an agent to the programs that it runs.
-const agentVariable = "MEWS_AGENT_TXN"
-
-// agentsTxn is zero outside an agent's run.
-func agentsTxn() workspace.TxnID {
-	id, _ := workspace.ParseTxnID(os.Getenv(agentVariable))
-	return id
-}
-
 // give clears the conflicts whose changes a command has printed. Under an agent that takes evidence that the model
 // has had the output, which only the mount's process can get. Output that is for a subagent clears nothing.
 func (a *app) give(tx *client.Txn, views ...client.View) error {
 	switch {
 	case a.unheard:
-	case a.task == nil && !tx.Proxy().Answers(agentsTxn()):
+	case a.task == nil && !tx.Proxy().HasAgent():
 		return tx.Given(views...)
 	case a.task != nil && !a.printed.tooLong && len(tx.Ungiven(views...)) < len(tx.Ungiven()):
 		a.notef("%s", a.task.Printed(tx, string(a.printed.text), views))

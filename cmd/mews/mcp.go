@@ -29,7 +29,6 @@ A transaction that is open when the client disconnects is kept, and its ID is pr
 			if err != nil {
 				return err
 			}
-			config.Agents = agentsTxn()
 			return mcp.Serve(cmd.Context(), c, config, new(sdk.StdioTransport))
 		},
 	}

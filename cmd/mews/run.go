@@ -149,7 +149,6 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, erro
 		Dir: workspace.Path(r.dir), Verify: r.verify, Silent: r.noRepair, Run: a.runVerify, Message: a.commitMessage, Git: a.git, Notef: r.notef,
 	})
 	if r.running.Store(a.task); a.session != nil {
-		a.env = append(a.env, agentVariable+"="+tx.ID().String())
 		a.session.Serve(a.mount.Control, a.task)
 	}
 	err = a.run(ctx)

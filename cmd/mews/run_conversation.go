@@ -24,23 +24,24 @@ import (
 // conversationsLast is how long a conversation's record and reads are kept.
 const conversationsLast = 30 * 24 * time.Hour
 
-// A record is the file that names a conversation's last transaction and its berth. It is locked while a run has that conversation.
+// A record is the file that names a conversation's last transaction, its berth, and the archive of what git held outside the work tree.
+// It is locked while a run has that conversation.
 type record struct{ *os.File }
 
 func (r record) shelf() string { return r.Name() + ".reads" }
 
-func (r record) write(id workspace.TxnID, b *berth) error {
-	_, err := r.WriteAt(fmt.Appendln(nil, id, filepath.Base(b.dir)), 0)
-	return cmp.Or(err, r.Sync())
+func (a *attempt) writeRecord() error {
+	_, err := a.record.WriteAt(fmt.Appendln(nil, a.mount.Txn().ID(), filepath.Base(a.berth.dir), filepath.Base(a.git.Archive)), 0)
+	return cmp.Or(err, a.record.Sync())
 }
 
 // readRecord returns zeros if there is none.
-func readRecord(name string) (id workspace.TxnID, berth string) {
+func readRecord(name string) (id workspace.TxnID, berth, archive string) {
 	text, _ := os.ReadFile(name)
-	line, _, _ := strings.Cut(string(text), "\n")
-	first, berth, _ := strings.Cut(line, " ")
+	var first string
+	_, _ = fmt.Sscanln(string(text), &first, &berth, &archive)
 	id, _ = workspace.ParseTxnID(first)
-	return id, berth
+	return id, berth, archive
 }
 
 func (a *attempt) home() string          { return filepath.Dir(filepath.Dir(a.berth.dir)) }
@@ -58,7 +59,7 @@ func (r *runner) lastBerth(tx *client.Txn) string {
 	}
 	cluster, _ := tx.Proxy().Cluster() // without it there is no berth either
 	for _, arg := range r.command {
-		if _, berth := readRecord(recordName(filepath.Dir(state), cluster, r.harness.Name, arg[strings.LastIndex(arg, "=")+1:])); berth != "" {
+		if _, berth, _ := readRecord(recordName(filepath.Dir(state), cluster, r.harness.Name, arg[strings.LastIndex(arg, "=")+1:])); berth != "" {
 			return berth
 		}
 	}
@@ -86,7 +87,7 @@ func (a *attempt) takeUp(ctx context.Context, task *repair.Task, c harness.Conve
 		}
 	}
 	a.record = record{file}
-	return file.Name() + ".notes", a.record.write(a.mount.Txn().ID(), a.berth)
+	return file.Name() + ".notes", a.writeRecord()
 }
 
 // leaveConversation is for when the user turns to another. That one will hear of changes which this one has not, so this one's reads
@@ -106,11 +107,15 @@ func (a *attempt) leaveConversation() (err error) {
 }
 
 func (a *attempt) takeOver(ctx context.Context, task *repair.Task, r record, resumed bool) error {
-	id, berth := readRecord(r.Name())
+	id, berth, archive := readRecord(r.Name())
 	if id == (workspace.TxnID{}) && !resumed {
 		return nil
 	} else if berth != "" && berth != filepath.Base(a.berth.dir) {
 		task.Warn(fmt.Sprintf("the tree is now at %s. Use no path under %s, which is no longer yours.", a.berth.tree(), filepath.Join(a.home(), "run", berth)))
+	}
+	archive = filepath.Join(filepath.Dir(a.git.Archive), archive)
+	if info, err := os.Stat(archive); err == nil && !info.IsDir() && archive != a.git.Archive {
+		task.Warn(fmt.Sprintf("git's stash and index have not lasted from your last run. What they held that was not in the work tree is in %s. Put back what should land.", archive))
 	}
 	a.resumed = true
 	if err := a.carryOn(ctx, task, r, id); err != nil && !a.resumeAnyway {
@@ -144,7 +149,7 @@ func (a *attempt) shelveReads() error {
 	if err := cmp.Or(os.RemoveAll(shelf), os.Mkdir(shelf, 0o700), tx.Proxy().Shelve(shelf)); err != nil {
 		return err
 	}
-	return a.record.write(tx.ID(), a.berth)
+	return a.writeRecord()
 }
 
 // shelve comes once the mount has closed, and before a transaction that has no work is discarded.
@@ -155,7 +160,7 @@ func (a *attempt) shelve() {
 	case len(tx.Changes()) == 0:
 		err = a.shelveReads()
 	default:
-		err = a.record.write(tx.ID(), a.berth)
+		err = a.writeRecord()
 	}
 	if err != nil {
 		a.notef("mews: this conversation cannot be resumed: %v", err)

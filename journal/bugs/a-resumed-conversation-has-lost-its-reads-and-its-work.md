@@ -9,6 +9,6 @@
 
 **Cause.** Each run began with an empty transaction, and nothing tied a conversation to its last one.
 
-**Fix.** The first hook names the conversation, and a record under the home names its transaction. A run that resumes it takes that transaction's reads and changes into its mount, as a retry would, before the model is asked. The reads of a run that has landed are shelved beside the record. With no record the agent is stopped, unless `--resume-anyway` is given, and the model is then warned. opencode's notices are kept too, since its own session lacks them.
+**Fix.** The first hook names the conversation, and a record under the home names its transaction. A run that resumes it takes that transaction's reads and changes into its mount, as a retry would, before the model is asked. The reads of a run that has landed are shelved beside the record. With no record the agent is stopped, unless `--resume-anyway` is given, and the model is then warned. opencode's notices are kept too, since its own session lacks them. Git's stash is not carried over, and at first a resumed model was not told so, and landed the rest. It is now given the archive that holds those files (`TestAResumedModelIsToldWhereItsStashIs`).
 
 **Cost.** Each conversation leaves its reads on disk for 30 days. A fork, and a conversation whose kept work was committed by hand, need the flag. Time not measured.

@@ -95,7 +95,7 @@ func (p Place) Claim() (*Attachment, error) {
 		}
 	}
 	if err := p.withSocket(func(addr *net.UnixAddr) (err error) {
-		_ = os.Remove(addr.Name) // of a mount that was killed
+		_, _ = os.Remove(addr.Name), os.Remove(p.agentMark()) // of a mount that was killed
 		a.listener, err = net.ListenUnix("unix", addr)
 		return err
 	}); err != nil {
@@ -103,6 +103,17 @@ func (p Place) Claim() (*Attachment, error) {
 	}
 	a.listener.SetUnlinkOnClose(false) // by then, that name means something else
 	return a, nil
+}
+
+func (p Place) agentMark() string { return filepath.Join(string(p), "agent") }
+
+// MarkAgent says that the mount is an agent's, whose hooks alone can tell what its model has been given.
+func (a *Attachment) MarkAgent() error { return os.WriteFile(a.place.agentMark(), nil, 0o600) }
+
+// HasAgent reports whether such a mount has the place now.
+func (p Place) HasAgent() bool {
+	_, err := os.Stat(p.agentMark())
+	return err == nil && p.Claimed()
 }
 
 // Close gives up the claim.

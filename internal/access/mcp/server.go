@@ -27,8 +27,6 @@ type Config struct {
 	StateDir string          // where transactions are kept
 	Join     workspace.TxnID // one to start in, or zero
 	Log      io.Writer       // for a person
-	// Agents is a transaction in which no reply clears a conflict, since the harness may cut one, and its hooks tell the model instead.
-	Agents workspace.TxnID
 }
 
 // Serve talks to one client until it disconnects. A transaction that is still open stays on disk.
@@ -36,7 +34,7 @@ func Serve(ctx context.Context, c *client.Client, config Config, transport sdk.T
 	if !path.IsAbs(config.Root) {
 		return workspace.Errorf(workspace.Invalid, "the root must be an absolute path, and %q is not", config.Root)
 	}
-	s := &session{ctx: ctx, client: c, root: root(path.Clean(config.Root)), stateDir: config.StateDir, agents: config.Agents, known: map[workspace.Path]known{}, readOnly: map[string]bool{}}
+	s := &session{ctx: ctx, client: c, root: root(path.Clean(config.Root)), stateDir: config.StateDir, known: map[workspace.Path]known{}, readOnly: map[string]bool{}}
 	if config.Join != (workspace.TxnID{}) {
 		if err := s.join(config.Join); err != nil {
 			return err
@@ -75,7 +73,6 @@ type session struct {
 	server   *sdk.Server
 	client   *client.Client
 	root     root
-	agents   workspace.TxnID // see Config
 	stateDir string
 	readOnly map[string]bool // by tool
 
@@ -126,7 +123,7 @@ func (s *session) answered(delivered bool) (settle func(heard bool)) {
 		if len(r.told) > 0 {
 			s.unwatch(func(p workspace.Path) bool { return slices.Contains(r.told, p) })
 		}
-		if t == nil || len(r.views) == 0 || t.Proxy().Answers(s.agents) {
+		if t == nil || len(r.views) == 0 || t.Proxy().HasAgent() {
 			return
 		}
 		_ = t.Given(r.views...) // if that fails, the next reply asks for them again

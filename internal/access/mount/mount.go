@@ -150,7 +150,10 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 	if m.attachment, err = tx.Proxy().Attach(); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(os.RemoveAll(m.Scratch), os.MkdirAll(m.Scratch, 0o700)); err != nil {
+	if m.Agent {
+		err = m.attachment.MarkAgent()
+	}
+	if err := cmp.Or(err, os.RemoveAll(m.Scratch), os.MkdirAll(m.Scratch, 0o700)); err != nil {
 		m.attachment.Close()
 		return nil, err
 	}

@@ -207,6 +207,18 @@ func TestOpencodeTurnsToAnEarlierConversation(t *testing.T) {
 	}
 }
 
+func TestAResumedModelIsToldWhereItsStashIs(t *testing.T) {
+	w, home := newWorld(t, agents.Claude), t.TempDir()
+	s := w.runWith(agents.Options{Home: home})
+	w.failsAfter(s, agents.Shell("echo new >src/limit.txt; git stash"))
+	archive := regexp.MustCompile(`\S+\.tar`).FindString(s.Output())
+	w.awaitEnd(s)
+	if s = w.runWith(w.resuming(home)); archive == "" || !s.Sent(archive) {
+		t.Fatalf("the model was not told of %q", archive)
+	}
+	w.tells(s.do(agents.Shell("tar -tf "+archive)), "src/limit.txt")
+}
+
 func TestKeptWorkLandsWhenItIsResumedWithNoRepair(t *testing.T) {
 	w, home := newWorld(t, agents.Claude), t.TempDir()
 	w.failsAfter(w.runWith(agents.Options{Home: home}, "--no-repair"), agents.Write("a.txt", "new\n"))

@@ -76,6 +76,8 @@ func TestOtherWaysToPrintClearNothing(t *testing.T) {
 	name := "/" + w.dir + "/src/limit.txt"
 	s.do(agents.Shell("mews --txn $MEWS_TXN cat " + name + " >/dev/null"))
 	w.tells(s.stop(), "has not landed")
+	s.do(agents.Shell(`env -i PATH="$PATH" MEWS_TXN=$MEWS_TXN MEWS_HOME=$MEWS_HOME MEWS_ADDR=$MEWS_ADDR mews cat ` + name + " >/dev/null"))
+	w.tells(s.stop(), "has not landed")
 	w.tells(s.do(agents.Shell(fmt.Sprintf(`{
 		echo '{"jsonrpc": "2.0", "id": 1, "method": "initialize", "params": {"protocolVersion": "2025-06-18", "capabilities": {}, "clientInfo": {"name": "sh", "version": "1"}}}'
 		echo '{"jsonrpc": "2.0", "method": "notifications/initialized"}'
