@@ -47,6 +47,7 @@ func (d *checkBlobs) Open(name string, opts ...vfs.OpenOption) (vfs.File, error)
 		}
 		_ = f.Close()
 	}
+	time.Sleep(20 * time.Millisecond) // a compaction that fails is begun again at once
 	return nil, d.report(name, err)
 }
 

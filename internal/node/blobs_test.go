@@ -272,3 +272,40 @@ func TestACompactionThatMeetsAKnownBadBlockPauses(t *testing.T) {
 		}
 	})
 }
+
+// A compaction reads contents once its tables refer to too many files of them.
+func TestACompactionThatCannotOpenAFileOfContentsPauses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const plenty = 1000
+		c := inMemory()
+		var reports atomic.Int32
+		options := storeOptions(c, func(error) { reports.Add(1) })
+		usual := options.Experimental.ValueSeparationPolicy
+		options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+			policy := usual()
+			if reports.Load() <= plenty { // or time would stand still
+				policy.MaxBlobReferenceDepth = 1
+			}
+			return policy
+		}
+		db, err := pebble.Open(c.World.Disk.PathJoin(c.Dir, storeDir), options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer db.Close()
+		for i := range 8 {
+			err = errors.Join(err, db.Set(keys.Node("a"), nil, nil), db.Set(keys.Node(string(rune('b'+i))), make([]byte, 1000), nil), db.Set(keys.Node("z"), nil, nil), db.Flush())
+			if i == 0 {
+				names, listErr := c.World.Disk.List(c.World.Disk.PathJoin(c.Dir, storeDir))
+				first := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".blob") })]
+				err = errors.Join(err, listErr, createEmpty(c.World.Disk, c.World.Disk.PathJoin(c.Dir, storeDir, first)))
+			}
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if <-time.After(time.Second); reports.Load() == 0 || reports.Load() > plenty {
+			t.Errorf("the damage was met %d times in a second", reports.Load())
+		}
+	})
+}

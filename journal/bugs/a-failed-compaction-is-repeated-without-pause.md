@@ -2,7 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
-- **Test:** `TestACompactionThatMeetsAKnownBadBlockPauses` and `TestARewriteThatFailsIsTriedAgainLater` in `internal/node`
+- **Test:** `TestACompactionThatMeetsAKnownBadBlockPauses`, `TestACompactionThatCannotOpenAFileOfContentsPauses` and `TestARewriteThatFailsIsTriedAgainLater` in `internal/node`
 - **Format or protocol:** unchanged
 
 **How it showed.** Two seeds of the simulation hung now and then after a bit had been flipped: one store began compaction after compaction. A real node would have spent a core on it.
@@ -10,6 +10,6 @@
 **Cause.** Pebble begins a failed compaction of the first level again at once, and so it does the rewrite of a file of contents. The node paused only after a failed checksum,
 and a block that it knows to be bad is refused before that. Of a failed rewrite, Pebble tells only the listener of `BlobFileRewriteEnd`, which ignored it.
 
-**Fix.** A read of a known bad block takes as long as the first did. After a failed rewrite the node logs the error, or reports it as damage, and allows no other for ten seconds.
+**Fix.** A read of a known bad block takes as long as the first did, and so does a failure to open a file of contents. After a failed rewrite the node logs the error, or reports it as damage, and allows no other for ten seconds.
 
 **Cost.** None.
