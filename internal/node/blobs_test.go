@@ -147,7 +147,9 @@ func inMemory() Config {
 	return Config{Dir: "data", CacheBytes: 64 << 20, Log: slog.New(slog.DiscardHandler), World: World{Disk: vfs.NewMem()}}
 }
 
+// theBlob needs a bubble. Pebble does not hold on to the version that it shows, so no compaction may be under way.
 func theBlob(c Config, db *pebble.DB) (name string) {
+	synctest.Wait()
 	for file := range db.DebugCurrentVersion().BlobFiles.All() {
 		name = c.World.Disk.PathJoin(c.Dir, storeDir, file.Physical.FileNum.String()+".blob")
 	}
