@@ -73,9 +73,23 @@ func (r *retry) takeOut(conflict workspace.Conflict) {
 		} else if _, older := r.setAside[p]; !r.isImplied(c) && !older {
 			aside := *c
 			aside.SetAside, aside.Since, aside.Base = true, r.from.Snapshot, r.from.baseOf(c)
-			r.setAside[p] = SetAside{&aside, conflict}
+			r.setAside[p] = SetAside{&aside, r.ownConflict(c, move, conflict)}
 		}
 	}
+}
+
+// ownConflict is the one for which c is set aside. For an edit under a renamed directory that is the one which kept it from
+// returning to the old name, so that it is not thrown away when some other path of that directory is dropped.
+func (r *retry) ownConflict(c, move *Change, otherwise workspace.Conflict) workspace.Conflict {
+	if move == nil || c == move || !move.Path.Contains(c.Path) {
+		return otherwise
+	}
+	for p := c.Path.Rebase(move.Path, move.From); p != workspace.Root; p = p.Parent() {
+		if at := r.open.byPath[p]; len(at) > 0 {
+			return at[max(slices.IndexFunc(at, overChange), 0)]
+		}
+	}
+	return otherwise
 }
 
 // isImplied reports whether c is a missing parent that comes back with the changes under it. An empty one was asked for.

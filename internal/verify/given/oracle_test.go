@@ -328,9 +328,7 @@ func (o *oracle) dropped(p string) {
 	ofTangle := slices.ContainsFunc(o.renames, func(ends [2]string) bool { return o.anyAlias(p, overlap, ends[0]) || o.anyAlias(p, overlap, ends[1]) })
 	for m, w := range o.work {
 		ofRemoval := slices.ContainsFunc(o.removed, func(dir string) bool { return within(w.path, dir) && o.anyAlias(p, overlap, dir) })
-		// An edit in a renamed directory that is itself in conflict is set aside with the rename, and so goes with that.
-		ofRename := w.contested && ofTangle && len(o.aliases(w.path)) > 1
-		if w.tied && ofRemoval || ofRename || slices.Contains(o.aliases(w.path), p) || w.contested && o.anyAlias(w.path, overlap, p) {
+		if w.tied && (ofRemoval || ofTangle && len(o.aliases(w.path)) > 1) || slices.Contains(o.aliases(w.path), p) || w.contested && o.anyAlias(w.path, overlap, p) {
 			delete(o.work, m)
 		}
 	}
