@@ -136,7 +136,9 @@ type args = map[string]any
 // call returns only the body of a tool's reply. The notes after it may quote diffs, but those give nothing.
 func (t *trial) call(tool string, arguments args) result {
 	reply, err := t.server.CallTool(t.Context(), &mcp.CallToolParams{Name: tool, Arguments: arguments})
-	t.must(err)
+	if err != nil {
+		t.fail("%s got no answer: %v; the server ended with: %v", tool, err, t.server.Close()) // which names any signal
+	}
 	r := result{ok: !reply.IsError}
 	for i, block := range reply.Content {
 		var text string
