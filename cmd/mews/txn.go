@@ -51,6 +51,9 @@ func (a *app) keepMewsTxnSet(root *cobra.Command, args []string) (finish func())
 	named := args // a flag that is unknown, and comes before the command, hides that from cobra
 	if cmd, _, err := root.Find(args); err == nil && cmd != root {
 		named = []string{cmd.Name()}
+	} else if len(args) > 0 { // or the command itself is mistyped
+		root.SuggestionsMinimumDistance = 2 // cobra's default, which it sets only later
+		named = append(root.SuggestionsFor(args[0]), args...)
 	}
 	retries := slices.Contains(named, "retry")
 	if !retries && !slices.Contains(named, "begin") {

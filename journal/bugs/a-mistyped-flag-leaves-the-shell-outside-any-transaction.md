@@ -12,5 +12,6 @@ commit.
 refused, or `--json`.
 
 **Fix.** It is printed as the process ends, whenever `begin` or `retry` has printed nothing. With `--json` it is the `txn` of an object.
+The same goes for a near miss of either name, such as `mews rety`, which the first fix left out.
 
 **Cost.** None.
