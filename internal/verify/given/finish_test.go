@@ -16,8 +16,8 @@ func (t *trial) finish() {
 		t.finishQuickly(conflicts)
 	} else {
 		for _, c := range conflicts {
-			if open, _ := t.standing(); slices.ContainsFunc(open, func(o workspace.Conflict) bool { return o.Path == c.Path && o.Why == c.Why && o.Via == c.Via }) {
-				t.remedy(c)
+			if t.stands(c) {
+				t.remedy(c, "look look look show drop")
 			}
 		}
 	}
@@ -49,6 +49,11 @@ func (t *trial) standing() (conflicts []workspace.Conflict, aside []string) {
 	return conflicts, aside
 }
 
+func (t *trial) stands(c workspace.Conflict) bool {
+	open, _ := t.standing()
+	return slices.ContainsFunc(open, func(o workspace.Conflict) bool { return o.Path == c.Path && o.Why == c.Why && o.Via == c.Via })
+}
+
 func (t *trial) short(p workspace.Path) string {
 	if rest, ok := strings.CutPrefix(string(p), t.dir+"/"); ok {
 		return rest
@@ -68,14 +73,17 @@ func (t *trial) finishQuickly(conflicts []workspace.Conflict) {
 	})
 }
 
-func (t *trial) remedy(c workspace.Conflict) {
+func (t *trial) remedy(c workspace.Conflict, ways string) {
 	p, via := t.short(c.Path), t.short(c.Via)
 	t.note("to do: %s", c)
 	entry := t.snapshot[p]
-	printable := len(entry) < 1000 && !strings.Contains(entry, "\x00")
-	switch how := pick(t, strings.Fields("look look look show drop")); {
+	printable := isPrintable(entry)
+	switch how := pick(t, strings.Fields(ways)); {
 	case how == "show" && printable:
-		t.retry(pick(t, showingRetries))
+		// A diff that cannot be printed must clear nothing, whichever of its two sides is to blame.
+		if t.retry(pick(t, showingRetries)); slices.Contains(t.wasUnprintable, p) && t.stands(c) {
+			t.remedy(c, "look")
+		}
 	case how == "drop" || c.Why == workspace.Searched:
 		t.drop(p)
 	case (c.Why == workspace.Listed || c.Why == workspace.Walked) && t.snapshot[via] != directory:

@@ -31,6 +31,8 @@ func markers(text string) []string { return marker.FindAllString(text, -1) }
 
 func isFile(entry string) bool { return entry != "" && entry != directory && entry != link }
 
+func isPrintable(entry string) bool { return len(entry) < 1000 && !strings.Contains(entry, "\x00") }
+
 func kindOf(entry string) string {
 	if isFile(entry) {
 		return "(file)"
@@ -128,6 +130,11 @@ func (t *trial) otherChanges(how, p string) {
 	t.newest, t.theirLast = t.committed(), tx.ID().String()
 	t.theirPaths = before.changedIn(t.newest)
 	t.theirs = append(t.theirs, t.theirPaths...)
+	for _, p := range t.theirPaths {
+		if !isPrintable(before[p]) {
+			t.wasUnprintable = append(t.wasUnprintable, p)
+		}
+	}
 	t.note("another commits: %s %s", how, p)
 }
 

@@ -56,6 +56,8 @@ type trial struct {
 	newest     tree
 	theirLast  string // the others' last commit
 	theirPaths []string
+
+	wasUnprintable []string // the paths where a diff may start from a version that is binary or long
 }
 
 func newTrial(rt *rapid.T, d *desk, agent string) *trial {
