@@ -35,9 +35,20 @@ type Header struct {
 	Shallow          []gitrepo.Hash          // commits whose parents the repository lacked
 	Commits, Objects int64
 	// LeftOut has the files and directories that did not come in with the rest, sorted. That the tree lacks them is nobody's change.
-	LeftOut []string
+	LeftOut Paths
 	// Removed has the files of earlier imports that the commit lacks, sorted. An import removes nothing, so the tree may have them still.
-	Removed []string
+	Removed Paths
+}
+
+// Paths is a list in one string, so that a forged one takes no more memory than its length in every mount that opens the history.
+type Paths string
+
+// JoinPaths makes one.
+func JoinPaths(paths []string) Paths { return Paths(strings.Join(paths, "\x00")) }
+
+// List returns the paths.
+func (p Paths) List() []string {
+	return strings.FieldsFunc(string(p), func(r rune) bool { return r == 0 })
 }
 
 // An Entry is a file, a link, a submodule or a directory of the commit that was imported.

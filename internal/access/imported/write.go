@@ -23,7 +23,7 @@ import (
 
 // Write writes the history of one commit of a repository to w. Of a shallow or partial clone, it takes what is there.
 func Write(ctx context.Context, w io.Writer, repo *gitrepo.Repo, tip gitrepo.Hash, leftOut, removed []string) (h Header, err error) {
-	h.Tip, h.LeftOut, h.Removed = tip, leftOut, removed
+	h.Tip, h.LeftOut, h.Removed = tip, JoinPaths(leftOut), JoinPaths(removed)
 	if h.Shallow, err = repo.Shallow(); err != nil {
 		return h, err
 	}

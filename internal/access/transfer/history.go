@@ -61,7 +61,7 @@ func missingFrom(root *os.Root, repo *gitrepo.Repo, tree gitrepo.Hash, dir strin
 func removedSince(repo *gitrepo.Repo, earlier imported.Header, tip gitrepo.Hash) []string {
 	was, _ := repo.TreeOf(earlier.Tip)
 	now, _ := repo.TreeOf(tip) // writing the history reports a failure
-	removed := slices.DeleteFunc(earlier.Removed, func(p string) bool { e, _ := repo.Find(now, p); return e.Mode.IsFile() })
+	removed := slices.DeleteFunc(earlier.Removed.List(), func(p string) bool { e, _ := repo.Find(now, p); return e.Mode.IsFile() })
 	_ = repo.Compare([]gitrepo.Hash{was, now}, func(t []gitrepo.Hash) bool { return t[0].IsZero() || t[0] == t[1] }, func(p string, e []object.TreeEntry) error {
 		if e[0].Mode.IsFile() && !e[1].Mode.IsFile() {
 			removed = append(removed, p)
@@ -94,7 +94,7 @@ func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip 
 	shallow, _ := repo.Shallow() // Write reports a failure
 	var removed []string
 	if kept, err := imported.Open(tx, to); err == nil {
-		if kept.Tip == tip && imported.Lines(kept.Shallow) == imported.Lines(shallow) && slices.Equal(kept.LeftOut, leftOut) {
+		if kept.Tip == tip && imported.Lines(kept.Shallow) == imported.Lines(shallow) && kept.LeftOut == imported.JoinPaths(leftOut) {
 			return kept.Commits, nil
 		}
 		removed = removedSince(repo, kept.Header, tip)

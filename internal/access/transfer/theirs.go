@@ -36,7 +36,7 @@ func (r *replay) findImport(tx *client.Txn) (o origin, err error) {
 	if err != nil || !r.repo.Has(history.Tip) {
 		return o, err
 	}
-	o.commit, o.leftOut, o.removed = history.Tip, history.LeftOut, history.Removed
+	o.commit, o.leftOut, o.removed = history.Tip, history.LeftOut.List(), history.Removed.List()
 	o.tree, err = r.repo.TreeOf(o.commit)
 	return o, err
 }

@@ -54,8 +54,14 @@ func TestAForgedHistoryIsPassedOver(t *testing.T) {
 	members, err := zip.NewReader(bytes.NewReader(genuine), int64(len(genuine)))
 	must(t, err)
 	pack, index := ringOfDeltas(plumbing.NewHash(source.sh("git rev-parse HEAD")))
+	var emptyPaths bytes.Buffer // each of which takes one byte here, and sixteen as a string
+	must(t, gob.NewEncoder(&emptyPaths).Encode(struct {
+		Tip     plumbing.Hash
+		LeftOut []string
+	}{plumbing.NewHash(source.sh("git rev-parse HEAD")), make([]string, 1<<20)}))
 	for name, forged := range map[workspace.Path]map[string][]byte{
-		"ring": {"commits.pack": pack, "commits.idx": index}, "entries": {"listing": emptyEntries(t, 1<<20)}, "long": {"listing": make([]byte, 32<<20)},
+		"paths": {"header": emptyPaths.Bytes()},
+		"ring":  {"commits.pack": pack, "commits.idx": index}, "entries": {"listing": emptyEntries(t, 1<<20)}, "long": {"listing": make([]byte, 32<<20)},
 		"header": {"header": []byte("junk")}, "commits": {"commits.pack": []byte("junk")}, "index": {"commits.idx": bytes.Repeat([]byte{0xff}, 2000)},
 	} {
 		var archive strings.Builder
