@@ -222,7 +222,8 @@ func TestARewriteThatFailsIsTriedAgainLater(t *testing.T) {
 		if synctest.Wait(); disk.left.Load() != failures-1 {
 			t.Errorf("it was tried %d times with no pause", failures-disk.left.Load())
 		}
-		for i := 0; theBlob(c, s.DB) == old; i++ { // each flush makes Pebble look for work
+		exists := func() bool { _, err := disk.Stat(old); return err == nil }
+		for i := 0; exists(); i++ { // each flush makes Pebble look for work
 			if <-time.After(time.Minute); i == 10 || errors.Join(s.Set(keys.Node("z"), nil, nil), s.Flush()) != nil {
 				t.Fatal("the file is never rewritten")
 			}
@@ -245,7 +246,7 @@ func (d *failRewrites) Create(name string, category vfs.DiskWriteCategory) (vfs.
 // Pebble keeps away from the keys of a compaction that has failed, but not in the first level.
 func TestACompactionThatMeetsAKnownBadBlockPauses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const plenty = 1000
+		const plenty = 2000
 		c := inMemory()
 		c.badBlocks = new(badBlocks)
 		var reports atomic.Int32

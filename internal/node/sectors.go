@@ -43,7 +43,9 @@ type checkedFile struct {
 func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
 	const tries, pause = 3, 20 * time.Millisecond
 	if f.disk.bad.has(f.number, offset) {
-		time.Sleep(pause) // a compaction that fails is begun again at once
+		if f.disk.bad.inALoop(pause) {
+			time.Sleep(pause)
+		}
 		return 0, fmt.Errorf("%w: file %s has failed its checksum at byte %d", replication.ErrUnreadable, f.number, offset)
 	}
 	for try := 1; ; try++ {
@@ -64,6 +66,10 @@ func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
 type badBlocks struct {
 	any    atomic.Bool
 	blocks sync.Map // by file number and offset
+
+	// When a read was last refused, and how many have been in quick succession.
+	lastRefused atomic.Pointer[time.Time]
+	streak      atomic.Int64
 }
 
 // Pebble has no other way to say which. If its words change, only time is lost.
@@ -82,4 +88,14 @@ func (b *badBlocks) has(number string, offset int64) bool {
 	}
 	_, bad := b.blocks.Load(fmt.Sprint(number, "@", offset))
 	return bad
+}
+
+// inALoop counts a refused read, and picks one of each many that come in quick succession. Pebble begins
+// a failed compaction again at once, so that must be slowed. Other readers may hold locks, and should not be.
+func (b *badBlocks) inALoop(quick time.Duration) bool {
+	const many = 16
+	if last := b.lastRefused.Swap(new(time.Now())); last == nil || time.Since(*last) >= quick {
+		b.streak.Store(0)
+	}
+	return b.streak.Add(1)%many == 0
 }

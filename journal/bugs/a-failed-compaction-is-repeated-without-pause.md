@@ -10,6 +10,7 @@
 **Cause.** Pebble begins a failed compaction of the first level again at once, and so it does the rewrite of a file of contents. The node paused only after a failed checksum,
 and a block that it knows to be bad is refused before that. Of a failed rewrite, Pebble tells only the listener of `BlobFileRewriteEnd`, which ignored it.
 
-**Fix.** A read of a known bad block takes as long as the first did, and so does a failure to open a file of contents. After a failed rewrite the node logs the error, or reports it as damage, and allows no other for ten seconds.
+**Fix.** When reads of known bad blocks come in quick succession, every sixteenth pauses. To pause them all held up clients' reads too, and hung a simulated node that was closing.
+A failure to open a file of contents always pauses. After a failed rewrite the node logs the error, or reports it as damage, and allows no other for ten seconds.
 
 **Cost.** None.

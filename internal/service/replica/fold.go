@@ -136,7 +136,7 @@ func (s *Server) foldIfHeavy(k keys.Key, assembled *api.Content) {
 func (s *Server) keepFolding(r replica, k keys.Key, b *backlog) {
 	const failuresBeforeWarning, slowest = 10, 10
 	defer s.folding.CompareAndDelete(k, b)
-	for idle, failures := 0, 0; s.open.TryRLock(); idle++ {
+	for idle, failures := 0, 0; s.enter(); idle++ {
 		var folded, more bool
 		err := shield.Run(s.log, func() (err error) {
 			folded, more, err = s.foldBacklog(r, k, b)

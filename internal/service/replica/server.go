@@ -104,8 +104,9 @@ type Server struct {
 	folding sync.Map // the backlog of each key that is being folded
 
 	// open is held for reading by each call, so that Close can wait for them all.
-	open  sync.RWMutex
-	reads atomic.Int32
+	open   sync.RWMutex
+	closed atomic.Bool
+	reads  atomic.Int32
 	// backlogged says that the store's compactions are behind.
 	backlogged atomic.Bool
 	ready      atomic.Bool
@@ -128,11 +129,19 @@ func NewServer(ctx context.Context, host *replication.Host, r *router.Router, sp
 func (s *Server) Hub() *notice.Hub { return s.hub }
 
 // Close waits for the calls in progress, and refuses all later ones.
-func (s *Server) Close() { s.open.Lock() }
+// It polls, because a call may sleep, and virtual time stands still while anyone waits for a mutex.
+func (s *Server) Close() {
+	for s.closed.Store(true); !s.open.TryLock(); {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// enter takes the lock for reading, unless the server is being closed.
+func (s *Server) enter() bool { return !s.closed.Load() && s.open.TryRLock() }
 
 // Call implements peerpb.ShardsServer.
 func (s *Server) Call(ctx context.Context, request *peerpb.Request) (*peerpb.Response, error) {
-	if cluster, _ := s.router.Directory.Self(); request.Cluster != cluster || !s.open.TryRLock() {
+	if cluster, _ := s.router.Directory.Self(); request.Cluster != cluster || !s.enter() {
 		return nil, workspace.Errorf(workspace.Unavailable, "the node is stopping, or belongs to another cluster")
 	}
 	defer s.open.RUnlock()
