@@ -1,6 +1,11 @@
 package main
 
-import "testing"
+import (
+	"errors"
+	"testing"
+
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
+)
 
 // keepHelpers adds "kept TEXT", which wants that line in the archive, "news", after which a following task has caught up,
 // and "imports DIR", which commits there a repository whose one commit is called Imported.
@@ -66,6 +71,26 @@ func TestARetryLeavesOtherFilesInTheTasksCommits(t *testing.T) {
 			then:   "holds h theirs again",
 		},
 	})
+}
+
+// Nothing tells this new file from a copy of the removed one, into which the task has brought the other's change.
+func TestGitCheckoutTakesBackAnEditToAFileThatResemblesAnother(t *testing.T) {
+	t.Parallel()
+	cluster := startForGit(t)
+	for name, theirs := range map[string]string{"the other added the same line": "echo trial >> old", "the other added only a blank line": "echo >> old"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			s.must(t, "(seq 100 130; echo old) > old")
+			s.must(t, gitHelpers+`(seq 100 130; echo new) > n; git add n; git rm -q old; git commit -qm mine; theirs '`+theirs+`'
+				git rm -q old; git commit -qm again; echo trial >> n; git checkout -- n`)
+			var breach error
+			if s.run(t, "grep -x trial n").code == exitDone {
+				breach = errors.New("the edit that was taken back has landed")
+			}
+			knownbug.Expect(t, "git-checkout-keeps-an-edit-to-a-file-that-resembles-another", breach, "has landed")
+		})
+	}
 }
 
 func TestTheTasksCommitsKeepWhatMeetsNoConflict(t *testing.T) {

@@ -13,6 +13,6 @@
 branch's submodules. What mews has inside a submodule is left out, and named.
 
 At first that missed a file that is off the disk by `git update-index --skip-worktree` alone (`TestAnExportKeepsAFileThatGitWasToldToSkip`).
-A file that a commit in mews puts at such a path does replace the branch's. To leave it out would hold back files that came in by another import.
+A file that a commit in mews puts at such a path [still replaces the branch's](an-export-replaces-what-the-import-left-out.md).
 
 **Cost.** A snapshot reads all of the branch's directories. Not measured.

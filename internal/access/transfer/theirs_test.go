@@ -1,6 +1,7 @@
 package transfer_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
 	"github.com/kestrel-works/mews/internal/access/transfer"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -106,6 +108,50 @@ func TestAnExportKeepsWhatTheImportLeftOut(t *testing.T) {
 	commit(t, c, "", func(tx *client.Txn) error { return tx.Remove("tree/in/a") })
 	mustOverwrite(t, c, "tree", d.dir) // by another snapshot
 	d.expect("git ls-tree -r --name-only main", "in/c\nin/sub\nout/b")
+}
+
+// Whoever made these files in mews never saw what the branch has there.
+func TestAnExportDoesNotReplaceWhatTheImportLeftOut(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	for name, test := range map[workspace.Path]struct {
+		made, theirs string
+		isLater      bool
+	}{
+		"first":     {made: "out/b", theirs: "out/b"},
+		"later":     {made: "out/b", theirs: "out/b", isLater: true},
+		"directory": {made: "out", theirs: "out/b"},
+		"submodule": {made: "vendor", theirs: "vendor/sub"},
+	} {
+		t.Run(string(name), func(t *testing.T) {
+			d := newRepo(t, "mkdir in out; echo 1 > in/a; echo 1 > out/b")
+			d.sh("git update-index --add --cacheinfo 160000,$(git rev-parse HEAD),vendor/sub; git commit -qm second; git sparse-checkout set in")
+			importFiles(t, c, d, name)
+			if test.isLater {
+				mustExport(t, c, name, d.dir, 0)
+			}
+			before := d.sh("git ls-tree main " + test.theirs)
+			put(t, c, string(name.Join(test.made)), "ours")
+			var breach error
+			if sum, err := export(t, c, name, d.dir, ""); err != nil {
+				t.Log(err)
+			} else if sum.LeftOut == 0 && d.sh("git ls-tree main "+test.theirs) != before {
+				breach = errors.New(test.theirs + " was replaced without a word")
+			}
+			knownbug.Expect(t, "an-export-replaces-what-the-import-left-out", breach, "without a word")
+		})
+	}
+}
+
+func TestAnExportTakesAnEditToAFileThatOnlyTheLastImportLeftOut(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, "mkdir in out; echo 1 > in/a; echo 1 > out/b")
+	for _, dir := range []string{"out", "in"} {
+		d.sh("git sparse-checkout set " + dir)
+		importFiles(t, c, d, "tree")
+	}
+	put(t, c, "tree/out/b", "edited")
+	mustExport(t, c, "tree", d.dir, 1)
+	d.expect("git show main:out/b", "edited")
 }
 
 func TestAFileThatGitWouldHaveConvertedIsNotUncommittedWork(t *testing.T) {
