@@ -86,24 +86,23 @@ func (a *attempt) takeUp(ctx context.Context, task *repair.Task, c harness.Conve
 			return "", errors.Join(err, file.Close())
 		}
 	}
+	if a.record.File != nil { // which until now would have had the work back, if the agent had been stopped
+		_ = a.record.Close() // it has been synced
+	}
 	a.record = record{file}
 	return file.Name() + ".notes", a.writeRecord()
 }
 
 // leaveConversation is for when the user turns to another. That one will hear of changes which this one has not, so this one's reads
 // are shelved as they are now. Work that has not landed goes on with the other, and this one is then left with no record.
-func (a *attempt) leaveConversation() (err error) {
+func (a *attempt) leaveConversation() error {
 	if a.record.File == nil {
 		return nil
 	} else if a.mount.Flush() == nil && len(a.mount.Txn().Changes()) == 0 {
-		err = a.shelveReads()
-	} else {
-		a.leftIn[a.record.Name()], err = a.mount.Txn().ID(), cmp.Or(a.record.Truncate(0), a.record.Sync())
+		return a.shelveReads()
 	}
-	if err == nil {
-		err, a.record = a.record.Close(), record{}
-	}
-	return err
+	a.leftIn[a.record.Name()] = a.mount.Txn().ID()
+	return cmp.Or(a.record.Truncate(0), a.record.Sync())
 }
 
 func (a *attempt) takeOver(ctx context.Context, task *repair.Task, r record, resumed bool) error {
@@ -160,7 +159,7 @@ func (a *attempt) shelve() {
 	case len(tx.Changes()) == 0:
 		err = a.shelveReads()
 	default:
-		err = a.writeRecord()
+		err = cmp.Or(os.RemoveAll(a.record.shelf()), a.writeRecord())
 	}
 	if err != nil {
 		a.notef("mews: this conversation cannot be resumed: %v", err)

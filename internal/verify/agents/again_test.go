@@ -192,19 +192,35 @@ func TestOpencodeTurnsToAnEarlierConversation(t *testing.T) {
 		check(t, err)
 		request.Header.Set("Content-Type", "application/json")
 		response, err := http.DefaultClient.Do(request)
-		check(t, err)
+		if err != nil { // as when opencode is stopped at a prompt
+			return nil
+		}
 		defer response.Body.Close()
 		_ = json.NewDecoder(response.Body).Decode(&reply) // a prompt has none
 		return reply
 	}
 	const prompt = `{"model": {"providerID": "anthropic", "modelID": "scripted"}, "parts": [{"type": "text", "text": "Go on."}]}`
-	ask("POST", fmt.Sprint("/session/", ask("POST", "/session", "{}")["id"], "/prompt_async"), prompt)
-	s.Next().Answer()
-	w.waitFor("the first to be idle", func() bool { return len(ask("GET", "/session/status", "")) == 0 })
-	ask("POST", "/session/"+earlier+"/prompt_async", prompt)
-	if turn := s.Next(); turn == nil || !strings.Contains(turn.Context, "+"+word) {
-		t.Errorf("the model was not told of a change to what it had read; the run printed:\n%s", s.Output())
+	turnTo := func(id string) *agents.Turn {
+		w.waitFor("opencode to be idle", func() bool { return len(ask("GET", "/session/status", "")) == 0 })
+		ask("POST", "/session/"+id+"/prompt_async", prompt)
+		return s.Next()
 	}
+	newer := fmt.Sprint(ask("POST", "/session", "{}")["id"])
+	for _, id := range []string{newer, earlier, newer} {
+		turn := turnTo(id)
+		if turn == nil || id == earlier && !strings.Contains(turn.Context, "+"+word) {
+			t.Fatalf("the model was not told of a change to what it had read; the run printed:\n%s", s.Output())
+		}
+		turn.Answer()
+	}
+
+	// The earlier one was left with work staged, and the tree has moved since. That work must still be found through the newer.
+	if turnTo(earlier) != nil {
+		t.Fatal("a conversation has gone on with no record")
+	}
+	w.awaitEnd(&session{s, t})
+	w.runWith(agents.Options{Home: opts.Home, Args: []string{"--session", newer}}).finish()
+	w.holds("a.txt", "pass\n")
 }
 
 func TestAResumedModelIsToldWhereItsStashIs(t *testing.T) {
