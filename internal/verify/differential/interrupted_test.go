@@ -117,7 +117,9 @@ func (p *program) with(steps ...string) *program {
 }
 
 func (r *round) commitAtAnyMoment(ctx context.Context, d *dice) (*run, []*program, error) {
-	return r.interrupt(ctx, d, d.programOf(10, append(slices.Repeat([]string{rewriting}, len(wholeSteps)), wholeSteps...)...), func(*exec.Cmd) {})
+	p := d.programOf(10, append(slices.Repeat([]string{rewriting}, len(wholeSteps)), wholeSteps...)...)
+	p.inOneShell = true
+	return r.interrupt(ctx, d, p, func(*exec.Cmd) {})
 }
 
 func (r *round) killAtAnyMoment(ctx context.Context, d *dice) (*run, []*program, error) {
@@ -164,6 +166,21 @@ func (r *round) inMount(ctx context.Context, u *run, meanwhile func(mews *exec.C
 		return err
 	}
 	point := filepath.Join(scratch, "mount")
+	// The shell is older than the mount, or a commit would wait for it to end.
+	program := r.command(ctx, "sh", "-c", fmt.Sprintf("read -r _ && cd %s || exit; %s", filepath.Join(point, r.dir, workDir), u.script()))
+	program.Env = append(program.Env, "MEWS_TXN="+txn, "T="+scratch)
+	gate, err := program.StdinPipe()
+	if err != nil {
+		return err
+	}
+	printed, err := start(program)
+	if err != nil {
+		return err
+	}
+	defer func() { _, _ = gate.Close(), program.Wait() }()
+	for started := mount.Now(); mount.Now() == started; {
+		time.Sleep(time.Millisecond)
+	}
 	mews := r.command(ctx, binary, "--txn", txn, "--timeout", u.timeout, "mount", "--layer", "none", point)
 	announcement, err := start(mews)
 	if err != nil {
@@ -175,12 +192,8 @@ func (r *round) inMount(ctx context.Context, u *run, meanwhile func(mews *exec.C
 		u.exit = 1
 		return nil
 	}
-	program := r.command(ctx, "sh", "-c", fmt.Sprintf("cd %s || exit; %s", filepath.Join(point, r.dir, workDir), u.script()))
-	program.Env = append(program.Env, "MEWS_TXN="+txn, "T="+scratch)
-	printed, err := start(program)
-	if err != nil {
-		return err
-	}
+	_, _ = fmt.Fprintln(gate) // if it has died, it prints nothing
+	_ = gate.Close()
 	defer program.Wait() //nolint:errcheck // it may have lost its tree
 	meanwhile(mews, txn, printed)
 	out := r.mews(ctx, u, "--txn", txn, "commit", "--json", "-m", u.name)

@@ -36,6 +36,9 @@ type program struct {
 	timeout     string // for each request
 	chdir       bool   // with -C
 	stdinIsFile bool   // and not a pipe
+
+	// inOneShell gives its steps no subshell, for which a commit would wait. They must print nothing.
+	inOneShell bool
 }
 
 const ownFailure = 3
@@ -191,7 +194,11 @@ func (p *program) script() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "export PROGRAM=$$; umask 022; exec 2>/dev/null; rm -f $T/copy $T/new $T/tar; printf %q\n", startMark)
 	for _, step := range p.steps {
-		fmt.Fprintf(&b, "v=$(%s); printf '%%s: %%s\\n' $? \"$v\"\n", step)
+		if p.inOneShell && !strings.HasPrefix(step, "exec ") { // whose failure would end the shell
+			fmt.Fprintf(&b, "%s; echo $?\n", step)
+		} else {
+			fmt.Fprintf(&b, "v=$(%s); printf '%%s: %%s\\n' $? \"$v\"\n", step)
+		}
 	}
 	fmt.Fprintf(&b, "read -r now < $NOW; echo \"%s$now\"\n", endMark)
 	if p.fails {
