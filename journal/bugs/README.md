@@ -7,18 +7,18 @@ those found while fixing them. Those that remain are also in the [README](../../
 
 Each bug's file says which format or protocol its fix changed. Together they come to this:
 
-1. **End every mount and `mews run` first.** The mount's socket has moved into `$MEWS_HOME`, so a new command does not see an old mount.
-   If a mount was killed, commit or abort its transaction with the old version, whose record of half-written files the new one does not read.
-   Other open transactions need nothing.
+1. **End every mount and `mews run` first.** The mount's socket has moved into `$MEWS_HOME`, and a new `mews commit` refuses beside an old mount.
+   Open transactions need nothing.
 2. **Stop every node, and then start the new version on all.** The peer protocol is now 6, and there is no rolling upgrade from 5. Stores, tokens,
    backups and layers are read as they are. Install the new `deploy/mews.service`.
-3. **Upgrade clients after nodes.** A node now refuses a gRPC request with a field that it does not know.
+3. **Upgrade clients after nodes.** A node now refuses a gRPC request with a field that it does not know, and an old node
+   may keep a new client's stuck commit waiting for 15 minutes.
 
 Some things that used to pass in silence now need a word from you:
 
 | If | Then |
 |---|---|
-| a command in `mews run` leaves a server running, as with `server &` | name it with `--server` |
+| a command in `mews run` leaves a server running, as with `server &`, or a daemon that changes files which are not ignored | name it with `--server` |
 | you resume an agent's conversation that began under the old version | give `--resume-anyway` |
 | an agent's hooks are turned off | give `--harness none`, or it lands nothing |
 | an MCP client replaces a file | it must have read that file through this server |
@@ -38,7 +38,7 @@ Some things that used to pass in silence now need a word from you:
 
 ## Every bug
 
-144 are fixed, 14 partly, and 4 not at all. Each file has the cause, the fix and what that cost.
+144 are fixed, 15 partly, and 5 not at all. Each file has the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -46,10 +46,11 @@ Some things that used to pass in silence now need a word from you:
 |---|---|---|
 | [`mews commit` falls between the files of a job, and lands half of it](a-commit-falls-between-the-files-of-a-job.md) | **partly fixed** | `TestACommitBesideAJobLandsAllOfItOrNothing` |
 | [A job that has left its session is taken for a daemon, and cut off with exit 0](a-detached-job-is-taken-for-a-daemon.md) | **partly fixed** | `TestAJobThatIsCutOffRefusesTheCommit` |
-| [A machine that is put back with its memory vouches for itself](a-machine-put-back-with-its-memory-vouches-for-itself.md) | **partly fixed** | `TestAPeerCatchesAMachineThatWasPutBackWithItsMemory` |
+| [A machine that is put back with its memory vouches for itself](a-machine-put-back-with-its-memory-vouches-for-itself.md) | **partly fixed** | `TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory` |
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestTwoStoresThatCannotBeOpenedStopTheirShards` |
 | [After mews is killed, a file that a child still had open commits with no refusal](a-truncated-file-commits-after-a-kill.md) | **partly fixed** | `TestAFileThatAChildStillHasOpenIsHalfWritten` |
+| [An export replaces what the import left out](an-export-replaces-what-the-import-left-out.md) | **open** | `TestAnExportDoesNotReplaceWhatTheImportLeftOut` |
 | [One old disk loses a commit after a former voter is erased](one-old-disk-loses-a-commit-after-a-former-voter-is-erased.md) | **partly fixed** | `TestNoVoterIsAddedBehindTheBackOfOneThatStays` |
 | [A background job is cut off, and part of its work lands with exit 0](a-background-job-is-cut-off-and-half-lands.md) | fixed | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A burst of large appends leaves a file that nobody can read](a-burst-of-appends-leaves-an-unreadable-file.md) | fixed | `TestABurstOfLargeAppendsIsFoldedAsItComes` |
@@ -76,6 +77,7 @@ Some things that used to pass in silence now need a word from you:
 | [After an upgrade, a half-written file commits with no refusal](after-an-upgrade-a-half-written-file-commits.md) | fixed | `TestAMountOfAnOlderVersionIsHeeded` |
 | [An import and an export delete what the import left out](an-export-deletes-what-the-import-left-out.md) | fixed | `TestAnExportKeepsWhatTheImportLeftOut` |
 | [An interrupted agent's work is discarded](an-interrupted-agents-work-is-discarded.md) | fixed | `TestWorkIsKept` |
+| [Dropping one path throws away an edit to another](dropping-one-path-throws-away-an-edit-to-another.md) | fixed | `TestScripts/drop` |
 | [Files that are no longer ignored vanish, and the rest lands](files-that-are-no-longer-ignored-vanish.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
 | [`git checkout REV -- path` undoes another's revert](git-checkout-undoes-anothers-revert.md) | fixed | `TestGitDoesNotUndoAnothersRevert` |
 | [git in an inherited clone acts on the task's own tree](git-in-an-inherited-clone-acts-on-the-tasks-tree.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
@@ -102,6 +104,7 @@ Some things that used to pass in silence now need a word from you:
 | [A shard with two of three replicas lost serves the past](a-shard-with-two-replicas-lost-serves-the-past.md) | **partly fixed** | `TestTwoLostReplicasOfThreeStopTheShard` |
 | [A stamp outlives the work that it stands for, so the next attempt lands without that work](a-stamp-outlives-work-that-did-not-land.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
 | [A stop commits in the middle of a job](a-stop-commits-in-the-middle-of-a-job.md) | **partly fixed** | `TestProgramsLeftRunning` |
+| [`git checkout` keeps an edit to a file that only resembles another](git-checkout-keeps-an-edit-to-a-file-that-resembles-another.md) | **partly fixed** | `TestARetryLeavesOtherFilesInTheTasksCommits` |
 | [`--verify` passes on stale products, and a broken tree lands](verify-passes-on-stale-products.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
 | [Work lands that the user's stop hook refuses](work-lands-that-a-stop-hook-refuses.md) | **partly fixed** | `TestClaudeLandsOnlyWholeWork` |
 | [A `mews` or git command that gets no answer does not stop a run from landing](a-command-that-gets-no-answer-lets-half-land.md) | fixed | `TestACommandThatGetsNoAnswerRefusesTheCommit` |
@@ -115,7 +118,6 @@ Some things that used to pass in silence now need a word from you:
 | ["Denied" is taken for "absent"](denied-is-taken-for-absent.md) | fixed | `TestDeniedIsNotTakenForAbsent` |
 | [`drop` leaves a swap staged, and it lands](drop-leaves-a-swap-staged.md) | fixed | `TestScripts/drop` |
 | [`fallocate` or a mapping changes a file while `--verify` runs](fallocate-passes-the-fence.md) | fixed | `TestNoWayOfWritingPassesAVerification` |
-| [`git checkout` keeps an edit to a file that only resembles another](git-checkout-keeps-an-edit-to-a-file-that-resembles-another.md) | fixed | `TestARetryLeavesOtherFilesInTheTasksCommits` |
 | [`git grep` and `git ls-files` miss files under a directory with `[` in its path](git-grep-misses-files-under-a-directory-with-brackets.md) | fixed | `TestGitTakesADirectoryWithBracketsAsItIsSpelled` |
 | [Git prints the stand-in for a file of over 16 MiB as its content](git-prints-the-stand-in-for-a-large-file.md) | fixed | `TestGitNeverPrintsAStandIn` |
 | [Some operands make git answer from a miniature that lacks the files](git-runs-on-a-miniature-that-lacks-the-files.md) | fixed | `TestGitRefusesWhatAMiniatureWouldGetWrong` |
