@@ -37,6 +37,8 @@ func TestARepeatOfACommitThatLandedIsNeverRefused(t *testing.T) {
 	check(t, err)
 	appended := requestOf(t, c, patchOf("a/x", "", "1"))
 	wantCommitted("an append", appended)
+	_, err = holder.Advance() // a replica that lags would give it no hint to follow
+	check(t, err)
 	holder.Doomed()
 	wantFile(t, holder, "a/x", "01")
 	for !reserved(t, cluster, c) {
