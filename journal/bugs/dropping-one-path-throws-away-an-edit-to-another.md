@@ -12,5 +12,6 @@ their oracle was at first loosened to allow it.
 **Cause.** All that was set aside with a rename was filed under the rename's first conflict. So what a drop threw away depended on the order of the names.
 
 **Fix.** An edit that cannot return to the old name is filed under the conflict that keeps it from returning. The oracle has its rule back.
+At first that held only for a single rename, and the edit was still lost if the task had also renamed something inside the directory.
 
 **Cost.** None.

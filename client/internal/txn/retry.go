@@ -73,15 +73,21 @@ func (r *retry) takeOut(conflict workspace.Conflict) {
 		} else if _, older := r.setAside[p]; !r.isImplied(c) && !older {
 			aside := *c
 			aside.SetAside, aside.Since, aside.Base = true, r.from.Snapshot, r.from.baseOf(c)
-			r.setAside[p] = SetAside{&aside, r.ownConflict(c, move, conflict)}
+			r.setAside[p] = SetAside{&aside, r.ownConflict(c, group, conflict)}
 		}
 	}
 }
 
 // ownConflict is the one for which c is set aside. For an edit under a renamed directory that is the one which kept it from
 // returning to the old name, so that it is not thrown away when some other path of that directory is dropped.
-func (r *retry) ownConflict(c, move *Change, otherwise workspace.Conflict) workspace.Conflict {
-	if move == nil || c == move || !move.Path.Contains(c.Path) {
+func (r *retry) ownConflict(c *Change, group map[workspace.Path]*Change, otherwise workspace.Conflict) workspace.Conflict {
+	var move *Change // the nearest above c
+	for dir := c.Path.Parent(); dir != workspace.Root && move == nil; dir = dir.Parent() {
+		if above := group[dir]; above != nil && above.isRenamed() {
+			move = above
+		}
+	}
+	if move == nil || c.isRenamed() {
 		return otherwise
 	}
 	for p := c.Path.Rebase(move.Path, move.From); p != workspace.Root; p = p.Parent() {
