@@ -38,7 +38,7 @@ Some things that used to pass in silence now need a word from you:
 
 ## Every bug
 
-144 are fixed, 15 partly, and 5 not at all. Each file has the cause, the fix and what that cost.
+144 are fixed, 15 partly, and 6 not at all. Each file has the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -46,6 +46,7 @@ Some things that used to pass in silence now need a word from you:
 |---|---|---|
 | [`mews commit` falls between the files of a job, and lands half of it](a-commit-falls-between-the-files-of-a-job.md) | **partly fixed** | `TestACommitBesideAJobLandsAllOfItOrNothing` |
 | [A job that has left its session is taken for a daemon, and cut off with exit 0](a-detached-job-is-taken-for-a-daemon.md) | **partly fixed** | `TestAJobThatIsCutOffRefusesTheCommit` |
+| [Beside two renames, to drop one path throws away an edit of another](a-drop-beside-two-renames-takes-another-edit-along.md) | **open** | `TestADropKeepsAnEditThatIsInNoConflictBesideTwoRenames` |
 | [A machine that is put back with its memory vouches for itself](a-machine-put-back-with-its-memory-vouches-for-itself.md) | **partly fixed** | `TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory` |
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestTwoStoresThatCannotBeOpenedStopTheirShards` |
