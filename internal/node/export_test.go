@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kestrel-works/mews/internal/replication"
 	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/oracle"
@@ -37,3 +38,6 @@ func (n *Node) TakeAllTurns(ctx context.Context) (release func()) {
 		}
 	}
 }
+
+// Host has the node's replicas.
+func (n *Node) Host() *replication.Host { return n.host }

@@ -1,9 +1,10 @@
 # A directory that has run on another machine, or still does, is trusted at home
 
 - **Class:** lost data
-- **Status:** fixed
-- **Test:** `TestADirectoryThatHasRunElsewhereIsNotVouchedForAtHome`, `TestAVoterThatNeverMetTheCopyKnowsOfIt` and `TestALeaderThatCountsOnForgottenEntriesDoesNotCrashTheNode` in `internal/replication`; `TestOfTwoRunningCopiesOfANodeOneStops` in `internal/node`
+- **Status:** partly fixed
+- **Test:** `TestADirectoryThatHasRunElsewhereIsNotVouchedForAtHome`, `TestAVoterThatNeverMetTheCopyKnowsOfIt` and `TestALeaderThatCountsOnForgottenEntriesDoesNotCrashTheNode` in `internal/replication`; `TestOfTwoRunningCopiesOfANodeOneStops` in `internal/node`, where `TestALoneFounderStartedAtHomeAfterItsCopyGrewElsewhere` is expected to fail
 - **Format or protocol:** hellos and frames name incarnations, in peer protocol 6, so stop every node before starting the new version; a store gains one key for each member
+- **Known issue:** If a cluster's only node is moved to another machine and the cluster grows there, the directory left on the first machine serves the old tree when it is started without a reboot, until it meets the others. Erase a node's old directory once you have moved it.
 
 **How it showed.** A copy of B ran on another machine and acknowledged commits with A. Back on the first machine, B and a lagging C served the old tree. With both copies running, the two sides
 of a partition both took commits. After a copy had run beside it for some seconds, the node itself died in Raft at every start.
@@ -14,6 +15,7 @@ of a partition both took commits. After a copy had run beside it for some second
 so even a voter that is added later knows. A node listens only to the latest. One that hears of a later incarnation of itself doubts every replica and takes a higher epoch; if the later one has named
 this very process as the one that it replaces, it stops instead. To stop in every case would not do, since an emptied or restored disk must get past its own earlier runs.
 A heartbeat that commits past the end of the log now also makes the node doubt itself.
+A lone founder is still trusted at home: its directory names no peer, and it and its machine are just as they would be had no copy been made.
 
 **Cost.** A restart costs each other node one small write. Two copies that are both restarted automatically displace each other over and over, and their shards run on the other replicas meanwhile.
 Not measured.
