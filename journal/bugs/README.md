@@ -38,7 +38,7 @@ Some things that used to pass in silence now need a word from you:
 
 ## Every bug
 
-144 are fixed, 15 partly, and 6 not at all. Each file has the cause, the fix and what that cost.
+142 are fixed, 17 partly, and 6 not at all. Each file has the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -46,8 +46,10 @@ Some things that used to pass in silence now need a word from you:
 |---|---|---|
 | [`mews commit` falls between the files of a job, and lands half of it](a-commit-falls-between-the-files-of-a-job.md) | **partly fixed** | `TestACommitBesideAJobLandsAllOfItOrNothing` |
 | [A job that has left its session is taken for a daemon, and cut off with exit 0](a-detached-job-is-taken-for-a-daemon.md) | **partly fixed** | `TestAJobThatIsCutOffRefusesTheCommit` |
+| [A directory that has run on another machine, or still does, is trusted at home](a-directory-that-ran-elsewhere-is-trusted-at-home.md) | **partly fixed** | `TestADirectoryThatHasRunElsewhereIsNotVouchedForAtHome` |
 | [Beside two renames, to drop one path throws away an edit of another](a-drop-beside-two-renames-takes-another-edit-along.md) | **open** | `TestADropKeepsAnEditThatIsInNoConflictBesideTwoRenames` |
 | [A machine that is put back with its memory vouches for itself](a-machine-put-back-with-its-memory-vouches-for-itself.md) | **partly fixed** | `TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory` |
+| [A mistaken `mews node confirm` is believed, and never noticed](a-mistaken-confirmation-is-believed-and-never-noticed.md) | **partly fixed** | `TestADiskIsNotConfirmedWhileItsSeedsAreSilent` |
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestTwoStoresThatCannotBeOpenedStopTheirShards` |
 | [After mews is killed, a file that a child still had open commits with no refusal](a-truncated-file-commits-after-a-kill.md) | **partly fixed** | `TestAFileThatAChildStillHasOpenIsHalfWritten` |
@@ -57,7 +59,6 @@ Some things that used to pass in silence now need a word from you:
 | [A burst of large appends leaves a file that nobody can read](a-burst-of-appends-leaves-an-unreadable-file.md) | fixed | `TestABurstOfLargeAppendsIsFoldedAsItComes` |
 | [`mews commit` lands a file that is being written, as an empty one](a-commit-from-outside-lands-an-empty-file.md) | fixed | `TestACommitFromOutsideLandsOnlyWholeFiles` |
 | [A container's own uptime turns the fence off](a-containers-uptime-turns-the-fence-off.md) | fixed | `TestTicksDoNotGoByAContainersUptime` |
-| [A directory that has run on another machine, or still does, is trusted at home](a-directory-that-ran-elsewhere-is-trusted-at-home.md) | fixed | `TestADirectoryThatHasRunElsewhereIsNotVouchedForAtHome` |
 | [A fenced program lands old bytes through `mews put`](a-fenced-program-lands-old-bytes-through-put.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
 | [A finished export does not survive a power cut](a-finished-export-does-not-survive-a-power-cut.md) | fixed | `TestAnExportEndsOnlyOnceItIsOnDisk` |
 | [After a power cut, a half-written file commits with no refusal](a-half-written-file-commits-after-a-power-cut.md) | fixed | `TestTheJournalAloneTellsOfAHalfWrittenFile` |
@@ -65,7 +66,6 @@ Some things that used to pass in silence now need a word from you:
 | [A job that `--verify` leaves running lands in part](a-job-that-a-verification-leaves-lands-in-part.md) | fixed | `TestAJobThatAVerificationLeavesLandsWholeOrNotAtAll` |
 | [A transaction's journal takes damage for a torn write, and the other way round](a-journal-takes-damage-for-a-torn-write.md) | fixed | `TestDamageToTheLastChangeIsNotTakenForATornWrite` |
 | [One missing empty file on one node deletes large files from every replica](a-missing-empty-file-deletes-large-files-everywhere.md) | fixed | `TestAStoreThatHasLostAFileIsNeverTakenForAWholeOne` |
-| [A mistaken `mews node confirm` is believed, and never noticed](a-mistaken-confirmation-is-believed-and-never-noticed.md) | fixed | `TestADiskIsNotConfirmedWhileItsSeedsAreSilent` |
 | [A mistyped flag leaves the shell outside any transaction](a-mistyped-flag-leaves-the-shell-outside-any-transaction.md) | fixed | `TestCommands/failed_begin` |
 | [A rename throws away an edit that was set aside](a-rename-throws-away-an-edit-that-was-set-aside.md) | fixed | `TestScripts/set-aside` |
 | [A resumed agent works in another task's mount](a-resumed-agent-works-in-another-tasks-mount.md) | fixed | `TestResumingAmongOtherTasks` |
