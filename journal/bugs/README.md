@@ -23,16 +23,23 @@ Some things that used to pass in silence now need a word from you:
 | an agent's hooks are turned off | give `--harness none`, or it lands nothing |
 | an MCP client replaces a file | it must have read that file through this server |
 | the first `export --git` goes to a branch that has moved since the import | it stops, unless given `--overwrite` |
+| two of a shard's three nodes are put back from copies | it stops; if the third was up all along, run `mews node confirm` for one of the two |
 | a node is drained or removed while another is down | it waits until that one is back, or declared lost |
 
 ## What the fixes cost
 
-`bench/run 3 --workload fleet --duration 60s` on 32 cores, in three alternating runs of 6c829ff and of 0380a39, which has most of the fixes:
+`bench/run 3 --workload fleet --duration 60s` and `--workload peer --duration 20s` on 32 cores, in three alternating runs of each commit:
 
-| | Before | After |
+| | 6c829ff | 9d888ea |
 |---|---|---|
-| Agents' lost time | 6.7, 7.1, 6.2% | 7.4, 7.1, 6.5% |
-| CPU of the whole run, clients and loading included | 557, 582, 523 s | 588, 587, 535 s |
+| `fleet`: agents' lost time | 7.2, 6.7, 6.6% | 7.0, 6.8, 6.7% |
+| `fleet`: commit p99 | 21.4, 19.5, 18.7 ms | 22.0, 20.8, 19.8 ms |
+| `peer`: server CPU a task | 15.5, 15.0, 15.4 ms | 16.1, 16.5, 15.6 ms |
+| `peer`: commit p99 | 20.3, 22.3, 20.8 ms | 19.4, 20.4, 34.6 ms |
+
+An earlier set, with 0380a39, was worse: `fleet` lost 7.4, 7.1 and 6.5%, against 6.7, 7.1 and 6.2%. Neither workload has tasks that search, or a mount.
+
+Two of three nodes that are both put back from copies now [stop their shards](a-shard-with-two-replicas-lost-serves-the-past.md), even if the third has every commit. It cannot know that it has.
 
 `--verify` now rebuilds in full with tools that go by times, such as make: see [what that costs](verify-passes-on-stale-products.md).
 
