@@ -45,7 +45,7 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 
 ## Every bug
 
-142 are fixed, 17 partly, and 6 not at all. Each file has the cause, the fix and what that cost.
+142 are fixed, 17 partly, and 7 not at all. Each file has the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -164,6 +164,7 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 
 | Bug | Status | Test |
 |---|---|---|
+| [Two old disks stop a shard, though the third has every commit](two-old-disks-stop-a-shard-beside-a-sound-third.md) | **open** | `TestTwoOldDisksCatchUpWithTheThird` |
 | [On a busy machine a command misses its turn in a mount, and the commit is refused](a-busy-machine-loses-a-commands-turn.md) | fixed | `TestATurnIsGivenWhileASignOfLifeIsHeldUp` |
 | [Every command in a transaction waits for ever for a mount that is stopped](a-command-waits-for-ever-for-a-stopped-mount.md) | fixed | `TestACommandGivesUpOnAProcessThatIsStopped` |
 | [A compaction that fails is repeated without pause](a-failed-compaction-is-repeated-without-pause.md) | fixed | `TestACompactionThatMeetsAKnownBadBlockPauses` |
