@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-works/mews/internal/verify/knownbug"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
 // inMount runs a script in a mount, and wants it to succeed.
@@ -130,9 +131,7 @@ func TestKeptWorkIsOnDisk(t *testing.T) {
 		check(t, err)
 		defer file.Close()
 		var pages unix.Cachestat_t
-		if err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &pages, 0); err != nil {
-			t.Skipf("this kernel does not tell which pages are on disk: %v", err)
-		}
+		nodetest.Need(t, "a kernel that tells which pages are on disk", unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &pages, 0))
 		return pages.Dirty
 	}
 	// What follows a sync in the journal may take up two pages, and the work takes many.
@@ -174,9 +173,7 @@ func TestAMountIsReachedThroughTheHomeAlone(t *testing.T) {
 			socket=$(find $MEWS_HOME -xdev -type s); test $(stat -c %a $(dirname $socket)) = 700`)
 	})
 	t.Run("from any network namespace", func(t *testing.T) {
-		if out, err := exec.Command("unshare", "-rn", "true").CombinedOutput(); err != nil {
-			t.Skipf("this needs a namespace: %v %s", err, out)
-		}
+		nodetest.Need(t, "a network namespace", exec.Command("unshare", "-rn", "true").Run())
 		s := cluster.newShell(t)
 		got := s.inMount(t, `exec 3> f; echo half >&3; cd /; refused unshare -rn mews --timeout 10s commit 3>&-`)
 		if !strings.Contains(got.stderr, "in the mount: "+s.dir+"/f may be half written") {

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
 // Root may do what others may not, and mounts without fusermount. So as root, the tests of a mount prove too little.
@@ -24,11 +26,7 @@ func (s *shell) startAsUser(t *testing.T, command ...string) ran {
 	if os.Geteuid() != 0 {
 		return s.start(t, command[0], command[1:]...)
 	}
-	for _, tool := range []string{"setpriv", "fusermount3"} {
-		if _, err := exec.LookPath(tool); err != nil {
-			t.Skip(err)
-		}
-	}
+	nodetest.NeedTools(t, "setpriv", "fusermount3")
 	check(t, os.Chmod(filepath.Dir(s.temp), 0o755))
 	check(t, os.Chown(s.temp, 65534, 65534))
 	start := []string{"sh", "-ec", `[ -e bin ] || { mkdir bin; ln $(command -v mews) bin || cp $(command -v mews) bin; }
@@ -105,7 +103,7 @@ func TestTasksThatInstallOrLeaveADaemonLand(t *testing.T) {
 				t.Parallel()
 				s := cluster.newShell(t)
 				if got := run(s, t, "command -v "+c.tool+" || exit 77; cat d/a d/b; "+c.install+"; rm d/a; echo 2 > f", "--verify", c.use); got.code == 77 {
-					t.Skip("it needs", c.tool)
+					nodetest.Need(t, c.tool, exec.ErrNotFound)
 				} else if got.code != exitDone {
 					t.Fatal(got)
 				}

@@ -4,9 +4,10 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os/exec"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
 var (
@@ -75,9 +76,7 @@ func TestWhatPassedVerifyPassesOnACleanExport(t *testing.T) {
 	for name, l := range languages {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if _, err := exec.LookPath(l.tool); err != nil {
-				t.Skip(err)
-			}
+			nodetest.NeedTools(t, l.tool)
 			s, dice := cluster.newShell(t), rand.New(rand.NewPCG(*verifiedSeed, uint64(len(name))))
 			layerCase{{script: l.setup + "; mkdir v; for u in a b; do for n in 0 1; do printf '" + l.unit + "\\n' $u $n > v/$u$n; done; done"}}.check(t, s)
 			var story strings.Builder

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
 // The test starts itself again where /proc/uptime says that the machine has only just started.
@@ -25,9 +26,7 @@ func TestTicksDoNotGoByAContainersUptime(t *testing.T) {
 	container := func(args ...string) *exec.Cmd {
 		return exec.Command("unshare", append([]string{"-rm", "sh", "-c", `mount --bind "$0" /proc/uptime && exec "$@"`, uptime}, args...)...)
 	}
-	if out, err := container("true").CombinedOutput(); err != nil {
-		t.Skipf("this needs a mount namespace: %v: %s", err, out)
-	}
+	nodetest.Need(t, "a mount namespace", container("true").Run())
 	if out, err := container("env", inside+"=1", os.Args[0], "-test.run=^"+t.Name()+"$").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}

@@ -129,9 +129,8 @@ func TestWhatACallHasStagedIsOnDiskWhenItEnds(t *testing.T) {
 	s.must(err)
 	defer file.Close()
 	var pages unix.Cachestat_t
-	if err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &pages, 0); err != nil {
-		t.Skipf("this kernel does not tell which pages are on disk: %v", err)
-	} else if pages.Dirty > 2 { // which what follows a sync may take up
+	nodetest.Need(t, "a kernel that tells which pages are on disk", unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &pages, 0))
+	if pages.Dirty > 2 { // which what follows a sync may take up
 		t.Errorf("%d pages of the journal are not on disk", pages.Dirty)
 	}
 }
