@@ -110,7 +110,8 @@ becomes a git commit. The first export, or one after the cluster has dropped tho
 makes one commit of a snapshot, unless the branch has that tree already. A checked-out branch
 takes its work tree along. It refuses to overwrite uncommitted work, to add to a branch
 that someone else has moved, or to undo what was committed there after the import. The
-branch's submodules, and what the import left out, stay. After a crash, run it again.
+branch's submodules, and what the import left out, stay: without --overwrite, a file that
+would replace them is named and left out. After a crash, run it again.
 Unless the repository is bare, the same things are left out of its commits, and .git always is.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -139,7 +140,7 @@ Unless the repository is bare, the same things are left out of its commits, and 
 	cmd.Flags().BoolVar(&git, "git", false, "add new commits to the git repository in DIR")
 	cmd.Flags().StringVar(&branch, "branch", "", "the `branch` to add to (default: that of HEAD)")
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep exporting commits as they land, until interrupted")
-	cmd.Flags().BoolVar(&overwrite, "overwrite", false, "put a snapshot on the branch even if that undoes what others have committed there")
+	cmd.Flags().BoolVar(&overwrite, "overwrite", false, "put a snapshot on the branch even if that undoes what others have committed there, or replaces what was never imported")
 	cmd.Flags().BoolVar(&unsafeLinks, "unsafe-links", false, "also write links that lead out of DIR, and git repositories; only for a tree that you trust")
 	return inThePast(a, cmd)
 }

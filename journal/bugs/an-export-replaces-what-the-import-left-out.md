@@ -1,18 +1,19 @@
 # An export replaces what the import left out
 
 - **Class:** lost data
-- **Status:** open
-- **Test:** `TestAnExportDoesNotReplaceWhatTheImportLeftOut` in `internal/access/transfer`, which is expected to fail
-- **Format or protocol:** unchanged
-- **Known issue:** If a task makes a file where the import left something out, as from a sparse checkout, or in the place of a directory that holds a submodule, `mews export --git` replaces what the branch has there without a word; git's history still has it. Import with `--rev` or from a full checkout, and read the exported commits before you merge them.
+- **Status:** fixed
+- **Test:** `TestAnExportDoesNotReplaceWhatTheImportLeftOut` in `internal/access/transfer`, and the three after it
+- **Format or protocol:** the export's note in the repository has three more fields, which older programs pass over; nothing need be done
 
 **How it showed.** A sparse checkout was imported without `out/b`. A commit in mews made that file anew, and the export put it over the branch's, which nobody in mews had seen.
-A file called `out` takes the whole directory with it. A file at or inside a submodule's own path is left out and named, as it should be.
+A file called `out` took the whole directory with it, and one called `vendor` a submodule under that. An old version that only an earlier import had brought in undid a person's fix in the same way.
+Once the imported history had been removed, the next snapshot deleted all that had been left out.
 
-**Cause.** The record of what was left out only keeps a snapshot from removing those files. Nothing looks at it when a file is set.
+**Cause.** The record of what was left out only kept a snapshot from removing those files. Nothing looked at the branch when a file was set.
 
-**Fix.** None yet. We tried to refuse a first export that changes such a path. That also refused an ordinary edit to a file which an earlier import had brought in
-(`TestAnExportTakesAnEditToAFileThatOnlyTheLastImportLeftOut`), and did nothing for later exports, which replay commits. Left to try: record only what no import has
-brought in, and check both snapshots and replayed commits against that.
+**Fix.** Whatever the branch has in the way of a file that is new in mews was never in mews. The file is then named and left out, and the note lists its path, so that its
+edits and its removal stay out too. That ends when mews has the branch's very file, as after an import, or with `--overwrite`. To stop the export instead would let any agent stop it for all.
+An earlier try refused every change to a path that the last import had left out, and so an ordinary edit to a file from an earlier one. An import now records only what the tree does not
+have from the one before in the same version. The note keeps that record for when the history has gone.
 
-**Cost.** None.
+**Cost.** A snapshot cannot tell who wrote what the branch has at a left-out path. So a file that was once put there with `--overwrite`, and that differs again at a later snapshot, needs the flag again. Time was not measured.

@@ -55,6 +55,32 @@ func (t *Tree) Submodule(path string) (string, error) {
 	return "", nil
 }
 
+// InTheWay returns what [Tree.Set] would replace, named by its path: what is at path, or a file above it. It is zero if there is nothing.
+func (t *Tree) InTheWay(path string) (object.TreeEntry, error) {
+	n, length := t.root, -1
+	for name := range strings.SplitSeq(path, "/") {
+		if err := t.load(n); err != nil {
+			return object.TreeEntry{}, err
+		}
+		if n, length = n.children[name], length+1+len(name); n == nil || n.mode != filemode.Dir {
+			break
+		}
+	}
+	if n == nil || n.isEmpty() {
+		return object.TreeEntry{}, nil
+	}
+	return object.TreeEntry{Name: path[:length], Mode: n.mode, Hash: n.hash}, nil
+}
+
+func (n *node) isEmpty() bool {
+	for _, child := range n.children {
+		if !child.isEmpty() {
+			return false
+		}
+	}
+	return n.hash.IsZero()
+}
+
 func (t *Tree) load(dir *node) error {
 	if dir.children != nil {
 		return nil

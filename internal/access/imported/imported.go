@@ -34,7 +34,7 @@ type Header struct {
 	Tags             map[string]gitrepo.Hash // of it and its ancestors
 	Shallow          []gitrepo.Hash          // commits whose parents the repository lacked
 	Commits, Objects int64
-	// LeftOut has the files and directories that did not come in with the rest, sorted. That the tree lacks them is nobody's change.
+	// LeftOut has the files and directories that no import has brought in as the commit has them, sorted. That the tree lacks them is nobody's change.
 	LeftOut Paths
 	// Removed has the files of earlier imports that the commit lacks, sorted. An import removes nothing, so the tree may have them still.
 	Removed Paths

@@ -71,6 +71,31 @@ func removedSince(repo *gitrepo.Repo, earlier imported.Header, tip gitrepo.Hash)
 	return slices.Compact(slices.Sorted(slices.Values(removed)))
 }
 
+// neverImported narrows what an import has left out to what the tree does not have from an earlier one, in the same version.
+func neverImported(repo *gitrepo.Repo, earlier imported.Header, tip gitrepo.Hash, leftOut []string, has func(string) bool) (never []string) {
+	before := origin{leftOut: earlier.LeftOut.List()}
+	was, _ := repo.TreeOf(earlier.Tip) // one that cannot be read has brought in nothing
+	now, _ := repo.TreeOf(tip)
+	var narrow func(p string)
+	narrow = func(p string) {
+		old, _ := repo.Find(was, p)
+		e, _ := repo.Find(now, p)
+		if e.Mode == filemode.Empty || e.Mode != old.Mode || e.Mode != filemode.Dir && e != old || before.hasLeftOut(p) || !has(p) {
+			never = append(never, p)
+		} else if i, _ := slices.BinarySearch(before.leftOut, p+"/"); e != old || i < len(before.leftOut) && strings.HasPrefix(before.leftOut[i], p+"/") {
+			entries, _ := repo.Entries(e.Hash) // writing the history reports a failure
+			for _, child := range entries {
+				narrow(p + "/" + child.Name)
+			}
+		}
+	}
+	for _, p := range leftOut {
+		narrow(p)
+	}
+	slices.Sort(never)
+	return never
+}
+
 // noting returns options that also add to a list, by its path under to, whatever is left out.
 func (o Options) noting(to workspace.Path, leftOut *[]string) Options {
 	if tell := o.LeftOut; tell != nil {
@@ -94,6 +119,7 @@ func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip 
 	shallow, _ := repo.Shallow() // Write reports a failure
 	var removed []string
 	if kept, err := imported.Open(tx, to); err == nil {
+		leftOut = neverImported(repo, kept.Header, tip, leftOut, func(p string) bool { _, err := tx.Lstat(string(to.Join(p))); return err == nil })
 		if kept.Tip == tip && imported.Lines(kept.Shallow) == imported.Lines(shallow) && kept.LeftOut == imported.JoinPaths(leftOut) {
 			return kept.Commits, nil
 		}

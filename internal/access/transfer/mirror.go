@@ -8,7 +8,10 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"slices"
 	"time"
+
+	"github.com/go-git/go-git/v5/plumbing"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
@@ -44,6 +47,11 @@ type note struct {
 	Places map[string]workspace.Timestamp `json:"places"`
 	// Withheld says that a hazard has been left out, which only a snapshot can bring in.
 	Withheld bool `json:"withheld,omitempty"`
+	// Clashes has the paths at which mews has had a file, and the branch has kept its own.
+	Clashes []string `json:"clashes,omitempty"`
+	// Imported and LeftOut are those of the last snapshot's origin, for when the imported history has gone.
+	Imported string   `json:"imported,omitempty"`
+	LeftOut  []string `json:"left_out,omitempty"`
 }
 
 // A GitSummary says what one [Mirror.Export] did.
@@ -80,7 +88,7 @@ func (m *Mirror) Export(ctx context.Context) (GitSummary, error) {
 	if err != nil {
 		return GitSummary{}, err
 	}
-	r := &replay{Mirror: m, cluster: cluster, objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}, submodules: map[string]bool{}}
+	r := &replay{Mirror: m, cluster: cluster, objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}, submodules: map[string]bool{}, clashes: map[string]bool{}}
 	defer r.objects.Flush() // only to wait for what a failure left under way
 	if err = r.resume(); err == nil {
 		err = r.run(ctx)
@@ -126,6 +134,9 @@ func (r *replay) resume() error {
 	if err := json.Unmarshal(text, &n); err != nil {
 		return r.unlessAsked(fmt.Errorf("the note of the last export is damaged: %w", err))
 	}
+	if n.Path == api.Escape(r.from) {
+		r.came = origin{commit: plumbing.NewHash(n.Imported), leftOut: mapped(n.LeftOut, api.Unescape)}
+	}
 	switch through, known := n.Places[tip.String()]; {
 	case !known && n.neverLanded():
 	case !known:
@@ -134,10 +145,14 @@ func (r *replay) resume() error {
 	case n.Path != api.Escape(r.from):
 		return r.unlessAsked(fmt.Errorf("it holds %q, and not %q", workspace.Path(api.Unescape(n.Path)), r.from))
 	case n.Cluster != r.cluster:
-		r.summary.Snapshot, r.first = "the last export was from another cluster", false
+		r.summary.Snapshot = "the last export was from another cluster"
 	default:
 		r.saved.through, r.head.through, r.summary.Snapshot = through, through, ""
 		r.withheld, r.first = n.Withheld, false
+		r.savedClashes = mapped(n.Clashes, api.Unescape)
+		for _, name := range r.savedClashes {
+			r.clashes[name] = true
+		}
 		r.noted = n.Places // a git that outlived the last export may yet move the branch to one of them
 	}
 	return nil
@@ -182,11 +197,17 @@ func (r *replay) save() error {
 	r.summary.Commits += r.unsaved
 	r.summary.Head, r.summary.Through = r.head.commit.String(), r.head.through
 	r.saved, r.unsaved, r.noted = r.head, 0, nil
+	r.savedClashes = slices.Collect(maps.Keys(r.clashes))
 	return r.writeNote(r.head)
 }
 
 func (r *replay) writeNote(places ...place) error {
-	n := note{r.cluster, api.Escape(r.from), map[string]workspace.Timestamp{}, r.withheld}
+	n := note{Cluster: r.cluster, Path: api.Escape(r.from), Places: map[string]workspace.Timestamp{}, Withheld: r.withheld}
+	clashes := slices.AppendSeq(slices.Clone(r.savedClashes), maps.Keys(r.clashes)) // of both places, since a crash may leave the branch at either
+	slices.Sort(clashes)
+	if n.Clashes = mapped(slices.Compact(clashes), api.Escape); len(r.came.leftOut) > 0 {
+		n.Imported, n.LeftOut = r.came.commit.String(), mapped(r.came.leftOut, api.Escape)
+	}
 	maps.Copy(n.Places, r.noted)
 	for _, p := range places {
 		n.Places[p.commit.String()] = p.through
@@ -196,4 +217,11 @@ func (r *replay) writeNote(places ...place) error {
 		return err
 	}
 	return r.branch.SetNote(text)
+}
+
+func mapped(names []string, fn func(string) string) (out []string) {
+	for _, name := range names {
+		out = append(out, fn(name))
+	}
+	return out
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/go-git/go-git/v5/plumbing/filemode"
+	"github.com/go-git/go-git/v5/plumbing/object"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-works/mews/api"
@@ -34,13 +35,17 @@ type replay struct {
 	noted       map[string]workspace.Timestamp // the places that the last export left
 
 	baseTree gitrepo.Hash // that of the branch before this export
-	first    bool         // no export has made what the branch holds
+	first    bool         // no export from this cluster has made what the branch holds
 	withheld bool         // the branch lacks something that was left out as a hazard
+	came     origin       // as of the last snapshot
+
+	savedClashes []string // the clashes where the branch is
 
 	mu sync.Mutex // for files that arrive together
 	// submodules are those in which something has been left out.
 	submodules map[string]bool
-	tree       *gitrepo.Tree // that of the head, on its way to the next commit's
+	clashes    map[string]bool // see [replay.spares]
+	tree       *gitrepo.Tree   // that of the head, on its way to the next commit's
 }
 
 func (r *replay) run(ctx context.Context) (err error) {
@@ -52,6 +57,8 @@ func (r *replay) run(ctx context.Context) (err error) {
 			r.summary.Snapshot = "the cluster no longer keeps the commits since the last export"
 		} else if err == nil && r.withheld && !r.guarded() {
 			r.summary.Snapshot = "an earlier export left out unsafe links"
+		} else if err == nil && len(r.clashes) > 0 && r.opts.Overwrite {
+			r.summary.Snapshot = "an earlier export left out files that would have replaced the branch's own"
 		}
 	}
 	if r.summary.Snapshot != "" {
@@ -85,11 +92,9 @@ func (r *replay) snapshot(ctx context.Context) error {
 	}
 	meter := startMeter(r.opts.Progress, "exporting", total.Files, total.Bytes)
 	defer meter.stop()
-	came, err := r.findImport(tx)
-	if err == nil {
-		err = r.startSnapshot(came)
-	}
-	if err != nil {
+	if err := r.findImport(tx); err != nil {
+		return err
+	} else if err := r.startSnapshot(); err != nil {
 		return err
 	}
 	group.Go(func() error {
@@ -100,7 +105,7 @@ func (r *replay) snapshot(ctx context.Context) error {
 			if name, ok := r.admit(workspace.Path(path), workspace.Kind(e.Kind)); ok {
 				group.Go(func() error {
 					defer meter.files.Add(1)
-					return r.put(ctx, name, e, content, meter)
+					return r.put(ctx, name, true, e, content, meter)
 				})
 			}
 			return ctx.Err()
@@ -108,7 +113,7 @@ func (r *replay) snapshot(ctx context.Context) error {
 	})
 	if err := group.Wait(); err != nil {
 		return err
-	} else if err := r.checkUndoes(came); err != nil {
+	} else if err := r.checkUndoes(); err != nil {
 		return err
 	}
 	return r.advance(tx.Snapshot(), gitrepo.Commit{
@@ -166,7 +171,7 @@ func (r *replay) commit(ctx context.Context, commit client.Commit) error {
 				if err != nil {
 					return err
 				}
-				return r.put(ctx, name, e, content, io.Discard)
+				return r.put(ctx, name, !isBlob(c.Was), e, content, io.Discard)
 			})
 		case isBlob(c.Was) && isBlob(c.Kind): // a file that git had has become a link that it will not take
 			group.Go(func() error { return r.edit(func() error { return r.remove(name) }) })
@@ -203,9 +208,9 @@ func (r *replay) admit(p workspace.Path, kind workspace.Kind) (string, bool) {
 	return name, err == nil
 }
 
-// remove spares a submodule, since what mews had at its path was never exported.
+// remove spares a submodule and a clash, since what mews had at its path was never exported.
 func (r *replay) remove(name string) error {
-	if sub, err := r.tree.Submodule(name); sub != "" || err != nil {
+	if sub, err := r.tree.Submodule(name); sub != "" || r.clashes[name] || err != nil {
 		return err
 	}
 	return r.tree.Remove(name)
@@ -217,8 +222,8 @@ func (r *replay) leaveOut(name string, why error) {
 	r.opts.leaveOut(workspace.Path(name).Rebase(workspace.Root, r.from), why)
 }
 
-// put sets a file or a link in the tree, and shows its bytes to progress.
-func (r *replay) put(ctx context.Context, name string, e *api.Entry, content *api.Content, progress io.Writer) (err error) {
+// put sets a file or a link in the tree, and shows its bytes to progress. If isNew, the tree has no earlier version of it from mews.
+func (r *replay) put(ctx context.Context, name string, isNew bool, e *api.Entry, content *api.Content, progress io.Writer) (err error) {
 	var blob gitrepo.Hash
 	if len(content.GetChunks()) == 0 {
 		blob = r.objects.Blob(content.GetData())
@@ -236,6 +241,9 @@ func (r *replay) put(ctx context.Context, name string, e *api.Entry, content *ap
 		mode = filemode.Symlink
 	} else if e.Executable {
 		mode = filemode.Executable
+	}
+	if spared, err := r.spares(object.TreeEntry{Name: name, Mode: mode, Hash: blob}, isNew); spared || err != nil {
+		return err
 	}
 	if why := tooLongToCheckOut(name, e.Kind, content); why != nil && r.repo.HasWorkTree() {
 		return r.edit(func() error {

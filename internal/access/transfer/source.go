@@ -45,7 +45,7 @@ type Options struct {
 	NoHistory bool
 	// UnsafeLinks makes an export write links that lead out of its directory, and git repositories.
 	UnsafeLinks bool
-	// Overwrite makes a [Mirror]'s first export go ahead even if it undoes what others have committed to the branch.
+	// Overwrite makes a [Mirror]'s first export go ahead even if it undoes what others have committed to the branch, or replaces what no import brought in.
 	Overwrite bool
 	// Progress gets a bar if it is a terminal, and otherwise a line now and then.
 	Progress io.Writer

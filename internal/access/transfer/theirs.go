@@ -23,22 +23,23 @@ type origin struct {
 	leftOut, removed []string
 }
 
-func (r *replay) findImport(tx *client.Txn) (o origin, err error) {
+// findImport takes the origin from the imported history, or else from the last snapshot.
+func (r *replay) findImport(tx *client.Txn) (err error) {
 	if r.head.commit.IsZero() { // there is nothing to undo
-		return o, nil
+		return nil
 	}
 	history, err := imported.Open(tx, r.from)
-	for _, none := range []workspace.ErrorKind{workspace.NotExist, workspace.NotDir, workspace.Corrupt, workspace.Invalid} {
-		if errors.Is(err, none) {
-			return o, nil
-		}
+	none := []workspace.ErrorKind{workspace.NotExist, workspace.NotDir, workspace.Corrupt, workspace.Invalid}
+	switch {
+	case err != nil && !slices.ContainsFunc(none, func(kind workspace.ErrorKind) bool { return errors.Is(err, kind) }):
+		return err
+	case err == nil && r.repo.Has(history.Tip):
+		r.came = origin{commit: history.Tip, leftOut: history.LeftOut.List(), removed: history.Removed.List()}
+	case !r.repo.Has(r.came.commit):
+		r.came = origin{}
 	}
-	if err != nil || !r.repo.Has(history.Tip) {
-		return o, err
-	}
-	o.commit, o.leftOut, o.removed = history.Tip, history.LeftOut.List(), history.Removed.List()
-	o.tree, err = r.repo.TreeOf(o.commit)
-	return o, err
+	r.came.tree, err = r.repo.TreeOf(r.came.commit)
+	return err
 }
 
 func (o origin) hasLeftOut(p string) bool {
@@ -52,11 +53,13 @@ func (o origin) hasLeftOut(p string) bool {
 
 // startSnapshot begins the tree with what the branch has and mews never had: submodules, and the files that the import left out.
 // A new branch starts from the imported commit, so that merging it undoes nothing that has been committed since.
-func (r *replay) startSnapshot(came origin) error {
+func (r *replay) startSnapshot() error {
+	came := r.came
 	if r.saved.commit.IsZero() && !r.head.commit.IsZero() && !came.commit.IsZero() {
 		r.head.commit, r.headTree, r.baseTree = came.commit, came.tree, came.tree
 	}
 	r.tree = r.objects.Edit(gitrepo.Hash{})
+	clear(r.clashes)
 	return r.repo.Compare([]gitrepo.Hash{r.baseTree, came.tree}, func(t []gitrepo.Hash) bool { return t[0].IsZero() }, func(p string, e []object.TreeEntry) error {
 		if branch, then := e[0], e[1]; branch.Mode == filemode.Submodule || branch.Mode.IsFile() && then.Mode.IsFile() && came.hasLeftOut(p) {
 			return r.tree.Set(p, branch.Mode, branch.Hash)
@@ -65,9 +68,29 @@ func (r *replay) startSnapshot(came origin) error {
 	})
 }
 
+// spares leaves a file out if it would replace something of the branch that mews never had, and so nobody there has seen.
+// That is whatever is in the way of a new file. The path is then a clash: no later edit or removal there reaches
+// the branch either, until mews has the very file that the branch has, or the user asks to overwrite it.
+func (r *replay) spares(file object.TreeEntry, isNew bool) (bool, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !isNew && !r.clashes[file.Name] {
+		return false, nil
+	}
+	theirs, err := r.tree.InTheWay(file.Name)
+	if err != nil || theirs.Name == "" || theirs == file || r.opts.Overwrite {
+		delete(r.clashes, file.Name)
+		return false, err
+	}
+	r.clashes[file.Name] = true
+	r.leaveOut(file.Name, fmt.Errorf("it would replace the branch's %q, which was never imported; give --overwrite if it should", theirs.Name))
+	return true, nil
+}
+
 // checkUndoes refuses a first export that would change a file which the branch does not have as it was imported,
 // or bring back one that only an earlier import had.
-func (r *replay) checkUndoes(came origin) error {
+func (r *replay) checkUndoes() error {
+	came := r.came
 	if !r.first || r.saved.commit.IsZero() || r.opts.Overwrite {
 		return nil
 	}

@@ -1,7 +1,6 @@
 package transfer_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
 	"github.com/kestrel-works/mews/internal/access/transfer"
-	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -80,6 +78,24 @@ func TestAFirstExportDoesNotBringBackWhatWasRemovedBetweenTwoImports(t *testing.
 	d.expect("git ls-files", "a\nd/new")
 }
 
+// The other cluster may have been restored from an older backup, or be the wrong one.
+func TestAnExportFromAnotherClusterUndoesNothing(t *testing.T) {
+	first, c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client(), nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	for _, from := range []workspace.Path{"older", "same"} {
+		d := newDisk(t)
+		put(t, first, string(from)+"/a", "same")
+		mustExport(t, first, from, d.dir, 1)
+		put(t, c, string(from)+"/a", string(from))
+		put(t, c, string(from)+"/b", "new")
+		if from == "same" {
+			mustExport(t, c, from, d.dir, 1)
+		} else {
+			mustRefuse(t, c, from, d.dir, "", `["a"]`)
+			mustOverwrite(t, c, from, d.dir)
+		}
+	}
+}
+
 func TestAnExportKeepsAFileThatGitWasToldToSkip(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
 	d := newRepo(t, "echo 1 > a; echo 1 > b")
@@ -110,35 +126,94 @@ func TestAnExportKeepsWhatTheImportLeftOut(t *testing.T) {
 	d.expect("git ls-tree -r --name-only main", "in/c\nin/sub\nout/b")
 }
 
+// importSparse imports in/a, and neither out/b nor the submodule vendor/sub.
+func importSparse(t *testing.T, c *client.Client, to workspace.Path) disk {
+	d := newRepo(t, "mkdir in out; echo 1 > in/a; echo 1 > out/b")
+	d.sh("git update-index --add --cacheinfo 160000,$(git rev-parse HEAD),vendor/sub; git commit -qm second; git sparse-checkout set in")
+	importFiles(t, c, d, to)
+	return d
+}
+
+// snapshotNext makes the next export take a snapshot, as it does once the commits have expired.
+func (d disk) snapshotNext() {
+	d.sh(`sed -E 's/":[0-9]+/":1/' .git/mews/main/note > .git/note; mv .git/note .git/mews/main/note`)
+}
+
 // Whoever made these files in mews never saw what the branch has there.
 func TestAnExportDoesNotReplaceWhatTheImportLeftOut(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
-	for name, test := range map[workspace.Path]struct {
-		made, theirs string
-		isLater      bool
-	}{
-		"first":     {made: "out/b", theirs: "out/b"},
-		"later":     {made: "out/b", theirs: "out/b", isLater: true},
-		"directory": {made: "out", theirs: "out/b"},
-		"submodule": {made: "vendor", theirs: "vendor/sub"},
-	} {
-		t.Run(string(name), func(t *testing.T) {
-			d := newRepo(t, "mkdir in out; echo 1 > in/a; echo 1 > out/b")
-			d.sh("git update-index --add --cacheinfo 160000,$(git rev-parse HEAD),vendor/sub; git commit -qm second; git sparse-checkout set in")
-			importFiles(t, c, d, name)
-			if test.isLater {
-				mustExport(t, c, name, d.dir, 0)
-			}
-			before := d.sh("git ls-tree main " + test.theirs)
-			put(t, c, string(name.Join(test.made)), "ours")
-			var breach error
-			if sum, err := export(t, c, name, d.dir, ""); err != nil {
-				t.Log(err)
-			} else if sum.LeftOut == 0 && d.sh("git ls-tree main "+test.theirs) != before {
-				breach = errors.New(test.theirs + " was replaced without a word")
-			}
-			knownbug.Expect(t, "an-export-replaces-what-the-import-left-out", breach, "without a word")
-		})
+	for name, made := range map[string]string{"file": "out/b", "directory": "out", "under": "out/b/c", "submodule": "vendor"} {
+		for _, when := range []string{"first", "later"} {
+			t.Run(name+" "+when, func(t *testing.T) {
+				from := workspace.Path(name + when)
+				d, file := importSparse(t, c, from), string(from.Join(made))
+				if when == "later" {
+					mustExport(t, c, from, d.dir, 0)
+				}
+				for i, text := range []string{"made", "edited", "in a snapshot", "after it"} {
+					if put(t, c, file, text); i == 2 {
+						d.snapshotNext()
+					}
+					if sum := mustExport(t, c, from, d.dir, 0); sum.LeftOut != 1 {
+						t.Fatalf("%s: the export said %+v", text, sum)
+					}
+				}
+				commit(t, c, "", func(tx *client.Txn) error { return tx.Remove(file) })
+				mustExport(t, c, from, d.dir, 0)
+
+				put(t, c, file, "asked for")
+				mustExport(t, c, from, d.dir, 0)
+				mustOverwrite(t, c, from, d.dir)
+				d.expect("git show main:"+made, "asked for")
+				put(t, c, file, "ours now")
+				mustExport(t, c, from, d.dir, 1)
+				d.expect("git show main:"+made, "ours now")
+			})
+		}
+	}
+}
+
+func TestAnExportTakesWhatReplacesNothingThatWasLeftOut(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := importSparse(t, c, "tree")
+	put(t, c, "tree/out/new", "made")
+	mustExport(t, c, "tree", d.dir, 1)
+	put(t, c, "tree/out/new", "edited")
+	put(t, c, "tree/vendor/new", "made")
+	put(t, c, "tree/out/b", "unseen")
+	mustExport(t, c, "tree", d.dir, 2)
+
+	_, err := transfer.ImportRevision(t.Context(), c, d.dir, "HEAD", "tree", transfer.Options{LeftOut: func(workspace.Path, error) {}})
+	must(t, err)
+	put(t, c, "tree/out/b", "seen")
+	if sum := mustExport(t, c, "tree", d.dir, 1); sum.LeftOut != 0 {
+		t.Errorf("the export said %+v", sum)
+	}
+	d.expect("git show main:out/b main:out/new main:vendor/new", "seeneditedmade")
+}
+
+func TestAnExportDoesNotPutBackAVersionThatOnlyAnEarlierImportHad(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, "mkdir in out; echo 1 > in/a; echo 1 > out/b; echo 1 > out/c")
+	importFiles(t, c, d, "tree")
+	d.sh("echo fix > out/b; git commit -qam theirs; git sparse-checkout set in")
+	importFiles(t, c, d, "tree")
+	put(t, c, "tree/out/c", "edited")
+	if sum := mustExport(t, c, "tree", d.dir, 1); sum.LeftOut != 1 {
+		t.Errorf("the export said %+v", sum)
+	}
+	d.expect("git show main:out/b main:out/c", "fix\nedited")
+}
+
+func TestAnExportKeepsWhatWasLeftOutOnceTheHistoryHasGone(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := importSparse(t, c, "tree")
+	mustExport(t, c, "tree", d.dir, 0)
+	commit(t, c, "", func(tx *client.Txn) error { return tx.Remove("tree/" + workspace.HistoryName) })
+	for range 2 {
+		mustExport(t, c, "tree", d.dir, 0)
+		d.snapshotNext()
+		mustExport(t, c, "tree", d.dir, 0)
 	}
 }
 
