@@ -1,11 +1,6 @@
 package main
 
-import (
-	"errors"
-	"testing"
-
-	"github.com/kestrel-works/mews/internal/verify/knownbug"
-)
+import "testing"
 
 // keepHelpers adds "kept TEXT", which wants that line in the archive, "news", after which a following task has caught up,
 // and "imports DIR", which commits there a repository whose one commit is called Imported.
@@ -63,8 +58,12 @@ func TestARetryLeavesOtherFilesInTheTasksCommits(t *testing.T) {
 		"a file that only resembles it keeps its commits": {
 			given: "seq 100 130 > old",
 			script: `cp old n; git add n; git rm -q old; git commit -qm mine; theirs 'echo theirs >> old'; git rm -q old; git commit -qm again
-				echo trial >> n; prints ' M n' git status -s; git checkout -- n; refused grep trial n; echo theirs >> n; git checkout -- n`,
+				echo trial >> n; prints ' M n' git status -s; git checkout -- n; refused grep trial n; echo theirs >> n; fails 'could undo' git checkout -- n`,
 			then: "grep -x theirs n",
+		},
+		"nor one that is renamed again": {
+			script: `git mv f h; git stash -q; git stash pop -q; git commit -qam mine; theirs 'echo theirs > f'; git mv h i; mv f i; git rm -q f; git checkout -- i`,
+			then:   "holds i theirs",
 		},
 		"nor a renamed file that was rewritten": {
 			script: `git mv f h; echo mine > h; git commit -qam mine; theirs 'echo theirs > f'; mv f h; echo again >> h; git checkout -- h; kept mine`,
@@ -73,24 +72,30 @@ func TestARetryLeavesOtherFilesInTheTasksCommits(t *testing.T) {
 	})
 }
 
-// Nothing tells this new file from a copy of the removed one, into which the task has brought the other's change.
+// Nothing tells this new file from a copy of the removed one. So where an edit may have brought the other's change into it,
+// git shows that edit, and neither takes it back nor pretends to have.
 func TestGitCheckoutTakesBackAnEditToAFileThatResemblesAnother(t *testing.T) {
-	t.Parallel()
-	cluster := startForGit(t)
-	for name, theirs := range map[string]string{"the other added the same line": "echo trial >> old", "the other added only a blank line": "echo >> old"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := cluster.newShell(t)
-			s.must(t, "(seq 100 130; echo old) > old")
-			s.must(t, gitHelpers+`(seq 100 130; echo new) > n; git add n; git rm -q old; git commit -qm mine; theirs '`+theirs+`'
-				git rm -q old; git commit -qm again; echo trial >> n; git checkout -- n`)
-			var breach error
-			if s.run(t, "grep -x trial n").code == exitDone {
-				breach = errors.New("the edit that was taken back has landed")
-			}
-			knownbug.Expect(t, "git-checkout-keeps-an-edit-to-a-file-that-resembles-another", breach, "has landed")
-		})
+	cases := map[string]runCase{}
+	add := func(name, theirs, script, then string) {
+		cases[name] = runCase{
+			given: "(seq 100 130; echo old) > old",
+			script: `(seq 100 130; echo new) > n; git add n; git rm -q old; git commit -qm mine; theirs '` + theirs + `'
+				git rm -q --ignore-unmatch old; git commit -qm again --allow-empty; ` + script,
+			then: then,
+		}
 	}
+	const same, isShown, takenBack = "echo trial >> old", "echo trial >> n; git diff | grep -x +trial; ", "git checkout -- n; prints '' git status -s"
+	add("the other added only a blank line", "echo >> old", isShown+takenBack, "refused grep trial n")
+	add("the other changed only the mode", "chmod +x old", isShown+takenBack, "refused grep trial n")
+	add("the other removed it too", "rm old", "mews drop $D/old; sed -i /100/d n; "+takenBack, "grep -x 100 n")
+	add("the other added the same line", same, isShown+`for how in 'checkout -- n' 'restore .' 'reset --hard' stash; do fails 'could undo' git $how; done
+		git show HEAD:n > n; echo more >> n; `+takenBack, "refused grep trial n")
+	add("the same blank line", "echo >> old", "echo >> n; fails 'could undo' git checkout -- n", "grep -x '' n")
+	add("the same mode", "chmod +x old", "chmod +x n; fails 'could undo' git checkout -- n", "test -x n")
+	add("once it is committed", same, isShown+"git commit -qam more; echo more >> n; "+takenBack+"; fails 'could undo' git reset --hard HEAD~", "grep -x trial n")
+	add("renamed after the edit", same, isShown+"git mv n m; fails 'could undo' git checkout -- m", "grep -x trial m")
+	add("renamed before it", same, "git mv n m; echo trial >> m; fails 'could undo' git checkout -- m", "grep -x trial m")
+	checkGitRuns(t, cases)
 }
 
 func TestTheTasksCommitsKeepWhatMeetsNoConflict(t *testing.T) {

@@ -34,6 +34,8 @@ func (s *session) carryBack(m *miniature) error {
 	edits := work.Over(m.work)
 	if err := s.verify(m.work, edits); err != nil {
 		return err
+	} else if err := s.checkOutdated(m, edits); err != nil {
+		return err
 	}
 	if len(state.Stashes) > len(m.slice.Stashes) {
 		state.Stashes[0].RestOnSources(m.slice.Base, work)
@@ -63,6 +65,17 @@ func (s *session) carryBack(m *miniature) error {
 		return fmt.Errorf(`%w: somebody else has changed it, and git may not write over what you have not seen; see "mews check"`, err)
 	}
 	return err
+}
+
+// checkOutdated refuses to write one of [repo.Slice.Outdated]. The snapshot's own version of a path undoes nothing, and nor does a move.
+func (s *session) checkOutdated(m *miniature, edits mini.Files) error {
+	for _, p := range slices.Sorted(maps.Keys(edits)) {
+		if f := edits[p]; s.Name != "mv" && !f.Equal(m.slice.Base[p]) && slices.ContainsFunc(m.slice.Outdated, f.Equal) {
+			return unchanged(fmt.Sprintf(`%s resembles a file that you removed and another commit has changed, and its older version could undo that change. `+
+				`Commit it to keep your edit, or if you mean to take that back, use "git show REV:path > path"`, p))
+		}
+	}
+	return nil
 }
 
 // displaced adds to [repo.State.Displaced] what this command has left out of the work tree.

@@ -27,6 +27,7 @@ func (r *Repo) rebase(slice *Slice, work mini.Files) {
 			changed = append(changed, p)
 		}
 	}
+	r.followCopies(work)
 	r.findCopies(changed, base)
 	rescue := Stash{Head: mini.Files{}, Index: mini.Files{}, When: time.Now()}
 	letGo := func(p string) {
@@ -40,13 +41,18 @@ func (r *Repo) rebase(slice *Slice, work mini.Files) {
 			letGo(p)
 			s.forget(p)
 			delete(r.copies, p)
+			delete(r.outdated, p)
 		}
 	}
 	// A copy is harmless while the work tree has it too, since it lands anyway. After that, git takes the work
 	// tree's version in its place. To forget the path would make the file untracked, and "git clean" would remove it.
+	// A file that only resembles the changed one may have nothing to do with it, so git keeps its versions, and refuses to write some of them.
 	for p, c := range r.copies {
 		now := work[p]
-		if isThere := now.Exists() && !IsStandIn(now); !isThere || c.isOvertakenBy(now) {
+		isThere := now.Exists() && !IsStandIn(now)
+		if isThere && !c.renamed && !slices.ContainsFunc(c.changes, func(theirs change) bool { return theirs.path == r.origin(p) }) {
+			r.noteOutdated(p, now, c.changes)
+		} else if !isThere || !now.Equal(c.held) {
 			letGo(p)
 			if delete(r.copies, p); isThere {
 				s.replace(p, now)
@@ -67,31 +73,62 @@ func (r *Repo) rebase(slice *Slice, work mini.Files) {
 type copied struct {
 	held    mini.File // as git had it when that other changed
 	renamed bool      // so it is certain
-	changes []change  // otherwise, to the files that it resembles
+	changes []change  // to the files that it may be a copy of
 }
 
-type change struct{ old, now mini.File }
+// A change is another commit's, to a file that the task has removed.
+type change struct {
+	path     string
+	old, now mini.File
+}
 
-// isOvertakenBy reports whether to put the copy back in the place of f could undo another's change. A file that only
-// resembles the changed one may have nothing to do with it, so there f must have gained or lost some line as that one has.
-func (c copied) isOvertakenBy(f mini.File) bool {
-	if f.Equal(c.held) || c.renamed {
-		return !f.Equal(c.held)
+// noteOutdated lists the versions of a path that lack a part of some changes which its file in the work tree may have been given.
+func (r *Repo) noteOutdated(p string, now mini.File, changes []change) {
+	var outdated []mini.File
+	for _, f := range slices.Concat(r.outdated[p], r.state.versions(p)) {
+		if !f.Equal(now) && !slices.ContainsFunc(outdated, f.Equal) && slices.ContainsFunc(changes, func(c change) bool { return c.mayBeIn(f, now) }) {
+			outdated = append(outdated, f)
+		}
 	}
-	held, has := countLines(c.held), countLines(f)
-	return slices.ContainsFunc(c.changes, func(theirs change) bool {
-		old, now, telling := countLines(theirs.old), countLines(theirs.now), false
-		for _, lines := range []map[string]int{old, now} {
-			for line := range lines {
-				if moved := now[line] - old[line]; moved != 0 && strings.Trim(line, " \t\r\n(){}[];,") != "" {
-					if telling = true; moved*(has[line]-held[line]) > 0 {
-						return true
-					}
-				}
+	r.outdated[p] = outdated
+}
+
+// mayBeIn reports whether the edit from one file to another has some of the change: its mode, or a line gained or lost.
+// Blank lines and brackets count only if it has no others. If it has just reordered lines, any edit may have it.
+func (c change) mayBeIn(from, to mini.File) bool {
+	if !c.now.Exists() {
+		return false
+	} else if c.old.Mode != c.now.Mode && from.Mode != to.Mode && to.Mode == c.now.Mode {
+		return true
+	}
+	old, now, had, has := countLines(c.old), countLines(c.now), countLines(from), countLines(to)
+	hasWords, sharesBlank := false, false
+	for _, lines := range []map[string]int{old, now} {
+		for line := range lines {
+			moved, isBlank := now[line]-old[line], strings.Trim(line, " \t\r\n(){}[];,") == ""
+			isShared := moved*(has[line]-had[line]) > 0
+			if isShared && !isBlank {
+				return true
+			}
+			hasWords, sharesBlank = hasWords || moved != 0 && !isBlank, sharesBlank || isShared
+		}
+	}
+	return sharesBlank && !hasWords || maps.Equal(old, now) && !bytes.Equal(c.old.Data, c.now.Data)
+}
+
+// followCopies finds where "git mv" has taken a copy, since the index has the same version under the new name.
+func (r *Repo) followCopies(work mini.Files) {
+	for from, c := range maps.Clone(r.copies) {
+		if work[from].Exists() {
+			continue
+		}
+		versions := r.state.versions(from)
+		for p, f := range r.state.Index {
+			if _, known := r.copies[p]; !known && len(f.Data) > 0 && (f.Equal(c.held) || slices.ContainsFunc(versions, f.Equal)) {
+				r.copies[p] = copied{held: f, changes: c.changes}
 			}
 		}
-		return !telling
-	})
+	}
 }
 
 // findCopies notes the paths at which git may hold the old version of a changed file under another name: where the task
@@ -105,7 +142,7 @@ func (r *Repo) findCopies(changed []string, base mini.Files) {
 	others := map[string]bool{} // the contents of the removed files that are still current
 	for _, p := range slices.Compact(slices.Sorted(slices.Values(s.Removed))) {
 		if _, isChanged := slices.BinarySearch(changed, p); isChanged {
-			changes, r.originals[p] = append(changes, change{s.Under[p], base[p]}), s.Under[p]
+			changes, r.originals[p] = append(changes, change{p, s.Under[p], base[p]}), s.Under[p]
 		} else {
 			others[string(s.Under[p].Data)] = true
 		}
@@ -121,7 +158,10 @@ func (r *Repo) findCopies(changed []string, base mini.Files) {
 				return resembles(f, theirs.old) && !resembles(f, was) && (!others[string(f.Data)] || bytes.Equal(f.Data, theirs.old.Data))
 			})
 		})
-		if len(versions) > 0 && (isRenamed && origin != p || len(resembled) > 0) {
+		if isRenamed && origin != p {
+			resembled = append(resembled, change{origin, s.Under[origin], base[origin]})
+		}
+		if len(versions) > 0 && len(resembled) > 0 {
 			if r.copies[p] = (copied{versions[0], c.renamed || isRenamed && origin != p, append(c.changes, resembled...)}); isRenamed {
 				r.originals[origin] = s.Under[origin]
 			}

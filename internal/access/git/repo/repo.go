@@ -49,17 +49,18 @@ type Repo struct {
 	config  string
 	rescued []string // that nobody has been told of
 
-	renamed    map[string]string // the source of each rename that the transaction has had, by its target
-	moved      map[string]bool   // see [Repo.track]
-	copies     map[string]copied // see [Repo.findCopies]
-	originals  mini.Files        // the old versions of the files that those may be copies of
+	renamed    map[string]string      // the source of each rename that the transaction has had, by its target
+	moved      map[string]bool        // see [Repo.track]
+	copies     map[string]copied      // see [Repo.findCopies]
+	outdated   map[string][]mini.File // see [Repo.noteOutdated]
+	originals  mini.Files             // the old versions of the files that those may be copies of
 	dropped    []dropped
 	unarchived bool // a rebase has dropped something since the archive was written
 }
 
 // New returns a repository with nothing staged.
 func New(o Options) *Repo {
-	return &Repo{Options: o, renamed: map[string]string{}, moved: map[string]bool{}, copies: map[string]copied{}, originals: mini.Files{}}
+	return &Repo{Options: o, renamed: map[string]string{}, moved: map[string]bool{}, copies: map[string]copied{}, outdated: map[string][]mini.File{}, originals: mini.Files{}}
 }
 
 const (
@@ -248,6 +249,7 @@ func (r *Repo) cut(t tree, req Request, chosen selection) (s *Slice, err error) 
 	r.rebase(s, work)
 	r.state.Note(s.Base, work)
 	s.State, s.Recalled, s.Author, s.Unignored = r.state.clone(), recalled, r.Author, chosen.unignored
+	s.Outdated = slices.Concat(slices.Collect(maps.Values(r.outdated))...)
 	if r.unarchived {
 		_, err = r.archive(&r.state, t.peek)
 	}
@@ -303,6 +305,7 @@ func (r *Repo) Landed() {
 	}
 	s.Commits, s.Index, s.Intended, s.Under, s.Displaced = nil, index, nil, under, nil
 	clear(r.copies)
+	clear(r.outdated)
 }
 
 // InIndex reports whether the task has told git to track a file.

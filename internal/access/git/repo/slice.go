@@ -65,6 +65,8 @@ type Slice struct {
 	Unignored []string
 	// Rescued is the paths whose staged versions have just moved to the last stash.
 	Rescued []string
+	// Outdated has the versions that git must not write, since they may be copies of a file from before another's change.
+	Outdated []mini.File
 	// Recalled has the dropped stash that the request names, or the dropped commit and those before it.
 	Recalled State
 
