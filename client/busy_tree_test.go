@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/local"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
@@ -24,10 +25,15 @@ func TestLongTasksLandOnABusyTree(t *testing.T) {
 	if *thinking == 0 {
 		t.Skip("give -think")
 	}
-	for _, stopped := range []int{-1, 0, 1, 2} {
-		t.Run(fmt.Sprint("stopping node ", stopped), func(t *testing.T) {
+	binary := nodetest.Binary(t)
+	for _, killed := range []int{-1, 0, 1, 2} {
+		t.Run(fmt.Sprint("killing node ", killed), func(t *testing.T) {
 			t.Parallel()
-			cluster := nodetest.Start(t, nodetest.Options{Nodes: 3, Cuts: []string{"grep", "read", "walk"}})
+			cluster, err := local.Start(t.Context(), local.Options{Binary: binary, Dir: t.TempDir(), Cuts: []string{"grep", "read", "walk"}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(func() { _ = cluster.Close() })
 			c := dial(t, cluster.Addrs(), client.WithTimeout(time.Minute))
 			plant(t, c, "grep/lib/f=Symbol0", "walk/lib/f", "rename/lib/f", "read/f", "out/", "other/")
 			stop := keepBusy(t, c)
@@ -35,9 +41,11 @@ func TestLongTasksLandOnABusyTree(t *testing.T) {
 			for name, look := range longTasks {
 				tasks.Go(func() { runLongTask(t, c, name, look) })
 			}
-			if stopped >= 0 {
+			if killed >= 0 {
 				time.Sleep(*thinking / 3)
-				cluster.Stop(stopped)
+				if err := cluster.Kill(killed); err != nil {
+					t.Error(err)
+				}
 			}
 			tasks.Wait()
 			stop()

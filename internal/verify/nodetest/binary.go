@@ -25,6 +25,15 @@ func MainWithBinary(m *testing.M, binary *string) {
 	m.Run()
 }
 
+// Binary builds mews for one test that starts real processes, in a package whose other tests start none.
+func Binary(t *testing.T) string {
+	binary := filepath.Join(t.TempDir(), "mews")
+	if err := build(binary); err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
 // build compiles the server as this test was compiled, so that -race covers the nodes too.
 func build(to string) error {
 	args := []string{"build", "-o", to}
