@@ -27,7 +27,6 @@ type runner struct {
 	verify           string
 	command, servers []string
 	input            input
-	spool            *spool
 	inherited        map[int]*os.File
 	// landed is the last commit at an agent's stop. After one the command is not started again, or it would do that work twice.
 	landed mount.Landing

@@ -51,7 +51,6 @@ func (a *attempt) openSession(ctx context.Context) (err error) {
 	a.record, a.leftIn = record{}, map[string]workspace.TxnID{}
 	a.session, err = a.harness.Open(ctx, &harness.Launch{
 		Args: a.command, Root: b.tree(), Dir: filepath.Join(b.tree(), a.dir), Scratch: filepath.Join(b.dir, "harness"), Strict: a.strict,
-		Input:        a.inputSoFar,
 		Conversation: func(task *repair.Task, c harness.Conversation) (string, error) { return a.takeUp(ctx, task, c) },
 	}, filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "versions"), func(err error) { a.notef("mews: %v", err) })
 	return err

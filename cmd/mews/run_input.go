@@ -9,7 +9,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -32,7 +31,7 @@ type stdin struct {
 func (r *runner) openInput() (input, error) {
 	file, _ := r.stdin.(*os.File)
 	info, err := file.Stat()
-	if r.retries == 0 && !r.hooksInInput() || err == nil && (term.IsTerminal(int(file.Fd())) || isNull(info)) {
+	if r.retries == 0 || err == nil && (term.IsTerminal(int(file.Fd())) || isNull(info)) {
 		return r.inputAsItIs, nil
 	}
 	if start, seekErr := file.Seek(0, io.SeekCurrent); err == nil && seekErr == nil && info.Mode().IsRegular() {
@@ -48,20 +47,7 @@ func (r *runner) openInput() (input, error) {
 		return nil, err
 	}
 	s, err := newSpool(r.stdin, dir)
-	r.spool = s
 	return s.replay, err
-}
-
-func (r *runner) hooksInInput() bool {
-	return r.harness != nil && r.harness.HooksInInput != nil && r.harness.HooksInInput(r.command)
-}
-
-// inputSoFar is empty unless the input is being kept.
-func (r *runner) inputSoFar() io.Reader {
-	if r.spool == nil {
-		return strings.NewReader("")
-	}
-	return io.NewSectionReader(r.spool.file, 0, r.spool.size.Load())
 }
 
 func (r *runner) inputAsItIs() (stdin, error) {
@@ -106,7 +92,7 @@ func (s *spool) replay() (stdin, error) {
 
 func (s *spool) check() error {
 	if err := s.failure.Load(); err != nil {
-		return fmt.Errorf("nothing was committed, because the standard input could not be kept: %w", *err)
+		return fmt.Errorf("nothing was committed, because the standard input could not be kept for --retries: %w", *err)
 	}
 	return nil
 }

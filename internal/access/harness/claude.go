@@ -19,7 +19,7 @@ import (
 
 // claude is Claude Code. It has a hook for the end of a whole batch of tool calls, which is exactly when there can be news.
 var claude = &Harness{
-	Name: "claude", Tested: []string{"2.1.358"}, Attach: attachClaude, HooksInInput: claudeIsDriven,
+	Name: "claude", Tested: []string{"2.1.358"}, Attach: attachClaude,
 	Scans: claudeIndexes, Needless: claudeCountsFiles, Greps: claudeGreps,
 }
 
@@ -64,6 +64,7 @@ func attachClaude(l *Launch) (Hooks, error) {
 	l.Env = append(l.Env, claudeMark+"="+l.Scratch)
 	c := &claudeRun{Launch: l, transcript: Transcript{Root: l.Root}, subagents: subagents{}, results: results{}, announced: map[string]bool{}}
 	l.Finished = c.finished
+	c.stopHooks.attach(l)
 	return c.handle, errors.Join(err, os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "plugin.json"), manifest, 0o600))
 }
 
@@ -77,6 +78,7 @@ type claudeRun struct {
 
 	outbox     Outbox
 	transcript Transcript
+	stopHooks  stopHookLog
 	objected   bool // one of the user's hooks has refused to let the model stop
 
 	results   results
@@ -85,8 +87,6 @@ type claudeRun struct {
 
 	transcriptPath string
 	resumed        bool
-	hasAgent       bool            // the main conversation runs as one that the user has defined, which may bring hooks
-	skills         []string        // that have been used, each of which may bring hooks
 	announced      map[string]bool // the subagents that do the task's work, unlike those of a hook
 
 	stop       stopState
@@ -109,10 +109,9 @@ const (
 type claudeEvent struct {
 	hookEvent
 	claudeCall
-	Cwd, Source, Prompt string
-	AgentType           string           `json:"agent_type"`
-	Batch               []claudeCall     `json:"tool_calls"`
-	Background          []backgroundTask `json:"background_tasks"`
+	Cwd, Source string
+	Batch       []claudeCall     `json:"tool_calls"`
+	Background  []backgroundTask `json:"background_tasks"`
 }
 
 type backgroundTask struct{ ID, Type string }
@@ -181,26 +180,16 @@ func (c *claudeRun) mainEvent(ctx context.Context, task *repair.Task, e claudeEv
 	if err := c.converse(ctx, task, Conversation{ID: e.Session, Resumed: c.resumed}); err != nil {
 		return err
 	}
-	c.transcriptPath, c.stop, c.hasAgent = e.Transcript, working, c.hasAgent || e.AgentType != ""
+	c.transcriptPath, c.stop = e.Transcript, working
 	if e.Name != "UserPromptSubmit" { // any other event follows an answer from the model
 		return c.awaitEvidence(ctx, task, e.Transcript)
-	} else if words := strings.Fields(e.Prompt); len(words) > 0 && strings.HasPrefix(words[0], "/") {
-		c.usesSkill(words[0][1:])
 	}
 	c.structured = false
 	return nil
 }
 
-func (c *claudeRun) usesSkill(name string) {
-	if filepath.IsLocal(name) && !slices.Contains(c.skills, name) {
-		c.skills = append(c.skills, name)
-	}
-}
-
 func (c *claudeRun) beforeCall(ctx context.Context, task *repair.Task, e claudeEvent) (any, error) {
-	if skill, ok := e.Input["skill"].(string); ok && e.Tool == "Skill" {
-		c.usesSkill(skill)
-	} else if e.Tool == "StructuredOutput" && e.Agent == "" { // which is the last moment at which the model can be kept going
+	if e.Tool == "StructuredOutput" && e.Agent == "" { // which is the last moment at which the model can be kept going
 		notice, err := task.Check(ctx, claudeRoom-len(noTranscript))
 		if notice == nil {
 			return nil, err
@@ -287,11 +276,13 @@ func (c *claudeRun) judgeStop(ctx context.Context, task *repair.Task, e claudeEv
 	c.background = len(e.Background) > 0
 	if c.background && (slices.ContainsFunc(e.Background, func(b backgroundTask) bool { return b.Type != "shell" }) || task.Servers() < len(e.Background)) {
 		return declined
-	} else if c.usersHooksObject(ctx, task, e.Transcript) || slices.Contains(cutShort, c.stopReason) {
+	}
+	ended := c.awaitUsersHooks(ctx)
+	if c.readTranscript(task, e.Transcript) == nil && c.objected || slices.Contains(cutShort, c.stopReason) {
 		return declined
 	} else if c.background {
 		return serving
-	} else if c.unawaitable() {
+	} else if !ended {
 		return checked
 	}
 	return accepted

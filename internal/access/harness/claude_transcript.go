@@ -77,13 +77,14 @@ func (c *claudeRun) awaitEvidence(ctx context.Context, task hearer, path string)
 	return err
 }
 
-// usersHooksObject waits for the user's own stop hooks, which run alongside ours, and reports whether one has told
-// the model to go on. So a commit does not fall in the middle of a formatter's work, or land what a check has refused.
-func (c *claudeRun) usersHooksObject(ctx context.Context, task hearer, path string) bool {
+// awaitUsersHooks waits for the user's own stop hooks, which run alongside ours, so that a commit does not fall in the middle
+// of a formatter's work, or land what a check has refused. It reports whether all have ended, and their verdicts are in the transcript.
+func (c *claudeRun) awaitUsersHooks(ctx context.Context) (ended bool) {
 	const longest = 10 * time.Minute // which is Claude Code's own default for a hook
 	poll(ctx, longest, func() bool { return !slices.ContainsFunc(children(c.PID()), c.isUsersHook) })
+	ended = c.stopHooks.await(ctx)
 	time.Sleep(transcriptLag)
-	return c.readTranscript(task, path) == nil && c.objected
+	return ended
 }
 
 // isUsersHook recognises a hook by its environment: a tool's shell has only the first of these, and an MCP server only the second.

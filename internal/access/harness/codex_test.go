@@ -1,7 +1,10 @@
 package harness
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -90,6 +93,23 @@ func TestATurnThatIsInterruptedHasNotFinished(t *testing.T) {
 		}
 		if got := r.ended && r.lastFinished; got != want {
 			t.Errorf("after %s, finished is %v", end, got)
+		}
+	}
+}
+
+func TestCodexsStopHooksAreFoundAboveItsDirectoryAndInAPlugin(t *testing.T) {
+	for name, text := range map[string]string{
+		"tree/repo/.codex/hooks.json":                          `{"hooks": {"Stop": [{"hooks": [{"type": "command", "command": "false"}]}]}}`,
+		".codex/plugins/cache/a/b/1/.codex-plugin/plugin.json": `{"name": "b", "hooks": "./deep/down.json"}`,
+	} {
+		t.Chdir(t.TempDir()) // which is the home of a harness that has no process
+		root, _ := filepath.Abs("tree")
+		c := &codexRun{Launch: &Launch{Root: root, Dir: root + "/repo/sub"}}
+		if c.unawaitable() {
+			t.Error("a hook is found where there is none")
+		}
+		if err := errors.Join(os.MkdirAll(filepath.Dir(name), 0o777), os.WriteFile(name, []byte(text), 0o666)); err != nil || !c.unawaitable() {
+			t.Errorf("the hook in %s is missed (%v)", name, err)
 		}
 	}
 }

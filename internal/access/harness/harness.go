@@ -14,7 +14,6 @@ package harness
 
 import (
 	"context"
-	"io"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -33,9 +32,6 @@ type Harness struct {
 
 	// Attach edits the launch so that the hook is run. There is no mount yet.
 	Attach func(*Launch) (Hooks, error)
-
-	// HooksInInput reports whether, with these arguments, the user may add hooks through the standard input. It may be nil.
-	HooksInInput func(args []string) bool
 
 	// InGit returns the files that the harness should find in .git, for the repository at a directory of the tree. It may be nil.
 	InGit func(top string) map[string]string
@@ -87,9 +83,6 @@ type Launch struct {
 	Dir     string   // where it starts, at or under Root
 	Scratch string   // a private directory outside the tree, which lasts as long as the run
 	Strict  bool     // no scan is exempt
-
-	// Input returns what has been passed to the standard input so far, if [Harness.HooksInInput] has asked for that.
-	Input func() io.Reader
 
 	// Resume is set by an adapter whose harness has no hook at the stop. It is called when the command has exited with 0,
 	// and lands the work. If the model must go on instead, it returns the arguments that resume the conversation.

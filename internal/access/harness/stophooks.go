@@ -1,29 +1,78 @@
 package harness
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 )
 
 // The user's own stop hooks run alongside ours, and one may yet keep the model going. Where its verdict cannot be awaited,
 // the work is only checked at the stop, and committed at the exit or the next prompt. A conflict that comes in between
-// can no longer be put to the model, so this is done only for a user who has such a hook.
+// can no longer be put to the model, so this is done only for a user who may have such a hook.
+
+// A stopHookLog follows Claude Code's debug log, which is its only account of the hooks that it is running, wherever they
+// were defined. For each event that says how many hooks it has started, and then names each that is a process as it ends.
+type stopHookLog struct {
+	Transcript
+	file, key string
+	event     string // whose hooks are being looked up
+	running   int    // of the latest stop, ours among them; 0 if that is not known
+}
 
 var (
-	stopKey     = regexp.MustCompile(`\bStop\b["']?\s*[:=\].]`)
-	runsInside  = regexp.MustCompile(`\btype["']?\s*:\s*["']?(http|agent|prompt|mcp_tool)\b`)
-	anyHookType = regexp.MustCompile(`\btype["']?\s*[:=]`)
+	hooksSought  = regexp.MustCompile(`^\S+ \[VERBOSE\] Getting matching hook commands for (\w+) `)
+	hooksStarted = regexp.MustCompile(`^\S+ \[VERBOSE\] Matched (\d+) unique hooks `)
+	stopHookEnds = regexp.MustCompile(`^\S+ \[DEBUG\] "?Hooks: Stop \[`)
 )
 
-// hasStopHook reports whether settings have a stop hook of some type. If they are not JSON, it may take another hook for one.
-func hasStopHook(settings []byte, hookType *regexp.Regexp) bool {
+// attach asks for the log, unless the user has asked for it elsewhere. Then no stop is known to be accepted.
+func (s *stopHookLog) attach(l *Launch) {
+	s.file, s.key = filepath.Join(l.Scratch, "debug.log"), l.key
+	if !slices.ContainsFunc(l.Args[l.words:], func(arg string) bool { return arg == "-d" || strings.HasPrefix(arg, "--debug") }) {
+		l.addFlags("--debug-file", s.file)
+		l.Env = append(l.Env, "CLAUDE_CODE_DEBUG_LOG_LEVEL=verbose")
+	}
+}
+
+// await is called by our own stop hook, and reports whether that is the only one still running.
+func (s *stopHookLog) await(ctx context.Context) bool {
+	const longest = 5 * time.Second // for Claude Code to notice that a process has ended
+	s.running = 0
+	poll(ctx, longest, func() bool { return s.Read(s.file, s.note) != nil || s.running == 1 })
+	return s.running == 1
+}
+
+func (s *stopHookLog) note(line []byte) {
+	if m := hooksSought.FindSubmatch(line); m != nil {
+		if s.event = string(m[1]); s.event == "Stop" {
+			s.running = 0
+		}
+	} else if m := hooksStarted.FindSubmatch(line); m != nil && s.event == "Stop" {
+		s.running, _ = strconv.Atoi(string(m[1]))
+		s.event = ""
+	} else if stopHookEnds.Match(line) && bytes.Contains(line, []byte(s.key)) { // so that stop was an earlier one
+		s.running = 0
+	} else if stopHookEnds.Match(line) {
+		s.running--
+	}
+}
+
+var (
+	stopKey  = regexp.MustCompile(`\bStop\b["']?\s*[:=\].]`)
+	hookType = regexp.MustCompile(`\btype["']?\s*[:=]`)
+)
+
+// hasStopHook reports whether settings have a stop hook. If they are not JSON, it may take another hook for one.
+func hasStopHook(settings []byte) bool {
 	var parsed struct {
 		Hooks struct{ Stop json.RawMessage }
 	}
@@ -34,16 +83,16 @@ func hasStopHook(settings []byte, hookType *regexp.Regexp) bool {
 }
 
 // anyStopHook looks in the files that match these patterns.
-func (l *Launch) anyStopHook(hookType *regexp.Regexp, patterns ...string) bool {
+func (l *Launch) anyStopHook(patterns ...string) bool {
 	return slices.ContainsFunc(patterns, func(pattern string) bool {
 		if inMount, ok := strings.CutPrefix(pattern, l.Root+"/"); ok { // on which this process must not wait
 			settings, _ := exec.Command("sh", "-c", `IFS=; exec cat "$0"/$1`, l.Root, inMount).Output()
-			return hasStopHook(settings, hookType)
+			return hasStopHook(settings)
 		}
 		files, _ := filepath.Glob(pattern)
 		return slices.ContainsFunc(files, func(file string) bool {
 			settings, _ := os.ReadFile(file)
-			return hasStopHook(settings, hookType)
+			return hasStopHook(settings)
 		})
 	})
 }
@@ -54,68 +103,16 @@ func (l *Launch) configDir(variable, name string) string {
 	return cmp.Or(harness.Getenv(variable), filepath.Join(harness.Getenv("HOME"), name))
 }
 
-// claudeIsDriven recognises how an SDK starts Claude Code.
-func claudeIsDriven(args []string) bool {
-	return strings.Contains(strings.ReplaceAll(strings.Join(args, " "), "=", " "), " --input-format stream-json")
-}
-
-// hasCallback reports whether the program that drives Claude Code has asked to be called at the stop.
-func hasCallback(input io.Reader) bool {
-	for messages := json.NewDecoder(input); ; {
-		var message struct{ Request json.RawMessage }
-		if messages.Decode(&message) != nil {
-			return false
-		} else if stopKey.Match(message.Request) {
-			return true
-		}
-	}
-}
-
-// unawaitable reports whether Claude Code has a stop hook that runs inside it, and not as a process.
-func (c *claudeRun) unawaitable() bool {
-	home := c.configDir("CLAUDE_CONFIG_DIR", ".claude")
-	patterns := []string{
-		home + "/settings.json", home + "/remote-settings.json", "/etc/claude-code/managed-settings.json", "/etc/claude-code/managed-settings.d/*.json",
-		c.Dir + "/.claude/settings.json", c.Dir + "/.claude/settings.local.json",
-	}
-	plugins := []string{home + "/plugins/cache/*/*/*"}
-	for i, arg := range c.Args {
-		flag, value, joined := strings.Cut(arg, "=")
-		if !joined && i+1 < len(c.Args) {
-			value = c.Args[i+1]
-		}
-		file := value
-		if !filepath.IsAbs(file) {
-			file = filepath.Join(c.Dir, file)
-		}
-		switch {
-		case flag == "--settings" && hasStopHook([]byte(value), runsInside), flag == "--agents" && stopKey.MatchString(value) && runsInside.MatchString(value):
-			return true
-		case flag == "--settings" && !json.Valid([]byte(value)):
-			patterns = append(patterns, file)
-		case flag == "--plugin-dir" && file != c.Scratch:
-			plugins = append(plugins, file)
-		}
-	}
-	for _, dir := range plugins {
-		patterns = append(patterns, dir+"/*.json", dir+"/hooks/*.json", dir+"/.claude-plugin/plugin.json")
-	}
-	for _, dir := range append(plugins, home, c.Dir+"/.claude") {
-		for _, skill := range c.skills {
-			skill = skill[strings.LastIndex(skill, ":")+1:] // without its plugin's name
-			patterns = append(patterns, dir+"/skills/"+skill+"/SKILL.md", dir+"/commands/"+skill+".md")
-		}
-		if c.hasAgent {
-			patterns = append(patterns, dir+"/agents/*.md")
-		}
-	}
-	return slices.Contains(c.skills, "goal") || hasCallback(c.Input()) || c.anyStopHook(runsInside, patterns...)
-}
-
 // unawaitable reports whether Codex has any stop hook but ours, since it records their verdicts only once ours has ended too.
 func (c *codexRun) unawaitable() bool {
 	home := c.configDir("CODEX_HOME", ".codex")
-	return c.anyStopHook(anyHookType,
-		home+"/hooks.json", home+"/*.toml", home+"/plugins/cache/*/*/*/hooks/hooks.json", "/etc/codex/*.toml", "/etc/codex/hooks.json",
-		c.Dir+"/.codex/hooks.json", c.Dir+"/.codex/config.toml")
+	patterns := []string{home + "/hooks.json", home + "/*.toml", home + "/plugins/cache/*/*/*/hooks/hooks.json", "/etc/codex/*.toml", "/etc/codex/hooks.json"}
+	for dir := c.Dir; strings.HasPrefix(dir, c.Root); dir = filepath.Dir(dir) {
+		patterns = append(patterns, dir+"/.codex/hooks.json", dir+"/.codex/config.toml")
+	}
+	manifests, _ := filepath.Glob(home + "/plugins/cache/*/*/*/.*-plugin/plugin.json")
+	return c.anyStopHook(patterns...) || slices.ContainsFunc(manifests, func(file string) bool {
+		manifest, _ := os.ReadFile(file)
+		return bytes.Contains(manifest, []byte(`"hooks"`)) // which may be in any file that it names
+	})
 }

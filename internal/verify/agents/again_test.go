@@ -2,7 +2,6 @@ package agents_test
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/internal/verify/agents"
-	"github.com/kestrel-works/mews/internal/verify/knownbug"
 )
 
 // waitFor polls, for as long as a session may take.
@@ -333,15 +331,15 @@ func TestStopHooksThatAreNotInTheSettings(t *testing.T) {
 		"plugin-file": func(w *world) {
 			w.refusedAtFirst(w.runWith(withPlugin(w, "elsewhere.json"), verify(w)))
 		},
-		"where-mews-does-not-look": func(w *world) {
-			s := w.runWith(withPlugin(w, "deep/down/elsewhere.json"), verify(w))
-			s.do(agents.Write("a.txt", "new\n"))
-			w.tells(s.stop(), "b.txt is not done")
-			var breach error
-			if text, _ := w.client.Peek(w.Context(), w.dir+"/a.txt"); text != nil {
-				breach = errors.New("work that the hook refused has landed")
-			}
-			knownbug.Expect(w.T, "work-lands-that-a-stop-hook-refuses", breach, "has landed")
+		"deep-in-a-plugin": func(w *world) {
+			w.refusedAtFirst(w.runWith(withPlugin(w, "deep/down/elsewhere.json"), verify(w)))
+		},
+		"with-the-users-own-debug-log": func(w *world) {
+			opts := withPlugin(w, "deep/down/elsewhere.json")
+			opts.Args = append(opts.Args, "--debug-file", w.tmp+"/debug.log")
+			w.refusedAtFirst(w.runWith(opts, verify(w)))
+			_, err := os.Stat(w.tmp + "/debug.log")
+			check(w.T, err)
 		},
 	})
 }

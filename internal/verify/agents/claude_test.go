@@ -22,6 +22,7 @@ func TestClaude(t *testing.T) {
 		"oversized-diff":     claudeOversizedDiff,
 		"checked-script":     claudeCheckedScript,
 		"users-stop-hook":    claudeUsersStopHook,
+		"lands-at-the-stop":  claudeLandsAtTheStop,
 		"nested":             claudeNested,
 		"no-hooks":           claudeWithoutHooks,
 		"no-transcript":      claudeWithoutTranscript,
@@ -328,8 +329,8 @@ func claudeFileCount(w *world, strict bool) {
 	w.lands(claudeScan(w, agents.Options{Env: []string{"CLAUDE_CODE_DISABLE_NONESSENTIAL_TRAFFIC="}}, strict))
 }
 
-// claudeFileIndex starts Claude Code without -p, at a terminal, where it lists the whole tree for completion.
-func claudeFileIndex(w *world, strict bool) {
+// claudeAtTerminal starts Claude Code without -p.
+func (w *world) claudeAtTerminal() agents.Options {
 	// The wrapper answers the questions of a first start, one of which is about the mount's path.
 	const wrapper = `#!/bin/sh
 		echo '{"hasCompletedOnboarding": true, "customApiKeyResponses": {"approved": ["dummy"]},
@@ -340,7 +341,22 @@ func claudeFileIndex(w *world, strict bool) {
 		exec script -qefc "exec $command" /dev/null < <(sleep 600)`
 	claude := filepath.Join(w.tmp, "claude")
 	check(w.T, os.WriteFile(claude, fmt.Appendf(nil, wrapper, bin), 0o777))
-	s := claudeScan(w, agents.Options{Wrap: []string{"bash", "-c", atTerminal, claude}, Env: []string{"TERM=xterm"}}, strict)
+	return agents.Options{Wrap: []string{"bash", "-c", atTerminal, claude}, Env: []string{"TERM=xterm"}}
+}
+
+// claudeLandsAtTheStop has a person who leaves Claude Code open, and whose own hook has no objection.
+func claudeLandsAtTheStop(w *world) {
+	w.commit(map[string]string{".claude/settings.json": `{"hooks": {"Stop": [{"hooks": [{"type": "command", "command": "true"}]}]}}`})
+	w.runWith(w.claudeAtTerminal()).do(agents.Write("out.txt", "mine\n")).Answer()
+	w.waitFor("the commit", func() bool {
+		text, _ := w.client.Peek(w.Context(), w.dir+"/out.txt")
+		return text != nil
+	})
+}
+
+// claudeFileIndex is at a terminal, where Claude Code lists the whole tree for completion.
+func claudeFileIndex(w *world, strict bool) {
+	s := claudeScan(w, w.claudeAtTerminal(), strict)
 	s.do(agents.Shell("exec git ls-files --recurse-submodules")) // what the model lists is relied on, however like the scan it looks
 	w.change("deep/down/last", "%s")
 	w.tells(s.do(idle), "deep/down/last")
