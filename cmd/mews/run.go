@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -173,7 +174,8 @@ func (a *attempt) run(ctx context.Context) error {
 	if exit, _ := errors.AsType[passedExit](err); exit > 128 || exit == exitOfTimeout || ctx.Err() != nil { // a signal cut it short
 		m.AbandonLocal()
 	}
-	a.berth.noteLeft(a.leftRunning())
+	left := a.leftRunning()
+	a.berth.noteLeft(left)
 	unlanded = cmp.Or(m.Close(), unlanded)
 	a.landed = a.task.Landed()
 	a.shelve()
@@ -181,6 +183,9 @@ func (a *attempt) run(ctx context.Context) error {
 		a.notef("mews: committed %s at %d, but nothing after that", a.landed.Txn, a.landed.At)
 	} else if err == nil {
 		m.Landed()
+	}
+	if left = slices.DeleteFunc(left, func(p mount.Process) bool { return !p.Alive() }); err != nil && a.session != nil && len(left) > 0 {
+		a.notef("mews: still running: %s. Stop that before you resume, or the agent gets another directory, and finds its conversation only by ID", nameProcesses(left))
 	}
 	return err
 }

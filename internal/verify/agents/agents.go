@@ -148,6 +148,9 @@ func (s *Session) Next() *Turn {
 	return s.last
 }
 
+// Last is the latest turn.
+func (s *Session) Last() *Turn { return s.last }
+
 // Do answers the latest turn with these tool calls, and waits for the next as Next does.
 func (s *Session) Do(steps ...Step) *Turn {
 	if s.last != nil {

@@ -25,17 +25,23 @@ type cut struct {
 	only   *agents.CLI
 	before func(w *world, opts *agents.Options, turn int)
 	at     func(s *session, turn *agents.Turn)
+	within bool // it is made while a call is running
 	again  bool // at each request from then on
 }
 
 var cuts = map[string]cut{
-	"ctrl-c":          {at: func(s *session, _ *agents.Turn) { check(s.t, s.Signal(syscall.SIGINT)) }},
-	"sigterm-to-mews": {at: func(s *session, _ *agents.Turn) { check(s.t, syscall.Kill(s.PID(), syscall.SIGTERM)) }},
-	"sigint-to-agent": {at: func(s *session, _ *agents.Turn) { s.signalAgent(syscall.SIGINT) }},
-	"agent-killed":    {at: func(s *session, _ *agents.Turn) { s.signalAgent(syscall.SIGKILL) }},
-	"api-error":       {at: func(_ *session, turn *agents.Turn) { turn.Fail(http.StatusBadRequest) }, again: true},
-	"cut-answer":      {at: func(_ *session, turn *agents.Turn) { turn.Cut() }},
-	"permission":      {only: agents.Opencode, at: func(_ *session, turn *agents.Turn) { turn.Answer(agents.Read("/etc/passwd")) }},
+	"ctrl-c":            {at: func(s *session, _ *agents.Turn) { check(s.t, s.Signal(syscall.SIGINT)) }},
+	"sigterm-to-mews":   {at: func(s *session, _ *agents.Turn) { check(s.t, syscall.Kill(s.PID(), syscall.SIGTERM)) }},
+	"sigint-to-agent":   {at: func(s *session, _ *agents.Turn) { s.signalAgent(syscall.SIGINT) }},
+	"agent-killed":      {at: func(s *session, _ *agents.Turn) { s.signalAgent(syscall.SIGKILL) }},
+	"api-error":         {at: func(_ *session, turn *agents.Turn) { turn.Fail(http.StatusBadRequest) }, again: true},
+	"cut-answer":        {at: func(_ *session, turn *agents.Turn) { turn.Cut() }},
+	"permission":        {only: agents.Opencode, at: func(_ *session, turn *agents.Turn) { turn.Answer(agents.Read("/etc/passwd")) }},
+	"claude-permission": {only: agents.Claude, at: func(_ *session, turn *agents.Turn) { turn.Answer(agents.Read("/etc/passwd")) }},
+	"gemini-permission": {only: agents.Gemini, at: func(_ *session, turn *agents.Turn) { turn.Answer(agents.Read("/etc/passwd")) }},
+	"codex-permission": {only: agents.Codex, at: func(_ *session, turn *agents.Turn) {
+		turn.Answer(agents.Tool("exec", `text(await tools.exec_command({cmd: "true", sandbox_permissions: "require_escalated", justification: "May I?"}))`))
+	}},
 	"money": {
 		only:   agents.Claude,
 		before: func(_ *world, opts *agents.Options, _ int) { opts.Args = []string{"--max-budget-usd", "1"} },
@@ -54,6 +60,12 @@ var cuts = map[string]cut{
 		},
 		at: func(_ *session, turn *agents.Turn) { turn.Answer() }, // as it has been told to
 	},
+}
+
+func init() {
+	for _, name := range []string{"ctrl-c", "sigterm-to-mews", "sigint-to-agent", "agent-killed"} {
+		cuts[name+"-in-a-call"] = cut{at: cuts[name].at, within: true}
+	}
 }
 
 // signalAgent signals all that "mews run" has started, but not that itself.
@@ -87,8 +99,10 @@ func TestATaskThatIsCutShort(t *testing.T) {
 	for _, cli := range agents.All {
 		all := map[string]func(*world){}
 		for name, c := range cuts {
-			for turn := 1; turn < len(twoFiles) && (c.only == nil || c.only == cli); turn++ {
-				all[fmt.Sprint(cli.Name, "/", name, "/", turn)] = func(w *world) { cutShort(w, c, turn) }
+			for turn := 0; turn < len(twoFiles) && (c.only == nil || c.only == cli); turn++ {
+				if turn > 0 || c.at != nil { // a limit of no turns starts no task
+					all[fmt.Sprint(cli.Name, "/", name, "/", turn)] = func(w *world) { cutShort(w, c, turn) }
+				}
 			}
 		}
 		names := slices.Collect(maps.Keys(all))
@@ -107,11 +121,14 @@ func cutShort(w *world, c cut, at int) {
 	if c.before != nil {
 		c.before(w, &opts, at)
 	}
-	s, done := w.runWith(opts), 1
-	turn := s.Do(twoFiles[0]...)
+	s, done := w.runWith(opts), 0
+	turn := s.Last()
 	for made := c.at == nil; turn != nil; turn = s.Next() {
 		if done == at && (!made || c.again) {
-			made = true
+			if made = true; c.within {
+				turn.Answer(agents.Shell(fmt.Sprintf("echo new >a.txt; : >%s/running; %s; echo late >b.txt", w.tmp, until(w.tmp+"/go"))))
+				w.waitFor("the call", func() bool { _, err := os.Stat(w.tmp + "/running"); return err == nil })
+			}
 			c.at(s, turn)
 		} else if turn.Answer(twoFiles[done]...); done < len(twoFiles)-1 {
 			done++
@@ -126,6 +143,7 @@ func cutShort(w *world, c cut, at int) {
 		if c.only == agents.Gemini {
 			w.commit(map[string]string{".gemini/settings.json": "{}"})
 		}
+		w.open("go") // for a call that has outlived its agent
 		w.awaitEnd(s)
 		s = w.runWith(w.resuming(opts.Home))
 		for _, steps := range twoFiles[done : len(twoFiles)-1] {
@@ -135,4 +153,16 @@ func cutShort(w *world, c cut, at int) {
 	}
 	w.holds("a.txt", "new\n")
 	w.holds("b.txt", "new\n")
+}
+
+func TestAProgramThatOutlivesAnInterruptedAgentIsNamed(t *testing.T) {
+	w := newWorld(t, agents.Claude)
+	defer w.open("go")
+	s := w.run()
+	s.do(agents.Write("a.txt", "new\n"), agents.Shell("setsid sh -c '"+until(w.tmp+"/go")+"' >/dev/null 2>&1 </dev/null &"))
+	check(t, s.Signal(syscall.SIGINT))
+	s.Next()
+	if w.keeps(s, "a.txt", "new\n"); !strings.Contains(s.Output(), "Stop that before you resume") {
+		t.Error("the user is not told why the conversation will not be found")
+	}
 }
