@@ -41,3 +41,13 @@ func (n *Node) TakeAllTurns(ctx context.Context) (release func()) {
 
 // Host has the node's replicas.
 func (n *Node) Host() *replication.Host { return n.host }
+
+// Folding counts the files that the node is folding, or about to.
+func (n *Node) Folding() int { return n.replicas.Folding() }
+
+// TakeTurn waits for a turn at a large page, as an identity.
+func (n *Node) TakeTurn(ctx context.Context, identity string) (release func()) {
+	ctx, hold, _ := n.admission.Arrive(account.With(ctx, identity, n.meter.Limited), func(error) {}, false)
+	_ = hold.TakeTurn(ctx)
+	return hold.Close
+}

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -50,7 +52,9 @@ type backlog struct {
 	// weight is of those that were last found in the shard, and those let in since. Of it, arriving is on its way to the log.
 	weight, arriving int
 	size             uint64 // of the file
-	payer            string // who has patched it last
+	// payer is whoever has let in more than half of the weight, if anyone has, and lead is by how much it is ahead.
+	payer string
+	lead  int
 	// stirred says that patches have been let in since it was weighed, and closed that nobody is folding it any more.
 	stirred, closed bool
 	failing         atomic.Bool
@@ -77,11 +81,12 @@ func (s *Server) admitPatches(ctx context.Context, r replica, p *statepb.Prepare
 			continue
 		}
 		for round := 0; err == nil; round++ {
-			b := s.backlogOf(r, k)
+			b := s.backlogOf(r, k, account.Of(ctx))
 			if r.View().Holds(shard.Intent{Key: k, Attempt: p.Attempt}) { // a repeat
 				break
 			} else if weight, closed := b.admit(patches, account.Of(ctx)); closed {
 				s.folding.CompareAndDelete(k, b)
+				err = s.space.Admit(r.group.Descriptor(), account.Of(ctx)) // it may have been closed on this identity's account
 				continue
 			} else if weight > 0 {
 				admitted[b] += weight
@@ -91,7 +96,7 @@ func (s *Server) admitPatches(ctx context.Context, r replica, p *statepb.Prepare
 			var ahead shard.Obstacles
 			r.View().Hiding(&ahead, k.Only(), mvcc.Latest, anyWrite)
 			if err = s.settler.settle(ctx, r, ahead, claim{by: p.Attempt}); err == nil {
-				err = router.Pause(ctx, round)
+				err = cmp.Or(router.Pause(ctx, round), s.space.Admit(r.group.Descriptor(), account.Of(ctx)))
 			}
 		}
 	}
@@ -107,13 +112,17 @@ func (b *backlog) admit(patches *api.Patches, payer string) (weight int, closed 
 	}
 	weight = max(weightOf(patches, b.size), 1)
 	b.weight, b.arriving, b.stirred = b.weight+weight, b.arriving+weight, true
-	b.payer = payer
+	if payer == b.payer {
+		b.lead += weight
+	} else if b.lead -= weight; b.lead < 0 {
+		b.payer, b.lead = payer, -b.lead
+	}
 	return weight, false
 }
 
 // backlogOf finds k's, or adds one and sets about folding it.
-func (s *Server) backlogOf(r replica, k keys.Key) *backlog {
-	found, busy := s.folding.LoadOrStore(k, new(backlog))
+func (s *Server) backlogOf(r replica, k keys.Key, payer string) *backlog {
+	found, busy := s.folding.LoadOrStore(k, &backlog{payer: payer})
 	b := found.(*backlog)
 	if !busy {
 		go s.keepFolding(r, k, b)
@@ -121,18 +130,19 @@ func (s *Server) backlogOf(r replica, k keys.Key) *backlog {
 	return b
 }
 
-// foldIfHeavy is for a read that has met what a former leader left.
+// foldIfHeavy is for a read that has met what a former leader left. Only appends make so much, and they have been paid for.
 func (s *Server) foldIfHeavy(k keys.Key, assembled *api.Content) {
 	if len(assembled.GetData()) <= mostUnfolded {
 		return
 	}
 	if r, err := s.owner(k.Only()); err == nil {
-		s.backlogOf(r, k)
+		s.backlogOf(r, k, "")
 	}
 }
 
 // keepFolding goes on until too little is left or on its way to be worth it, or the file is no longer here.
 // After a failure it keeps trying only if there is much, since the next patches will bring it back.
+// If the payer is over its quota, it can add no patches here, and the fold is left to whoever next does.
 func (s *Server) keepFolding(r replica, k keys.Key, b *backlog) {
 	const failuresBeforeWarning, slowest = 10, 10
 	defer s.folding.CompareAndDelete(k, b)
@@ -144,6 +154,12 @@ func (s *Server) keepFolding(r replica, k keys.Key, b *backlog) {
 		})
 		current, gone := s.owner(k.Only())
 		s.open.RUnlock()
+		if errors.Is(err, errUnpaid) {
+			b.mu.Lock()
+			b.closed = true
+			b.mu.Unlock()
+			return
+		}
 		if gone != nil || current.machine != r.machine || b.closeIfLight(!more && err == nil, err != nil) {
 			return
 		}
@@ -161,6 +177,14 @@ func (s *Server) keepFolding(r replica, k keys.Key, b *backlog) {
 			}
 		}
 	}
+}
+
+// Folding counts the files that this node is folding, or watching until their patches land.
+func (s *Server) Folding() (n int) {
+	for range s.folding.Range {
+		n++
+	}
+	return n
 }
 
 // FailingFolds counts the files that this node keeps failing to fold.
@@ -184,14 +208,13 @@ func (b *backlog) closeIfLight(finished, failed bool) bool {
 func (s *Server) foldBacklog(r replica, k keys.Key, b *backlog) (folded, more bool, err error) {
 	cuts, more, err := s.measureBacklog(r, k, b)
 	for _, cut := range cuts {
-		stored, err := s.fold(r, k, cut.at)
-		if err != nil {
+		b.mu.Lock()
+		payer := b.payer
+		b.mu.Unlock()
+		if err := s.fold(r, k, cut.at, payer); err != nil {
 			return folded, more, err
 		}
 		b.mu.Lock()
-		if b.payer != "" { // on this node, which admits its next patches; others depend on a fold, so no quota refuses one
-			s.space.Charge(b.payer, int64(stored), 0)
-		}
 		b.weight, folded = b.weight-cut.weight, true
 		b.mu.Unlock()
 	}
@@ -281,29 +304,34 @@ func (c *chainSummary) cuts(floor, settled workspace.Timestamp) (cuts []cut, fol
 	return cuts, foldable
 }
 
-// fold makes the version of k at a timestamp whole, and returns about how many bytes that stored.
-func (s *Server) fold(r replica, k keys.Key, at workspace.Timestamp) (stored int, _ error) {
+var errUnpaid = errors.New("whoever patched the file is over its disk quota")
+
+// fold makes the version of k at a timestamp whole. The payer is charged on this node, which admits its next patches.
+func (s *Server) fold(r replica, k keys.Key, at workspace.Timestamp, payer string) error {
 	const longest = time.Minute
 	if err := s.folds.take(s.settler.ctx); err != nil {
-		return 0, err
+		return err
 	}
 	defer s.folds.release()
+	if d := r.group.Descriptor(); s.space.Admit(d, payer) != nil {
+		return cmp.Or(s.space.Admit(d, ""), errUnpaid) // a full disk is not the payer's doing, and the fold is tried again
+	}
 	ctx, cancel := context.WithTimeout(s.settler.ctx, longest)
 	defer cancel()
 	now, err := s.clock.Lately(ctx)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	reader, err := s.read(ctx, r, reading{k.Only(), at, claim{at: at}, func(v *shard.View, found *shard.Obstacles) {
 		v.Hiding(found, k.Only(), at, anyWrite)
 	}})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer reader.Close()
 	content, err := s.assembler.content(ctx, reader, k, at)
+	stored := len(content.GetData())
 	if err == nil {
-		stored = len(content.GetData())
 		content, err = s.router.Spill(ctx, content, now)
 	}
 	if err == nil {
@@ -311,5 +339,8 @@ func (s *Server) fold(r replica, k keys.Key, at workspace.Timestamp) (stored int
 			Key: []byte(k), At: uint64(at), Body: rand.Uint64() | 1, Content: content, Touched: uint64(now),
 		}}})
 	}
-	return stored, err
+	if err == nil && payer != "" {
+		s.space.Charge(payer, int64(stored), 0)
+	}
+	return err
 }
