@@ -3118,8 +3118,9 @@ func (x *WatchRequest) GetUntil() uint64 {
 }
 
 type WatchResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Commits []*Commit              `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// There may be none even if until is set, while the node is serving other watchers. Ask again from through.
+	Commits []*Commit `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
 	// No commit at or below this is still to come.
 	Through       uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -56,6 +57,38 @@ func TestOnlyALargePageOfHistoryWaitsForATurn(t *testing.T) {
 	}
 	if commits, err := watch("wordy", time.Minute); err != nil || len(commits) != messages || len(commits[0].Message) != 60<<10 {
 		t.Errorf("the messages are not whole: %v", err)
+	}
+}
+
+func TestAWatcherOutlastsItsTimeoutInAQueueThatMoves(t *testing.T) {
+	t.Parallel()
+	const files, timeout = 4000, 4 * time.Second
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1})
+	tx, err := c.Client().Begin(t.Context())
+	must(t, err)
+	for i := range files {
+		must(t, tx.WriteFile(fmt.Sprint(i), nil, 0o644))
+	}
+	_, err = tx.Commit("")
+	must(t, err)
+	watcher, err := client.Dial(c.Addrs(), client.WithTimeout(timeout))
+	must(t, err)
+	defer watcher.Close()
+
+	// Its host has both of the turns that it may have, while another identity's come and go.
+	release := []func(){c.Node(0).TakeTurn(t.Context(), "127.0.0.1"), c.Node(0).TakeTurn(t.Context(), "127.0.0.1")}
+	go func() {
+		for end := time.Now().Add(timeout * 3 / 2); time.Now().Before(end) && t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			c.Node(0).TakeTurn(t.Context(), "other")()
+		}
+		release[0]()
+		release[1]()
+	}()
+	for commit, err := range watcher.Watch(t.Context(), ".", tx.Snapshot()) {
+		if err != nil || len(commit.Changes) != files {
+			t.Errorf("it got %d changes, %v", len(commit.Changes), err)
+		}
+		break
 	}
 }
 

@@ -54,6 +54,8 @@ type Hold struct {
 	// overdue says that the request is a large one, and has had its fair turn.
 	overdue atomic.Bool
 	hasTurn atomic.Bool
+	// patience is set by LeaveQueueAfter.
+	patience time.Duration
 
 	// The memory's lock guards these.
 	bytes  int

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -20,7 +21,28 @@ import (
 
 // Watch implements api.MewsServer. Notices only say when to look. What it returns
 // comes from the shards' own records, so a lost notice delays a commit and never hides it.
+//
+// The watchers of a large commit may take longer to serve than their timeouts allow. So one that is still
+// in the queue is given an empty page, which tells its client that the node is at work, and it asks again.
 func (g *Gateway) Watch(ctx context.Context, r *api.WatchRequest) (*api.WatchResponse, error) {
+	admission.HoldOf(ctx).LeaveQueueAfter(patienceOf(ctx))
+	response, err := g.watch(ctx, r)
+	if errors.Is(err, admission.ErrQueueMoves) {
+		return &api.WatchResponse{Through: r.After}, nil
+	}
+	return response, err
+}
+
+// patienceOf is how long a watch may wait before it answers with nothing.
+func patienceOf(ctx context.Context) time.Duration {
+	const longest = 3 * time.Second
+	if deadline, ok := ctx.Deadline(); ok {
+		return min(longest, time.Until(deadline)/2)
+	}
+	return longest
+}
+
+func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest) (*api.WatchResponse, error) {
 	p, _, err := g.locate(ctx, r.Path, max(r.After, r.Until, 1))
 	if err != nil {
 		return nil, err
@@ -46,10 +68,7 @@ func (g *Gateway) Watch(ctx context.Context, r *api.WatchRequest) (*api.WatchRes
 }
 
 func (g *Gateway) awaitCommits(ctx context.Context, p workspace.Path, c *peerpb.Chronicle) (*api.WatchResponse, error) {
-	patience := 3 * time.Second
-	if deadline, ok := ctx.Deadline(); ok {
-		patience = min(patience, time.Until(deadline)/2)
-	}
+	patience := patienceOf(ctx)
 	changed, stop, err := g.Relay.Await(ctx, p, workspace.Timestamp(c.After))
 	if err != nil {
 		return nil, err
