@@ -3,13 +3,13 @@ package node_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
@@ -17,7 +17,6 @@ import (
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/shard"
 	"github.com/kestrel-works/mews/internal/state/statepb"
-	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -191,26 +190,47 @@ func TestALongMessageThatAnEarlierVersionStoredIsDropped(t *testing.T) {
 	}
 }
 
-func TestTheOutcomesOfARevokedTokenGiveTheirSpaceBack(t *testing.T) {
+func TestOneTokensOutcomesCannotFillADisk(t *testing.T) {
 	t.Parallel()
-	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Secure: true, Settings: &api.Settings{RetentionMs: 2000}})
+	// The last node's disk is far above its reserve, but a few hundred outcomes are a large part of it.
+	disk := &smallDisk{FS: vfs.Default}
+	disk.free.Store(24 << 10)
+	c := nodetest.Start(t, nodetest.Options{Secure: true, Configure: func(i int, c *node.Config) {
+		if i == 2 {
+			c.World.Disk, c.DiskReserve = disk, 1<<10
+		}
+	}})
 	admin := c.Client()
 	var err error
-	c.Token, err = c.Authority.Issue(&api.Grant{Identity: "metrics"}, time.Now(), time.Hour, 0)
+	c.Token, err = c.Authority.Issue(&api.Grant{Identity: "flood", Write: []string{"flood"}}, time.Now(), time.Hour, 0)
 	must(t, err)
 	flood := c.Client()
-	tx, err := flood.Begin(t.Context())
+	landed, err := commitNothing(t, flood, "")
 	must(t, err)
-	_, err = tx.Outcome()
-	must(t, err)
-	stored := outcomeBytes(t, c.Node(0))
-	must(t, admin.RevokeToken(t.Context(), "metrics"))
-
-	// Once a later message has gone, a sweep has passed over that outcome.
-	eventually(t, "a commit lands", func() bool { _, err = commitNothing(t, admin, longestMessage); return err == nil })
-	eventually(t, "its message is swept", func() bool { return outcomeBytes(t, c.Node(0)) < len(longestMessage) })
-	if found, _ := statepb.Load(c.Node(0).Store(), keys.Record(keys.Outcome(tx.ID())), new(statepb.Outcome)); found {
-		err = fmt.Errorf("its record of %d bytes is still stored", stored)
+	untilRefused := func(what string, store func() error) {
+		for end := time.Now().Add(time.Minute); ; {
+			if err := store(); errors.Is(err, workspace.NoSpace) {
+				return
+			} else if must(t, err); time.Now().After(end) {
+				t.Fatalf("%s have stored %d bytes, and are not refused", what, outcomeBytes(t, c.Node(2)))
+			}
+		}
 	}
-	knownbug.Expect(t, "outcomes-keep-their-space-after-a-revocation", err, "still stored")
+	untilRefused("commits", func() error {
+		_, err := commitNothing(t, flood, strings.Repeat("m", shard.ShortMessageBytes))
+		return err
+	})
+	untilRefused("questions", func() error {
+		tx, err := flood.Begin(t.Context())
+		if err == nil {
+			_, err = tx.Outcome()
+		}
+		return err
+	})
+
+	must(t, admin.RevokeToken(t.Context(), "flood"))
+	must(t, writeFile(t, admin, "honest"))
+	if outcome, err := admin.Outcome(t.Context(), landed); err != nil || !outcome.Committed {
+		t.Errorf("its first outcome is now %+v, %v", outcome, err)
+	}
 }

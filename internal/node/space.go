@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,8 +36,12 @@ func memTableBytes(c Config) int64 {
 func (n *Node) wireSpace(routes *router.Router) {
 	n.space.Cluster = space.Cluster{
 		Ask: routes.Room, Silent: n.host.Silent, Retention: n.directory.Retention, Limited: n.meter.Limited,
-		Name:       func(id statepb.NodeID) string { return n.directory.Member(id).GetName() },
-		StoreBytes: func() int64 { return int64(shard.DiskBytes(n.store.Metrics())) },
+		Name:         func(id statepb.NodeID) string { return n.directory.Member(id).GetName() },
+		StoreBytes:   func() int64 { return int64(shard.DiskBytes(n.store.Metrics())) },
+		OutcomeBytes: n.replicas.OutcomeBytes,
+		OutcomeRetention: func() time.Duration {
+			return time.Duration(n.directory.Settings().GetOutcomeRetentionMs()) * time.Millisecond
+		},
 		Self: func() statepb.NodeID {
 			_, self := n.directory.Self()
 			return self

@@ -1,15 +1,14 @@
-# A token's outcomes keep their space long after it is revoked
+# One token's outcomes fill the disks, and stay after it is revoked
 
 - **Class:** security
-- **Status:** open
-- **Test:** `TestTheOutcomesOfARevokedTokenGiveTheirSpaceBack` in `internal/node`
-- **Format or protocol:** unchanged
-- **Known issue:** Any token can store small outcome records without end, by committing nothing or asking for outcomes, and nothing removes them before the outcome retention time (30 days). One that is left to do so for many hours can fill the disks, and revoking it gives no space back: revoke it when `MewsDiskAlmostFull` fires or the log names it, or add disk space.
+- **Status:** fixed
+- **Test:** `TestOneTokensOutcomesCannotFillADisk` in `internal/node`; `TestAFloodOfOutcomesNeverMakesADiskLow`, `TestAFloodOfOutcomesLeavesAFullDiskRoomToWork` and `TestAFleetBehindOneIdentityIsNotLimitedIfItsOutcomesFit` in `internal/service/space`
+- **Format or protocol:** a node's report of its disk names the identities that it limits; an earlier version names none, so its disk is guarded only by the limits of the others
 
-**How it showed.** By reading; the test shows only that a record outlasts the revocation and a sweep. A record takes from about 30 to 650 bytes. Once a disk is low, an identity gets a thirty-second of what is free in each 37 minutes, so it needs about eight hours from there to a full disk.
+**How it showed.** A token committed nothing, again and again. It had stored 4 MB of outcomes beside 24 KiB of free space, and was still not refused. Nothing removes an outcome for 30 days.
 
-**Cause.** The charge for a record fades with the retention time, but the record stays for the outcome retention time.
+**Cause.** Records had no limit until a disk was low, and then one that faded in 37 minutes. A leader that took over a second to say whether there was room was taken to have some.
 
-**Fix.** None. To drop such a record would let an answer change. A charge that fades over 30 days was considered: mews cannot tell these records from those of a busy fleet, whose deletions it would then refuse for weeks.
+**Fix.** The records must stay, or an answer could change, so the bound is on storing them. Once outcomes take a quarter of their room on a disk, an identity may add to them only at a rate that the disk can bear for 30 days. That follows from what is on the disk, so it needs no account that lasts for weeks, and a restart does not lift it. Each node judges for its own disk, and tells the leaders. In 70 simulated days of flooding, with a restart each day, no disk with four reserves free became low, and a full one kept over a quarter of its reserve. A commit now waits for the leader's answer. The earlier test asked for the records to be dropped, which the promise of a definite outcome forbids, and is replaced.
 
-**Cost.** None.
+**Cost.** What a revoked token stored still stays for its 30 days: at most a quarter of the free space at first, and then under 7% of the rest each day. A fleet behind one identity is slowed if its outcomes of 30 days would take more than twice what is free beyond two reserves; 4,000 agents with the longest records, all on one disk with 250 GiB free, are not. On a full disk that holds many outcomes, such a fleet gets a few thousand deletions and then a few a second for each disk. A commit lays no intent while its outcome's shard has no leader.

@@ -1949,9 +1949,12 @@ type Room struct {
 	// The node has stopped replicating, so it takes no content and holds up no writer.
 	Aside bool `protobuf:"varint,3,opt,name=aside,proto3" json:"aside,omitempty"`
 	// The shards that have had no leader for seconds, and so may need a node that is standing aside.
-	Leaderless    []uint64 `protobuf:"varint,4,rep,packed,name=leaderless,proto3" json:"leaderless,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leaderless []uint64 `protobuf:"varint,4,rep,packed,name=leaderless,proto3" json:"leaderless,omitempty"`
+	// The identities that are storing outcomes faster than the disk can keep them, and those of them that may not even ask for one.
+	RefusedCommits   []string `protobuf:"bytes,5,rep,name=refused_commits,json=refusedCommits,proto3" json:"refused_commits,omitempty"`
+	RefusedQuestions []string `protobuf:"bytes,6,rep,name=refused_questions,json=refusedQuestions,proto3" json:"refused_questions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Room) Reset() {
@@ -2008,6 +2011,20 @@ func (x *Room) GetAside() bool {
 func (x *Room) GetLeaderless() []uint64 {
 	if x != nil {
 		return x.Leaderless
+	}
+	return nil
+}
+
+func (x *Room) GetRefusedCommits() []string {
+	if x != nil {
+		return x.RefusedCommits
+	}
+	return nil
+}
+
+func (x *Room) GetRefusedQuestions() []string {
+	if x != nil {
+		return x.RefusedQuestions
 	}
 	return nil
 }
@@ -2852,14 +2869,16 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x04room\x18< \x01(\v2\x0f.mews.peer.RoomR\x04room\x12(\n" +
 	"\amatches\x18\x14 \x03(\v2\x0e.mews.v1.MatchR\amatches\x121\n" +
 	"\arevoked\x18\x19 \x01(\v2\x17.mews.state.RevocationsR\arevoked\x12\x1b\n" +
-	"\ttoo_large\x18G \x01(\bR\btooLarge\"j\n" +
+	"\ttoo_large\x18G \x01(\bR\btooLarge\"\xc0\x01\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04free\x18\x01 \x01(\x03R\x04free\x12\x18\n" +
 	"\areserve\x18\x02 \x01(\x03R\areserve\x12\x14\n" +
 	"\x05aside\x18\x03 \x01(\bR\x05aside\x12\x1e\n" +
 	"\n" +
 	"leaderless\x18\x04 \x03(\x04R\n" +
-	"leaderless\"R\n" +
+	"leaderless\x12'\n" +
+	"\x0frefused_commits\x18\x05 \x03(\tR\x0erefusedCommits\x12+\n" +
+	"\x11refused_questions\x18\x06 \x03(\tR\x10refusedQuestions\"R\n" +
 	"\bRedirect\x12.\n" +
 	"\x06shards\x18\x01 \x03(\v2\x16.mews.state.DescriptorR\x06shards\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\"\x06\n" +

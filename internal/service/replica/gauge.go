@@ -137,6 +137,16 @@ func (s *Server) Describe() (all []*peerpb.ReplicaStatus) {
 	return all
 }
 
+// OutcomeBytes is the size of the outcome records here, when they were last measured.
+func (s *Server) OutcomeBytes() (bytes int64) {
+	for _, g := range s.host.Overlapping(keys.Outcomes) {
+		if r, ok := replicaOf(g); ok {
+			bytes += r.gauge.size()
+		}
+	}
+	return bytes
+}
+
 // watchDuty keeps Duty up to date, until ctx ends.
 func (s *Server) watchDuty(ctx context.Context) {
 	for ticker := time.NewTicker(time.Second); ; s.duty.tick() {

@@ -56,7 +56,7 @@ func (r *Router) Amend(ctx context.Context, a *statepb.Amend) (*statepb.Outcome,
 
 // RoomForOutcome fails if the caller may not store a transaction's outcome, with a message of so many bytes. It is
 // asked first because the write that decides a transaction is never refused: a copy of it may already be in the log.
-// A shard that is slow to answer is taken to have room. It also reports whether the record is known to name any attempts.
+// It waits for the answer, or whoever kept the shard busy would pass unasked. It also reports whether the record is known to name any attempts.
 func (r *Router) RoomForOutcome(ctx context.Context, txn workspace.TxnID, messageBytes int) (attempted bool, _ error) {
 	return r.askForRoom(ctx, txn, &peerpb.Request{Op: &peerpb.Request_RoomForOutcome{RoomForOutcome: uint32(messageBytes)}})
 }
@@ -68,10 +68,8 @@ func (r *Router) RoomToSettle(ctx context.Context, txn workspace.TxnID) error {
 }
 
 func (r *Router) askForRoom(ctx context.Context, txn workspace.TxnID, question *peerpb.Request) (attempted bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
 	response, err := r.Send(ctx, keys.Outcome(txn).Only(), question)
-	if errors.Is(err, workspace.NoSpace) {
+	if err != nil && !errors.Is(err, workspace.Invalid) { // which is what an earlier version makes of the question
 		return false, err
 	}
 	return len(response.GetResult().GetOutcome().GetStandings()) > 0, nil

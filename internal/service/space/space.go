@@ -3,7 +3,8 @@
 // A follower must store whatever its leader sends, so content can only be refused before it enters
 // the log. A leader therefore asks the nodes of its followers how much room they have (peers.go),
 // and refuses new content if any is down to its reserve (disk.go), or if the writer has used up its
-// quota (ledger.go). The reserve is left for deletions, outcomes, compactions and restarts.
+// quota (ledger.go). The reserve is left for deletions, outcomes, compactions and restarts. Outcomes
+// stay for weeks, so each node also limits how fast an identity may store them (outcomes.go).
 //
 // So that one full disk does not stop every writer, a full node stands aside if the others can do
 // without it: it stops replicating, as if it were down, and catches up once it has room again.
@@ -40,6 +41,9 @@ type Cluster struct {
 	Leaderless func() []uint64
 	Retention  func() time.Duration
 	Limited    account.Recorder
+	// OutcomeBytes is about the size of this node's outcome records, and OutcomeRetention how long they are kept.
+	OutcomeBytes     func() int64
+	OutcomeRetention func() time.Duration
 }
 
 // A Keeper looks after one node's disk.
@@ -53,10 +57,8 @@ type Keeper struct {
 	room    atomic.Pointer[peerpb.Room]
 	reports reports
 	ledger  ledger
-	// records is for outcome records, which an identity that is over its quota still needs.
-	records ledger
-	// rationed is when a record was last asked for with a disk low.
-	rationed atomic.Pointer[time.Time]
+	// outcomes is for outcome records, which an identity that is over its quota still needs.
+	outcomes rateLimit
 
 	// Only Run uses these.
 	leaderlessSince map[uint64]time.Time
@@ -95,7 +97,6 @@ func (k *Keeper) Run() {
 		if k.check(); time.Since(pruned) > time.Minute {
 			pruned = time.Now()
 			k.ledger.prune(pruned, k.Window())
-			k.records.prune(pruned, k.Window())
 		}
 		if !sleep(k.ctx, intervalFor(k.Room())) {
 			return
@@ -108,6 +109,7 @@ func (k *Keeper) check() {
 	room, used := k.disk.measure()
 	if room != nil {
 		room.Aside, room.Leaderless = k.shouldStandAside(room, used), k.longLeaderless()
+		room.RefusedCommits, room.RefusedQuestions = k.outcomes.update(k.outcomesPerWindow(room), k.Window(), time.Now())
 		k.disk.keepBallast(room)
 	}
 	wasFull, wasAside := k.Full(), k.Aside()
@@ -174,37 +176,6 @@ func (k *Keeper) Admit(shard *statepb.Descriptor, identity string) error {
 		return workspace.Errorf(workspace.NoSpace, "%s is over its disk quota: it has lately stored or kept %s on node %s, and the limit is now %s. "+
 			"Write less, or try again later, since the charge fades over %v; an operator can add disk space or set --disk-quota",
 			identity, size(owed), k.Name(k.Self()), size(quota), k.Window())
-	}
-	return nil
-}
-
-// ChargeRecord records that an identity has written so many bytes of outcome records on this node. Those from
-// while there was room are free, or a busy fleet could neither delete nor learn an outcome once a disk filled.
-func (k *Keeper) ChargeRecord(identity string, bytes int64) {
-	if since := k.rationed.Load(); bytes > 0 && since != nil && time.Since(*since) < k.Window() {
-		k.records.charge(identity, float64(bytes), time.Now(), k.Window())
-	}
-}
-
-// AdmitRecord is [Keeper.Admit] for an outcome record. Even on a full disk, each identity has a small share of what is left.
-// Commits get only half of that, so that one which is left in doubt can still be settled.
-func (k *Keeper) AdmitRecord(shard *statepb.Descriptor, identity string, settling bool) error {
-	const shareOfFree, least = 32, 32 << 10
-	for _, voter := range shard.Electors() {
-		room := k.roomOn(statepb.NodeOf(voter))
-		if room == nil || room.Aside || levelOf(room) > low {
-			continue
-		}
-		k.rationed.Store(new(time.Now()))
-		allowed := max(room.Free/shareOfFree, least)
-		if !settling {
-			allowed /= 2
-		}
-		if owed := k.records.owed(identity, time.Now(), k.Window()); owed > allowed {
-			k.Limited(identity, "disk")
-			return workspace.Errorf(workspace.NoSpace, "%s has lately ended so many transactions that their outcomes take %s, and with the disk of node %s nearly full the limit is %s. "+
-				"Try again later, since the charge fades over %v; an operator can add disk space", identity, size(owed), k.Name(statepb.NodeOf(voter)), size(allowed), k.Window())
-		}
 	}
 	return nil
 }

@@ -29,16 +29,19 @@ type lone struct {
 	*Keeper
 	disk    *fakeDisk
 	limited map[string]bool
+	// outcomes is the bytes of those that it holds.
+	outcomes int64
 }
 
 func newLone(t *testing.T, disk *fakeDisk, quota int64) *lone {
 	disk.FS = vfs.NewMem()
-	l := &lone{NewKeeper(t.Context(), &Disk{FS: disk, Log: slog.New(slog.DiscardHandler)}, quota), disk, map[string]bool{}}
+	l := &lone{NewKeeper(t.Context(), &Disk{FS: disk, Log: slog.New(slog.DiscardHandler)}, quota), disk, map[string]bool{}, 0}
 	l.Cluster = Cluster{
 		Self: func() statepb.NodeID { return 1 }, Name: func(statepb.NodeID) string { return "n1" },
 		Shards: func() []*statepb.Descriptor { return nil }, Leaderless: func() []uint64 { return nil },
 		StoreBytes: func() int64 { return 0 }, Retention: func() time.Duration { return 30 * time.Minute },
-		Limited: func(identity, _ string) { l.limited[identity] = true },
+		Limited:      func(identity, _ string) { l.limited[identity] = true },
+		OutcomeBytes: func() int64 { return l.outcomes }, OutcomeRetention: func() time.Duration { return 30 * day },
 	}
 	return l
 }
