@@ -40,7 +40,9 @@ type Grant struct {
 	// A timestamp, or zero if the cluster was not asked.
 	Issued uint64 `protobuf:"varint,8,opt,name=issued,proto3" json:"issued,omitempty"`
 	// How many seconds it lasts: from issued on the cluster's clock, and up to expires on a node's.
-	TtlS          uint32 `protobuf:"varint,9,opt,name=ttl_s,json=ttlS,proto3" json:"ttl_s,omitempty"`
+	TtlS uint32 `protobuf:"varint,9,opt,name=ttl_s,json=ttlS,proto3" json:"ttl_s,omitempty"`
+	// A command made it from the key for its own use, and has shown it to nobody. So it cannot have leaked, and is never revoked.
+	KeyInHand     bool `protobuf:"varint,10,opt,name=key_in_hand,json=keyInHand,proto3" json:"key_in_hand,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +138,13 @@ func (x *Grant) GetTtlS() uint32 {
 		return x.TtlS
 	}
 	return 0
+}
+
+func (x *Grant) GetKeyInHand() bool {
+	if x != nil {
+		return x.KeyInHand
+	}
+	return false
 }
 
 type CreateTokenRequest struct {
@@ -409,7 +418,7 @@ var File_api_token_proto protoreflect.FileDescriptor
 
 const file_api_token_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/token.proto\x12\amews.v1\"\xce\x01\n" +
+	"\x0fapi/token.proto\x12\amews.v1\"\xee\x01\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x12\n" +
 	"\x04read\x18\x02 \x03(\tR\x04read\x12\x14\n" +
@@ -419,7 +428,9 @@ const file_api_token_proto_rawDesc = "" +
 	"\x02id\x18\x06 \x01(\x06R\x02id\x12\x18\n" +
 	"\aexpires\x18\a \x01(\x03R\aexpires\x12\x16\n" +
 	"\x06issued\x18\b \x01(\x04R\x06issued\x12\x13\n" +
-	"\x05ttl_s\x18\t \x01(\rR\x04ttlS\"O\n" +
+	"\x05ttl_s\x18\t \x01(\rR\x04ttlS\x12\x1e\n" +
+	"\vkey_in_hand\x18\n" +
+	" \x01(\bR\tkeyInHand\"O\n" +
 	"\x12CreateTokenRequest\x12$\n" +
 	"\x05grant\x18\x01 \x01(\v2\x0e.mews.v1.GrantR\x05grant\x12\x13\n" +
 	"\x05ttl_s\x18\x02 \x01(\x04R\x04ttlS\"+\n" +

@@ -10,11 +10,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/node"
+	"github.com/kestrel-works/mews/internal/service/guard"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -44,6 +46,7 @@ after a reboot. Without it, a rebooted node that is still alone waits for "mews 
 			}
 			settings.Single = single
 			addrs, err := a.addrs()
+			var authority *guard.Authority
 			switch {
 			case err != nil:
 			case single && (len(addrs) > 1 || f.replicas != 0):
@@ -51,7 +54,9 @@ after a reboot. Without it, a rebooted node that is still alone waits for "mews 
 			case dir != "" && insecure:
 				err = usagef("--dir is for a secured cluster, and --insecure for an open one; give one of them")
 			case dir != "":
-				a.token, err = a.awaitFounders(cmd.Context(), dir, addrs)
+				if authority, err = a.awaitFounders(cmd.Context(), dir, addrs); err == nil {
+					a.token, err = authority.ProveKey(), node.EndFounding(vfs.Default, dir)
+				}
 			case !insecure && slices.ContainsFunc(addrs, func(addr string) bool { return !node.Loopback(addr) }):
 				err = usagef("run this on the first node's machine, with that node's --dir; or for a cluster that is open to all, add --insecure")
 			}
@@ -67,8 +72,12 @@ after a reboot. Without it, a rebooted node that is still alone waits for "mews 
 			if dir == "" {
 				return a.report(object{"addrs": addrs}, "founded a cluster of %s", count(len(addrs), "node"))
 			}
+			token, err := authority.Issue(&api.Grant{Identity: "admin", Admin: true}, time.Now(), adminTTL, 0)
+			if err != nil {
+				return err
+			}
 			a.notef("Founded a cluster of %s. This is its admin's token, good for 90 days:", count(len(addrs), "node"))
-			return a.report(object{"addrs": addrs, "token": a.token}, "MEWS_TOKEN=%s", a.token)
+			return a.report(object{"addrs": addrs, "token": token}, "MEWS_TOKEN=%s", token)
 		},
 	}
 	f.addFlags(cmd.Flags())
@@ -92,22 +101,22 @@ func (a *app) found(ctx context.Context, addrs []string, settings *api.Settings,
 	return nil
 }
 
-// awaitFounders returns an admin's token once every founder has the authority in dir.
-func (a *app) awaitFounders(ctx context.Context, dir string, addrs []string) (string, error) {
+// awaitFounders returns the authority in dir once every founder has it.
+func (a *app) awaitFounders(ctx context.Context, dir string, addrs []string) (*guard.Authority, error) {
 	if _, err := os.Stat(filepath.Join(dir, node.CertificateFile)); err == nil {
 		a.notef("Keeping the authority that %s already has. For a new cluster, stop every node and empty its directory first.", dir)
 	}
 	authority, err := node.FoundAuthority(dir)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	join, err := authority.Issue(&api.Grant{Identity: "founders", Join: true}, time.Now(), joinTTL, 0)
+	join, err := node.BeginFounding(dir, authority, joinTTL)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	a.notef("Start each node with this in its environment, within an hour:")
 	if err := a.report(object{"join_token": join}, "MEWS_JOIN_TOKEN=%s", join); err != nil {
-		return "", err
+		return nil, err
 	}
 	dialer := tls.Dialer{Config: authority.Pin().TLS(), NetDialer: &net.Dialer{Timeout: 2 * time.Second}}
 	for _, addr := range addrs {
@@ -117,14 +126,14 @@ func (a *app) awaitFounders(ctx context.Context, dir string, addrs []string) (st
 				_ = conn.Close()
 				break
 			} else if ctx.Err() != nil {
-				return "", ctx.Err()
+				return nil, ctx.Err()
 			} else if time.Since(told) > 30*time.Second {
 				told = time.Now()
 				a.notef("waiting for %s (%v)", addr, err)
 			}
 		}
 	}
-	return authority.Issue(&api.Grant{Identity: "admin", Admin: true}, time.Now(), adminTTL, 0)
+	return authority, nil
 }
 
 // founding holds the flags that shape a new cluster.

@@ -38,7 +38,7 @@ at most, and then closes its store.`,
 	nodeFlags(cmd, &c)
 	a.logging.addFlags(cmd.Flags())
 	cmd.Flags().IntVar(&cores, "cores", 0, "how many cores to use, on a machine shared with others (default: all)")
-	cmd.AddCommand(drainCommand(a), undrainCommand(a), removeCommand(a), lostCommand(a), confirmCommand(a))
+	cmd.AddCommand(drainCommand(a), undrainCommand(a), removeCommand(a), withKey(a, lostCommand(a)), withKey(a, confirmCommand(a)))
 	return cmd
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/node"
+	"github.com/kestrel-works/mews/internal/service/guard"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -81,11 +82,36 @@ func (a *app) createToken(ctx context.Context, dir string, grant *api.Grant, ttl
 		}
 		return c.CreateToken(ctx, grant, ttl)
 	}
-	authority, err := node.LoadAuthority(vfs.Default, dir)
-	if err != nil || authority == nil {
-		return "", cmp.Or[error](err, workspace.Errorf(workspace.NotExist, "%s is not the directory of a secured cluster's node", dir))
+	authority, err := authorityIn(dir)
+	if err != nil {
+		return "", err
 	}
 	return authority.Issue(grant, time.Now(), ttl, 0)
+}
+
+func authorityIn(dir string) (*guard.Authority, error) {
+	authority, err := node.LoadAuthority(vfs.Default, dir)
+	if authority == nil {
+		return nil, cmp.Or[error](err, workspace.Errorf(workspace.NotExist, "%s is not the directory of a secured cluster's node", dir))
+	}
+	return authority, nil
+}
+
+// withKey lets a command that mends a cluster prove that it has the key, since without a majority no token can be checked.
+func withKey(a *app, cmd *cobra.Command) *cobra.Command {
+	dir := cmd.Flags().String("dir", "", "use the key in a node's `directory`, not a token; a secured cluster needs that while it has no majority")
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *dir != "" {
+			authority, err := authorityIn(*dir)
+			if err != nil {
+				return err
+			}
+			a.token = authority.ProveKey()
+		}
+		return run(cmd, args)
+	}
+	return cmd
 }
 
 func revokeTokenCommand(a *app) *cobra.Command {

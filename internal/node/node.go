@@ -290,6 +290,7 @@ func (n *Node) wire() {
 	relay.Key = n.authority.TopicKey()
 	n.replicas.Hub().Key = relay.Key
 	n.guard = guard.New(n.ctx, n.authority, routes, clock, c.World.Wall)
+	n.guard.Founding = n.founding
 	n.keepRevocations()
 	n.gateway = &gateway.Gateway{
 		Guard: n.guard, Router: routes, Replicas: n.replicas, Clock: clock, Relay: relay,
@@ -324,6 +325,9 @@ func (n *Node) serve() error {
 	n.tasks.Go(func() { n.replicas.Tend(n.ctx) })
 	n.tasks.Go(func() { n.replicas.Groom(n.ctx) })
 	n.tasks.Go(func() { n.steward.Run(n.ctx) })
+	if n.authority != nil {
+		_ = EndFounding(n.config.World.Disk, n.config.Dir) // mews init does so too, and the next start tries again
+	}
 	n.guard.CatchUp()
 	n.serving.Store(true)
 	cluster, _ := n.directory.Self()

@@ -10,6 +10,9 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -31,6 +34,8 @@ const (
 	CertificateFile = "ca.pem"
 	// The revocations are kept beside the key that they guard, and so outlast a store that is set aside.
 	revokedFile = "revoked"
+	// foundingFile has the IDs of the join tokens that mews init has made here, until the cluster is founded.
+	foundingFile = "founding"
 )
 
 // LoadAuthority reads the authority in a node's directory. It is nil if there is none.
@@ -121,6 +126,34 @@ func FoundAuthority(dir string) (*guard.Authority, error) {
 		return nil, err
 	}
 	return a, SaveAuthority(vfs.Default, dir, a)
+}
+
+// BeginFounding makes a join token that the node in dir honours although it has no cluster to ask, until [EndFounding].
+func BeginFounding(dir string, a *guard.Authority, ttl time.Duration) (string, error) {
+	token, err := a.Issue(&api.Grant{Identity: "founders", Join: true}, time.Now(), ttl, 0)
+	if err != nil {
+		return "", err
+	}
+	_, grant, err := api.ParseToken(token)
+	if err != nil {
+		return "", err
+	}
+	earlier, _ := readWhole(vfs.Default, vfs.Default.PathJoin(dir, foundingFile)) // of an init that was interrupted
+	return token, replaceFile(vfs.Default, dir, foundingFile, fmt.Appendln(earlier, grant.Id), 0o600)
+}
+
+// EndFounding undoes [BeginFounding]. Once there is a cluster, those tokens can be revoked.
+func EndFounding(disk vfs.FS, dir string) error {
+	if err := disk.Remove(disk.PathJoin(dir, foundingFile)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (n *Node) founding(token uint64) bool {
+	c := n.config
+	text, _ := readWhole(c.World.Disk, c.World.Disk.PathJoin(c.Dir, foundingFile))
+	return slices.Contains(strings.Fields(string(text)), strconv.FormatUint(token, 10))
 }
 
 // copyAuthority takes the authority from another directory of this machine, unless the node has one.

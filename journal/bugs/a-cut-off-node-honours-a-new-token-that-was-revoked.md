@@ -1,15 +1,14 @@
 # A node that is cut off honours a new token that has been revoked
 
 - **Class:** security
-- **Status:** open
-- **Test:** `TestANodeThatMissedARevocationRefusesEvenATokenJustMade` in `internal/service/guard`
-- **Format or protocol:** unchanged
-- **Known issue:** A node that could not be reached during a revocation, and has had no majority since, still honours an admin or join token made with `--dir` or by `mews init`, until that is ten minutes old (an hour, if the node is in no cluster yet). If such a token leaks, keep those nodes stopped or out of reach for that long.
+- **Status:** fixed
+- **Test:** `TestANodeThatMissedARevocationRefusesEvenATokenJustMade`, `TestANodeInNoClusterTrustsOnlyTheTokenOfItsOwnFounding` and `TestNoTokenThatIsHandedOutStandsForTheKey` in `internal/service/guard`
+- **Format or protocol:** a grant has a new field, and `mews init` keeps a file `founding` in its `--dir` while it waits; `mews init`, `node lost --dir` and `node confirm --dir` need nodes of their own version
 
-**How it showed.** A token was made from the key and revoked while a node was down. That node came back alone, and gave the token the authority's key.
+**How it showed.** A token was made from the key and revoked while a node was down. That node came back alone, and gave the token the authority's key. So did a node that had the key and had not yet joined. Such a node also let a revoked admin's token, of any age, found a new cluster on it, with the same key and no revocations.
 
-**Cause.** Operators must be able to mend a cluster that has no majority, so such a node takes a token that has just been made as proof that its bearer has the key. See [the wider bug](a-revoked-founding-token-gets-the-key.md).
+**Cause.** Operators must be able to mend a cluster that has no majority, so such a node took a token that had just been made as proof that its bearer had the key. See [the wider bug](a-revoked-founding-token-gets-the-key.md). But any token that is printed can leak and be revoked, and a node that has heard nothing cannot tell it from one that has not. No limit on its age helps.
 
-**Fix.** None. The node has heard nothing that tells this token from one that was not revoked. The command would have to prove to it that it has the key at that moment, in place of showing a token.
+**Fix.** The command proves that it has the key. With `--dir`, `mews init`, `node lost` and `node confirm` sign a token of a kind that is never printed or saved, and send it only over TLS to nodes, which have the key already. Without a current list of revocations, a node does what cannot be undone for that alone, and no clock comes into it. The founders' join token has to be printed, so only the node where `mews init` made it honours it unchecked, and only until the founding.
 
-**Cost.** None.
+**Cost.** Without a majority, `node lost` and `node confirm` must run where a node's directory can be read; a token made with `--dir` still serves for `status`. A new node gets the key only once there is a majority, which it needs to join in any case. Founders must name the first node in `--join`. A secured cluster cannot be founded with a token alone.

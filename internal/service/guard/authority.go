@@ -153,7 +153,17 @@ func (a *Authority) Issue(asked *api.Grant, now time.Time, ttl time.Duration, is
 	case len(claims) > longestClaims:
 		return "", workspace.Errorf(workspace.TooLarge, "the paths are over the limit of %d bytes in one token; name directories above them", longestClaims)
 	}
-	return api.Token{Pin: a.Pin(), Claims: claims, Proof: a.prove("token", "", claims)}.String(), nil
+	return a.sign(claims), nil
+}
+
+// ProveKey makes a token that allows everything, and that a node honours without asking anyone, whatever its clock says.
+// It stands for the key itself, so it must never be printed or saved: a command makes one, uses it, and forgets it.
+func (a *Authority) ProveKey() string {
+	return a.sign(statepb.Encode(&api.Grant{Identity: "key-holder", Admin: true, Join: true, KeyInHand: true}))
+}
+
+func (a *Authority) sign(claims []byte) string {
+	return api.Token{Pin: a.Pin(), Claims: claims, Proof: a.prove("token", "", claims)}.String()
 }
 
 // verify does not ask if the token is still good.

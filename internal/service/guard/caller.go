@@ -84,9 +84,8 @@ func (c *Caller) MayRead(p workspace.Path) bool { return c == nil || c.read.cove
 // offline reports whether the token was made from a node's directory, and not by asking the cluster.
 func (c *Caller) offline() bool { return c.grant.Issued == 0 }
 
-// keyInHand is how long a token that was made from a node's directory shows that its bearer has the key. Whoever
-// has that can make any token, so there is no point in asking whether this one has been revoked.
-const keyInHand = 10 * time.Minute
+// justMade is how long a token that was made from a node's directory works even if cluster time is past its expiry.
+const justMade = 10 * time.Minute
 
 // madeWithin reports whether the token was made from a node's directory, no further than d from now.
 func (c *Caller) madeWithin(d time.Duration, now time.Time) bool {

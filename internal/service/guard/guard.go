@@ -30,6 +30,10 @@ import (
 
 // A Guard stands before one node's public API. Without an authority, it lets everything through.
 type Guard struct {
+	// Founding reports whether a join token was made for a founding that this node is waiting for.
+	// There is no cluster yet that could have revoked it. It must be set before Confirm is called.
+	Founding func(token uint64) bool
+
 	ctx       context.Context
 	authority *Authority
 	router    *router.Router
@@ -84,11 +88,12 @@ var ErrNoToken = workspace.Errorf(workspace.Unauthenticated, "this cluster takes
 func (g *Guard) good(c *Caller, list *blacklist) error {
 	expires := time.Unix(c.grant.Expires, 0).UTC()
 	switch cluster := list.now.Time().Add(time.Since(list.asked)); {
+	case c.grant.KeyInHand: // whoever has the key can make any token
 	case list.names(c) && c.offline() && !list.tokens[c.grant.Id]:
 		return workspace.Errorf(workspace.Unauthenticated, "the tokens of %s have been revoked, with any that --dir makes later; use another name", c.Identity())
 	case list.names(c):
 		return workspace.Errorf(workspace.Unauthenticated, "the token of %s has been revoked; ask for another", c.Identity())
-	case !g.wall().Before(expires), list.now != 0 && cluster.After(c.clusterExpiry()) && !c.madeWithin(keyInHand, g.wall()):
+	case !g.wall().Before(expires), list.now != 0 && cluster.After(c.clusterExpiry()) && !c.madeWithin(justMade, g.wall()):
 		return workspace.Errorf(workspace.Unauthenticated, "the token of %s expired at %s; ask for another", c.Identity(), expires.Format(time.RFC3339))
 	}
 	return nil
@@ -98,7 +103,7 @@ func (g *Guard) good(c *Caller, list *blacklist) error {
 //
 // A node that is cut off cannot know. It goes on serving the snapshots that there were when it last
 // knew, and its operators, who may be there to mend the cluster. All else needs the cluster anyway.
-// What cannot be undone it does only for a token that has just been made with the key in hand.
+// What cannot be undone it does for no token that may have been revoked, but only for one who proves to have the key.
 func (g *Guard) Confirm(ctx context.Context, request any) error {
 	c := CallerOf(ctx)
 	if c == nil {
@@ -121,23 +126,24 @@ func (g *Guard) Confirm(ctx context.Context, request any) error {
 	if !ok {
 		return workspace.Errorf(workspace.Unavailable, "the token cannot be checked: a majority of the system shard cannot be reached; see mews status")
 	}
+	if err := g.good(c, list); err != nil || time.Since(list.asked) < lease || c.grant.KeyInHand {
+		return err
+	}
+	const unchecked = "the token cannot be checked without a majority of the system shard; "
+	cluster, _ := g.router.Directory.Self()
 	switch request.(type) {
-	case *api.DeclareLostRequest, *api.ConfirmDiskRequest, *api.EnlistRequest:
-		if err := g.good(c, list); err != nil || time.Since(list.asked) < lease || g.needsNoList(c) {
-			return err
+	case *api.DeclareLostRequest, *api.ConfirmDiskRequest:
+		return workspace.Errorf(workspace.Unavailable, unchecked+"run the command on a node's machine, and give it that node's --dir")
+	case *api.EnlistRequest:
+		if cluster != 0 || !g.Founding(c.grant.Id) {
+			return workspace.Errorf(workspace.Unavailable, unchecked+"wait for one, or to found a cluster, name the node of mews init --dir in --join")
 		}
-		return workspace.Errorf(workspace.Unavailable, "the token cannot be checked without a majority of the system shard; "+
-			"make one on this node's machine, with mews token create --dir, and use it within %v", keyInHand)
+	case *api.InitRequest: // a new cluster would have the same key, and none of the revocations
+		if cluster == 0 {
+			return workspace.Errorf(workspace.Denied, "founding a secured cluster takes its key; run mews init on the first node's machine, with that node's --dir")
+		}
 	}
-	return g.good(c, list)
-}
-
-// needsNoList gives the founders an hour to fetch the key from a node that has no cluster to ask yet.
-func (g *Guard) needsNoList(c *Caller) bool {
-	if cluster, _ := g.router.Directory.Self(); cluster == 0 {
-		return c.madeWithin(time.Hour, g.wall())
-	}
-	return c.madeWithin(keyInHand, g.wall())
+	return nil
 }
 
 // Allow fails unless the caller may make a request.

@@ -69,7 +69,7 @@ func TestANodeCutOffKeepsTheKeyFromATokenThatMayBeRevoked(t *testing.T) {
 		_, err := api.NewAdminClient(w).Enlist(ctx, &api.EnlistRequest{})
 		return err
 	}
-	must(0, enlist(must(r.Authority.Issue(join, time.Now(), time.Hour, 0))(t), time.Minute))(t)
+	must(0, enlist(r.Authority.ProveKey(), time.Minute))(t)
 	if enlist(revoked, time.Second) == nil {
 		t.Error("a revoked token was given the key")
 	}

@@ -10,9 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/node"
-	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -49,7 +50,7 @@ func TestAnIdleNodeThatRestartsAloneKnowsWhatWasRevoked(t *testing.T) {
 	wantKind(t, "DeclareLost", declareLost, workspace.Unauthenticated)
 }
 
-func TestANodeThatMissedARevocationTrustsOnlyATokenJustMade(t *testing.T) {
+func TestANodeThatMissedARevocationTrustsOnlyTheKey(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nodetest.Options{})
 	token := must(r.Authority.Issue(founder, time.Now().Add(-time.Hour), 24*time.Hour, 0))(t)
@@ -61,7 +62,7 @@ func TestANodeThatMissedARevocationTrustsOnlyATokenJustMade(t *testing.T) {
 	enlist, declareLost := r.administer(token)
 	wantKind(t, "Enlist", enlist, workspace.Unavailable)
 	wantKind(t, "DeclareLost", declareLost, workspace.Unavailable)
-	enlist, _ = r.administer(must(r.Authority.Issue(founder, time.Now(), time.Hour, 0))(t))
+	enlist, _ = r.administer(r.Authority.ProveKey())
 	must(0, enlist)(t)
 }
 
@@ -132,9 +133,47 @@ func TestANodeThatMissedARevocationRefusesEvenATokenJustMade(t *testing.T) {
 	r.Stop(0)
 	r.Stop(1)
 	r.Restart(2)
-	var breach error
-	if enlist, _ := r.administer(token); enlist == nil {
-		breach = errors.New("the revoked token was given the key")
+	enlist, declareLost := r.administer(token)
+	wantKind(t, "Enlist", enlist, workspace.Unavailable)
+	wantKind(t, "DeclareLost", declareLost, workspace.Unavailable)
+}
+
+func TestANodeInNoClusterTrustsOnlyTheTokenOfItsOwnFounding(t *testing.T) {
+	t.Parallel()
+	var dir string
+	r := newRig(t, nodetest.Options{Nodes: 1, Configure: func(i int, c *node.Config) {
+		if i == 1 { // it has the key, but has reached no member
+			c.Join, dir = nil, c.Dir
+		}
+	}})
+	revoked := must(r.Authority.Issue(founder, time.Now(), time.Hour, 0))(t)
+	must(0, r.admin.RevokeToken(t.Context(), revoked))(t)
+	blank := r.Grow()
+	enlist := func(token string) error {
+		w := r.wire(blank, token)
+		_, err := api.NewAdminClient(w).Enlist(w.context(t), &api.EnlistRequest{})
+		return api.FromStatus(err)
 	}
-	knownbug.Expect(t, "a-cut-off-node-honours-a-new-token-that-was-revoked", breach, "given the key")
+	wantKind(t, "Enlist", enlist(revoked), workspace.Unavailable)
+
+	first := must(node.BeginFounding(dir, r.Authority, time.Hour))(t)
+	second := must(node.BeginFounding(dir, r.Authority, time.Hour))(t)
+	must(0, errors.Join(enlist(first), enlist(second)))(t)
+	wantKind(t, "Enlist during a founding", enlist(revoked), workspace.Unavailable)
+	must(0, node.EndFounding(vfs.Default, dir))(t)
+	wantKind(t, "Enlist after it", enlist(first), workspace.Unavailable)
+
+	w := r.wire(blank, revoked)
+	_, err := api.NewAdminClient(w).Init(w.context(t), &api.InitRequest{Addrs: r.Addrs()[blank:], Settings: &api.Settings{Single: true}})
+	wantKind(t, "Init", api.FromStatus(err), workspace.Denied)
+}
+
+func TestNoTokenThatIsHandedOutStandsForTheKey(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{Nodes: 1})
+	token := r.token(&api.Grant{Identity: "key-holder", Admin: true, KeyInHand: true})
+	must(0, r.admin.RevokeToken(t.Context(), "key-holder"))(t)
+	_, err := r.as(token).Status(t.Context())
+	wantKind(t, "the token", err, workspace.Unauthenticated)
+	must(r.as(r.Authority.ProveKey()).Status(t.Context()))(t)
 }

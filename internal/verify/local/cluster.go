@@ -69,7 +69,8 @@ type Cluster struct {
 	opts    Options
 	resumed bool
 	// admin is a token, if the cluster is secured.
-	admin string
+	admin    string
+	keyProof string // founds it, if it is secured, and is shown to nobody
 
 	mu     sync.Mutex
 	plan   *layout
@@ -130,6 +131,7 @@ func (c *Cluster) secure() error {
 		}
 	}
 	const ttl = 30 * 24 * time.Hour
+	c.keyProof = authority.ProveKey()
 	c.admin, err = authority.Issue(&api.Grant{Identity: "admin", Admin: true}, time.Now(), ttl, 0)
 	return err
 }

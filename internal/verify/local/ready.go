@@ -25,7 +25,7 @@ const (
 func (c *Cluster) awaitService(ctx context.Context, plan *layout, opts Options) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	cl, err := client.Dial(plan.addrs(), client.WithToken(c.admin))
+	cl, err := client.Dial(plan.addrs(), client.WithToken(c.keyProof))
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,11 @@ func Start(t testing.TB, o Options) *Cluster {
 		c.first(i)
 	}
 	admin := c.Client()
-	if err := admin.Init(t.Context(), c.Addrs(), o.Settings); err != nil {
+	founder := admin
+	if o.Secure {
+		founder = c.dial(c.Addrs(), c.Authority.ProveKey())
+	}
+	if err := founder.Init(t.Context(), c.Addrs(), o.Settings); err != nil {
 		t.Fatal(err)
 	}
 	if err := admin.Cut(t.Context(), o.Cuts...); err != nil {
@@ -126,7 +130,12 @@ func (c *Cluster) Client(nodes ...int) *client.Client {
 	if len(nodes) == 0 {
 		addrs = c.Addrs()
 	}
-	cl, err := client.Dial(addrs, client.WithToken(c.Token))
+	return c.dial(addrs, c.Token)
+}
+
+func (c *Cluster) dial(addrs []string, token string) *client.Client {
+	c.t.Helper()
+	cl, err := client.Dial(addrs, client.WithToken(token))
 	if err != nil {
 		c.t.Fatal(err)
 	}
