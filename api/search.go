@@ -215,8 +215,8 @@ func (m *Matcher) WantsPath(p workspace.Path) bool {
 }
 
 const (
-	sniffBytes, shownBytes = 8 << 10, 4 << 10
-	mostResultBytes        = 32 << 20 // of one file, and the longest line too
+	sniffBytes      = 8 << 10
+	mostResultBytes = 32 << 20 // of one file, and the longest line too
 )
 
 // Matches is the result for one entry that m wants. get fetches a chunk.
@@ -396,8 +396,8 @@ func (g *grep) count(text []byte) {
 func (g *grep) add(line []byte) {
 	match := &Match{Path: Escape(g.path), Kind: Kind_FILE}
 	if !g.FilesOnly {
-		g.cut = g.cut || len(line) > shownBytes
-		if match.Text = bytes.Clone(line[:min(len(line), shownBytes)]); g.LineNumbers {
+		g.cut = g.cut || len(line) > workspace.MaxShownLineBytes
+		if match.Text = bytes.Clone(line[:min(len(line), workspace.MaxShownLineBytes)]); g.LineNumbers {
 			match.Line = g.passed + 1
 		}
 	}

@@ -23,7 +23,7 @@ func FuzzGrep(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, pattern string, fold bool, text []byte, chunkBytes uint8) {
 		m, err := (&Query{Pattern: pattern, IgnoreCase: fold, LineNumbers: true}).Compile()
-		if err != nil || len(text) > shownBytes || bytes.Contains(text, []byte{0}) {
+		if err != nil || len(text) > workspace.MaxShownLineBytes || bytes.Contains(text, []byte{0}) {
 			return
 		}
 		re := regexp.MustCompile(map[bool]string{true: "(?i)"}[fold] + pattern)

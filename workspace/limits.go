@@ -27,6 +27,8 @@ const (
 	MaxReads        = 1_000_000
 	MaxSearches     = 1000
 	MaxPatternBytes = 8 << 10
+	// MaxShownLineBytes is how much of a matching line a search returns.
+	MaxShownLineBytes = 4 << 10
 
 	MaxMessageBytes = 64 << 10
 	MaxAuthorBytes  = 256

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
 	"strings"
@@ -34,7 +36,8 @@ func grepCommand(a *app) *cobra.Command {
 		Long: `Grep prints PATH:TEXT for each line that matches a regular expression (Go's syntax).
 Finding nothing is not an error. A transaction conflicts only with a change to what
 was printed, so with -n it also minds lines that move. With context, it reads each
-file that has a match. In a mount, paths are relative to the working directory.
+file that has a match, and with -o, each that has one in a line of 4 KiB or more.
+In a mount, paths are relative to the working directory.
 
 A file that is past a limit, such as one with a line of over 32 MiB, is named on stderr.
 The rest are searched, and the exit code is then 3.`,
@@ -218,6 +221,10 @@ func (o *grepOutput) flush() (err error) {
 		return o.add(object{"path": api.Escape(name), "count": len(matches)}, fmt.Sprintf("%s:%d", workspace.OneLine(name), len(matches)))
 	case o.Before+o.After > 0:
 		return o.withContext(matches)
+	case o.OnlyMatching && slices.ContainsFunc(matches, func(m client.Match) bool { return len(m.Text) >= workspace.MaxShownLineBytes }):
+		if err := o.uncut(matches); err != nil {
+			return err
+		}
 	}
 	for _, m := range matches {
 		for _, m.Text = range o.shownOf(m.Text) {
@@ -227,10 +234,27 @@ func (o *grepOutput) flush() (err error) {
 	return err
 }
 
-func (o *grepOutput) shownOf(text string) (parts []string) {
-	if !o.OnlyMatching {
-		return []string{text}
-	} else if o.parts == nil {
+// uncut gives the matches of one file their whole lines, by reading it.
+func (o *grepOutput) uncut(matches []client.Match) error {
+	file, err := o.tx.Open(matches[0].Path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for lines := bufio.NewReader(file); len(matches) > 0 && err == nil; {
+		var line string
+		if line, err = lines.ReadString('\n'); line != "" && o.pattern().MatchString(trimNewline(line)) {
+			matches[0].Text, matches = trimNewline(line), matches[1:]
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func (o *grepOutput) pattern() *regexp.Regexp {
+	if o.parts == nil {
 		pattern := o.Query.Pattern
 		if o.Query.Fixed {
 			pattern = regexp.QuoteMeta(pattern)
@@ -240,10 +264,18 @@ func (o *grepOutput) shownOf(text string) (parts []string) {
 		}
 		o.parts = regexp.MustCompile(pattern) // or there would have been no match
 	}
-	if !o.Word || o.Line {
-		return slices.DeleteFunc(o.parts.FindAllString(text, -1), func(part string) bool { return part == "" })
+	return o.parts
+}
+
+func (o *grepOutput) shownOf(text string) (parts []string) {
+	if !o.OnlyMatching {
+		return []string{text}
 	}
-	for at := o.parts.FindStringSubmatchIndex(text); at != nil && at[3] > at[2]; at = o.parts.FindStringSubmatchIndex(text) {
+	pattern := o.pattern()
+	if !o.Word || o.Line {
+		return slices.DeleteFunc(pattern.FindAllString(text, -1), func(part string) bool { return part == "" })
+	}
+	for at := pattern.FindStringSubmatchIndex(text); at != nil && at[3] > at[2]; at = pattern.FindStringSubmatchIndex(text) {
 		parts, text = append(parts, text[at[2]:at[3]]), text[at[3]:] // what ends one word may start the next
 	}
 	return parts
