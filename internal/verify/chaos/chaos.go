@@ -232,7 +232,7 @@ func (r *run) connect(ctx context.Context, addrs []string) (err error) {
 	if r.cluster != nil {
 		opts = append(opts, client.WithDialer(r.clientNetwork().dial))
 	}
-	if r.admin, err = client.Dial(addrs, client.WithToken(r.Token)); err != nil {
+	if r.admin, err = client.Dial(addrs, client.WithToken(r.Token), client.WithAuthor(workload.LongestAuthor)); err != nil {
 		return err
 	}
 	if r.agents, err = client.Dial(addrs, opts...); err != nil {

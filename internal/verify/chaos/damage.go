@@ -7,8 +7,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-works/mews/internal/verify/workload"
 )
@@ -25,11 +28,11 @@ type damage struct {
 // makeWhole returns once every replica has all its state.
 func (r *run) makeWhole(ctx context.Context) error {
 	for _, m := range r.members {
-		if m != r.corrupted && len(setAside(m)) > 0 {
+		if slices.ContainsFunc(setAside(m), func(store string) bool { return !workload.Harmed(vfs.Default, store) }) {
 			r.fail(violationf("%v threw away a store that nobody had corrupted; see %s", m, m.Log))
 		}
 	}
-	if err := awaitReplication(ctx, r.admin, len(r.members)); err != nil {
+	if err := r.awaitReplication(ctx, r.admin); err != nil {
 		return err
 	}
 	for _, m := range r.members {
@@ -40,22 +43,20 @@ func (r *run) makeWhole(ctx context.Context) error {
 	if r.corrupted == nil {
 		return nil
 	}
-	m, waste := r.corrupted, setAside(r.corrupted)
-	up := func() {}
-	if len(waste) > 0 {
-		r.logf("%v found its corruption", m)
-	} else {
+	if m := r.corrupted; workload.Harmed(vfs.Default, storeOf(m)) {
 		// Bad bytes that nobody reads may lie there for ever, and count as a loss meanwhile.
-		r.logf("%v has not met its corruption, so its disk is replaced", m)
-		waste, up = []string{m.Dir}, r.down(m)
+		r.logf("%v still has its corrupted store, so its disk is replaced", m)
+		up := r.down(m)
+		r.must(os.RemoveAll(m.Dir))
+		up()
+	} else {
+		r.logf("%v found its corruption", m)
 	}
-	for _, dir := range waste {
-		r.must(os.RemoveAll(dir))
-	}
-	up()
 	r.corrupted = nil
-	return awaitReplication(ctx, r.admin, len(r.members))
+	return r.awaitReplication(ctx, r.admin)
 }
+
+func storeOf(m *member) string { return filepath.Join(m.Dir, "store") }
 
 // setAside lists the stores that m has found damaged.
 func setAside(m *member) []string {
@@ -136,12 +137,13 @@ func (s *strike) corrupt(ctx context.Context) {
 	// All are opened first, so that none can belong to the store that replaces this one.
 	var files []*os.File
 	for pattern := range strings.FieldsSeq(patterns) {
-		files = append(files, openAll(filepath.Join(m.Dir, "store", pattern))...)
+		files = append(files, openAll(filepath.Join(storeOf(m), pattern))...)
 	}
 	if len(files) == 0 {
 		return
 	}
 	s.corrupted = m
+	s.must(workload.MarkHarmed(vfs.Default, storeOf(m)))
 	dice := rand.New(rand.NewPCG(seed, 0))
 	for _, f := range files {
 		s.must(errors.Join(flipBits(f, dice), f.Close()))

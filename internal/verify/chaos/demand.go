@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/verify/workload"
@@ -33,7 +35,7 @@ func (r *run) demand(ctx context.Context, what string, await func(context.Contex
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
-	state, said := checkReplication(ctx, r.admin, len(r.members)), r.lastSaid()
+	state, said := r.checkReplication(ctx, r.admin), r.lastSaid()
 	r.dumpStacks()
 	return violationf("no %s within %v of healing: %w\nstatus: %v\n%sthe nodes' logs end with their stacks", what, patience, err, state, said)
 }
@@ -48,7 +50,7 @@ func awaitProgress(ctx context.Context, w *workload.Workload) error {
 
 // awaitReplication returns once every shard has had all its replicas for long
 // enough that a leader would have noticed one that came back without its state.
-func awaitReplication(ctx context.Context, admin *client.Client, nodes int) error {
+func (c *cluster) awaitReplication(ctx context.Context, admin *client.Client) error {
 	const inARow, gap = 4, 400 * time.Millisecond
 	var last error
 	var looks []byte // they tell a replica that is stuck from a cluster that never rests
@@ -57,7 +59,7 @@ func awaitReplication(ctx context.Context, admin *client.Client, nodes int) erro
 			return errors.Join(last, fmt.Errorf("whole (+) or not (-) at each look: %s: %w", looks, ctx.Err()))
 		}
 		look := byte('+')
-		if err := checkReplication(ctx, admin, nodes); err != nil {
+		if err := c.checkReplication(ctx, admin); err != nil {
 			if look, good = '-', -1; ctx.Err() == nil {
 				last = err
 			}
@@ -67,12 +69,16 @@ func awaitReplication(ctx context.Context, admin *client.Client, nodes int) erro
 	return nil
 }
 
-func checkReplication(ctx context.Context, admin *client.Client, nodes int) error {
+// checkReplication also does as status advises about stores that have been set aside.
+func (c *cluster) checkReplication(ctx context.Context, admin *client.Client) error {
 	status, err := admin.Status(ctx)
 	if err != nil {
 		return err
 	}
-	if len(status.Nodes) != nodes {
+	if err := workload.DeleteAsAdvised(status.Advice, func(string) vfs.FS { return vfs.Default }); err != nil {
+		c.fail(violation{err})
+	}
+	if nodes := len(c.members); len(status.Nodes) != nodes {
 		return fmt.Errorf("there are %d members, and should be %d", len(status.Nodes), nodes)
 	}
 	const shown = 4
@@ -86,8 +92,7 @@ func checkReplication(ctx context.Context, admin *client.Client, nodes int) erro
 
 func shortfalls(status *api.StatusResponse) []string {
 	var shards []string
-	// To delete a store that has been set aside is for makeWhole, which first checks that it was corrupted.
-	wrong := slices.DeleteFunc(slices.Clone(status.Advice), workload.AsksOnlyToTidy)
+	wrong := slices.Clone(status.Advice)
 	due := map[string]uint32{}
 	for _, s := range status.Shards {
 		if s.UnderReplicated || s.Unavailable {

@@ -76,5 +76,5 @@ func (s *stage) awaitWhole() {
 	s.Helper()
 	ctx, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
-	s.ok(awaitReplication(ctx, s.admin, len(s.members)))
+	s.ok(s.awaitReplication(ctx, s.admin))
 }

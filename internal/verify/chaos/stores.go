@@ -25,7 +25,7 @@ func (r *run) damageStores(ctx context.Context, end time.Time) error {
 			Admin: r.admin, Nodes: r.probes, Dir: fmt.Sprintf("%s-damage%d", r.root, i),
 			Down:  func(name string) func() { return r.down(named(name)) },
 			Disk:  func(name string) (vfs.FS, string) { return vfs.Default, named(name).Dir },
-			Whole: func(ctx context.Context) error { return awaitReplication(ctx, r.admin, len(r.members)) },
+			Whole: func(ctx context.Context) error { return r.awaitReplication(ctx, r.admin) },
 			Logf:  func(format string, args ...any) { r.logf(s.name+": "+format, args...) },
 		}
 		s.begin("in %s", trial.Dir)

@@ -1,9 +1,10 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"fmt"
-	"slices"
+	"regexp"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,19 +20,13 @@ func (w *world) damageStores(seed uint64, load *workload.Workload) error {
 	if drawn == len(workload.DamageKinds) {
 		return nil
 	}
-	named := func(name string) *machine {
-		return w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m.name == name })]
-	}
 	trial := workload.DamageTrial{
 		Admin: w.operator, Nodes: w.probes, Dir: "damage", Whole: w.awaitHealth,
 		Down: func(name string) func() {
-			named(name).crash(kill)
-			return named(name).release
+			w.named(name).crash(kill)
+			return w.named(name).release
 		},
-		Disk: func(name string) (vfs.FS, string) {
-			w.alarms.excuseDamage(name)
-			return named(name).disk, dataDir
-		},
+		Disk: func(name string) (vfs.FS, string) { return w.named(name).presentDisk(), dataDir },
 		Logf: func(format string, args ...any) { w.log.Info("fault", "what", fmt.Sprintf(format, args...)) },
 	}
 	loading, stop := context.WithCancel(context.Background())
@@ -43,4 +38,21 @@ func (w *world) damageStores(seed uint64, load *workload.Workload) error {
 		return err
 	}
 	return demand("outcomes after damage", load.Settle)
+}
+
+// unlessHarmed passes on the errors of one process, but for its two reports of damage to a store that a fault has harmed.
+type unlessHarmed struct {
+	disk   vfs.FS
+	alarms *alarms
+}
+
+var reportOfSettingAside = regexp.MustCompile(`msg="the store is damaged, so the node will get its replicas again.* aside=(\S+)\n$`)
+
+func (u unlessHarmed) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte(`msg="the store is damaged; the node goes on`)) && workload.Harmed(u.disk, storeDir) {
+		return len(line), nil
+	} else if found := reportOfSettingAside.FindSubmatch(line); found != nil && workload.Harmed(u.disk, string(found[1])) {
+		return len(line), nil
+	}
+	return u.alarms.Write(line)
 }

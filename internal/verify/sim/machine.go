@@ -34,7 +34,10 @@ type machine struct {
 	held         int          // by how many faults it is kept down
 }
 
-const dataDir = "/var/mews"
+const (
+	dataDir  = "/var/mews"
+	storeDir = dataDir + "/store"
+)
 
 // A process is one run of a node.
 type process struct {
@@ -60,13 +63,13 @@ func (c crash) String() string {
 
 // start runs a node, always with the same configuration. The caller holds m.mu.
 func (m *machine) start() {
-	w := m.world
+	w, disk := m.world, m.disk
 	p := &process{port: w.net.attach(m.host)}
 	n, err := node.Start(node.Config{
 		Name: m.name, Zone: m.zone, Addr: string(m.host), Dir: dataDir, Join: w.addrs, CacheBytes: 8 << 20,
-		Log: w.log.With("node", m.name),
+		Log: w.logWith(unlessHarmed{disk, w.alarms}).With("node", m.name),
 		World: node.World{
-			Disk: m.disk, Memory: m.memory, Listener: p.port, Dial: p.port.dial, Unroutable: p.port.unroutable,
+			Disk: disk, Memory: m.memory, Listener: p.port, Dial: p.port.dial, Unroutable: p.port.unroutable,
 			Wall:         func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) },
 			SyncInterval: func() time.Duration { return time.Duration(m.syncDelay.Load()) },
 			Reached:      func(step commit.Step, _ workspace.TxnID) { w.traps.spring(step, m, p.port) },
@@ -78,7 +81,8 @@ func (m *machine) start() {
 	}
 	p.Node, m.process = n, p
 	w.processes.Go(func() {
-		if err := n.Wait(); errors.Is(err, workspace.Corrupt) && w.alarms.harmed(m.name) { // it has logged that, and set its store aside
+		err := n.Wait()
+		if _, statErr := disk.Stat(storeDir); errors.Is(err, workspace.Corrupt) && statErr != nil { // it has set its store aside, and logged that
 			m.startAgain(p)
 		} else if err != nil && (!m.dismissed.Load() || !errors.Is(err, node.ErrRemoved)) {
 			w.log.Error("the node failed by itself", "node", m.name, "err", err)
@@ -124,6 +128,12 @@ func (m *machine) release() {
 	if m.held--; m.held == 0 {
 		m.start()
 	}
+}
+
+func (m *machine) presentDisk() vfs.FS {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.disk
 }
 
 func (m *machine) copy(fs *vfs.MemFS, kept int) *vfs.MemFS {

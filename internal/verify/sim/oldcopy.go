@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -21,17 +20,14 @@ func (w *world) putBackOldCopy(p *Plan, load *workload.Workload) error {
 	if rng.IntN(2) == 0 || time.Since(w.began) > 2*time.Minute { // a run has only so long
 		return nil
 	}
-	named := func(name string) *machine {
-		return w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m.name == name })]
-	}
 	trial := workload.OldCopyTrial{
 		Admin: w.operator, Nodes: map[string]*client.Client{},
 		Down: func(name string) func() {
-			named(name).crash(kill)
-			return named(name).release
+			w.named(name).crash(kill)
+			return w.named(name).release
 		},
 		Copy: func(name string) func() {
-			m := named(name)
+			m := w.named(name)
 			m.backUp()
 			old, reboot := m.backups[max(rng.IntN(2)*(len(m.backups)-1), rng.IntN(len(m.backups)))], rng.IntN(4) > 0
 			return func() {
@@ -41,8 +37,8 @@ func (w *world) putBackOldCopy(p *Plan, load *workload.Workload) error {
 				}
 			}
 		},
-		Dismiss: func(name string) { named(name).dismissed.Store(true) },
-		Erase:   func(name string) { named(name).forget(true) },
+		Dismiss: func(name string) { w.named(name).dismissed.Store(true) },
+		Erase:   func(name string) { w.named(name).forget(true) },
 		Logf:    func(format string, args ...any) { w.log.Info("fault", "what", fmt.Sprintf(format, args...)) },
 	}
 	var zones []string

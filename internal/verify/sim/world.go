@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +19,7 @@ import (
 // A world is the machines, the clients and the network of one run.
 type world struct {
 	log       *slog.Logger
+	logFile   slog.Handler
 	alarms    *alarms
 	net       *network
 	machines  []*machine
@@ -46,10 +46,8 @@ func probeHost(i int) host    { return host("probe-" + nodeName(i)) }
 // newWorld starts the founders, blank.
 func newWorld(p *Plan, log io.Writer) *world {
 	w := &world{began: time.Now(), net: newNetwork(dice(p.Seed, "network"), p.Latency), alarms: new(alarms), probes: map[string]*client.Client{}}
-	w.log = slog.New(slog.NewMultiHandler(
-		slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug}),
-		slog.NewTextHandler(w.alarms, &slog.HandlerOptions{Level: slog.LevelError}),
-	))
+	w.logFile = slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug})
+	w.log = w.logWith(w.alarms)
 	for i := range p.zones {
 		w.addrs = append(w.addrs, string(nodeHost(i)))
 	}
@@ -61,6 +59,11 @@ func newWorld(p *Plan, log io.Writer) *world {
 	}
 	w.agents, w.operator = w.dial(agentsHost, w.addrs...), w.dial(operatorHost, w.addrs...)
 	return w
+}
+
+// logWith also writes each error to alarms.
+func (w *world) logWith(alarms io.Writer) *slog.Logger {
+	return slog.New(slog.NewMultiHandler(w.logFile, slog.NewTextHandler(alarms, &slog.HandlerOptions{Level: slog.LevelError})))
 }
 
 // addMachine adds one that is switched off. Once released, it waits to be founded or else joins.
@@ -79,7 +82,11 @@ func (w *world) newMachine(p *Plan, zone string) *machine {
 }
 
 func (w *world) dial(from host, addrs ...string) *client.Client {
-	c, err := client.Dial(addrs, client.WithDialer(w.net.attach(from).dial))
+	options := []client.Option{client.WithDialer(w.net.attach(from).dial)}
+	if from == operatorHost {
+		options = append(options, client.WithAuthor(workload.LongestAuthor))
+	}
+	c, err := client.Dial(addrs, options...)
 	if err != nil {
 		panic(err) // it has addresses, and does not yet connect
 	}
@@ -145,38 +152,28 @@ func (w *world) health(ctx context.Context) error {
 		}
 	}
 	for _, advice := range status.GetAdvice() {
-		if !workload.AsksOnlyToTidy(advice) { // to set a sound store aside raises an alarm
-			err = errors.Join(err, errors.New(advice))
-		}
+		err = errors.Join(err, errors.New(advice))
+	}
+	if err := workload.DeleteAsAdvised(status.GetAdvice(), func(name string) vfs.FS { return w.named(name).presentDisk() }); err != nil {
+		w.log.Error("the advice of mews status could not be followed", "err", err)
 	}
 	return err
 }
 
-// alarms collects what is logged as an error. The only one that is excused is to report damage that was done.
+func (w *world) named(name string) *machine {
+	return w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m.name == name })]
+}
+
+// alarms collects what is logged as an error.
 type alarms struct {
-	mu      sync.Mutex
-	err     error
-	damaged []string // nodes
-}
-
-func (a *alarms) excuseDamage(node string) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.damaged = append(a.damaged, node)
-}
-
-func (a *alarms) harmed(node string) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return slices.Contains(a.damaged, node)
+	mu  sync.Mutex
+	err error
 }
 
 func (a *alarms) Write(line []byte) (int, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	excused := bytes.Contains(line, []byte(`msg="the store is damaged`)) &&
-		slices.ContainsFunc(a.damaged, func(node string) bool { return bytes.Contains(line, []byte(" node="+node+" ")) })
-	if a.err == nil && !excused {
+	if a.err == nil {
 		a.err = fmt.Errorf("a node failed: %s", line)
 	}
 	return len(line), nil

@@ -17,6 +17,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/state/shard"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -27,6 +28,7 @@ var DamageKinds = []string{"two-bits", "lost-file"}
 // A DamageTrial harms the stores of a whole cluster, and then kills nodes at random. All the
 // while no node may give a wrong answer about what it has committed, and the cluster must heal.
 type DamageTrial struct {
+	// Admin commits as the LongestAuthor.
 	Admin *client.Client
 	Nodes map[string]*client.Client
 	// Dir is for the trial's own files, outside any recorded tree.
@@ -34,21 +36,20 @@ type DamageTrial struct {
 	// Down kills a node, and keeps it down until up is called. Only then may its Disk be used.
 	Down func(node string) (up func())
 	Disk func(node string) (disk vfs.FS, dir string)
-	// Whole returns once every shard has all its replicas, and no node knows of damage to its store.
+	// Whole returns once every shard has all its replicas, and status has no advice. It must DeleteAsAdvised.
 	Whole func(context.Context) error
 	Logf  func(format string, args ...any)
 
 	rng   *rand.Rand
 	names []string
 	// A small file is in a shard of the tree, a large one in a shard of chunks, and a long message in one of outcomes.
-	small, large, message []byte
-	txn                   workspace.TxnID
+	// That is stored apart from its outcome record, so a second commit has a message which is in its record.
+	small, large, message, inRecord []byte
+	txns                            []workspace.TxnID
 }
 
-// AsksOnlyToTidy reports whether advice from mews status is only to delete a store that has been set aside.
-func AsksOnlyToTidy(advice string) bool {
-	return strings.HasSuffix(advice, "Delete that, and suspect the disk.")
-}
+// LongestAuthor, with the longest message that an outcome record keeps, makes that record long enough for a file of contents.
+var LongestAuthor = strings.Repeat("a", workspace.MaxAuthorBytes)
 
 // Run leaves no damage behind, and nothing set aside.
 func (t *DamageTrial) Run(ctx context.Context, rng *rand.Rand, kind string) error {
@@ -89,26 +90,12 @@ func (t *DamageTrial) Run(ctx context.Context, rng *rand.Rand, kind string) erro
 		err = t.settle(ctx)
 	}
 	if err == nil {
-		err = errors.Join(t.tidy(victims, flipped), t.settle(ctx))
+		err = errors.Join(t.mend(victims, flipped), t.settle(ctx))
 	}
 	if err != nil {
 		return err
 	}
-	return errors.Join(t.check(ctx, ""), t.checkNothingAside(ctx))
-}
-
-// checkNothingAside is for once the victims have been tidied. Whole passes over stores that have been set aside.
-func (t *DamageTrial) checkNothingAside(ctx context.Context) error {
-	status, err := t.Admin.Status(ctx)
-	for err != nil && Sleep(ctx, 200*time.Millisecond) {
-		status, err = t.Admin.Status(ctx)
-	}
-	for _, n := range status.GetNodes() {
-		if len(n.SetAside) > 0 {
-			err = errors.Join(err, fmt.Errorf("%s has set aside a store that nobody had harmed: %v", n.Name, n.SetAside))
-		}
-	}
-	return err
+	return t.check(ctx, "")
 }
 
 func (t *DamageTrial) commit(ctx context.Context) error {
@@ -127,17 +114,36 @@ func (t *DamageTrial) commit(ctx context.Context) error {
 		return data
 	}
 	t.small, t.large, t.message = noise(2000), noise(workspace.MaxInlineBytes+2000), letters(600+t.rng.IntN(1000))
+	t.inRecord = bytes.Clone(t.message[:shard.ShortMessageBytes])
+	slices.Reverse(t.inRecord)
+	t.txns = nil
+	for _, message := range [][]byte{t.message, t.inRecord} {
+		id, err := t.commitWith(ctx, message)
+		if err != nil {
+			return err
+		}
+		t.txns = append(t.txns, id)
+	}
+	return nil
+}
+
+func (t *DamageTrial) commitWith(ctx context.Context, message []byte) (id workspace.TxnID, _ error) {
 	for {
 		tx, err := t.Admin.Begin(ctx)
 		if err == nil {
-			if err = errors.Join(tx.WriteFile(t.Dir+"/small", t.small, 0o644), tx.WriteFile(t.Dir+"/large", t.large, 0o644)); err == nil {
-				_, err = tx.Commit(string(t.message))
+			if len(t.txns) > 0 {
+				err = tx.WriteFile(t.Dir+"/other", nil, 0o644)
+			} else {
+				err = errors.Join(tx.WriteFile(t.Dir+"/small", t.small, 0o644), tx.WriteFile(t.Dir+"/large", t.large, 0o644))
 			}
-			t.txn = tx.ID()
+			if err == nil {
+				_, err = tx.Commit(string(message))
+			}
+			id = tx.ID()
 			_ = tx.Close() // it keeps nothing
 		}
 		if err == nil || !Sleep(ctx, time.Second) {
-			return err
+			return id, err
 		}
 	}
 }
@@ -158,30 +164,40 @@ func (t *DamageTrial) settle(ctx context.Context) error {
 }
 
 // flipTwoBits returns the bytes that it has made, by node.
-func (t *DamageTrial) flipTwoBits(_ context.Context, victims []string) (flipped map[string][]byte, err error) {
+func (t *DamageTrial) flipTwoBits(_ context.Context, victims []string) (flipped map[string][][]byte, err error) {
 	targets := map[string][]byte{"small file": t.small, "large file": t.large, "message": t.message}
 	names, order := slices.Sorted(maps.Keys(targets)), t.rng.Perm(len(targets))
-	flipped = map[string][]byte{}
-	for i, node := range victims {
-		defer t.Down(node)()
-		name := names[order[i]]
-		at := t.rng.IntN(500)
-		part := bytes.Clone(targets[name][at : at+32])
+	flipped = map[string][][]byte{}
+	flipIn := func(node, name string, part []byte) {
 		copies, flipErr := t.flip(node, part)
 		t.Logf("a bit flips in %d copies of the %s on %s", copies, name, node)
-		part[0] ^= 1
-		flipped[node], err = part, errors.Join(err, flipErr)
+		if err = errors.Join(err, flipErr); copies > 0 {
+			flipped[node] = append(flipped[node], append([]byte{part[0] ^ 1}, part[1:]...))
+			err = errors.Join(err, MarkHarmed(t.store(node)))
+		}
+	}
+	for i, node := range victims {
+		defer t.Down(node)()
+		name, at := names[order[i]], t.rng.IntN(500)
+		if flipIn(node, name, targets[name][at:at+32]); name == "message" { // which is kept only as long as the log shows it
+			flipIn(node, "outcome record", t.inRecord[:32])
+		}
 	}
 	return flipped, err
+}
+
+func (t *DamageTrial) store(node string) (disk vfs.FS, dir string) {
+	disk, dir = t.Disk(node)
+	return disk, disk.PathJoin(dir, "store")
 }
 
 // flip changes the first bit of each copy of part in a node's files of contents.
 // It makes new files, since the old ones may be linked into a copy of the disk.
 func (t *DamageTrial) flip(node string, part []byte) (copies int, _ error) {
-	disk, dir := t.Disk(node)
-	names, _ := disk.List(disk.PathJoin(dir, "store")) // it may have just been set aside
+	disk, dir := t.store(node)
+	names, _ := disk.List(dir) // it may have just been set aside
 	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".blob") }) {
-		path := disk.PathJoin(dir, "store", name)
+		path := disk.PathJoin(dir, name)
 		file, err := disk.Open(path)
 		if err != nil {
 			return 0, err
@@ -210,7 +226,7 @@ var digits = regexp.MustCompile(`[0-9]+`)
 
 // loseFile takes each kind of file equally often. It may first split the trial's shard,
 // so that the log has some records of that shard, and the tables have the rest.
-func (t *DamageTrial) loseFile(ctx context.Context, victims []string) (map[string][]byte, error) {
+func (t *DamageTrial) loseFile(ctx context.Context, victims []string) (map[string][][]byte, error) {
 	if t.rng.IntN(4) > 0 {
 		t.Logf("a cut at %s: %v", t.Dir, t.Admin.Cut(ctx, t.Dir))
 		if err := t.settle(ctx); err != nil {
@@ -218,8 +234,8 @@ func (t *DamageTrial) loseFile(ctx context.Context, victims []string) (map[strin
 		}
 	}
 	defer t.Down(victims[0])()
-	disk, dir := t.Disk(victims[0])
-	names, err := disk.List(disk.PathJoin(dir, "store"))
+	disk, dir := t.store(victims[0])
+	names, err := disk.List(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -232,7 +248,7 @@ func (t *DamageTrial) loseFile(ctx context.Context, victims []string) (map[strin
 	names = byKind[slices.Sorted(maps.Keys(byKind))[t.rng.IntN(len(byKind))]]
 	lost := names[t.rng.IntN(len(names))]
 	t.Logf("%s loses %s", victims[0], lost)
-	return nil, disk.Remove(disk.PathJoin(dir, "store", lost))
+	return nil, errors.Join(disk.Remove(disk.PathJoin(dir, lost)), MarkHarmed(disk, dir))
 }
 
 // askWithout kills a node, if one is named, and asks the rest. It is no failure if they do not answer soon.
@@ -276,10 +292,12 @@ func (t *DamageTrial) check(ctx context.Context, except string) error {
 }
 
 func (t *DamageTrial) ask(ctx context.Context, c *client.Client) error {
-	if outcome, err := c.Outcome(ctx, t.txn); err == nil && !outcome.Committed {
-		return fmt.Errorf("%w: an acknowledged commit is now aborted", errWrongAnswer)
-	} else if err != nil && !errors.Is(err, workspace.Forgotten) {
-		return err
+	for _, id := range t.txns {
+		if outcome, err := c.Outcome(ctx, id); err == nil && !outcome.Committed {
+			return fmt.Errorf("%w: an acknowledged commit is now aborted", errWrongAnswer)
+		} else if err != nil && !errors.Is(err, workspace.Forgotten) {
+			return err
+		}
 	}
 	tx, err := c.Begin(ctx)
 	if err != nil {
@@ -297,23 +315,15 @@ func (t *DamageTrial) ask(ctx context.Context, c *client.Client) error {
 	return nil
 }
 
-// tidy puts back any bit that nobody has met, which would count as a loss later, and deletes what has been set aside.
-func (t *DamageTrial) tidy(victims []string, flipped map[string][]byte) (err error) {
+// mend puts back any bit that nobody has met, which would count as a loss later.
+func (t *DamageTrial) mend(victims []string, flipped map[string][][]byte) (err error) {
 	for _, node := range victims {
 		defer t.Down(node)()
-		if part := flipped[node]; part != nil {
+		for _, part := range flipped[node] {
 			_, flipErr := t.flip(node, part)
 			err = errors.Join(err, flipErr)
 		}
-		disk, dir := t.Disk(node)
-		names, listErr := disk.List(dir)
-		err = errors.Join(err, listErr)
-		for _, name := range names {
-			if strings.HasPrefix(name, "damaged-") {
-				t.Logf("%s had set its store aside", node)
-				err = errors.Join(err, disk.RemoveAll(disk.PathJoin(dir, name)))
-			}
-		}
+		err = errors.Join(err, markMended(t.store(node)))
 	}
 	return err
 }
