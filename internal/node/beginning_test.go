@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 )
 
 // Whichever file goes, the store either has all that was written, or is called damaged and keeps its tables.
@@ -58,6 +59,47 @@ func TestAStoreThatHasLostAFileIsNeverTakenForAWholeOne(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A table may have deleted or replaced any key in its range, so no read there may be answered from the rest.
+func TestAMissingTableCostsOnlyTheKeysInItsRange(t *testing.T) {
+	c := inMemory()
+	disk, dir := c.World.Disk, c.World.Disk.PathJoin(c.Dir, storeDir)
+	kept, deleted := keys.Node("a"), keys.Node("y")
+	s, err := openStore(c, func(err error) { t.Error(err) })
+	if err == nil {
+		err = errors.Join(s.Set(kept, nil, nil), s.Set(deleted, nil, nil), s.Compact(t.Context(), kept, keys.Node("zz"), false),
+			s.Set(keys.Node("x"), nil, nil), s.Delete(deleted, nil), s.Set(keys.Node("z"), nil, nil), s.Flush())
+	}
+	s.close(c, nil)
+	names, listErr := disk.List(dir)
+	if err = errors.Join(err, listErr); err != nil {
+		t.Fatal(err)
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+	if err := disk.Remove(disk.PathJoin(dir, slices.Max(names))); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 { // the second time it has a stand-in
+		var reported atomic.Bool
+		s, err := openStore(c, func(err error) { reported.CompareAndSwap(false, damaged(err)) })
+		if err != nil || !reported.Load() {
+			t.Fatalf("opening: %v; damage was reported: %v", err, reported.Load())
+		}
+		if found, err := statepb.Get(s, kept, func([]byte) error { return nil }); !found {
+			t.Errorf("a key of another table: %v", err)
+		}
+		if found, err := statepb.Get(s, deleted, func([]byte) error { return nil }); !pebble.IsCorruptionError(err) {
+			t.Errorf("a key that the table had deleted: %v, %v", found, err)
+		}
+		if err := statepb.Each(s, keys.Extent{}, func(_, _ []byte) error { return nil }); !pebble.IsCorruptionError(err) {
+			t.Errorf("a scan: %v", err)
+		}
+		if err := s.Compact(t.Context(), kept, keys.Node("zz"), false); err == nil {
+			t.Error("the table has been compacted away")
+		}
+		s.close(c, nil)
 	}
 }
 

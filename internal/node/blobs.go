@@ -69,29 +69,51 @@ func readFooter(f vfs.File) (*blob.FileReader, error) {
 	return blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
 }
 
-// findBlobs is for those that are missing when the store is opened, which Pebble never asks the disk for.
+// findFiles is for the tables and files of contents that are missing when the store is opened, and reports whether it has looked.
 // It opens the store only to read: otherwise a compaction could start at once, and miss one first.
-func findBlobs(c Config, dir string, fail func(error)) error {
+func findFiles(c Config, dir string, fail func(error)) (looked bool, _ error) {
 	options := storeOptions(c, fail)
-	options.FS, options.ReadOnly = withoutLogs{options.FS}, true
+	options.FS, options.ReadOnly, options.DisableConsistencyCheck = withoutLogs{options.FS}, true, true
 	db, err := pebble.Open(dir, options)
 	if err = unreadable(err); damaged(err) {
-		return nil // there may be no store yet, and that is for the real opening to judge
+		return false, nil // there may be no store yet, and that is for the real opening to judge
 	} else if err != nil {
-		return err
+		return false, err
 	}
 	defer db.Close()
-	for file := range db.DebugCurrentVersion().BlobFiles.All() {
-		name := options.FS.PathJoin(dir, file.Physical.FileNum.String()+".blob")
-		info, err := options.FS.Stat(name)
-		if missing := errors.Is(err, os.ErrNotExist); missing || err == nil && info.Size() == 0 {
-			damage := fmt.Errorf("%w: %s is missing", workspace.Corrupt, name)
-			// An only replica is left as it is, for the file to be put back.
-			if missing && (hasOnlyCopy(c) || createEmpty(c.World.Disk, name) != nil) {
-				return damage
-			}
-			fail(damage)
+	version, sizes := db.DebugCurrentVersion(), map[string]uint64{}
+	for file := range version.BlobFiles.All() {
+		sizes[file.Physical.FileNum.String()+".blob"] = file.Physical.Size
+	}
+	for _, level := range version.Levels {
+		for table := range level.All() {
+			sizes[table.TableBacking.DiskFileNum.String()+".sst"] = table.TableBacking.Size
 		}
+	}
+	for name, size := range sizes {
+		if err := findFile(c, c.World.Disk.PathJoin(dir, name), size, fail); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func findFile(c Config, name string, size uint64, fail func(error)) error {
+	info, err := c.World.Disk.Stat(name)
+	damage := fmt.Errorf("%w: %s is missing", workspace.Corrupt, name)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		// An only replica is left as it is, for the file to be put back.
+		if hasOnlyCopy(c) || createEmpty(c.World.Disk, name) != nil {
+			return damage
+		}
+		fail(damage)
+	case err != nil:
+		return err
+	case info.Size() == 0:
+		fail(damage)
+	case strings.HasSuffix(name, ".sst") && uint64(info.Size()) != size: // it may be another table, which would read without error
+		return fmt.Errorf("%w: %s has %d bytes, and should have %d", workspace.Corrupt, name, info.Size(), size)
 	}
 	return nil
 }

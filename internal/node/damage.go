@@ -58,18 +58,26 @@ func inspect(disk vfs.FS, dir string) error {
 	if err != nil {
 		return err
 	}
+	if at, err := soundRecords(manifest); err != nil {
+		return fmt.Errorf("%w: %s, at byte %d: %w", workspace.Corrupt, store.ManifestFilename, at, err)
+	}
+	return nil
+}
+
+// soundRecords returns how many bytes of a manifest are whole records, and an error unless the rest is a torn write.
+func soundRecords(manifest []byte) (size int, _ error) {
 	for records := record.NewReader(bytes.NewReader(manifest), 0); ; {
-		start := records.Offset()
+		start := int(records.Offset())
 		r, err := records.Next()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err == nil {
+		if err == nil {
 			_, err = io.Copy(io.Discard, r)
+		} else if errors.Is(err, io.EOF) {
+			return start, nil
 		}
-		if err != nil && torn(manifest, int(start)) {
-			return nil
+		if err != nil && torn(manifest, start) {
+			return start, nil
 		} else if err != nil {
-			return fmt.Errorf("%w: %s, at byte %d: %w", workspace.Corrupt, store.ManifestFilename, start, err)
+			return start, err
 		}
 	}
 }

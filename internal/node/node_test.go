@@ -84,6 +84,7 @@ func TestADamagedManifestIsNeverServedFrom(t *testing.T) {
 	must(t, err)
 	data[len(data)-10] ^= 0x55
 	must(t, os.WriteFile(manifest, data, 0o600))
+	must(t, os.WriteFile(strings.Replace(manifest, "MANIFEST-", "spare-MANIFEST-", 1), data, 0o600))
 
 	c.Restart(0)
 	if aside, _ := filepath.Glob(filepath.Join(c.Config(0).Dir, "damaged-*")); len(aside) != 1 {

@@ -49,8 +49,11 @@ func openStore(c Config, fail func(error)) (*store, error) {
 	if hasOnlyCopy(c) { // so a new store would take the place of a lost one
 		s.options.ErrorIfNotExists = true
 	}
-	if err = inspect(disk, dir); err == nil {
-		err = findBlobs(c, dir, fail)
+	if err = mendManifest(c, dir); err == nil {
+		err = inspect(disk, dir)
+	}
+	if err == nil {
+		s.options.DisableConsistencyCheck, err = findFiles(c, dir, fail) // Pebble's own would refuse the whole store for one table
 	}
 	if err == nil {
 		s.DB, err = pebble.Open(dir, s.options)
@@ -99,7 +102,7 @@ func storeOptions(c Config, report func(error)) *pebble.Options {
 	fail := func(err error) { metDamage.Store(true); report(err) }
 	blobs := &checkBlobs{FS: checkSectors{stopWhenFull(c), fail, c.badBlocks}, fail: fail, log: c.Log}
 	o := &pebble.Options{
-		FS: gatherWrites{blobs}, Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
+		FS: spareManifests{gatherWrites{blobs}}, Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
 		Logger: storeLogger{c.Log}, Cleaner: noRecycling{},
 		CacheSize: c.CacheBytes / 2, WALMinSyncInterval: c.World.SyncInterval,
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {

@@ -72,23 +72,22 @@ func TestNodesThatHaveAllSetTheirStoresAsideAreNotFoundedAgain(t *testing.T) {
 	must(t, c.Client().Init(t.Context(), c.Addrs(), nil))
 }
 
-// Each of the two has lost one bit of its manifest, and still has every byte of the file.
+// Each of the two has lost one bit of its log. The record that had it could have been an acknowledged commit which the third lacks.
 func TestTwoStoresThatCannotBeOpenedStopTheirShards(t *testing.T) {
 	t.Parallel()
 	c := nodetest.Start(t, nodetest.Options{})
 	put(t, c.Client(), "f")
 	intoFiles(t, c)
-	flipManifests := func(i int) {
-		names, _ := filepath.Glob(filepath.Join(c.Config(i).Dir, "store", "MANIFEST-*"))
-		for _, name := range names {
-			data, err := os.ReadFile(name)
-			must(t, err)
-			data[10] ^= 1
-			must(t, os.WriteFile(name, data, 0o600))
-		}
+	c.Restart(0)
+	c.Restart(1)
+	for range 3 { // so that later parts of the log show that its start was synced
+		commitFile(t, c.Client(0, 1), "g", noise())
 	}
-	flipManifests(0)
-	flipManifests(1)
+	flipLogs := func(i int) { flipIn(t, c, i, "*.log", 30) }
+	for i := range 2 {
+		c.Stop(i)
+		flipLogs(i)
+	}
 	for i := range 3 {
 		c.Restart(i)
 	}
@@ -108,7 +107,7 @@ func TestTwoStoresThatCannotBeOpenedStopTheirShards(t *testing.T) {
 			t.Fatalf("node %d has set aside %v", i, aside)
 		}
 		must(t, errors.Join(os.RemoveAll(store), os.Rename(aside[0], store)))
-		flipManifests(i)
+		flipLogs(i)
 		c.Restart(i)
 	}
 	untilStatus(t, c.Client(2), "the shards are back", func(s *api.StatusResponse) bool {
@@ -132,8 +131,7 @@ func TestAMissingFileOfContentsCostsNoGoodCopy(t *testing.T) {
 	data := noise()
 	commitFile(t, c.Client(), "f", data)
 	intoFiles(t, c)
-	blobs, _ := filepath.Glob(filepath.Join(c.Config(0).Dir, "store", "*.blob"))
-	for _, name := range blobs {
+	for _, name := range storeFiles(c, 0, "*.blob") {
 		if stored, err := os.ReadFile(name); err == nil && bytes.Contains(stored, data[:32]) {
 			must(t, os.Remove(name))
 		}
@@ -152,4 +150,67 @@ func TestAMissingFileOfContentsCostsNoGoodCopy(t *testing.T) {
 	}
 	c.Restart(2)
 	untilStatus(t, c.Client(2), "n1 is refilled", func(s *api.StatusResponse) bool { return saysInAdvice(s, "Delete that") && allWhole(s) })
+}
+
+// The first node knows of its damage. It has the only sound copy of another shard, and nobody knows that.
+func TestDamageThatNobodyHasMetCostsNoGoodCopy(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Cuts: []string{"a", "b"}})
+	names := []string{"a/f", "b/f", "b/g"}
+	files := [][]byte{noise(), noise(), noise()}
+	for i, name := range names {
+		commitFile(t, c.Client(), name, files[i])
+	}
+	intoFiles(t, c)
+	for i := range 3 {
+		flipBit(t, c.Config(i), files[i])
+		supervise(t, c, i)
+	}
+	first := c.Client(0)
+	untilStatus(t, c.Client(), "all three are refilled", func(s *api.StatusResponse) bool {
+		_, _ = readFile(t, first, names[0]) // so that it meets its damage
+		return len(s.Advice) == 3 && strings.Count(strings.Join(s.Advice, ""), "Delete that") == 3 && allWhole(s)
+	})
+	for i, name := range names {
+		if got, err := readFile(t, c.Client(), name); err != nil || !bytes.Equal(got, files[i]) {
+			t.Errorf("%s: %d bytes, %v", name, len(got), err)
+		}
+	}
+}
+
+// Two of the three could not open their stores if each had only one manifest.
+func TestADamagedManifestCostsNoGoodCopy(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{})
+	put(t, c.Client(), "f")
+	intoFiles(t, c)
+	flipIn(t, c, 0, "MANIFEST-*", 10)
+	for _, name := range storeFiles(c, 1, "MANIFEST-*") {
+		must(t, os.Remove(name))
+	}
+	for i := range 2 {
+		c.Restart(i)
+		if aside := setAside(*c.Config(i)); len(aside) > 0 {
+			t.Fatalf("set aside: %v", aside)
+		}
+	}
+	c.Restart(2)
+	expectSoon(t, c.Client(0, 1), "f")
+	put(t, c.Client(), "later")
+}
+
+func storeFiles(c *nodetest.Cluster, i int, pattern string) []string {
+	names, _ := filepath.Glob(filepath.Join(c.Config(i).Dir, "store", pattern)) // the pattern is sound
+	return names
+}
+
+// flipIn flips a bit at an offset, in each such file that is long enough.
+func flipIn(t *testing.T, c *nodetest.Cluster, i int, pattern string, offset int) {
+	for _, name := range storeFiles(c, i, pattern) {
+		data, err := os.ReadFile(name)
+		if must(t, err); len(data) > offset {
+			data[offset] ^= 1
+			must(t, os.WriteFile(name, data, 0o600))
+		}
+	}
 }

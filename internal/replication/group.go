@@ -28,6 +28,7 @@ type Group struct {
 	state     atomic.Pointer[state]
 	leader    atomic.Uint64 // a ReplicaID, or zero
 	damaged   atomic.Bool
+	scrubbing scrubbing
 	applyWake chan struct{}
 	gone      chan struct{}
 

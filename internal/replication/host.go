@@ -114,6 +114,8 @@ type Host struct {
 	// Snapshots being sent, and being received.
 	sending, receiving chan struct{}
 	pace               *rate.Limiter
+	// scrubbing lets one replica be scrubbed at a time.
+	scrubbing chan struct{}
 
 	// Calls of FetchMaps. One counts as ended only if no member was silent.
 	searchWanted                 chan struct{}
@@ -156,7 +158,7 @@ func NewHost(c Config) *Host {
 	}
 	h.silentMembers.Store(new([]statepb.NodeID))
 	h.run = rand.Uint64() | 1
-	h.searchWanted = make(chan struct{}, 1)
+	h.searchWanted, h.scrubbing = make(chan struct{}, 1), make(chan struct{}, 1)
 	h.pace = rate.NewLimiter(snapshotBytesPerSecond, 4*pieceBytes)
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.writer = writer{host: h, wake: make(chan struct{}, 1)}

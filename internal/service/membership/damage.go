@@ -14,21 +14,41 @@ import (
 // It says that it means to go before it takes its last look. So of two nodes that decide
 // at once, at least one sees that the other is going, or has gone.
 func (s *Service) MayGiveUpStore(ctx context.Context) bool {
-	if !s.canBeSpared(ctx) {
+	// The others scrub only when nothing else stands in the way, so that what they find is news.
+	_, self := s.Directory.Self()
+	if !s.canBeSpared(ctx, 0) || !s.canBeSpared(ctx, self) {
 		return false
 	}
 	s.givingUp.Store(true)
-	spared := s.canBeSpared(ctx)
+	spared := s.canBeSpared(ctx, self)
 	s.givingUp.Store(spared)
 	return spared
 }
 
-func (s *Service) canBeSpared(ctx context.Context) bool {
+// scrubFor marks the replicas that another node cannot yet count on to refill it.
+func (s *Service) scrubFor(node statepb.NodeID, replicas []*peerpb.ReplicaStatus) {
+	if _, self := s.Directory.Self(); node == 0 || node == self {
+		return
+	}
+	scrubbed := map[uint64]bool{}
+	for _, g := range s.Host.Groups() {
+		scrubbed[g.Descriptor().Id] = votesIn(node, g.Descriptor()) && g.Scrubbed()
+	}
+	for _, r := range replicas {
+		r.Unscrubbed = !scrubbed[r.Shard.Id]
+	}
+}
+
+func votesIn(node statepb.NodeID, d *statepb.Descriptor) bool {
+	return slices.ContainsFunc(d.Electors(), func(id statepb.ReplicaID) bool { return statepb.NodeOf(id) == node })
+}
+
+func (s *Service) canBeSpared(ctx context.Context, scrubFor statepb.NodeID) bool {
 	_, self := s.Directory.Self()
 	members := s.Directory.Members()
 	var leaders []*peerpb.ReplicaStatus
 	others := map[replicaOf]*peerpb.ReplicaStatus{}
-	for i, d := range s.describeAll(ctx, members, &peerpb.DescribeRequest{Replicas: true}) {
+	for i, d := range s.describeAll(ctx, members, &peerpb.DescribeRequest{Replicas: true, ScrubFor: scrubFor}) {
 		other := members[i].Id != self
 		if other && d.GetGivingUpStore() {
 			return false
@@ -48,8 +68,7 @@ func (s *Service) canBeSpared(ctx context.Context) bool {
 		}
 	}
 	return ctx.Err() == nil && !slices.ContainsFunc(leaders, func(leader *peerpb.ReplicaStatus) bool {
-		here := slices.ContainsFunc(leader.Shard.Electors(), func(id statepb.ReplicaID) bool { return statepb.NodeOf(id) == self })
-		return here && !managesWith(others, leader)
+		return votesIn(self, leader.Shard) && !managesWith(others, leader)
 	})
 }
 
@@ -66,7 +85,7 @@ func managesWith(replicas map[replicaOf]*peerpb.ReplicaStatus, leader *peerpb.Re
 	able, sound := 0, false
 	for _, id := range d.Voters {
 		if r := replicas[replicaOf{d.Id, id}]; r != nil && !slices.Contains(leader.Lagging, statepb.NodeOf(id)) {
-			able, sound = able+1, sound || !r.Damaged
+			able, sound = able+1, sound || !r.Damaged && !r.Unscrubbed
 		}
 	}
 	return len(d.Outgoing) == 0 && able > len(d.Voters)/2 && sound

@@ -68,6 +68,7 @@ func (s *Service) Describe(ctx context.Context, r *peerpb.DescribeRequest) (*pee
 		Replicas: s.Replicas.Describe(), Duty: float32(s.Replicas.Duty()),
 	}
 	s.DescribeStore(description.Status)
+	s.scrubFor(r.ScrubFor, description.Replicas)
 	return description, nil
 }
 
@@ -103,7 +104,7 @@ func (s *Service) addressed(m *statepb.Member, r *peerpb.DescribeRequest) *peerp
 	return &peerpb.DescribeRequest{
 		Cluster: cmp.Or(r.Cluster, cluster), Node: m.Id, Name: m.Name, Caller: s.Self.Addr, CallerNode: self, Force: r.Force,
 		Lost: r.Lost, Replicas: r.Replicas, Map: r.Map, Pulse: r.Pulse, Everything: r.Everything, Confirm: r.Confirm, Links: r.Links,
-		Digest: s.Directory.Digest(), Version: s.Directory.Version(),
+		Digest: s.Directory.Digest(), Version: s.Directory.Version(), ScrubFor: r.ScrubFor,
 	}
 }
 

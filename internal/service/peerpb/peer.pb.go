@@ -2311,7 +2311,9 @@ type DescribeRequest struct {
 	// Who the caller is.
 	CallerNode uint32 `protobuf:"varint,31,opt,name=caller_node,json=callerNode,proto3" json:"caller_node,omitempty"`
 	// Asks the node to test its links, and name those that are cut.
-	Links         bool `protobuf:"varint,15,opt,name=links,proto3" json:"links,omitempty"`
+	Links bool `protobuf:"varint,15,opt,name=links,proto3" json:"links,omitempty"`
+	// With replicas: a node that means to give up its store. Each replica of a shard that it votes in is scrubbed.
+	ScrubFor      uint32 `protobuf:"varint,40,opt,name=scrub_for,json=scrubFor,proto3" json:"scrub_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2451,6 +2453,13 @@ func (x *DescribeRequest) GetLinks() bool {
 	return false
 }
 
+func (x *DescribeRequest) GetScrubFor() uint32 {
+	if x != nil {
+		return x.ScrubFor
+	}
+	return 0
+}
+
 type Description struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Map      *statepb.Map           `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
@@ -2582,6 +2591,8 @@ type ReplicaStatus struct {
 	VotesAs uint64 `protobuf:"varint,20,opt,name=votes_as,json=votesAs,proto3" json:"votes_as,omitempty"`
 	// A read of it has met damage.
 	Damaged bool `protobuf:"varint,21,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// With scrub_for: it has yet to be read from end to end.
+	Unscrubbed bool `protobuf:"varint,40,opt,name=unscrubbed,proto3" json:"unscrubbed,omitempty"`
 	// From the leader: the nodes of the voters that it does not count as healthy.
 	Lagging []uint32 `protobuf:"varint,22,rep,packed,name=lagging,proto3" json:"lagging,omitempty"`
 	// Its disk is known to be an old copy, and the voters that answer are too few to make up for that.
@@ -2693,6 +2704,13 @@ func (x *ReplicaStatus) GetVotesAs() uint64 {
 func (x *ReplicaStatus) GetDamaged() bool {
 	if x != nil {
 		return x.Damaged
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetUnscrubbed() bool {
+	if x != nil {
+		return x.Unscrubbed
 	}
 	return false
 }
@@ -2892,7 +2910,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12!\n" +
-	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"\xfc\x02\n" +
+	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"\x99\x03\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x12\n" +
@@ -2912,7 +2930,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x05force\x18\x1e \x01(\bR\x05force\x12\x1f\n" +
 	"\vcaller_node\x18\x1f \x01(\rR\n" +
 	"callerNode\x12\x14\n" +
-	"\x05links\x18\x0f \x01(\bR\x05links\"\xd0\x02\n" +
+	"\x05links\x18\x0f \x01(\bR\x05links\x12\x1b\n" +
+	"\tscrub_for\x18( \x01(\rR\bscrubFor\"\xd0\x02\n" +
 	"\vDescription\x12!\n" +
 	"\x03map\x18\x01 \x01(\v2\x0f.mews.state.MapR\x03map\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.mews.v1.NodeStatusR\x06status\x124\n" +
@@ -2922,7 +2941,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x04node\x18\x1e \x01(\rR\x04node\x12\x12\n" +
 	"\x04addr\x18\x1f \x01(\tR\x04addr\x12&\n" +
 	"\x0fgiving_up_store\x18\x14 \x01(\bR\rgivingUpStore\x12-\n" +
-	"\tcut_links\x18\x0f \x03(\v2\x10.mews.v1.CutLinkR\bcutLinks\"\xfa\x02\n" +
+	"\tcut_links\x18\x0f \x03(\v2\x10.mews.v1.CutLinkR\bcutLinks\"\x9a\x03\n" +
 	"\rReplicaStatus\x12,\n" +
 	"\x05shard\x18\x01 \x01(\v2\x16.mews.state.DescriptorR\x05shard\x12\x14\n" +
 	"\x05leads\x18\x02 \x01(\bR\x05leads\x12\x18\n" +
@@ -2935,7 +2954,10 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\fbytes_middle\x18\b \x01(\fR\vbytesMiddle\x12\x1a\n" +
 	"\bmeasured\x18\t \x01(\bR\bmeasured\x12\x19\n" +
 	"\bvotes_as\x18\x14 \x01(\x04R\avotesAs\x12\x18\n" +
-	"\adamaged\x18\x15 \x01(\bR\adamaged\x12\x18\n" +
+	"\adamaged\x18\x15 \x01(\bR\adamaged\x12\x1e\n" +
+	"\n" +
+	"unscrubbed\x18( \x01(\bR\n" +
+	"unscrubbed\x12\x18\n" +
 	"\alagging\x18\x16 \x03(\rR\alagging\x12\x1a\n" +
 	"\bstranded\x18\x1e \x01(\bR\bstranded29\n" +
 	"\x06Shards\x12/\n" +

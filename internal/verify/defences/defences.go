@@ -416,13 +416,19 @@ var defences = []defence{
 		name: "failed-read", file: "internal/state/statepb/store.go",
 		with:    "if err := closer.Close(); err != nil {",
 		without: "if err := closer.Close(); false {",
-		guard:   guard{pkg: "internal/state/shard", test: "TestARecordThatCannotBeReadIsNotTakenForAnEmptyOne", says: "the outcome is ABORTED"},
+		guard:   damageSeeds(`an acknowledged commit is now aborted`),
 	},
 	{
 		name: "keep-damaged-store", file: "internal/node/replace.go",
 		with:    " && n.membership.MayGiveUpStore(n.ctx)",
 		without: "",
 		guard:   damageSeeds(`short of recovery from two-bits`),
+	},
+	{
+		name: "scrub", file: "internal/service/membership/damage.go",
+		with:    " && !r.Unscrubbed",
+		without: "",
+		guard:   guard{pkg: "internal/node", test: "TestDamageThatNobodyHasMetCostsNoGoodCopy", says: "still waiting until all three are refilled"},
 	},
 	{
 		name: "lost-beginning", file: "internal/node/damage.go",
@@ -450,7 +456,7 @@ var defences = []defence{
 	},
 	{
 		name: "blob-missing", file: "internal/node/store.go",
-		with:    "err = findBlobs(c, dir, fail)",
+		with:    "s.options.DisableConsistencyCheck, err = findFiles(c, dir, fail)",
 		without: "",
 		guard:   pebblePanics("TestAMissingFileIsFoundBeforeARewriteStarts"),
 	},

@@ -239,6 +239,7 @@ func (t *DamageTrial) loseFile(ctx context.Context, victims []string) (map[strin
 	if err != nil {
 		return nil, err
 	}
+	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "spare-") }) // or every seed would draw anew
 	slices.Sort(names)
 	byKind := map[string][]string{}
 	for _, name := range names {

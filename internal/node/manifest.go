@@ -1,0 +1,123 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The manifest is small and seldom written, and without it none of the store can be read. So it is written twice.
+// A sync returns only when both have been synced, so either has every change that Pebble has acted on.
+
+const sparePrefix = "spare-"
+
+// spareManifests is a disk that keeps a spare beside each manifest.
+type spareManifests struct{ vfs.FS }
+
+func (d spareManifests) Unwrap() vfs.FS { return d.FS }
+
+// spareOf is empty unless name is that of a manifest.
+func spareOf(disk vfs.FS, name string) string {
+	if base := disk.PathBase(name); strings.HasPrefix(base, "MANIFEST-") {
+		return disk.PathJoin(disk.PathDir(name), sparePrefix+base)
+	}
+	return ""
+}
+
+func (d spareManifests) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := d.FS.Create(name, category)
+	if err != nil || spareOf(d, name) == "" {
+		return f, err
+	}
+	spare, err := d.FS.Create(spareOf(d, name), category)
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return doubledFile{f, spare}, nil
+}
+
+func (d spareManifests) Remove(name string) error {
+	if spare := spareOf(d, name); spare != "" {
+		_ = d.FS.Remove(spare) // there may be none, and one that is left does no harm
+	}
+	return d.FS.Remove(name)
+}
+
+// A doubledFile is written from start to end.
+type doubledFile struct {
+	vfs.File
+	spare vfs.File
+}
+
+func (f doubledFile) Write(p []byte) (int, error) {
+	if _, err := f.spare.Write(bytes.Clone(p)); err != nil { // a write may change its argument
+		return 0, err
+	}
+	return f.File.Write(p)
+}
+
+func (f doubledFile) Sync() error     { return cmp.Or(f.spare.Sync(), f.File.Sync()) }
+func (f doubledFile) SyncData() error { return cmp.Or(f.spare.SyncData(), f.File.SyncData()) }
+func (f doubledFile) Close() error    { return cmp.Or(f.spare.Close(), f.File.Close()) }
+
+// mendManifest puts the spare in the place of a manifest that is damaged, or has fewer records.
+// What it cannot mend, it leaves for inspect to judge.
+func mendManifest(c Config, dir string) error {
+	disk := c.World.Disk
+	store, err := pebble.Peek(dir, disk)
+	if err != nil || !store.Exists {
+		return nil
+	}
+	name, spareName := store.ManifestFilename, spareOf(disk, store.ManifestFilename)
+	spare, spareErr := readAll(disk, spareName)
+	manifest, damage := readAll(disk, name)
+	if errors.Is(spareErr, os.ErrNotExist) || spareErr == nil && damage == nil && bytes.Equal(spare, manifest) {
+		return nil
+	}
+	sound, bad := soundRecords(manifest)
+	spareSound, spareBad := soundRecords(spare)
+	damage = cmp.Or(damage, bad)
+	better := cmp.Or(spareErr, spareBad) == nil && spareSound > sound && bytes.HasPrefix(spare, manifest[:sound])
+	switch {
+	case better && (damage == nil || spareSound >= len(manifest)):
+		if damage != nil { // and not only a crash between the two writes
+			c.Log.Warn("the store's manifest was damaged, and has been replaced by its spare; suspect the disk", "file", name, "damage", damage)
+		}
+		// Pebble begins a new pair as it opens the store.
+		if err := syncFile(disk, spareName); err != nil {
+			return err
+		} else if err := disk.Rename(spareName, name); err != nil {
+			return err
+		}
+	case damage == nil: // the spare may lack a record that is now to be acted on
+		if err := disk.Remove(spareName); err != nil {
+			return err
+		}
+	default:
+		return nil
+	}
+	return syncDir(disk, dir)
+}
+
+func readAll(disk vfs.FS, name string) ([]byte, error) {
+	file, err := disk.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+func syncFile(disk vfs.FS, name string) error {
+	file, err := disk.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

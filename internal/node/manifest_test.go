@@ -1,0 +1,67 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-works/mews/internal/state/keys"
+)
+
+// Whatever is done to one of the two manifests, the store has all that was written. With both harmed, it is called damaged.
+func TestEitherManifestIsEnough(t *testing.T) {
+	c := inMemory()
+	sound := vfs.NewCrashableMem()
+	c.World.Disk = sound
+	written := [][]byte{keys.Node("a"), keys.Node("b"), keys.Node("c")}
+	s, err := openStore(c, func(err error) { t.Error(err) })
+	for _, key := range written {
+		if err == nil {
+			err = errors.Join(s.Set(key, nil, pebble.Sync), s.Flush())
+		}
+	}
+	s.close(c, nil)
+	store, peekErr := pebble.Peek(sound.PathJoin(c.Dir, storeDir), sound)
+	if err = errors.Join(err, peekErr); err != nil {
+		t.Fatal(err)
+	}
+	name, spare := store.ManifestFilename, spareOf(sound, store.ManifestFilename)
+	whole, _ := readAll(sound, name)
+
+	open := func(files map[string][]byte) error {
+		c.World.Disk = sound.CrashClone(vfs.CrashCloneCfg{}) // so the spare must have been synced too
+		for name, data := range files {
+			file, _ := c.World.Disk.Create(name, vfs.WriteCategoryUnspecified)
+			_, _ = file.Write(bytes.Clone(data))
+			_ = file.Close()
+		}
+		s, err := openStore(c, func(err error) { t.Error(err) })
+		defer s.close(c, nil)
+		for i := 0; i < len(written) && err == nil; i++ {
+			if _, closer, getErr := s.Get(written[i]); getErr != nil || closer.Close() != nil {
+				err = fmt.Errorf("the store opened, and %q gives %v", written[i], getErr) //nolint:errorlint // it must not pass for damage
+			}
+		}
+		return err
+	}
+	for at := 0; at < len(whole); at += 3 {
+		flipped := bytes.Clone(whole)
+		flipped[at] ^= 1 << (at % 8)
+		for _, harmed := range [][]byte{flipped, whole[:at]} {
+			if err := errors.Join(open(map[string][]byte{name: harmed}), open(map[string][]byte{spare: harmed})); err != nil {
+				t.Fatalf("harmed at byte %d, with %d of %d left: %v", at, len(harmed), len(whole), err)
+			}
+		}
+	}
+	flipped := bytes.Clone(whole)
+	flipped[10] ^= 1
+	for _, other := range [][]byte{flipped, whole[:len(whole)/2]} {
+		if err := open(map[string][]byte{name: flipped, spare: other}); !damaged(err) {
+			t.Errorf("with both harmed: %v", err)
+		}
+	}
+}
