@@ -199,13 +199,10 @@ func TestAShardSplitsAndMovesWithItsData(t *testing.T) {
 		r.write("a1", "left")
 		r.write("a9", "right")
 		r.onLeader("a1", func(ctx context.Context, g *Group) error { return g.Split(ctx, "a5", 2) })
-		// Two first calls that cross may lose a message, and the move is over before the tick that would repeat it to a leaver.
-		for _, m := range r.nodes[1:] {
-			for _, higher := range r.nodes[m.id+1:] {
-				m.transport.use(higher.id)
-			}
+		for _, m := range r.nodes[1:4] { // only a voter that is following its leader is told that it has been replaced
+			r.eventually("the split is applied", func() bool { return m.group("a9").Span().Start == "a5" })
+			m.expect("a9", "right")
 		}
-		time.Sleep(time.Second)
 		target := []statepb.NodeID{5, 4, 6}
 		if leader := r.onLeader("a9", func(ctx context.Context, g *Group) error { return g.Move(ctx, target) }); leader.id != 5 {
 			r.Errorf("node %d leads, want 5", leader.id)
@@ -227,6 +224,32 @@ func TestAShardSplitsAndMovesWithItsData(t *testing.T) {
 				r.Errorf("node %d could not remove its old replica", m.id)
 			}
 			m.expect("a1", "left")
+		}
+	})
+}
+
+// A move does not wait for a leaver, and nobody writes to it afterwards. Only the map can tell it.
+func TestAVoterThatIsReplacedBeforeItHasSplitOffAnswersNothing(t *testing.T) {
+	withRig(t, 4, oneShard, func(r *rig) {
+		leader := r.write("a9", "before")
+		stays, late := leader.others()
+		late.expect("a9", "before")
+		r.lose(func(_, to statepb.NodeID, _ *raftpb.Message) bool { return to == late.id })
+		r.onLeader("a1", func(ctx context.Context, g *Group) error { return g.Split(ctx, "a5", 2) })
+		target := []statepb.NodeID{leader.id, stays.id, 4}
+		r.eventually("the split is applied", func() bool { return stays.group("a9").Span().Start == "a5" })
+		moved := r.onLeader("a9", func(ctx context.Context, g *Group) error { return g.Move(ctx, target) }).group("a9").Descriptor()
+		r.write("a9", "after")
+		r.losing.Store(nil)
+		late.expect("a1", "")
+		for range 5 {
+			if got, err := late.read("a9"); err == nil {
+				r.Fatalf("the replaced voter read %q", got)
+			}
+			time.Sleep(time.Second)
+		}
+		if g := late.group("a9"); g.Leaving() || !g.Outlived(moved) {
+			r.Errorf("it has been told: %v; the map would tell it: %v", g.Leaving(), g.Outlived(moved))
 		}
 	})
 }
