@@ -30,7 +30,7 @@ func TestNothingIsLeftWaitingForAMount(t *testing.T) {
 		if got := cluster.newShell(t).start(t, "sh", "-c", prelude+`mkfifo ready
 			mews mount 'a b' > ready & read _ < ready; old=$!
 			kill -STOP $old; umount -lc "$(pwd -P)/a b" || fusermount3 -uz "$(pwd -P)/a b"
-			mews mount 'a b' > ready & read _ < ready; trap 'kill $! || true; wait' EXIT
+			mews mount 'a b' > ready & read _ < ready; trap 'grep -qsx "PPid:.$$" /proc/$!/status && kill $! || true; wait' EXIT
 			kill -TERM $old; kill -CONT $old; wait $old; holds "a b/$D/f" 1
 			kill $!; wait $!; test -z "$(ls 'a b')"`); got.code != exitDone {
 			t.Fatal(got)

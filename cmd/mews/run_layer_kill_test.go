@@ -21,7 +21,7 @@ func TestALayerIsWholeWheneverItsMountIsKilled(t *testing.T) {
 	last, outcomes := "0", map[bool]int{}
 	for n := 1; n <= *layerKills; n++ {
 		script := []string{"echo > $T/now; " + install, install + "; echo > $T/now"}[min(n%4, 1)]
-		got := s.start(t, "sh", "-c", `rm -f now; mkfifo now; mews run -C $D -- sh -ec "$0" & read _ < now; sleep $1; kill -9 $!; wait`,
+		got := s.start(t, "sh", "-c", `rm -f now; mkfifo now; mews run -C $D -- sh -ec "$0" & read _ < now; sleep $1; grep -qsx "PPid:.$$" /proc/$!/status && kill -9 $!; wait`,
 			fmt.Sprintf("N=%d; %s", n, script), fmt.Sprintf("%.4f", rand.Float64()*rand.Float64()*0.1))
 		s.start(t, "sh", "-c", `for lock in $MEWS_HOME/run/*/lock; do flock $lock true; done`)
 		found := s.run(t, whole)

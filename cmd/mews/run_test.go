@@ -160,7 +160,7 @@ func TestRun(t *testing.T) {
 	t.Run("a retry does not make a file whole that is still being written", func(t *testing.T) {
 		t.Parallel()
 		got := cluster.newShell(t).start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews begin); mkfifo ready
-			mews mount m > ready & read _ < ready; trap 'kill $! || true; wait' EXIT
+			mews mount m > ready & read _ < ready; trap 'grep -qsx "PPid:.$$" /proc/$!/status && kill $! || true; wait' EXIT
 			exec 7> m/$D/f; printf half >&7; MEWS_TXN=$(mews retry); mews commit && exit 8
 			echo ' and the rest' >&7; exec 7>&-; mews commit; MEWS_TXN= mews cat $D/f | grep -qx 'half and the rest'`)
 		if got.code != exitDone {
@@ -184,7 +184,7 @@ func TestRun(t *testing.T) {
 		got := shell.start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews begin); mkfifo ready
 			echo mine | mews put $D/f; mews cat $D/g; mews cat $D/log; mews mv $D/d $D/e
 			meanwhile 'for f in f g log d/a; do echo theirs > $f; done'; MEWS_TXN=$(mews retry)
-			mews mount m > ready & read _ < ready; trap 'kill $! || true; wait' EXIT
+			mews mount m > ready & read _ < ready; trap 'grep -qsx "PPid:.$$" /proc/$!/status && kill $! || true; wait' EXIT
 			for f in f g log d/a; do
 				holds m/$D/$f theirs; echo blind > m/$D/tmp
 				for change in 'echo blind >' 'echo blind >>' 'rm' 'chmod +x' 'truncate -s 0' "mv m/$D/tmp"; do

@@ -160,7 +160,7 @@ func TestProductsAreNoFresherThanTheTree(t *testing.T) {
 		layerCase{{script: stamped}}.check(t, s)
 		for _, step := range []string{"make; mews abort", "make; holds gen 2; mews commit", "make -q; mews abort"} {
 			if got := s.start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews begin); rm -f ready; mkfifo ready
-				mews mount m > ready & read _ < ready; trap 'kill $! || true; wait' EXIT; (cd m/$D; `+step+`); wait`); got.code != exitDone {
+				mews mount m > ready & read _ < ready; trap 'grep -qsx "PPid:.$$" /proc/$!/status && kill $! || true; wait' EXIT; (cd m/$D; `+step+`); wait`); got.code != exitDone {
 				t.Fatalf("%s: %s", step, got)
 			}
 		}

@@ -98,7 +98,7 @@ type Launch struct {
 
 	words     int // how many of Args start the harness: more than one behind a program such as env or npx
 	mews, key string
-	pid       atomic.Int64
+	runner    atomic.Pointer[mount.Process] // of the hooks
 
 	mu                  sync.Mutex
 	conversation, notes string
@@ -128,6 +128,11 @@ func (l *Launch) HookCommand() string {
 }
 
 // PID is the process that runs the hooks, or 0 until it has run one.
-func (l *Launch) PID() int { return int(l.pid.Load()) }
+func (l *Launch) PID() int {
+	if runner := l.runner.Load(); runner != nil {
+		return runner.PID
+	}
+	return 0
+}
 
 func (l *Launch) process() mount.Process { return mount.ProcessOf(l.PID()) }

@@ -87,9 +87,8 @@ func (l *Launch) converse(ctx context.Context, task *repair.Task, c Conversation
 	}
 	// The harness waits for this hook, and so asks its model nothing meanwhile.
 	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
-		if pid := l.PID(); pid != 0 && ctx.Err() == nil {
-			_ = syscall.Kill(pid, signal) // it may have gone already
-			poll(ctx, 3*time.Second, func() bool { return mount.ProcessOf(pid).Exe == "" })
+		if runner := l.runner.Load(); runner != nil && ctx.Err() == nil && runner.Signal(signal) == nil {
+			poll(ctx, 3*time.Second, func() bool { return mount.ProcessOf(runner.PID).Exe == "" })
 		}
 	}
 	return refusal
@@ -126,7 +125,7 @@ func (s *Session) Again(ctx context.Context, task *repair.Task) bool {
 	args := s.Resume(ctx, task)
 	if args != nil {
 		s.Args = args
-		s.pid.Store(0)
+		s.runner.Store(nil)
 	}
 	return args != nil
 }
@@ -178,8 +177,9 @@ func (s *Session) runs(hook mount.Process) bool {
 	for slices.Contains(shells, filepath.Base(owner.Exe)) {
 		owner = owner.Parent()
 	}
-	if s.PID() == 0 && owner.Getenv("MEWS_ROOT") == s.Root { // and not one that has adopted an orphan
-		s.pid.CompareAndSwap(0, int64(owner.PID))
+	if s.PID() == 0 && owner.PID != 0 && owner.Getenv("MEWS_ROOT") == s.Root { // and not one that has adopted an orphan
+		s.runner.CompareAndSwap(nil, &owner)
 	}
-	return owner.PID != 0 && owner.PID == s.PID()
+	runner := s.runner.Load()
+	return owner.PID != 0 && runner != nil && owner.PID == runner.PID && owner.Started == runner.Started
 }

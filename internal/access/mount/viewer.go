@@ -56,6 +56,22 @@ func ProcessOf(tid int) Process {
 	return p
 }
 
+// Signal signals the process, unless it has gone. It never reaches another that has since been given the same PID.
+func (p Process) Signal(signal os.Signal) error {
+	if p.PID <= 0 {
+		return os.ErrProcessDone
+	}
+	held, err := os.FindProcess(p.PID) // which on Linux sticks to one process, so it comes before the check
+	if err != nil {
+		return err
+	}
+	defer held.Release() //nolint:errcheck // it only closes a descriptor
+	if _, _, started := process(p.PID).stat(); started != p.Started || started == 0 {
+		return os.ErrProcessDone
+	}
+	return held.Signal(signal)
+}
+
 // stat reads the line "pid (name) state parent ...", whose 22nd field is the start.
 func (p process) stat() (name string, parent int, started Tick) {
 	line := p.read("stat")

@@ -72,8 +72,8 @@ func TestResumingAgainAndAgain(t *testing.T) {
 		s.do(agents.Shell("rm src/main.txt; mv tests checks"))
 		all := s.descendants()
 		check(w.T, s.Signal(syscall.SIGKILL))
-		for _, pid := range all {
-			_ = syscall.Kill(pid, syscall.SIGKILL) // it may have been in the group
+		for _, p := range all {
+			_ = p.Signal(syscall.SIGKILL) // it may have been in the group
 		}
 		w.awaitEnd(s)
 

@@ -68,6 +68,8 @@ type Session struct {
 	mu                      sync.Mutex
 	answered, conversations int
 	sent                    []string
+	// reaped: the group's number may have been given to another.
+	reaped bool
 }
 
 // Start starts the agent. It is killed when ctx ends.
@@ -87,8 +89,13 @@ func Start(ctx context.Context, opts Options) (*Session, error) {
 	server := &http.Server{Handler: http.HandlerFunc(s.serve)}
 	go func() { _ = server.Serve(listener) }()
 	go func() {
-		s.err = cmd.Wait()
-		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // whatever it has left running
+		wait := sync.OnceValue(cmd.Wait)
+		awaitExit(s.group, wait)
+		_ = s.Signal(syscall.SIGKILL) // whatever it has left running
+		s.mu.Lock()
+		s.reaped = true
+		s.mu.Unlock()
+		s.err = wait()
 		server.Close()
 		close(s.exited)
 	}()
@@ -122,7 +129,7 @@ func (s *Session) launch(ctx context.Context, opts Options, url string) (*exec.C
 		"SHELL=/bin/bash", "LANG=C.UTF-8", "PATH=" + os.Getenv("PATH"),
 	}, opts.Env)
 	cmd.SysProcAttr = ownGroup()
-	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) } // so that a mount is undone
+	cmd.Cancel = func() error { return s.signalGroup(cmd.Process.Pid, syscall.SIGTERM) } // so that a mount is undone
 	cmd.WaitDelay = 20 * time.Second
 	return cmd, cmd.Start()
 }
@@ -163,7 +170,16 @@ func (s *Session) Do(steps ...Step) *Turn {
 func (s *Session) Stop() *Turn { return s.Do() }
 
 // Signal signals the command, and each process that has stayed in its group.
-func (s *Session) Signal(signal syscall.Signal) error { return syscall.Kill(-s.group, signal) }
+func (s *Session) Signal(signal syscall.Signal) error { return s.signalGroup(s.group, signal) }
+
+func (s *Session) signalGroup(group int, signal syscall.Signal) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.reaped {
+		return os.ErrProcessDone
+	}
+	return syscall.Kill(-group, signal)
+}
 
 // PID is that of the command, which with a Wrap is not the agent.
 func (s *Session) PID() int { return s.group }

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/internal/verify/agents"
 )
 
@@ -70,23 +71,23 @@ func init() {
 
 // signalAgent signals all that "mews run" has started, but not that itself.
 func (s *session) signalAgent(signal syscall.Signal) {
-	for _, pid := range s.descendants() {
-		_ = syscall.Kill(pid, signal) // it may have ended with its parent
+	for _, p := range s.descendants() {
+		_ = p.Signal(signal) // it may have ended with its parent
 	}
 }
 
-func (s *session) descendants() (pids []int) {
+func (s *session) descendants() (all []mount.Process) {
 	for todo := []int{s.PID()}; len(todo) > 0; todo = todo[1:] {
 		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", todo[0]))
 		for _, list := range lists {
 			text, _ := os.ReadFile(list)
 			for field := range strings.FieldsSeq(string(text)) {
 				pid, _ := strconv.Atoi(field)
-				todo, pids = append(todo, pid), append(pids, pid)
+				todo, all = append(todo, pid), append(all, mount.ProcessOf(pid))
 			}
 		}
 	}
-	return pids
+	return all
 }
 
 // twoFiles is a task, turn by turn.

@@ -58,6 +58,13 @@ func ownGroup() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
 }
 
+// awaitExit leaves a child to be reaped, so that its PID is not yet given to another.
+func awaitExit(pid int, _ func() error) {
+	for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
+		err = unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WEXITED|unix.WNOWAIT, nil)
+	}
+}
+
 func raiseLoopback() error {
 	lo, err := unix.NewIfreq("lo")
 	if err != nil {

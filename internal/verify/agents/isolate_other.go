@@ -8,3 +8,6 @@ import "syscall"
 func Isolate() (bool, error) { return false, nil }
 
 func ownGroup() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+// awaitExit has to reap the child here.
+func awaitExit(_ int, reap func() error) { _ = reap() }
