@@ -2,19 +2,22 @@
 
 - **Class:** lost data
 - **Status:** partly fixed
-- **Test:** `TestTwoStoresThatCannotBeOpenedStopTheirShards` (expected to fail) and `TestAMissingFileOfContentsCostsNoGoodCopy` in `internal/node`
-- **Format or protocol:** A missing `.blob` file is replaced by an empty one, which an older version takes for damage too.
-- **Known issue:** Damage that keeps a node's store from opening (in its manifest, its log or its own records, or a lost table) counts as a lost disk, so two such nodes stop the shards that they share; so can a damaged node that is refilled from two whose own damage has not yet been found. No answer is wrong and the old stores stay in `damaged-*`, but unless you can mend one you must restore a backup.
+- **Test:** `TestADamagedManifestCostsNoGoodCopy`, `TestEitherManifestIsEnough`, `TestAMissingTableCostsOnlyTheKeysInItsRange` and `TestAMissingFileOfContentsCostsNoGoodCopy` in `internal/node`, where `TestTwoStoresThatCannotBeOpenedStopTheirShards` is expected to fail
+- **Format or protocol:** A store has a `spare-MANIFEST-*` beside each manifest, which an older version ignores. A missing `.blob` or `.sst` file is replaced by an empty one, which an older version takes for damage too.
+- **Known issue:** Damage to a store's log, to its marker files, or to the part of a table that has the node's own records or that a snapshot is to replace, counts as a lost disk, so two such nodes stop the shards that they share. No answer is wrong and the old stores stay in `damaged-*`, but unless you can mend one you must restore a backup.
 
 **How it showed.** With one bit flipped in the manifest of each of two nodes, both set their stores aside, and nothing was served, though each still had every byte
-of every file. With one node down, a second that had lost one file of contents did the same.
+of every file. With one node down, a second that had lost one table or one file of contents did the same.
 
 **Cause.** Pebble opens a store whole or not at all, and all of a node's replicas are in one store.
 
-**Fix.** A lost file of contents is the one case in which it is known what is missing: the tables still have every key. An empty file now stands in for it, the reads
-that need it fail, and the node keeps its store until its shards can spare it. For the rest, the two ways to open such a store both risk a wrong answer. To skip a bad record or
-a lost table brings back whatever it had replaced or deleted, and nothing says which keys those were. To stop at the bad record gives an old copy of the disk, and two old copies
-of three can together have forgotten an acknowledged commit. So the store is kept, and not used. The test also shows that once it is mended and put back, all is served again.
-Nothing scrubs, so a replica counts as sound until a read has met its damage.
+**Fix.** The manifest is written twice, and a sync waits for both. If it is damaged, short or missing, the spare takes its place, and nothing is lost or set aside, on a single node too.
+For a lost table or file of contents the manifest says which keys are in doubt. An empty file stands in for it, the reads that need it fail, and the node keeps its store until its shards can spare it.
 
-**Cost.** A node that has lost a file of contents is refilled about a second later.
+A damaged log has no fix. Let A and B each have one record that cannot be read, and let C be sound. In one history the two records held nothing that C lacks. In another they held a commit that A and B
+acknowledged while C was behind. What can be read is the same in both, and to serve is right in the first and loses a commit in the second. Nothing readable says which shards the record was for, so that holds for
+all of them. A replica's vote and log in a table are the same case, for that replica. Only a second copy of every write could tell the two apart, which is what the other replicas are for; so the shards stop.
+
+Not tried: to go on with the other replicas when one cannot read its own records or take in a snapshot, and to keep spares of Pebble's marker files.
+
+**Cost.** One more small write and sync for each flush or compaction, and none for a commit. Not measured.
