@@ -117,12 +117,19 @@ func (r *grepRequest) prepare() {
 	}
 }
 
-// query is for a search from a place.
-func (r grepRequest) query(from place) (client.Query, error) {
+// query is for a search of top, from a place.
+func (r grepRequest) query(from place, top workspace.Path) (client.Query, error) {
 	var only, except []string
+	var below string // a name excludes only what is under top, and not top or a directory above it
+	if top != workspace.Root {
+		below = strings.Repeat("*/", strings.Count(string(top), "/")+1)
+	}
 	for i, glob := range r.Globs {
 		glob, excludes := strings.CutPrefix(glob, "!")
-		if name := strings.TrimSuffix(glob, "/"); !strings.Contains(name, "/") {
+		onlyDirs := strings.HasSuffix(glob, "/") || strings.HasSuffix(glob, "/**")
+		if name := strings.TrimSuffix(glob, "/"); !strings.Contains(name, "/") && excludes {
+			glob = below + "**/" + name
+		} else if !strings.Contains(name, "/") {
 			glob = "**/" + name
 		} else if from.mount != "" && strings.HasPrefix(glob, from.mount+"/") {
 			glob = from.glob(glob)
@@ -133,10 +140,10 @@ func (r grepRequest) query(from place) (client.Query, error) {
 		overruled := excludes && slices.ContainsFunc(r.Globs[i:], func(later string) bool { return !strings.HasPrefix(later, "!") })
 		if overruled && len(only) > 0 {
 			return r.Query, usagef("give each -g with a ! before all of those without, or after all of them")
-		} else if overruled {
+		} else if overruled || excludes && onlyDirs {
 			except = append(except, strings.TrimSuffix(strings.TrimSuffix(glob, "/**"), "/")+"/*/**")
 		} else if excludes {
-			except = append(except, strings.TrimSuffix(glob, "/**")+"/**")
+			except = append(except, glob+"/**")
 		} else {
 			only = append(only, glob)
 		}
@@ -154,15 +161,15 @@ func (r grepRequest) query(from place) (client.Query, error) {
 
 // grep has given its whole result once it has named the files that it passed over, so those do not keep a conflict open.
 func (a *app) grep(tx *client.Txn, r grepRequest, paths []string) error {
-	q, err := r.query(a.place)
-	if err != nil {
-		return err
-	}
 	out := &grepOutput{grepRequest: r, listing: a.startList(), tx: tx, from: a.place}
 	var given []client.View
 	var passed []client.PassedOver
 	for _, name := range paths {
+		var q client.Query
 		path, err := a.place.find(name)
+		if err == nil {
+			q, err = r.query(a.place, path)
+		}
 		if err == nil {
 			err = tx.Grep(path.String(), q, out.take)
 		}
@@ -174,7 +181,8 @@ func (a *app) grep(tx *client.Txn, r grepRequest, paths []string) error {
 		}
 		given = append(given, client.View{Kind: client.Matches, Path: path, Query: q})
 	}
-	if err = out.end(); err == nil && !r.Count && !r.OnlyMatching && r.Most == 0 {
+	err := out.end()
+	if err == nil && !r.Count && !r.OnlyMatching && r.Most == 0 {
 		err = a.give(tx, given...)
 	}
 	if err != nil || passed == nil {
