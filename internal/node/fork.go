@@ -21,8 +21,8 @@ func refuseForked(c Config) error {
 }
 
 func forkRemedy(c Config) error {
-	return fmt.Errorf("%w. The cluster has none of the commits made here since. To save them, remove %s, start the node where "+
-		"it cannot reach the others, and run mews export. Then empty %s, and the node will join again",
+	return fmt.Errorf("%w. The cluster has none of the commits made here since. To save them, remove %s, start the node, with any others "+
+		"that have stopped like this, where they cannot reach the rest, and run mews export. Then empty %s, and the node will join again",
 		replication.ErrTwoHistories, c.World.Disk.PathJoin(c.Dir, forkedFile), c.Dir)
 }
 

@@ -2,15 +2,19 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/node"
-	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/internal/replication"
 	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
@@ -54,37 +58,85 @@ func TestALoneFounderStartedAtHomeAfterItsCopyGrewElsewhere(t *testing.T) {
 	knownbug.Expect(t, "a-directory-that-ran-elsewhere-is-trusted-at-home", missesPresent(t, c.Client(0)), "an acknowledged file is absent")
 }
 
-// awaitCompany returns the shards of a node once it is the sole voter of none.
-func awaitCompany(n *node.Node) (shards []*statepb.Descriptor) {
-	for poll := time.Tick(50 * time.Millisecond); n.Host().Alone(); {
-		<-poll
-	}
-	for _, g := range n.Host().Groups() {
-		shards = append(shards, g.Descriptor())
-	}
-	return shards
-}
-
-// The founder is shown the cluster's shards as it is when they meet. The other nodes
-// stay down, because what Raft makes of two histories depends on timing.
-func TestAWronglyConfirmedFounderThatHasGainedAVoter(t *testing.T) {
-	t.Parallel()
+// forkAndGrow confirms n1's old copy while n2 and n3 are down, and has new nodes join it. It returns with all of them stopped.
+func forkAndGrow(t *testing.T, joiners int) (c *nodetest.Cluster, astray []int) {
 	c, restore := outgrow(t, false)
 	put(t, c.Client(), "present")
-	theirs := awaitCompany(c.Node(0))
+	awaitWhole(t, c.Client())
 	c.Stop(1)
 	c.Stop(2)
 	restore()
 	c.Restart(0)
 	expectUnconfirmed(t, c)
 	must(t, c.Client(0).ConfirmDisk(t.Context(), "n1"))
-	c.Grow()
-	awaitShards(t, c.Client(0), everyShardHas(2))
-	awaitCompany(c.Node(0))
-
-	var loss error
-	if c.Node(0).Host().CheckHistory(theirs) == nil {
-		loss = missesPresent(t, c.Client(0))
+	astray = []int{0}
+	for range joiners {
+		astray = append(astray, c.Grow())
 	}
-	knownbug.Expect(t, "a-mistaken-confirmation-is-believed-and-never-noticed", loss, "an acknowledged file is absent")
+	awaitShards(t, c.Client(0), func(shards []*api.ShardStatus) bool {
+		return !slices.ContainsFunc(shards, func(s *api.ShardStatus) bool { return len(s.Replicas) < len(astray) })
+	})
+	put(t, c.Client(0), "astray")
+	for _, i := range astray {
+		c.Stop(i)
+		c.Config(i).Join = nil // so only n1 ever meets the cluster
+	}
+	return c, astray
+}
+
+func TestAWronglyConfirmedFounderThatHasGainedVotersStopsWithThem(t *testing.T) {
+	t.Parallel()
+	for _, joiners := range []int{1, 2} {
+		t.Run(fmt.Sprint(joiners), func(t *testing.T) {
+			t.Parallel()
+			c, astray := forkAndGrow(t, joiners)
+			var waits []func() error
+			for _, i := range astray {
+				waits = append(waits, startToFail(t, *c.Config(i)))
+			}
+			expectSoon(t, c.Client(astray[1]), "past", "astray")
+			c.Restart(1)
+			c.Restart(2)
+			for i, wait := range waits {
+				if err := wait(); !errors.Is(err, replication.ErrTwoHistories) || !strings.Contains(err.Error(), "two histories") {
+					t.Fatalf("n%d ended with %v", astray[i]+1, err)
+				}
+				if n, err := node.Start(*c.Config(astray[i])); err == nil {
+					t.Fatal("it started again", n.Stop())
+				}
+			}
+			expectSoon(t, c.Client(1, 2), "past", "present")
+
+			c.Config(0).Dir = t.TempDir()
+			c.Restart(0)
+			expectSoon(t, c.Client(0), "past", "present")
+			status, err := c.Client(0).Status(t.Context())
+			must(t, err)
+			for i, n := range status.Nodes {
+				if n.Addr != c.Config(i).Addr {
+					t.Errorf("the cluster has taken in %s at %s", n.Name, n.Addr)
+				}
+			}
+		})
+	}
+}
+
+// The member has missed the confirmation, and meets shards that have grown since.
+func TestAMemberThatWasAwayAcceptsARightConfirmation(t *testing.T) {
+	t.Parallel()
+	c := withUnreachable(t)
+	c.Stop(1)
+	rebootFounder(c)
+	c.Restart(0)
+	expectUnconfirmed(t, c)
+	must(t, c.Client(0).ConfirmDisk(t.Context(), "n1"))
+	c.Grow()
+	for poll := time.Tick(50 * time.Millisecond); c.Node(0).Host().Alone(); {
+		<-poll
+	}
+	put(t, c.Client(0), "present")
+	c.Config(1).Addr = c.Config(1).Listen
+	c.Restart(1)
+	expectSoon(t, c.Client(1), "past", "present")
+	awaitShards(t, c.Client(0), everyShardHas(3))
 }

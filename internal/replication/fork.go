@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -12,9 +13,11 @@ import (
 // A sole voter has nobody to ask whether its disk is old, so it goes on an operator's word. If that was
 // mistaken, the shard now has two histories, which Raft cannot tell apart: both may have used the same
 // terms. Only the sole voter's log can add a second voter, so any other voter that turns up gives it away.
+// Once the mistaken history has gained voters too, only package membership can tell (its fork.go).
 
-// ErrTwoHistories stops a node that has served a shard alone, and finds that it has gone on elsewhere.
-var ErrTwoHistories = workspace.Errorf(workspace.Invalid, "this node has been serving alone from an old copy of its disk, while its cluster went on without it")
+// ErrTwoHistories stops a node whose history began with a sole voter's old disk, once it finds that the shard has gone on elsewhere.
+var ErrTwoHistories = workspace.Errorf(workspace.Invalid,
+	"there are two histories of this cluster, and this node's comes from an old copy of the founder's disk, which served while the cluster went on without it")
 
 func (g *Group) alone() bool {
 	return slices.Equal(g.Descriptor().Electors(), []statepb.ReplicaID{g.self})
@@ -25,7 +28,27 @@ func (g *Group) alone() bool {
 func (g *Group) neverHadCompany() bool {
 	v := g.vouching
 	served := v.WentOnAlone || !v.Doubted && v.Term == 0
-	return served && g.alone() && len(g.Descriptor().Left) == 0 && g.log.lastConfChange <= g.log.applied
+	return served && g.alwaysAlone()
+}
+
+func (g *Group) alwaysAlone() bool {
+	return g.alone() && len(g.Descriptor().Left) == 0 && g.log.lastConfChange <= g.log.applied
+}
+
+// NeverShared is the keys whose shards have never had another voter, as far as this disk knows.
+func (h *Host) NeverShared() (spans []keys.Span) {
+	for _, g := range h.Groups() {
+		g.do(func() {
+			switch last := len(spans) - 1; {
+			case !g.alwaysAlone():
+			case last >= 0 && spans[last].End == g.start:
+				spans[last].End = g.Span().End
+			default:
+				spans = append(spans, g.Span())
+			}
+		})
+	}
+	return spans
 }
 
 // forkedFrom reports whether d is of another history, and if so stops the node.

@@ -121,8 +121,9 @@ func withRig(t *testing.T, n int, starts []keys.Key, test func(*rig)) {
 	})
 }
 
-func (m *machine) Self() (uint64, statepb.NodeID) { return 1, m.id }
-func (m *machine) Zone(id statepb.NodeID) string  { return fmt.Sprint(id % 3) }
+func (m *machine) Self() (uint64, statepb.NodeID)    { return 1, m.id }
+func (m *machine) History() (uint64, statepb.NodeID) { return m.Self() }
+func (m *machine) Zone(id statepb.NodeID) string     { return fmt.Sprint(id % 3) }
 
 func (m *machine) Confirmed() bool { return !m.unconfirmed.Load() }
 

@@ -51,6 +51,8 @@ type Machine interface {
 type Peers interface {
 	// Self is this node and its cluster.
 	Self() (cluster uint64, node statepb.NodeID)
+	// History is the same, but with the number that the cluster's nodes show each other. That may change.
+	History() (cluster uint64, node statepb.NodeID)
 	// Wire dials a node's port.
 	Wire(context.Context, statepb.NodeID) (net.Conn, error)
 	// Conn is a connection to a node that is kept for moving replicas.
@@ -96,8 +98,7 @@ type Config struct {
 // A Host is all the replicas on one node.
 type Host struct {
 	Config
-	cluster uint64
-	self    statepb.NodeID
+	self statepb.NodeID
 	// run names this process. In the store's first run, it has no past to be wrong about.
 	firstRun     bool
 	run          uint64
@@ -169,7 +170,7 @@ func NewHost(c Config) *Host {
 
 // Start runs the replicas that are in the store. The node must be a member by now.
 func (h *Host) Start() error {
-	h.cluster, h.self = h.Peers.Self()
+	_, h.self = h.Peers.Self()
 	stored, err := storedReplicas(h.DB)
 	if err != nil {
 		return err

@@ -178,13 +178,18 @@ func (h *Host) client(node statepb.NodeID) (replpb.ReplicationClient, *replpb.He
 	return replpb.NewReplicationClient(conn), h.hello(node), err
 }
 
+func (h *Host) cluster() uint64 {
+	cluster, _ := h.Peers.History()
+	return cluster
+}
+
 func (h *Host) hello(to statepb.NodeID) *replpb.Hello {
-	return &replpb.Hello{Cluster: h.cluster, From: h.self, To: to, Version: api.PeerProtocol.Version, Run: h.run, Yours: h.incarnations.latestOf(to)}
+	return &replpb.Hello{Cluster: h.cluster(), From: h.self, To: to, Version: api.PeerProtocol.Version, Run: h.run, Yours: h.incarnations.latestOf(to)}
 }
 
 func (h *Host) greet(hello *replpb.Hello) error {
-	if hello.GetCluster() != h.cluster || hello.To != h.self || h.Peers.Lost(hello.From) {
-		return workspace.Errorf(workspace.Unavailable, "this is node %d of cluster %x, which does not know the caller as a member", h.self, h.cluster)
+	if hello.GetCluster() != h.cluster() || hello.To != h.self || h.Peers.Lost(hello.From) {
+		return workspace.Errorf(workspace.Unavailable, "this is node %d of cluster %x, which does not know the caller as a member", h.self, h.cluster())
 	}
 	return nil
 }

@@ -43,8 +43,8 @@ type wire struct {
 	in     *bufio.Reader
 	hangUp context.CancelCauseFunc
 	ended  chan struct{}
-	// run is the process at the other end, from its hello.
-	run uint64
+	// run is the process at the other end, and cluster what it called the cluster, in its hello.
+	run, cluster uint64
 
 	calling atomic.Bool  // this end dialled, and has had no answer
 	proven  atomic.Bool  // it has brought a frame
@@ -52,9 +52,10 @@ type wire struct {
 }
 
 var (
-	errSuperseded = errors.New("another connection has the link")
-	errStale      = errors.New("the node has a later incarnation")
-	errQuiet      = errors.New("the connection has gone quiet")
+	errSuperseded   = errors.New("another connection has the link")
+	errStale        = errors.New("the node has a later incarnation")
+	errOtherHistory = errors.New("the node goes by another confirmation")
+	errQuiet        = errors.New("the connection has gone quiet")
 )
 
 func newWire(conn net.Conn) *wire {
@@ -140,7 +141,7 @@ func (h *Host) readHello(w *wire) (*replpb.Hello, error) {
 	if err := cmp.Or(hello.UnmarshalVT(data), api.PeerProtocol.Check(hello.Version), h.greet(hello)); err != nil {
 		return hello, err
 	}
-	w.run = hello.Run
+	w.run, w.cluster = hello.Run, hello.Cluster
 	return hello, h.learnIncarnations(hello.Yours)
 }
 
@@ -239,6 +240,9 @@ func (t *transport) listen(ctx context.Context, l *link, w *wire) (err error) {
 	for room := []byte(nil); ; room = reuse(room) {
 		if room, err = api.ReadFrame(w.in, room, workspace.MaxRequestBytes); err != nil {
 			return err
+		}
+		if w.cluster != t.host.cluster() {
+			return errOtherHistory
 		}
 		w.proven.Store(true)
 		if err := t.deliverFrame(ctx, l, w.run, room); err != nil {

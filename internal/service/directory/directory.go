@@ -53,6 +53,8 @@ type knowledge struct {
 	settings *api.Settings
 	members  map[statepb.NodeID]*statepb.Member
 	routes   routes
+	// confirmation is nil if the cluster has never needed one.
+	confirmation *peerpb.Confirmation
 	// joined is the members in order, and digest is a hash of the essentials.
 	joined []*statepb.Member
 	digest uint64
@@ -72,7 +74,7 @@ func Open(db *pebble.DB, pool *Pool) (*Directory, error) {
 }
 
 func recalled(identity *peerpb.Identity) *knowledge {
-	k := knowledge{cluster: identity.Cluster, self: identity.Node, members: map[statepb.NodeID]*statepb.Member{}}
+	k := knowledge{cluster: identity.Cluster, self: identity.Node, confirmation: identity.Confirmation, members: map[statepb.NodeID]*statepb.Member{}}
 	k.learn(identity.Map)
 	return &k
 }
@@ -98,6 +100,38 @@ func (d *Directory) lock() (unlock func()) {
 func (d *Directory) Self() (cluster uint64, node statepb.NodeID) {
 	k := d.known.Load()
 	return k.cluster, k.self
+}
+
+// History is Self for calls between nodes. Each confirmation changes the number by which they know their
+// cluster, so nodes that go by different ones exchange nothing (membership/fork.go). It implements replication.Peers.
+func (d *Directory) History() (cluster uint64, node statepb.NodeID) {
+	k := d.known.Load()
+	return k.cluster + k.confirmation.GetAt(), k.self
+}
+
+// Confirmation is the latest that the node has accepted, or nil.
+func (d *Directory) Confirmation() *peerpb.Confirmation { return d.known.Load().confirmation }
+
+// Accept syncs c, unless the node has a later one.
+func (d *Directory) Accept(c *peerpb.Confirmation) error {
+	defer d.lock()()
+	k := *d.known.Load()
+	if c.GetAt() <= k.confirmation.GetAt() || d.db == nil {
+		return nil
+	}
+	k.confirmation = c
+	if err := d.db.Set(identityKey, statepb.Encode(k.identity()), pebble.Sync); err != nil {
+		return err
+	}
+	d.known.Store(&k)
+	return nil
+}
+
+// IdentityFor is what a member needs to know when it joins.
+func (d *Directory) IdentityFor(node statepb.NodeID) *peerpb.Identity {
+	identity := d.known.Load().identity()
+	identity.Node = node
+	return identity
 }
 
 // Settings is the cluster's settings.
@@ -236,5 +270,5 @@ func (k *knowledge) identity() *peerpb.Identity {
 	if system := k.routes.find(keys.System.Start); system != nil {
 		m.Shards = append(m.Shards, system.Shard)
 	}
-	return &peerpb.Identity{Cluster: k.cluster, Node: k.self, Map: m}
+	return &peerpb.Identity{Cluster: k.cluster, Node: k.self, Map: m, Confirmation: k.confirmation}
 }

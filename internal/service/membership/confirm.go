@@ -24,9 +24,11 @@ import (
 // an operator confirms that the disk is the newest. A cluster that was founded as a
 // single node cannot grow, and so never waits.
 
-// Unconfirmed is the error for clients while the node is unconfirmed, and otherwise nil.
+// Unconfirmed is the error for clients while the node is unconfirmed or its confirmation has been refuted, and otherwise nil.
 func (s *Service) Unconfirmed() error {
-	if !s.unconfirmed.Load() {
+	if err := s.refutation(); err != nil {
+		return workspace.Errorf(workspace.Unavailable, "node %s is stopping: %s", s.Self.Name, err.Error())
+	} else if !s.unconfirmed.Load() {
 		return nil
 	}
 	return workspace.Errorf(workspace.Unavailable, "%s", placement.AdviseUnconfirmed(s.Self.Name))
@@ -156,7 +158,7 @@ func (s *Service) ConfirmDisk(ctx context.Context, r *api.ConfirmDiskRequest) (*
 	}
 	peer, err := s.call(s.Directory.Addr(m))
 	if err == nil {
-		_, err = peer.Describe(ctx, s.addressed(m, &peerpb.DescribeRequest{Confirm: true, Force: r.Force}))
+		_, err = s.ask(ctx, peer, m, &peerpb.DescribeRequest{Confirm: true, Force: r.Force})
 	}
 	return &api.ConfirmDiskResponse{}, api.FromStatus(err)
 }
@@ -203,6 +205,8 @@ func (s *Service) confirm(ctx context.Context, force bool) error {
 				"node %s is not waiting to be confirmed: it can tell for itself whether its disk is up to date; see mews status", s.Self.Name)
 		} else if seeds != nil {
 			return seeds
+		} else if err := s.recordConfirmation(ctx); err != nil {
+			return err
 		}
 		s.Directory.Confirm()
 		s.Log.Info("an operator has confirmed that this disk is the newest")

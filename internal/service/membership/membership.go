@@ -67,6 +67,8 @@ type Service struct {
 	// unconfirmed is described in confirm.go. reviewing orders those who set it.
 	unconfirmed atomic.Bool
 	reviewing   sync.Mutex
+	// refuted is the time of a confirmation that is known to be mistaken (fork.go).
+	refuted atomic.Uint64
 }
 
 // ErrRemoved stops a node that is no longer a member.
@@ -107,6 +109,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.seekCluster(ctx) })
 	group.Go(func() error { return s.keepUp(ctx) })
+	group.Go(func() error { return s.stopIfRefuted(ctx) })
 	group.Go(func() error { return s.keepInTouch(ctx) })
 	return group.Wait()
 }
@@ -181,8 +184,7 @@ func (s *Service) Join(ctx context.Context, r *peerpb.JoinRequest) (*peerpb.Iden
 	} else if err := member.Admits(r.Member); err != nil {
 		return nil, err
 	}
-	cluster, _ := s.Directory.Self()
-	return &peerpb.Identity{Cluster: cluster, Node: member.Id, Map: s.Directory.Essentials()}, nil
+	return s.Directory.IdentityFor(member.Id), nil
 }
 
 func (s *Service) enrol(ctx context.Context, m *statepb.Member) (*statepb.Member, error) {

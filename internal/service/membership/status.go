@@ -24,6 +24,11 @@ import (
 func (s *Service) Describe(ctx context.Context, r *peerpb.DescribeRequest) (*peerpb.Description, error) {
 	cluster, self := s.Directory.Self()
 	ours := cluster != 0 && r.Cluster == cluster
+	if ours {
+		if same, err := s.meet(r.History); err != nil || !same {
+			return &peerpb.Description{OtherHistory: s.history()}, err
+		}
+	}
 	if ours && r.CallerNode != self {
 		s.Directory.Hint(r.CallerNode, r.Caller)
 	}
@@ -91,9 +96,9 @@ func (s *Service) describe(ctx context.Context, m *statepb.Member, r *peerpb.Des
 	if err != nil {
 		return nil, err
 	}
-	description, err := peer.Describe(ctx, s.addressed(m, r))
+	description, err := s.ask(ctx, peer, m, r)
 	if err != nil && s.Directory.Pool.Mesh.Path(addr).Rerouted(ctx) { // the link failed, and not the node
-		return peer.Describe(ctx, s.addressed(m, r), grpc.WaitForReady(true))
+		return s.ask(ctx, peer, m, r, grpc.WaitForReady(true))
 	}
 	return description, err
 }
@@ -104,7 +109,7 @@ func (s *Service) addressed(m *statepb.Member, r *peerpb.DescribeRequest) *peerp
 	return &peerpb.DescribeRequest{
 		Cluster: cmp.Or(r.Cluster, cluster), Node: m.Id, Name: m.Name, Caller: s.Self.Addr, CallerNode: self, Force: r.Force,
 		Lost: r.Lost, Replicas: r.Replicas, Map: r.Map, Pulse: r.Pulse, Everything: r.Everything, Confirm: r.Confirm, Links: r.Links,
-		Digest: s.Directory.Digest(), Version: s.Directory.Version(), ScrubFor: r.ScrubFor,
+		Digest: s.Directory.Digest(), Version: s.Directory.Version(), ScrubFor: r.ScrubFor, History: s.history(),
 	}
 }
 

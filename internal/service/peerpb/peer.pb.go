@@ -27,8 +27,9 @@ const (
 
 // Every timestamp in a Request has been issued: the gateway has seen to that.
 type Request struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With the latest confirmation added: see Directory.History.
+	Cluster uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// One replica must own all of this.
 	Span *statepb.Span `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
 	// Whom the work is charged to. It is empty for the cluster's own.
@@ -2228,7 +2229,9 @@ type Identity struct {
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Node    uint32                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	// The members and the system shard: enough to find the rest.
-	Map           *statepb.Map `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`
+	Map *statepb.Map `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`
+	// The latest that it has accepted, if any.
+	Confirmation  *Confirmation `protobuf:"bytes,4,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2284,6 +2287,122 @@ func (x *Identity) GetMap() *statepb.Map {
 	return nil
 }
 
+func (x *Identity) GetConfirmation() *Confirmation {
+	if x != nil {
+		return x.Confirmation
+	}
+	return nil
+}
+
+// A Confirmation is an operator's word that a sole voter's disk was the newest.
+type Confirmation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time of day, in nanoseconds, or anyway more than that of the one before.
+	At uint64 `protobuf:"fixed64,1,opt,name=at,proto3" json:"at,omitempty"`
+	// The keys whose shards had never had another voter, according to that disk.
+	Alone         []*statepb.Span `protobuf:"bytes,2,rep,name=alone,proto3" json:"alone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Confirmation) Reset() {
+	*x = Confirmation{}
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confirmation) ProtoMessage() {}
+
+func (x *Confirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
+func (*Confirmation) Descriptor() ([]byte, []int) {
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Confirmation) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Confirmation) GetAlone() []*statepb.Span {
+	if x != nil {
+		return x.Alone
+	}
+	return nil
+}
+
+// A History says which confirmation a node goes by.
+type History struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Confirmation *Confirmation          `protobuf:"bytes,1,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	// The time of one that the node knows to be mistaken. It may be its own.
+	Refuted       uint64 `protobuf:"fixed64,2,opt,name=refuted,proto3" json:"refuted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *History) GetConfirmation() *Confirmation {
+	if x != nil {
+		return x.Confirmation
+	}
+	return nil
+}
+
+func (x *History) GetRefuted() uint64 {
+	if x != nil {
+		return x.Refuted
+	}
+	return 0
+}
+
 type DescribeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -2309,7 +2428,8 @@ type DescribeRequest struct {
 	// With confirm: even if nodes in its --join do not answer.
 	Force bool `protobuf:"varint,30,opt,name=force,proto3" json:"force,omitempty"`
 	// Who the caller is.
-	CallerNode uint32 `protobuf:"varint,31,opt,name=caller_node,json=callerNode,proto3" json:"caller_node,omitempty"`
+	CallerNode uint32   `protobuf:"varint,31,opt,name=caller_node,json=callerNode,proto3" json:"caller_node,omitempty"`
+	History    *History `protobuf:"bytes,32,opt,name=history,proto3" json:"history,omitempty"`
 	// Asks the node to test its links, and name those that are cut.
 	Links bool `protobuf:"varint,15,opt,name=links,proto3" json:"links,omitempty"`
 	// With replicas: a node that means to give up its store. Each replica of a shard that it votes in is scrubbed.
@@ -2320,7 +2440,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2452,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2465,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DescribeRequest) GetCluster() uint64 {
@@ -2446,6 +2566,13 @@ func (x *DescribeRequest) GetCallerNode() uint32 {
 	return 0
 }
 
+func (x *DescribeRequest) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 func (x *DescribeRequest) GetLinks() bool {
 	if x != nil {
 		return x.Links
@@ -2471,6 +2598,8 @@ type Description struct {
 	// With everything: who answers, and the address at which it says that it is.
 	Node uint32 `protobuf:"varint,30,opt,name=node,proto3" json:"node,omitempty"`
 	Addr string `protobuf:"bytes,31,opt,name=addr,proto3" json:"addr,omitempty"`
+	// If set, nothing else is: the node goes by another confirmation than the caller.
+	OtherHistory *History `protobuf:"bytes,32,opt,name=other_history,json=otherHistory,proto3" json:"other_history,omitempty"`
 	// With replicas: it is about to set its store aside, so no other node may.
 	GivingUpStore bool           `protobuf:"varint,20,opt,name=giving_up_store,json=givingUpStore,proto3" json:"giving_up_store,omitempty"`
 	CutLinks      []*api.CutLink `protobuf:"bytes,15,rep,name=cut_links,json=cutLinks,proto3" json:"cut_links,omitempty"`
@@ -2480,7 +2609,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2621,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2634,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Description) GetMap() *statepb.Map {
@@ -2557,6 +2686,13 @@ func (x *Description) GetAddr() string {
 	return ""
 }
 
+func (x *Description) GetOtherHistory() *History {
+	if x != nil {
+		return x.OtherHistory
+	}
+	return nil
+}
+
 func (x *Description) GetGivingUpStore() bool {
 	if x != nil {
 		return x.GivingUpStore
@@ -2603,7 +2739,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2751,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_service_peerpb_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2764,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_service_peerpb_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaStatus) GetShard() *statepb.Descriptor {
@@ -2906,11 +3042,18 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12!\n" +
 	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"9\n" +
 	"\vJoinRequest\x12*\n" +
-	"\x06member\x18\x02 \x01(\v2\x12.mews.state.MemberR\x06member\"[\n" +
+	"\x06member\x18\x02 \x01(\v2\x12.mews.state.MemberR\x06member\"\x98\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12!\n" +
-	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\"\x99\x03\n" +
+	"\x03map\x18\x03 \x01(\v2\x0f.mews.state.MapR\x03map\x12;\n" +
+	"\fconfirmation\x18\x04 \x01(\v2\x17.mews.peer.ConfirmationR\fconfirmation\"F\n" +
+	"\fConfirmation\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x06R\x02at\x12&\n" +
+	"\x05alone\x18\x02 \x03(\v2\x10.mews.state.SpanR\x05alone\"`\n" +
+	"\aHistory\x12;\n" +
+	"\fconfirmation\x18\x01 \x01(\v2\x17.mews.peer.ConfirmationR\fconfirmation\x12\x18\n" +
+	"\arefuted\x18\x02 \x01(\x06R\arefuted\"\xc7\x03\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x12\n" +
@@ -2929,9 +3072,10 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\aconfirm\x18\f \x01(\bR\aconfirm\x12\x14\n" +
 	"\x05force\x18\x1e \x01(\bR\x05force\x12\x1f\n" +
 	"\vcaller_node\x18\x1f \x01(\rR\n" +
-	"callerNode\x12\x14\n" +
+	"callerNode\x12,\n" +
+	"\ahistory\x18  \x01(\v2\x12.mews.peer.HistoryR\ahistory\x12\x14\n" +
 	"\x05links\x18\x0f \x01(\bR\x05links\x12\x1b\n" +
-	"\tscrub_for\x18( \x01(\rR\bscrubFor\"\xd0\x02\n" +
+	"\tscrub_for\x18( \x01(\rR\bscrubFor\"\x89\x03\n" +
 	"\vDescription\x12!\n" +
 	"\x03map\x18\x01 \x01(\v2\x0f.mews.state.MapR\x03map\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.mews.v1.NodeStatusR\x06status\x124\n" +
@@ -2939,7 +3083,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x05pulse\x18\x04 \x01(\v2\x12.mews.v1.NodePulseR\x05pulse\x12\x12\n" +
 	"\x04duty\x18\x05 \x01(\x02R\x04duty\x12\x12\n" +
 	"\x04node\x18\x1e \x01(\rR\x04node\x12\x12\n" +
-	"\x04addr\x18\x1f \x01(\tR\x04addr\x12&\n" +
+	"\x04addr\x18\x1f \x01(\tR\x04addr\x127\n" +
+	"\rother_history\x18  \x01(\v2\x12.mews.peer.HistoryR\fotherHistory\x12&\n" +
 	"\x0fgiving_up_store\x18\x14 \x01(\bR\rgivingUpStore\x12-\n" +
 	"\tcut_links\x18\x0f \x03(\v2\x10.mews.v1.CutLinkR\bcutLinks\"\x9a\x03\n" +
 	"\rReplicaStatus\x12,\n" +
@@ -2980,7 +3125,7 @@ func file_internal_service_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_service_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_service_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_service_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*Request)(nil),               // 0: mews.peer.Request
 	(*Get)(nil),                   // 1: mews.peer.Get
@@ -3007,122 +3152,129 @@ var file_internal_service_peerpb_peer_proto_goTypes = []any{
 	(*Founding)(nil),              // 22: mews.peer.Founding
 	(*JoinRequest)(nil),           // 23: mews.peer.JoinRequest
 	(*Identity)(nil),              // 24: mews.peer.Identity
-	(*DescribeRequest)(nil),       // 25: mews.peer.DescribeRequest
-	(*Description)(nil),           // 26: mews.peer.Description
-	(*ReplicaStatus)(nil),         // 27: mews.peer.ReplicaStatus
-	nil,                           // 28: mews.peer.Landing.PatchesEntry
-	nil,                           // 29: mews.peer.Loss.CrawlsEntry
-	(*statepb.Span)(nil),          // 30: mews.state.Span
-	(*api.GetChunkRequest)(nil),   // 31: mews.v1.GetChunkRequest
-	(*statepb.Command)(nil),       // 32: mews.state.Command
-	(*api.HotRequest)(nil),        // 33: mews.v1.HotRequest
-	(*api.ReleaseRequest)(nil),    // 34: mews.v1.ReleaseRequest
-	(*api.StatusRequest)(nil),     // 35: mews.v1.StatusRequest
-	(*statepb.Revocations)(nil),   // 36: mews.state.Revocations
-	(api.ListRequest_Detail)(0),   // 37: mews.v1.ListRequest.Detail
-	(*api.Query)(nil),             // 38: mews.v1.Query
-	(*statepb.Guard)(nil),         // 39: mews.state.Guard
-	(*statepb.Attempt)(nil),       // 40: mews.state.Attempt
-	(*api.Conflict)(nil),          // 41: mews.v1.Conflict
-	(*api.ListResponse_Item)(nil), // 42: mews.v1.ListResponse.Item
-	(*api.GetChunkResponse)(nil),  // 43: mews.v1.GetChunkResponse
-	(*statepb.Map)(nil),           // 44: mews.state.Map
-	(*statepb.Result)(nil),        // 45: mews.state.Result
-	(*api.Error)(nil),             // 46: mews.v1.Error
-	(*api.Holder)(nil),            // 47: mews.v1.Holder
-	(*api.ReleaseResponse)(nil),   // 48: mews.v1.ReleaseResponse
-	(*api.HotResponse)(nil),       // 49: mews.v1.HotResponse
-	(*api.Commit)(nil),            // 50: mews.v1.Commit
-	(*statepb.Outcome)(nil),       // 51: mews.state.Outcome
-	(*api.Match)(nil),             // 52: mews.v1.Match
-	(*statepb.Descriptor)(nil),    // 53: mews.state.Descriptor
-	(*statepb.Member)(nil),        // 54: mews.state.Member
-	(*api.NodeStatus)(nil),        // 55: mews.v1.NodeStatus
-	(*api.NodePulse)(nil),         // 56: mews.v1.NodePulse
-	(*api.CutLink)(nil),           // 57: mews.v1.CutLink
-	(*api.Patches)(nil),           // 58: mews.v1.Patches
-	(*api.Crawl)(nil),             // 59: mews.v1.Crawl
+	(*Confirmation)(nil),          // 25: mews.peer.Confirmation
+	(*History)(nil),               // 26: mews.peer.History
+	(*DescribeRequest)(nil),       // 27: mews.peer.DescribeRequest
+	(*Description)(nil),           // 28: mews.peer.Description
+	(*ReplicaStatus)(nil),         // 29: mews.peer.ReplicaStatus
+	nil,                           // 30: mews.peer.Landing.PatchesEntry
+	nil,                           // 31: mews.peer.Loss.CrawlsEntry
+	(*statepb.Span)(nil),          // 32: mews.state.Span
+	(*api.GetChunkRequest)(nil),   // 33: mews.v1.GetChunkRequest
+	(*statepb.Command)(nil),       // 34: mews.state.Command
+	(*api.HotRequest)(nil),        // 35: mews.v1.HotRequest
+	(*api.ReleaseRequest)(nil),    // 36: mews.v1.ReleaseRequest
+	(*api.StatusRequest)(nil),     // 37: mews.v1.StatusRequest
+	(*statepb.Revocations)(nil),   // 38: mews.state.Revocations
+	(api.ListRequest_Detail)(0),   // 39: mews.v1.ListRequest.Detail
+	(*api.Query)(nil),             // 40: mews.v1.Query
+	(*statepb.Guard)(nil),         // 41: mews.state.Guard
+	(*statepb.Attempt)(nil),       // 42: mews.state.Attempt
+	(*api.Conflict)(nil),          // 43: mews.v1.Conflict
+	(*api.ListResponse_Item)(nil), // 44: mews.v1.ListResponse.Item
+	(*api.GetChunkResponse)(nil),  // 45: mews.v1.GetChunkResponse
+	(*statepb.Map)(nil),           // 46: mews.state.Map
+	(*statepb.Result)(nil),        // 47: mews.state.Result
+	(*api.Error)(nil),             // 48: mews.v1.Error
+	(*api.Holder)(nil),            // 49: mews.v1.Holder
+	(*api.ReleaseResponse)(nil),   // 50: mews.v1.ReleaseResponse
+	(*api.HotResponse)(nil),       // 51: mews.v1.HotResponse
+	(*api.Commit)(nil),            // 52: mews.v1.Commit
+	(*statepb.Outcome)(nil),       // 53: mews.state.Outcome
+	(*api.Match)(nil),             // 54: mews.v1.Match
+	(*statepb.Descriptor)(nil),    // 55: mews.state.Descriptor
+	(*statepb.Member)(nil),        // 56: mews.state.Member
+	(*api.NodeStatus)(nil),        // 57: mews.v1.NodeStatus
+	(*api.NodePulse)(nil),         // 58: mews.v1.NodePulse
+	(*api.CutLink)(nil),           // 59: mews.v1.CutLink
+	(*api.Patches)(nil),           // 60: mews.v1.Patches
+	(*api.Crawl)(nil),             // 61: mews.v1.Crawl
 }
 var file_internal_service_peerpb_peer_proto_depIdxs = []int32{
-	30, // 0: mews.peer.Request.span:type_name -> mews.state.Span
+	32, // 0: mews.peer.Request.span:type_name -> mews.state.Span
 	1,  // 1: mews.peer.Request.get:type_name -> mews.peer.Get
 	2,  // 2: mews.peer.Request.scan:type_name -> mews.peer.Scan
 	4,  // 3: mews.peer.Request.validate:type_name -> mews.peer.Validate
-	31, // 4: mews.peer.Request.get_chunk:type_name -> mews.v1.GetChunkRequest
+	33, // 4: mews.peer.Request.get_chunk:type_name -> mews.v1.GetChunkRequest
 	7,  // 5: mews.peer.Request.census:type_name -> mews.peer.Census
 	5,  // 6: mews.peer.Request.chronicle:type_name -> mews.peer.Chronicle
 	6,  // 7: mews.peer.Request.recall:type_name -> mews.peer.Recall
 	3,  // 8: mews.peer.Request.search:type_name -> mews.peer.Search
-	32, // 9: mews.peer.Request.command:type_name -> mews.state.Command
+	34, // 9: mews.peer.Request.command:type_name -> mews.state.Command
 	8,  // 10: mews.peer.Request.split:type_name -> mews.peer.Split
 	9,  // 11: mews.peer.Request.move:type_name -> mews.peer.Move
 	10, // 12: mews.peer.Request.exchange:type_name -> mews.peer.Exchange
 	16, // 13: mews.peer.Request.yield:type_name -> mews.peer.Yield
 	17, // 14: mews.peer.Request.loss:type_name -> mews.peer.Loss
-	33, // 15: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
-	34, // 16: mews.peer.Request.release:type_name -> mews.v1.ReleaseRequest
-	35, // 17: mews.peer.Request.holders:type_name -> mews.v1.StatusRequest
-	36, // 18: mews.peer.Request.revoked:type_name -> mews.state.Revocations
-	37, // 19: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
-	37, // 20: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
-	38, // 21: mews.peer.Search.query:type_name -> mews.v1.Query
-	39, // 22: mews.peer.Validate.guards:type_name -> mews.state.Guard
-	40, // 23: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
+	35, // 15: mews.peer.Request.hot:type_name -> mews.v1.HotRequest
+	36, // 16: mews.peer.Request.release:type_name -> mews.v1.ReleaseRequest
+	37, // 17: mews.peer.Request.holders:type_name -> mews.v1.StatusRequest
+	38, // 18: mews.peer.Request.revoked:type_name -> mews.state.Revocations
+	39, // 19: mews.peer.Get.detail:type_name -> mews.v1.ListRequest.Detail
+	39, // 20: mews.peer.Scan.detail:type_name -> mews.v1.ListRequest.Detail
+	40, // 21: mews.peer.Search.query:type_name -> mews.v1.Query
+	41, // 22: mews.peer.Validate.guards:type_name -> mews.state.Guard
+	42, // 23: mews.peer.Validate.attempt:type_name -> mews.state.Attempt
 	11, // 24: mews.peer.Exchange.landings:type_name -> mews.peer.Landing
 	13, // 25: mews.peer.Exchange.holds:type_name -> mews.peer.Hold
 	12, // 26: mews.peer.Exchange.cursor:type_name -> mews.peer.Cursor
-	28, // 27: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
+	30, // 27: mews.peer.Landing.patches:type_name -> mews.peer.Landing.PatchesEntry
 	14, // 28: mews.peer.Hold.searches:type_name -> mews.peer.HeldSearch
-	38, // 29: mews.peer.HeldSearch.query:type_name -> mews.v1.Query
+	40, // 29: mews.peer.HeldSearch.query:type_name -> mews.v1.Query
 	11, // 30: mews.peer.Bulletin.landings:type_name -> mews.peer.Landing
 	12, // 31: mews.peer.Bulletin.cursor:type_name -> mews.peer.Cursor
 	14, // 32: mews.peer.Yield.alters:type_name -> mews.peer.HeldSearch
-	41, // 33: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
-	29, // 34: mews.peer.Loss.crawls:type_name -> mews.peer.Loss.CrawlsEntry
+	43, // 33: mews.peer.Loss.conflicts:type_name -> mews.v1.Conflict
+	31, // 34: mews.peer.Loss.crawls:type_name -> mews.peer.Loss.CrawlsEntry
 	20, // 35: mews.peer.Response.redirect:type_name -> mews.peer.Redirect
-	42, // 36: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
-	41, // 37: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
-	43, // 38: mews.peer.Response.chunk:type_name -> mews.v1.GetChunkResponse
-	44, // 39: mews.peer.Response.map:type_name -> mews.state.Map
-	45, // 40: mews.peer.Response.result:type_name -> mews.state.Result
-	46, // 41: mews.peer.Response.misfits:type_name -> mews.v1.Error
+	44, // 36: mews.peer.Response.items:type_name -> mews.v1.ListResponse.Item
+	43, // 37: mews.peer.Response.conflicts:type_name -> mews.v1.Conflict
+	45, // 38: mews.peer.Response.chunk:type_name -> mews.v1.GetChunkResponse
+	46, // 39: mews.peer.Response.map:type_name -> mews.state.Map
+	47, // 40: mews.peer.Response.result:type_name -> mews.state.Result
+	48, // 41: mews.peer.Response.misfits:type_name -> mews.v1.Error
 	15, // 42: mews.peer.Response.bulletin:type_name -> mews.peer.Bulletin
 	14, // 43: mews.peer.Response.searches:type_name -> mews.peer.HeldSearch
-	47, // 44: mews.peer.Response.holders:type_name -> mews.v1.Holder
-	48, // 45: mews.peer.Response.release:type_name -> mews.v1.ReleaseResponse
-	49, // 46: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
-	50, // 47: mews.peer.Response.commits:type_name -> mews.v1.Commit
-	51, // 48: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
+	49, // 44: mews.peer.Response.holders:type_name -> mews.v1.Holder
+	50, // 45: mews.peer.Response.release:type_name -> mews.v1.ReleaseResponse
+	51, // 46: mews.peer.Response.hot:type_name -> mews.v1.HotResponse
+	52, // 47: mews.peer.Response.commits:type_name -> mews.v1.Commit
+	53, // 48: mews.peer.Response.outcomes:type_name -> mews.state.Outcome
 	19, // 49: mews.peer.Response.room:type_name -> mews.peer.Room
-	52, // 50: mews.peer.Response.matches:type_name -> mews.v1.Match
-	36, // 51: mews.peer.Response.revoked:type_name -> mews.state.Revocations
-	53, // 52: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
-	44, // 53: mews.peer.Founding.map:type_name -> mews.state.Map
-	54, // 54: mews.peer.JoinRequest.member:type_name -> mews.state.Member
-	44, // 55: mews.peer.Identity.map:type_name -> mews.state.Map
-	44, // 56: mews.peer.Description.map:type_name -> mews.state.Map
-	55, // 57: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
-	27, // 58: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
-	56, // 59: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
-	57, // 60: mews.peer.Description.cut_links:type_name -> mews.v1.CutLink
-	53, // 61: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
-	58, // 62: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
-	59, // 63: mews.peer.Loss.CrawlsEntry.value:type_name -> mews.v1.Crawl
-	0,  // 64: mews.peer.Shards.Call:input_type -> mews.peer.Request
-	22, // 65: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
-	22, // 66: mews.peer.Members.Found:input_type -> mews.peer.Founding
-	23, // 67: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
-	25, // 68: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
-	18, // 69: mews.peer.Shards.Call:output_type -> mews.peer.Response
-	54, // 70: mews.peer.Members.Reserve:output_type -> mews.state.Member
-	21, // 71: mews.peer.Members.Found:output_type -> mews.peer.Done
-	24, // 72: mews.peer.Members.Join:output_type -> mews.peer.Identity
-	26, // 73: mews.peer.Members.Describe:output_type -> mews.peer.Description
-	69, // [69:74] is the sub-list for method output_type
-	64, // [64:69] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	54, // 50: mews.peer.Response.matches:type_name -> mews.v1.Match
+	38, // 51: mews.peer.Response.revoked:type_name -> mews.state.Revocations
+	55, // 52: mews.peer.Redirect.shards:type_name -> mews.state.Descriptor
+	46, // 53: mews.peer.Founding.map:type_name -> mews.state.Map
+	56, // 54: mews.peer.JoinRequest.member:type_name -> mews.state.Member
+	46, // 55: mews.peer.Identity.map:type_name -> mews.state.Map
+	25, // 56: mews.peer.Identity.confirmation:type_name -> mews.peer.Confirmation
+	32, // 57: mews.peer.Confirmation.alone:type_name -> mews.state.Span
+	25, // 58: mews.peer.History.confirmation:type_name -> mews.peer.Confirmation
+	26, // 59: mews.peer.DescribeRequest.history:type_name -> mews.peer.History
+	46, // 60: mews.peer.Description.map:type_name -> mews.state.Map
+	57, // 61: mews.peer.Description.status:type_name -> mews.v1.NodeStatus
+	29, // 62: mews.peer.Description.replicas:type_name -> mews.peer.ReplicaStatus
+	58, // 63: mews.peer.Description.pulse:type_name -> mews.v1.NodePulse
+	26, // 64: mews.peer.Description.other_history:type_name -> mews.peer.History
+	59, // 65: mews.peer.Description.cut_links:type_name -> mews.v1.CutLink
+	55, // 66: mews.peer.ReplicaStatus.shard:type_name -> mews.state.Descriptor
+	60, // 67: mews.peer.Landing.PatchesEntry.value:type_name -> mews.v1.Patches
+	61, // 68: mews.peer.Loss.CrawlsEntry.value:type_name -> mews.v1.Crawl
+	0,  // 69: mews.peer.Shards.Call:input_type -> mews.peer.Request
+	22, // 70: mews.peer.Members.Reserve:input_type -> mews.peer.Founding
+	22, // 71: mews.peer.Members.Found:input_type -> mews.peer.Founding
+	23, // 72: mews.peer.Members.Join:input_type -> mews.peer.JoinRequest
+	27, // 73: mews.peer.Members.Describe:input_type -> mews.peer.DescribeRequest
+	18, // 74: mews.peer.Shards.Call:output_type -> mews.peer.Response
+	56, // 75: mews.peer.Members.Reserve:output_type -> mews.state.Member
+	21, // 76: mews.peer.Members.Found:output_type -> mews.peer.Done
+	24, // 77: mews.peer.Members.Join:output_type -> mews.peer.Identity
+	28, // 78: mews.peer.Members.Describe:output_type -> mews.peer.Description
+	74, // [74:79] is the sub-list for method output_type
+	69, // [69:74] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_peerpb_peer_proto_init() }
@@ -3162,7 +3314,7 @@ func file_internal_service_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_peerpb_peer_proto_rawDesc), len(file_internal_service_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

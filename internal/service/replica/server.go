@@ -141,7 +141,7 @@ func (s *Server) enter() bool { return !s.closed.Load() && s.open.TryRLock() }
 
 // Call implements peerpb.ShardsServer.
 func (s *Server) Call(ctx context.Context, request *peerpb.Request) (*peerpb.Response, error) {
-	if cluster, _ := s.router.Directory.Self(); request.Cluster != cluster || !s.enter() {
+	if cluster, _ := s.router.Directory.History(); request.Cluster != cluster || !s.enter() {
 		return nil, workspace.Errorf(workspace.Unavailable, "the node is stopping, or belongs to another cluster")
 	}
 	defer s.open.RUnlock()

@@ -37,7 +37,7 @@ func (r *Router) Send(ctx context.Context, span keys.Span, request *peerpb.Reque
 func (c *call) send(ctx context.Context) (*peerpb.Response, error) {
 	r, span, request := c.Router, c.span, c.request
 	request.Span, request.Account = statepb.FromSpan(span), account.Of(ctx)
-	request.Cluster, c.self = r.Directory.Self()
+	request.Cluster, c.self = r.Directory.History()
 	delay := hedgeCommand
 	switch request.Op.(type) {
 	case *peerpb.Request_Get:
