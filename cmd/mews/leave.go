@@ -98,7 +98,9 @@ is the newest. Use it only if no node has joined, or the disk is certainly not a
 "mews status" says when it is needed. A cluster founded with "mews init --single" never needs it.
 
 It is also for a node that takes its disk for an old copy only because it was started on
-another disk in between, if too few other replicas are left to set it right.`,
+another disk in between, if too few other replicas are left to set it right. And where
+two of a shard's three disks are old copies, it makes the shard go on from the third: any
+commit that the two made without it is lost.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.onNode("confirmed node %s", func(ctx context.Context, c *client.Client, name string) error {
 			if force {

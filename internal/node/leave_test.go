@@ -124,3 +124,28 @@ func TestStatusDoesNotAdviseGivingUpTheOnlyCopyOfACommit(t *testing.T) {
 	}
 	expect(t, admin, "past", "present")
 }
+
+func TestStatusSaysHowToGoOnFromTheThirdOfTwoOldDisks(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{})
+	put(t, c.Client(), "past")
+	restores := []func(){copyDisk(t, c, 0), copyDisk(t, c, 1)}
+	put(t, c.Client(), "present")
+	expect(t, c.Client(2), "present")
+	c.Stop(2)
+	put(t, c.Client(0, 1), "given up")
+	c.Stop(0)
+	c.Stop(1)
+	for i, restore := range restores {
+		restore()
+		c.Restart(i)
+	}
+	c.Restart(2)
+	admin := c.Client(2)
+	advice := awaitAdvice(t, admin, "The disks of n1 and n2 are older")
+	if !strings.Contains(advice, "commits there without n3") || !strings.Contains(advice, "mews node confirm n1") || strings.Contains(advice, "node lost") {
+		t.Errorf("the advice is %q", advice)
+	}
+	must(t, admin.ConfirmDisk(t.Context(), "n1"))
+	expectSoon(t, admin, "past", "present")
+}

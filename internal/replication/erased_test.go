@@ -309,33 +309,3 @@ func TestADiskThatHasCaughtUpIsNoLongerTakenForOld(t *testing.T) {
 		b.expect("a", "present")
 	})
 }
-
-// C has every commit, but cannot tell that A and B made none without it.
-func TestTwoOldDisksCatchUpWithTheThird(t *testing.T) {
-	withRig(t, 3, oneShard, func(r *rig) {
-		a, b, c, oldB := r.pastEverywhere()
-		oldA := a.image()
-		r.write("a", "present")
-		for _, m := range r.nodes[1:] {
-			m.expect("a", "present")
-		}
-		time.Sleep(time.Second)
-		a.stop()
-		b.stop()
-		a.disk, b.disk = oldA, oldB
-		a.start()
-		b.start()
-		time.Sleep(time.Minute)
-		got, err := c.read("a")
-		if err != nil {
-			err = fmt.Errorf("the shard is still stopped: %w", err)
-		} else if got != "present" {
-			r.Errorf("C read %q", got)
-		}
-		knownbug.Expect(r.T, "two-old-disks-stop-a-shard-beside-a-sound-third", err, "still stopped")
-		b.ConfirmNewest()
-		for _, m := range r.nodes[1:] {
-			m.expect("a", "present")
-		}
-	})
-}

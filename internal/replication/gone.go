@@ -20,8 +20,9 @@ import (
 //   - No learner is promoted until the voters that stay have it on disk as a learner, and a
 //     doubted replica that finds a voter gone asks the learners too.
 //   - It also has its node ask every other for the shard's descriptor, and waits for all that are not lost.
-//   - A replica whose disk is known to have been rolled back is as good as gone itself. It
-//     waits for ever if the voters that are gone could have committed something on their own.
+//   - A replica whose disk is known to have been rolled back is as good as gone itself, unless it can
+//     tell that another has all that it lost (logends.go). It waits for ever if the voters that are gone
+//     could have committed something on their own.
 
 // ErrVoterDown refuses a move that would add a voter without the knowledge of one that stays.
 var ErrVoterDown = workspace.Errorf(workspace.Invalid, "a shard cannot take a new voter while one that it keeps is down; see mews status")
@@ -152,15 +153,19 @@ func (h *Host) searchForever() {
 // tooFewLeft reports whether this replica's disk is known to be old, and a majority may have forgotten a commit.
 // If it counts the awaited too, it tells what would come of declaring them lost.
 func (g *Group) tooFewLeft(awaited ...statepb.ReplicaID) bool {
+	return g.vouching.RolledBack && g.majorityForgot(!g.lossIsCovered(), awaited)
+}
+
+func (g *Group) majorityForgot(countSelf bool, awaited []statepb.ReplicaID) bool {
 	q := g.inquiry
 	mostForgot := func(voters []statepb.ReplicaID) bool {
 		remember := slices.DeleteFunc(slices.Clone(voters), func(id statepb.ReplicaID) bool {
-			return id == g.self || g.isGone(id) || q.answers[id].GetRolledBack() || slices.Contains(awaited, id)
+			return id == g.self && countSelf || g.isGone(id) || q.answers[id].GetRolledBack() || slices.Contains(awaited, id)
 		})
 		// A sole voter has nobody to ask (confirm.go), and one that is being joined by a second has told it everything.
 		return len(voters) > 1 && len(voters)-len(remember) > len(voters)/2
 	}
-	return g.vouching.RolledBack && (mostForgot(q.newest.Voters) || mostForgot(q.newest.Outgoing))
+	return mostForgot(q.newest.Voters) || mostForgot(q.newest.Outgoing)
 }
 
 // Stranded reports whether the replica's disk is known to be old, and the voters that answer are too few to make up for that.

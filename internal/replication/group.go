@@ -190,6 +190,7 @@ func (g *Group) receive(m *raftpb.Message) {
 		return
 	}
 	if g.provesLoss(m) {
+		g.host.lostEnds.Store(nil)
 		g.doubt()
 		g.host.running.Go(func() { // the other replicas share the disk
 			if err := g.host.distrustDisk(true); err != nil {

@@ -103,6 +103,8 @@ type Host struct {
 	firstRun     bool
 	run          uint64
 	incarnations incarnations
+	// lostEnds is nil unless the store lacks writes that the witness saw, and is known to lack no others (logends.go).
+	lostEnds atomic.Pointer[logEnds]
 	// awaitedRegistrars is nil unless the node is registering (register.go).
 	awaitedRegistrars atomic.Pointer[[]statepb.NodeID]
 
@@ -162,7 +164,7 @@ func NewHost(c Config) *Host {
 	h.searchWanted, h.scrubbing = make(chan struct{}, 1), make(chan struct{}, 1)
 	h.pace = rate.NewLimiter(snapshotBytesPerSecond, 4*pieceBytes)
 	h.ctx, h.stop = context.WithCancel(context.Background())
-	h.writer = writer{host: h, wake: make(chan struct{}, 1)}
+	h.writer = writer{host: h, wake: make(chan struct{}, 1), ends: map[keys.ShardID]keptEnd{}}
 	h.transport = transport{host: h, links: map[statepb.NodeID]*link{}}
 	h.roster.Store(&roster{})
 	return h

@@ -152,6 +152,9 @@ func (h *Host) meetOwn(i *replpb.Incarnation) error {
 	if len(h.Groups()) > 0 {
 		h.Log.Warn("this node has run on another disk since it last ran on this one, so each replica will ask its peers")
 	}
+	if h.lostEnds.Load().outdatedBy(i) {
+		h.lostEnds.Store(nil)
+	}
 	trusted := i.Epoch >= own.Epoch // a later epoch began with every replica in doubt
 	if err := h.distrustDisk(trusted); err != nil {
 		return err
@@ -184,6 +187,7 @@ func (h *Host) distrustDisk(all bool) error {
 			}
 		})
 	}
+	h.writer.enqueue(job{then: h.writer.eraseLogEnds})
 	if !all {
 		return nil
 	}

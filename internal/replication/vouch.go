@@ -244,12 +244,12 @@ func (g *Group) hear(from statepb.ReplicaID, answer *replpb.Testimony) {
 func (g *Group) conclude() {
 	g.shun(g.inquiry.newest.Left)
 	v := g.lasting()
+	if end, known := g.lostEnd(); known && g.majorityForgot(true, nil) { // the candidate that it voted for may have forgotten too
+		v.Term = max(v.Term, end.Term)
+	}
 	for id, a := range g.inquiry.answers {
 		v.Term, v.Reach = max(v.Term, a.Term), max(v.Reach, a.LogIndex)
-		// Only a log that can be elected may bind. That loses nothing, since every change of voters is joint:
-		// a newcomer knows that it votes before the old majority ceases to count, and a leaver is not needed after.
-		stands := a.Shard != nil && slices.Contains(a.Shard.Electors(), id) && slices.Contains(g.inquiry.newest.Electors(), id)
-		if stands && satisfies(v, a.LogTerm, a.LogIndex) {
+		if g.inquiry.binds(id) && satisfies(v, a.LogTerm, a.LogIndex) {
 			v.LogTerm, v.LogIndex = a.LogTerm, a.LogIndex
 		}
 		g.ask(id, 0) // an idle leader then sends a heartbeat, in place of those that were dropped
@@ -260,6 +260,13 @@ func (g *Group) conclude() {
 		g.orphanedIn = v.Term
 	}
 	g.saveVouching()
+}
+
+// binds reports whether a replica has answered with a log that can be elected. To ignore others loses nothing, since every change of
+// voters is joint: a newcomer knows that it votes before the old majority ceases to count, and a leaver is not needed after.
+func (q *inquiry) binds(id statepb.ReplicaID) bool {
+	d := q.answers[id].GetShard()
+	return d != nil && slices.Contains(d.Electors(), id) && slices.Contains(q.newest.Electors(), id)
 }
 
 // lasting is what carries over from one inquiry to the next.

@@ -67,10 +67,14 @@ func (w *Witness) open(name string) (*replpb.Tally, error) {
 }
 
 func (w *Witness) record(t *replpb.Tally) error {
+	return w.write(fmt.Appendf(nil, tallyFormat, t.Run, t.Syncs), 0)
+}
+
+func (w *Witness) write(data []byte, offset int64) error {
 	if w.file == nil {
 		return nil
 	}
-	if _, err := w.file.WriteAt(fmt.Appendf(nil, tallyFormat, t.Run, t.Syncs), 0); err != nil {
+	if _, err := w.file.WriteAt(data, offset); err != nil {
 		return w.doWithout(err)
 	}
 	return nil
@@ -144,6 +148,10 @@ func (w *writer) open(replicas []keys.ShardID) error {
 	doubted := h.AlwaysAsk || seen.Run == 0 || seen.Run != stored.Run || seen.Syncs > stored.Syncs
 	if err := h.incarnate(batch, !doubted); err != nil {
 		return err
+	}
+	w.began = h.incarnations.latestOf(h.self)
+	if contradicts(seen, stored) {
+		h.lostEnds.Store(h.Witness.readLogEnds(seen.Run))
 	}
 	if doubted {
 		if stored.Run != 0 {

@@ -27,6 +27,9 @@ type writer struct {
 
 	tally  *replpb.Tally
 	record Witness
+	// began is the node's incarnation when it started, and ends what it has told the witness of its logs.
+	began *replpb.Incarnation
+	ends  map[keys.ShardID]keptEnd
 	// syncing counts the ticks that the current write has taken, from one, and is zero between writes.
 	syncing atomic.Int32
 }
@@ -81,6 +84,10 @@ func (w *writer) run() {
 			j.group.do(func() {
 				if j.then != nil {
 					j.then()
+				}
+				if err := w.recordLogEnd(j.group); err != nil {
+					w.host.fail(err)
+					return
 				}
 				j.group.finished(j.responses)
 			})

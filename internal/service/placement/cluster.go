@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/directory"
@@ -67,6 +68,8 @@ type Shard struct {
 	// knowing counts the replicas that have applied its latest change. Until all
 	// have, they still count on the voters that it replaced.
 	knowing int
+	// stranded is the nodes whose replicas are old copies, and wait though every voter has answered.
+	stranded []*Node
 }
 
 // Survey puts together what each of members has said, which is nil if it did not answer.
@@ -97,6 +100,9 @@ func Survey(settings *api.Settings, members []*statepb.Member, said []*peerpb.De
 		for _, r := range said[i].GetReplicas() {
 			n.hear(r, shards[r.Shard.Id])
 			if r.Stranded && !slices.ContainsFunc(r.Awaits, func(id statepb.NodeID) bool { return cmp.Or(nodes[id], new(Node)).Up }) {
+				if s := shards[r.Shard.Id]; s != nil && len(r.Awaits) == 0 {
+					s.stranded = append(s.stranded, n)
+				}
 				n.stranded++
 			}
 			for _, id := range r.Awaits {
@@ -277,9 +283,9 @@ func (c *Cluster) Advice() (advice []string) {
 			advice = append(advice, fmt.Sprintf(
 				"The disk of %s is full, so its shards refuse new content. Free space on it, add a node in zone %s, or delete files.", n.Name, n.Zone))
 		case n.stranded > 0:
-			advice = append(advice, fmt.Sprintf("The disk of %[1]s is older than what that node last wrote, and for %[2]d shards too few other replicas "+
-				"answer to make up for it. Put its newest data back, or bring the others back. Failing both, restore a backup into a new cluster. "+
-				"Only if this certainly is its newest data: mews node confirm %[1]s", n.Name, n.stranded))
+			if text := c.adviseStranded(n); !slices.Contains(advice, text) {
+				advice = append(advice, text)
+			}
 		case n.needed && !n.Up:
 			advice = append(advice, fmt.Sprintf("%s is down, and may have the only copy of some commits. Bring it back.", n.Name))
 		case n.awaited > 0 && !n.Up:
@@ -298,6 +304,35 @@ func (c *Cluster) Advice() (advice []string) {
 		advice = append(advice, "There is room for three replicas of a shard, not five, since a zone may have only two. Add nodes to the smaller zones.")
 	}
 	return advice
+}
+
+// adviseStranded is the same for all the nodes whose old disks stop the same shards.
+func (c *Cluster) adviseStranded(n *Node) string {
+	var old, others []string
+	stopped := 0
+	for _, s := range c.Shards {
+		if len(s.stranded) < 2 || !slices.Contains(s.stranded, n) {
+			continue
+		}
+		stopped++
+		for _, voter := range s.Nodes {
+			if slices.Contains(s.stranded, voter) {
+				old = append(old, voter.Name)
+			} else {
+				others = append(others, voter.Name)
+			}
+		}
+	}
+	old, others = slices.Compact(slices.Sorted(slices.Values(old))), slices.Compact(slices.Sorted(slices.Values(others)))
+	if len(old) == 0 || len(others) == 0 {
+		return fmt.Sprintf("The disk of %[1]s is older than what that node last wrote, and for %[2]d shards too few other replicas are up and sound "+
+			"to make up for it. Put its newest data back, and bring back any node that is down. Failing that, restore a backup into a new cluster. "+
+			"Only if this certainly is its newest data: mews node confirm %[1]s", n.Name, n.stranded)
+	}
+	return fmt.Sprintf("The disks of %[1]s are older than what those nodes last wrote. %[2]d shards have stopped, because they may have made commits there without %[3]s. "+
+		"If you still have the newest data of one of them, put it back and confirm that node. Otherwise you can go on from what is left on %[3]s, "+
+		"which is safe only if no commit was made without it: any that was is lost, perhaps in part. If in doubt, restore a backup into a new cluster. "+
+		"To go on: mews node confirm %[4]s", strings.Join(old, " and "), stopped, strings.Join(others, " and "), old[0])
 }
 
 // AdviseUnconfirmed is what to do about a node that cannot tell whether its shards have gained other voters.
