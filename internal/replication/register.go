@@ -28,12 +28,22 @@ func (h *Host) registrars() (nodes []statepb.NodeID) {
 			nodes = append(nodes, m.Id)
 		}
 	}
-	for _, count := range inZone {
-		if 2*count >= len(nodes) {
-			return nil
-		}
+	if h.needOneZone(nodes) {
+		return nil
 	}
 	return nodes
+}
+
+// needOneZone reports whether some zone has half of those registrars that are not lost.
+func (h *Host) needOneZone(registrars []statepb.NodeID) bool {
+	left, most, inZone := 0, 0, map[string]int{}
+	for _, node := range registrars {
+		if zone := h.Peers.Zone(node); !h.Peers.Lost(node) {
+			inZone[zone]++
+			left, most = left+1, max(most, inZone[zone])
+		}
+	}
+	return 2*most >= left
 }
 
 // registering reports whether the node must still neither send nor take messages.
@@ -41,8 +51,11 @@ func (h *Host) registering() bool { return h.awaitedRegistrars.Load() != nil }
 
 // register asks before it tells, or this run might take an earlier one's place with the only registrar that knew of that.
 func (h *Host) register(registrars []statepb.NodeID, own *replpb.Incarnation) {
-	if h.callMajority(registrars, own, nil) {
-		h.callMajority(registrars, own, own)
+	for len(registrars) > 0 && h.ctx.Err() == nil && h.incarnations.latestOf(h.self) == own {
+		if h.callMajority(registrars, own, nil) && h.callMajority(registrars, own, own) {
+			break
+		}
+		registrars = h.registrars() // as the next start would
 	}
 	if h.ctx.Err() == nil {
 		h.awaitedRegistrars.Store(nil)
@@ -51,6 +64,7 @@ func (h *Host) register(registrars []statepb.NodeID, own *replpb.Incarnation) {
 
 // callMajority reports whether most of the registrars that are not lost have answered.
 // It gives up if the node stops, or is no longer own: then it has doubted every replica.
+// It also does if so many have been declared lost that the rest depend on one zone.
 func (h *Host) callMajority(registrars []statepb.NodeID, own, tell *replpb.Incarnation) bool {
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -73,6 +87,8 @@ func (h *Host) callMajority(registrars []statepb.NodeID, own, tell *replpb.Incar
 		awaited := slices.DeleteFunc(slices.Clone(registrars), func(node statepb.NodeID) bool { return heard[node] || h.Peers.Lost(node) })
 		if len(awaited) == 0 || len(heard) > len(awaited) {
 			return true
+		} else if h.needOneZone(registrars) {
+			return false
 		}
 		h.awaitedRegistrars.Store(&awaited)
 		select {

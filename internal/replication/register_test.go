@@ -71,3 +71,33 @@ func TestARestartDoesNotWaitForMembersThatAreLost(t *testing.T) {
 		b.expect("a", "past")
 	})
 }
+
+// A zone is down, and B hears only after its start that others of its registrars are lost.
+func TestARestartDoesNotWaitForAZoneOnceARegistrarIsLost(t *testing.T) {
+	for _, nodes := range []int{6, 12} {
+		withRig(t, nodes, oneShard, func(r *rig) {
+			r.registrarsInUse = true
+			a, b, c, _ := r.pastEverywhere()
+			b.stop()
+			var dead []*machine
+			for _, m := range r.nodes[1:] {
+				if m.Zone(m.id) == m.Zone(a.id) {
+					m.stop()
+				} else if m.Zone(m.id) == m.Zone(c.id) && m != c {
+					m.stop()
+					dead = append(dead, m)
+				}
+			}
+			if nodes > 6 {
+				r.nodes[b.id+3].stop()
+				dead = append(dead, r.nodes[b.id+3])
+			}
+			b.start()
+			r.refuses("a", b)
+			for _, m := range dead {
+				r.declareLost(m.id)
+			}
+			b.expect("a", "past")
+		})
+	}
+}
