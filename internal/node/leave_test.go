@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/kestrel-works/mews/api"
@@ -148,4 +149,21 @@ func TestStatusSaysHowToGoOnFromTheThirdOfTwoOldDisks(t *testing.T) {
 	}
 	must(t, admin.ConfirmDisk(t.Context(), "n1"))
 	expectSoon(t, admin, "past", "present")
+}
+
+func TestARebootDoesNotHideAnOldDirectory(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Configure: func(_ int, config *node.Config) { config.World.SystemDisk = vfs.NewMem() }})
+	put(t, c.Client(), "past")
+	c.Stop(2) // so it never hears of n1's next run
+	restore := copyDisk(t, c, 0)
+	put(t, c.Client(0, 1), "present")
+	c.Stop(1)
+	rebootFounder(c)
+	restore()
+	c.Restart(0)
+	c.Restart(2)
+	if advice := awaitAdvice(t, c.Client(2), "The disk of n1 is older"); strings.Contains(advice, "node lost") {
+		t.Errorf("the advice is %q", advice)
+	}
 }

@@ -256,15 +256,12 @@ func (n *Node) refuseOldCopy() error {
 		"or if you mean to give up every commit since this copy, remove %s", n.config.Dir, strings.Join(witnesses, " and "))
 }
 
-// record is where a single node counts its writes on disk. It has no peer to ask, so after a reboot nothing else could show that its directory is old.
+// record is where the node counts its writes on the system's disk. After a reboot, nothing else may show that its directory is old.
 func (n *Node) record() replication.Witness {
-	switch w := n.config.World; {
-	case !n.directory.Settings().GetSingle():
-		return replication.Witness{}
-	case w.Memory != nil: // a test's machine
+	if w := n.config.World; w.Memory != nil { // a test's machine
 		return replication.Witness{FS: w.SystemDisk, Dir: "record"}
 	}
-	return witnessIn(fmt.Sprintf("/var/tmp/mews-%d", os.Getuid()), os.Getuid(), n.config.Log)
+	return witnessIn(fmt.Sprintf("/var/tmp/mews-%d", os.Getuid()), os.Getuid(), n.config.Log, replication.NoRecord)
 }
 
 // wire connects the parts, from the bottom up.

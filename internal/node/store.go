@@ -205,12 +205,12 @@ func witness(memory vfs.FS, log *slog.Logger) replication.Witness {
 	if info, err := os.Stat(shared); err != nil || !info.IsDir() {
 		return replication.Witness{}
 	}
-	return witnessIn(fmt.Sprintf("%s/mews-%d", shared, os.Getuid()), os.Getuid(), log)
+	return witnessIn(fmt.Sprintf("%s/mews-%d", shared, os.Getuid()), os.Getuid(), log, replication.NoWitness)
 }
 
 // witnessIn is none unless dir is a directory that only its user can write. Anyone may have made it
 // first, to forge a count, or to put a link in its place and have the node overwrite another file.
-func witnessIn(dir string, user int, log *slog.Logger) replication.Witness {
+func witnessIn(dir string, user int, log *slog.Logger, warning string) replication.Witness {
 	_ = os.Mkdir(dir, 0o700) // what matters is what is there now
 	info, err := os.Lstat(dir)
 	switch {
@@ -222,6 +222,6 @@ func witnessIn(dir string, user int, log *slog.Logger) replication.Witness {
 	default:
 		return replication.Witness{FS: vfs.Default, Dir: dir}
 	}
-	log.Warn("the count of synced writes cannot be kept, so after a restart this node will wait to hear from its peers", "dir", dir, "err", err)
+	log.Warn(warning, "dir", dir, "err", err)
 	return replication.Witness{}
 }

@@ -309,3 +309,54 @@ func TestADiskThatHasCaughtUpIsNoLongerTakenForOld(t *testing.T) {
 		b.expect("a", "present")
 	})
 }
+
+// withSystemDisks restarts every node with a disk for its record.
+func (r *rig) withSystemDisks() {
+	for _, m := range r.nodes[1:] {
+		m.stop()
+		m.system = vfs.NewMem()
+		m.start()
+	}
+}
+
+// As when the whole machine is put back, but here only the directory is.
+func TestAnOldDirectoryIsKnownToBeOldAfterAReboot(t *testing.T) {
+	t.Run("beside a lost voter", func(t *testing.T) {
+		withRig(t, 3, oneShard, func(r *rig) {
+			r.withSystemDisks()
+			a, b, c, old := r.pastEverywhere()
+			c.stop()
+			r.write("a", "present")
+			a.stop()
+			r.declareLost(a.id)
+			b.rebootOn(old)
+			c.start()
+			r.refuses("a", b, c)
+		})
+	})
+	t.Run("beside a voter that was replaced while away", func(t *testing.T) {
+		withRig(t, 5, oneShard, func(r *rig) {
+			r.withSystemDisks()
+			b, c := r.outliveBothPeers(true)
+			r.refuses("a", b, c)
+		})
+	})
+}
+
+func TestARecordThatLagsAfterAPowerCutCastsNoDoubt(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		r.withSystemDisks()
+		a, b, _, _ := r.pastEverywhere()
+		synced := vfs.NewMem()
+		_, err := vfs.Clone(b.system, synced, "record", "record")
+		b.must(err)
+		r.write("a", "present")
+		b.expect("a", "present")
+		a.stop()
+		r.declareLost(a.id)
+		b.stop()
+		b.system = synced
+		b.reboot()
+		b.expect("a", "present")
+	})
+}

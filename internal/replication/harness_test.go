@@ -71,7 +71,9 @@ type machine struct {
 	*rig
 	id           statepb.NodeID
 	disk, memory *vfs.MemFS
-	listener     atomic.Pointer[bufconn.Listener]
+	// system, if set, is the disk that outlives a reboot and is apart from the node's.
+	system   vfs.FS
+	listener atomic.Pointer[bufconn.Listener]
 	// What is lost on the way from it: everything (and to it too), all of Raft, or all of one shard.
 	isolated, muted atomic.Bool
 	silenced        atomic.Uint64
@@ -195,8 +197,9 @@ func (m *machine) start(founded ...*statepb.Descriptor) {
 	m.Host = NewHost(Config{
 		DB: db, DBOptions: options, Scratch: "incoming", Witness: Witness{FS: m.memory, Dir: "witness"}, Peers: m,
 		Members: m.members, FetchMaps: m.fetchMaps, AlwaysAsk: m.alwaysAsk,
-		Load: func(keys.ShardID, keys.Span) (Machine, error) { return register{}, m.loadErr },
-		Fail: func(err error) { m.Errorf("node %d failed: %v", m.id, err) }, Log: slog.New(slog.DiscardHandler),
+		Record: func() Witness { return Witness{FS: m.system, Dir: "record"} },
+		Load:   func(keys.ShardID, keys.Span) (Machine, error) { return register{}, m.loadErr },
+		Fail:   func(err error) { m.Errorf("node %d failed: %v", m.id, err) }, Log: slog.New(slog.DiscardHandler),
 	})
 	m.must(m.Start())
 	m.server = grpc.NewServer(grpc.ForceServerCodecV2(api.Codec{}), grpc.WaitForHandlers(true))

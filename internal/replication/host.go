@@ -140,7 +140,7 @@ type roster struct {
 func NewHost(c Config) *Host {
 	const concurrentSnapshots = 2
 	h := &Host{Config: c, sending: make(chan struct{}, concurrentSnapshots), receiving: make(chan struct{}, concurrentSnapshots)}
-	h.Witness.log = h.Log
+	h.Witness.log, h.Witness.warning = h.Log, NoWitness
 	if h.Aside == nil {
 		h.Aside = func() bool { return false }
 	}

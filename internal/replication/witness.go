@@ -23,9 +23,23 @@ type Witness struct {
 	FS  vfs.FS // nil if there is no such memory
 	Dir string
 
-	log  *slog.Logger
-	path string
-	file vfs.File
+	log *slog.Logger
+	// warning says what comes of doing without it.
+	warning string
+	path    string
+	file    vfs.File
+}
+
+// What a node logs if it has to do without its witness, or its record.
+const (
+	NoWitness = "the count of synced writes cannot be kept, so after a restart this node will wait to hear from its peers"
+	NoRecord  = "the count of synced writes cannot be kept on the system's disk, so after a reboot this node may not notice an old copy of its directory"
+)
+
+func (h *Host) newRecord() Witness {
+	record := h.Record()
+	record.log, record.warning = h.Log, NoRecord
+	return record
 }
 
 // tallyKey is different for each sync, which also deletes the one before. So a
@@ -89,7 +103,7 @@ func (w *Witness) doWithout(reason error) error {
 			return fmt.Errorf("the count of synced writes cannot be kept (%w), nor removed: %w", reason, err)
 		}
 	}
-	w.log.Warn("the count of synced writes cannot be kept, so after a restart this node will wait to hear from its peers", "err", reason)
+	w.log.Warn(w.warning, "err", reason)
 	return nil
 }
 
@@ -110,8 +124,7 @@ func (h *Host) Contradicted() (files []string, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, w := range []Witness{h.Witness, h.Record()} {
-		w.log = h.Log
+	for _, w := range []Witness{h.Witness, h.newRecord()} {
 		seen, err := w.open(h.witnessName())
 		if w.close(); err != nil {
 			return nil, err
@@ -142,6 +155,11 @@ func (w *writer) open(replicas []keys.ShardID) error {
 	if err != nil {
 		return err
 	}
+	w.record = h.newRecord()
+	recorded, err := w.record.open(h.witnessName())
+	if err != nil {
+		return err
+	}
 	batch := h.DB.NewBatch()
 	defer batch.Close()
 	h.firstRun = stored.Run == 0
@@ -157,7 +175,8 @@ func (w *writer) open(replicas []keys.ShardID) error {
 		if stored.Run != 0 {
 			h.Log.Info("this machine cannot vouch for the disk, so each replica will ask its peers", "replicas", len(replicas))
 		}
-		if err := h.doubtBequests(batch, contradicts(seen, stored)); err != nil {
+		rolledBack := contradicts(seen, stored) || contradicts(recorded, stored)
+		if err := h.doubtBequests(batch, rolledBack); err != nil {
 			return err
 		}
 		for _, id := range replicas {
@@ -166,17 +185,13 @@ func (w *writer) open(replicas []keys.ShardID) error {
 				return err
 			}
 			v.Doubted = true
-			v.RolledBack = v.RolledBack || contradicts(seen, stored)
+			v.RolledBack = v.RolledBack || rolledBack
 			statepb.Store(batch, keys.Group(id, keys.Vouching), v)
 		}
 	}
 	_ = batch.Delete(tallyKey(stored), nil)
 	w.tally = &replpb.Tally{Run: h.run}
-	w.record = h.Record()
-	w.record.log = h.Log
-	if _, err := w.record.open(h.witnessName()); err != nil {
-		return err
-	} else if err := w.commit(batch); err != nil || w.record.file == nil {
+	if err := w.commit(batch); err != nil || w.record.file == nil {
 		return err
 	}
 	// Or after a power cut it might name an earlier run, and make the store look like another's.
