@@ -51,11 +51,13 @@ type Entry struct {
 // A Layer is in use by one mount, which the caller must see to.
 type Layer struct {
 	index
-	dir string
+	dir    string
+	opened time.Time
 }
 
 type index struct {
 	Boot    string
+	Clock   time.Time // the latest that the wall clock showed while the last mount had it, as far as is known
 	Entries []Entry
 	Serial  uint64 // no inode number is higher
 	Times   *Times
@@ -65,7 +67,7 @@ type index struct {
 // Open returns the layer in dir, for a mount at a snapshot. One that is missing or damaged is empty.
 // With no dir, it is empty and must not be saved.
 func Open(dir string, snapshot workspace.Timestamp) *Layer {
-	l := &Layer{dir: dir}
+	l := &Layer{dir: dir, opened: time.Now()}
 	if dir == "" || l.read() != nil || l.Boot != bootID() {
 		l.index = index{Boot: bootID(), Times: &Times{}}
 	}
@@ -86,7 +88,10 @@ func (l *Layer) read() error {
 		return err
 	}
 	defer file.Close()
-	return gob.NewDecoder(bufio.NewReader(file)).Decode(&l.index)
+	if err = gob.NewDecoder(bufio.NewReader(file)).Decode(&l.index); err == nil && l.Clock.After(l.opened) {
+		return errors.New("the clock has been put back, so its products would look newer than any change to their sources")
+	}
+	return err
 }
 
 // Path is where an entry's content is. It must not be written.
@@ -99,6 +104,8 @@ func (l *Layer) Save(entries []Entry, serial uint64, scratch string) error {
 	}
 	before, batch := l.Batches, strconv.FormatUint(serial, 10)
 	l.Entries, l.Serial = entries, serial
+	now := time.Now()
+	l.Clock = later(now.Round(0), l.opened.Round(0).Add(now.Sub(l.opened))) // it may have been put back meanwhile
 	size := l.count(batch)
 	err := os.MkdirAll(l.dir, 0o700)
 	if err == nil && l.Batches[batch] > 0 {
