@@ -159,6 +159,11 @@ func (r *retrier) clear() {
 		}
 		result, err := perform(r.tx, step)
 		r.Logf("me %s: %s %v", step, result, err)
+		for _, c := range r.tx.Changes() { // a refusal names what has to be dropped first
+			if c.SetAside && strings.Contains(fmt.Sprint(err), fmt.Sprintf("what you wrote at %q, which is set aside", c.Path)) {
+				r.Logf("me drop %s: %v", c.Path, r.tx.Drop(c.Path.String()))
+			}
+		}
 	}
 	r.Fatalf("these cannot be cleared:%s", listed(r.conflicts()))
 }

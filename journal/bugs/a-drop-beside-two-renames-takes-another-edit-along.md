@@ -1,13 +1,16 @@
 # Beside two renames, to drop one path throws away an edit of another
 
 - **Class:** lost data
-- **Status:** open
-- **Test:** `TestADropKeepsAnEditThatIsInNoConflictBesideTwoRenames` in `client`, which is expected to fail
-- **Format or protocol:** unchanged
-- **Known issue:** If a task has renamed a directory and also something inside it, `mews drop` of one conflicting path there discards the task's other edits under that directory too. Save them first: `mews diff` and `mews cat --mine` show them.
+- **Status:** fixed
+- **Test:** `TestScripts/drop` in `client`, and `TestADraftAgreesWithANaiveModel` in `client/internal/txn`
+- **Format or protocol:** a change that is set aside has its old name in the journal too. Each version reads the other's journals; for one that an older version set aside, `drop` may ask for the new name.
 
 **How it showed.** A task renamed `d` to `r`, renamed a file inside it, and edited `r/b`. Another commit changed `d/a`. After the retry, `mews drop d/a` also discarded the edit of `b`, which was in no conflict.
+So it did for a file written where a directory had been removed or renamed, and for a new file in the place of one that had been renamed.
 
-**Cause.** Edits return to the old name only if there is one rename. With two, they are set aside under the conflict that undid the renames, and go when that is dropped.
+**Cause.** Edits returned to the old name only if there was one rename, and nothing else at its source. Otherwise they were set aside under the conflict that undid the renames, and went when that was dropped.
 
-**Fix.** None has been tried yet. The edits could return through all the renames, or `drop` could refuse and name them, as it does when a rename is taken back.
+**Fix.** Each edit returns through the nearest rename above it, however many there are. Some cannot: a file that was itself renamed, and one in the place of what was removed or renamed.
+Those stay set aside, and a `drop` that would take one along is refused and names it, unless it is under the path that is dropped, or is itself in conflict.
+
+**Cost.** In those cases, one more `drop` for each such file.

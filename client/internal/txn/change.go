@@ -53,6 +53,9 @@ func (c *Change) IsMissingParent() bool { return c.shared }
 // isRenamed reports whether the change is the target of a rename, even one that has been written since.
 func (c *Change) isRenamed() bool { return c.From != workspace.Root }
 
+// hasOwnContent reports whether the change holds something that was written, and that the tree cannot give back.
+func (c *Change) hasOwnContent() bool { return c.Content != nil && !c.unedited || c.Op == Patch }
+
 // isEmptyAppend reports whether the change only sees to it that a file exists.
 func (c *Change) isEmptyAppend() bool {
 	return c.Op == Patch && !slices.ContainsFunc(c.Patches.List, func(p *api.Patch) bool { return p.IsSwap() || len(p.New) > 0 })

@@ -58,6 +58,16 @@ func (o *openConflicts) all() []workspace.Conflict {
 type SetAside struct {
 	Change   *Change
 	Conflict workspace.Conflict
+	OldName  workspace.Path // the change's path, but for any rename that was set aside with it
+}
+
+// goesWith reports whether to drop p, which gives up s's conflict, may throw s away. Something that
+// was written, and is set aside only for the sake of another path, goes only when it is named.
+func (s SetAside) goesWith(p workspace.Path) bool {
+	inConflict := func(name workspace.Path) bool {
+		return name.Contains(s.Conflict.Path) || s.Conflict.Path.Contains(name)
+	}
+	return !s.Change.hasOwnContent() || p.Contains(s.Change.Path) || inConflict(s.Change.Path) || inConflict(s.OldName)
 }
 
 func (d *Draft) applyToConflicts(e Edit) {
@@ -152,6 +162,10 @@ func (d *Draft) Drop(p workspace.Path) (e Edit, _ error) {
 		if path == p || concerns(s.Conflict) {
 			e.Abandon = append(e.Abandon, path)
 		}
+	}
+	if others := slices.DeleteFunc(slices.Clone(e.Abandon), func(path workspace.Path) bool { return d.setAside[path].goesWith(p) }); len(others) > 0 {
+		return Edit{}, workspace.Errorf(workspace.Invalid,
+			"that would throw away what you wrote at %q, which is set aside with it; write that again or drop it first", slices.Min(others))
 	}
 	if d.open.via[p] > 0 {
 		e.Unread = []workspace.Path{p}

@@ -127,6 +127,7 @@ type storedSetAside struct {
 	Since    workspace.Timestamp `json:"since"`
 	Base     []byte              `json:"base,omitempty"`
 	Conflict storedConflict      `json:"conflict"`
+	OldName  string              `json:"old_name,omitempty"`
 }
 
 // Marshal returns e as a journal holds it.
@@ -141,7 +142,7 @@ func (e Edit) Marshal() ([]byte, error) {
 		Unstage: mapped(e.Unstage, api.Escape), Stage: mapped(e.Stage, storeChange),
 		Open: mapped(e.Open, storeConflict), Close: mapped(e.Close, storeConflict),
 		SetAside: mapped(e.SetAside, func(s SetAside) storedSetAside {
-			return storedSetAside{storeChange(s.Change), s.Change.Since, storeHash(s.Change.Base), storeConflict(s.Conflict)}
+			return storedSetAside{storeChange(s.Change), s.Change.Since, storeHash(s.Change.Base), storeConflict(s.Conflict), api.Escape(s.OldName)}
 		}),
 		Abandon: mapped(e.Abandon, api.Escape), Untaint: mapped(e.Untaint, api.Escape),
 		Taints: mapped(e.Taints, func(t Taint) [2]string { return [2]string{api.Escape(t.Path), t.Cause} }),
@@ -190,7 +191,7 @@ func UnmarshalEdit(payload []byte) (e Edit, err error) {
 		SetAside: mapped(in.SetAside, func(s storedSetAside) SetAside {
 			c := loadChange(s.Change)
 			c.SetAside, c.Since, c.Base = true, s.Since, loadHash(s.Base)
-			return SetAside{c, loadConflict(s.Conflict)}
+			return SetAside{c, loadConflict(s.Conflict), cmp.Or(decodePath(s.OldName), c.Path)}
 		}),
 		Abandon: mapped(in.Abandon, decodePath), Untaint: mapped(in.Untaint, decodePath),
 		Taints: mapped(in.Taints, func(t [2]string) Taint { return Taint{decodePath(t[0]), t[1]} }),

@@ -86,6 +86,7 @@ type rig struct {
 	*rapid.T
 	snapshot    tree
 	draft, twin *Draft
+	names       map[workspace.Hash][]workspace.Path // that each of our files has had
 }
 
 func (r *rig) apply(e Edit) {
@@ -170,21 +171,63 @@ func (r *rig) conflicts(next tree) (found []workspace.Conflict) {
 }
 
 // retry moves to a snapshot that another has changed, and checks that nothing that was written is lost.
+// Nor may a file of the snapshot go that was still there, as it would if only half of a rename were left.
 func (r *rig) retry(next tree) {
-	before, e := r.draft.Changes(), r.draft.Retry(r.conflicts(next))
+	before, shown, e := r.draft.Changes(), r.shown(), r.draft.Retry(r.conflicts(next))
 	r.snapshot, r.draft, r.twin = next, New(r.draft.Snapshot+2), New(r.draft.Snapshot+2)
 	r.apply(e)
 	for _, c := range before {
-		kept := func(k Change) bool { return k.Op == Put && k.Content.Hash() == c.Content.Hash() }
-		if c.Op == Put && !slices.ContainsFunc(r.draft.Changes(), kept) {
+		if c.Op == Put && !r.keeps(c) {
 			r.Fatalf("what was written to %s is neither staged nor set aside", c.Path)
+		}
+	}
+	for p, content := range next {
+		if content != isDir && shown.holds(content) && !r.shown().holds(content) {
+			r.Fatalf("the retry has removed %s", p)
+		}
+	}
+}
+
+func (m tree) holds(content string) bool {
+	return slices.Contains(slices.Collect(maps.Values(m)), content)
+}
+
+func (r *rig) keeps(c Change) bool {
+	return slices.ContainsFunc(r.draft.Changes(), func(k Change) bool { return k.Op == Put && k.Content.Hash() == c.Content.Hash() })
+}
+
+// noteNames adds to the names that each staged file has: its path, and the one that it had before each rename.
+func (r *rig) noteNames() {
+	for c := range r.draft.Under(workspace.Root) {
+		if c.Op != Put {
+			continue
+		}
+		names := append(r.names[c.Content.Hash()], c.Path)
+		for _, p := range append(slices.Collect(c.Path.Ancestors()), c.Path) {
+			if moved := r.draft.Get(p); moved != nil && moved.isRenamed() {
+				names = append(names, c.Path.Rebase(p, moved.From))
+			}
+		}
+		r.names[c.Content.Hash()] = names
+	}
+}
+
+// drop checks that it throws away only files that have been at, above or under p.
+func (r *rig) drop(p workspace.Path) {
+	before := r.draft.Changes()
+	if e, err := r.draft.Drop(p); err == nil {
+		r.apply(e)
+	}
+	for _, c := range before {
+		if c.Op == Put && !r.keeps(c) && !slices.ContainsFunc(r.names[c.Content.Hash()], func(q workspace.Path) bool { return p.Contains(q) || q.Contains(p) }) {
+			r.Fatalf("to drop %s has thrown away what was written to %s", p, c.Path)
 		}
 	}
 }
 
 func TestADraftAgreesWithANaiveModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		r := rig{t, tree{"a": isDir, "a/a": "1", "a/b": isDir, "a/b/c": "2", "c": "3"}, New(1), New(1)}
+		r := rig{t, tree{"a": isDir, "a/a": "1", "a/b": isDir, "a/b/c": "2", "c": "3"}, New(1), New(1), map[workspace.Hash][]workspace.Path{}}
 		want, step := maps.Clone(r.snapshot), 0
 		t.Repeat(map[string]func(*rapid.T){
 			"change": func(t *rapid.T) {
@@ -215,7 +258,12 @@ func TestADraftAgreesWithANaiveModel(t *testing.T) {
 			"given": func(t *rapid.T) {
 				r.apply(r.draft.Given(View{Kind: Diff, Path: rapid.SampledFrom(paths).Draw(t, "path")}))
 			},
+			"drop": func(t *rapid.T) {
+				r.drop(rapid.SampledFrom(paths).Draw(t, "path"))
+				want = r.shown()
+			},
 			"": func(t *rapid.T) {
+				r.noteNames()
 				shown := r.shown()
 				if step++; !maps.Equal(shown, want) {
 					t.Fatalf("the draft shows %v, and the model %v", shown, want)

@@ -36,9 +36,10 @@ func (d *Draft) Retry(found []workspace.Conflict) Edit {
 
 // A retry is one call of [Draft.Retry].
 type retry struct {
-	from  *Draft
-	moves []*Change // all that from has
-	open  openConflicts
+	from    *Draft
+	moves   []*Change               // all that from has
+	sources map[workspace.Path]bool // theirs, and the directories above those
+	open    openConflicts
 
 	staged   *Overlay // what is left of from's
 	returned []*Change
@@ -46,10 +47,13 @@ type retry struct {
 }
 
 func (d *Draft) newRetry(open []workspace.Conflict) *retry {
-	r := &retry{from: d, staged: d.Clone(), setAside: map[workspace.Path]SetAside{}}
+	r := &retry{from: d, sources: map[workspace.Path]bool{}, staged: d.Clone(), setAside: map[workspace.Path]SetAside{}}
 	for c := range d.Under(workspace.Root) {
 		if c.isRenamed() {
 			r.moves = append(r.moves, c)
+			for p := c.From; p != workspace.Root && !r.sources[p]; p = p.Parent() {
+				r.sources[p] = true
+			}
 		}
 	}
 	for _, c := range open {
@@ -62,35 +66,47 @@ func (d *Draft) newRetry(open []workspace.Conflict) *retry {
 // return with it to its old name, so that renaming it again brings them along, unless they too conflict.
 func (r *retry) takeOut(conflict workspace.Conflict) {
 	group := r.entangled(conflict)
-	move := onlyMove(group)
 	for p, c := range group {
 		if r.staged.Get(p) == nil {
 			continue // it has gone for an earlier conflict
 		}
 		r.staged.drop(p)
+		move := moveOf(c, group)
 		if back := r.underOldName(c, move); back != nil {
 			r.returned = append(r.returned, back)
 		} else if _, older := r.setAside[p]; !r.isImplied(c) && !older {
 			aside := *c
 			aside.SetAside, aside.Since, aside.Base = true, r.from.Snapshot, r.from.baseOf(c)
-			r.setAside[p] = SetAside{&aside, r.ownConflict(c, group, conflict)}
+			r.setAside[p] = SetAside{&aside, r.ownConflict(c, move, conflict), oldName(c, move)}
 		}
 	}
 }
 
-// ownConflict is the one for which c is set aside. For an edit under a renamed directory that is the one which kept it from
-// returning to the old name, so that it is not thrown away when some other path of that directory is dropped.
-func (r *retry) ownConflict(c *Change, group map[workspace.Path]*Change, otherwise workspace.Conflict) workspace.Conflict {
-	var move *Change // the nearest above c
-	for dir := c.Path.Parent(); dir != workspace.Root && move == nil; dir = dir.Parent() {
-		if above := group[dir]; above != nil && above.isRenamed() {
-			move = above
+// moveOf is the rename in a group that has put c where it is: c itself, or else the nearest above it. It is nil if there is none.
+func moveOf(c *Change, group map[workspace.Path]*Change) *Change {
+	for p := c.Path; p != workspace.Root; p = p.Parent() {
+		if at := group[p]; at != nil && at.isRenamed() {
+			return at
 		}
 	}
-	if move == nil || c.isRenamed() {
+	return nil
+}
+
+// oldName is where c would be without the rename that has put it where it is, if any has.
+func oldName(c, move *Change) workspace.Path {
+	if move == nil {
+		return c.Path
+	}
+	return c.Path.Rebase(move.Path, move.From)
+}
+
+// ownConflict is the one for which c is set aside. For an edit that is one at or above its old name, if there is any,
+// so that it stays when some other path is dropped, and goes with its own.
+func (r *retry) ownConflict(c, move *Change, otherwise workspace.Conflict) workspace.Conflict {
+	if !c.hasOwnContent() && (move == nil || move == c) {
 		return otherwise
 	}
-	for p := c.Path.Rebase(move.Path, move.From); p != workspace.Root; p = p.Parent() {
+	for p := oldName(c, move); p != workspace.Root; p = p.Parent() {
 		if at := r.open.byPath[p]; len(at) > 0 {
 			return at[max(slices.IndexFunc(at, overChange), 0)]
 		}
@@ -151,33 +167,34 @@ func (r *retry) formerSites(p workspace.Path) (sites []workspace.Path) {
 	return sites
 }
 
-// onlyMove is the plain case, if it is that: one rename, and nothing else done at its source.
-func onlyMove(group map[workspace.Path]*Change) *Change {
-	moves := slices.DeleteFunc(slices.Collect(maps.Values(group)), func(c *Change) bool { return !c.isRenamed() })
-	if len(moves) != 1 || group[moves[0].From] == nil || group[moves[0].From].Op != Remove {
-		return nil
-	}
-	return moves[0]
-}
-
-// underOldName is c under the old name of a renamed directory, or nil if it is not under that or cannot return.
+// underOldName is c under the old name of a renamed directory, or nil if it is not under one or cannot return.
+// It returns only together with the changes between it and that directory.
 func (r *retry) underOldName(c, move *Change) *Change {
-	if move == nil || c == move || !move.Path.Contains(c.Path) {
+	if move == nil || c == move {
 		return nil
 	}
-	back := *c
-	back.Path = c.Path.Rebase(move.Path, move.From)
-	top := back.Path // it returns only together with the changes above it
-	for dir := range c.Path.Ancestors() {
-		if dir != move.Path && move.Path.Contains(dir) && r.from.Get(dir) != nil {
-			top = dir.Rebase(move.Path, move.From)
+	var top workspace.Path
+	for p := c.Path; p != move.Path; p = p.Parent() {
+		if at := r.from.Get(p); at != nil {
+			if top = oldName(at, move); !r.isFreeFor(at, top) {
+				return nil
+			}
 		}
 	}
 	inConflict := func(p workspace.Path) bool { return len(r.open.byPath[p]) > 0 }
 	if r.open.within[top] > 0 || slices.ContainsFunc(slices.Collect(top.Ancestors()), inConflict) {
 		return nil
 	}
+	back := *c
+	back.Path = oldName(c, move)
 	return &back
+}
+
+// isFreeFor reports whether c can return to p. It must not cover the source of a rename, which is
+// set aside with it, nor meet another change to p, since a later retry could set aside only one of the two.
+func (r *retry) isFreeFor(c *Change, p workspace.Path) bool {
+	_, isSetAside := r.setAside[p]
+	return !r.sources[p] && (p == c.Path || r.from.Get(p) == nil && !isSetAside)
 }
 
 // SetAsideCheck is a check that finds what others have done, since the snapshot, to the paths of the changes

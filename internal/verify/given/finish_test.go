@@ -1,6 +1,8 @@
 package given
 
 import (
+	"io/fs"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -65,8 +67,10 @@ func (t *trial) finishQuickly(conflicts []workspace.Conflict) {
 	t.note("sdk: drop %d conflicts", len(conflicts))
 	t.sdk(func(tx *client.Txn) (string, error) {
 		for _, c := range conflicts {
-			if tx.Drop(c.Path.String()) == nil {
+			if err := tx.Drop(c.Path.String()); err == nil {
 				t.dropped(t.short(c.Path))
+			} else if setAsideWithIt.MatchString(err.Error()) {
+				t.giveUp(t.short(c.Path))
 			}
 		}
 		return "", nil
@@ -80,14 +84,15 @@ func (t *trial) remedy(c workspace.Conflict, ways string) {
 	printable := isPrintable(entry)
 	switch how := pick(t, strings.Fields(ways)); {
 	case how == "show" && printable:
-		// A diff that cannot be printed must clear nothing, whichever of its two sides is to blame.
-		if t.retry(pick(t, showingRetries)); slices.Contains(t.wasUnprintable, p) && t.stands(c) {
+		// Nor can a diff be shown that starts from a binary version, or in an MCP reply from a long one.
+		s, old := pick(t, showingRetries), t.diffStart(c.Path)
+		if t.retry(s); (strings.Contains(old, "\x00") || strings.HasPrefix(string(s), "mcp") && !isPrintable(old)) && t.stands(c) {
 			t.remedy(c, "look")
 		}
 	case how == "drop" || c.Why == workspace.Searched:
-		t.drop(p)
+		t.giveUp(p)
 	case (c.Why == workspace.Listed || c.Why == workspace.Walked) && t.snapshot[via] != directory:
-		t.drop(via)
+		t.giveUp(via)
 	case c.Why == workspace.Listed:
 		t.look(look{pick(t, []step{"cli: mews ls $P", "sdk: list and acknowledge"}), listing, listing}, via)
 	case c.Why == workspace.Walked:
@@ -103,6 +108,44 @@ func (t *trial) remedy(c workspace.Conflict, ways string) {
 	}
 }
 
+// diffStart is the text that p had before the first change that is in conflict, or that a swap in conflict was made on.
+func (t *trial) diffStart(p workspace.Path) string {
+	return t.sdk(func(tx *client.Txn) (string, error) {
+		conflicts, err := tx.Check()
+		t.must(err)
+		since := tx.Snapshot()
+		for _, c := range slices.DeleteFunc(conflicts, func(c workspace.Conflict) bool { return c.Path != p }) {
+			since = min(since, c.At-1)
+			for _, change := range tx.Changes() {
+				if c.Why == workspace.Swapped && change.Path == p && change.Op == client.Patch {
+					since = min(since, change.Since)
+				}
+			}
+		}
+		text, err := t.client.At(t.Context(), since).ReadFile(p.String())
+		t.must(err, fs.ErrNotExist, workspace.IsDir, workspace.NotDir)
+		return string(text), nil
+	}).output
+}
+
+var setAsideWithIt = regexp.MustCompile(`what you wrote at "([^"]+)", which is set aside`)
+
+// giveUp drops p, and first whatever mews names as work that would go with it.
+func (t *trial) giveUp(p string) {
+	for last := ""; ; {
+		named := setAsideWithIt.FindStringSubmatch(t.drop(p).output)
+		if named == nil {
+			return
+		}
+		other := t.short(workspace.Path(named[1]))
+		if _, aside := t.standing(); other == p || other == last || !slices.Contains(aside, other) {
+			t.fail("%s cannot be dropped because of %s, and to drop that is no remedy", p, other)
+		}
+		t.giveUp(other)
+		last = other
+	}
+}
+
 // changeAgain drops the path only if the tree no longer allows a file there.
 func (t *trial) changeAgain(p string) {
 	var r result
@@ -114,6 +157,6 @@ func (t *trial) changeAgain(p string) {
 	if !r.ok && strings.Contains(r.output, "conflict") {
 		t.fail("every conflict has been seen or dropped, and still %s cannot be changed", p)
 	} else if !r.ok {
-		t.drop(p)
+		t.giveUp(p)
 	}
 }

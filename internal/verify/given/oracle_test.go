@@ -90,7 +90,7 @@ type work struct {
 	path      string
 	contested bool // another has changed its path, so any later change there may be its replacement
 	patch     bool // it is an append or a swap, and the only change at its path
-	tied      bool // it may have been set aside with a tangled rename or a removal above it, and so may be dropped with that
+	tied      bool // it may have been set aside with a tangled rename or a removal above it, so its own path may be changed again or dropped
 }
 
 func (o *oracle) rely(a aspect, p string) *use {
@@ -132,7 +132,7 @@ func (o *oracle) moved(next tree) {
 	for _, p := range o.theirs {
 		for _, w := range o.work {
 			w.tied = w.tied || o.tangled && len(o.aliases(w.path)) > 1 || slices.ContainsFunc(o.removed, func(dir string) bool { return within(w.path, dir) })
-			w.contested = w.contested || w.tied || o.anyAlias(w.path, overlap, p)
+			w.contested = w.contested || o.anyAlias(w.path, overlap, p)
 		}
 	}
 	for _, p := range o.snapshot.changedIn(next) {
@@ -242,7 +242,7 @@ func (o *oracle) implied(u *use, changed string, complete aspect, p, output stri
 // mayHaveChanged notes a command that may have changed p, and excuses whatever it may have replaced.
 func (o *oracle) mayHaveChanged(p string, destroys bool) {
 	for m, w := range o.work {
-		if destroys && o.anyAlias(w.path, within, p) || w.contested && o.anyAlias(w.path, overlap, p) {
+		if destroys && o.anyAlias(w.path, within, p) || w.contested && o.anyAlias(w.path, overlap, p) || w.tied && slices.Contains(o.aliases(w.path), p) {
 			delete(o.work, m)
 		}
 		w.patch = w.patch && !overlap(w.path, p)
@@ -325,10 +325,8 @@ func (o *oracle) dropped(p string) {
 			maps.DeleteFunc(u.debts, func(_ string, d *debt) bool { return d.seen })
 		}
 	}
-	ofTangle := slices.ContainsFunc(o.renames, func(ends [2]string) bool { return o.anyAlias(p, overlap, ends[0]) || o.anyAlias(p, overlap, ends[1]) })
 	for m, w := range o.work {
-		ofRemoval := slices.ContainsFunc(o.removed, func(dir string) bool { return within(w.path, dir) && o.anyAlias(p, overlap, dir) })
-		if w.tied && (ofRemoval || ofTangle && len(o.aliases(w.path)) > 1) || slices.Contains(o.aliases(w.path), p) || w.contested && o.anyAlias(w.path, overlap, p) {
+		if slices.Contains(o.aliases(w.path), p) || (w.contested || w.tied) && o.anyAlias(w.path, overlap, p) {
 			delete(o.work, m)
 		}
 	}

@@ -130,11 +130,6 @@ func (t *trial) otherChanges(how, p string) {
 	t.newest, t.theirLast = t.committed(), tx.ID().String()
 	t.theirPaths = before.changedIn(t.newest)
 	t.theirs = append(t.theirs, t.theirPaths...)
-	for _, p := range t.theirPaths {
-		if !isPrintable(before[p]) {
-			t.wasUnprintable = append(t.wasUnprintable, p)
-		}
-	}
 	t.note("another commits: %s %s", how, p)
 }
 

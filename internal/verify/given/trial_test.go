@@ -56,8 +56,6 @@ type trial struct {
 	newest     tree
 	theirLast  string // the others' last commit
 	theirPaths []string
-
-	wasUnprintable []string // the paths where a diff may start from a version that is binary or long
 }
 
 func newTrial(rt *rapid.T, d *desk, agent string) *trial {
@@ -159,14 +157,19 @@ func (t *trial) change() {
 	case "rm":
 		t.remove(pick(t, removals), p)
 	case "mv":
-		if to := pick(t, paths); to != p && t.do(pick(t, renames), p, to, "").ok {
-			t.tookAway(p, to)
-		}
+		t.rename(p, pick(t, paths))
 	case "reorganize": // an edit under a renamed directory must outlast a conflict over the rename
 		if t.do(pick(t, renames), "d", "r", "").ok {
 			t.tookAway("d", "r")
-			t.write(written, pick(t, puts), pick(t, []string{"r/a", "r/x", "r/e/a"}), "")
+			t.some(0, 1, func() { t.rename(pick(t, []string{"r/b", "r/e"}), pick(t, []string{"r/x", "x", "d"})) })
+			t.write(written, pick(t, puts), pick(t, []string{"r/a", "r/x", "r/e/a", "d/x"}), "")
 		}
+	}
+}
+
+func (t *trial) rename(from, to string) {
+	if to != from && t.do(pick(t, renames), from, to, "").ok {
+		t.tookAway(from, to)
 	}
 }
 
@@ -174,9 +177,7 @@ func (t *trial) change() {
 func (t *trial) moveAside() {
 	if _, aside := t.standing(); len(aside) > 0 && isFile(t.snapshot[aside[0]]) {
 		t.look(look{"cli: mews cat $P", content, content}, aside[0])
-		if to := pick(t, paths); to != aside[0] && t.do(pick(t, renames), aside[0], to, "").ok {
-			t.tookAway(aside[0], to)
-		}
+		t.rename(aside[0], pick(t, paths))
 	}
 }
 
@@ -225,11 +226,13 @@ func (t *trial) oddStep() {
 	}
 }
 
-func (t *trial) drop(p string) {
-	if t.do(pick(t, drops), p, "", "").ok {
+func (t *trial) drop(p string) result {
+	r := t.do(pick(t, drops), p, "", "")
+	if r.ok {
 		t.droppedPatches(p)
 		t.dropped(p)
 	}
+	return r
 }
 
 func (t *trial) advance() {
