@@ -1,17 +1,18 @@
 # Without `begin`, MCP lands the calls ahead of a failed one
 
 - **Class:** other promise
-- **Status:** open
-- **Test:** `TestWithoutBeginCallsThatWereSentTogetherDoNotLandInPart` in `internal/access/mcp`
+- **Status:** fixed
+- **Test:** `TestWithoutBeginCallsThatWereSentTogetherDoNotLandInPart` and `TestWithoutBeginCallsThatWereSentTogetherLandInOneCommit` in `internal/access/mcp`
 - **Format or protocol:** unchanged
-- **Known issue:** If an MCP client that has not called `begin` sends several changes together and one fails, those ahead of it have landed, as their replies say. Call `begin` first, or start the server with `MEWS_TXN`.
 
 **How it showed.** Of two writes that were sent together, the second was refused, and the tree had the first alone.
 
-**Cause.** Outside a transaction each call is its own commit. The protocol does not mark a batch, so when the first call comes, the server cannot know that another follows.
+**Cause.** Outside a transaction each call was its own commit, made before the server had looked at the calls behind it.
 
-**Fix.** None can be whole. A host that waits for each answer sends the second call only once it has been told that the first has landed, and one that does
-not wait may be later than any pause that the server makes for it. To take the first back would be a second commit, after others have seen half the change.
-The calls behind a failure are held back, since by then the server knows.
+**Fix.** A change outside a transaction waits until no call has arrived for 50 ms. The changes that are then waiting, and the reads between them, are made in one transaction.
+If one fails or is cancelled, none lands, and each reply says so.
 
-**Cost.** None.
+The protocol marks no batch, so arrival is all that there is to go by. A call that comes later than that, or only once the last has been answered, was not sent together with it.
+When the server must answer the first call, such a client has sent exactly what one with a single change has sent, and that one's change has to land. It needs `begin`, as the guide says.
+
+**Cost.** Each change outside a transaction takes 50 ms longer, or each batch of them. Two subagents that share a server, and whose changes come within 50 ms, succeed or fail together.

@@ -17,6 +17,8 @@ const (
 
 	// mostAhead is how many messages are read before their turn.
 	mostAhead = 1024
+	// longestBatch is how long a change waits for a client that never pauses.
+	longestBatch = time.Second
 	// lateCancel is how long a cancellation may take to cross an answer, if no further call says that there is none.
 	lateCancel = 500 * time.Millisecond
 )
@@ -56,7 +58,8 @@ type orderedConn struct {
 	mu      sync.Mutex
 	calls   []*call // in order, from their arrival until they are settled
 	running *call
-	sent    int // counts the answers that have begun to be written
+	sent    int  // counts the answers that have begun to be written
+	ended   bool // the input has
 }
 
 // An arrival is a message, or the end of the input.
@@ -70,7 +73,10 @@ type arrival struct {
 
 type call struct {
 	id        jsonrpc.ID
+	request   *jsonrpc.Request
+	arrived   time.Time
 	cancelled bool
+	ahead     *batched         // nil unless it has been made ahead of its turn
 	answer    int              // its number among those sent, from one
 	settle    func(heard bool) // nil until the answer has been written
 }
@@ -90,10 +96,11 @@ func (c *orderedConn) note(msg jsonrpc.Message, err error) arrival {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a := arrival{msg: msg, err: err, after: c.sent}
+	c.ended = err != nil
 	switch req, _ := msg.(*jsonrpc.Request); {
 	case req == nil:
 	case req.Method == methodCall && req.IsCall():
-		a.call = &call{id: req.ID}
+		a.call = &call{id: req.ID, request: req, arrived: time.Now()}
 		c.calls = append(c.calls, a.call)
 	case req.Method == methodCancelled:
 		var params sdk.CancelledParams
@@ -104,6 +111,35 @@ func (c *orderedConn) note(msg jsonrpc.Message, err error) arrival {
 		}
 	}
 	return a
+}
+
+// Connect lets a server run on a connection that has been made already.
+func (c *orderedConn) Connect(context.Context) (sdk.Connection, error) { return c, nil }
+
+func (c *orderedConn) current() *call {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.running
+}
+
+func (c *orderedConn) isCancelled(which *call) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return which.cancelled
+}
+
+// sentTogether returns a call that has yet to be answered and those behind it, once no more are arriving.
+func (c *orderedConn) sentTogether(ctx context.Context, first *call) []*call {
+	for began := time.Now(); ; {
+		c.mu.Lock()
+		calls, ended := append([]*call{first}, c.calls[slices.Index(c.calls, first)+1:]...), c.ended
+		c.mu.Unlock()
+		left := straggle - time.Since(calls[len(calls)-1].arrived)
+		if left <= 0 || ended || ctx.Err() != nil || time.Since(began) > longestBatch {
+			return calls
+		}
+		time.Sleep(left)
+	}
 }
 
 // Read makes the end of the input wait its turn too, so that it does not cancel the last call.

@@ -82,6 +82,14 @@ func (r *result) changed(tx *client.Txn) (paths []workspace.Path, _ error) {
 
 // landedOwn notes changes of the client's own, which it need not be told of.
 func (s *session) landedOwn(changes []client.Change) {
+	own := ownPaths(changes)
+	for _, r := range s.results {
+		r.own = append(r.own, own)
+	}
+}
+
+// ownPaths tells the paths at which some changes may alter a result.
+func ownPaths(changes []client.Change) func(workspace.Path) bool {
 	replaced, at := covered(changes), map[workspace.Path]bool{}
 	for _, c := range changes {
 		at[c.Path] = true
@@ -89,9 +97,7 @@ func (s *session) landedOwn(changes []client.Change) {
 			at[dir] = true
 		}
 	}
-	for _, r := range s.results {
-		r.own = append(r.own, func(p workspace.Path) bool { return at[p] || replaced(p) })
-	}
+	return func(p workspace.Path) bool { return at[p] || replaced(p) }
 }
 
 // watchResult comes as soon as a reply has been sent, so that the result misses none of the client's own changes.

@@ -1,8 +1,8 @@
 // Package mcp serves the tree to a model, over the Model Context Protocol.
 //
 // The file tools have the names and arguments of the protocol's reference filesystem server, so a
-// client that knows nothing of transactions works as it is: each of its calls is one. After begin,
-// or in a transaction that the server was started in, calls are staged until commit.
+// client that knows nothing of transactions works as it is: each of its calls is one, or each batch of
+// changes that it sends together. After begin, or in a transaction that the server was started in, calls are staged until commit.
 //
 // Whoever reads the replies cannot look anything up, and pays for each word. So every reply is
 // bounded, says when it has been cut, and if something is wrong, says which tool to call next.
@@ -52,7 +52,12 @@ func Serve(ctx context.Context, c *client.Client, config Config, transport sdk.T
 	s.addSharingTools()
 	s.addTransactionTools()
 	s.server.AddReceivingMiddleware(s.together, s.withNews)
-	if err := s.server.Run(ctx, inOrder{transport, s.answered}); ctx.Err() == nil {
+	conn, err := inOrder{transport, s.answered}.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	s.conn = conn.(*orderedConn)
+	if err := s.server.Run(ctx, s.conn); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -71,12 +76,14 @@ Read a file before you replace it. Outside a transaction each change lands at on
 type session struct {
 	ctx      context.Context // a transaction outlasts the call that began it
 	server   *sdk.Server
+	conn     *orderedConn
 	client   *client.Client
 	root     root
 	stateDir string
 	readOnly map[string]bool // by tool
 
 	txn    *txn            // nil while each call is a transaction of its own
+	batch  *batch          // nil unless several calls are sharing one
 	landed workspace.TxnID // the last transaction, if it committed
 	wanted bool            // begin has failed, and what follows it must not land singly
 
@@ -146,6 +153,8 @@ func inTxn[A any](s *session, tool fileTool[A]) handler[A] {
 				return nil, err
 			}
 			return tool(s.txn.Txn, args)
+		} else if s.batch != nil {
+			return tool(s.batch.tx, args)
 		} else if s.wanted {
 			return failure("Nothing was done, because begin failed and no transaction is open; call begin again."), nil
 		}
@@ -158,7 +167,7 @@ func inTxn[A any](s *session, tool fileTool[A]) handler[A] {
 		}, client.Plain())
 		switch {
 		case workspace.KindOf(err) == workspace.Unknown:
-			return failure("OUTCOME UNKNOWN: this change may have landed, so do not make it again yet. Call outcome with txn %s.\n%v", id, err), nil
+			return outcomeUnknown(id, err), nil
 		case err == nil && len(changes) > 0:
 			s.landedOwn(changes)
 			r.sightings = append(r.sightings, s.patched(ctx, id, changes[len(changes)-1])...)
@@ -166,4 +175,8 @@ func inTxn[A any](s *session, tool fileTool[A]) handler[A] {
 		}
 		return r, err
 	}
+}
+
+func outcomeUnknown(id workspace.TxnID, err error) *reply {
+	return failure("OUTCOME UNKNOWN: this change may have landed, so do not make it again yet. Call outcome with txn %s.\n%v", id, err)
 }

@@ -2,7 +2,6 @@ package mcp_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -13,8 +12,6 @@ import (
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"github.com/kestrel-works/mews/internal/access/mcp"
-	"github.com/kestrel-works/mews/internal/verify/knownbug"
-	"github.com/kestrel-works/mews/workspace"
 )
 
 // A batcher is a client that sends its calls in batches. No call of one is answered before all have been read.
@@ -63,19 +60,25 @@ func (b *batcher) ask(method, params string) {
 }
 
 // send takes each call as a tool's name and its arguments, and returns the last reply.
-func (b *batcher) send(calls ...string) (last string) {
+func (b *batcher) send(calls ...string) (last string) { return b.sendAll(calls...)[len(calls)-1] }
+
+// sendAll returns every reply. A call that starts with "!" is cancelled while it waits.
+func (b *batcher) sendAll(calls ...string) (replies []string) {
 	b.sending.Lock()
 	calls = append([]string{"list_allowed_directories {}"}, calls...) // whose answer holds up the rest
 	for _, call := range calls {
 		name, arguments, _ := strings.Cut(call, " ")
-		b.ask("tools/call", fmt.Sprintf(`{"name":%q,"arguments":%s}`, name, arguments))
+		name, cancelled := strings.CutPrefix(name, "!")
+		if b.ask("tools/call", fmt.Sprintf(`{"name":%q,"arguments":%s}`, name, arguments)); cancelled {
+			b.input <- &jsonrpc.Request{Method: "notifications/cancelled", Params: fmt.Appendf(nil, `{"requestId":%d}`, b.last)}
+		}
 	}
 	b.input <- &jsonrpc.Request{Method: "notifications/roots/list_changed", Params: []byte("{}")} // once this is read, the last call has been noted
 	b.sending.Unlock()
 	for range calls {
-		last = <-b.replies
+		replies = append(replies, <-b.replies)
 	}
-	return last
+	return replies[1:]
 }
 
 func writeOf(path string) string { return fmt.Sprintf(`write_file {"path":%q,"content":"mine"}`, path) }
@@ -100,15 +103,73 @@ func TestCallsThatWereSentTogetherDoNotLandInPart(t *testing.T) {
 
 func TestWithoutBeginCallsThatWereSentTogetherDoNotLandInPart(t *testing.T) {
 	w := newWorld(t, "unread=theirs")
-	w.batcher().send(writeOf("first"), writeOf("unread"))
-	w.holds("unread", "theirs")
-	_, err := w.other.Peek(w.Context(), "first")
-	if err == nil {
-		err = errors.New("the first has landed alone")
-	} else if errors.Is(err, workspace.NotExist) {
-		err = nil
+	for _, failing := range []string{
+		writeOf("unread"), `write_file {"path":"no content"}`, `delete_file {"path":"unread"}`, "!" + writeOf("cancelled"),
+		`swap {"path":"unread","oldText":"absent","newText":""}`, // which fails only at the commit
+	} {
+		replies := w.batcher().sendAll(writeOf("first"), `read_text_file {"path":"first"}`, failing, writeOf("last"))
+		for i, want := range map[int]string{0: "sent together", 1: "no such file", 3: "sent together"} {
+			if !strings.Contains(replies[i], want) || !strings.Contains(replies[i], `"isError":true`) {
+				t.Errorf("beside %s, reply %d is %s", failing, i, replies[i])
+			}
+		}
+		w.holds("unread", "theirs")
+		w.holds("first", "absent")
+		w.holds("last", "absent")
 	}
-	knownbug.Expect(t, "without-begin-mcp-lands-the-calls-ahead-of-a-failed-one", err, "landed alone")
+}
+
+func TestWithoutBeginCallsThatWereSentTogetherLandInOneCommit(t *testing.T) {
+	w := newWorld(t, "f=1", "log=a", "board=open", "d/old=1")
+	b := w.batcher()
+	b.send(`read_text_file {"path":"f"}`, `read_text_file {"path":"log"}`, `peek {"path":"board"}`)
+	calls := [][2]string{
+		{`append {"path":"f","content":" 2"}`, "committed at once"},
+		{`edit_file {"path":"f","edits":[{"oldText":"1","newText":"one"}]}`, "committed at once"},
+		{`read_text_file {"path":"f"}`, "one 2"},
+		{`list_directory {"path":"d"}`, "[FILE] old"},
+		{`move_file {"source":"f","destination":"d/g"}`, "committed at once"},
+		{`append {"path":"log","content":"b"}`, "committed at once"},
+		{`peek {"path":"log"}`, `"ab"`},
+		{`swap {"path":"board","oldText":"open","newText":"taken"}`, "committed at once"},
+		{writeOf("new"), "committed at once"},
+		{`append {"path":"new","content":" too"}`, "committed at once"},
+		{`list_directory {"path":"."}`, "[FILE] new"},
+	}
+	var sent []string
+	for _, call := range calls {
+		sent = append(sent, call[0])
+	}
+	for i, reply := range b.sendAll(sent...) {
+		if !strings.Contains(reply, calls[i][1]) || strings.Contains(reply, `"isError":true`) {
+			t.Errorf("%s said %s", sent[i], reply)
+		}
+	}
+	tx, err := w.other.Begin(t.Context())
+	w.check(err)
+	versions := map[uint64]bool{}
+	for name, want := range map[string]string{"d/g": "one 2", "log": "ab", "board": "taken", "new": "mine too"} {
+		w.holds(name, want)
+		entry, _, err := tx.Content(name)
+		w.check(err)
+		versions[entry.GetVersion()] = true
+
+		b.send(writeOf(name)) // it knows what it has made of each
+		w.holds(name, "mine")
+	}
+	if len(versions) != 1 {
+		t.Errorf("they have landed in %d commits", len(versions))
+	}
+}
+
+// The client must not be taken to know what a change that was held back would have left.
+func TestAChangeThatWasHeldBackClearsTheWayForNothing(t *testing.T) {
+	w := newWorld(t, "unread=theirs")
+	b := w.batcher()
+	b.send(writeOf("f"), writeOf("unread"))
+	w.put("f=mine")
+	b.send(`write_file {"path":"f","content":"other"}`)
+	w.holds("f", "mine")
 }
 
 func TestAReadDoesNotClearTheWayForAWriteThatWasSentWithIt(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -150,19 +151,40 @@ func TestJoiningATransaction(t *testing.T) {
 // A model may send its calls without waiting for the answers, and a script may then close the pipe.
 func TestCallsKeepTheirOrder(t *testing.T) {
 	w := newWorld(t)
+	got := w.pipe(`"commit"`, `"no_such_tool"`, `"list_allowed_directories"`)
+	if !strings.Contains(got, "Committed transaction") || strings.Contains(got, "committed at once") || !strings.Contains(got, "Allowed directories") {
+		t.Fatalf("the replies are %s", got)
+	}
+	w.holds("f", "0123456789")
+}
+
+// It may have been meant for a part of the change, so the commit that was sent with it is refused. The work is kept.
+func TestAnUnknownToolInATransactionHoldsUpNoCallAndLosesNoWork(t *testing.T) {
+	w := newWorld(t)
+	got := w.pipe(`"no_such_tool"`, `"commit"`)
+	id := regexp.MustCompile(`Began transaction (\w+)`).FindStringSubmatch(got)
+	if id == nil || !strings.Contains(got, "unknown tool") || !strings.Contains(got, "NOT COMMITTED, because a call that you sent together") || strings.Contains(got, "committed at once") {
+		t.Fatalf("the replies are %s", got)
+	}
+	w.holds("f", "absent")
+	m := w.connect()
+	m.does("begin", "txn", id[1])
+	m.does("commit").says("Committed transaction")
+	w.holds("f", "0123456789")
+}
+
+// pipe sends begin, ten appends and further calls all at once, closes the input, and returns the replies.
+func (w *world) pipe(then ...string) string {
 	in := `{"jsonrpc":"2.0","id":"i","method":"initialize","params":{"protocolVersion":"2025-06-18","capabilities":{},"clientInfo":{"name":"sh","version":"1"}}}
 {"jsonrpc":"2.0","method":"notifications/initialized"}
 `
 	calls := append([]string{`"begin"`}, numbered(`"append","arguments":{"path":"f","content":"%d"}`, 10)...)
-	for i, call := range append(calls, `"commit"`, `"no_such_tool"`, `"list_allowed_directories"`) {
+	for i, call := range append(calls, then...) {
 		in += fmt.Sprintf(`{"jsonrpc":"2.0","id":%d,"method":"tools/call","params":{"name":%s}}`+"\n", i, call)
 	}
 	var out output
-	w.check(mcp.Serve(t.Context(), w.other, w.config, &sdk.IOTransport{Reader: io.NopCloser(strings.NewReader(in)), Writer: &out}))
-	if got := out.String(); !strings.Contains(got, "Committed transaction") || strings.Contains(got, "committed at once") || !strings.Contains(got, "Allowed directories") {
-		t.Fatalf("the replies are %s", got)
-	}
-	w.holds("f", "0123456789")
+	w.check(mcp.Serve(w.Context(), w.other, w.config, &sdk.IOTransport{Reader: io.NopCloser(strings.NewReader(in)), Writer: &out}))
+	return out.String()
 }
 
 type output struct{ bytes.Buffer }

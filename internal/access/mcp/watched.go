@@ -24,13 +24,22 @@ func changing[A any](s *session, tool fileTool[A]) handler[A] {
 		} else if refusal, err := s.checkWatched(tx); refusal != nil || err != nil {
 			return refusal, err
 		}
-		return tool(tx, args)
+		r, err := tool(tx, args)
+		if s.batch != nil && err == nil && !r.failed { // the client gets this reply only if the batch lands
+			r.note("No transaction is open, so this was committed at once, with the changes that you sent together with it.")
+		}
+		return r, err
 	})
 }
 
 // checkWatched returns the refusal, or nil. A transaction of one call comes to rely on the files. An open one
 // does not, since they may be of other tasks, so this is asked again before each of its changes and before its commit.
 func (s *session) checkWatched(tx *client.Txn) (_ *reply, err error) {
+	if s.batch != nil && s.batch.checked {
+		return nil, nil
+	} else if s.batch != nil {
+		s.batch.checked = true
+	}
 	paths := s.watched()
 	if len(paths)+len(s.results) > 0 && s.txn != nil {
 		paths = slices.DeleteFunc(paths, covered(tx.Changes()))

@@ -79,11 +79,12 @@ func (s *session) move(tx *client.Txn, args moveArgs) (*reply, error) {
 }
 
 func (s *session) append(tx *client.Txn, args writeArgs) (*reply, error) {
+	r := say("Appended to %s.", args.Path)
 	p, err := s.root.parse(args.Path)
 	if err == nil {
-		err = tx.Append(p.String(), []byte(args.Content))
+		r.sightings, err = s.patch(tx, p, func() error { return tx.Append(p.String(), []byte(args.Content)) })
 	}
-	return say("Appended to %s.", args.Path), err
+	return r, err
 }
 
 type swapArgs struct {
@@ -92,12 +93,13 @@ type swapArgs struct {
 }
 
 func (s *session) swap(tx *client.Txn, args swapArgs) (*reply, error) {
+	r := say("Swapped the text in %s.", args.Path)
+	if s.txn != nil {
+		r = say("Staged a swap in %s. Whether the text is there is settled at commit.", args.Path)
+	}
 	p, err := s.root.parse(args.Path)
 	if err == nil {
-		err = tx.Swap(p.String(), []byte(args.Old), []byte(args.New))
+		r.sightings, err = s.patch(tx, p, func() error { return tx.Swap(p.String(), []byte(args.Old), []byte(args.New)) })
 	}
-	if s.txn != nil {
-		return say("Staged a swap in %s. Whether the text is there is settled at commit.", args.Path), err
-	}
-	return say("Swapped the text in %s.", args.Path), err
+	return r, err
 }

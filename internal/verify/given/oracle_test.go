@@ -36,6 +36,7 @@ type use struct {
 	partner string
 	tree    bool             // the change removed or renamed a directory
 	waived  bool             // a drop may have given the change up, so it need not be made again
+	lost    bool             // another's change has come and gone there, for which ours may have been set aside
 	debts   map[string]*debt // by the path that has changed
 }
 
@@ -130,6 +131,9 @@ func (o *oracle) anyAlias(p string, related func(p, q string) bool, q string) bo
 // moved notes that the transaction has a new snapshot.
 func (o *oracle) moved(next tree) {
 	for _, p := range o.theirs {
+		for _, u := range o.uses {
+			u.lost = u.lost || u.aspect == written && within(u.path, p) && o.snapshot[p] == next[p]
+		}
 		for _, w := range o.work {
 			w.tied = w.tied || o.tangled && len(o.aliases(w.path)) > 1 || slices.ContainsFunc(o.removed, func(dir string) bool { return within(w.path, dir) })
 			w.contested = w.contested || o.anyAlias(w.path, overlap, p)
@@ -144,6 +148,7 @@ func (o *oracle) moved(next tree) {
 				u.debts[p] = &debt{was: was}
 			case u.view(p, d.was) == u.view(p, now) && u.view(p, was) != u.view(p, now): // it has come and gone
 				delete(u.debts, p)
+				u.lost = u.aspect == written
 			}
 		}
 	}
@@ -252,7 +257,7 @@ func (o *oracle) mayHaveChanged(p string, destroys bool) {
 	}
 	o.uses = slices.DeleteFunc(o.uses, func(u *use) bool { // this takes the place of a change that has lost
 		if len(u.debts) == 0 {
-			return u.path == p && u.partner != "" // it may have lost with the other end of its rename
+			return u.path == p && (u.partner != "" || u.lost) // it may have lost with the other end of its rename
 		} else if !u.isChange() || !overlap(u.path, p) && u.partner != p {
 			return false
 		}
