@@ -52,6 +52,8 @@ func (c *checker) inherit(t *txn) carriedConflicts {
 		for i, e := range t.calls { // the model has none of what was carried, which may be what fills a directory
 			if e.Op == Remove && e.Err == workspace.NotEmpty && t.prior.keepsNameIn(e.Path, cs) {
 				t.mark(i).outdated = true
+			} else if e.Op == Remove && e.Blocked() && t.prior.keepsFileIn(e.Path, cs) {
+				c.violate(WrongRead, t, "%s: its removal did not find the file that was carried there", e.Path).show(t, e).showPath(t, e.Path)
 			}
 		}
 		return cs
@@ -153,6 +155,9 @@ func (t *txn) mark(i int) *Event {
 func (t *txn) keepsNameIn(dir workspace.Path, cs carriedConflicts) bool {
 	names := map[workspace.Path]bool{}
 	for _, e := range t.calls {
+		if e.Op == Rename && !e.void && !e.looks() && e.To != e.Path && !cs.anyOpen(carriedConflict.overChange) {
+			delete(names, e.Path)
+		}
 		switch p := cmp.Or(e.To, e.Path); {
 		case e.void || e.looks() || e.Op == Chmod || e.Op == Swap:
 		case e.Op == Remove || e.Op == RemoveAll:
@@ -167,6 +172,24 @@ func (t *txn) keepsNameIn(dir workspace.Path, cs carriedConflicts) bool {
 		}
 	}
 	return len(names) > 0
+}
+
+// keepsFileIn reports whether a file that t wrote in dir has surely been carried, so that dir cannot be empty.
+func (t *txn) keepsFileIn(dir workspace.Path, cs carriedConflicts) bool {
+	files := map[workspace.Path]bool{}
+	for _, e := range t.calls {
+		inConflict := func(c carriedConflict) bool { return c.overChange() && (c.Via.Contains(e.Path) || c.More != "") }
+		switch {
+		case e.void || e.looks():
+		case e.Op == Rename:
+			return false
+		case e.Op == Remove || e.Op == RemoveAll:
+			maps.DeleteFunc(files, func(p workspace.Path, _ bool) bool { return e.Path.Contains(p) })
+		case e.Op == Write && e.Path != dir && dir.Contains(e.Path) && !slices.ContainsFunc(cs, inConflict):
+			files[e.Path] = true
+		}
+	}
+	return len(files) > 0
 }
 
 // looks reports whether e only learned something.

@@ -89,6 +89,9 @@ func TestWhatWasCarriedMayFillADirectoryThatIsInConflict(t *testing.T) {
 	const rest = `a walk e; b begin 21; b mkdir e/s; b commit 30; a retry r@35 e/s,created,b@30,walked,e; r remove e/s !not-empty`
 	expect(t, `a begin 20; a write e/s/x x1;`+strings.Replace(rest, "walk e", "walk e s/ s/x", 1))
 	expect(t, `a begin 20;`+rest, WrongRead)
+	expect(t, `a begin 20; a write e/s/x x1;`+strings.NewReplacer("walk e", "walk e s/ s/x", "!not-empty", "!conflict").Replace(rest), WrongRead)
+	expect(t, `a begin 20;`+strings.Replace(rest, "!not-empty", "!conflict", 1))
+	expect(t, `a begin 20; a write e/s/x x1; a rename e/s/x x;`+strings.Replace(rest, "walk e", "walk e s/", 1), WrongRead)
 	expect(t, `a begin 20; a write e/s/x x1; a remove-all e/s;`+rest, WrongRead)
 	expect(t, `a begin 20; a write d/sub/x x1; a walk e; b begin 21; b remove-all d/sub; b mkdir d/sub; b commit 30;
 		a retry r@35 d/sub,replaced,b@30,made-in,d/sub; r remove d/sub !not-empty`, WrongRead)
