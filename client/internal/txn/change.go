@@ -72,7 +72,7 @@ func (c *Change) redoes(aside *Change) bool {
 	case c.unedited && aside.Op == Put && aside.Content.Hash() == c.Content.Hash():
 		return true
 	case c.isRenamed() && (c.Op == Move || c.unedited):
-		return (c.From != c.Path || aside.From == c.From) && (aside.Op != Put || !aside.isRenamed())
+		return !aside.hasOwnContent() && (c.From != c.Path || aside.From == c.From) && (aside.Op != Put || !aside.isRenamed())
 	}
 	return !c.unedited && !c.isEmptyAppend()
 }

@@ -314,7 +314,8 @@ func (pl *Plan) carry(from, to workspace.Path, kind, covers workspace.Kind) erro
 			return &Need{Path: c.Path, Patched: true}
 		}
 		moved := *c
-		moved.Path, moved.vacated = c.Path.Rebase(from, to), false
+		moved.Path = c.Path.Rebase(from, to)
+		moved.vacated = c.vacated && c.Op == Remove // which must not pass for a removal of the file itself
 		if err := moved.Path.CheckLength(); err != nil {
 			return err
 		}
