@@ -60,6 +60,7 @@ func Serve(ctx context.Context, c *client.Client, config Config, transport sdk.T
 	if err := s.server.Run(ctx, s.conn); ctx.Err() == nil {
 		return err
 	}
+	fmt.Fprintf(config.Log, "the MCP server was stopped: %v\n", context.Cause(ctx)) // its client sees only that it has gone
 	return nil
 }
 

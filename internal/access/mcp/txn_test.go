@@ -3,6 +3,7 @@ package mcp_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -185,6 +186,18 @@ func (w *world) pipe(then ...string) string {
 	var out output
 	w.check(mcp.Serve(w.Context(), w.other, w.config, &sdk.IOTransport{Reader: io.NopCloser(strings.NewReader(in)), Writer: &out}))
 	return out.String()
+}
+
+func TestAServerThatIsStoppedSaysWhy(t *testing.T) {
+	w := newWorld(t)
+	var log output
+	w.config.Log = &log
+	ctx, stop := context.WithCancelCause(t.Context())
+	stop(errors.New("a signal"))
+	_, far := sdk.NewInMemoryTransports()
+	if w.check(mcp.Serve(ctx, w.other, w.config, far)); !strings.Contains(log.String(), "stopped: a signal") {
+		t.Errorf("it said %q", log.String())
+	}
 }
 
 type output struct{ bytes.Buffer }
