@@ -78,7 +78,7 @@ func (s *session) landTogether(ctx context.Context, calls []*batched, do func(*s
 		default:
 			b.refuse(failure("Error: none of the changes that you sent together has landed: %v", err))
 		}
-		b.call.ahead = b
+		b.ahead = b
 	}
 	if err != nil {
 		return
