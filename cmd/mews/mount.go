@@ -22,7 +22,7 @@ import (
 type mountFlags struct {
 	follow, unsafeLinks bool
 	marker              *mount.Marker
-	ignore              []string
+	ignore, verifyWith  []string
 	cache               int64
 	allowOther, clean   bool
 	layer               string
@@ -71,6 +71,7 @@ func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f
 	m, err := mount.New(ctx, a.conn, tx, dir, mount.Options{
 		Scratch: b.scratch(), Layer: lasting, Ignore: f.ignore, UnsafeLinks: f.unsafeLinks, AllowOther: f.allowOther,
 		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache}, Warn: warn,
+		VerifyWith: f.verifyWith, Resumes: f.berth != "",
 		Exclusive: dir == b.tree(), Killed: f.killed, IsServer: f.isServer,
 		Supervised: f.supervised, Agent: f.agent, Scans: f.scans, Marker: f.marker, InIndex: f.inIndex,
 		Search: func(p mount.Process) mount.View {

@@ -75,6 +75,7 @@ and no other descriptor, since it could not be read twice.`,
 	r.addHarness(cmd)
 	cmd.Flags().UintVar(&r.retries, "retries", 0, "after a conflict, run CMD again from the start, up to `N` times")
 	cmd.Flags().StringVar(&r.verify, "verify", "", "a shell `command` that must succeed before the commit; it is run again if only what it read has changed")
+	cmd.Flags().StringArrayVar(&r.verifyWith, "verify-with", nil, "let --verify use the ignored files that match this `pattern`, even if what they were made from has changed")
 	cmd.Flags().StringVarP(&r.message, "message", "m", "", "what the commit is for, unless CMD runs git commit (default: the command, or an agent's prompt)")
 	cmd.Flags().StringVarP(&r.dir, "directory", "C", "", "start CMD at this `path` of the tree")
 	cmd.Flags().StringArrayVar(&r.servers, "server", nil, "a `program` that CMD may leave running, with its children, and that is no unfinished job")

@@ -141,8 +141,8 @@ var staleCases = map[string]layerCase{
 		{script: copies}, {script: "theirs 'echo 2 > f'; make; mews retry --show; make; holds f.o 2"}, {script: "make -q"},
 	},
 	"an edit that was abandoned": {
-		{script: copies}, {script: "echo 2 > f; make f.o d/a.o; exit 3", code: 3}, {script: "refused make -q d/a.o; make f.o d/a.o; holds f.o 1"},
-		{script: "make -q f.o d/a.o"},
+		{script: copies}, {script: "echo 2 > f; make f.o d/a.o; exit 3", code: 3}, {script: "refused make -q d/a.o; make; holds f.o 1"},
+		{script: "make -q; make d/a.o"}, {script: "make -q f.o d/a.o"},
 	},
 	"one that was made by a command": {
 		{script: copies}, {script: "echo 2 | mews put $D/f; make; exit 3", code: 3}, {script: "make; holds f.o 1"},

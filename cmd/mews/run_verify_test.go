@@ -45,13 +45,41 @@ var brokenTrees = map[string]verifyCase{
 		layerCase{{script: byName + "mv d/x.c good; echo bad > bad; ln -s ../good d/x.c; make"}}, "ln -sf ../bad d/x.c", makeCheck,
 	},
 	"a rule changes, and nothing depends on the Makefile": {builtByName, `sed -i 's/cp $< $@/tr g b < $< > $@/' Makefile`, makeCheck},
-	"a product is dated in the future":                    {layerCase{{script: byName + "make; touch -d tomorrow d/x.o all.o"}}, "echo bad > d/x.c", makeCheck},
+	"a rule has gone": {
+		layerCase{{script: `printf 'all.o: table.o\n\tcp $< $@\ntable.o: f\n\tcp $< $@\n' > Makefile; make`}}, "sed -i '3,$d' Makefile", "make",
+	},
+	"a source of another name has gone": {
+		layerCase{{script: `printf 'all.o: table.o\n\tcp $< $@\ntable.o: $(wildcard d/a)\n\tcp d/a $@\n' > Makefile; make`}}, "rm d/a", "make",
+	},
+	"the command builds nothing":         {builtByName, "echo bad > d/x.c", "grep -q good all.o"},
+	"nor after another's edit":           {builtByName, "theirs 'echo bad > d/x.c'", "grep -q good all.o"},
+	"nor after one in the middle":        {builtByName, ":", `grep -q good all.o && { ! mkdir $T/once || echo bad | MEWS_TXN= mews put $D/d/x.c; }`},
+	"nor after the snapshot moves on":    {builtByName, ":", `! mkdir $T/once || echo bad | MEWS_TXN= mews put $D/d/x.c; mews advance; grep -q good all.o`},
+	"nor after a link has moved":         {layerCase{{script: "cp link x.o"}}, "ln -sf g link", "test -e x.o"},
+	"a product is made from a stale one": {builtByName, "echo bad > d/x.c; cp all.o copy.o; mv copy.o moved.o", "grep -q good moved.o"},
+	"or is only added to":                {builtByName, "echo bad > d/x.c; echo more >> all.o", "grep -q good all.o"},
+	"it came through a pipeline":         {layerCase{{script: "cat f | tr 1 2 | sort > x.o"}}, "rm f", "test -e x.o"},
+	"or a redirection":                   {layerCase{{script: "tr 1 2 < f > x.o"}}, "rm f", "test -e x.o"},
+	"or a variable":                      {layerCase{{script: "v=$(cat f); echo $v > x.o"}}, "rm f", "test -e x.o"},
+	"or a script's temporary file":       {layerCase{{script: "echo 'cat f > $T/x; cp $T/x x.o' > gen; sh gen"}}, "rm f", "test -e x.o"},
+	"its script has changed":             {layerCase{{script: "echo 'echo good > x.o' > gen; sh gen"}}, "echo : > gen", "test -e x.o"},
+	"it lists a directory":               {layerCase{{script: "ls d > x.o"}}, ": > d/new", "ls d | cmp - x.o || test -e x.o"},
+	"a pattern has another match":        {layerCase{{script: byPattern + "make"}}, "echo bad > d/z.c", "test -e all.o && ! grep -q bad all.o"},
+	"it is a link, or a directory": {
+		layerCase{{script: "echo 'mkdir build; ln -s f x.o' > gen; sh gen"}}, "rm gen", "test -d build -o -e x.o",
+	},
+	"a copy of a file was installed by the task": {nil, "mkdir build; cp f build/f; echo 2 > f", "grep -q 1 build/f"},
+	"a product is dated in the future":           {layerCase{{script: byName + "make; touch -d tomorrow d/x.o all.o"}}, "echo bad > d/x.c", makeCheck},
 	"a product outside the mount is of an edit that was abandoned": {
 		layerCase{{script: `echo bad > x; printf '$(T)/out: x\n\tcp x $@\n' > Makefile`}, {script: "echo good > x; make; exit 3", code: 3}},
 		":", "make && grep -q good $T/out",
 	},
 	"a module changes within a second, and keeps its size": {
 		layerCase{{script: "echo 'X = 1' > m.py"}}, "echo 'X = 2' > m.py; " + python + "-c 'import m'; echo 'X = 3' > m.py", python + "-c 'import m; assert m.X < 3'",
+	},
+	"and is compiled outside the mount": {
+		nil, `until test $(date +%N) -lt 200000000; do :; done; echo 'X = 2' > m.py; ` + python + "-X pycache_prefix=$T/pyc -c 'import m'; echo 'X = 3' > m.py",
+		python + "-X pycache_prefix=$T/pyc -c 'import m; assert m.X < 3'",
 	},
 	"another agent changes it during the verification": {
 		layerCase{{script: "echo 'X = 1' > m.py; " + python + "-c 'import m'"}, {script: "theirs \"echo 'X = 2' > m.py\""}}, ":",
@@ -96,6 +124,30 @@ var soundTrees = map[string]struct {
 			"echo 2 > new.in", "make",
 		}, "holds new made; holds old kept",
 	},
+	"what was set up stays while its own sources do": {
+		verifyCase{
+			layerCase{{script: `printf 'table.o: f\n\tcp f $@\n' > Makefile; cat g; echo key > key.o; echo 'echo 1 > conftest; mkdir conf1; ls . conf1; cat conftest f > set.o; rm -r conf*' > gen; sh gen; make`}},
+			"cat g d/a | wc; echo 2 > g; rm d/a; : > notes.txt; theirs 'echo 2 > log'; cp f again.o", "cat table.o key.o set.o again.o",
+		}, "",
+	},
+	"settings and packages stay even if those do not": {
+		verifyCase{
+			layerCase{{script: `printf '%s\n' .env vendor env >> .gitignore; mkdir -p vendor env/bin build/p-1.dist-info; tee .env vendor/p env/bin/p env/pyvenv.cfg build/p < f`}},
+			"rm f", "cat .env vendor/p env/bin/p build/p",
+		}, "",
+	},
+	"what is withheld comes back, also into a directory that is made again": {
+		verifyCase{
+			layerCase{{script: `echo 'mkdir -p build/sub; cp g build/sub/g; cp f build/f' > gen; sh gen`}},
+			"echo 2 > g; ls build/sub", "test ! -e build && mkdir -p build/sub && echo new > build/sub/g",
+		}, "holds build/f 1; holds build/sub/g new",
+	},
+	"a build directory stays configured": {
+		verifyCase{
+			layerCase{{script: `echo 'mkdir build; : > build/depend.make; printf "include depend.make\napp:\n\tcp ../f app; echo app: ../f > depend.make\n" > build/Makefile' > configure`}},
+			"sh configure; make -C build; echo 2 > f", "make -C build && grep -q 2 build/app",
+		}, "",
+	},
 	"the command's own times are shown as it sets them": {
 		verifyCase{nil, ": > h", `touch -d @1000000000 f; touch -d @4000000000 x.o; test $(stat -c %Y f x.o | paste -sd+) = 1000000000+4000000000`}, "",
 	},
@@ -108,13 +160,15 @@ func TestVerifyPassesOnASoundTree(t *testing.T) {
 			t.Parallel()
 			s := cluster.newShell(t)
 			c.before.check(t, s)
-			s.must(t, c.script, "--verify", c.command)
+			s.must(t, layerPrelude+c.script, "--verify", c.command)
 			s.must(t, c.then)
 		})
 	}
 }
 
 const stamped = `echo 1 > gen; printf 'stamp.o: f\n\tcp f gen; touch $@\n' > Makefile; echo 2 > f`
+
+const once = "test -e done.o || { echo 2 > f; : > done.o; }"
 
 var unlandedCases = map[string]layerCase{
 	"a stamp does not outlast work that was discarded": {{script: stamped}, {script: "make; exit 3", code: 3}, {script: "make; holds gen 2"}, {script: "make -q"}},
@@ -126,6 +180,23 @@ var unlandedCases = map[string]layerCase{
 	},
 	"nor work that was taken back": {
 		{script: stamped + `; echo 'make; exit 1' > check`}, {flags: "--verify=sh<check", script: ": > h", code: exitError}, {script: "make; holds gen 2"},
+	},
+	"nor does one that goes by no time": {{script: once + "; exit 3", code: 3}, {script: once}, {script: "holds f 2; test -e done.o"}},
+	"whatever it holds, and whenever it was made": {
+		{script: "mkdir build lock.o; touch build/done; echo 1 > build/x; echo 2 > f; date > date.o; cksum g > sum.o; exit 3", code: 3},
+		{script: "for s in build/done lock.o date.o sum.o; do test ! -e $s; done; holds build/x 1"},
+	},
+	"nor what the generator keeps for itself": {
+		{script: "echo 'mkdir -p build/state; echo did > build/state/f; echo 2 > f' > gen; : > x.o"}, {script: "sh gen; exit 3", code: 3},
+		{script: "test ! -e build/state/f; test -e x.o"},
+	},
+	"but packages do, and the stamps of work that landed": {
+		{script: "echo node_modules >> .gitignore; " + once},
+		{script: "echo 'mkdir node_modules; : > node_modules/done; echo 2 > g' > gen; sh gen; exit 3", code: 3}, {script: "test -e node_modules/done -a -e done.o"},
+	},
+	"a verification that is run again does its work again": {
+		{script: "echo '" + once + "; cat g; ! mkdir $T/once || echo 2 | MEWS_TXN= mews put $D/g' > check"},
+		{flags: "--verify=sh<check", script: ": > h"}, {script: "holds f 2"},
 	},
 	"a committed product whose new version was discarded is still out of date": {
 		{script: `: > x.o; echo 1 > gen; printf 'gen: f\n\tcp f gen\n' > Makefile`}, {script: "theirs 'echo 2 > f'"},
@@ -167,22 +238,41 @@ func TestProductsAreNoFresherThanTheTree(t *testing.T) {
 	})
 }
 
-// Nothing tells these ignored files from an installed package, which a task could not do without.
-func TestAProductThatHasNoSourceIsNotTakenForFresh(t *testing.T) {
+func TestAStampLastsAsLongAsItsWork(t *testing.T) {
+	s := startForRuns(t).newShell(t)
+	layerCase{{script: "echo $MEWS_TXN > $T/txn; cat g; " + once + "; theirs 'echo 2 > g'", code: exitConflict}}.check(t, s)
+	if got := s.start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews retry --txn $(cat txn)); mkfifo ready
+		mews mount m > ready & read _ < ready; trap 'kill $! || true; wait' EXIT; test -e m/$D/done.o; mews abort; wait`); got.code != exitDone {
+		t.Fatal(got)
+	}
+	s.must(t, "test ! -e done.o")
+}
+
+func TestVerifyHasTheStaleFilesThatItIsToldTo(t *testing.T) {
+	const check = "--verify=cat<build/f<d/f.o"
+	layerCase{
+		{script: "mkdir build; cp f build; cp f d/f.o"},
+		{flags: check, script: "echo 2 > f", code: exitError, says: "may be stale (build/f, d/f.o)"},
+		{flags: check + " --verify-with build/ --verify-with d/*.o", script: "echo 2 > f", says: "committed"},
+	}.check(t, startForRuns(t).newShell(t))
+}
+
+// In each of these, the mount is asked for the same as by a task that sets up something which it needs.
+func TestWhatLeavesNoTraceIsNotTakenForFresh(t *testing.T) {
 	cluster := startForRuns(t)
-	t.Run("its rule has gone", func(t *testing.T) {
+	t.Run("a product that is made outside the mount", func(t *testing.T) {
 		t.Parallel()
 		s := cluster.newShell(t)
-		layerCase{{script: `printf 'all.o: table.o\n\tcp $< $@\ntable.o: f\n\tcp $< $@\n' > Makefile; make`}}.check(t, s)
+		layerCase{{script: "cp f $T/x; cp $T/x x.o"}}.check(t, s)
 		var breach error
-		if s.run(t, "sed -i '3,$d' Makefile", "--verify", "make").code == exitDone && s.run(t, "make", "--clean").code != exitDone {
-			breach = errors.New("a tree that does not build has landed")
+		if s.run(t, "rm f", "--verify", "cat x.o").code == exitDone {
+			breach = errors.New("a tree that does not pass has landed")
 		}
 		knownbug.Expect(t, "verify-passes-on-stale-products", breach, "has landed")
 	})
-	t.Run("it is a stamp that goes by no time", func(t *testing.T) {
+	t.Run("a stamp that is written like a download", func(t *testing.T) {
 		t.Parallel()
-		s, once := cluster.newShell(t), "test -e done.o || { echo 2 > f; : > done.o; }"
+		s, once := cluster.newShell(t), "test -e build/lib || { echo 2 > f; mkdir build; echo text > build/lib; }"
 		layerCase{{script: once + "; exit 3", code: 3}, {script: once}}.check(t, s)
 		var breach error
 		if s.run(t, "holds f 2").code != exitDone {

@@ -2,18 +2,23 @@
 
 - **Class:** wrong answer
 - **Status:** partly fixed
-- **Test:** `TestProductsAreNoFresherThanTheTree` in `cmd/mews`; `TestAProductThatHasNoSourceIsNotTakenForFresh` is expected to fail
-- **Format or protocol:** a layer may have an empty file called `unlanded`. Nothing needs doing.
-- **Known issue:** An ignored file that says by merely being there that something was done to the tree, as in `test -e done || generate`, outlasts a task that did not land, and the next one skips that step. Let such a stamp go by times, as make's do, or use `--layer none`.
+- **Test:** `TestProductsAreNoFresherThanTheTree` and `TestAStampLastsAsLongAsItsWork` in `cmd/mews`; `TestWhatLeavesNoTraceIsNotTakenForFresh` is expected to fail
+- **Format or protocol:** a layer may have an empty file called `unlanded`, and its index marks what may be a stamp. Nothing needs doing.
+- **Known issue:** If a task takes a download, a build's product or a package for a sign that it has changed the tree, as in `test -e deps/lib || { fetch; generate; }`, that sign outlasts work that did not land, and the next task skips the step. Make a stamp with `touch`, or use `--layer none`.
 
 **How it showed.** `make` wrote a committed file and touched an ignored stamp, and the attempt met a conflict. The next attempt found the stamp and
-the old file, did nothing, and landed.
+the old file, did nothing, and landed. So did `test -e done || { generate; touch done; }`.
 
 **Cause.** The layer is saved whether or not the work lands. Only the abandoned file looked new afterwards, and not the stamp's sources. That also hid
 that a committed product was out of date.
 
 **Fix.** A layer is saved as unlanded, until its mount learns that all its changes are in the tree and none was taken back or set aside. Otherwise the
-next mount makes the whole tree look new, in the order of its commits. An exit with 124, from `timeout`, counts as a kill. A file that is saved as
-edited is no older than the edit. To drop what an unlanded task wrote would close the rest, but a second attempt is promised its `node_modules`.
+next mount makes the whole tree look new, in the order of its commits, and unless it carries on with that work, drops what may be a stamp: all that
+was written by a command that also changed the tree, an empty file made by a shell or `touch`, and a file written by hand after a change, outside any
+ignored directory. A verification that follows undone work goes without those too. An exit with 124, from `timeout`, counts as a kill.
 
-**Cost.** After a task whose changes did not land, tools that go by times build in full once.
+What is left cannot be told. `echo 2 >f; echo text >deps/lib` makes the same requests whether the next task will use `deps/lib`, or take it to mean
+that `f` is done. To drop it is to drop all that a task fetches, builds or installs after its first edit, which a second attempt is promised.
+
+**Cost.** After a task whose changes did not land, tools that go by times build in full once. A command that changed the tree, as `cargo` does when
+it writes its lock file, loses its products, but for packages. Not measured.

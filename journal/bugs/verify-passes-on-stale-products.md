@@ -2,22 +2,29 @@
 
 - **Class:** wrong answer
 - **Status:** partly fixed
-- **Test:** `TestVerifyNeverPassesOnAStaleProduct`, `TestVerifyPassesOnASoundTree` and `TestWhatPassedVerifyPassesOnACleanExport` in `cmd/mews`; `TestAProductThatHasNoSourceIsNotTakenForFresh` is expected to fail
-- **Format or protocol:** a layer's index has more fields. An older one is still read, but its products have no known sources until they are built again.
-- **Known issue:** `--verify` can still pass on an ignored file that nothing would build any more, if mews saw no source of the same stem for it or that source is still there, as when its rule is taken out of the Makefile. Start the command with `make clean` or the like to rule that out.
+- **Test:** `TestVerifyNeverPassesOnAStaleProduct`, `TestVerifyPassesOnASoundTree`, `TestVerifyHasTheStaleFilesThatItIsToldTo` and `TestWhatPassedVerifyPassesOnACleanExport` in `cmd/mews`; `TestWhatLeavesNoTraceIsNotTakenForFresh` is expected to fail
+- **Format or protocol:** a layer's index has more fields. An older one is still read, but `--verify` goes without its files, other than packages and settings, until they are made again.
+- **Known issue:** `--verify` takes installed packages as they are, and an ignored file that one command made outside the mount and another copied in. Have the command build or install what it tests.
 
 **How it showed.** `make && ./app` passed, the work landed, and the same command failed on a clean mount. It took a source that was removed, or
-replaced by `cp -p`, a link that was pointed elsewhere, a product outside the mount, a new flag in the Makefile, or a Python module that changed twice
-in a second.
+replaced by `cp -p`, a link that was pointed elsewhere, a product outside the mount, a new flag in the Makefile, a rule that was taken out of it, or a
+Python module that changed twice in a second.
 
 **Cause.** The mount tried to give a new time to just those files whose change a build had to notice, and each case was a change that it had not
-thought of. And no time makes `f.o` stale once there is no `f.c`.
+thought of. And no time makes `f.o` stale once there is no `f.c`, or no rule.
 
-**Fix.** While the command runs, the whole tree looks newer than every product, in its old order, and from a new second if a product was written in
-this one. So the build also reads, and the commit relies on, all its sources. A local file notes the files of the tree that it was compiled from, and
-is hidden if one has gone. To verify without any inherited file was rejected: every task that needs its `node_modules` or `.env` would fail as soon as
-it removed a file.
+**Fix.** While the command runs, the whole tree looks newer than every product, in its old order, and from a new second if Python could have compiled
+something in this one. Each local file keeps the list of what its builder, one command of the task with all its children, had read of the tree, with
+hashes. It is withheld unless all of that is the same, and if it is used, the commit relies on that list. Packages and settings are known by name.
+The first try guessed sources by their stems, and missed rules. The second withheld a whole ignored directory for one stale file, and took a script's
+temporary files for sources: `make` then found no makefile after `cmake -B build` or `./configure`, in 4 of 7 tasks. All 7 land now.
 
-**Cost.** A tool that goes by times builds in full at each verification. With one of 201 C files edited, a run with `--verify make` took 6.3 s where
-it took 0.34 s; with `go build`, 0.36 s against 0.35 s (medians of five, load near 30 on 32 cores). A verification waits 30 ms, or up to a second
-straight after a build.
+What is left cannot be told. In `cp f /tmp/x; cp /tmp/x x.o` and in `cp f /tmp/x; cp ~/key x.o`, the mount sees one program read `f` and another
+write `x.o`. Once `f` is edited, the first is stale and the second is needed. To withhold both is to withhold whatever a task sets up after it has
+read a file that it goes on to edit, which is nearly every task. Nor does anything show whether `npm install` would still give the same `node_modules`.
+
+**Cost.** A tool that goes by times builds in full at each verification: with one of 201 C files edited, `--verify make` took 6.3 s where it took
+0.34 s, and `go build` 0.36 s against 0.35 s (medians of five, load near 30 on 32 cores). Noting sources adds nothing that showed (9.4 s against 9.3 s for
+that build, at a load near 150), and checking 3,000 of them took 0.4 s. Dependencies that were built by the same command as a stale product, and
+after its source was read, are built again, unless `--verify-with` names their directory. A command that runs a product without building it now fails
+after an edit, even if an incremental build has followed, and so does `make -C build` after an edit to `CMakeLists.txt`.

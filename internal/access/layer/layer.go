@@ -43,7 +43,9 @@ type Entry struct {
 	Target  string // of a link
 	Trusted bool   // a program made the link, so it may lead out of the tree
 
-	Sources []workspace.Path // of a file: those of the tree that it was compiled from, as far as is known
+	sources  *Sources
+	MadeFrom int  // their number in the index
+	Stamp    bool // it may say that the work of the mount which wrote it was done
 
 	Children []Entry
 }
@@ -62,6 +64,10 @@ type index struct {
 	Serial  uint64 // no inode number is higher
 	Times   *Times
 	Batches map[string]int // how many files of each are in use
+
+	Reads        []savedSources
+	KnowsSources bool
+	Task         workspace.TxnID // that still has all the work of the mount that saved it, if any does
 }
 
 // Open returns the layer in dir, for a mount at a snapshot. One that is missing or damaged is empty.
@@ -71,6 +77,7 @@ func Open(dir string, snapshot workspace.Timestamp) *Layer {
 	if dir == "" || l.read() != nil || l.Boot != bootID() {
 		l.index = index{Boot: bootID(), Times: &Times{}}
 	}
+	l.linkSources()
 	if l.Times.open(snapshot); len(l.Entries) > 0 && l.unlanded() {
 		l.Times.renew(snapshot)
 	}
@@ -161,6 +168,7 @@ func walk(entries []Entry, visit func(*Entry)) {
 }
 
 func (l *Layer) write() error {
+	l.numberSources()
 	file, err := os.OpenFile(l.Path("index.new"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err

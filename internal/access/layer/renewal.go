@@ -4,6 +4,8 @@ import (
 	"math"
 	"os"
 	"time"
+
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // A Renewal has every file look newer than all that was built before Start, and keeps their order among themselves.
@@ -30,6 +32,15 @@ const unlandedFile = "unlanded"
 func (l *Layer) unlanded() bool {
 	_, err := os.Lstat(l.Path(unlandedFile))
 	return err == nil
+}
+
+// DropStamps follows Open, unless the mount carries on with the work of the last. If that has not landed, it drops what may say that it was done.
+func (l *Layer) DropStamps() {
+	if l.unlanded() {
+		stamps := Withheld(l.Entries, func(workspace.Path) bool { return false }, func(e *Entry) bool { return e.Stamp })
+		l.Entries = without(workspace.Root, l.Entries, stamps)
+	}
+	walk(l.Entries, func(e *Entry) { e.Stamp = false })
 }
 
 // Landed says that the work of the mount that has just saved the layer is in the tree.

@@ -243,11 +243,11 @@ func (n *node) add(ctx context.Context, fenced error, name string, mode uint32, 
 }
 
 func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
-	fenced := n.m.checkFence(ctx)
+	fenced, by := n.m.checkFence(ctx), n.m.authorOf(ctx)
 	defer n.m.admit()()
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
-	h, number, marker := &handle{flags: flags, opener: callerOf(ctx)}, n.m.serial.Add(1), workspace.Root
+	h, number, marker := &handle{flags: flags, opener: callerOf(ctx), author: by}, n.m.serial.Add(1), workspace.Root
 	child, err := n.add(ctx, fenced, name, syscall.S_IFREG|mode&0o7777, func(p workspace.Path) error {
 		if err := n.m.tx.Proxy().Writing(number, p); err != nil { // before the empty file is staged
 			return err
@@ -266,6 +266,7 @@ func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out 
 	}
 	child.mu.Lock()
 	defer child.mu.Unlock()
+	child.noteMade(by)
 	child.markedAs, child.marker, child.unfinished = number, marker, true
 	pages := uint32(fuse.FOPEN_DIRECT_IO)
 	if err = cmp.Or(child.attach(h), child.beginChange()); err == nil && h.blind == nil {
@@ -304,7 +305,7 @@ func (n *node) Mknod(ctx context.Context, name string, mode, _ uint32, out *fuse
 }
 
 func (n *node) make(ctx context.Context, name string, mode uint32, target string, out *fuse.EntryOut, stage func(workspace.Path) error) (*fs.Inode, syscall.Errno) {
-	fenced := n.m.checkFence(ctx)
+	fenced, by := n.m.checkFence(ctx), n.m.authorOf(ctx)
 	defer n.m.admit()()
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
@@ -318,6 +319,9 @@ func (n *node) make(ctx context.Context, name string, mode uint32, target string
 	}
 	child.mu.Lock()
 	defer child.mu.Unlock()
+	if storable(child.kind()) {
+		child.noteMade(by)
+	}
 	if child.target, child.size = target, int64(len(target)); child.kind() == syscall.S_IFREG {
 		err = errors.Join(child.copyUp(nil, 0), child.release())
 	}

@@ -33,8 +33,16 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 	var fenced error
 	if h.writes() || flags&syscall.O_TRUNC != 0 {
 		n.m.names.RUnlock()
-		fenced = n.m.checkFence(ctx)
+		fenced, h.author = n.m.checkFence(ctx), n.m.authorOf(ctx)
 		defer n.m.admit()()
+		n.m.names.RLock()
+	} else if n.isSource() {
+		n.m.names.RUnlock()
+		if v.PID == 0 {
+			h.author = n.m.authorOf(ctx)
+		} else {
+			h.author = n.m.author(v)
+		}
 		n.m.names.RLock()
 	}
 	defer n.m.names.RUnlock()
@@ -42,7 +50,6 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 	defer n.mu.Unlock()
 	first := !n.opened
 	h.covered = !h.writes() && v.covers(n.path())
-	n.noteOpened(v, h)
 	if err := cmp.Or(n.checkCurrent(), n.credit(v, h)); err != nil {
 		return nil, 0, n.errno(err)
 	}
@@ -62,7 +69,13 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 	if err := cmp.Or(n.attach(h), n.prepare(v, h), n.tellOpened(v)); err != nil {
 		h.blind = nil // the shell has learned something, so the read stands
 		return nil, 0, n.m.errnoFor(v, n.path(), cmp.Or(err, n.detach(h)))
-	} else if h.blind != nil {
+	}
+	if flags&syscall.O_TRUNC != 0 {
+		n.noteWritten(h.author, true)
+	} else if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+		n.noteRead(h.author)
+	}
+	if h.blind != nil {
 		return h, fuse.FOPEN_DIRECT_IO, 0
 	}
 	pages := uint32(fuse.FOPEN_KEEP_CACHE)
@@ -241,9 +254,7 @@ func (n *node) Read(_ context.Context, _ fs.FileHandle, dest []byte, off int64) 
 }
 
 func (n *node) Write(ctx context.Context, fh fs.FileHandle, data []byte, off int64) (uint32, syscall.Errno) {
-	if !fh.(*handle).wrote.Swap(true) {
-		n.noteSources(callerOf(ctx), true)
-	}
+	by := fh.(*handle).writer(ctx, n.m)
 	fenced := n.m.checkOpenFence(ctx)
 	defer n.m.admit()()
 	defer n.lock()()
@@ -255,6 +266,7 @@ func (n *node) Write(ctx context.Context, fh fs.FileHandle, data []byte, off int
 		return 0, n.errno(fenced)
 	}
 	h := fh.(*handle)
+	n.noteWritten(by, false)
 	// The kernel works out the offset of an append, from the size that it last saw.
 	misplaced := n.resized && off&appendMark != 0
 	off &^= appendMark
@@ -277,6 +289,25 @@ func (n *node) Write(ctx context.Context, fh fs.FileHandle, data []byte, off int
 		n.size = max(n.size, off+int64(written))
 	}
 	return uint32(written), n.errno(err)
+}
+
+// writer is who writes through h. A mapping is written back in the kernel's name. The caller holds no lock.
+func (h *handle) writer(ctx context.Context, m *Mount) author {
+	caller := callerOf(ctx)
+	if caller == 0 || caller == h.opener {
+		return h.author
+	}
+	last := h.lastWriter.Load()
+	if last == nil || last.thread != caller {
+		last = &threadAuthor{caller, m.authorOf(ctx)}
+		h.lastWriter.Store(last)
+	}
+	return last.author
+}
+
+type threadAuthor struct {
+	thread process
+	author author
 }
 
 func (n *node) appendBlind(data []byte) error {

@@ -166,6 +166,9 @@ func (m *Mount) outdate(c client.Change) outdated {
 		m.ignores.forget() // it may be a directory, with ignore files in it
 	}
 	m.changedBy(c)
+	if c.Op != "" {
+		m.builders.changedTree.Store(true)
+	}
 	dir, n := m.nodeAt(c.Path)
 	if dir == nil {
 		return outdated{}

@@ -23,8 +23,12 @@ import (
 func (m *Mount) openLayer() {
 	m.layer = layer.Open(m.Layer, m.tx.Snapshot())
 	m.serial.Store(m.layer.Serial)
+	staged := m.tx.Changes()
+	if !m.Resumes && (len(staged) == 0 || m.layer.Task != m.tx.Proxy().Task() || slices.ContainsFunc(staged, func(c client.Change) bool { return c.SetAside })) {
+		m.layer.DropStamps()
+	}
 	m.root.inherit(m.layer.Entries)
-	for _, c := range m.tx.Changes() {
+	for _, c := range staged {
 		if c.Op == client.Put {
 			m.layer.Times.Staged(c.Path)
 		} else {
@@ -51,7 +55,7 @@ func (n *node) inherit(entries []layer.Entry) {
 
 // supersede is for a new child, with n locked. If both are directories, it inherits what the layer has under that name.
 func (n *node) supersede(child *node) {
-	if e := n.saved[child.name]; e != nil && child.kind() == syscall.S_IFDIR && (child.inherited || !child.madeHere) {
+	if e := n.saved[child.name]; e != nil && child.kind() == syscall.S_IFDIR && (child.inherited || !child.madeHere || n.m.rebuild.withholds(child)) {
 		child.inherit(e.Children)
 	}
 	delete(n.saved, child.name)
@@ -74,7 +78,9 @@ func (n *node) revive(ctx context.Context, name string) error {
 		}
 	}
 	local, err := n.keepsLocal(name, e.Mode&syscall.S_IFMT)
-	if local && !n.m.rebuild.withholds(n, name, e.Sources) {
+	if r := n.m.rebuild; local && r != nil && r.withheld[n.path().Join(name)] {
+		return nil
+	} else if local {
 		n.adopt(ctx, n.m.nodeOf(ctx, e))
 	} else if err == nil {
 		n.mu.Lock()
@@ -105,7 +111,8 @@ func (n *node) reviveAll(ctx context.Context) error {
 func (m *Mount) nodeOf(ctx context.Context, e *layer.Entry) *node {
 	n := &node{
 		m: m, name: e.Name, ino: e.Ino, local: true, inherited: true, known: true, mode: e.Mode, size: e.Size,
-		mtime: time.Unix(0, e.ModTime), lasting: e.Content, target: e.Target, madeHere: e.Trusted, sources: e.Sources,
+		mtime: time.Unix(0, e.ModTime), lasting: e.Content, target: e.Target, madeHere: e.Trusted,
+		sources: e.Sources(), stamp: stamp{inherited: e.Stamp},
 	}
 	if e.Links < 2 {
 		return n

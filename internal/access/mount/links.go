@@ -23,9 +23,17 @@ func (m *Mount) hides(name string) bool { return name == ".git" && !m.UnsafeLink
 // Readlink is asked each time that the kernel follows a link, so the link is judged where it is now.
 // A program that only wants the text asks in the same way, and is refused too.
 func (n *node) Readlink(ctx context.Context) ([]byte, syscall.Errno) {
+	v := n.lockFor(ctx)
+	n.m.names.RUnlock()
+	by := n.m.author(v)
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
 	target, err := n.linkTarget()
+	if err == nil && n.tracked() {
+		n.mu.Lock()
+		n.noteRead(by)
+		n.mu.Unlock()
+	}
 	out := false
 	if err == nil && !n.trusted() && !n.m.UnsafeLinks {
 		if out, err = n.parent.leadsOut(ctx, target); !out {

@@ -53,6 +53,7 @@ func (h *dirHandle) Readdirent(ctx context.Context) (_ *fuse.DirEntry, errno sys
 	} else if h.entries == nil {
 		v := h.dir.m.viewerOf(ctx)
 		if h.entries, errno = h.dir.entries(ctx, v); errno == 0 {
+			h.dir.noteListed(v, h.entries)
 			h.entries, errno = h.dir.withMarker(ctx, v, h.entries)
 		}
 		h.failed = errno != 0

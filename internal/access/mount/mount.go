@@ -51,6 +51,10 @@ type Options struct {
 	Cache *Cache
 	// Ignore is patterns besides those of the tree's ignore files.
 	Ignore []string
+	// VerifyWith is patterns for the names or paths of local entries that a verification has as they are, however stale.
+	VerifyWith []string
+	// Resumes says that the mount will take over the work of an earlier one.
+	Resumes bool
 	// InIndex, if set, reports whether git has been told to track a file, which a new rule then does not keep out of the tree.
 	InIndex func(workspace.Path) bool
 	// UnsafeLinks lets the tree's links lead out of it, and shows a committed .git.
@@ -116,7 +120,7 @@ type Mount struct {
 	tentative tentativeReads
 	ignores   ignores
 	links     linkTexts
-	opened    openedFiles
+	builders  builders
 	serial    atomic.Uint64
 	touched   atomic.Bool
 	abandoned atomic.Bool
@@ -136,6 +140,7 @@ type Mount struct {
 func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Options) (_ *Mount, err error) {
 	m := &Mount{
 		Options: o, Control: new(control.Mux), ctx: ctx, client: c, tx: tx.As(""), first: tx.ID(), began: Now(), dir: dir, released: make(chan struct{}, 1),
+		builders:  builders{byProcess: map[identity]*builder{}},
 		tentative: tentativeReads{byPath: map[workspace.Path]tentativeRead{}},
 		unstaged:  map[*node]bool{}, writers: map[*handle]*node{}, untold: map[workspace.Path]error{},
 		appended: map[workspace.Path]bool{}, shared: map[uint64]*node{},

@@ -63,6 +63,13 @@ type node struct {
 	// When a program last chose its time, and last renamed it.
 	timeSet, moved time.Time
 
+	// What it was made from, and the last that was added to that: see sources.go.
+	sources, joined *layer.Sources
+	stamp           stamp
+	// The lock of Mount.builders guards these.
+	madeBy   *builder
+	readBack []*layer.Sources // by that builder
+
 	// Of a link.
 	target       string        // once read
 	madeHere     bool          // by a program in this mount, which may point it anywhere...
@@ -70,8 +77,6 @@ type node struct {
 	maker        atomic.Uint32 // the thread that made it
 
 	// Of a file.
-	readBy    int // the process that last opened it to read: see sources.go
-	sources   []workspace.Path
 	opens     int
 	opened    bool        // ever, so that the kernel may have some of its content
 	source    io.ReaderAt // while it is open and has no copy

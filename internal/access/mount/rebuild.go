@@ -1,32 +1,39 @@
 package mount
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
-	"fmt"
+	"maps"
+	"path"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/layer"
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// The mount cannot tell that a product is fresh. A build may not know all that it depends on, and one that
-// finds nothing to do reads nothing, so the commit would not rely on the sources. So while the work is being verified,
-// the whole tree looks newer than every product, wherever that is, and a product whose source has gone is not there.
+// A build may not know all that it depends on, and one that finds nothing to do reads nothing, so the commit would not
+// rely on the sources. So while the work is being verified, the whole tree looks newer than every product, wherever
+// that is. A local product is there only if all that it was made from is still the same, and if it is used, that is relied on.
 // Afterwards all is as it was, since an agent's harness takes a new time for an edit.
 
 // A rebuild is that state. Mount.names guards it.
 type rebuild struct {
 	layer.Renewal
 	snapshot workspace.Timestamp
-	gone     map[workspace.Path]bool // has every source of a local file
-	hidden   []*node
+	withheld map[workspace.Path]bool
+	hidden   []*node // those of them that were nodes
+	// The lock of Mount.builders guards these.
+	fresh, used map[*layer.Sources]bool
 }
 
-// Rebuilding calls build with the mount in that state. It reports whether that held to the
-// end, which it does not if the snapshot has moved past the removal of a source meanwhile.
-func (m *Mount) Rebuilding(build func()) (held bool, err error) {
+// Rebuilding calls build with the mount in that state, and tells it which entries it goes without. It reports whether that state held
+// to the end, which it does not if the snapshot has moved past a change to a source meanwhile. Those reads are credited to reader.
+func (m *Mount) Rebuilding(reader string, build func(without []workspace.Path)) (held bool, err error) {
 	r, hidden, err := m.beginRebuild()
 	if err != nil {
 		return false, err
@@ -35,33 +42,28 @@ func (m *Mount) Rebuilding(build func()) (held bool, err error) {
 	time.Sleep(time.Until(r.End()))
 	m.layer.Times.Shown(r.End())
 	m.tellTimes()
-	build()
+	build(slices.DeleteFunc(slices.Sorted(maps.Keys(r.withheld)), func(p workspace.Path) bool { return r.withheld[p.Parent()] }))
 	shown := m.endRebuild()
 	m.tellKernel(shown)
 	m.tellTimes()
-	return m.sourcesStayed(r)
+	return m.sourcesStayed(r, reader)
 }
 
 func (m *Mount) beginRebuild() (r *rebuild, stale []outdated, err error) {
 	m.names.Lock()
 	defer m.names.Unlock()
-	r = &rebuild{snapshot: m.tx.Snapshot(), gone: map[workspace.Path]bool{}}
-	built := []time.Time{m.lastRenewal}
-	m.root.eachProduct(func(sources []workspace.Path, at time.Time) {
-		for _, p := range sources {
-			r.gone[p] = false
-		}
+	r = &rebuild{snapshot: m.tx.Snapshot(), fresh: map[*layer.Sources]bool{}, used: map[*layer.Sources]bool{}}
+	if r.withheld, err = m.staleProducts(r); err != nil {
+		return nil, nil, err
+	}
+	built := []time.Time{m.lastRenewal, m.builders.compiled} // which Python may have put outside the mount
+	m.root.eachProduct(func(at time.Time) {
 		if time.Since(at).Abs() < time.Second {
 			built = append(built, at)
 		}
 	})
-	for p := range r.gone {
-		if r.gone[p], err = m.absent(p); err != nil {
-			return nil, nil, err
-		}
-	}
 	m.root.eachNode(func(n *node) {
-		if n.local && r.withholds(n.parent, n.name, n.file().sources) {
+		if n.local && r.withholds(n) {
 			delete(n.parent.children, n.name)
 			n.parent.listing, r.hidden, stale = nil, append(r.hidden, n), append(stale, outdated{dir: n.parent, name: n.name})
 		}
@@ -74,52 +76,156 @@ func (m *Mount) beginRebuild() (r *rebuild, stale []outdated, err error) {
 	return r, stale, nil
 }
 
-// endRebuild shows again what was hidden, unless the build has put something else there.
+func (r *rebuild) withholds(n *node) bool {
+	return r != nil && r.withheld[n.parent.path().Join(n.name)]
+}
+
+// staleProducts relies on nothing, since the build may have no use for them.
+func (m *Mount) staleProducts(r *rebuild) (map[workspace.Path]bool, error) {
+	m.builders.mu.Lock()
+	defer m.builders.mu.Unlock()
+	tree := presentTree{tx: m.tx.Proxy().Unrelied()}
+	stale := layer.Withheld(m.root.localEntries(), m.verifiesWith, func(e *layer.Entry) bool {
+		return m.undone && e.Stamp || !e.Sources().Hold(r.fresh, tree.has)
+	})
+	return stale, tree.err
+}
+
+func (m *Mount) verifiesWith(p workspace.Path) bool {
+	return slices.ContainsFunc(m.VerifyWith, func(pattern string) bool {
+		names, depth := strings.Split(string(p), "/"), 1+strings.Count(path.Clean(pattern), "/")
+		matches, _ := path.Match(path.Clean(pattern), path.Join(names[max(len(names)-depth, 0):]...))
+		return matches
+	})
+}
+
+// localEntries describes what is local under the directory n, as far as a rebuild needs.
+func (n *node) localEntries() (entries []layer.Entry) {
+	for _, e := range n.saved {
+		entries = append(entries, *e)
+	}
+	for name, child := range n.children {
+		e := layer.Entry{Name: name, InTree: child.file().tracked(), Stamp: child.mayBeStamp()}
+		if e.SetSources(child.file().sources); e.InTree || !layer.Installed(name) {
+			e.Children = child.localEntries()
+		}
+		if !e.InTree || len(e.Children) > 0 {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// endRebuild shows again what was withheld, unless the build has put something else there. A directory that it has made again has both.
 func (m *Mount) endRebuild() (stale []outdated) {
 	m.names.Lock()
 	defer m.names.Unlock()
-	for _, n := range m.rebuild.hidden {
-		if dir := n.parent; dir.children[n.name] == nil && !dir.gone {
-			dir.children[n.name], dir.listing, stale = n, nil, append(stale, outdated{dir: dir, name: n.name})
+	r, madeAgain := m.rebuild, map[*node]*node{}
+	for _, n := range slices.Backward(r.hidden) {
+		dir := cmp.Or(madeAgain[n.parent], n.parent)
+		if now := dir.children[n.name]; now == nil && !dir.gone {
+			if dir.children == nil {
+				dir.children = map[string]*node{}
+			}
+			n.parent, dir.children[n.name], dir.listing, stale = dir, n, nil, append(stale, outdated{dir: dir, name: n.name})
 		} else if n.gone = true; n.linkTo != nil {
 			n.linkTo.unlinked()
+		} else if now != nil && now.local && now.kind() == syscall.S_IFDIR && n.kind() == syscall.S_IFDIR {
+			madeAgain[n] = now
+			for _, e := range n.saved {
+				now.inheritToo(e)
+			}
+		}
+	}
+	for p := range r.withheld {
+		if dir, _ := m.nodeAt(p); dir != nil && dir.saved[p.Name()] != nil {
+			if dir.listing = nil; dir.absent[p.Name()] {
+				stale = append(stale, outdated{dir: dir, name: p.Name()})
+			}
 		}
 	}
 	m.rebuild = nil
 	return stale
 }
 
-func (m *Mount) sourcesStayed(r *rebuild) (bool, error) {
+// inheritToo gives the directory n an entry from the layer, as far as it has nothing else there.
+func (n *node) inheritToo(e *layer.Entry) {
+	if child := n.children[e.Name]; child == nil && n.saved == nil {
+		n.saved = map[string]*layer.Entry{e.Name: e}
+	} else if child == nil {
+		n.saved[e.Name] = e
+	} else if child.kind() == syscall.S_IFDIR {
+		for i := range e.Children {
+			child.inheritToo(&e.Children[i])
+		}
+	}
+}
+
+// sourcesStayed relies on the sources of the products that the build has used, and reports whether another has changed any since it began.
+func (m *Mount) sourcesStayed(r *rebuild, reader string) (bool, error) {
 	m.names.RLock()
 	defer m.names.RUnlock()
-	for p, gone := range r.gone {
-		if gone || m.tx.Snapshot() == r.snapshot || !m.tx.Proxy().Untouched(p) {
-			continue
-		} else if gone, err := m.absent(p); gone || err != nil {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
-// absent relies on nothing: a build that has a use for the source will read it.
-func (m *Mount) absent(p workspace.Path) (bool, error) {
-	_, err := m.tx.Proxy().Unrelied().Lstat(p.String())
-	if errors.Is(err, workspace.NotExist) || errors.Is(err, workspace.NotDir) || errors.Is(err, workspace.Denied) {
-		return true, nil
-	}
-	return false, err
-}
-
-// withholds reports whether the product of that name in dir is to be done without, and if so says why. With no rebuild, none is.
-func (r *rebuild) withholds(dir *node, name string, sources []workspace.Path) bool {
-	for _, p := range sources {
-		if r != nil && r.gone[p] {
-			dir.m.Warn(fmt.Errorf("verifying without %s, which was made from %s, since that has gone; if it is still wanted, write it again", dir.path().Join(name), p))
+	m.builders.mu.Lock()
+	defer m.builders.mu.Unlock()
+	tree, known, same := presentTree{tx: m.tx.As(reader)}, map[*layer.Sources]bool{}, true
+	for sources := range r.used {
+		sources.Hold(known, func(read layer.Read) bool {
+			same = (tree.has(read) || read.Kind != workspace.Dir && !m.tx.Proxy().Untouched(read.Path)) && same
 			return true
-		}
+		})
 	}
-	return false
+	return same || m.tx.Snapshot() == r.snapshot, tree.err
+}
+
+// A presentTree compares reads with what a transaction has now. After an error, none holds.
+type presentTree struct {
+	tx   *client.Txn
+	seen map[workspace.Path]layer.Read
+	err  error
+}
+
+func (t *presentTree) has(r layer.Read) bool {
+	if t.err != nil || r.Kind != workspace.Dir && r.Hash == nil {
+		return false
+	} else if t.seen == nil {
+		t.seen = map[workspace.Path]layer.Read{}
+	}
+	now := t.seen[r.Path]
+	if now.Kind != r.Kind {
+		var err error
+		if now, err = t.read(r.Path, r.Kind); err != nil {
+			if !isDeadEnd(err) && !errors.Is(err, workspace.NotDir) {
+				t.err = err
+			}
+			return false
+		}
+		t.seen[r.Path] = now
+	}
+	return now.Kind == r.Kind && bytes.Equal(now.Hash, r.Hash) && r.Lists(now.Names)
+}
+
+// read returns the content only if p is of the kind that is wanted.
+func (t *presentTree) read(p workspace.Path, want workspace.Kind) (layer.Read, error) {
+	e, err := t.tx.Proxy().Lookup(p.String())
+	if err != nil || workspace.Kind(e.Kind) != want {
+		return layer.Read{}, err
+	}
+	now := layer.Read{Kind: want}
+	switch want {
+	case workspace.Symlink:
+		var target string
+		target, err = t.tx.ReadLink(p.String())
+		now.Hash = []byte(target)
+	case workspace.Dir:
+		var entries []Entry
+		entries, err = readDir(t.tx, p)
+		for _, e := range entries {
+			now.Names = append(now.Names, listedName(e.Name, e.Kind == workspace.Dir))
+		}
+	default:
+		now.Hash = e.Hash
+	}
+	return now, err
 }
 
 // shownTime needs n locked. A time that n has been given since the rebuild began is shown as it is.
@@ -160,11 +266,11 @@ func (n *node) eachNode(visit func(*node)) {
 }
 
 // eachProduct visits the local files under n, and the inherited ones that are not nodes yet.
-func (n *node) eachProduct(visit func(sources []workspace.Path, built time.Time)) {
+func (n *node) eachProduct(visit func(built time.Time)) {
 	var inherited func(*layer.Entry)
 	inherited = func(e *layer.Entry) {
 		if e.Content != "" {
-			visit(e.Sources, time.Unix(0, e.ModTime))
+			visit(time.Unix(0, e.ModTime))
 		}
 		for i := range e.Children {
 			inherited(&e.Children[i])
@@ -172,7 +278,7 @@ func (n *node) eachProduct(visit func(sources []workspace.Path, built time.Time)
 	}
 	n.eachNode(func(n *node) {
 		if n.local && n.kind() == syscall.S_IFREG {
-			visit(n.file().sources, n.file().mtime)
+			visit(n.file().mtime)
 		}
 		for _, e := range n.saved {
 			inherited(e)

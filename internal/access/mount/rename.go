@@ -24,7 +24,7 @@ var _ interface {
 // Whatever changes a name holds Mount.names for writing, and so has all the nodes to itself.
 
 func (n *node) Unlink(ctx context.Context, name string) syscall.Errno {
-	fenced := n.m.checkFence(ctx)
+	fenced, by := n.m.checkFence(ctx), n.m.authorOf(ctx)
 	defer n.m.admit()()
 	n.m.names.Lock()
 	defer n.m.names.Unlock()
@@ -32,6 +32,7 @@ func (n *node) Unlink(ctx context.Context, name string) syscall.Errno {
 		return child.errno(fenced)
 	} else if child != nil && child.tracked() {
 		n.m.noteWriter(ctx)
+		child.noteLeaving(by)
 	}
 	return n.m.errno(n.path().Join(name), n.children[name].remove())
 }
@@ -114,12 +115,17 @@ func (n *node) Rename(ctx context.Context, name string, newParent fs.InodeEmbedd
 	if flags&^noReplace != 0 {
 		return syscall.EINVAL
 	}
-	defer func() { newParent.(*node).noteRenamed(callerOf(ctx), newName) }() // once no lock is held
-	fenced := n.m.checkFence(ctx)
+	fenced, by := n.m.checkFence(ctx), n.m.authorOf(ctx)
 	defer n.m.admit()()
 	n.m.names.Lock()
 	defer n.m.names.Unlock()
-	return n.m.errno(n.path().Join(name), n.children[name].move(ctx, fenced, newParent.(*node), newName))
+	child := n.children[name]
+	child.noteLeaving(by)
+	err := child.move(ctx, fenced, newParent.(*node), newName)
+	if err == nil {
+		child.file().noteWritten(by, false)
+	}
+	return n.m.errno(n.path().Join(name), err)
 }
 
 func (n *node) move(ctx context.Context, fenced error, dir *node, name string) error {

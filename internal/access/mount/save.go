@@ -33,7 +33,12 @@ func (m *Mount) saveLayer(unfinished []*node) {
 	for _, n := range unfinished {
 		s.unfinished[n] = true
 	}
+	m.builders.mu.Lock()
+	defer m.builders.mu.Unlock()
 	entries := s.directory(m.root)
+	if m.layer.Task = m.tx.Proxy().Task(); m.undone {
+		m.layer.Task = workspace.TxnID{}
+	}
 	m.layer.Times.Close(s.files, m.tx.Snapshot())
 	if err := m.layer.Save(entries, m.serial.Add(2), m.Scratch); err != nil {
 		m.Warn(fmt.Errorf("the ignored files could not be kept for the next task: %w", err))
@@ -67,7 +72,7 @@ func (s survey) directory(n *node) (entries []layer.Entry) {
 	}
 	for name, child := range n.children {
 		e, lasts := s.entry(child.file())
-		switch e.Name = name; {
+		switch e.Name, e.Stamp = name, child.mayBeStamp(); {
 		case name == ".git" && n.tracked():
 			clone = child.local && s.m.Marker != nil && !n.unlisted(name)
 			continue
@@ -96,7 +101,7 @@ func (s survey) appendUnseen(entries []layer.Entry, e layer.Entry) []layer.Entry
 		return append(entries, e)
 	} else if file := s.m.shared[e.Ino]; file != nil {
 		now, lasts := s.entry(file)
-		if now.Name = e.Name; lasts {
+		if now.Name, now.Stamp = e.Name, e.Stamp; lasts {
 			return append(entries, now)
 		}
 		return entries
@@ -112,7 +117,7 @@ func (s survey) appendUnseen(entries []layer.Entry, e layer.Entry) []layer.Entry
 // entry describes n, but for its name and its children. A pipe does not last, and nor does a file that may be half written.
 func (s survey) entry(n *node) (_ layer.Entry, lasts bool) {
 	e := layer.Entry{Ino: n.ino, Links: n.links, Mode: n.mode, Size: n.size, ModTime: n.mtime.UnixNano(), Content: n.lasting, Target: n.target, Trusted: n.trusted()}
-	e.Sources = n.sources
+	e.SetSources(n.sources)
 	if n.copied {
 		e.Content = filepath.Base(n.scratchPath())
 	}

@@ -1,129 +1,258 @@
 package mount
 
 import (
+	"context"
+	"maps"
 	"os"
 	"path"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kestrel-works/mews/internal/access/layer"
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// No time can make a product look stale once its source has gone: make takes an f.o that has no f.c as it is. So the mount
-// notes which files of the tree a local file was compiled from, and a verification goes without it if one has gone: see rebuild.go.
+// No time can make a product look stale once its source or its rule has gone. So the mount notes
+// what each local file was made from, and a verification goes without it if any of that has changed: see rebuild.go.
 //
-// To go without all local files would fail every task that needs its node_modules. So a file counts as compiled from another
-// only if the two names have one stem, and its writer had read the other, or was told by its command line to write this one.
+// A file is made from all that its builder had read by then. A builder is one command of the task's shell, such as make or a script,
+// with all that it starts. Were it the whole task, any edit would cost the task what it had set up. Were it one process, it would miss the Makefile.
 
-// openedFiles is the files of the tree that programs have read, by their stems.
-type openedFiles struct {
-	mu     sync.Mutex
-	byStem map[string][]*node
+type builder struct {
+	read   *layer.Sources
+	seen   map[any]bool
+	listed map[workspace.Path]*layer.Sources
+	pipes  *builder // of a shell: its commands that have a pipe, since nothing says which of them feeds which
+
+	changedTree, readChange bool // it has changed the tree; it has read a file that the task has changed
 }
 
-func stemOf(name string) string {
-	stem, _, _ := strings.Cut(name, ".")
-	return stem
+// builders has those that may be running. Its lock comes last, and guards every builder and all their sources.
+type builders struct {
+	mu        sync.Mutex
+	byProcess map[identity]*builder
+	pruneAt   int
+	compiled  time.Time // the latest time of a Python module that has been read
+	// changedTree says that something has since the mount began.
+	changedTree atomic.Bool
 }
 
-// noteOpened needs n locked.
-func (n *node) noteOpened(v *viewer, h *handle) {
-	stem := stemOf(n.name)
-	if h.writes() || h.covered || v.PID == 0 || stem == "" || !n.tracked() {
+// An author is a process, as a part of its builder. The zero value is of a harness, or the kernel, which make no products.
+type author struct {
+	*builder
+	isShell  bool // that runs the task's commands
+	inScript bool // it is part of a shell script that the task has started
+	byHand   bool // it is that shell or one of its commands, or else any shell or touch: see stamps.go
+}
+
+// authorOf comes before any lock is taken: see [ProcessOf].
+func (m *Mount) authorOf(ctx context.Context) author { return m.author(m.viewerOf(ctx)) }
+
+func (m *Mount) author(v *viewer) author {
+	v.findAuthor.Do(func() {
+		var line []Process
+		for p := v.Process; p.PID != 0 && p.PID != os.Getpid() && v.view != (scan{}); p = p.Parent() {
+			if m.Agent && !m.calls.ofCall(p) || p.Started < m.began && len(line) > 0 {
+				break
+			}
+			line = append(line, p)
+		}
+		var shell Process
+		for i, p := range slices.Backward(line) {
+			piped := shell.PID != 0 && hasOwnPipe(p, shell)
+			v.author = author{builder: m.builders.of(p, v.author.builder, piped), isShell: !piped && runsCommands(p, shell), byHand: p.PID == v.PID}
+			if !v.author.isShell {
+				v.author.inScript = slices.ContainsFunc(line[:i+1], func(p Process) bool { return isShell(p) && !runsCommands(p, shell) })
+				break
+			}
+			shell = p
+		}
+		v.author.byHand = v.author.byHand || isShell(v.Process) || path.Base(v.Exe) == "touch"
+	})
+	return v.author
+}
+
+func isShell(p Process) bool {
+	return slices.Contains([]string{"sh", "dash", "bash", "zsh", "ksh", "fish"}, path.Base(p.Exe))
+}
+
+// runsCommands reports whether p is a shell of the task's, and not one that such a shell has started for a script.
+func runsCommands(p, parent Process) bool {
+	script := slices.IndexFunc(p.Args[1:], func(arg string) bool { return !strings.HasPrefix(arg, "-") })
+	return isShell(p) && (script < 0 || p.parent == os.Getpid() || slices.Equal(p.Args, parent.Args) ||
+		slices.ContainsFunc(p.Args[1:1+script], func(flag string) bool { return !strings.HasPrefix(flag, "--") && strings.Contains(flag, "c") }))
+}
+
+func hasOwnPipe(p, shell Process) bool {
+	return slices.ContainsFunc([]string{"fd/0", "fd/1"}, func(fd string) bool {
+		own, _ := os.Readlink(process(p.PID).file(fd))
+		shells, _ := os.Readlink(process(shell.PID).file(fd))
+		return strings.HasPrefix(own, "pipe:") && own != shells
+	})
+}
+
+// of returns the builder that p leads. A new one starts with what its shell has read itself, as for a "<" or a "*".
+func (bs *builders) of(p Process, shell *builder, piped bool) *builder {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	key := identity{id: p.PID, started: p.Started}
+	if b := bs.byProcess[key]; b != nil {
+		return b
+	} else if len(bs.byProcess) >= bs.pruneAt {
+		maps.DeleteFunc(bs.byProcess, func(p identity, _ *builder) bool { return syscall.Kill(p.id, 0) == syscall.ESRCH })
+		bs.pruneAt = 256 + 2*len(bs.byProcess)
+	}
+	b := &builder{seen: map[any]bool{}, listed: map[workspace.Path]*layer.Sources{}}
+	if piped && shell.pipes != nil {
+		b = shell.pipes
+	} else if piped {
+		shell.pipes = b
+	}
+	if bs.byProcess[key] = b; shell != nil {
+		b.add(shell.read)
+	}
+	return b
+}
+
+func (b *builder) add(s *layer.Sources) {
+	if !b.seen[s] {
+		b.seen[s], b.read = true, layer.Join(b.read, s)
+	}
+}
+
+func (b *builder) note(r layer.Read, name string) *layer.Sources {
+	if dir := b.listed[r.Path.Parent()]; dir != nil && r.Path != workspace.Root && !slices.Contains(dir.Suffixes, layer.Suffix(name)) {
+		dir.Suffixes = append(dir.Suffixes, layer.Suffix(name))
+	}
+	b.read = &layer.Sources{Read: r, Before: b.read}
+	return b.read
+}
+
+// isSource reports whether a read of n bears on what is made next. It needs Mount.names.
+func (n *node) isSource() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.tracked() || n.sources != nil
+}
+
+// noteRead is told of each file that is opened to be read, and each link of the tree that is. It needs n locked.
+func (n *node) noteRead(by author) {
+	n.m.builders.mu.Lock()
+	defer n.m.builders.mu.Unlock()
+	if r := n.m.rebuild; r != nil && !n.tracked() && r.fresh[n.sources] {
+		r.used[n.sources] = true
+	}
+	if by.builder == nil {
+		return
+	} else if !n.tracked() {
+		by.add(n.sources)
 		return
 	}
-	if o := &n.m.opened; n.readBy == 0 {
-		o.mu.Lock()
-		if o.byStem == nil {
-			o.byStem = map[string][]*node{}
-		}
-		o.byStem[stem] = append(o.byStem[stem], n)
-		o.mu.Unlock()
+	r := layer.Read{Path: n.path(), Kind: workspace.File}
+	if n.kind() == syscall.S_IFLNK {
+		r.Kind, r.Hash = workspace.Symlink, []byte(n.target)
+	} else if !n.dirty {
+		r.Hash = n.hash
 	}
-	n.readBy = v.PID
+	if bs := &n.m.builders; path.Ext(n.name) == ".py" && n.mtime.After(bs.compiled) && !n.mtime.After(time.Now()) {
+		bs.compiled = n.mtime
+	}
+	by.readChange = by.readChange || !n.mtime.Equal(n.checkedOut)
+	if key := [2]string{string(r.Path), string(r.Hash)}; !by.seen[key] {
+		by.seen[key] = true
+		if s := by.note(r, n.name); n.madeBy == by.builder {
+			n.readBack = append(n.readBack, s)
+		}
+	}
 }
 
-// noteRenamed is for a compiler that writes under another name first.
-func (n *node) noteRenamed(by process, name string) {
+// noteListed is told of each listing that a program is given.
+func (n *node) noteListed(v *viewer, listing []fuse.DirEntry) {
 	n.m.names.RLock()
-	child := n.child(name)
-	if n.m.names.RUnlock(); child != nil && child.kind() == syscall.S_IFREG {
-		child.noteSources(by, false)
+	tracked := n.tracked()
+	if n.m.names.RUnlock(); !tracked {
+		return
+	}
+	by := n.m.author(v)
+	defer n.lock()()
+	n.m.builders.mu.Lock()
+	defer n.m.builders.mu.Unlock()
+	r := layer.Read{Path: n.path(), Kind: workspace.Dir, Partial: v.view != nil}
+	for _, e := range listing[2:] { // after . and ..
+		if child := n.children[e.Name]; child == nil || !child.local && !child.isTemporaryOf(by) {
+			r.Names = append(r.Names, listedName(e.Name, e.Mode == syscall.S_IFDIR))
+		}
+	}
+	if by.builder != nil && (by.listed[r.Path] == nil || !slices.Equal(by.listed[r.Path].Names, r.Names)) {
+		if by.listed[r.Path] = by.note(r, "/"); n.madeBy == by.builder {
+			n.readBack = append(n.readBack, by.listed[r.Path])
+		}
 	}
 }
 
-// noteSources is told that a process has given n its name, or begun to write it. The caller holds no lock: see [ProcessOf].
-func (n *node) noteSources(by process, written bool) {
-	var sources []workspace.Path
-	if p, readers := n.likelySources(); len(readers) > 0 {
-		writer, name := ProcessOf(int(by)), path.Join(n.m.point.dir, p.String())
-		named := writer.names(name) || writer.Parent().names(name) // the parent may be the shell that has redirected it
-		for source, reader := range readers {
-			if named || reader == writer.PID && source.Name() != p.Name() {
-				sources = append(sources, source)
-			}
-		}
-		sources = nearest(sources, p)
+func listedName(name string, isDir bool) string {
+	if isDir {
+		return name + "/"
 	}
-	if written || len(sources) > 0 {
-		defer n.lock()()
-		n.sources = sources
+	return name
+}
+
+// isTemporaryOf reports whether a script has made n, perhaps only for its own use, as configure does. If it removes that
+// again, it was no source. But the task itself can make a source, build it and remove it.
+func (n *node) isTemporaryOf(by author) bool { return by.inScript && n.madeBy == by.builder }
+
+// noteLeaving comes before n is removed or renamed. It needs Mount.names for writing.
+func (n *node) noteLeaving(by author) {
+	if n == nil || !n.tracked() {
+		return
+	}
+	n.m.builders.mu.Lock()
+	defer n.m.builders.mu.Unlock()
+	if n.m.builders.noteChange(by); n.isTemporaryOf(by) {
+		for _, s := range n.readBack {
+			s.Read = layer.Read{}
+		}
 	}
 }
 
-// installed names the directories of packages, in which many a file shares a stem with one of the tree by chance.
-var installed = []string{"node_modules", "site-packages"}
-
-// likelySources returns the path of n, and if that is local, who last read each file of the tree that has its stem.
-func (n *node) likelySources() (p workspace.Path, readers map[workspace.Path]int) {
-	n.m.names.RLock()
-	defer n.m.names.RUnlock()
-	p = n.path()
-	if n.tracked() || slices.ContainsFunc(strings.Split(string(p), "/"), func(name string) bool { return slices.Contains(installed, name) }) {
-		return p, nil
+// noteWritten is told that a process has made n, or changed it. What it held before still counts, unless it is written afresh. It needs n locked.
+func (n *node) noteWritten(by author, afresh bool) {
+	bs := &n.m.builders
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	if afresh {
+		n.sources, n.joined, n.stamp = nil, nil, stamp{}
 	}
-	n.m.opened.mu.Lock()
-	files := n.m.opened.byStem[stemOf(n.name)]
-	n.m.opened.mu.Unlock()
-	readers = map[workspace.Path]int{}
-	for _, file := range files {
-		if file.tracked() {
-			file.mu.Lock()
-			readers[file.path()] = file.readBy
-			file.mu.Unlock()
-		}
+	if n.tracked() {
+		bs.noteChange(by)
 	}
-	return p, readers
+	if by.builder == nil || n.isInstalled() {
+		return
+	}
+	read := by.read
+	if by.isShell && by.pipes != nil && !afresh { // what it writes itself may have come through a variable
+		read = layer.Join(read, by.pipes.read)
+	}
+	if read != n.joined {
+		n.sources, n.joined = layer.Join(n.sources, read), read
+	}
+	n.stamp.note(by, bs.changedTree.Load())
 }
 
-// names reports whether a word of p's command line is that file.
-func (p Process) names(file string) bool {
-	dir, _ := os.Readlink(process(p.PID).file("cwd"))
-	words := strings.FieldsFunc(strings.Join(p.Args, " "), func(r rune) bool { return strings.ContainsRune(" \t\n<>=;&|()'\"", r) })
-	return slices.ContainsFunc(words, func(word string) bool { return path.Clean(word) == file || path.Join(dir, word) == file })
+// noteMade is for a new node, whose lock the caller holds.
+func (n *node) noteMade(by author) {
+	n.noteWritten(by, true)
+	n.m.builders.mu.Lock()
+	defer n.m.builders.mu.Unlock()
+	n.madeBy = by.builder
 }
 
-// nearest keeps the sources whose directories are most like the product's, as src/a is like dist/a. A project may have an index.ts in each.
-func nearest(sources []workspace.Path, product workspace.Path) []workspace.Path {
-	distance := func(source workspace.Path) int {
-		a, b := source.Parent(), product.Parent()
-		for a != workspace.Root && b != workspace.Root && a.Name() == b.Name() {
-			a, b = a.Parent(), b.Parent()
-		}
-		steps := 0
-		for ; a != b; steps++ {
-			if len(a) < len(b) {
-				a, b = b, a
-			}
-			a = a.Parent()
-		}
-		return steps
-	}
-	if len(sources) < 2 {
-		return sources
-	}
-	least := distance(slices.MinFunc(sources, func(a, b workspace.Path) int { return distance(a) - distance(b) }))
-	return slices.Clone(slices.DeleteFunc(sources, func(source workspace.Path) bool { return distance(source) > least }))
+func (n *node) isInstalled() bool {
+	return n.parent != nil && (n.local && layer.Installed(n.name) || n.parent.isInstalled())
 }

@@ -137,6 +137,9 @@ type viewer struct {
 
 	firstChange sync.Once
 	stranger    error // if it is of another task
+
+	findAuthor sync.Once
+	author     author
 }
 
 func (v *viewer) covers(p workspace.Path) bool { return v.view != nil && v.view.Covers(p) }

@@ -22,6 +22,7 @@ import (
 type handle struct {
 	flags   uint32
 	opener  process
+	author  author // of the opener, if that matters
 	blind   *blindAppend
 	covered bool // by its opener's view
 
@@ -32,7 +33,7 @@ type handle struct {
 	children    []string     // that the opener had then, or nil if that is not known
 	shared      bool         // another process has had the descriptor
 	provisional *client.Mark // of the verification that it came in, if any
-	wrote       atomic.Bool
+	lastWriter  atomic.Pointer[threadAuthor]
 }
 
 func (h *handle) writes() bool   { return h.flags&syscall.O_ACCMODE != syscall.O_RDONLY }

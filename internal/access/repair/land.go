@@ -24,9 +24,15 @@ const (
 var errOpen = workspace.Errorf(workspace.Conflicted, "what the task relies on has changed")
 
 // A VerifyError says that the verifying command has failed.
-type VerifyError struct{ Command, Output string }
+type VerifyError struct {
+	Command, Output string
+	withheld        string
+}
 
 func (e *VerifyError) Error() string {
+	if e.withheld != "" {
+		return fmt.Sprintf("nothing was committed, because %q failed.%s, or name it with --verify-with", e.Command, e.withheld)
+	}
 	return fmt.Sprintf("nothing was committed, because %q failed", e.Command)
 }
 
@@ -57,6 +63,9 @@ func (t *Task) stop(ctx context.Context, room int, step func(context.Context) er
 	err := step(ctx)
 	if failed, ok := errors.AsType[*VerifyError](err); ok {
 		head := fmt.Sprintf("mews: your work has not landed, because `%.200s` fails on the tree as it is now. Mend that, and stop again. Its output ends:\n\n", failed.Command)
+		if failed.withheld != "" {
+			head = strings.Replace(head, " Mend that", failed.withheld+". Mend that", 1)
+		}
 		notice = t.notice(t.mount.Txn(), head+tail(failed.Output, room-len(head)-markBytes), nil)
 	} else if errors.Is(err, errOpen) || errors.Is(err, errWarned) {
 		notice = t.describe(ctx, room, true)
@@ -193,24 +202,39 @@ func (t *Task) verify(ctx context.Context) error {
 			return errors.Join(err, t.mount.TakeBack())
 		}
 		var failure error
-		held, err := t.mount.Rebuilding(func() { failure = t.runVerify(ctx) })
+		held, err := t.mount.Rebuilding(t.verifier(), func(without []workspace.Path) { failure = t.runVerify(ctx, without) })
 		if err = cmp.Or(failure, err); err == nil && held {
 			return nil
 		} else if err = errors.Join(err, t.mount.TakeBack()); err != nil {
 			return err
 		}
 	}
-	return workspace.Errorf(workspace.Conflicted, "nothing was committed: others removed sources during each of %d verifications", mostRounds)
+	return workspace.Errorf(workspace.Conflicted, "nothing was committed: others changed sources during each of %d verifications", mostRounds)
 }
 
-func (t *Task) runVerify(ctx context.Context) error {
+func (t *Task) runVerify(ctx context.Context, without []workspace.Path) error {
 	t.verifyRan = true
 	t.mount.Running(t.verifier())
 	output, ok, err := t.Run(ctx, t.Verify)
 	if t.mount.Running(""); err == nil && !ok {
-		err = &VerifyError{t.Verify, output}
+		err = &VerifyError{t.Verify, output, t.describeWithheld(without)}
 	}
 	return err
+}
+
+func (t *Task) describeWithheld(paths []workspace.Path) string {
+	const mostNamed = 5
+	if len(paths) == 0 {
+		return ""
+	}
+	var names []string
+	for _, p := range paths[:min(len(paths), mostNamed)] {
+		names = append(names, fmt.Sprintf("%.60s", (&report{Task: t}).relative(p)))
+	}
+	if len(paths) > mostNamed {
+		names = append(names, "more")
+	}
+	return fmt.Sprintf(" It ran without ignored files that may be stale (%s). If it needs one that it does not build, remove that and make it again", strings.Join(names, ", "))
 }
 
 func (t *Task) commit(ctx context.Context) error {

@@ -1,0 +1,62 @@
+package layer
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// These are made from files of the tree as products are, but no build makes them again, so they are never withheld.
+var installed = []string{
+	"node_modules", "site-packages", "pyvenv.cfg", "vendor", "Pods", ".terraform", ".git", ".env",
+	".deps", "compiler_depend.make", "compiler_depend.ts", "depend.make", // what automake's and CMake's makefiles include, and then write anew
+}
+
+// Installed reports whether a local entry's name is that of packages or settings.
+func Installed(name string) bool {
+	return slices.Contains(installed, name) || strings.HasPrefix(name, ".env.")
+}
+
+// installedIn is the same for an entry that is known by what is in it, or beside it.
+func (e *Entry) installedIn(dir []Entry) bool {
+	has := func(entries []Entry, pattern string) bool {
+		return slices.ContainsFunc(entries, func(e Entry) bool { ok, _ := path.Match(pattern, e.Name); return ok })
+	}
+	return Installed(e.Name) || has(e.Children, ".git") || has(e.Children, "conda-meta") || has(e.Children, "*.dist-info") ||
+		slices.Contains([]string{"bin", "include", "lib", "lib64", "share"}, e.Name) && has(dir, "pyvenv.cfg")
+}
+
+// Withheld returns the paths of the local entries that judge lets go. Nothing at or under a path that is kept does.
+// A directory goes only once it is empty, and then also if it was made along with the products in it.
+func Withheld(entries []Entry, kept func(workspace.Path) bool, judge func(*Entry) bool) map[workspace.Path]bool {
+	paths := map[workspace.Path]bool{}
+	var visit func(workspace.Path, []Entry) bool
+	visit = func(dir workspace.Path, entries []Entry) (emptied bool) {
+		emptied = true
+		for i := range entries {
+			e, p := &entries[i], dir.Join(entries[i].Name)
+			stays := kept(p) || !e.InTree && e.installedIn(entries) || e.Name == ".gitignore" || e.Name == ".mewsignore"
+			if stays || !visit(p, e.Children) || e.InTree || (len(e.Children) == 0 || e.sources == nil) && !judge(e) {
+				emptied = false
+			} else {
+				paths[p] = true
+			}
+		}
+		return emptied
+	}
+	visit(workspace.Root, entries)
+	return paths
+}
+
+// without returns the entries of dir, but for those at the paths.
+func without(dir workspace.Path, entries []Entry, paths map[workspace.Path]bool) (left []Entry) {
+	for _, e := range entries {
+		if p := dir.Join(e.Name); !paths[p] {
+			e.Children = without(p, e.Children, paths)
+			left = append(left, e)
+		}
+	}
+	return left
+}
