@@ -32,9 +32,8 @@ func missesPresent(t *testing.T, c *client.Client) error {
 	return err
 }
 
-// The first machine has seen every write to its own directory, and that names nobody to ask.
-func TestALoneFounderStartedAtHomeAfterItsCopyGrewElsewhere(t *testing.T) {
-	t.Parallel()
+// growElsewhere moves a lone founder to another machine, grows the cluster there, and stops it. Then it gives n1 its first machine back.
+func growElsewhere(t *testing.T) *nodetest.Cluster {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1})
 	put(t, c.Client(), "past")
 	c.Stop(0)
@@ -52,10 +51,46 @@ func TestALoneFounderStartedAtHomeAfterItsCopyGrewElsewhere(t *testing.T) {
 	for i := range 3 {
 		c.Stop(i)
 	}
-
 	*c.Config(0) = home
+	return c
+}
+
+// The first machine has seen every write to its own directory, and that names nobody to ask.
+func TestALoneFounderStartedAtHomeAfterItsCopyGrewElsewhere(t *testing.T) {
+	t.Parallel()
+	c := growElsewhere(t)
 	c.Restart(0)
 	knownbug.Expect(t, "a-directory-that-ran-elsewhere-is-trusted-at-home", missesPresent(t, c.Client(0)), "an acknowledged file is absent")
+}
+
+func TestALoneFounderThatAlwaysAsksWaitsAtHome(t *testing.T) {
+	t.Parallel()
+	c := growElsewhere(t)
+	c.Config(0).AlwaysAskPeers = true
+	c.Restart(0)
+	expectUnconfirmed(t, c)
+	c.Restart(1)
+	c.Restart(2)
+	expectSoon(t, c.Client(0), "past", "present")
+}
+
+// It knows that its own shards have grown, which must not pass for a refutation of the copy's confirmation.
+func TestALoneFounderThatHasGrownAtHomeStopsWhenItMeetsItsCluster(t *testing.T) {
+	t.Parallel()
+	c := growElsewhere(t)
+	c.Restart(0)
+	joiner := c.Grow()
+	awaitShards(t, c.Client(0), everyShardHas(2))
+	c.Stop(joiner)
+	c.Stop(0)
+
+	wait := startToFail(t, *c.Config(0))
+	c.Restart(1)
+	c.Restart(2)
+	if err := wait(); !errors.Is(err, replication.ErrTwoHistories) {
+		t.Fatalf("the founder ended with %v", err)
+	}
+	expectSoon(t, c.Client(1, 2), "past", "present")
 }
 
 // forkAndGrow confirms n1's old copy while n2 and n3 are down, and has new nodes join it. It returns with all of them stopped.

@@ -310,7 +310,11 @@ func (n *Node) wire() {
 
 // serve starts what only a member does.
 func (n *Node) serve() error {
-	if err := n.host.Start(); err != nil {
+	err := n.host.Start()
+	if err == nil {
+		err = n.membership.RecordRestart()
+	}
+	if err != nil {
 		n.cancel(err)
 		return err
 	}

@@ -90,3 +90,11 @@ func (h *Host) CheckHistory(shards []*statepb.Descriptor) (err error) {
 
 // Alone reports whether the node has the only voter of some shard.
 func (h *Host) Alone() bool { return slices.ContainsFunc(h.Groups(), (*Group).alone) }
+
+// ServesAlone reports whether some replica that has never had a fellow voter trusts its disk.
+func (h *Host) ServesAlone() bool {
+	return slices.ContainsFunc(h.Groups(), func(g *Group) (serves bool) {
+		g.do(func() { serves = g.neverHadCompany() && !g.vouching.Doubted })
+		return serves
+	})
+}

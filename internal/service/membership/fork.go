@@ -23,18 +23,31 @@ import (
 //
 // A wrong clock can only change which of two histories stops.
 
-// recordConfirmation comes before the node serves on an operator's word.
+// recordConfirmation comes before the node serves on an operator's word. Members that are up may refute it at once.
 func (s *Service) recordConfirmation(ctx context.Context) error {
+	if err := s.newConfirmation(); err != nil {
+		return err
+	}
+	s.describeAll(ctx, s.Directory.Members(), &peerpb.DescribeRequest{})
+	return s.refutation()
+}
+
+// RecordRestart is called once the replicas are loaded, and before any can be moved. A sole voter that goes on at
+// once takes its machine's word for its disk, and that is mistaken too if a copy has run on another machine.
+func (s *Service) RecordRestart() error {
+	if s.Directory.Confirmed() || !s.Host.ServesAlone() {
+		return nil
+	}
+	return s.newConfirmation()
+}
+
+func (s *Service) newConfirmation() error {
 	next := s.Directory.Confirmation().GetAt() + 1 + rand.Uint64N(1<<30) // two copies of one disk must not pick the same
 	c := &peerpb.Confirmation{At: max(uint64(max(s.Wall().UnixNano(), 0)), next)}
 	for _, span := range s.Host.NeverShared() {
 		c.Alone = append(c.Alone, statepb.FromSpan(span))
 	}
-	if err := s.Directory.Accept(c); err != nil {
-		return err
-	}
-	s.describeAll(ctx, s.Directory.Members(), &peerpb.DescribeRequest{})
-	return s.refutation()
+	return s.Directory.Accept(c)
 }
 
 func (s *Service) history() *peerpb.History {
@@ -51,7 +64,7 @@ func (s *Service) meet(other *peerpb.History) (same bool, err error) {
 	case theirs.GetAt() <= ours || theirs.At == other.Refuted:
 	case s.knowsBetterThan(theirs):
 		if s.refuted.Swap(theirs.At) != theirs.At {
-			s.Log.Warn("an old copy of the founder's disk has been confirmed by mistake; it and the nodes that have joined it will stop")
+			s.Log.Warn("the founder has been serving from an old copy of its disk; it and the nodes that have joined it will stop")
 		}
 	default:
 		err = s.Directory.Accept(theirs)

@@ -2294,7 +2294,7 @@ func (x *Identity) GetConfirmation() *Confirmation {
 	return nil
 }
 
-// A Confirmation is an operator's word that a sole voter's disk was the newest.
+// A Confirmation is the word, of an operator or of its machine, that a sole voter's disk was the newest.
 type Confirmation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time of day, in nanoseconds, or anyway more than that of the one before.
