@@ -279,7 +279,7 @@ func TestAReplicaThatMissedASplitIsKnownToBeOldToo(t *testing.T) {
 	})
 }
 
-// B's copy is from the run that C last saw, and B's machine has been rebooted. So nothing shows that it is old.
+// B's copy is from the run that C last saw, and B's whole machine has been put back. So nothing shows that it is old.
 func TestTwoLostReplicasOfWhichOneLeavesNoTrace(t *testing.T) {
 	withRig(t, 3, oneShard, func(r *rig) {
 		a, b, c, old := r.pastEverywhere()

@@ -19,10 +19,13 @@ With two nodes or more in each of three zones, a majority is left when a zone is
 
 Two cases are left.
 
-- *A cluster in which one zone has half of a node's registrars.* Take three nodes. The operations guide promises that `mews` may be restarted while a zone is down. So B must be able to go on with A alone, and with C alone.
-  But the first run may then take A and the second C, and the commit is lost. No rule keeps both promises, and no other mends that: a node may declare nothing lost that is only away.
-  Asking every peer at each start was built, and tried as the default. It also broke the promise that a lone node needs no person after a restart. It is the setting `--always-ask-peers`.
-- *A snapshot of a running process.* It has no start at which to ask. To itself and to C it is a process that was paused, beside an A that has died, and the loss of one node must be survived. No setting helps.
+- *A cluster in which one zone has half of a node's registrars.* Take three nodes. If B may go on with A alone, and from the same disk with C alone, the first run may take A and the second C, and the commit is lost. Two fixes were built and run.
+  - Asking every peer at each start. Then `mews` could not be restarted while a zone is down, nor a lone node without a person. It is the setting `--always-ask-peers`.
+  - One registrar, named on the disk, and changed for another whenever it falls silent. That caught the old snapshot in 30 runs of 30, and a restart worked in 30 of 30 if the zone had gone down first.
+    But a node that was already down cannot choose again. When one node was stopped, a second was then lost, and the first came back, the shard stayed stopped in 3 of the 6 orders, with a majority of sound disks running and no machine rebooted.
+    No choice does better, since a disk that is safe can go on with only one of its two peers. It also failed `TestARestartDoesNotWaitForAZoneThatIsDown`: the guide promises that `mews` may be started while a zone is down. It was taken out.
+- *A snapshot of a running process.* No fix is possible, as it has no start at which to ask. In one history C is down, B is paused, and A dies. In the other B runs on from that moment, commits with A, and is put back.
+  B and C hold the same in both, memory included. To refuse both is never to go on with two nodes of three after one of them has been away, which is what replicas are for.
 
 **Cost.** Where a node has registrars, a restart takes two more rounds of calls and up to a tenth of a second, and waits while half of them are down: with six nodes, that is a zone and one node more. `mews status` names them.
 With the setting, every restart is like a reboot. Not measured.

@@ -2,9 +2,9 @@
 
 - **Class:** wrong answer
 - **Status:** partly fixed
-- **Test:** `TestTwoLostReplicasOfThreeStopTheShard` and `TestAReplicaThatMissedASplitIsKnownToBeOldToo` in `internal/replication`, where `TestTwoLostReplicasOfWhichOneLeavesNoTrace` is expected to fail; `TestStatusDoesNotAdviseGivingUpTheOnlyCopyOfACommit` in `internal/node`
-- **Format or protocol:** a replica's record, its answers and the record of a split that it skipped gain a flag, in peer protocol 6; stores are read as they are
-- **Known issue:** If one of a shard's three nodes is lost or emptied, and a second is put back from a copy and rebooted, the shard may serve the past instead of stopping. After two losses, restore a backup into a new cluster, and put no node back from a copy.
+- **Test:** `TestTwoLostReplicasOfThreeStopTheShard`, `TestAReplicaThatMissedASplitIsKnownToBeOldToo` and `TestAnOldDirectoryIsKnownToBeOldAfterAReboot` in `internal/replication`, where `TestTwoLostReplicasOfWhichOneLeavesNoTrace` is expected to fail; `TestStatusDoesNotAdviseGivingUpTheOnlyCopyOfACommit` and `TestARebootDoesNotHideAnOldDirectory` in `internal/node`
+- **Format or protocol:** a replica's record, its answers and the record of a split that it skipped gain a flag, in peer protocol 6; every node keeps a small file in `/var/tmp/mews-UID`; stores are read as they are
+- **Known issue:** If one of a shard's three nodes is lost or emptied, and a second's whole machine is put back from a copy (or its old directory is started on another machine), the shard may serve the past instead of stopping. After two losses, restore a backup into a new cluster, and put no node back from a copy.
 
 **How it showed.** A and B committed while C was down. A died, and B was put back from a copy. Once A was declared lost, as `mews status` advised, or came back empty, B and C served the old tree.
 
@@ -13,7 +13,14 @@
 **Fix.** The replica stores that it has been rolled back, until it has caught up. It then counts itself with the lost and emptied voters, and waits for good if they make a majority.
 A replica that the node makes for a split which it has missed gets the mark too; at first it did not, and that shard still served the past.
 Status says so, and does not advise `mews node lost`. The newest disk looks old too if the node has run on another in between, so `mews node confirm` lifts the mark, but only when no peer could.
-After a reboot, a peer that has seen a later run of the node gives the same proof. Where nothing shows that a disk is old, the advice, the command's help and the operations guide give the condition under which `mews node lost` is safe.
-That case has no fix: the two that are left hold exactly what they would after one loss and an ordinary reboot, which must be survived.
+After a reboot, a peer that has seen a later run of the node gives the same proof. So does a second count, in `/var/tmp`, which every node now keeps: it catches any directory that is put back on its own machine.
+Where nothing shows that a disk is old, the advice, the command's help and the operations guide give the condition under which `mews node lost` is safe.
 
-**Cost.** Nothing with one replica lost. With two of three nodes put back from copies, the shard now stops even if the third is sound, until a person confirms one of them.
+What is left is a whole machine put back, to a time within the run that C last saw. No fix is possible. In one history C goes down, B loses power, and A dies. In the other B is copied when it would have lost power, commits with A, and is put back.
+B and C hold the same bytes in both. The first is one lost disk and a power cut, which must be survived; the second must be refused.
+
+To refuse both was built and run: a rebooted replica counted as lost whenever a voter was gone. It closed this case. But a voter is also gone when it has just been moved away, or its one old disk lacks the replica.
+So 12 of 40 power cuts in the middle of a move stopped the shard for good with no disk lost at all, 4 of the first 12 simulation seeds stalled, and `mews node lost` no longer brought a cluster back after a power cut. It was taken out.
+
+**Cost.** One unsynced write to the system's disk for each sync; not measured. With two of three nodes put back from copies, the shard [may stop even if the third is sound](two-old-disks-stop-a-shard-beside-a-sound-third.md), until a person confirms one of them.
+A reboot no longer hides that, so it happens more often.

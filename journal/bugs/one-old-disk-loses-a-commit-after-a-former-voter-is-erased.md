@@ -2,9 +2,9 @@
 
 - **Class:** lost data
 - **Status:** partly fixed
-- **Test:** `TestNoVoterIsAddedBehindTheBackOfOneThatStays`, `TestAnOldDiskAsksTheLearnerIfAVoterIsGone`, `TestAnEmptiedVoterTellsAnOldDiskWhereTheShardWent`, `TestAnOldDiskAsksAroundBeforeItDoesWithoutAVoter` and `TestAnOldDiskDoesWithoutAVoterOnlyOnceEveryMemberHasAnswered` in `internal/replication`, where `TestAnOldDiskMeetsOnlyAVoterThatWasReplacedWhileAway` is expected to fail; `TestANodeIsNotRemovedWhileAnotherIsAway` in `internal/node`
+- **Test:** `TestNoVoterIsAddedBehindTheBackOfOneThatStays`, `TestAnOldDiskAsksTheLearnerIfAVoterIsGone`, `TestAnEmptiedVoterTellsAnOldDiskWhereTheShardWent`, `TestAnOldDiskAsksAroundBeforeItDoesWithoutAVoter`, `TestAnOldDirectoryIsKnownToBeOldAfterAReboot` and `TestAnOldDiskDoesWithoutAVoterOnlyOnceEveryMemberHasAnswered` in `internal/replication`, where `TestAnOldDiskMeetsOnlyAVoterThatWasReplacedWhileAway` is expected to fail; `TestANodeIsNotRemovedWhileAnotherIsAway` in `internal/node`
 - **Format or protocol:** the peer protocol is version 6, so stop every node before starting the new version; stores are read as they are
-- **Known issue:** A node that is put back from a copy can lose commits if, since the copy, one of its peers was replaced while down and the other lost its disk, both by nodes that joined later still, and it then reaches only nodes that have never heard of those. Empty a node's directory instead of restoring it.
+- **Known issue:** A node whose whole machine is put back from a copy (or whose old directory is started on another machine) can lose commits if, since the copy, one of its peers was replaced while down and the other lost its disk, both by nodes that joined later still, and it then reaches only nodes that have never heard of those. Empty a node's directory instead of restoring it.
 
 **How it showed.** A shard moved from A to E while C was down, and A was then removed or emptied. B came back on a copy of its disk from before the move.
 B and C served the old tree, took commits, and overwrote what B and E had acknowledged. `mews status` even advised `mews node lost A`.
@@ -19,8 +19,11 @@ asked for its map before it does without a voter, and a node makes no empty repl
 A's disk may also die, which no wait can prevent. At first a replica made do with the maps of the nodes that answered, so B and C still served the past while the shard's new voters were down or cut off.
 It now waits for every member that is not lost, and for every one that those know of.
 
-What remains has no fix. The new voters joined the cluster after B was copied and after C went down, and every other member that knew of them is lost or emptied. B and C then hold exactly what they would
-had A died and B merely rebooted. Only never to go on without a lost voter would be safe, and then one reboot beside one dead disk would stop a shard for good, though a majority of its replicas were sound.
+The new voters may have joined after B was copied and after C went down, and every other member that knew of them may be lost or emptied. If only B's directory was put back, the count in `/var/tmp` now shows that
+it is old, even after a reboot, and B waits for better news than C's.
+
+If its whole machine was, no fix is possible. B and C hold exactly what they would had C gone down, B lost power at the time of the copy, and A died; and then they must go on.
+Never to go on without a voter that is gone [was built and run](a-shard-with-two-replicas-lost-serves-the-past.md). It closed this case too, but 12 of 40 power cuts during a move then stopped a shard that had lost nothing, and 4 of 12 simulation seeds stalled.
 
 **Cost.** While a node is down and not declared lost, removals wait, and so do drains and balancing of the shards that it has, until those are repaired: five minutes by default, and until a person acts if its zone has no spare node.
 Repairs do not wait. A move takes one more log entry. A rebooted replica beside a lost or emptied voter waits until every member has answered or been declared lost; `mews status` names them. Not measured.
