@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
@@ -88,11 +86,9 @@ socket.send_fds(s, [b"f"], [f.fileno()]); `+beforeClosing+`; f.close()'
 		t.Error(got)
 	}
 	t.Run("even if the socket is closed first", func(t *testing.T) {
-		var breach error
 		if got := commit(t, "s.close()"); !strings.Contains(got.stderr, "half written") {
-			breach = errors.New(got.String())
+			t.Error(got)
 		}
-		knownbug.Expect(t, "a-truncated-file-commits-after-a-kill", breach, "committed")
 	})
 }
 

@@ -130,15 +130,20 @@ func (p process) isMkdirP() bool {
 		!slices.ContainsFunc(args[2:], func(arg string) bool { return strings.HasPrefix(arg, "-") && arg != "--" })
 }
 
+var sendsNoFiles = []string{"dash", "bash", "cp", "mv", "install", "sed", "tee", "dd", "touch", "truncate", "sort", "tar", "patch"}
+
 // mayHold reports whether p may have a descriptor for a file of that name, or may have sent one over a socket.
+// That leaves no trace once the socket is closed, so only the system's shells and file tools are known not to have.
 func (p process) mayHold(name string) bool {
 	if !p.running() {
+		return true
+	} else if exe, _ := os.Readlink(p.file("exe")); !slices.Contains(sendsNoFiles, path.Base(exe)) || !p.runs("/bin/"+path.Base(exe), "/usr/bin/"+path.Base(exe)) {
 		return true
 	}
 	fds, err := os.ReadDir(p.file("fd"))
 	return err != nil || len(fds) > 32 || slices.ContainsFunc(fds, func(fd os.DirEntry) bool {
 		target, _ := os.Readlink(p.file("fd/" + fd.Name()))
-		return path.Base(target) == name || strings.HasPrefix(target, "socket:")
+		return path.Base(target) == name
 	})
 }
 

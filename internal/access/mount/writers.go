@@ -99,7 +99,7 @@ func (n *node) beginChange() error {
 
 // closedBy is told of a flush that succeeded. The release is what shows that a file is finished, but the
 // program does not wait for that. So the marker goes at once if the only writer has closed its last descriptor,
-// and cannot have passed one on: no other process has closed one, and it has no child that is younger than the open.
+// and cannot have passed one on: it is a program that sends none, no other process has closed one, and it has no child that is younger than the open.
 func (n *node) closedBy(ctx context.Context, h *handle) error {
 	n.flushed = true
 	n.torn = n.torn || n.written && h.writes() && n.m.Layer != "" && (callerOf(ctx).killed() || h.killed.Load())
