@@ -49,6 +49,7 @@ func (r *round) playInterrupted(ctx context.Context) error {
 	defer cancel()
 	ways := []func(context.Context, *dice) (u *run, states []*program, _ error){
 		r.commitAtAnyMoment, r.commitAtAnyMoment, r.commitAtAnyMoment, r.killAtAnyMoment, r.killAtAnyMoment, r.leaveAJob, r.shareAFile, r.retryUnderNewRules,
+		r.commitUnawaited, r.commitUnawaited, r.leaveADetachedJob,
 	}
 	for i, way := range ways {
 		if err := persist(ctx, func() error { return r.client.Transact(ctx, r.plant) }); err != nil {
@@ -122,6 +123,32 @@ func (r *round) commitAtAnyMoment(ctx context.Context, d *dice) (*run, []*progra
 	return r.interrupt(ctx, d, p, func(*exec.Cmd) {})
 }
 
+// commitUnawaited has the program ask for the commit, so that only the mount's hold on its writers keeps their files whole.
+func (r *round) commitUnawaited(ctx context.Context, d *dice) (*run, []*program, error) {
+	p := d.programOf(8, `t=<text>; for i in 1 2 3 4 5 6; do { echo $t; sleep 0.01; echo $t; } > <file>; sleep 0.002; done`)
+	p.inOneShell, p.asksForCommit = true, true
+	return r.interrupt(ctx, d, p, func(*exec.Cmd) {})
+}
+
+// commitHaltingly is the end of a pipeline. It is stopped again and again, so that the program has time to get between any two of its steps.
+func (r *round) commitHaltingly(ctx context.Context, u *run, printed io.Reader, args ...string) string {
+	var out strings.Builder
+	cmd := r.command(ctx, binary, args...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = printed, &out, &u.stderr
+	if cmd.Start() == nil {
+		go func() {
+			for i := 0; i < 200 && cmd.Process.Signal(syscall.SIGSTOP) == nil; i++ {
+				time.Sleep(8 * time.Millisecond)
+				_ = cmd.Process.Signal(syscall.SIGCONT)
+				time.Sleep(time.Millisecond)
+			}
+		}()
+		_ = cmd.Wait() // The exit code says it all.
+	}
+	u.exit = cmd.ProcessState.ExitCode()
+	return out.String()
+}
+
 func (r *round) killAtAnyMoment(ctx context.Context, d *dice) (*run, []*program, error) {
 	// A command of mews would outlast the mount, so its step first opens something there.
 	p := d.programOf(10, append(wholeSteps, `true < flag && echo <text> | joined append flag`, `echo <text> > y.lock`, `echo '<rule>' > .gitignore`)...)
@@ -146,6 +173,9 @@ func (r *round) retryUnderNewRules(ctx context.Context, d *dice) (*run, []*progr
 // interrupt does something while the program is at one of its steps, and then commits. The steps before that one must be there.
 func (r *round) interrupt(ctx context.Context, d *dice, p *program, do func(mews *exec.Cmd)) (u *run, states []*program, _ error) {
 	u, done := &run{program: p}, d.IntN(len(p.steps))
+	if p.asksForCommit {
+		done /= 4 // or it would end before so slow a commit had begun
+	}
 	for n := done; n <= len(p.steps); n++ {
 		states = append(states, p.with(p.steps[:n]...))
 	}
@@ -166,7 +196,7 @@ func (r *round) inMount(ctx context.Context, u *run, meanwhile func(mews *exec.C
 		return err
 	}
 	point := filepath.Join(scratch, "mount")
-	// The shell is older than the mount, or a commit would wait for it to end.
+	// The shell is older than the mount, as a user's is.
 	program := r.command(ctx, "sh", "-c", fmt.Sprintf("read -r _ && cd %s || exit; %s", filepath.Join(point, r.dir, workDir), u.script()))
 	program.Env = append(program.Env, "MEWS_TXN="+txn, "T="+scratch)
 	gate, err := program.StdinPipe()
@@ -196,7 +226,12 @@ func (r *round) inMount(ctx context.Context, u *run, meanwhile func(mews *exec.C
 	_ = gate.Close()
 	defer program.Wait() //nolint:errcheck // it may have lost its tree
 	meanwhile(mews, txn, printed)
-	out := r.mews(ctx, u, "--txn", txn, "commit", "--json", "-m", u.name)
+	out, commit := "", []string{"--txn", txn, "commit", "--json", "-m", u.name}
+	if u.asksForCommit {
+		out = r.commitHaltingly(ctx, u, printed, commit...)
+	} else {
+		out = r.mews(ctx, u, commit...)
+	}
 	if u.exit != 0 && u.exit != exitUnknown {
 		return nil
 	} else if err := json.Unmarshal([]byte(out), &u.verdict); err != nil || u.exit == 0 {
@@ -220,6 +255,14 @@ func (r *round) leaveAJob(ctx context.Context, d *dice) (*run, []*program, error
 	}
 	u, err := r.run(ctx, p.with(job(d.pick(":", ":", "sleep 0.5", "sleep 4"))+" &"))
 	return u, []*program{p.with(job(":"))}, err
+}
+
+// leaveADetachedJob leaves one that has a session of its own, as a daemon has, and that pauses before its first step.
+func (r *round) leaveADetachedJob(ctx context.Context, d *dice) (*run, []*program, error) {
+	p := d.programOf(3, wholeSteps...)
+	job := fmt.Sprintf("{ (%s); } > /dev/null", strings.Join(p.steps, "); ("))
+	u, err := r.run(ctx, p.with(fmt.Sprintf("setsid sh -c 'sleep %s; %s' > /dev/null &", d.pick("0", "0.5", "4"), strings.ReplaceAll(job, "'", `'\''`))))
+	return u, []*program{p.with(job)}, err
 }
 
 // shareAFile has commands of mews and other programs add to one file at once. Their order is chance, so it ends by sorting that.

@@ -38,7 +38,8 @@ type program struct {
 	stdinIsFile bool   // and not a pipe
 
 	// inOneShell gives its steps no subshell, for which a commit would wait. They must print nothing.
-	inOneShell bool
+	inOneShell    bool
+	asksForCommit bool // by being piped into it
 }
 
 const ownFailure = 3
