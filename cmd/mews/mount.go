@@ -23,6 +23,7 @@ type mountFlags struct {
 	follow, unsafeLinks bool
 	marker              *mount.Marker
 	ignore, verifyWith  []string
+	servers             []string
 	cache               int64
 	allowOther, clean   bool
 	layer               string
@@ -32,7 +33,7 @@ type mountFlags struct {
 	supervised, agent bool
 	killed            mount.Period
 	inIndex           func(workspace.Path) bool
-	scans, isServer   func(mount.Process) bool
+	scans             func(mount.Process) bool
 	view              func(p mount.Process, search func(mount.Process) mount.View) mount.View
 
 	berth string // the name of one to take, if it is free
@@ -42,6 +43,7 @@ func (f *mountFlags) add(cmd *cobra.Command) {
 	f.cache, f.layerSpace = 4<<30, 16<<30
 	cmd.Flags().BoolVar(&f.follow, "follow", false, followUsage)
 	cmd.Flags().StringArrayVar(&f.ignore, "ignore", nil, "keep new files that match this `pattern` local, as a line of .gitignore does")
+	cmd.Flags().StringArrayVar(&f.servers, "server", nil, "a `program` that may be left running at a commit, with its children, and that is no unfinished job")
 	cmd.Flags().BoolVar(&f.unsafeLinks, "unsafe-links", false, "let committed links lead out of the tree, and show a committed .git")
 	cmd.Flags().Var((*byteSize)(&f.cache), "cache", "disk for the content that all mounts under $MEWS_HOME share")
 	cmd.Flags().StringVar(&f.layer, "layer", "", "share ignored files with other tasks of this `name`, or with \"none\" (default: with those in the same directory)")

@@ -23,12 +23,12 @@ type runner struct {
 	*app
 	mountFlags
 	harnessFlags
-	retries          uint
-	message, dir     string
-	verify           string
-	command, servers []string
-	input            input
-	inherited        map[int]*os.File
+	retries      uint
+	message, dir string
+	verify       string
+	command      []string
+	input        input
+	inherited    map[int]*os.File
 	// landed is the last commit at an agent's stop. After one the command is not started again, or it would do that work twice.
 	landed mount.Landing
 	// record is that of the attempt's conversation. One that was resumed cannot start again from nothing.
@@ -78,7 +78,6 @@ and no other descriptor, since it could not be read twice.`,
 	cmd.Flags().StringArrayVar(&r.verifyWith, "verify-with", nil, "let --verify use the ignored files that match this `pattern`, even if what they were made from has changed")
 	cmd.Flags().StringVarP(&r.message, "message", "m", "", "what the commit is for, unless CMD runs git commit (default: the command, or an agent's prompt)")
 	cmd.Flags().StringVarP(&r.dir, "directory", "C", "", "start CMD at this `path` of the tree")
-	cmd.Flags().StringArrayVar(&r.servers, "server", nil, "a `program` that CMD may leave running, with its children, and that is no unfinished job")
 	cmd.Flags().SetInterspersed(false)
 	return cmd
 }
@@ -138,7 +137,7 @@ func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, erro
 		flags.scans, flags.view = a.session.Scans, a.session.View
 	}
 	if err == nil {
-		flags.killed, flags.isServer = b.noteRun(), r.isServer
+		flags.killed = b.noteRun()
 		a.mount, err = r.mount(context.WithoutCancel(ctx), tx, b, b.tree(), flags)
 	}
 	if err != nil {

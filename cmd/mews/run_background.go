@@ -8,7 +8,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -18,18 +17,15 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// backgroundGrace is how long a run waits for the programs that its command left running.
-const backgroundGrace = 3 * time.Second
-
 // awaitBackground keeps a commit from falling between two files of a job such as "cp -r a b &".
 // It lets such a job finish, and taints the transaction if it does not, or if anything goes on making changes.
 func (a *attempt) awaitBackground(ctx context.Context) error {
 	// A daemon leaves the session that it was started in, and has no cause to change the tree. What an agent
 	// leaves in its session is its own helpers, since it gives each tool call another, and its model has been asked about the rest.
 	ours, _ := unix.Getsid(0)
-	cause := a.awaitLeft(ctx, 0, func(p mount.Process, wrote bool) bool {
+	cause := a.awaitLeft(ctx, 0, func(p mount.Process, wrote, serves bool) bool {
 		session, _ := unix.Getsid(p.PID)
-		return a.session == nil && (session == ours || wrote)
+		return a.session == nil && (session == ours || wrote || !serves)
 	})
 	if cause == nil {
 		return ctx.Err()
@@ -40,34 +36,24 @@ func (a *attempt) awaitBackground(ctx context.Context) error {
 // awaitVerifyJobs is the same for a verifying command that began at a tick, since what that writes lands too.
 // Tests leave all sorts of programs behind, so only one that has changed the tree is a job.
 func (a *attempt) awaitVerifyJobs(ctx context.Context, began mount.Tick) error {
-	if cause := a.awaitLeft(ctx, began, func(_ mount.Process, wrote bool) bool { return wrote }); cause != nil {
+	if cause := a.awaitLeft(ctx, began, func(_ mount.Process, wrote, _ bool) bool { return wrote }); cause != nil {
 		return fmt.Errorf("after --verify: %w", cause)
 	}
 	return ctx.Err()
 }
 
 // awaitLeft waits for the programs that have started since a tick, and says why the rest may not be cut off.
-func (a *attempt) awaitLeft(ctx context.Context, since mount.Tick, isJob func(p mount.Process, wrote bool) bool) *workspace.Error {
-	// A sleep does nothing itself, and whatever waits for it is found too. One that is alone is of a watchdog that has been killed.
-	find := func() []mount.Process {
-		return slices.DeleteFunc(a.leftRunning(), func(p mount.Process) bool { return p.Started < since || path.Base(p.Args[0]) == "sleep" })
-	}
-	left := find()
-	if len(left) == 0 {
-		return nil
-	}
+func (a *attempt) awaitLeft(ctx context.Context, since mount.Tick, isJob func(p mount.Process, wrote, serves bool) bool) *workspace.Error {
 	before := a.mount.Txn().Changes()
-	for deadline := time.Now().Add(backgroundGrace); time.Now().Before(deadline); {
-		time.Sleep(50 * time.Millisecond)
-		if ctx.Err() != nil || a.mount.Ended() {
+	left, unfinished := a.mount.WatchJobs(ctx, func() []mount.Process {
+		left := slices.DeleteFunc(a.leftRunning(), func(p mount.Process) bool { return p.Started < since })
+		// A sleep that is alone is of a watchdog that has been killed.
+		if a.mount.Ended() || !slices.ContainsFunc(left, func(p mount.Process) bool { return path.Base(p.Args[0]) != "sleep" }) {
 			return nil
-		} else if !slices.ContainsFunc(left, mount.Process.Alive) {
-			if left = find(); len(left) == 0 {
-				return nil
-			}
 		}
-	}
-	if left = find(); len(left) == 0 {
+		return left
+	})
+	if len(left) == 0 || ctx.Err() != nil {
 		return nil
 	} else if p, changed := firstDifference(before, a.mount.Txn().Changes()); changed {
 		return workspace.Errorf(workspace.Invalid, "a program that was left running changed it after the command had ended, "+
@@ -75,7 +61,8 @@ func (a *attempt) awaitLeft(ctx context.Context, since mount.Tick, isJob func(p 
 	}
 	writers := a.mount.Writers()
 	if jobs := slices.DeleteFunc(slices.Clone(left), func(p mount.Process) bool {
-		return !isJob(p, slices.ContainsFunc(writers, func(w mount.Process) bool { return w.PID == p.PID })) || a.isServer(p)
+		same := func(other mount.Process) bool { return other.PID == p.PID }
+		return p.OnlyWaits() || !isJob(p, slices.ContainsFunc(writers, same), !slices.ContainsFunc(unfinished, same)) || a.isServer(p)
 	}); len(jobs) > 0 {
 		return workspace.Errorf(workspace.Invalid, "a job that was left running may not have finished: %s. "+
 			"Wait for it, or if it is a server, name its program with --server", nameProcesses(jobs))
@@ -89,14 +76,20 @@ func (a *attempt) leftRunning() []mount.Process {
 	return a.mount.LeftRunning(lock)
 }
 
-// isServer reports whether --server names p, or a program of this run that has started it.
-func (r *runner) isServer(p mount.Process) bool {
-	for self := mount.ProcessOf(os.Getpid()); p.PID != 0 && p.PID != self.PID && p.Started >= self.Started; p = p.Parent() {
+// isServer reports whether --server names p, or a program that has started it and is younger than mews.
+func (f *mountFlags) isServer(p mount.Process) bool {
+	if len(f.servers) == 0 {
+		return false
+	}
+	for self := mount.ProcessOf(os.Getpid()); p.PID != 0 && p.PID != self.PID; {
 		// The second word is for a script, whose first is its interpreter.
 		for _, word := range append([]string{p.Thread}, p.Args[:min(2, len(p.Args))]...) {
-			if slices.Contains(r.servers, path.Base(word)) {
+			if slices.Contains(f.servers, path.Base(word)) {
 				return true
 			}
+		}
+		if p = p.Parent(); p.Started < self.Started {
+			break
 		}
 	}
 	return false

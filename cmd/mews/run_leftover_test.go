@@ -27,7 +27,8 @@ func TestAJobThatIsCutOffRefusesTheCommit(t *testing.T) {
 		"one that has the ID of a retry":          {script: ready + "export MEWS_TXN=$(mews retry); " + job + " . h" + begun, code: exitError, says: "--server", then: "test ! -e h"},
 		"but not one that is said to be a server": {flags: "--server perl", script: ready + job + " . h" + begun, says: "taken for a server", then: "test -e h"},
 		"which excuses no other":                  {flags: "--server nginx", script: ready + job + " . h" + begun, code: exitError, then: "test ! -e h"},
-		"nor a daemon, which is named":            {script: ready + ": > h; setsid " + job + " . /dev/null" + begun, says: `without the tree: "perl -e`, then: "test -e h"},
+		"nor a daemon, which is named":            {script: ready + ": > h; setsid " + listening + "$PPID" + begun, says: `without the tree: "perl -e`, then: "test -e h"},
+		"even if that listens":                    {script: ready + "setsid " + strings.Replace(listening, "perl -e '", `perl -e 'open F, ">h"; close F; `, 1) + "$PPID" + begun, code: exitError, says: "--server", then: "test ! -e h"},
 		"unless that has changed the tree":        {script: ready + "setsid " + job + " . h" + begun, code: exitError, says: "--server", then: "test ! -e h"},
 		"or its child has": {
 			script: ready + `setsid sh -c 'cp f h; : > $T/begun; while kill -0 $0; do sleep 0.05; done' $PPID` + begun, code: exitError, says: "--server", then: "test ! -e h",
@@ -48,6 +49,10 @@ func TestAJobThatIsCutOffRefusesTheCommit(t *testing.T) {
 
 // pausing makes a file, says so, and then waits for as long as the process in its argument lasts.
 const pausing = `perl -e 'open F, ">h"; close F; open B, ">$ENV{T}/begun"; close B; select undef, undef, undef, 0.05 while kill 0, $ARGV[0]' `
+
+// listening is a server. It says that it has begun, and lasts for as long as the process in its argument.
+const listening = `perl -e 'use IO::Socket::UNIX; $s = IO::Socket::UNIX->new(Local => "$ENV{T}/s$$", Listen => 1) or die;
+	open B, ">$ENV{T}/begun"; close B; select undef, undef, undef, 0.5 while kill 0, $ARGV[0]' `
 
 // twoFiles is a job that says when it is between its files.
 const twoFiles = `mkfifo $T/begun; (: > h; : > $T/begun; sleep 0.2; : > i) > /dev/null 2>&1 & cat $T/begun; `
@@ -109,7 +114,7 @@ func TestACommitBesideAJobLandsAllOfItOrNothing(t *testing.T) {
 	t.Run("but an agent that stays up in a mount is no job", func(t *testing.T) {
 		t.Parallel()
 		s := cluster.newShell(t)
-		s.inMount(t, left+"cd /; mews commit; kill $!")
+		s.inMount(t, `mkfifo $T/begun $T/end; (cd /; cat $T/end) | perl -e 'open F, ">h"; close F; open B, ">$ENV{T}/begun"; close B; <STDIN>' & cat $T/begun; cd /; mews commit; : > $T/end`)
 		s.must(t, "test -e h")
 	})
 	checkRuns(t, cluster, map[string]runCase{
@@ -119,12 +124,70 @@ func TestACommitBesideAJobLandsAllOfItOrNothing(t *testing.T) {
 	})
 }
 
-// Nothing tells these jobs from a build's daemon, and from an agent that stays up, whose work must land.
 func TestAQuietJobIsNotTakenForAServer(t *testing.T) {
 	t.Parallel()
 	cluster := startForRuns(t)
 	// The job makes its file only once the process in its argument has gone.
 	const late = `sh -c ': > $T/begun; while kill -0 $0; do sleep 0.05; done; : > i' `
+	const ready, begun = "mkfifo $T/begun; : > h; ", " > /dev/null 2>&1 & cat $T/begun"
+	// This one has asked a server for something, and waits for the answer.
+	const download = `perl -MIO::Socket::UNIX -e '$s = IO::Socket::UNIX->new(<$ENV{T}/s[0-9]*>) or die; open B, ">$ENV{T}/begun"; close B; <$s>; open F, ">i"' `
+	const server = "setsid " + listening + "$PPID" + begun + "; "
+	cases := map[string]runCase{
+		"a server's pipeline is no job": {script: ready + "setsid sh -c " + quote(listening+"$0 | cat > /dev/null & wait") + " $PPID" + begun, says: "taken for a server", then: "test -e h"},
+		"nor is its worker": {
+			script: ready + "setsid " + strings.Replace(listening, "open B,", "pipe R, W; if (!fork) { close $s; close W; <R>; exit } open B,", 1) + "$PPID" + begun,
+			says:   "taken for a server", then: "test -e h",
+		},
+		"nor does a server hold up the command's own commit": {script: ready + server + "mews commit", then: "test -e h"},
+	}
+	for name, script := range map[string]string{
+		"one that has left its session, and has yet to change anything": "setsid " + late + "$PPID" + begun,
+		"one that waits for a download":                                 server + "setsid " + download + begun,
+		"one that has started a server":                                 "setsid sh -c " + quote(listening+"$0 & while kill -0 $0; do sleep 5; done; : > i") + " $PPID" + begun,
+		"one that listens, but is never idle":                           "setsid " + strings.Replace(listening, "select undef, undef, undef, 0.5", "1", 1) + "$PPID" + begun,
+		"one that the command's own commit would cut off":               late + "$PPID" + begun + "; mews commit",
+	} {
+		cases[name] = runCase{script: ready + script, code: exitError, says: "may not have finished", then: "test ! -e h"}
+	}
+	checkRuns(t, cluster, cases)
+
+	const refuses = " > /dev/null 2>&1 & cat $T/begun; trap 'kill $! $MOUNT; wait' EXIT; cd /; refused mews commit"
+	for name, script := range map[string]string{
+		"one that pauses in a mount":   "mkfifo $T/begun; (: > h; exec " + late + "$$)" + refuses,
+		"one that has yet to write":    ready + late + "$$" + refuses,
+		"one that has input, but naps": "mkfifo $T/begun; : | perl -e " + quote(`open F, ">h"; close F; open B, ">$ENV{T}/begun"; close B; sleep 1 while kill 0, $ARGV[0]`) + " $$" + refuses,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if got := cluster.newShell(t).inMount(t, script); !strings.Contains(got.stderr, "may not have finished") {
+				t.Error(got)
+			}
+		})
+	}
+	const older = `mkfifo $T/go $T/begun $T/never; (read _ < $T/go; : > m/$D/h; : > $T/begun; read _ < $T/never) & JOB=$!; sleep 0.02; `
+	t.Run("one that is older than the mount", func(t *testing.T) {
+		t.Parallel()
+		script := older + strings.Replace(mounted, "--timeout 3s ", "", 1) + "trap 'kill $JOB $MOUNT; wait' EXIT; cd /; echo > $T/go; cat $T/begun; refused mews commit"
+		if got := cluster.newShell(t).start(t, "sh", "-c", prelude+script); got.code != exitDone || !strings.Contains(got.stderr, "may not have finished") {
+			t.Error(got)
+		}
+	})
+	t.Run("but a mount too can be told of a server", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		script := strings.Replace(mounted, "--timeout 3s mount", "mount --server perl", 1) + "mkfifo $T/begun; " + pausing + "$MOUNT" + begun + "; cd /; mews commit; kill $! || true"
+		if got := s.start(t, "sh", "-c", prelude+script); got.code != exitDone {
+			t.Error(got)
+		}
+		s.must(t, "test -e h")
+	})
+}
+
+// Until they go on, these jobs are in every way like a build's daemon, and like an agent that stays up, whose work must land.
+func TestAJobThatLooksLikeAServerRefusesTheCommit(t *testing.T) {
+	t.Parallel()
+	cluster := startForRuns(t)
 	expect := func(t *testing.T, s *shell, got ran, bug string) {
 		var breach error
 		if got.code == exitDone && s.run(t, "test -e h && test ! -e i").code == exitDone {
@@ -132,15 +195,15 @@ func TestAQuietJobIsNotTakenForAServer(t *testing.T) {
 		}
 		knownbug.Expect(t, bug, breach, "without i")
 	}
-	t.Run("one that has left its session, and has yet to change anything", func(t *testing.T) {
+	t.Run("one that listens", func(t *testing.T) {
 		t.Parallel()
-		s := cluster.newShell(t)
-		expect(t, s, s.run(t, "mkfifo $T/begun; : > h; setsid "+late+"$PPID > /dev/null 2>&1 & cat $T/begun"), "a-detached-job-is-taken-for-a-daemon")
+		s, job := cluster.newShell(t), strings.Replace(listening, "$ARGV[0]'", `$ARGV[0]; open F, ">i"'`, 1)
+		expect(t, s, s.run(t, "mkfifo $T/begun; : > h; setsid "+job+"$PPID > /dev/null 2>&1 & cat $T/begun"), "a-detached-job-is-taken-for-a-daemon")
 	})
-	t.Run("one that pauses in a mount", func(t *testing.T) {
+	t.Run("one that waits for its input in a mount", func(t *testing.T) {
 		t.Parallel()
 		s := cluster.newShell(t)
-		script := "mkfifo $T/begun; (: > h; " + late + "$$) > /dev/null 2>&1 & cat $T/begun; cd /; mews commit; kill $!"
+		script := "mkfifo $T/begun $T/end; (cd /; cat $T/end) | (: > h; : > $T/begun; read _ || : > i) & cat $T/begun; cd /; mews commit || code=1; : > $T/end; exit $code"
 		expect(t, s, s.start(t, "sh", "-c", prelude+strings.Replace(mounted, "--timeout 3s ", "", 1)+script), "a-commit-falls-between-the-files-of-a-job")
 	})
 }

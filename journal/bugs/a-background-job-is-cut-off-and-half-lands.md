@@ -9,7 +9,7 @@
 
 **Cause.** Leftovers were found by that ID alone, and one that changed nothing for three seconds was taken for a daemon.
 
-**Fix.** A process that is younger than the mount counts if it has the run's `MEWS_ROOT`, a working directory or a descriptor in the mount, or the run's lock, or has changed something there. If it is still in the run's session after three seconds, the commit is refused, the job is named, and the work is kept. One that has left the session, as daemons do, or that `--server` names, is cut off and named. Making mews the reaper of orphans would find them all, but it would then have to reap them without taking the exit codes of its own children.
+**Fix.** A process that is younger than the mount counts if it has the run's `MEWS_ROOT`, a working directory or a descriptor in the mount, or the run's lock, or has changed something there. If it is still in the run's session after three seconds, the commit is refused, the job is named, and the work is kept. One that has left the session and [is a daemon](a-detached-job-is-taken-for-a-daemon.md), or that `--server` names, is cut off and named. Making mews the reaper of orphans would find them all, but it would then have to reap them without taking the exit codes of its own children.
 
 That refused two kinds of honest run at first. The usual watchdog, `(sleep 600; kill $job) &`, leaves its `sleep` behind when it is killed; a `sleep` is now passed over, since whatever waits for it is found too. And with `--follow`, a snapshot that advanced during the three seconds was taken for a change to every staged file. See also [a detached job](a-detached-job-is-taken-for-a-daemon.md).
 

@@ -2,14 +2,16 @@
 
 - **Class:** lost data
 - **Status:** partly fixed
-- **Test:** `TestACommitBesideAJobLandsAllOfItOrNothing` and, expected to fail, `TestAQuietJobIsNotTakenForAServer` in `cmd/mews`
-- **Format or protocol:** unchanged
-- **Known issue:** `mews commit` in a mount lands the files so far of a job that has yet to change anything, that started the commit or is older than the mount, or, under `mews mount`, that has paused for three seconds. The job's later writes fail; wait for your jobs before you commit.
+- **Test:** `TestACommitBesideAJobLandsAllOfItOrNothing`, `TestAQuietJobIsNotTakenForAServer` and, expected to fail, `TestAJobThatLooksLikeAServerRefusesTheCommit` in `cmd/mews`
+- **Format or protocol:** `mews mount` has `--server PROGRAM`.
+- **Known issue:** Under `mews mount`, `mews commit` takes a job for an agent that stays up, and lands its files so far, if it has been idle for three seconds other than in a sleep, and listens on a socket or has a pipe or a terminal's foreground for its input. The job's later writes fail; wait for your jobs before you commit.
 
-**How it showed.** `cp -r a b & mews commit` landed a part of `b`, with exit 0, and so did a run whose command ended in that way.
+**How it showed.** `cp -r a b & mews commit` landed a part of `b`, with exit 0, and so did a run whose command ended in that way. After a first fix, so did a job that had paused for three seconds or was older than the mount, and one that had yet to write was cut off.
 
 **Cause.** A commit by another process looked only for files that were open.
 
-**Fix.** The mount learns from its socket who asks. It waits up to three seconds for the other programs that have changed the tree and are still running, and then refuses and names one. In a run only a quiet program that `--server` names is let off. Under `mews mount` any quiet one is, and that has no fix: an agent that stays up has changed the tree and is still running too, and to commit its work is what that command is for.
+**Fix.** The mount learns from its socket who asks. It waits up to three seconds for the other programs that are in the mount, or have changed the tree however old they are. Then it refuses, and names one that is at work or [is no server](a-detached-job-is-taken-for-a-daemon.md). Here a program that takes input is a server too, since an agent or an editor that stays up is one. In a run, one that has changed the tree is let off only by `--server`. The programs that have started the commit, or are piped into it, have asked for it, and get what they have written so far.
 
-**Cost.** Beside an agent or an editor that stays up, a commit waits until the last change is three seconds old.
+What remains has no fix. A program writes a file, and waits for a line of input. In one history it is an agent whose task is done, and to commit its work is what the command is for. In the other the line is data for its second file. They are the same until the line comes.
+
+**Cost.** Beside an agent or an editor that stays up, a commit waits until the last change is three seconds old. It is refused while any program in the mount keeps a processor busy, as a language server may at its start. Each commit of a mounted transaction looks through `/proc`, three times if anything else is in the mount. Not measured.

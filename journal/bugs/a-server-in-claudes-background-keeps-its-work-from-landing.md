@@ -9,6 +9,6 @@
 
 **Cause.** Any stop with something in the background was taken for a wait.
 
-**Fix.** If all that is in the background is commands that listen on a port and have not changed the tree, the model has finished, and the work lands at the exit.
+**Fix.** If all that is in the background is commands that [look like servers](a-detached-job-is-taken-for-a-daemon.md) and have not changed the tree, the model has finished, and the work lands at the exit.
 
-**Cost.** A model that is waiting for tests which listen on a port looks the same, if Claude Code alone is then interrupted. A watcher with no port is still taken for a job, and the work is kept.
+**Cost.** A model that is waiting for tests which listen on a port looks the same, if Claude Code alone is then interrupted. A watcher that polls is still taken for a job, and the work is kept.

@@ -80,7 +80,11 @@ func (m *Mount) noteWriting(thread process) {
 	go func() {
 		defer close(done)
 		found := map[process]Tick{}
-		for p := ProcessOf(int(thread)); m.mayBeJob(p) && !j.has(p); p = p.Parent() {
+		p := ProcessOf(int(thread))
+		if !m.Agent && p.PID != 0 && p.PID != os.Getpid() { // however old it is
+			found[process(p.PID)] = p.Started
+		}
+		for ; m.mayBeJob(p) && !j.has(p); p = p.Parent() {
 			found[process(p.PID)] = p.Started
 		}
 		j.mu.Lock()
@@ -144,37 +148,61 @@ func (m *Mount) Writers() (running []Process) {
 	return running
 }
 
-// awaitJobs keeps a commit that a process asks for from falling between two files of a job, such as "cp -r a b &".
-// It lets a short one finish. The programs that have started that process have asked for the commit too.
+// awaitJobs keeps a commit that a process asks for from falling between two files of a job, such as "cp -r a b &". It lets a short one finish.
 func (m *Mount) awaitJobs(committer int) error {
-	asking := map[int]bool{}
-	for p := ProcessOf(committer); p.PID != 0 && p.Started >= m.began; p = p.Parent() {
-		asking[p.PID] = true
-	}
-	for deadline := time.Now().Add(writerGrace); ; time.Sleep(20 * time.Millisecond) {
+	const looksInARow = 3 // since a job may be caught between two of its steps
+	for deadline, calm := time.Now().Add(writerGrace), 0; ; time.Sleep(20 * time.Millisecond) {
 		late := time.Now().After(deadline)
-		m.jobs.mu.Lock()
-		quiet := time.Since(m.jobs.lastAt) > writerGrace
-		m.jobs.mu.Unlock()
-		jobs := slices.DeleteFunc(m.Writers(), func(p Process) bool { return asking[p.PID] || quiet && (m.IsServer == nil || m.IsServer(p)) })
-		switch {
-		case len(jobs) == 0:
-			return nil
-		case late && quiet:
-			return fmt.Errorf("%s has changed the tree, and may not have finished. Wait for it, or if it is a server, name its program with --server", jobs[0].Name())
-		case late:
-			return fmt.Errorf("the tree is still being changed, and %s may not have finished. Wait for it, or stop it", jobs[0].Name())
+		writers, all := m.besides(ProcessOf(committer))
+		err := m.checkIdle(writers, all)
+		if calm++; err != nil {
+			calm = 0
+		}
+		if len(all) == 0 || calm == looksInARow || late && err != nil {
+			return err
 		}
 	}
 }
 
-// HasJobs reports whether a program that a call has started is still running, other than the harness's hook.
-func (m *Mount) HasJobs() bool { return m.Agent && (len(m.Writers()) > 0 || len(m.leftByCalls()) > 0) }
+// besides returns the programs that a commit would cut off, and which of them have changed the tree.
+// Those that have started the committer, or give it its input, have asked for the commit too.
+func (m *Mount) besides(committer Process) (writers, all []Process) {
+	asking := map[int]bool{}
+	for p := committer; p.PID != 0; p = p.Parent() {
+		asking[p.PID] = true
+	}
+	asks := func(p Process) bool {
+		return asking[p.PID] || committer.readsFrom(p) || p.Exe == committer.Exe && slices.Contains(p.Args, "commit")
+	}
+	writers = slices.DeleteFunc(m.Writers(), asks)
+	others := slices.DeleteFunc(m.LeftRunning(m.dir), func(p Process) bool { return asks(p) || slices.ContainsFunc(writers, p.is) })
+	return writers, slices.Concat(writers, others)
+}
 
-func (m *Mount) leftByCalls() []Process {
-	return slices.DeleteFunc(m.LeftRunning(m.dir), func(p Process) bool {
-		return !m.mayBeJob(p) || m.isHelper(p) || strings.Contains(strings.ReplaceAll(p.CommandLine(), "'", ""), " hook "+m.dir+" ")
-	})
+// checkIdle fails if one of the programs may be halfway. In a run, one that has changed the tree is a server only if the user says so.
+func (m *Mount) checkIdle(writers, all []Process) error {
+	m.jobs.mu.Lock()
+	quiet := time.Since(m.jobs.lastAt) > writerGrace
+	if m.jobs.mu.Unlock(); len(writers) > 0 && !quiet {
+		return fmt.Errorf("the tree is still being changed, and %s may not have finished. Wait for it, or stop it", writers[0].Name())
+	}
+	jobs := slices.DeleteFunc(slices.Clone(writers), func(p Process) bool { return !m.Exclusive || m.declared(p) })
+	if jobs = slices.Concat(jobs, m.jobsAmong(all, true), m.atWork(all)); len(jobs) > 0 {
+		return fmt.Errorf(`%s may not have finished. Wait for it or stop it. If it is a server, name its program with --server to "mews run" or "mews mount"`, jobs[0].Name())
+	}
+	return nil
+}
+
+// LeftByCalls returns the programs that an agent's calls have started and that are still running, other than the harness's hook.
+func (m *Mount) LeftByCalls() []Process {
+	if !m.Agent {
+		return nil
+	}
+	writers := m.Writers()
+	return append(writers, slices.DeleteFunc(m.LeftRunning(m.dir), func(p Process) bool {
+		return slices.ContainsFunc(writers, p.is) || !m.mayBeJob(p) || m.isHelper(p) ||
+			strings.Contains(strings.ReplaceAll(p.CommandLine(), "'", ""), " hook "+m.dir+" ")
+	})...)
 }
 
 // Watchers returns the programs that use inotify on the tree, to which a retry sends no event. The first are those that a call or an

@@ -73,7 +73,7 @@ type Options struct {
 	Supervised bool
 	// Exclusive refuses changes to the tree by the programs of any other run.
 	Exclusive bool
-	// IsServer, if set, reports whether a program that has changed the tree may be cut off by a commit. If not, any may that is quiet.
+	// IsServer, if set, reports whether the user has said that a commit may cut a program off.
 	IsServer func(Process) bool
 	// Killed is when a run that was killed at this mount point may have started its programs.
 	Killed Period

@@ -2,31 +2,181 @@ package mount
 
 import (
 	"bytes"
+	"context"
 	"os"
+	"path"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// A program that has changed nothing may be a server, or a job that has yet to write. These are the signs that tell some of them apart.
+// A commit may cut a server off, but not a job. A job goes on by itself, and a server only when it is asked to.
+// So a program is a job unless it shows a way to be asked: it listens on a socket, watches the tree, or is there
+// only for a program that does. That it is quiet, or has left its session, says nothing.
 
-// AtWork returns the programs that calls have left running and that want the processor just now, or have started one that does.
-func (m *Mount) AtWork() (busy []Process) {
-	left := map[int]Process{}
-	for _, p := range m.leftByCalls() {
-		left[p.PID] = p
+// Jobs returns those of the programs that may be halfway through a job, or else the oldest of them that has started such a one.
+func (m *Mount) Jobs(programs []Process) []Process { return m.jobsAmong(programs, false) }
+
+// jobsAmong is [Mount.Jobs]. While a task goes on, a program may also be asked through its input, as an agent or an editor is.
+func (m *Mount) jobsAmong(programs []Process, byInput bool) []Process {
+	minor := m.minor()
+	servers := slices.DeleteFunc(slices.Clone(programs), func(p Process) bool {
+		return !m.declared(p) && !process(p.PID).listens() && !watches(process(p.PID), minor)
+	})
+	return eldest(programs, func(p Process) bool {
+		children := slices.DeleteFunc(slices.Clone(programs), func(child Process) bool { return child.parent != p.PID })
+		switch {
+		case p.OnlyWaits() || slices.ContainsFunc(servers, p.is):
+			return false
+		case process(p.PID).sleeps() || slices.ContainsFunc(children, p.pausesWith):
+			return true
+		case len(children) > 0: // it waits for those, and each is judged by itself
+			return false
+		}
+		return !slices.ContainsFunc(servers, p.worksFor) && !slices.ContainsFunc(programs, p.readsFrom) && (!byInput || !p.takesInput())
+	})
+}
+
+func (m *Mount) declared(p Process) bool { return m.IsServer != nil && m.IsServer(p) }
+
+// eldest returns, for each of the programs that is wanted, its oldest ancestor among them. That lasts while its children come and go.
+func eldest(programs []Process, wanted func(Process) bool) (found []Process) {
+	byID := map[int]Process{}
+	for _, p := range programs {
+		byID[p.PID] = p
 	}
-	for _, p := range left {
-		if !process(p.PID).isRunning() {
+	for _, p := range programs {
+		if !wanted(p) {
 			continue
 		}
-		for left[p.parent].PID != 0 {
-			p = left[p.parent]
+		for byID[p.parent].PID != 0 {
+			p = byID[p.parent]
 		}
-		busy = append(busy, p)
+		if !slices.ContainsFunc(found, p.is) {
+			found = append(found, p)
+		}
 	}
-	return busy
+	return found
+}
+
+func (p Process) is(other Process) bool { return p.PID == other.PID }
+
+// OnlyWaits reports whether p is a program that does nothing itself.
+func (p Process) OnlyWaits() bool {
+	return len(p.Args) > 0 && slices.Contains([]string{"sleep", "tail"}, path.Base(p.Args[0]))
+}
+
+// pausesWith reports whether p waits for a child such as sleep, and then has more to do. It has not if its command line ends with that.
+func (p Process) pausesWith(child Process) bool {
+	_, rest, named := strings.Cut(p.CommandLine(), child.CommandLine())
+	return child.OnlyWaits() && (!named || strings.Trim(rest, "'\" \n") != "")
+}
+
+// worksFor reports whether p is a worker of a server. What a server such as tmux runs for a client is another program, in another session.
+func (p Process) worksFor(server Process) bool {
+	ours, _ := unix.Getsid(p.PID)
+	if theirs, _ := unix.Getsid(server.PID); ours != theirs && p.Exe != server.Exe {
+		return false
+	}
+	for p.PID != 0 && p.Started >= server.Started && !p.is(server) {
+		p = p.Parent()
+	}
+	return p.is(server)
+}
+
+// readsFrom reports whether p comes after another in a pipeline, as in "server | tee log".
+func (p Process) readsFrom(other Process) bool {
+	in, from := process(p.PID).descriptor("0"), process(other.PID)
+	return strings.HasPrefix(in, "pipe:") && !other.OnlyWaits() && (from.descriptor("1") == in || from.descriptor("2") == in)
+}
+
+// takesInput reports whether anyone can talk to p. A shell gives a job nothing to read, or leaves it in the background of its terminal.
+func (p Process) takesInput() bool {
+	const group, session, foreground = 2, 3, 5 // of the fields after the name
+	self := process(p.PID)
+	line, in := self.read("stat"), self.descriptor("0")
+	fields := strings.Fields(string(line[bytes.LastIndexByte(line, ')')+1:]))
+	if len(fields) <= foreground || slices.ContainsFunc(self.descriptors(), func(name string) bool { return path.Base(name) == "ptmx" }) {
+		return true // it has gone, or is a terminal itself
+	} else if strings.HasPrefix(in, "/dev/pts/") || strings.HasPrefix(in, "/dev/tty") {
+		return fields[group] == fields[foreground] || fields[session] == strconv.Itoa(p.PID)
+	}
+	return strings.HasPrefix(in, "pipe:") || strings.HasPrefix(in, "socket:")
+}
+
+// sleeps reports whether p's only thread waits for nothing but the clock.
+func (p process) sleeps() bool {
+	return bytes.Contains(p.read("wchan"), []byte("nanosleep")) && bytes.Contains(p.read("status"), []byte("\nThreads:\t1\n"))
+}
+
+func (p process) descriptor(number string) string {
+	target, _ := os.Readlink(p.file("fd/" + number))
+	return target
+}
+
+func (p process) descriptors() (targets []string) {
+	fds, _ := os.ReadDir(p.file("fd"))
+	for _, fd := range fds {
+		targets = append(targets, p.descriptor(fd.Name()))
+	}
+	return targets
+}
+
+// socketTables says in which columns each has a socket's inode and state, and which state is that of one that listens.
+var socketTables = []struct {
+	name         string
+	inode, state int
+	listening    string
+}{{"net/unix", 6, 3, "00010000"}, {"net/tcp", 9, 3, "0A"}, {"net/tcp6", 9, 3, "0A"}}
+
+func (p process) listens() bool {
+	sockets := slices.DeleteFunc(p.descriptors(), func(name string) bool { return !strings.HasPrefix(name, "socket:") })
+	if len(sockets) == 0 {
+		return false
+	}
+	for _, table := range socketTables {
+		rows, _ := os.ReadFile(p.file(table.name))
+		for row := range strings.Lines(string(rows)) {
+			if f := strings.Fields(row); len(f) > table.inode && f[table.state] == table.listening && slices.Contains(sockets, "socket:["+f[table.inode]+"]") {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// WatchJobs gives the programs that find returns a while to end. It returns those that are left, and of them
+// the jobs: see [Mount.Jobs]. A server that was hardly ever idle in that time is doing one too.
+func (m *Mount) WatchJobs(ctx context.Context, find func() []Process) (left, jobs []Process) {
+	const fewestLooks = 10
+	looks, idle := 0, 0
+	var busy []Process
+	for deadline := time.Now().Add(writerGrace); time.Now().Before(deadline) || looks < fewestLooks; looks++ {
+		if left = find(); len(left) == 0 || ctx.Err() != nil {
+			return left, left
+		} else if now := m.atWork(left); len(now) == 0 {
+			idle++
+		} else {
+			busy = now
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	left = find()
+	jobs = m.Jobs(left)
+	for _, p := range busy {
+		if idle <= looks/fewestLooks && slices.ContainsFunc(left, p.is) && !slices.ContainsFunc(jobs, p.is) {
+			jobs = append(jobs, p)
+		}
+	}
+	return left, jobs
+}
+
+// atWork returns the programs that want the processor just now, or have started one that does.
+func (m *Mount) atWork(programs []Process) []Process {
+	return eldest(programs, func(p Process) bool { return process(p.PID).isRunning() && !m.declared(p) })
 }
 
 func (p process) isRunning() bool {
@@ -38,38 +188,16 @@ func (p process) isRunning() bool {
 }
 
 // Servers counts the calls that have left programs running, each of which has a session of its own.
-// It is zero unless each of those has one that listens on a port, and none has changed the tree.
+// It is zero if one of those programs is a job, or has changed the tree.
 func (m *Mount) Servers() int {
-	listens := map[int]bool{}
-	for _, p := range m.leftByCalls() {
-		if session, err := unix.Getsid(p.PID); err == nil {
-			listens[session] = listens[session] || process(p.PID).listens()
-		}
-	}
-	for _, server := range listens {
-		if !server {
-			return 0
-		}
-	}
-	if len(m.Writers()) > 0 {
+	left, sessions := m.LeftByCalls(), map[int]bool{}
+	if len(m.Jobs(left)) > 0 || len(m.Writers()) > 0 {
 		return 0
 	}
-	return len(listens)
-}
-
-func (p process) listens() bool {
-	const state, inode, listening = 3, 9, "0A" // in a row of the table
-	sockets := map[string]bool{}
-	v4, _ := os.ReadFile(p.file("net/tcp"))
-	v6, _ := os.ReadFile(p.file("net/tcp6"))
-	for row := range strings.Lines(string(v4) + string(v6)) {
-		if fields := strings.Fields(row); len(fields) > inode && fields[state] == listening {
-			sockets["socket:["+fields[inode]+"]"] = true
+	for _, p := range left {
+		if session, err := unix.Getsid(p.PID); err == nil && !p.OnlyWaits() {
+			sessions[session] = true
 		}
 	}
-	fds, _ := os.ReadDir(p.file("fd"))
-	return slices.ContainsFunc(fds, func(fd os.DirEntry) bool {
-		target, _ := os.Readlink(p.file("fd/" + fd.Name()))
-		return sockets[target]
-	})
+	return len(sessions)
 }

@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/mount"
@@ -16,9 +15,6 @@ import (
 
 // That the model has stopped does not make its work whole. A program or a subagent may be halfway through
 // a part of it, or may have been cut off. Nothing lands while one is at work, or before the model has heard of one that was cut off.
-
-// grace is how long a stop waits for the programs that calls have left running. One that is idle in that time may be a server.
-const grace = 3 * time.Second
 
 // errWarned says that there is a warning which the model has not heard.
 var errWarned = errors.New("nothing was committed, because no model has heard this")
@@ -112,11 +108,11 @@ func (t *Task) checkHeard() error {
 }
 
 // awaitPrograms lets a short job finish, and fails if anything is still at work. A program that has changed
-// the tree, and is now quiet, may be a server or a job between two steps. Only the model can tell, so it is asked once.
+// the tree, or shows no sign of being a server, may be a job between two steps. Only the model can tell, so it is asked once.
 func (t *Task) awaitPrograms(ctx context.Context) error {
 	if len(t.running) > 0 {
 		return errors.New("a subagent or a call was still at work")
-	} else if !t.mount.HasJobs() {
+	} else if len(t.mount.LeftByCalls()) == 0 {
 		return nil
 	}
 	// A slow job shows itself between two stops, if the model has made no call meanwhile.
@@ -126,8 +122,8 @@ func (t *Task) awaitPrograms(ctx context.Context) error {
 		before = t.stopped
 	}
 	defer func() { t.stopped, t.stoppedIn = tx.Changes(), tx.ID() }()
-	busy, ended := t.watchJobs(ctx)
-	if ended {
+	left, jobs := t.mount.WatchJobs(ctx, t.mount.LeftByCalls)
+	if len(left) == 0 {
 		return nil
 	}
 	writers := t.mount.Writers()
@@ -146,34 +142,15 @@ func (t *Task) awaitPrograms(ctx context.Context) error {
 	if i := slices.IndexFunc(writers, func(p mount.Process) bool { return !u.named[program{p.PID, p.Started}] }); i >= 0 {
 		u.warn(name(writers[i]) + " has changed the tree, and is still running. Wait for it or stop it, unless it is a server with nothing more to write.")
 	}
-	for _, p := range busy {
+	for _, p := range jobs {
 		if !slices.ContainsFunc(writers, func(w mount.Process) bool { return w.PID == p.PID }) && !u.named[program{p.PID, p.Started}] {
 			u.warn(name(p) + " is still at work. Wait for it or stop it, unless it is a server with nothing to write.")
 		}
 	}
-	for _, p := range append(writers, busy...) {
+	for _, p := range append(writers, jobs...) {
 		u.named[program{p.PID, p.Started}] = true
 	}
 	return ctx.Err()
-}
-
-// watchJobs waits for the programs that calls have left running. If they do not end, but were hardly ever idle, it returns those last at work.
-func (t *Task) watchJobs(ctx context.Context) (busy []mount.Process, ended bool) {
-	const fewestLooks = 10
-	looks, idle := 0, 0
-	for deadline := time.Now().Add(grace); (time.Now().Before(deadline) || looks < fewestLooks) && ctx.Err() == nil; looks++ {
-		if time.Sleep(50 * time.Millisecond); !t.mount.HasJobs() {
-			return nil, true
-		} else if now := t.mount.AtWork(); len(now) == 0 {
-			idle++
-		} else {
-			busy = now
-		}
-	}
-	if idle > looks/fewestLooks {
-		return nil, false
-	}
-	return busy, false
 }
 
 // Servers counts the calls that have left programs running, if each has left only a server: see [mount.Mount.Servers].

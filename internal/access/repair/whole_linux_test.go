@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -118,7 +119,19 @@ func TestAJobThatComputesIsNotTakenForAServer(t *testing.T) {
 func TestAJobThatWaitsIsNotTakenForAServer(t *testing.T) {
 	s := agentStage(t)
 	s.leaveJob("read _")
-	knownbug.Expect(t, "a-stop-commits-in-the-middle-of-a-job", s.landsAtOnce(), "has landed")
+	s.task.Heard(s.told(s.task.Land, "is still at work"))
+	s.treeHolds("b", "1\n")
+	s.lands()
+}
+
+func TestAnIdleServerCostsNoTurn(t *testing.T) {
+	s := agentStage(t)
+	s.leaveJob(`exec > /dev/null; perl -MIO::Socket::INET -e '$s = IO::Socket::INET->new(LocalAddr => "127.0.0.1", Listen => 1); mkdir $ARGV[0]; $s->accept' ` + s.state + "/up")
+	for _, err := os.Stat(s.state + "/up"); err != nil; _, err = os.Stat(s.state + "/up") {
+		time.Sleep(10 * time.Millisecond)
+	}
+	s.lands()
+	s.treeHolds("b", "mine\n")
 }
 
 func TestWhatACallHasStagedIsOnDiskWhenItEnds(t *testing.T) {

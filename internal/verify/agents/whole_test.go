@@ -17,7 +17,7 @@ import (
 )
 
 func TestProgramsLeftRunning(t *testing.T) {
-	each(t, agents.All, map[string]func(*world){"halfway": jobIsHalfway, "idle-server": idleServer})
+	each(t, agents.All, map[string]func(*world){"halfway": jobIsHalfway, "yet-to-write": jobHasYetToWrite, "idle-server": idleServer, "nothing-to-do": nothingToDo})
 }
 
 // leave starts a command that outlives its call.
@@ -46,12 +46,38 @@ func jobIsHalfway(w *world) {
 	w.holds("b.txt", "new\n")
 }
 
+func jobHasYetToWrite(w *world) {
+	s := w.run()
+	w.leave(s, until(w.tmp+"/later")+"; echo new >b.txt")
+	s.do(agents.Shell("echo new >a.txt"))
+	w.tells(s.stop(), "has not landed", "process ")
+	w.holds("a.txt", "")
+	w.open("later")
+	s.do(agents.Shell(until("b.txt")))
+	w.lands(s)
+	w.holds("a.txt", "new\n")
+	w.holds("b.txt", "new\n")
+}
+
+func nothingToDo(w *world) {
+	s := w.run()
+	w.leave(s, "sleep 120")
+	s.do(agents.Shell("echo mine >out.txt"))
+	w.lands(s)
+	w.holds("out.txt", "mine\n")
+}
+
 func idleServer(w *world) {
 	w.keepBusy()
 	s := w.run()
-	w.leave(s, "echo started >server.log; "+until(w.tmp+"/go"))
+	serve := `net.createServer().listen("%[1]s/socket")`
+	if w.cli == agents.Codex { // whose sandbox lets nothing listen
+		serve = `fs.watch(".")`
+	}
+	w.leave(s, fmt.Sprintf(`echo started >server.log; node -e '`+serve+`; fs.writeFileSync("%[1]s/ready", "")
+		setInterval(() => fs.existsSync("%[1]s/go") && process.exit(), 500)' | cat`, w.tmp))
 	defer w.open("go")
-	s.do(agents.Shell("echo mine >out.txt"))
+	s.do(agents.Shell(until(w.tmp+"/ready") + "; echo mine >out.txt"))
 	w.lands(s)
 	w.holds("out.txt", "mine\n")
 }
