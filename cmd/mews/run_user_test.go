@@ -88,6 +88,15 @@ var equippedTasks = map[string]struct{ tool, install, use string }{
 		"sh", `mkdir -p node_modules/.bin node_modules/p; cp -p /bin/true node_modules/p/a.js; ln -s ../p/a.js node_modules/.bin/true; echo node_modules > .gitignore`,
 		"node_modules/.bin/true",
 	},
+	"what npm installs": {
+		"npm", `export npm_config_cache=$T/npm npm_config_update_notifier=false; echo node_modules > .gitignore; mkdir $T/package
+			echo '{"name": "p", "version": "1.0.0", "bin": {"p": "p.js"}}' > $T/package/package.json; echo '#!/usr/bin/env node' > $T/package/p.js
+			tar -czf $T/p.tgz -C $T package; echo '{}' > package.json; npm install --offline --no-audit $T/p.tgz`,
+		"node_modules/.bin/p",
+	},
+	"a build that leaves a daemon which listens": {
+		"perl", "mkfifo $T/begun; setsid " + listening + "$PPID > /dev/null 2>&1 & cat $T/begun", "test -e f",
+	},
 	"a build that leaves a daemon": {
 		"setsid", `echo '*.log' > .gitignore; mkfifo $T/up
 			setsid sh -c 'exec >> daemon.log; echo started; echo > $T/up; exec tail --pid $0 -f /dev/null' $PPID > /dev/null 2>&1 < /dev/null & cat $T/up`,
