@@ -47,9 +47,9 @@ func (s *session) readDir(tx *client.Txn, name string) (workspace.Path, []fs.Dir
 
 func label(e fs.DirEntry) string {
 	if e.IsDir() {
-		return "[DIR] " + workspace.OneLine(e.Name())
+		return "[DIR] " + workspace.OneLine(asText(e.Name()))
 	}
-	return "[FILE] " + workspace.OneLine(e.Name())
+	return "[FILE] " + workspace.OneLine(asText(e.Name()))
 }
 
 func (s *session) list(tx *client.Txn, args pathArgs) (*reply, error) {
@@ -145,7 +145,7 @@ func (s *session) tree(tx *client.Txn, args treeArgs) (*reply, error) {
 			return nil, err
 		}
 		for _, e := range entries {
-			n := &treeNode{Name: e.Name(), Type: "file", path: dir.path.Join(e.Name()), depth: dir.depth + 1}
+			n := &treeNode{Name: asText(e.Name()), Type: "file", path: dir.path.Join(e.Name()), depth: dir.depth + 1}
 			if args.Exclude.hide(p, n.path) {
 				continue
 			}

@@ -2,7 +2,9 @@ package mcp
 
 import (
 	"path"
+	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/bmatcuk/doublestar/v4"
 
@@ -27,7 +29,15 @@ func (r root) parse(name string) (workspace.Path, error) {
 	return workspace.ParsePath(rel)
 }
 
-func (r root) show(p string) string { return workspace.OneLine(path.Join(string(r), p)) }
+func (r root) show(p string) string { return workspace.OneLine(asText(path.Join(string(r), p))) }
+
+// asText quotes a name that is not UTF-8, which JSON would turn into another name.
+func asText(name string) string {
+	if !utf8.ValidString(name) {
+		return strconv.Quote(name)
+	}
+	return name
+}
 
 var globEscaper = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`, `]`, `\]`, `{`, `\{`, `}`, `\}`)
 
