@@ -14,4 +14,4 @@ they would touch one. That left the stand-in's size in `--stat` and its hash in 
 each miniature, and to refuse them would refuse every `git diff` of a task that has changed one. So they are left out of git's output: `--stat` says
 only `Bin`, a patch has no `index` line, and `--raw` has zeros.
 
-**Cost.** `show` of a stash or the index runs git up to three more times for each operand. Not measured. Beside a large file git writes to a pipe, so it colors only if asked, and a binary file of a stand-in's 99 bytes loses its size too.
+**Cost.** `show` of a stash or the index runs git up to three more times for each operand. Not measured. Beside a large file, a binary file of a stand-in's 99 bytes loses its size too.

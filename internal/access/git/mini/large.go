@@ -3,7 +3,9 @@ package mini
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -11,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/go-git/go-git/v5/plumbing"
+	"golang.org/x/term"
 )
 
 // RunHiding is [Run] in a miniature that has some stand-ins. Their sizes and hashes are not those of the large files, so it leaves them
@@ -24,10 +27,23 @@ func RunHiding(cmd *exec.Cmd, standIns []File) error {
 		h.sizes = append(h.sizes, strconv.Itoa(len(f.Data)))
 		h.hashes = append(h.hashes, plumbing.ComputeHash(plumbing.BlobObject, f.Data).String())
 	}
-	cmd.Stdout = h
+	cmd.Env, cmd.Stdout = append(cmd.Env, asIfTo(cmd.Stdout)...), h
 	err := Run(cmd)
 	_, unwritten := h.to.Write(h.hide(h.partial))
 	return cmp.Or(err, unwritten)
+}
+
+// asIfTo returns the variables that make git print to a pipe as it would to out. They are those that it sets for its own pager.
+func asIfTo(out io.Writer) []string {
+	f, ok := out.(*os.File)
+	if !ok || !term.IsTerminal(int(f.Fd())) {
+		return nil
+	}
+	env := []string{"GIT_PAGER_IN_USE=true"}
+	if columns, _, err := term.GetSize(int(f.Fd())); err == nil && os.Getenv("COLUMNS") == "" {
+		env = append(env, fmt.Sprint("COLUMNS=", columns))
+	}
+	return env
 }
 
 type hider struct {
