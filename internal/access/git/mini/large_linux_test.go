@@ -10,6 +10,8 @@ import (
 
 	"github.com/go-git/go-git/v5/plumbing/filemode"
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
 // onTerminal returns what fn writes to a terminal that is 120 columns wide.
@@ -22,9 +24,7 @@ func onTerminal(t *testing.T, fn func(*os.File) error) string {
 		}
 	}
 	screen, err := os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0)
-	if err != nil {
-		t.Skip(err)
-	}
+	nodetest.Need(t, "a terminal", err)
 	defer screen.Close()
 	must(unix.IoctlSetPointerInt(int(screen.Fd()), unix.TIOCSPTLCK, 0))
 	must(unix.IoctlSetWinsize(int(screen.Fd()), unix.TIOCSWINSZ, &unix.Winsize{Row: 40, Col: 120}))
@@ -47,9 +47,7 @@ func onTerminal(t *testing.T, fn func(*os.File) error) string {
 }
 
 func TestALargeFileDoesNotChangeHowGitPrintsToATerminal(t *testing.T) {
-	if _, err := RealGit(); err != nil {
-		t.Skip(err)
-	}
+	nodetest.NeedTools(t, "git")
 	t.Setenv("TERM", "xterm")
 	t.Setenv("COLUMNS", "")
 	r, err := New()
