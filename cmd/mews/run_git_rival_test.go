@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"testing"
 )
 
@@ -26,14 +27,11 @@ func TestGitBringsBackNoOldVersion(t *testing.T) {
 		"try commit -m mine", "try commit -am mine", "try stash", "try stash -u", "try stash -k", "try stash pop", "try stash pop --index", "try stash apply 1", "try checkout stash -- .",
 		"try checkout -- .", "try checkout HEAD -- .", "try checkout HEAD~ -- .", "try reset --hard", "try reset --hard HEAD~", "try reset HEAD~", "try restore -s HEAD~2 .",
 	}
-	playAmongRivals(t, rivalHelpers, steps)
+	playAmongRivals(t, 60, rivalHelpers, steps)
 }
 
-// Each line that the task writes is unique. Once it has been committed or stashed, it must always be in the work tree, in git's reach
-// or in the archive, unless its stash has been popped and it is ordinary work again. No rival may make a tracked file untracked,
-// and no git command may take away a line that a rival has appended, or bring back what a rival has taken back.
-func TestGitLosesNothingAmongRivals(t *testing.T) {
-	const helpers = `: > $T/ledger; : > $T/copied; count=0
+// ledgerHelpers check each command of the next two tests.
+const ledgerHelpers = rivalHelpers + `: > $T/ledger; : > $T/copied; count=0
 		mine() { grep -ao 'mine-[0-9]*$' | sort -u; }
 		added() { grep -a '^+'; }
 		edit() { count=$((count + 1)); [ -f $1 ] && sed -i "\$a mine-$count" $1; }
@@ -53,7 +51,12 @@ func TestGitLosesNothingAmongRivals(t *testing.T) {
 		revert() { meanwhile "echo $1 wrong > $1"; meanwhile "cp $T/$1 $1"; catchup; }
 		watch() { git ls-files > $T/tracked; "$@"; ! git ls-files -o --exclude-standard | grep -xFf $T/tracked || fail "$* made a tracked file untracked"; }
 	`
-	playAmongRivals(t, rivalHelpers+helpers, []string{
+
+// Each line that the task writes is unique. Once it has been committed or stashed, it must always be in the work tree, in git's reach
+// or in the archive, unless its stash has been popped and it is ordinary work again. No rival may make a tracked file untracked,
+// and no git command may take away a line that a rival has appended, or bring back what a rival has taken back.
+func TestGitLosesNothingAmongRivals(t *testing.T) {
+	playAmongRivals(t, 60, ledgerHelpers, []string{
 		"raise THEIRS", "watch raise THEIRS", "append", "watch append", "revert THEIRS", "revert THEIRS; run checkout HEAD~ -- .",
 		"edit ANY", "edit ANY", "note", "note", "fresh NEW", "mv ANY MINE", "rm ANY", "run mv ANY MINE", "run mv THEIRS MINE; run add -A; run commit -m mine", "run rm -f ANY",
 		"run add -A", "run add -A; run commit -m mine", "run commit -am mine", "run commit --amend -am mine", "run clean -fd",
@@ -62,8 +65,19 @@ func TestGitLosesNothingAmongRivals(t *testing.T) {
 	})
 }
 
-func playAmongRivals(t *testing.T, helpers string, steps []string) {
-	const perRound = 60
+// The same holds for a task that commits all that it does, so that most of the rivals' changes meet its commits.
+func TestGitLosesNoCommitAmongRivals(t *testing.T) {
+	const commit = "; run add -A; run commit -m mine"
+	playAmongRivals(t, 30, ledgerHelpers, []string{
+		"fresh NEW" + commit, "edit ANY" + commit, "note" + commit, "note" + commit, "fresh NEW; run mv THEIRS MINE" + commit, "fresh NEW; rm THEIRS" + commit,
+		"watch raise THEIRS", "watch raise THEIRS", "watch raise THEIRS", "watch append", "watch append; run reset --hard", "watch revert THEIRS; run checkout origin/main~ -- .",
+		"run checkout origin/main -- THEIRS", "run clean -fd", "run reset --hard", "run reset --hard HEAD~",
+	})
+}
+
+var playedGit = regexp.MustCompile(`(?m)(^|; )(try|run|pop)\b`)
+
+func playAmongRivals(t *testing.T, perRound int, helpers string, steps []string) {
 	words := map[string][]string{"THEIRS": {"a", "b", "c"}, "MINE": {"x", "y"}, "ANY": {"a", "b", "c", "x", "y"}, "NEW": {"1", "2"}}
 	cluster := startForGit(t)
 	for round := range (*gitInvocations + perRound - 1) / perRound {
@@ -74,6 +88,7 @@ func playAmongRivals(t *testing.T, helpers string, steps []string) {
 			for range perRound {
 				script += expandRandomly(random, words, steps[random.IntN(len(steps))]) + "\n"
 			}
+			t.Logf("%d git commands, besides those that check them", len(playedGit.FindAllString(script, -1)))
 			shell.must(t, `rm -r *; for f in a b c; do echo "$f 0" > $f; done`)
 			if got := shell.run(t, helpers+script+"exit 7", "--follow"); got.code != 7 {
 				t.Fatalf("%s\n%s", script, got)
