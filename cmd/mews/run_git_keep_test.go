@@ -136,6 +136,39 @@ func TestGitDoesNotUndoAnothersRevert(t *testing.T) {
 	})
 }
 
+func TestGitPutsNoNewFileInThePlaceOfAnothers(t *testing.T) {
+	cases := map[string]runCase{}
+	for mine, theirs := range map[string]struct{ script, file string }{"d/new": {"rm -r d; echo theirs > d", "d"}, "n": {"mkdir n; echo theirs > n/x", "n/x"}} {
+		rival, file := "; theirs '"+theirs.script+"'; mews drop $D/"+mine+" || true; ", theirs.file
+		for name, script := range map[string]string{
+			"a commit": "git commit -qm mine" + rival + "echo trial >> " + file + "; git reset -q --hard; git checkout HEAD -- .; prints '' git status -s",
+			"a stash":  "git stash -q" + rival + "fails 'another commit has changed' git checkout stash -- " + mine + "; fails 'another commit has changed' git stash pop",
+			"a dropped commit": "git commit -qm mine; id=$(git rev-parse HEAD); git reset -q --hard HEAD~" + rival +
+				"fails 'has changed' git reset --hard $id; fails 'has changed' git checkout $id -- " + mine,
+		} {
+			cases[name+" with "+mine] = runCase{script: "echo mine > " + mine + "; git add -A; " + script + "; kept mine; echo 2 > f", then: "holds " + file + " theirs"}
+		}
+	}
+	cases["but the task's own swaps come back"] = runCase{
+		script: `rm -r d f; rmdir empty; mkdir f; for p in d f/n empty; do echo mine > $p; done; git add -A; git stash -q; git stash pop -q; git commit -qam swapped
+			id=$(git rev-parse HEAD); git reset -q --hard HEAD~; git reset -q --hard $id; echo more > f/m; git add -A; git stash -q; git stash pop -q; prints 'A  f/m' git status -s`,
+		then: "holds d mine; holds f/n mine; holds empty mine",
+	}
+	checkGitRuns(t, cases)
+}
+
+func TestGitMovesAndRemovesALinkThatLeadsOut(t *testing.T) {
+	cases := map[string]runCase{}
+	for script, link := range map[string]string{
+		"git mv d e":                              "e/out",
+		"git rm -qr d; git reset -q --hard":       "d/out",
+		"mv d e; git stash -qu; git stash pop -q": "e/out",
+	} {
+		cases[script] = runCase{given: "ln -s /etc/passwd d/out", script: script + "; refused cat " + link + "; echo 2 > f", then: "test -L " + link}
+	}
+	checkGitRuns(t, cases)
+}
+
 func TestAnImportedHistoryComesBackWithItsDirectory(t *testing.T) {
 	cases := map[string]runCase{}
 	for script, dir := range map[string]string{

@@ -104,10 +104,14 @@ func (p differsError) Error() string {
 // verify reads through the mount each file that is to be replaced. From then on the transaction
 // relies on it, so what git decided to do cannot land on any other version than the one it saw.
 func (s *session) verify(before, edits mini.Files) error {
+	links, err := s.readLinks(before, edits)
+	if err != nil {
+		return err
+	}
 	for p, f := range edits {
 		if f.IsLarge() && s.Name != "mv" {
 			return tooLarge(p)
-		} else if isUnderFile(before, p) { // which is to be replaced too
+		} else if before.IsAbove(p) { // which is to be replaced too
 			continue
 		}
 		for dir := path.Dir(p); dir != "."; dir = path.Dir(dir) {
@@ -115,13 +119,39 @@ func (s *session) verify(before, edits mini.Files) error {
 				return differsError(dir)
 			}
 		}
-		if same, err := holds(filepath.Join(s.Top, p), before[p]); err != nil {
+		if link, ok := links[p]; ok && link.Equal(before[p]) {
+			continue
+		} else if same, err := holds(filepath.Join(s.Top, p), before[p]); err != nil {
 			return err
 		} else if !same {
 			return differsError(p)
 		}
 	}
 	return nil
+}
+
+// readLinks asks the transaction for the links that are to be replaced, since the mount will not read one that leads out of the tree.
+func (s *session) readLinks(before, edits mini.Files) (mini.Files, error) {
+	request, links := repo.Request{Extent: repo.Named}, mini.Files{}
+	for p := range edits {
+		if before[p].Mode != filemode.Symlink {
+			continue
+		} else if info, err := os.Lstat(filepath.Join(s.Top, p)); err == nil && info.Mode()&fs.ModeSymlink != 0 {
+			request.Beside = append(request.Beside, repo.Pathspec{Path: p})
+		}
+	}
+	if len(request.Beside) == 0 {
+		return nil, nil
+	}
+	slice, err := repo.Load(s.Dir, request)
+	if err != nil {
+		return nil, err
+	}
+	work := slice.Base.With(slice.Work)
+	for _, spec := range request.Beside {
+		links[spec.Path] = work[spec.Path]
+	}
+	return links, nil
 }
 
 func holds(name string, want mini.File) (bool, error) {

@@ -18,7 +18,7 @@ import (
 func (m *miniature) addLocal(top string, specs []repo.Pathspec) {
 	for _, spec := range specs {
 		p := spec.Path
-		if spec.Wildcard || m.work[p].Exists() || slices.Contains(m.slice.Dirs, p) || isUnderFile(m.work, p) || strings.Contains("/"+p+"/", "/.git/") {
+		if spec.Wildcard || m.work[p].Exists() || slices.Contains(m.slice.Dirs, p) || m.work.IsAbove(p) || strings.Contains("/"+p+"/", "/.git/") {
 			continue
 		} else if info, err := os.Lstat(filepath.Join(top, p)); err != nil {
 			continue

@@ -58,15 +58,6 @@ func (s *session) layOut(slice *repo.Slice) (*miniature, error) {
 	return m, nil
 }
 
-func isUnderFile(files mini.Files, p string) bool {
-	for dir := path.Dir(p); dir != "."; dir = path.Dir(dir) {
-		if files[dir].Exists() {
-			return true
-		}
-	}
-	return false
-}
-
 // signature makes one of the run's author, which is "Name <address>" or any other words.
 func (m *miniature) signature(when time.Time) mini.Signature {
 	name, email, _ := strings.Cut(strings.Map(func(r rune) rune {
@@ -147,7 +138,7 @@ func (m *miniature) addStashes() (err error) {
 // graft is [mini.Files.With] for an overlay that was made on another tree, and may have a file where this has a directory.
 func graft(tree, overlay mini.Files) mini.Files {
 	files := tree.With(overlay)
-	maps.DeleteFunc(files, func(p string, _ mini.File) bool { return isUnderFile(overlay, p) })
+	maps.DeleteFunc(files, func(p string, _ mini.File) bool { return overlay.IsAbove(p) })
 	for p := range overlay.With() {
 		for dir := path.Dir(p); dir != "."; dir = path.Dir(dir) {
 			delete(files, dir)

@@ -15,7 +15,7 @@ import (
 func (s *session) addPatched(slice *repo.Slice) {
 	work := slice.Base.With(slice.Work)
 	for _, spec := range s.request.Pathspecs {
-		if p := s.firstFile(spec.Path); p != "" && !work[p].Exists() && !isUnderFile(work, p) {
+		if p := s.firstFile(spec.Path); p != "" && !work[p].Exists() && !work.IsAbove(p) {
 			if f, err := mini.ReadFile(filepath.Join(s.Top, p)); err == nil { // or else git says that it is missing
 				slice.Work[p] = f
 			}

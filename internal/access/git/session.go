@@ -204,7 +204,7 @@ func (s *session) checkSource(slice *repo.Slice) error {
 	} else if s.has("--amend") && len(slice.Commits) == 0 {
 		return unchanged(headHasLanded)
 	} else if stash := stashNamed(slice, s.restoresFrom); stash != nil {
-		if paths := stash.Outdated(slice.Base); len(paths) > 0 {
+		if paths := stash.Outdated(slice); len(paths) > 0 {
 			return fmt.Errorf(`nothing was changed: since %s was made, another commit has changed %q, and mews merges nothing unseen. `+
 				`See your changes with "git stash show -p --include-untracked", make them again in the files as they are now, and then "git stash drop"`, s.restoresFrom, paths)
 		}

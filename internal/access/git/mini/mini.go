@@ -84,6 +84,16 @@ func (fs Files) Dirs() map[string]bool {
 	return dirs
 }
 
+// IsAbove reports whether one of the files is where a path needs a directory.
+func (fs Files) IsAbove(p string) bool {
+	for dir := filepath.Dir(p); dir != "."; dir = filepath.Dir(dir) {
+		if fs[dir].Exists() {
+			return true
+		}
+	}
+	return false
+}
+
 // A Signature says who made a commit, and when.
 type Signature struct {
 	Name, Email string

@@ -140,10 +140,8 @@ func (r *Repo) recall(digits string) (s State) {
 
 // checkRecalled refuses a dropped commit that rests on a file which has changed. It cannot be shown or restored on this snapshot.
 func (r *Repo) checkRecalled(s *Slice) error {
-	for _, p := range slices.Sorted(maps.Keys(s.Recalled.Under)) {
-		if !s.Recalled.Under[p].Equal(s.Base[p]) {
-			return fmt.Errorf("nothing was changed: %s has changed in the tree since that commit was made. What the work tree lacks of it is in %s", p, r.Archive)
-		}
+	if changed := changedSince(s.Recalled.Under, s.Base); len(changed) > 0 {
+		return fmt.Errorf("nothing was changed: %s has changed in the tree since that commit was made. What the work tree lacks of it is in %s", changed[0], r.Archive)
 	}
 	return nil
 }

@@ -21,12 +21,7 @@ import (
 // rebase brings the state up to a slice's snapshot. Work is the work tree's overlay on that. It needs r.mu held.
 func (r *Repo) rebase(slice *Slice, work mini.Files) {
 	s, base := &r.state, slice.Base
-	var changed []string
-	for _, p := range slices.Sorted(maps.Keys(s.Under)) {
-		if !s.Under[p].Equal(base[p]) {
-			changed = append(changed, p)
-		}
-	}
+	changed := changedSince(s.Under, base)
 	r.followCopies(work)
 	r.findCopies(changed, base)
 	rescue := Stash{Head: mini.Files{}, Index: mini.Files{}, When: time.Now()}

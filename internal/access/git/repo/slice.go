@@ -197,6 +197,9 @@ func (t tree) cut(r Request, chosen selection, state *State) (*Slice, error) {
 	if err := snapshot.readAll(paths, s.Base); err != nil {
 		return nil, err
 	}
+	if err := snapshot.addObstacles(slices.Concat(state.paths(), chosen.recalled), s.Base); err != nil {
+		return nil, err
+	}
 	maps.DeleteFunc(s.Work, func(p string, f mini.File) bool { return f.Equal(s.Base[p]) })
 	if r.Extent == Changed && !r.Shows { // which looks around only those files that may be untracked
 		index := s.Base.With(state.Index)
@@ -208,6 +211,33 @@ func (t tree) cut(r Request, chosen selection, state *State) (*Slice, error) {
 		return s, err
 	}
 	return s, snapshot.addWitnesses(r, paths, s)
+}
+
+// addObstacles adds to base, for those of some paths that the snapshot lacks, a file that it has in their way: above one, or under it.
+func (t tree) addObstacles(paths []string, base mini.Files) error {
+	absent := mini.Files{}
+	for _, p := range paths {
+		if !base[p].Exists() {
+			absent[p] = mini.File{}
+		}
+	}
+	found := mini.Files{}
+	err := collect(slices.AppendSeq(slices.Collect(maps.Keys(absent)), maps.Keys(absent.Dirs())), found, func(p string) (string, mini.File, error) {
+		f, isDir, err := t.read(p)
+		if _, isHeld := absent[p]; isDir && isHeld {
+			err = t.walk(Pathspec{Path: p}, func(under string, kind workspace.Kind) bool {
+				if _, known := base[under]; !known && len(under) <= longestWitness {
+					p, f = under, standIn(kind)
+				}
+				return !f.Exists()
+			})
+		}
+		return p, f, err
+	})
+	if err != nil {
+		return err
+	}
+	return t.readAll(slices.Collect(maps.Keys(found.With())), base)
 }
 
 // rulesFor returns where the ignore and attributes files would be that govern some paths.

@@ -98,15 +98,30 @@ func (s *State) overlays() []mini.Files {
 	return all
 }
 
-// Outdated returns the stash's paths at which the snapshot has moved on to something that the stash was not made from.
-func (s Stash) Outdated(base mini.Files) (paths []string) {
-	for p, was := range s.Under {
-		if !was.Equal(base[p]) && !s.Head[p].Equal(base[p]) {
+// changedSince returns the paths of under that base has otherwise, sorted. A new file's path has also changed
+// if another commit has put a file above it or under it, since git would take that out of its way.
+func changedSince(under, base mini.Files) (paths []string) {
+	others := base.Over(under).With()
+	dirs := others.Dirs()
+	for _, p := range slices.Sorted(maps.Keys(under)) {
+		if was := under[p]; !was.Equal(base[p]) || !was.Exists() && (dirs[p] || others.IsAbove(p)) {
 			paths = append(paths, p)
 		}
 	}
-	slices.Sort(paths)
 	return paths
+}
+
+// Outdated returns the stash's paths at which the snapshot has moved on to something that the stash was not made from.
+func (s Stash) Outdated(slice *Slice) []string {
+	base := maps.Clone(slice.Base)
+	for _, overlay := range []mini.Files{slice.Head(), slice.Work} { // a stash need not hold the removal that made room for it
+		for p, f := range overlay {
+			if _, held := s.Under[p]; !held && !f.Exists() {
+				delete(base, p)
+			}
+		}
+	}
+	return slices.DeleteFunc(changedSince(s.Under, base), func(p string) bool { return !s.Under[p].Equal(base[p]) && s.Head[p].Equal(base[p]) })
 }
 
 // paths returns every path that the state has a version of, some more than once.
