@@ -23,7 +23,7 @@ The new voters may have joined after B was copied and after C went down, and eve
 it is old, even after a reboot, and B waits for better news than C's.
 
 If its whole machine was, no fix is possible. B and C hold exactly what they would had C gone down, B lost power at the time of the copy, and A died; and then they must go on.
-Never to go on without a voter that is gone [was built and run](a-shard-with-two-replicas-lost-serves-the-past.md). It closed this case too, but 12 of 40 power cuts during a move then stopped a shard that had lost nothing, and 4 of 12 simulation seeds stalled.
+Never to go on without a voter that is gone [was built and run](a-shard-with-two-replicas-lost-serves-the-past.md). It closed this case too, but 12 of 40 power cuts during a move then stopped a shard that had lost only one node, and 4 of 12 simulation seeds stalled.
 
 **Cost.** While a node is down and not declared lost, removals wait, and so do drains and balancing of the shards that it has, until those are repaired: five minutes by default, and until a person acts if its zone has no spare node.
 Repairs do not wait. A move takes one more log entry. A rebooted replica beside a lost or emptied voter waits until every member has answered or been declared lost; `mews status` names them. Not measured.
