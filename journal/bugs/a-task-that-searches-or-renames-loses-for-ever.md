@@ -13,7 +13,7 @@
 coordinator of each commit under its path, which runs it on the old and the new content, and waits only if the result differs. To hold the whole subtree would have been ten lines, but from the root that stops every writer.
 All of it is still a hint, with bounds on the work, so a miss costs an attempt and never an answer. A bare `mews mv` or `rm -r` reserves from its third attempt.
 
-`go test ./client -run TestLongTasksLandOnABusyTree -think 15m -timeout 1h` plays this on real time, beside 500 agents on one board, once with no fault and once with each node stopped.
-In its one run, all sixteen tasks landed: eleven at their third attempt, and five at their fourth.
+`go test ./client -run TestLongTasksLandOnABusyTree -think 15m -timeout 1h` plays this on real time, beside 500 agents on one board, once with no fault and once with each node killed.
+All sixteen tasks landed at their third attempt. In an earlier run, which stopped the nodes in good order, five took a fourth.
 
 **Cost.** While a task on its third attempt holds a search, each commit under that path reads its old files once more and tries the search on the changed lines.
