@@ -45,7 +45,7 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 
 ## Every bug
 
-142 are fixed, 17 partly, and 7 not at all. Each file has the cause, the fix and what that cost.
+169 are fixed, 13 partly, and 1 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -54,18 +54,17 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [`mews commit` falls between the files of a job, and lands half of it](a-commit-falls-between-the-files-of-a-job.md) | **partly fixed** | `TestACommitBesideAJobLandsAllOfItOrNothing` |
 | [A job that has left its session is taken for a daemon, and cut off with exit 0](a-detached-job-is-taken-for-a-daemon.md) | **partly fixed** | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A directory that has run on another machine, or still does, is trusted at home](a-directory-that-ran-elsewhere-is-trusted-at-home.md) | **partly fixed** | `TestADirectoryThatHasRunElsewhereIsNotVouchedForAtHome` |
-| [Beside two renames, to drop one path throws away an edit of another](a-drop-beside-two-renames-takes-another-edit-along.md) | **open** | `TestADropKeepsAnEditThatIsInNoConflictBesideTwoRenames` |
 | [A machine that is put back with its memory vouches for itself](a-machine-put-back-with-its-memory-vouches-for-itself.md) | **partly fixed** | `TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory` |
-| [A mistaken `mews node confirm` is believed, and never noticed](a-mistaken-confirmation-is-believed-and-never-noticed.md) | **partly fixed** | `TestADiskIsNotConfirmedWhileItsSeedsAreSilent` |
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
-| [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestTwoStoresThatCannotBeOpenedStopTheirShards` |
-| [After mews is killed, a file that a child still had open commits with no refusal](a-truncated-file-commits-after-a-kill.md) | **partly fixed** | `TestAFileThatAChildStillHasOpenIsHalfWritten` |
-| [An export replaces what the import left out](an-export-replaces-what-the-import-left-out.md) | **open** | `TestAnExportDoesNotReplaceWhatTheImportLeftOut` |
+| [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestADamagedManifestCostsNoGoodCopy` |
 | [One old disk loses a commit after a former voter is erased](one-old-disk-loses-a-commit-after-a-former-voter-is-erased.md) | **partly fixed** | `TestNoVoterIsAddedBehindTheBackOfOneThatStays` |
 | [A background job is cut off, and part of its work lands with exit 0](a-background-job-is-cut-off-and-half-lands.md) | fixed | `TestAJobThatIsCutOffRefusesTheCommit` |
+| [A bare rename passes for an edit that was set aside](a-bare-rename-passes-for-an-edit-that-was-set-aside.md) | fixed | `TestScripts/set-aside` |
 | [A burst of large appends leaves a file that nobody can read](a-burst-of-appends-leaves-an-unreadable-file.md) | fixed | `TestABurstOfLargeAppendsIsFoldedAsItComes` |
 | [`mews commit` lands a file that is being written, as an empty one](a-commit-from-outside-lands-an-empty-file.md) | fixed | `TestACommitFromOutsideLandsOnlyWholeFiles` |
 | [A container's own uptime turns the fence off](a-containers-uptime-turns-the-fence-off.md) | fixed | `TestTicksDoNotGoByAContainersUptime` |
+| [A damaged node gives up the only sound copy of another shard](a-damaged-node-gives-up-the-only-sound-copy.md) | fixed | `TestDamageThatNobodyHasMetCostsNoGoodCopy` |
+| [Beside two renames, to drop one path throws away an edit of another](a-drop-beside-two-renames-takes-another-edit-along.md) | fixed | `TestScripts/drop` |
 | [A fenced program lands old bytes through `mews put`](a-fenced-program-lands-old-bytes-through-put.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
 | [A finished export does not survive a power cut](a-finished-export-does-not-survive-a-power-cut.md) | fixed | `TestAnExportEndsOnlyOnceItIsOnDisk` |
 | [After a power cut, a half-written file commits with no refusal](a-half-written-file-commits-after-a-power-cut.md) | fixed | `TestTheJournalAloneTellsOfAHalfWrittenFile` |
@@ -73,6 +72,7 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [A job that `--verify` leaves running lands in part](a-job-that-a-verification-leaves-lands-in-part.md) | fixed | `TestAJobThatAVerificationLeavesLandsWholeOrNotAtAll` |
 | [A transaction's journal takes damage for a torn write, and the other way round](a-journal-takes-damage-for-a-torn-write.md) | fixed | `TestDamageToTheLastChangeIsNotTakenForATornWrite` |
 | [One missing empty file on one node deletes large files from every replica](a-missing-empty-file-deletes-large-files-everywhere.md) | fixed | `TestAStoreThatHasLostAFileIsNeverTakenForAWholeOne` |
+| [A mistaken `mews node confirm` is believed, and never noticed](a-mistaken-confirmation-is-believed-and-never-noticed.md) | fixed | `TestADiskIsNotConfirmedWhileItsSeedsAreSilent` |
 | [A mistyped flag leaves the shell outside any transaction](a-mistyped-flag-leaves-the-shell-outside-any-transaction.md) | fixed | `TestCommands/failed_begin` |
 | [A rename throws away an edit that was set aside](a-rename-throws-away-an-edit-that-was-set-aside.md) | fixed | `TestScripts/set-aside` |
 | [A resumed agent works in another task's mount](a-resumed-agent-works-in-another-tasks-mount.md) | fixed | `TestResumingAmongOtherTasks` |
@@ -80,15 +80,21 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [A retry takes unrelated files out of the task's commits, and `git clean` deletes them](a-retry-takes-unrelated-files-out-of-the-tasks-commits.md) | fixed | `TestARetryLeavesOtherFilesInTheTasksCommits` |
 | [A staged large file is lost in a long power cut](a-staged-large-file-is-lost-in-a-long-power-cut.md) | fixed | `TestSpareCopiesAreSynced` |
 | [A staged revert of a large file is lost when the snapshot expires](a-staged-revert-of-a-large-file-is-lost-at-expiry.md) | fixed | `TestTasksThatOutlastTheirSnapshots` |
+| [A third retry loses the newer of two edits to a file](a-third-retry-loses-the-newer-of-two-edits.md) | fixed | `TestScripts/set-aside` |
 | [A transaction commits on another cluster](a-transaction-commits-on-another-cluster.md) | fixed | `TestATransactionBelongsToItsCluster` |
+| [After mews is killed, a file that a child still had open commits with no refusal](a-truncated-file-commits-after-a-kill.md) | fixed | `TestAFileThatAChildStillHasOpenIsHalfWritten` |
 | [After a long pause, a write covers another's new file](after-a-pause-a-write-covers-anothers-new-file.md) | fixed | `TestAnExpiredSnapshotIsAnOrdinaryRetry` |
 | [After an upgrade, a half-written file commits with no refusal](after-an-upgrade-a-half-written-file-commits.md) | fixed | `TestAMountOfAnOlderVersionIsHeeded` |
 | [An import and an export delete what the import left out](an-export-deletes-what-the-import-left-out.md) | fixed | `TestAnExportKeepsWhatTheImportLeftOut` |
+| [An export from another cluster undoes the branch's commits](an-export-from-another-cluster-undoes-the-branchs-commits.md) | fixed | `TestAnExportFromAnotherClusterUndoesNothing` |
+| [An export replaces what the import left out](an-export-replaces-what-the-import-left-out.md) | fixed | `TestAnExportDoesNotReplaceWhatTheImportLeftOut` |
+| [An ignore rule hides a file that git would keep](an-ignore-rule-hides-a-file-that-git-would-keep.md) | fixed | `TestAPatternMatchesWhatItDoesInGit` |
 | [An interrupted agent's work is discarded](an-interrupted-agents-work-is-discarded.md) | fixed | `TestWorkIsKept` |
 | [Dropping one path throws away an edit to another](dropping-one-path-throws-away-an-edit-to-another.md) | fixed | `TestScripts/drop` |
 | [Files that are no longer ignored vanish, and the rest lands](files-that-are-no-longer-ignored-vanish.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
 | [`git checkout REV -- path` undoes another's revert](git-checkout-undoes-anothers-revert.md) | fixed | `TestGitDoesNotUndoAnothersRevert` |
 | [git in an inherited clone acts on the task's own tree](git-in-an-inherited-clone-acts-on-the-tasks-tree.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
+| [Git puts the task's new file in the place of another's](git-puts-a-new-file-in-the-place-of-anothers.md) | fixed | `TestGitPutsNoNewFileInThePlaceOfAnothers` |
 | [`git reset` or `git stash` after a move deletes an imported history](git-reset-after-a-move-deletes-an-imported-history.md) | fixed | `TestAnImportedHistoryComesBackWithItsDirectory` |
 | [`git stash pop` drops a tracked file that an ignore rule matches](git-stash-pop-drops-a-tracked-file-that-a-rule-ignores.md) | fixed | `TestATrackedFileLandsWhateverTheIgnoreRulesSay` |
 | ["The work is kept" is said before the work is on disk](kept-work-is-not-on-disk.md) | fixed | `TestKeptWorkIsOnDisk` |
@@ -111,40 +117,43 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [A build daemon misses a retry](a-build-daemon-misses-a-retry.md) | **partly fixed** | `TestAProgramThatWatchesTheTreeIsNamedAfterARetry` |
 | [A shard with two of three replicas lost serves the past](a-shard-with-two-replicas-lost-serves-the-past.md) | **partly fixed** | `TestTwoLostReplicasOfThreeStopTheShard` |
 | [A stamp outlives the work that it stands for, so the next attempt lands without that work](a-stamp-outlives-work-that-did-not-land.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
-| [A stop commits in the middle of a job](a-stop-commits-in-the-middle-of-a-job.md) | **partly fixed** | `TestProgramsLeftRunning` |
-| [`git checkout` keeps an edit to a file that only resembles another](git-checkout-keeps-an-edit-to-a-file-that-resembles-another.md) | **partly fixed** | `TestARetryLeavesOtherFilesInTheTasksCommits` |
 | [`--verify` passes on stale products, and a broken tree lands](verify-passes-on-stale-products.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
-| [Work lands that the user's stop hook refuses](work-lands-that-a-stop-hook-refuses.md) | **partly fixed** | `TestClaudeLandsOnlyWholeWork` |
 | [A `mews` or git command that gets no answer does not stop a run from landing](a-command-that-gets-no-answer-lets-half-land.md) | fixed | `TestACommandThatGetsNoAnswerRefusesTheCommit` |
 | [A model is not told that a directory has gone, if `--verify` entered it first](a-model-is-not-told-of-a-directory-that-verify-entered-first.md) | fixed | `TestScripts/nor-is-a-directory-that-verify-entered-first` |
 | [A model is not told of a write that was refused](a-model-is-not-told-of-a-refused-write.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
 | [A power cut takes half of a resumed conversation's work](a-power-cut-takes-half-of-a-resumed-conversations-work.md) | fixed | `TestWhatACallHasStagedIsOnDiskWhenItEnds` |
+| [A product from before the clock went back passes for fresh](a-product-from-before-the-clock-went-back-passes-for-fresh.md) | fixed | `TestALayerIsNotTrustedOnceTheClockHasGoneBack` |
 | [A commit that has landed is refused when it is sent again](a-repeat-of-a-landed-commit-is-refused.md) | fixed | `TestARepeatOfACommitThatLandedIsNeverRefused` |
+| [A stop commits in the middle of a job](a-stop-commits-in-the-middle-of-a-job.md) | fixed | `TestProgramsLeftRunning` |
 | [An MCP server's listing is not relied on](an-mcp-servers-listing-is-not-relied-on.md) | fixed | `TestAnMCPServersListingIsNotClaudesIndex` |
 | [`mews commit` exits 1 although it has landed](commit-exits-1-although-it-has-landed.md) | fixed | `TestCommands/unprinted` |
 | [After a retry in a mount, `mews commit` prints an ID whose outcome is "aborted"](commit-prints-an-id-whose-outcome-is-aborted.md) | fixed | `TestAnIDThatCommitPrintsHasTheOutcomeOfTheWork` |
 | ["Denied" is taken for "absent"](denied-is-taken-for-absent.md) | fixed | `TestDeniedIsNotTakenForAbsent` |
 | [`drop` leaves a swap staged, and it lands](drop-leaves-a-swap-staged.md) | fixed | `TestScripts/drop` |
 | [`fallocate` or a mapping changes a file while `--verify` runs](fallocate-passes-the-fence.md) | fixed | `TestNoWayOfWritingPassesAVerification` |
+| [`git checkout` keeps an edit to a file that only resembles another](git-checkout-keeps-an-edit-to-a-file-that-resembles-another.md) | fixed | `TestGitCheckoutTakesBackAnEditToAFileThatResemblesAnother` |
 | [`git grep` and `git ls-files` miss files under a directory with `[` in its path](git-grep-misses-files-under-a-directory-with-brackets.md) | fixed | `TestGitTakesADirectoryWithBracketsAsItIsSpelled` |
 | [Git prints the stand-in for a file of over 16 MiB as its content](git-prints-the-stand-in-for-a-large-file.md) | fixed | `TestGitNeverPrintsAStandIn` |
 | [Some operands make git answer from a miniature that lacks the files](git-runs-on-a-miniature-that-lacks-the-files.md) | fixed | `TestGitRefusesWhatAMiniatureWouldGetWrong` |
+| [`mews grep -g '!NAME'` excludes more than it was told to](grep-excludes-more-than-it-was-told-to.md) | fixed | `TestCommands/ripgrep_flags` |
+| [`mews grep -o` misses what is late in a long line](grep-o-misses-what-is-late-in-a-long-line.md) | fixed | `TestCommands/ripgrep_flags` |
 | [Half the work lands when a model is halted](half-the-work-lands-when-a-model-is-halted.md) | fixed | `TestATaskThatIsCutShort` |
 | [MCP lands half of the calls that were sent together](mcp-lands-half-of-the-calls-that-were-sent-together.md) | fixed | `TestCallsThatWereSentTogetherDoNotLandInPart` |
+| [MCP shows a name that is not UTF-8 as another](mcp-shows-a-name-that-is-not-utf-8-as-another.md) | fixed | `TestANameThatIsNotUTF8IsNotShownAsAnother` |
 | [MCP writes without checking the other files that were read](mcp-writes-without-checking-the-other-files-that-were-read.md) | fixed | `TestAChangeToAnotherFileThatWasReadRefusesTheNextChangeOnce` |
 | [`mews grep -g` misses files that ripgrep finds](mews-grep-misses-files-with-some-globs.md) | fixed | `TestCommands/ripgrep_flags` |
 | [Nodes that lose their empty files ask to be founded again, and a single node sets its only replica aside](nodes-that-lose-their-empty-files-ask-to-be-founded-again.md) | fixed | `TestAnOnlyReplicaIsKeptWhenEveryEmptyFileHasGone` |
 | [One flipped bit turns "committed" into "aborted"](one-flipped-bit-turns-committed-into-aborted.md) | fixed | `TestARecordThatCannotBeReadIsNotTakenForAnEmptyOne` |
 | [Claude Code's `grep` misses matches that span lines](ugrep-misses-matches-that-span-lines.md) | fixed | `TestWhatUgrepMatchesAcrossLinesIsRefused` |
+| [Work lands that the user's stop hook refuses](work-lands-that-a-stop-hook-refuses.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
 
 ### Security
 
 | Bug | Status | Test |
 |---|---|---|
-| [A node that is cut off honours a new token that has been revoked](a-cut-off-node-honours-a-new-token-that-was-revoked.md) | **open** | `TestANodeThatMissedARevocationRefusesEvenATokenJustMade` |
 | [A program's own `..` after a committed link climbs out of the mount](a-programs-dot-dot-after-a-link-climbs-out.md) | **partly fixed** | `TestTheTreeDoesNotLeadOutOfTheMount` |
-| [A token's outcomes keep their space long after it is revoked](outcomes-keep-their-space-after-a-revocation.md) | **open** | `TestTheOutcomesOfARevokedTokenGiveTheirSpaceBack` |
 | [A committed link reaches the host through a link in the layer](a-committed-link-reaches-the-host-through-the-layer.md) | fixed | `TestALinkOfTheTreeDoesNotLeadOutThroughTheLayer` |
+| [A node that is cut off honours a new token that has been revoked](a-cut-off-node-honours-a-new-token-that-was-revoked.md) | fixed | `TestANodeThatMissedARevocationRefusesEvenATokenJustMade` |
 | [Another's file name becomes shell syntax in a notice](a-file-name-becomes-shell-syntax-in-a-notice.md) | fixed | `TestNamesInANoticeAreNoShellSyntax` |
 | [A file that is ignored after it was made lands, and `git status` does not show it](a-file-that-is-ignored-after-it-was-made-lands.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
 | [A link of the tree is trusted once git or `cp -a` makes it again](a-link-is-trusted-once-git-or-cp-makes-it-again.md) | fixed | `TestTheTreeDoesNotLeadOutOfTheMount` |
@@ -158,13 +167,15 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [`mews dev --secure` shows a join token to every user of the machine](dev-shows-a-join-token-to-every-user.md) | fixed | `TestALocalClusterPutsNoTokenOnACommandLine` |
 | [A token with no paths fills every disk with empty commits](empty-commits-fill-every-disk.md) | fixed | `TestLongMessagesCountAsContent` |
 | [Errors tell a narrow token the names at which shards start](errors-tell-where-shards-start.md) | fixed | `TestAnErrorDoesNotSayWhereAShardStarts` |
+| [One small commit has many times its quota written](folds-write-past-the-disk-quota.md) | fixed | `TestTheFoldsOfOneCommitStopAtTheQuota` |
+| [One token's outcomes fill the disks, and stay after it is revoked](outcomes-keep-their-space-after-a-revocation.md) | fixed | `TestOneTokensOutcomesCannotFillADisk` |
 | [The run's `git` obeys a committed `config` if its environment has been trimmed](the-runs-git-obeys-a-committed-config.md) | fixed | `TestNoCommitTurnsGitAgainstOthers` |
 
 ### Crash or hang
 
 | Bug | Status | Test |
 |---|---|---|
-| [Two old disks stop a shard, though the third has every commit](two-old-disks-stop-a-shard-beside-a-sound-third.md) | **open** | `TestTwoOldDisksCatchUpWithTheThird` |
+| [Two old disks stop a shard, though the third has every commit](two-old-disks-stop-a-shard-beside-a-sound-third.md) | **partly fixed** | `TestTwoOldDisksCatchUpWithTheThird` |
 | [On a busy machine a command misses its turn in a mount, and the commit is refused](a-busy-machine-loses-a-commands-turn.md) | fixed | `TestATurnIsGivenWhileASignOfLifeIsHeldUp` |
 | [Every command in a transaction waits for ever for a mount that is stopped](a-command-waits-for-ever-for-a-stopped-mount.md) | fixed | `TestACommandGivesUpOnAProcessThatIsStopped` |
 | [A compaction that fails is repeated without pause](a-failed-compaction-is-repeated-without-pause.md) | fixed | `TestACompactionThatMeetsAKnownBadBlockPauses` |
@@ -176,6 +187,7 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [A node cannot start while `/dev/shm` is full](a-node-cannot-start-while-shared-memory-is-full.md) | fixed | `TestANodeDoesWithoutAWitnessThatItCannotWrite` |
 | [A node with a stalled disk cannot be removed](a-node-with-a-stalled-disk-cannot-be-removed.md) | fixed | `TestANodeWhoseDiskHasStalledIsRemoved` |
 | [A panic in a goroutine that works for a call ends the node](a-panic-beside-a-call-ends-the-node.md) | fixed | `TestAPanicWhileWorkingForACallEndsOnlyThatCall` |
+| [A restart waits for a zone that is down, once another node has been declared lost](a-restart-waits-for-a-zone-once-a-registrar-is-lost.md) | fixed | `TestARestartDoesNotWaitForAZoneOnceARegistrarIsLost` |
 | [A task that has searched a tree with a busy task board can neither commit nor retry](a-search-beside-a-busy-board-cannot-commit.md) | fixed | `TestSearchesOfABusyBoardDoNotEachGoThroughEveryVersionOfIt` |
 | [A short pattern takes seconds to compile, and holds up others' commits](a-short-pattern-takes-seconds-to-compile.md) | fixed | `TestAPatternThatWouldTakeSecondsToCompileIsRefused` |
 | [A stranger with no token takes a node past 2 GiB](a-stranger-fills-a-node-with-headers.md) | fixed | `TestAStrangerCanMakeANodeHoldLittle` |
@@ -198,7 +210,6 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | Bug | Status | Test |
 |---|---|---|
 | [A commit of many long paths is refused](a-commit-of-many-long-paths-is-refused.md) | **open** | `TestACommitMayHaveManyEntriesWithLongPaths` |
-| [Without `begin`, MCP lands the calls ahead of a failed one](without-begin-mcp-lands-the-calls-ahead-of-a-failed-one.md) | **open** | `TestWithoutBeginCallsThatWereSentTogetherDoNotLandInPart` |
 | [A backup of a half-restored tree succeeds](a-backup-of-a-half-restored-tree-succeeds.md) | fixed | `TestAnInterruptedRestoreFinishes` |
 | [A bad sector is not taken for damage, and blocks the moves of its shard](a-bad-sector-blocks-a-shards-moves.md) | fixed | `TestALeaderWithABadSectorHandsOverAndIsReplaced` |
 | [A change that is over a limit cannot be taken back](a-change-over-a-limit-cannot-be-taken-back.md) | fixed | `TestScripts/drop` |
@@ -217,23 +228,29 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [One refused hard link keeps a narrow token's work from landing](a-refused-hard-link-blocks-the-commit.md) | fixed | `TestRunWithANarrowToken` |
 | [A retry in a mount calls an outage "invalid"](a-retry-in-a-mount-calls-an-outage-invalid.md) | fixed | `TestARetryInAMountFailsWithTheKindOfItsCause` |
 | [A server in Claude Code's background keeps its work from landing](a-server-in-claudes-background-keeps-its-work-from-landing.md) | fixed | `TestClaudeLeavesAServerInTheBackground` |
+| [A signal can reach another process with the same PID](a-signal-can-reach-another-process-with-the-same-pid.md) | fixed | `TestARefusalStopsTheHarnessAndNoOtherWithItsPID` |
 | [A node whose disk stays stalled is "up" for ever](a-stalled-disk-is-up-for-ever.md) | fixed | `TestTheReplicasOnAStalledDiskAreRebuilt` |
 | [A `stat` clears a conflict over a removal under a directory](a-stat-clears-a-conflict-over-a-removal-under-a-directory.md) | fixed | `TestAStatDoesNotShowWhatHasGoneFromUnderADirectory` |
 | [A task that greps, globs, walks or renames a directory can lose for ever](a-task-that-searches-or-renames-loses-for-ever.md) | fixed | `TestATaskHoldsWhatItSearchesWalksOrRenamesAgainstOnlyThoseWhoWouldChangeIt` |
 | [After an outage, a second attempt holds others up for half the length of the outage](after-an-outage-writers-wait-for-half-its-length.md) | fixed | `TestATasksAgeIsToldByClusterTime` |
 | [An imported history shows in listings over HTTP, and keeps its directory from being removed](an-imported-history-shows-over-http-and-keeps-its-directory.md) | fixed | `TestOverHTTPAnImportedHistoryIsNotListedAndGoesWithItsDirectory` |
+| [After Ctrl-C, `--continue` finds no conversation, and nothing says why](an-interrupted-conversation-is-not-found-again.md) | fixed | `TestAProgramThatOutlivesAnInterruptedAgentIsNamed` |
 | [An old `mews mount` unmounts its successor](an-old-mount-unmounts-its-successor.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
 | [`mews append` fails in Codex's sandbox](append-fails-in-codexs-sandbox.md) | fixed | `TestCodexLandsOnlyWholeWork` |
 | [Copying old content spends the disk quota many times over](copying-old-content-spends-the-disk-quota.md) | fixed | `TestNamingAnOldChunkCostsNoMoreThanStoringIt` |
 | [`cp -p` fails in a mount for every user but root](cp-p-fails-in-a-mount-for-all-but-root.md) | fixed | `TestAnOrdinaryUserWorksInAMount` |
 | [`find -size` with a unit relies on the whole tree](find-size-with-a-unit-relies-on-the-whole-tree.md) | fixed | `TestFindUnderstandsArgumentsThatItHasOverwritten` |
 | [With `--replicas 5`, the loss of one zone stops a cluster that status calls healthy](five-replicas-do-not-outlive-a-zone.md) | fixed | `TestFiveReplicasWaitForRoomForFive` |
+| [Git cannot move or remove a link that leads out of the tree](git-cannot-move-or-remove-a-link-that-leads-out.md) | fixed | `TestGitMovesAndRemovesALinkThatLeadsOut` |
 | [`git commit` fails for good once the task's commits add up to 190 MB](git-commit-fails-once-the-tasks-commits-add-up.md) | fixed | `TestManyCommitsShareALargeFile` |
+| [Git loses its colors beside a large file](git-loses-its-colors-beside-a-large-file.md) | fixed | `TestALargeFileDoesNotChangeHowGitPrintsToATerminal` |
 | [Junk under the history's name stops git for everybody](junk-under-the-historys-name-stops-git-for-everybody.md) | fixed | `TestNoCommitTurnsGitAgainstOthers` |
 | [Kept work never lands if it is resumed with `--no-repair`](kept-work-never-lands-with-no-repair.md) | fixed | `TestKeptWorkLandsWhenItIsResumedWithNoRepair` |
 | [With `--json-schema`, nothing is repaired at the stop](nothing-is-repaired-with-json-schema.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
 | [`mews put` fails if its input outlasts the retention time](put-fails-if-its-input-outlasts-the-retention-time.md) | fixed | `TestAnUploadMayOutlastTheRetentionTime` |
 | [`tar` fails, saying that a file changed as it was read](tar-says-that-a-file-changed-as-it-was-read.md) | fixed | `TestScripts/a-read-does-not-change-the-time-of-an-append-that-has-landed` |
+| [The last watchers of a large commit time out](the-last-watchers-of-a-large-commit-time-out.md) | fixed | `TestAWatcherOutlastsItsTimeoutInAQueueThatMoves` |
 | [A long task starves on a file that changes once a minute](the-seventeenth-writer-breaks-a-firm-reservation.md) | fixed | `TestAFirmHolderKeepsAFileThatManyWantOnlyNowAndThen` |
 | [`Transact` gives up when a doomed attempt was running a command](transact-gives-up-when-a-doomed-attempt-runs-a-command.md) | fixed | `TestADoomedAttemptIsRedoneHoweverItReportsItsCancellation` |
 | [Unread scrapes keep the metrics from everyone](unread-scrapes-keep-the-metrics-from-everyone.md) | fixed | `TestUnreadScrapesDoNotKeepTheMetricsFromOthers` |
+| [Without `begin`, MCP lands the calls ahead of a failed one](without-begin-mcp-lands-the-calls-ahead-of-a-failed-one.md) | fixed | `TestWithoutBeginCallsThatWereSentTogetherDoNotLandInPart` |
