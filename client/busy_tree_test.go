@@ -17,6 +17,8 @@ import (
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
+// This shows that long tasks land on real time. It is off because a run with 15m takes over a quarter of an hour. Turn it on after a
+// change to reservations or validation. See journal/bugs/a-task-that-searches-or-renames-loses-for-ever.md.
 var thinking = flag.Duration("think", 0, "how long the tasks of TestLongTasksLandOnABusyTree think; try 15m, with -timeout 1h")
 
 // Five hundred agents each swap their row of a board once a minute, and commit a file elsewhere. Each long

@@ -13,6 +13,9 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
+// This tests the limits at their full size; what more it finds was not measured. It is off for the minute that it takes. Turn it on
+// after a change to a limit. It has no journal entry of its own: the nearest is
+// journal/bugs/a-commit-of-many-long-paths-is-refused.md.
 var largestCommit = flag.Bool("largest-commit", false, "commit as many changes and reads as the limits allow, which takes a minute under the race detector")
 
 // The file names a few chunks again and again, so it takes little room.

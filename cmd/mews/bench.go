@@ -51,6 +51,8 @@ agents times speedup is 4,000. The peer workload never thinks, and goes flat out
 	flags.Float64Var(&f.Speedup, "speedup", 0, "divide think times by this (default 1 for monorepo or a trace, 10 for other workloads)")
 	flags.DurationVar(&f.Duration, "duration", 0, "stop after this long (default 1m for a workload, all of a trace)")
 	flags.DurationVar(&f.delay, "delay", 0, "load the tree at once, but start the agents no sooner than this")
+	// This gives the baseline for the aids against contention. It is off because clients have them: without, fleet lost 36.6% at high
+	// sharing, and not 21.3%. Turn it on to measure what they gain. See journal/contention.md.
 	flags.BoolVar(&f.plain, "plain", false, "do without notice, follow, reservations and retry")
 	flags.StringSliceVar(&f.only, "only", nil, "use only these `aids`, of notice, follow, reserve and retry")
 	flags.IntVar(&f.scale.Agents, "agents", 0, "agents in the workload (default 400 for fleet, 4,000 for monorepo, 64 for peer)")

@@ -52,6 +52,9 @@ The faults: ` + strings.Join(chaos.FaultNames(), ", ") + ".",
 	// This hides the global flag: a variable left over in the shell must not aim a load at a real cluster.
 	flags.StringVar(&addr, "addr", "", "comma-separated `addresses` of a cluster to load (never taken from the environment)")
 	flags.IntVar(&opts.Nodes, "nodes", 6, "how many nodes, over three zones")
+	// This puts TLS and tokens under the faults too; what more it finds was not measured. It is off because a run tests one kind of
+	// cluster, and the open kind is the simpler to look into afterwards. Turn it on after a change to connections or tokens. See
+	// journal/security.md.
 	flags.BoolVar(&opts.Secure, "secure", false, "give its cluster TLS and tokens")
 	flags.DurationVar(&opts.Duration, "duration", time.Minute, "how long to keep up the load")
 	flags.Uint64Var(&opts.Seed, "seed", 0, "fixes the faults and their order (default: any)")

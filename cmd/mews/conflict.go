@@ -126,6 +126,8 @@ If retry fails, it prints the old ID, which still has the work.`,
 			})
 		},
 	}
+	// This clears conflicts without a read of each file, a gain that was not measured. It is off because a diff that nobody reads would
+	// clear one too. Turn it on if the whole output reaches whoever repairs the work. See journal/clearing-a-conflict.md.
 	cmd.Flags().BoolVar(&show, "show", false, "you will read the diffs, so they clear the conflicts that they show in full")
 	return cmd
 }

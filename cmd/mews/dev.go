@@ -44,6 +44,8 @@ process ID and data directory, and the command that starts it again.`,
 	cmd.Flags().IntVar(&opts.Nodes, "nodes", 0, "how many nodes (default 3)")
 	cmd.Flags().IntVar(&opts.Port, "port", 0, "the first node's port; the others follow it (default: any that are free)")
 	cmd.Flags().Var((*byteSize)(&opts.CacheBytes), "cache", "memory for each node's cache, in place of its share")
+	// This keeps the machine's other users out, and lets tokens be tried; its cost was not measured by itself. It is off so that a first
+	// try, on loopback, needs no token. Turn it on if the machine is shared. See journal/security.md.
 	cmd.Flags().BoolVar(&opts.Secure, "secure", false, "found it with TLS and tokens, and print an admin's")
 	f.addFlags(cmd.Flags())
 	return cmd

@@ -82,7 +82,12 @@ after a reboot. Without it, a rebooted node that is still alone waits for "mews 
 	}
 	f.addFlags(cmd.Flags())
 	cmd.Flags().StringVar(&dir, "dir", "", "the first node's data `directory`, on this machine")
+	// This spares a lone node one "mews node confirm" after each reboot; there is nothing else to measure. It is off because the cluster
+	// can then never grow, nor tell that its whole machine was put back from a copy. Turn it on for one machine that must start
+	// unattended. See journal/founder.md and journal/bugs/a-single-node-serves-an-old-copy-of-its-machine.md.
 	cmd.Flags().BoolVar(&single, "single", false, "found a cluster that stays one node, and refuses joins")
+	// This does without tokens and TLS, whose cost was not measured by itself. It is off because whoever reaches a node can then read,
+	// write and administer everything. Turn it on only on a network where all are trusted. See journal/security.md.
 	cmd.Flags().BoolVar(&insecure, "insecure", false, "found an open cluster, on nodes that were started with --insecure")
 	return cmd
 }

@@ -109,6 +109,9 @@ commit that the two made without it is lost.`,
 			return c.ConfirmDisk(ctx, name)
 		}),
 	}
+	// This starts a node whose --join names machines that do not exist; there is no gain to measure. It is off because a silent one may
+	// hold later commits, which would be lost. Use it only if you know that none does. See
+	// journal/bugs/a-mistaken-confirmation-is-believed-and-never-noticed.md.
 	cmd.Flags().BoolVar(&force, "force", false, "go ahead even if addresses in the node's --join do not answer")
 	return cmd
 }

@@ -41,14 +41,28 @@ type mountFlags struct {
 
 func (f *mountFlags) add(cmd *cobra.Command) {
 	f.cache, f.layerSpace = 4<<30, 16<<30
+	// Following alone cut fleet's lost time from 36.6% to 27.5% at high sharing, and from 10.2% to 8.0% at low. It is off, except for a
+	// known agent, because the snapshot then moves unasked. Turn it on for a long command, or one that may outlast the retention time. See
+	// journal/contention.md and journal/long-tasks.md.
 	cmd.Flags().BoolVar(&f.follow, "follow", false, followUsage)
 	cmd.Flags().StringArrayVar(&f.ignore, "ignore", nil, "keep new files that match this `pattern` local, as a line of .gitignore does")
+	// This lets work land beside a program that never ends; there is no gain to measure. None is named by default, since a job that is
+	// taken for a server is cut off and half lands. Name one when a commit is refused for a real server. See
+	// journal/bugs/a-background-job-is-cut-off-and-half-lands.md.
 	cmd.Flags().StringArrayVar(&f.servers, "server", nil, "a `program` that may be left running at a commit, with its children, and that is no unfinished job")
+	// This lets a project use committed links that lead out of the tree; no gain in speed was measured. It is off because any committer
+	// could then aim this machine's programs at its own files. Turn it on only if you trust every committer. See
+	// journal/bugs/a-committed-link-reaches-the-host-through-the-layer.md.
 	cmd.Flags().BoolVar(&f.unsafeLinks, "unsafe-links", false, "let committed links lead out of the tree, and show a committed .git")
 	cmd.Flags().Var((*byteSize)(&f.cache), "cache", "disk for the content that all mounts under $MEWS_HOME share")
 	cmd.Flags().StringVar(&f.layer, "layer", "", "share ignored files with other tasks of this `name`, or with \"none\" (default: with those in the same directory)")
+	// This rules out whatever earlier tasks have left, a gain that was not measured. It is off because all of that is then made again: 28
+	// s for npm ci, against 1.7 s with the layer. Turn it on when a build's leftovers are suspect. See journal/local-layer.md.
 	cmd.Flags().BoolVar(&f.clean, "clean", false, "start without the ignored files that earlier tasks have left")
 	cmd.Flags().Var((*byteSize)(&f.layerSpace), "layer-space", "disk for the ignored files that are kept under $MEWS_HOME between tasks")
+	// This lets a container or another user work in the mount; there is no gain to measure. It is off because every user of the machine
+	// then acts with this token. Turn it on for a container, on a machine whose users you trust with a shell. It has no journal entry of
+	// its own: the nearest is journal/bugs/a-mounts-socket-is-open-to-all-and-hidden-from-some.md.
 	cmd.Flags().BoolVar(&f.allowOther, "allow-other", false, "let every user and container on this machine read and write in the mount, with your token")
 }
 

@@ -52,7 +52,12 @@ func nodeFlags(cmd *cobra.Command, c *node.Config) {
 	flags.StringSliceVar(&c.Join, "join", nil, "comma-separated `addresses` of any members")
 	flags.StringVar(&c.JoinToken, "join-token", "", "the `token` that lets it into a secured cluster, needed until it has joined; prefer $MEWS_JOIN_TOKEN, which other users cannot see")
 	flags.StringVar(&c.AuthorityFrom, "authority-from", "", "in place of a join token, a `directory` on this machine that has the cluster's authority")
+	// This does without tokens and TLS, whose cost was not measured by itself. It is off because whoever reaches a node can then read,
+	// write and administer everything. Turn it on only on a network where all are trusted. See journal/security.md.
 	flags.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback with no TLS and no tokens, open to all who can reach it")
+	// This catches a machine that was put back with its memory, even in a small cluster; how often that happens was not measured. It is
+	// off because no node could then restart while a zone is down, nor a lone one without a person. Turn it on if machines may be rolled
+	// back and some zone has only one node. See journal/bugs/a-machine-put-back-with-its-memory-vouches-for-itself.md.
 	flags.BoolVar(&c.AlwaysAskPeers, "always-ask-peers", false, "treat every start as a reboot, on a machine that may be put back to a snapshot of its memory")
 	c.JoinToken = os.Getenv("MEWS_JOIN_TOKEN")
 	c.CacheBytes = node.DefaultCacheBytes

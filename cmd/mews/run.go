@@ -73,8 +73,17 @@ and no other descriptor, since it could not be read twice.`,
 	}
 	r.add(cmd)
 	r.addHarness(cmd)
+	// Retries land a command that meets a conflict, without a person: with 30, all of 100 overlapping tasks landed (docs/performance.md).
+	// There are none by default, because what a command does outside the tree would be done again. Allow some if it is safe to repeat. See
+	// journal/repair-in-place.md.
 	cmd.Flags().UintVar(&r.retries, "retries", 0, "after a conflict, run CMD again from the start, up to `N` times")
+	// This keeps work that fails its tests out of the tree; how often it does was not measured. It is off because only the user knows the
+	// command, and a tool that goes by times then builds in full (make: 6.3 s for 0.34 s). Turn it on wherever there are tests. See
+	// journal/repair-in-place.md and journal/bugs/verify-passes-on-stale-products.md.
 	cmd.Flags().StringVar(&r.verify, "verify", "", "a shell `command` that must succeed before the commit; it is run again if only what it read has changed")
+	// This spares --verify a rebuild; the gain was not measured, but to do without products took make from 0.34 s to 6.3 s. It is off
+	// because a stale product can pass a broken tree. Use it for dependencies that the task cannot have changed. See
+	// journal/bugs/verify-passes-on-stale-products.md.
 	cmd.Flags().StringArrayVar(&r.verifyWith, "verify-with", nil, "let --verify use the ignored files that match this `pattern`, even if what they were made from has changed")
 	cmd.Flags().StringVarP(&r.message, "message", "m", "", "what the commit is for, unless CMD runs git commit (default: the command, or an agent's prompt)")
 	cmd.Flags().StringVarP(&r.dir, "directory", "C", "", "start CMD at this `path` of the tree")

@@ -24,8 +24,17 @@ type harnessFlags struct {
 
 func (f *harnessFlags) addHarness(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.harnessName, "harness", "", "the `agent` that CMD is, if its name does not say: "+strings.Join(harness.Names(), ", ")+", or none")
+	// This does without our list of the scans that never reach a model; what that catches or costs was not measured. It is off because
+	// such a scan lists the whole project, so any new file would be a conflict. Turn it on if a plugin or setting may show a scan to the
+	// model. See "Scans" in journal/hooks.md.
 	cmd.Flags().BoolVar(&f.strict, "strict", false, "rely on an agent's background scans too")
+	// This saves a conversation that mews has no record of, a gain that was not measured. It is off because the model may then write from
+	// what it read long ago, over another's commit. Turn it on only if what it remembers is known to be current. See
+	// journal/bugs/a-resumed-conversation-has-lost-its-reads-and-its-work.md.
 	cmd.Flags().BoolVar(&f.resumeAnyway, "resume-anyway", false, "let an agent resume a conversation even if there is no record of what it has read and written")
+	// This keeps a model from working on after its inputs have changed, a gain that was not measured. It is off because 100 tasks then
+	// repeated 3,313 turns and not 139, and took 213 s each and not 122 (docs/performance.md). Turn it on if a task must start afresh
+	// after a conflict. See journal/repair-in-place.md.
 	cmd.Flags().BoolVar(&f.noRepair, "no-repair", false, "never tell an agent's model of a conflict: the task aborts, or with --retries starts again")
 }
 

@@ -59,7 +59,12 @@ anything out, such as a socket or a submodule, it names it, imports the rest and
 		},
 	}
 	cmd.Flags().StringVar(&rev, "rev", "", "import this git `revision`, such as HEAD or v1.2, and not the files on disk")
+	// This brings in files that git would pass over; there is no gain to measure. It is off because those are mostly products and secrets,
+	// which everyone would then see. Turn it on for an exact copy of a directory. It has no journal entry of its own: the nearest is
+	// journal/bugs/an-export-deletes-what-the-import-left-out.md.
 	cmd.Flags().BoolVar(&noIgnore, "no-ignore", false, "import what ignore files name, too")
+	// This saves what the history takes: 18 s and 248 MB for django, 31 s and 454 MB for golang. It is off because git log and blame in a
+	// mount then begin at the import. Turn it on if agents need no history, or must not see it. See journal/git-history.md.
 	cmd.Flags().BoolVar(&noHistory, "no-history", false, "leave a git repository's history behind")
 	return cmd
 }
@@ -140,7 +145,12 @@ Unless the repository is bare, the same things are left out of its commits, and 
 	cmd.Flags().BoolVar(&git, "git", false, "add new commits to the git repository in DIR")
 	cmd.Flags().StringVar(&branch, "branch", "", "the `branch` to add to (default: that of HEAD)")
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep exporting commits as they land, until interrupted")
+	// This lets an export go on to a branch that has moved; there is no gain to measure. It is off because it undoes what people have
+	// committed there. Turn it on once their changes are in the tree, or are not wanted. See
+	// journal/bugs/the-first-export-undoes-what-was-committed-since-the-import.md.
 	cmd.Flags().BoolVar(&overwrite, "overwrite", false, "put a snapshot on the branch even if that undoes what others have committed there, or replaces what was never imported")
+	// This makes the export complete; there is no gain to measure. It is off because the next program to run there would follow any
+	// committer's link, or run their git settings. Turn it on only if you trust every committer. See journal/export-links.md.
 	cmd.Flags().BoolVar(&unsafeLinks, "unsafe-links", false, "also write links that lead out of DIR, and git repositories; only for a tree that you trust")
 	return inThePast(a, cmd)
 }

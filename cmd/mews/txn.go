@@ -37,6 +37,9 @@ func beginCommand(a *app) *cobra.Command {
 			return a.report(object{"txn": tx.ID(), "snapshot": tx.Snapshot()}, "%s", tx.ID())
 		},
 	}
+	// Following alone cut fleet's lost time from 36.6% to 27.5% at high sharing, and from 10.2% to 8.0% at low. It is off because the
+	// snapshot then moves unasked, and a script may count on the one that it was told. Turn it on for a task that is long, or reads as it
+	// goes. See journal/contention.md and journal/long-tasks.md.
 	cmd.Flags().BoolVar(&follow, "follow", false, followUsage)
 	return cmd
 }

@@ -21,6 +21,8 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
+// This holds the console to a time; it has no measured gain. It is off because a busy machine would fail it. Turn it on for an idle
+// one. See journal/console.md.
 var within = flag.Duration("within", 0, "fail if the console takes longer than this to show that a node is down")
 
 var binary string

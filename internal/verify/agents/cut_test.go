@@ -19,6 +19,9 @@ import (
 	"github.com/kestrel-works/mews/internal/verify/agents"
 )
 
+// This tries all the cuts and not a sample; how much more that finds was not measured. It is off because it takes many minutes. Turn
+// it on after a change to an adapter, or for a new version of an agent. See
+// journal/bugs/half-the-work-lands-when-a-model-is-halted.md.
 var everyCut = flag.Bool("every-cut", false, "cut a task short in every way at every turn, and not only in a few that are chosen at random")
 
 // A cut ends a task before its time. It is set up before the run, or is made in place of the answer to a turn, or both.

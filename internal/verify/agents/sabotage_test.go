@@ -11,6 +11,8 @@ import (
 	"github.com/kestrel-works/mews/internal/verify/agents"
 )
 
+// This adds a conversation for each hook and moment (130 for two of the agents), which is too slow for every run. Turn it on after a
+// change to the hooks, or for a new version of an agent. See journal/hooks.md.
 var everyHook = flag.Bool("every-hook", false, "also kill each hook of a conversation in turn, alone and with all that follow it")
 
 //go:embed testdata/saboteur.sh

@@ -22,11 +22,15 @@ import (
 )
 
 var (
-	seed      = flag.Uint64("seed", 1, "what the programs and the faults are drawn from")
-	rounds    = flag.Int("rounds", 8, "how many rounds to play, unless -for is given")
-	duration  = flag.Duration("for", 0, "start rounds for this long")
-	faults    = flag.Bool("faults", false, "kill, pause, restart and partition nodes meanwhile")
-	trees     = flag.Int("trees", 2, "how many rounds to play at once")
+	seed     = flag.Uint64("seed", 1, "what the programs and the faults are drawn from")
+	rounds   = flag.Int("rounds", 8, "how many rounds to play, unless -for is given")
+	duration = flag.Duration("for", 0, "start rounds for this long")
+	// Faults test the mount while nodes fail; how much more they find was not measured. They are off because they need minutes to tell,
+	// and several cores. Turn them on, with -for, after a change to the mount. See journal/differential.md.
+	faults = flag.Bool("faults", false, "kill, pause, restart and partition nodes meanwhile")
+	trees  = flag.Int("trees", 2, "how many rounds to play at once")
+	// This collects many failures in one run, a gain that was not measured. It is off because one fails the test. Turn it on for a long
+	// hunt. See journal/differential.md.
 	keepGoing = flag.Bool("keep-going", false, "start more rounds after one has failed")
 
 	binary = os.Getenv("MEWS_BINARY") // by default, one is built from this source
