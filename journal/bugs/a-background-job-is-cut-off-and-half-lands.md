@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAJobThatIsCutOffRefusesTheCommit` in `cmd/mews`
 - **Format or protocol:** `mews run` has `--server PROGRAM`. A command that leaves a server in its own session, as `server &` does, now needs it.
 

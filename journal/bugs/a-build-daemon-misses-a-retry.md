@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** partly fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAProgramThatWatchesTheTreeIsNamedAfterARetry` and, expected to fail, `TestAWatcherThatNoRunHasStartedHoldsTheWorkUp` in `internal/access/repair`
 - **Format or protocol:** unchanged
 - **Known issue:** A build daemon that trusts inotify, and was started outside `mews run` or has dropped its environment, can pass `--verify` on the tree as it was before another's change. Have `--verify` use no daemon, as with `gradle --no-daemon`.

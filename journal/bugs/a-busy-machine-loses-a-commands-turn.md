@@ -2,6 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestATurnIsGivenWhileASignOfLifeIsHeldUp` in `client/internal/attach`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** partly fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestACommitBesideAJobLandsAllOfItOrNothing`, `TestAQuietJobIsNotTakenForAServer` and, expected to fail, `TestAJobThatLooksLikeAServerRefusesTheCommit` in `cmd/mews`
 - **Format or protocol:** `mews mount` has `--server PROGRAM`.
 - **Known issue:** Under `mews mount`, `mews commit` takes a job for an agent that stays up, and lands its files so far, if it has been idle for three seconds other than in a sleep, and listens on a socket or has a pipe or a terminal's foreground for its input. The job's later writes fail; wait for your jobs before you commit.

@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestACommitFromOutsideLandsOnlyWholeFiles` in `cmd/mews`
 - **Format or protocol:** A mount's socket is now in `$MEWS_HOME/mounted`, and its requests have changed. End a running mount before replacing `mews`: a new `mews commit` refuses beside an old mount, and no other new command waits for it.
 

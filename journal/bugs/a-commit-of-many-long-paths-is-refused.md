@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** open
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestACommitMayHaveManyEntriesWithLongPaths` in `internal/service/commit`
 - **Format or protocol:** unchanged
 - **Known issue:** A commit whose changed paths come to over 64 MiB together (100,000 paths of 670 bytes, or 335 in a rename) is refused as `too-large`, and nothing changes. Commit it in parts; `mews drop DIR` takes back a removal or a rename.

@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestACommitThatIsToldReservedAgainAndAgainStaysOpen` in `client`
 - **Format or protocol:** A node's answer on the room for an outcome also has the record's attempts. An older node leaves them out, and the old behaviour remains.
 

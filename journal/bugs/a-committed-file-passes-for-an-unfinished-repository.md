@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestACommittedFileIsNotTakenForAnUnfinishedRepository` in `internal/access/transfer`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestTicksDoNotGoByAContainersUptime` in `internal/access/mount`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** security
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestANodeThatMissedARevocationRefusesEvenATokenJustMade`, `TestANodeInNoClusterTrustsOnlyTheTokenOfItsOwnFounding` and `TestNoTokenThatIsHandedOutStandsForTheKey` in `internal/service/guard`
 - **Format or protocol:** a grant has a new field, and `mews init` keeps a file `founding` in its `--dir` while it waits; `mews init`, `node lost --dir` and `node confirm --dir` need nodes of their own version
 

@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the developer who was fixing the bugs beside it
 - **Test:** `TestDamageThatNobodyHasMetCostsNoGoodCopy` in `internal/node`
 - **Format or protocol:** two new fields in `Describe`; a node of an older version does not scrub, and counts as sound, as before
 

@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** partly fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestAJobThatIsCutOffRefusesTheCommit`, `TestAQuietJobIsNotTakenForAServer` and, expected to fail, `TestAJobThatLooksLikeAServerRefusesTheCommit` in `cmd/mews`
 - **Format or protocol:** A daemon now needs `--server PROGRAM` if it has changed a file that is not ignored, or if it neither listens on a socket nor watches the tree.
 - **Known issue:** A detached or an agent's job that has changed nothing yet, and is idle while it listens on a socket, watches the tree or waits for a child that does, is taken for a server, and the work lands without it. Wait for such a job.

@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** partly fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestADirectoryThatHasRunElsewhereIsNotVouchedForAtHome`, `TestAVoterThatNeverMetTheCopyKnowsOfIt` and `TestALeaderThatCountsOnForgottenEntriesDoesNotCrashTheNode` in `internal/replication`; `TestOfTwoRunningCopiesOfANodeOneStops`, `TestALoneFounderThatHasGrownAtHomeStopsWhenItMeetsItsCluster` and `TestALoneFounderThatAlwaysAsksWaitsAtHome` in `internal/node`, where `TestALoneFounderStartedAtHomeAfterItsCopyGrewElsewhere` is expected to fail
 - **Format or protocol:** hellos and frames name incarnations, in peer protocol 6, so stop every node before starting the new version; a store gains one key for each member
 - **Known issue:** If a cluster's only node is moved to another machine and the cluster grows there, the directory left on the first machine serves the old tree when it is started without a reboot, until it meets the others. Erase a node's old directory once you have moved it, or run a lone founder with `--always-ask-peers`.

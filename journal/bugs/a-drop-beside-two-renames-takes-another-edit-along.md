@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestScripts/drop` in `client`, and `TestADraftAgreesWithANaiveModel` in `client/internal/txn`
 - **Format or protocol:** a change that is set aside has its old name in the journal too. Each version reads the other's journals; for one that an older version set aside, `drop` may ask for the new name.
 

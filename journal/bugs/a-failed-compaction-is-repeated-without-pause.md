@@ -2,6 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
+- **Found by:** the simulation
 - **Test:** `TestACompactionThatMeetsAKnownBadBlockPauses`, `TestACompactionThatCannotOpenAFileOfContentsPauses` and `TestARewriteThatFailsIsTriedAgainLater` in `internal/node`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** security
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestNamesInANoticeAreNoShellSyntax` in `internal/access/repair`
 - **Format or protocol:** unchanged
 

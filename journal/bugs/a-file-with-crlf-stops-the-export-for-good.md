@@ -2,6 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAFileThatGitWouldHaveConvertedIsNotUncommittedWork` in `internal/access/transfer`
 - **Format or protocol:** unchanged
 

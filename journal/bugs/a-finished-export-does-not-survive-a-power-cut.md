@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAnExportEndsOnlyOnceItIsOnDisk` and `TestAnExportMendsWhatACrashLeft` in `internal/access/transfer`
 - **Format or protocol:** a file `mews/BRANCH/checkout` is in the repository during a checkout; nothing need be done
 

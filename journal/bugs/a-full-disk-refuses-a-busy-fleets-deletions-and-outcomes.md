@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestOutcomesFromBeforeADiskFilledKeepNobodyFromDeleting` and `TestAnIdentityWhoseCommitsAreRefusedStillLearnsOutcomes` in `internal/node`
 - **Format or protocol:** nodes have a new call
 

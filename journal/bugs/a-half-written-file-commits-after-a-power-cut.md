@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestTheJournalAloneTellsOfAHalfWrittenFile` in `cmd/mews`
 - **Format or protocol:** An edit in a transaction's journal has a new field, `writing`, and `$MEWS_HOME/writing` is only read, for what an older version left there.
 

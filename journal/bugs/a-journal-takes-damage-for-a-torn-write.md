@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestDamageToTheLastChangeIsNotTakenForATornWrite` and `TestAHoleAfterTheLastSyncLeavesWhatWasSynced` in `client`
 - **Format or protocol:** a journal has seal frames, which older versions read as empty edits; open transactions need nothing
 

@@ -2,6 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestACommandThatIsKilledWithTheJournalLockedDoesNotHangTheMount` in `cmd/mews`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestEveryPathOfALargeCommitWaitsForAReservation` in `client`
 - **Format or protocol:** `Yield` gains `continues`. Older nodes ignore it; nothing to do.
 

@@ -2,6 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestACommitThatMakesProgressOutlastsTheTimeout` and `TestACommitThatMakesNoProgressFailsOnceAndSaysWhy` in `client`
 - **Format or protocol:** Clients send the header `mews-stall-ms`. A node that does not know it gives such a call up to 15 minutes, so upgrade nodes before clients.
 

@@ -2,6 +2,7 @@
 
 - **Class:** security
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestTheTreeDoesNotLeadOutOfTheMount` in `cmd/mews`
 - **Format or protocol:** git makes one more kind of call to its own mount. Nothing is stored, and a cluster does not see it.
 

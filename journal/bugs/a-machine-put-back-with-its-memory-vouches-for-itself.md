@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** partly fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory`, `TestAPeerCatchesAMachineThatWasPutBackWithItsMemory`, `TestRestartsDoNotHideThatAMachineWasPutBack` and `TestANodeThatAlwaysAsksSurvivesBeingPutBackWithItsMemory` in `internal/replication`, where `TestAMachinePutBackWithItsMemoryBesideAPeerThatSawNothing` is expected to fail
 - **Format or protocol:** as for [a directory that has run elsewhere](a-directory-that-ran-elsewhere-is-trusted-at-home.md); peers gain the call `Register`, a store lists its node's last 256 runs, and `mews node` gains `--always-ask-peers`
 - **Known issue:** A machine that is put back to a snapshot of its disk and memory can lose commits that one of its peers missed, if `mews` was running in the snapshot or some zone has only one node. Reboot it or empty its directory first; or stop `mews` before each snapshot, and in a small cluster use `--always-ask-peers`.

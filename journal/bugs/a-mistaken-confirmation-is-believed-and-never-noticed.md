@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestADiskIsNotConfirmedWhileItsSeedsAreSilent`, `TestAWronglyConfirmedFounderStopsWhenItMeetsItsCluster` and `TestAWronglyConfirmedFounderThatHasGainedVotersStopsWithThem` in `internal/node`
 - **Format or protocol:** `ConfirmDisk` gains `force`; a replica's record gains a flag; a node's identity and `Describe` gain the latest confirmation, so upgrade every member before confirming a founder
 

@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestScripts/nor-is-a-directory-that-verify-entered-first` in `internal/access/repair`
 - **Format or protocol:** unchanged
 

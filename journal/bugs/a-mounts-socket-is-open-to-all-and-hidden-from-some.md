@@ -2,6 +2,7 @@
 
 - **Class:** security
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAMountIsReachedThroughTheHomeAlone` in `cmd/mews`
 - **Format or protocol:** A mount's socket is now in `$MEWS_HOME/mounted`, and its requests have changed. End a running mount before replacing `mews`: a new command does not see an old mount.
 

@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the developer who was fixing the bugs beside it
 - **Test:** `TestAFileThatWasSearchedTooIsNotLeftToCat` in `internal/access/repair`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAPanicWhileWorkingForACallEndsOnlyThatCall` in `internal/service/router`, and `TestAPanicOverAnInterestEndsOnlyItsStream` in `internal/service/notice`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestWhatACallHasStagedIsOnDiskWhenItEnds` in `internal/access/repair`
 - **Format or protocol:** unchanged
 

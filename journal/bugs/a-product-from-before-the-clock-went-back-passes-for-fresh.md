@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** fixed
+- **Found by:** the developer who was fixing the bugs beside it
 - **Test:** `TestALayerIsNotTrustedOnceTheClockHasGoneBack` in `internal/access/layer`
 - **Format or protocol:** A layer's index has one more field. Nothing need be done.
 

@@ -2,6 +2,7 @@
 
 - **Class:** security
 - **Status:** partly fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestTheTreeDoesNotLeadOutOfTheMount` in `cmd/mews`, and `TestAProgramsOwnPathDoesNotClimbOutAfterALink`, which is expected to fail
 - **Format or protocol:** unchanged
 - **Known issue:** If a program follows a committed link to a shallow directory with two or more `..` of its own, as in `d/sub/out/../../x`, it can reach a path outside the mount. Where other committers are not trusted, run agents in a sandbox that can write only the mount.

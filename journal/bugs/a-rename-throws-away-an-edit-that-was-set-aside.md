@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestScripts/set-aside` in `client`
 - **Format or protocol:** a transaction's journal has a new optional field, which older versions pass over; open transactions need nothing
 

@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestARepeatOfACommitThatLandedIsNeverRefused` in `client`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
+- **Found by:** the developer who was fixing the bugs beside it
 - **Test:** `TestARestartDoesNotWaitForAZoneOnceARegistrarIsLost` in `internal/replication`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestResumingAmongOtherTasks` in `internal/verify/agents`
 - **Format or protocol:** unchanged
 

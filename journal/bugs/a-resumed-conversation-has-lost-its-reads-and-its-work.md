@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestResumedConversations` and `TestATaskThatIsCutShort` in `internal/verify/agents`
 - **Format or protocol:** `$MEWS_HOME/conversations` is new. A conversation from an earlier version has no record, and needs `--resume-anyway`.
 

@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestARetryInAMountFailsWithTheKindOfItsCause` in `client/internal/attach`
 - **Format or protocol:** A mount has one more reply for the commands that share its transaction. Nothing need be done.
 

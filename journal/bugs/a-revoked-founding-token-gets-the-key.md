@@ -2,6 +2,7 @@
 
 - **Class:** security
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAnIdleNodeThatRestartsAloneKnowsWhatWasRevoked` and `TestANodeThatMissedARevocationTrustsOnlyTheKey` in `internal/service/guard`
 - **Format or protocol:** tokens have a new field, nodes a new call and a file `revoked`; older tokens work, but not without a majority
 

@@ -2,6 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestSearchesOfABusyBoardDoNotEachGoThroughEveryVersionOfIt` and `TestValidationBlamesWhatSearchingEveryVersionWould` in `internal/service/replica`; `TestAValidationInSeveralStepsMissesNothing` in `client`
 - **Format or protocol:** `Validate` gains `may_pause`, and its response `paused`. Older nodes ignore them; nothing to do.
 

@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** partly fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestTwoLostReplicasOfThreeStopTheShard`, `TestAReplicaThatMissedASplitIsKnownToBeOldToo` and `TestAnOldDirectoryIsKnownToBeOldAfterAReboot` in `internal/replication`, where `TestTwoLostReplicasOfWhichOneLeavesNoTrace` is expected to fail; `TestStatusDoesNotAdviseGivingUpTheOnlyCopyOfACommit` and `TestARebootDoesNotHideAnOldDirectory` in `internal/node`
 - **Format or protocol:** a replica's record, its answers and the record of a split that it skipped gain a flag, in peer protocol 6; every node keeps a small file in `/var/tmp/mews-UID`; stores are read as they are
 - **Known issue:** If one of a shard's three nodes is lost or emptied, and a second's whole machine is put back from a copy (or its old directory is started on another machine), the shard may serve the past instead of stopping. After two losses, restore a backup into a new cluster, and put no node back from a copy.

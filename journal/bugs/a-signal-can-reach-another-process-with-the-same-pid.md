@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the developer who was fixing the bugs beside it
 - **Test:** `TestARefusalStopsTheHarnessAndNoOtherWithItsPID` in `internal/access/harness`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** partly fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` in `internal/node`, where `TestASingleNodeWhoseWholeMachineIsPutBack` is expected to fail
 - **Format or protocol:** a node keeps a small file in `/var/tmp/mews-UID`; install the new `mews.service`, which lets it
 - **Known issue:** A cluster of one node cannot tell that its whole machine has been put back from a copy, or that an old directory is started on another machine, and serves the old tree. Take a backup first, run three nodes, or found it without `--single`, so that it asks after each reboot.

@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** partly fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestProductsAreNoFresherThanTheTree` and `TestAStampLastsAsLongAsItsWork` in `cmd/mews`; `TestWhatLeavesNoTraceIsNotTakenForFresh` is expected to fail
 - **Format or protocol:** a layer may have an empty file called `unlanded`, and its index marks what may be a stamp. Nothing needs doing.
 - **Known issue:** If a task takes a download, a build's product or a package for a sign that it has changed the tree, as in `test -e deps/lib || { fetch; generate; }`, that sign outlasts work that did not land, and the next task skips the step. Make a stamp with `touch`, or use `--layer none`.

@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestProgramsLeftRunning` in `internal/verify/agents`, and `TestASlowJobIsNotTakenForAServer`, `TestAJobThatComputesIsNotTakenForAServer`, `TestAJobThatWaitsIsNotTakenForAServer` and `TestAnIdleServerCostsNoTurn` in `internal/access/repair`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** partly fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestADamagedManifestCostsNoGoodCopy`, `TestEitherManifestIsEnough`, `TestAMissingTableCostsOnlyTheKeysInItsRange` and `TestAMissingFileOfContentsCostsNoGoodCopy` in `internal/node`, where `TestTwoStoresThatCannotBeOpenedStopTheirShards` is expected to fail
 - **Format or protocol:** A store has a `spare-MANIFEST-*` beside each manifest, which an older version ignores. A missing `.blob` or `.sst` file is replaced by an empty one, which an older version takes for damage too.
 - **Known issue:** Damage to a store's log, to its marker files, or to the part of a table that has the node's own records or that a snapshot is to replace, counts as a lost disk, so two such nodes stop the shards that they share. No answer is wrong and the old stores stay in `damaged-*`, but unless you can mend one you must restore a backup.

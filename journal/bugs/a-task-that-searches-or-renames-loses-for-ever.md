@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestATaskHoldsWhatItSearchesWalksOrRenamesAgainstOnlyThoseWhoWouldChangeIt` and `TestATaskThatSearchesFromTheRootLandsBesideWritersOfWhatItFinds` in `client`
 - **Format or protocol:** `Hold`, `Yield` and their response gain fields for searches. Older nodes ignore them; nothing to do.
 

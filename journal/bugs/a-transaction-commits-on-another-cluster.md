@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestATransactionBelongsToItsCluster` in `client`
 - **Format or protocol:** Read, List, Search and Outcome requests have an optional `cluster`, and a journal two optional fields; older nodes and clients pass them over, and a transaction that is already open stays unchecked
 

@@ -2,6 +2,7 @@
 
 - **Class:** security
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAClockThatIsYearsBehindNeitherUndoesARevocationNorEndsAToken` and `TestTokensLastAsAskedThoughTheClusterWasFoundedInTheFuture` in `internal/service/guard`
 - **Format or protocol:** tokens have a new field; older ones are judged as before
 

@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestATasksAgeIsToldByClusterTime` in `internal/service/notice`
 - **Format or protocol:** `Yield` gains `now`. Older nodes ignore it; nothing to do.
 

@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAnExportKeepsWhatTheImportLeftOut` in `internal/access/transfer`
 - **Format or protocol:** the header of an imported history has one more field, which older programs pass over; import again to have it filled in
 

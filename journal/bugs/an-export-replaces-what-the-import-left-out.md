@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestAnExportDoesNotReplaceWhatTheImportLeftOut` in `internal/access/transfer`, and the three after it
 - **Format or protocol:** the export's note in the repository has three more fields, which older programs pass over; nothing need be done
 

@@ -2,6 +2,7 @@
 
 - **Class:** security
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestAnIgnoredFileThatGitNoLongerTracksStaysLocal` and `TestATrackedFileLandsWhateverTheIgnoreRulesSay` in `cmd/mews`
 - **Format or protocol:** unchanged
 

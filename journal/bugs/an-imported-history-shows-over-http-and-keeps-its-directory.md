@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestOverHTTPAnImportedHistoryIsNotListedAndGoesWithItsDirectory` in `internal/node`
 - **Format or protocol:** `/v1/list` leaves the file out. `List` over gRPC still has it, and now says so.
 

@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the test that cuts tasks short
 - **Test:** `TestAProgramThatOutlivesAnInterruptedAgentIsNamed` and `TestATaskThatIsCutShort` in `internal/verify/agents`
 - **Format or protocol:** unchanged
 

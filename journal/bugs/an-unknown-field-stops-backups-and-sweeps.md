@@ -2,6 +2,7 @@
 
 - **Class:** security
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAnUnknownFieldIsRefusedAtAnyDepth` in `internal/service/guard`, `TestContentThatWasStoredWithUnknownFieldsCanBeRead` in `api`
 - **Format or protocol:** a gRPC request with an unknown field is refused as `invalid`, so upgrade the nodes before the clients
 

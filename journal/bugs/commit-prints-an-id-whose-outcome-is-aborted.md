@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAnIDThatCommitPrintsHasTheOutcomeOfTheWork` in `cmd/mews`
 - **Format or protocol:** `mews outcome --json` may have `successor`. `$MEWS_HOME/landed` has a link for each ID of a mount whose work landed under another.
 

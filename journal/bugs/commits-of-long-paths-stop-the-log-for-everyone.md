@@ -2,6 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestAPageOfHistoryIsBoundedHoweverManyShardsHaveLargeCommits` in `internal/node`, and `TestPathsCountAsTheyAreSent` in `internal/service/commit`
 - **Format or protocol:** unchanged
 

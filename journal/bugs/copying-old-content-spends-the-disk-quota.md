@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestNamingAnOldChunkCostsNoMoreThanStoringIt` in `internal/node`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestDeniedIsNotTakenForAbsent` in `cmd/mews`
 - **Format or protocol:** tokens that exist gain that right once the nodes are upgraded; nothing need be done
 

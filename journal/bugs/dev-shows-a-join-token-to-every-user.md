@@ -2,6 +2,7 @@
 
 - **Class:** security
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestALocalClusterPutsNoTokenOnACommandLine` in `cmd/mews`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** security
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestLongMessagesCountAsContent`, `TestALongMessageIsKeptOnlyWhileTheLogShowsIt`, `TestOnAFullDiskAnIdentityEndsOnlySoManyTransactions`, `TestALongMessageThatAnEarlierVersionStoredIsDropped`, `TestFoldsAreChargedToWhoeverPatches` and `TestStatusSaysWhenSweepsKeepFailing` in `internal/node`
 - **Format or protocol:** long messages have keys of their own, and nodes a new call; those that an earlier version stored in their records are dropped by a new command, but a disk with nothing at all free needs some room before its node can start and do that
 

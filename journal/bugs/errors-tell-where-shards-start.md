@@ -2,6 +2,7 @@
 
 - **Class:** security
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAnErrorDoesNotSayWhereAShardStarts` in `internal/node`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestFindUnderstandsArgumentsThatItHasOverwritten` in `cmd/mews`
 - **Format or protocol:** unchanged
 

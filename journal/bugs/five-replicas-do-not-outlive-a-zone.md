@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestFiveReplicasWaitForRoomForFive` and `TestAShardThatIsLeftWithFourVotersGoesBackToThree` in `internal/service/placement`
 - **Format or protocol:** unchanged; shards that have four voters in three zones go down to three by themselves
 

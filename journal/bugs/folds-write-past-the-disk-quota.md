@@ -2,6 +2,7 @@
 
 - **Class:** security
 - **Status:** fixed
+- **Found by:** the developer who was fixing the bugs beside it
 - **Test:** `TestTheFoldsOfOneCommitStopAtTheQuota` in `internal/node`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the developer who was fixing the bugs beside it
 - **Test:** `TestGitMovesAndRemovesALinkThatLeadsOut` in `cmd/mews`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestGitCheckoutTakesBackAnEditToAFileThatResemblesAnother` and `TestARetryLeavesOtherFilesInTheTasksCommits` in `cmd/mews`
 - **Format or protocol:** what git asks of its own mount has one more field; nothing need be done
 

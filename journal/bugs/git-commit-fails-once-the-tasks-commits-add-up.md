@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestManyCommitsShareALargeFile` in `internal/access/git/repo`
 - **Format or protocol:** the calls between the run's `git` and its mount have changed; both are one binary, so nothing need be done
 

@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the developer who was fixing the bugs beside it
 - **Test:** `TestALargeFileDoesNotChangeHowGitPrintsToATerminal` in `internal/access/git/mini`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAnImportedHistoryComesBackWithItsDirectory` in `cmd/mews`
 - **Format or protocol:** unchanged
 

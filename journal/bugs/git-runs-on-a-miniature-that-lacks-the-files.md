@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestGitRefusesWhatAMiniatureWouldGetWrong` in `cmd/mews`, `TestALargeMailmapIsRead` in `internal/access/git/past`
 - **Format or protocol:** unchanged
 

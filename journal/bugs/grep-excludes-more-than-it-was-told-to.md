@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** fixed
+- **Found by:** the developer who was fixing the bugs beside it
 - **Test:** `TestCommands/ripgrep_flags` in `cmd/mews`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestKeptWorkLandsWhenItIsResumedWithNoRepair` in `internal/verify/agents`
 - **Format or protocol:** unchanged
 

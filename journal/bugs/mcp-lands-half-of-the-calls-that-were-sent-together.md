@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestCallsThatWereSentTogetherDoNotLandInPart` and `TestABeginThatItsSchemaRefusesLetsNothingLandSingly` in `internal/access/mcp`
 - **Format or protocol:** unchanged
 

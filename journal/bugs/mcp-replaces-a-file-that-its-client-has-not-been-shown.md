@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestOnlyAFileThatHasBeenShownIsReplaced` and `TestNeitherAMoveNorAPeekStandsForARead` in `internal/access/mcp`; `TestMCPDestroysOnlyWhatItHasShown` in `internal/verify/given`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** fixed
+- **Found by:** the developer who was fixing the bugs beside it
 - **Test:** `TestANameThatIsNotUTF8IsNotShownAsAnother` in `internal/access/mcp`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestMostOfAClusterMovesToNewAddresses` and `TestANodeReturnsAfterAllItsPeersWereReplaced` in `internal/node`
 - **Format or protocol:** nodes name themselves when they ask after each other, in peer protocol 6
 

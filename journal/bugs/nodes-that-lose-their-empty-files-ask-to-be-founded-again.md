@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestAnOnlyReplicaIsKeptWhenEveryEmptyFileHasGone` and `TestNodesThatHaveAllSetTheirStoresAsideAreNotFoundedAgain` in `internal/node`
 - **Format or protocol:** The file `only-copy` has a line of text. `mews init` refuses a node whose directory has a `damaged-*` store.
 

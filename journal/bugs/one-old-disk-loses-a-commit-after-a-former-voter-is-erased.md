@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** partly fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestNoVoterIsAddedBehindTheBackOfOneThatStays`, `TestAnOldDiskAsksTheLearnerIfAVoterIsGone`, `TestAnEmptiedVoterTellsAnOldDiskWhereTheShardWent`, `TestAnOldDiskAsksAroundBeforeItDoesWithoutAVoter`, `TestAnOldDirectoryIsKnownToBeOldAfterAReboot` and `TestAnOldDiskDoesWithoutAVoterOnlyOnceEveryMemberHasAnswered` in `internal/replication`, where `TestAnOldDiskMeetsOnlyAVoterThatWasReplacedWhileAway` is expected to fail; `TestANodeIsNotRemovedWhileAnotherIsAway` in `internal/node`
 - **Format or protocol:** the peer protocol is version 6, so stop every node before starting the new version; stores are read as they are
 - **Known issue:** A node whose whole machine is put back from a copy (or whose old directory is started on another machine) can lose commits if, since the copy, one of its peers was replaced while down and the other lost its disk, both by nodes that joined later still, and it then reaches only nodes that have never heard of those. Empty a node's directory instead of restoring it.

@@ -2,6 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestALargeRequestThatRunsOnMakesWayOnlyForAnotherIdentity` and `TestAGateThatWasFilledOnAQuietNodeStillLetsOthersIn` in `internal/service/admission`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAReplyOfAnySizeLeavesRoomForOthers` and `TestAnAdminHasRoomThoughItsOwnAgentsHaveTakenTheirShare` in `internal/service/admission`, `TestRevokingATokenDropsItsUnreadReplies` in `internal/service/guard`
 - **Format or protocol:** unchanged
 

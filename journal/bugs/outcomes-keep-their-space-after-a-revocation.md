@@ -2,6 +2,7 @@
 
 - **Class:** security
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestOneTokensOutcomesCannotFillADisk` in `internal/node`; `TestAFloodOfOutcomesNeverMakesADiskLow`, `TestAFloodOfOutcomesLeavesAFullDiskRoomToWork` and `TestAFleetBehindOneIdentityIsNotLimitedIfItsOutcomesFit` in `internal/service/space`
 - **Format or protocol:** a node's report of its disk names the identities that it limits; an earlier version names none, so its disk is guarded only by the limits of the others
 

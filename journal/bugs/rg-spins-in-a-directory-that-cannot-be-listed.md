@@ -2,6 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestNothingIsLeftWaitingForAMount` and `TestRunWithANarrowToken` in `cmd/mews`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAPageOfTheCensusMayEndAmongTheVersionsOfOneFile` in `internal/state/shard`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** a test that failed now and then
 - **Test:** `TestScripts/a-read-does-not-change-the-time-of-an-append-that-has-landed` in `internal/access/repair`
 - **Format or protocol:** unchanged
 

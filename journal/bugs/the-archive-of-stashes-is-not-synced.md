@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the developer who was fixing the bugs beside it
 - **Test:** `TestTheArchiveIsOnDiskBeforeTheStateIsSaved` in `internal/access/git/repo`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAFirstExportUndoesNothingThatWasCommittedSinceTheImport` in `internal/access/transfer`
 - **Format or protocol:** the header of an imported history has one more field, which older programs pass over; nothing need be done
 

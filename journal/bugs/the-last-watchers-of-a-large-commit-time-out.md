@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the developer who was fixing the bugs beside it
 - **Test:** `TestAWatcherOutlastsItsTimeoutInAQueueThatMoves` in `internal/node`
 - **Format or protocol:** unchanged; a page of `Watch` may now be empty even if `until` is set
 

@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestAFirmHolderKeepsAFileThatManyWantOnlyNowAndThen`, `TestAHotFileIsHeldForAFewShortTurns` and `TestATurnOutlastsALostAttemptAndEndsWhenTheTaskLands` in `internal/service/notice`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** lost data
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestDamageOnTwoNodesCostsNoGoodCopy` and `TestAnOnlyReplicaIsNeverSetAside` in `internal/node`; `TestAReplicaThatCannotApplyStillMakesAMajority` and `TestAReplicaThatCannotLoadStillMakesAMajority` in `internal/replication`
 - **Format or protocol:** Peers' descriptions and `mews status` have new fields. Until all nodes that share its shards run this version, a damaged node keeps its store. A node with a shard's only replica keeps a small file, `only-copy`, in its directory.
 

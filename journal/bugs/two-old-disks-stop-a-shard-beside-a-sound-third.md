@@ -2,6 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** partly fixed
+- **Found by:** the recorded check of the promises
 - **Test:** `TestTwoOldDisksCatchUpWithTheThird`, `TestTwoOldDisksThatCommittedWithoutTheThirdStopTheShard` and `TestALogsEndIsNotBelievedAfterARunElsewhere` in `internal/replication`, where `TestTwoOldDisksOnRebootedMachinesCatchUpWithTheThird` is expected to fail; `TestStatusSaysHowToGoOnFromTheThirdOfTwoOldDisks` in `internal/node`
 - **Format or protocol:** the node's file in `/dev/shm` gains 64 bytes for each replica; an older file is read as it is
 - **Known issue:** If two of a shard's three nodes are put back from copies and both machines are rebooted, it stops, even if the third has every commit. `mews status` says how to go on from the third.

@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestUnreadScrapesDoNotKeepTheMetricsFromOthers` in `internal/service/guard`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** partly fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestVerifyNeverPassesOnAStaleProduct`, `TestVerifyPassesOnASoundTree`, `TestVerifyHasTheStaleFilesThatItIsToldTo` and `TestWhatPassedVerifyPassesOnACleanExport` in `cmd/mews`; `TestWhatLeavesNoTraceIsNotTakenForFresh` is expected to fail
 - **Format or protocol:** a layer's index has more fields. An older one is still read, but `--verify` goes without its files, other than packages and settings, until they are made again.
 - **Known issue:** `--verify` takes installed packages as they are, and an ignored file that one command made outside the mount and another copied in. Have the command build or install what it tests.

@@ -2,6 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestOnlyALargePageOfHistoryWaitsForATurn` and `TestWatchersThatShareALargePageEachGetExactlyTheirOwnCommits` in `internal/node`
 - **Format or protocol:** requests between nodes have a new field, which older nodes ignore
 

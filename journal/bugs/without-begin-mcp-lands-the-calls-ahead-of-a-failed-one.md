@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** a reviewer who tried to break the first fixes
 - **Test:** `TestWithoutBeginCallsThatWereSentTogetherDoNotLandInPart` and `TestWithoutBeginCallsThatWereSentTogetherLandInOneCommit` in `internal/access/mcp`
 - **Format or protocol:** unchanged
 

@@ -2,6 +2,7 @@
 
 - **Class:** wrong answer
 - **Status:** fixed
+- **Found by:** the outside review of 6c829ff
 - **Test:** `TestClaudeLandsOnlyWholeWork`, `TestCodexLandsOnlyWholeWork` and `TestStopHooksThatAreNotInTheSettings` in `internal/verify/agents`; `TestCodexsStopHooksAreFoundAboveItsDirectoryAndInAPlugin` in `internal/access/harness`
 - **Format or protocol:** unchanged
 
