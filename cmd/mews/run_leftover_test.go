@@ -111,6 +111,15 @@ func TestACommitBesideAJobLandsAllOfItOrNothing(t *testing.T) {
 			t.Errorf("want the job named, got %s", got)
 		}
 	})
+	t.Run("one that an agent has started is named, and not the agent", func(t *testing.T) {
+		t.Parallel()
+		// To take the advice for the agent would be to cut off all its jobs.
+		agent := "printf %s " + quote(pausing+"$1; :") + " > $T/agent; mkfifo $T/begun; sh $T/agent $MOUNT > /dev/null 2>&1 & cat $T/begun; "
+		got := cluster.newShell(t).inMount(t, agent+"cd /; refused mews commit")
+		if !strings.Contains(got.stderr, `"perl -e`) {
+			t.Errorf("want the job named, got %s", got)
+		}
+	})
 	t.Run("but an agent that stays up in a mount is no job", func(t *testing.T) {
 		t.Parallel()
 		s := cluster.newShell(t)

@@ -11,7 +11,7 @@
 
 **Cause.** A commit by another process looked only for files that were open.
 
-**Fix.** The mount learns from its socket who asks. It waits up to three seconds for the other programs that are in the mount, or have changed the tree however old they are. Then it refuses, and names one that is at work or [is no server](a-detached-job-is-taken-for-a-daemon.md). Here a program that takes input is a server too, since an agent or an editor that stays up is one. In a run, one that has changed the tree is let off only by `--server`. The programs that have started the commit, or are piped into it, have asked for it, and get what they have written so far.
+**Fix.** The mount learns from its socket who asks. It waits up to three seconds for the other programs that are in the mount, or have changed the tree however old they are. Then it refuses, and names one that is at work or [is no server](a-detached-job-is-taken-for-a-daemon.md). It names the job itself: at first it named the oldest program above it, which may be the agent, and to give that one to `--server` lets off all its jobs. Here a program that takes input is a server too, since an agent or an editor that stays up is one. In a run, one that has changed the tree is let off only by `--server`. The programs that have started the commit, or are piped into it, have asked for it, and get what they have written so far.
 
 What remains has no fix. A program writes a file, and waits for a line of input. In one history it is an agent whose task is done, and to commit its work is what the command is for. In the other the line is data for its second file. They are the same until the line comes.
 

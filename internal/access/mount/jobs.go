@@ -186,7 +186,7 @@ func (m *Mount) checkIdle(writers, all []Process) error {
 	if m.jobs.mu.Unlock(); len(writers) > 0 && !quiet {
 		return fmt.Errorf("the tree is still being changed, and %s may not have finished. Wait for it, or stop it", writers[0].Name())
 	}
-	jobs := slices.DeleteFunc(slices.Clone(writers), func(p Process) bool { return !m.Exclusive || m.declared(p) })
+	jobs := those(writers, func(p Process) bool { return m.Exclusive && !m.declared(p) })
 	if jobs = slices.Concat(jobs, m.jobsAmong(all, true), m.atWork(all)); len(jobs) > 0 {
 		return fmt.Errorf(`%s may not have finished. Wait for it or stop it. If it is a server, name its program with --server to "mews run" or "mews mount"`, jobs[0].Name())
 	}

@@ -18,16 +18,18 @@ import (
 // only for a program that does. That it is quiet, or has left its session, says nothing.
 
 // Jobs returns those of the programs that may be halfway through a job, or else the oldest of them that has started such a one.
-func (m *Mount) Jobs(programs []Process) []Process { return m.jobsAmong(programs, false) }
+func (m *Mount) Jobs(programs []Process) []Process {
+	return eldest(programs, m.jobsAmong(programs, false))
+}
 
-// jobsAmong is [Mount.Jobs]. While a task goes on, a program may also be asked through its input, as an agent or an editor is.
+// jobsAmong returns the jobs themselves. While a task goes on, a program may also be asked through its input, as an agent or an editor is.
 func (m *Mount) jobsAmong(programs []Process, byInput bool) []Process {
 	minor := m.minor()
-	servers := slices.DeleteFunc(slices.Clone(programs), func(p Process) bool {
-		return !m.declared(p) && !process(p.PID).listens() && !watches(process(p.PID), minor)
+	servers := those(programs, func(p Process) bool {
+		return m.declared(p) || process(p.PID).listens() || watches(process(p.PID), minor)
 	})
-	return eldest(programs, func(p Process) bool {
-		children := slices.DeleteFunc(slices.Clone(programs), func(child Process) bool { return child.parent != p.PID })
+	return those(programs, func(p Process) bool {
+		children := those(programs, func(child Process) bool { return child.parent == p.PID })
 		switch {
 		case p.OnlyWaits() || slices.ContainsFunc(servers, p.is):
 			return false
@@ -42,16 +44,17 @@ func (m *Mount) jobsAmong(programs []Process, byInput bool) []Process {
 
 func (m *Mount) declared(p Process) bool { return m.IsServer != nil && m.IsServer(p) }
 
-// eldest returns, for each of the programs that is wanted, its oldest ancestor among them. That lasts while its children come and go.
-func eldest(programs []Process, wanted func(Process) bool) (found []Process) {
+func those(programs []Process, wanted func(Process) bool) []Process {
+	return slices.DeleteFunc(slices.Clone(programs), func(p Process) bool { return !wanted(p) })
+}
+
+// eldest returns, for each of some programs, its oldest ancestor among them all. That lasts while its children come and go.
+func eldest(all, some []Process) (found []Process) {
 	byID := map[int]Process{}
-	for _, p := range programs {
+	for _, p := range all {
 		byID[p.PID] = p
 	}
-	for _, p := range programs {
-		if !wanted(p) {
-			continue
-		}
+	for _, p := range some {
 		for byID[p.parent].PID != 0 {
 			p = byID[p.parent]
 		}
@@ -160,7 +163,7 @@ func (m *Mount) WatchJobs(ctx context.Context, find func() []Process) (left, job
 		} else if now := m.atWork(left); len(now) == 0 {
 			idle++
 		} else {
-			busy = now
+			busy = eldest(left, now)
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
@@ -174,9 +177,9 @@ func (m *Mount) WatchJobs(ctx context.Context, find func() []Process) (left, job
 	return left, jobs
 }
 
-// atWork returns the programs that want the processor just now, or have started one that does.
+// atWork returns the programs that want the processor just now.
 func (m *Mount) atWork(programs []Process) []Process {
-	return eldest(programs, func(p Process) bool { return process(p.PID).isRunning() && !m.declared(p) })
+	return those(programs, func(p Process) bool { return process(p.PID).isRunning() && !m.declared(p) })
 }
 
 func (p process) isRunning() bool {
