@@ -167,7 +167,8 @@ func noticesAnotherCluster(t *testing.T, c *client.Client) {
 	other := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
 	put(t, other, "twin/b", "other")
 	d := mirrored(t, c, "twin", "out.git")
-	mustExport(t, other, "twin", d.dir, 1)
+	mustRefuse(t, other, "twin", d.dir, "", `["a"]`)
+	mustOverwrite(t, other, "twin", d.dir)
 	d.expect("git ls-tree -r --name-only main", "b")
 }
 

@@ -213,7 +213,9 @@ func TestAnExportKeepsWhatWasLeftOutOnceTheHistoryHasGone(t *testing.T) {
 	for range 2 {
 		mustExport(t, c, "tree", d.dir, 0)
 		d.snapshotNext()
-		mustExport(t, c, "tree", d.dir, 0)
+		if sum := mustExport(t, c, "tree", d.dir, 0); sum.Snapshot == "" {
+			t.Errorf("the export said %+v", sum)
+		}
 	}
 }
 
