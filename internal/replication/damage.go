@@ -1,8 +1,10 @@
 package replication
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -72,6 +74,30 @@ func (g *Group) applyOrWait(e *raftpb.Entry) error {
 	}
 	g.do(func() { g.blocked = false })
 	return err
+}
+
+// readAround reads what Pebble must, to take in tables for these extents: the start of each that lies inside one
+// of its own tables. To meet damage then would stop the node, since Raft has by then taken the snapshot as given.
+func (h *Host) readAround(extents []keys.Extent) error {
+	for _, e := range extents {
+		levels, err := h.DB.SSTables(pebble.WithKeyRangeFilter(e.Start, e.End))
+		if err != nil {
+			return err
+		} else if !slices.ContainsFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool {
+			return bytes.Compare(t.Smallest.UserKey, e.Start) < 0 && bytes.Compare(t.Largest.UserKey, e.End) >= 0
+		}) {
+			continue
+		}
+		it, err := h.DB.NewIter(&pebble.IterOptions{LowerBound: e.Start, UpperBound: e.End})
+		if err != nil {
+			return err
+		}
+		it.First()
+		if err := it.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // cannotApply reports whether damage keeps the replica from following its log.

@@ -1,10 +1,17 @@
 package replication
 
 import (
+	"errors"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-works/mews/internal/state/keys"
 )
 
 // A failing register cannot read what a command needs, until it is mended.
@@ -55,5 +62,36 @@ func TestAReplicaThatCannotLoadStillMakesAMajority(t *testing.T) {
 		if leader := r.write("a", "three"); leader != sound || !damaged.group("a").Damaged() {
 			r.Errorf("node %d answered; the other knows of its damage: %v", leader.id, damaged.group("a").Damaged())
 		}
+	})
+}
+
+// The store would have to read a bad table to take the snapshot in. The node's other replica is needed all the same.
+func TestASnapshotThatMeetsDamageCostsNoOtherReplica(t *testing.T) {
+	withRig(t, 3, []keys.Key{"b", "d"}, func(r *rig) {
+		damaged, third := r.nodes[1], r.nodes[2]
+		damaged.keepsTables = true
+		damaged.reboot()
+		r.write("d", "before")
+		damaged.expect("d", "before")
+		time.Sleep(time.Second) // until nothing more is written
+		db := damaged.DB
+		damaged.must(errors.Join(db.Flush(), db.Set(keys.Record("a"), nil, nil), db.Set(keys.Record("c"), nil, nil), db.Flush()))
+		damaged.stop()
+		names, err := damaged.disk.List("")
+		damaged.must(err)
+		table, err := damaged.disk.OpenReadWrite(slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })), vfs.WriteCategoryUnspecified)
+		damaged.must(err)
+		_, err = table.WriteAt([]byte("damage"), 0)
+		damaged.must(errors.Join(err, table.Sync(), table.Close()))
+
+		time.Sleep(2 * time.Second)
+		for range 24 {
+			r.write("b", strings.Repeat("x", 1<<20))
+		}
+		damaged.start()
+		r.eventually("the snapshot has met the damage", func() bool { return r.Failed() || damaged.group("b").Damaged() })
+		third.stop()
+		r.write("d", "after")
+		damaged.expect("d", "after")
 	})
 }

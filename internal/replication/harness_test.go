@@ -82,6 +82,8 @@ type machine struct {
 	// syncTime is the least time from one sync of its disk to the next.
 	syncTime atomic.Int64
 	received atomic.Int64 // bytes of frames
+	// keepsTables: its store compacts nothing.
+	keepsTables bool
 	// loadErr is what loading a machine gives.
 	loadErr error
 	// ownMap is a descriptor that it knows, and others learn only by asking.
@@ -177,6 +179,8 @@ func (m *machine) must(err error) {
 func (m *machine) start(founded ...*statepb.Descriptor) {
 	options := &pebble.Options{FS: m.disk, Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatNewest, Logger: quiet{}}
 	options.WALMinSyncInterval = func() time.Duration { return time.Duration(m.syncTime.Load()) }
+	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}} // the read fails too
+	options.DisableAutomaticCompactions = m.keepsTables
 	options.EnsureDefaults()
 	db, err := pebble.Open("", options)
 	m.must(err)

@@ -145,6 +145,10 @@ func (h *Host) Install(stream replpb.Replication_InstallServer) error {
 	if span.Start != held.Start || !held.Covers(span) {
 		return ErrElsewhere
 	}
+	if err := h.readAround(append(keys.Extents(g.id, held), logExtent(g.id))); err != nil {
+		g.NoteDamage(err)
+		return err
+	}
 	select {
 	case h.receiving <- struct{}{}:
 		defer func() { <-h.receiving }()
