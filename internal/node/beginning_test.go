@@ -32,9 +32,12 @@ func TestAStoreThatHasLostAFileIsNeverTakenForAWholeOne(t *testing.T) {
 		return c, dir, files
 	}
 	_, _, files := filled()
-	for _, lost := range files {
+	for i, lost := range slices.Concat(files, files) {
 		t.Run(lost, func(t *testing.T) {
 			c, dir, _ := filled()
+			if i >= len(files) && !strings.HasPrefix(lost, sparePrefix) { // as in a store that an older version wrote
+				_ = c.World.Disk.Remove(c.World.Disk.PathJoin(dir, sparePrefix+"MANIFEST-000001"))
+			}
 			if err := c.World.Disk.Remove(c.World.Disk.PathJoin(dir, lost)); err != nil {
 				t.Fatal(err)
 			}

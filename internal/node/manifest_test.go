@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -62,6 +64,39 @@ func TestEitherManifestIsEnough(t *testing.T) {
 	for _, other := range [][]byte{flipped, whole[:len(whole)/2]} {
 		if err := open(map[string][]byte{name: flipped, spare: other}); !damaged(err) {
 			t.Errorf("with both harmed: %v", err)
+		}
+	}
+}
+
+// The newest manifest that is there may not be the current one: a crash may have torn it, or a newer one may be lost.
+func TestAMarkerIsNotGuessed(t *testing.T) {
+	for name, harm := range map[string]func(disk vfs.FS, manifest string) error{
+		"lost": func(disk vfs.FS, manifest string) error { return disk.Remove(manifest) },
+		"begun": func(disk vfs.FS, manifest string) error {
+			return errors.Join(createEmpty(disk, manifest+"0"), createEmpty(disk, spareOf(disk, manifest+"0")))
+		},
+	} {
+		c := inMemory()
+		disk, dir := c.World.Disk, c.World.Disk.PathJoin(c.Dir, storeDir)
+		for range 3 {
+			s, err := openStore(c, func(err error) { t.Error(err) })
+			if err != nil || s.Set(keys.Node("a"), nil, pebble.Sync) != nil {
+				t.Fatal(err)
+			}
+			s.close(c, nil)
+		}
+		store, err := pebble.Peek(dir, disk)
+		if err != nil {
+			t.Fatal(err)
+		}
+		names, _ := disk.List(dir)
+		marker := names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "marker.manifest.") })]
+		if err := errors.Join(disk.Remove(disk.PathJoin(dir, marker)), harm(disk, store.ManifestFilename)); err != nil {
+			t.Fatal(err)
+		}
+		s, err := openStore(c, func(error) {})
+		if s.close(c, nil); !damaged(err) || !strings.Contains(err.Error(), "no marker") {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

@@ -97,8 +97,8 @@ func TestAnOnlyReplicaIsNeverSetAside(t *testing.T) {
 	expect(t, c.Client(), "good", "later")
 	c.Stop(0)
 
-	for _, lost := range []string{"marker.manifest.*", "*"} {
-		names, _ := filepath.Glob(filepath.Join(config.Dir, "store", lost))
+	for _, lost := range []string{"[ms]*MANIFEST-*", "*"} {
+		names, _ := filepath.Glob(filepath.Join(config.Dir, "store", lost)) // first the marker, and the spare by which it would be made again
 		for _, name := range names {
 			must(t, os.Remove(name))
 		}

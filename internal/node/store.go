@@ -49,7 +49,10 @@ func openStore(c Config, fail func(error)) (*store, error) {
 	if hasOnlyCopy(c) { // so a new store would take the place of a lost one
 		s.options.ErrorIfNotExists = true
 	}
-	if err = mendManifest(c, dir); err == nil {
+	if err = mendMarkers(c, dir); err == nil {
+		err = mendManifest(c, dir)
+	}
+	if err == nil {
 		err = inspect(disk, dir)
 	}
 	if err == nil {
@@ -102,7 +105,7 @@ func storeOptions(c Config, report func(error)) *pebble.Options {
 	fail := func(err error) { metDamage.Store(true); report(err) }
 	blobs := &checkBlobs{FS: checkSectors{stopWhenFull(c), fail, c.badBlocks}, fail: fail, log: c.Log}
 	o := &pebble.Options{
-		FS: spareManifests{gatherWrites{blobs}}, Comparer: keys.Comparer, FormatMajorVersion: pebble.FormatValueSeparation,
+		FS: spareManifests{gatherWrites{blobs}}, Comparer: keys.Comparer, FormatMajorVersion: pebbleFormat,
 		Logger: storeLogger{c.Log}, Cleaner: noRecycling{},
 		CacheSize: c.CacheBytes / 2, WALMinSyncInterval: c.World.SyncInterval,
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {

@@ -31,12 +31,40 @@ func dropEmptyFiles(t *testing.T, dir string) {
 	}))
 }
 
+// dropEmptyFilesAndSpares leaves a store that cannot be mended.
+func dropEmptyFilesAndSpares(t *testing.T, c *nodetest.Cluster, i int) {
+	dropEmptyFiles(t, c.Config(i).Dir)
+	for _, name := range storeFiles(c, i, "spare-*") {
+		must(t, os.Remove(name))
+	}
+}
+
+func TestAClusterOutlivesTheLossOfEveryEmptyFile(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{})
+	var names []string
+	for round := range 3 { // the first manifest, a later one, and a marker that was made again
+		names = append(names, fmt.Sprint("f", round))
+		put(t, c.Client(), names[round])
+		for i := range 3 {
+			c.Stop(i)
+			dropEmptyFiles(t, c.Config(i).Dir)
+		}
+		for i := range 3 {
+			if c.Restart(i); len(setAside(*c.Config(i))) > 0 {
+				t.Fatalf("node %d has set its store aside", i)
+			}
+		}
+		expectSoon(t, c.Client(), names...)
+	}
+}
+
 func TestAnOnlyReplicaIsKeptWhenEveryEmptyFileHasGone(t *testing.T) {
 	t.Parallel()
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{Single: true}})
 	put(t, c.Client(), "f")
 	c.Stop(0)
-	dropEmptyFiles(t, c.Config(0).Dir)
+	dropEmptyFilesAndSpares(t, c, 0)
 	if n, err := node.Start(*c.Config(0)); err == nil {
 		t.Errorf("it started, and has set aside %v", setAside(*c.Config(0)))
 		must(t, n.Stop())
@@ -51,7 +79,7 @@ func TestNodesThatHaveAllSetTheirStoresAsideAreNotFoundedAgain(t *testing.T) {
 	put(t, c.Client(), "f")
 	for i := range 3 {
 		c.Stop(i)
-		dropEmptyFiles(t, c.Config(i).Dir)
+		dropEmptyFilesAndSpares(t, c, i)
 	}
 	for i := range 3 {
 		c.Restart(i)

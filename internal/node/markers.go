@@ -1,0 +1,72 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Pebble keeps its format, and which manifest is current, in the names of two empty files.
+// A tidying script or a careless copy drops those, and on every node alike.
+
+const pebbleFormat = pebble.FormatValueSeparation
+
+// mendMarkers makes a missing one again, if the store's other files show what it said. Otherwise the store is left for inspect to judge.
+func mendMarkers(c Config, dir string) error {
+	disk := c.World.Disk
+	names, _ := disk.List(dir) // there may be no store yet
+	newest := func(prefix string) (found string) {
+		for _, name := range names {
+			if strings.HasPrefix(name, prefix) && cmp.Or(len(name)-len(found), strings.Compare(name, found)) > 0 {
+				found = name
+			}
+		}
+		return found
+	}
+	// The options are the last thing that a new store writes.
+	options, _ := readAll(disk, disk.PathJoin(dir, newest("OPTIONS-")))
+	if !bytes.Contains(options, fmt.Appendf(nil, "format_major_version=%d\n", uint64(pebbleFormat))) {
+		return nil
+	}
+	var missing []string
+	if newest("marker.format-version.") == "" {
+		missing = append(missing, fmt.Sprintf("marker.format-version.000001.%03d", uint64(pebbleFormat)))
+	}
+	// The spare shows that no newer manifest has been lost too.
+	if manifest := newest("MANIFEST-"); newest("marker.manifest.") == "" {
+		if newest(sparePrefix) != sparePrefix+manifest || !finished(disk, dir, manifest) {
+			return nil
+		}
+		missing = append(missing, "marker.manifest.000001."+manifest)
+	}
+	for _, name := range missing {
+		c.Log.Warn("an empty file that the store needs was missing, and has been made again; keep whatever removed it away from the directory", "file", name)
+		if err := errors.Join(createEmpty(disk, disk.PathJoin(dir, name)), syncDir(disk, dir)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// finished reports whether a manifest was written far enough to be made the current one. All but a store's first need two records for that.
+func finished(disk vfs.FS, dir, name string) bool {
+	data, err := readAll(disk, disk.PathJoin(dir, name))
+	needed := 2
+	if name == "MANIFEST-000001" {
+		needed = 1
+	}
+	for records := record.NewReader(bytes.NewReader(data), 0); needed > 0 && err == nil; needed-- {
+		var r io.Reader
+		if r, err = records.Next(); err == nil {
+			_, err = io.Copy(io.Discard, r)
+		}
+	}
+	return err == nil
+}
