@@ -3,9 +3,9 @@
 - **Class:** lost data
 - **Status:** partly fixed
 - **Found by:** a reviewer who tried to break the first fixes
-- **Test:** `TestADamagedManifestCostsNoGoodCopy`, `TestEitherManifestIsEnough`, `TestAMissingTableCostsOnlyTheKeysInItsRange` and `TestAMissingFileOfContentsCostsNoGoodCopy` in `internal/node`, where `TestTwoStoresThatCannotBeOpenedStopTheirShards` is expected to fail
+- **Test:** `TestADamagedManifestCostsNoGoodCopy`, `TestEitherManifestIsEnough`, `TestAClusterOutlivesTheLossOfEveryEmptyFile`, `TestAMissingTableCostsOnlyTheKeysInItsRange` and `TestAMissingFileOfContentsCostsNoGoodCopy` in `internal/node`, where `TestTwoStoresThatCannotBeOpenedStopTheirShards` is expected to fail; `TestASnapshotThatMeetsDamageCostsNoOtherReplica` in `internal/replication`
 - **Format or protocol:** A store has a `spare-MANIFEST-*` beside each manifest, which an older version ignores. A missing `.blob` or `.sst` file is replaced by an empty one, which an older version takes for damage too.
-- **Known issue:** Damage to a store's log, to its marker files, or to the part of a table that has the node's own records or that a snapshot is to replace, counts as a lost disk, so two such nodes stop the shards that they share. No answer is wrong and the old stores stay in `damaged-*`, but unless you can mend one you must restore a backup.
+- **Known issue:** Damage to a store's log, or to the part of a table that has the node's own records, counts as a lost disk, so two such nodes stop the shards that they share. No answer is wrong and the old stores stay in `damaged-*`, but unless you can mend one you must restore a backup.
 
 **How it showed.** With one bit flipped in the manifest of each of two nodes, both set their stores aside, and nothing was served, though each still had every byte
 of every file. With one node down, a second that had lost one table or one file of contents did the same.
@@ -13,12 +13,14 @@ of every file. With one node down, a second that had lost one table or one file 
 **Cause.** Pebble opens a store whole or not at all, and all of a node's replicas are in one store.
 
 **Fix.** The manifest is written twice, and a sync waits for both. If it is damaged, short or missing, the spare takes its place, and nothing is lost or set aside, on a single node too.
+The two empty files that name the format and the manifest are made again, if the other files leave no doubt of what they said.
+A snapshot that the store could not take in without reading a bad block is refused, before Raft has taken it.
 For a lost table or file of contents the manifest says which keys are in doubt. An empty file stands in for it, the reads that need it fail, and the node keeps its store until its shards can spare it.
 
 A damaged log has no fix. Let A and B each have one record that cannot be read, and let C be sound. In one history the two records held nothing that C lacks. In another they held a commit that A and B
 acknowledged while C was behind. What can be read is the same in both, and to serve is right in the first and loses a commit in the second. Nothing readable says which shards the record was for, so that holds for
 all of them. A replica's vote and log in a table are the same case, for that replica. Only a second copy of every write could tell the two apart, which is what the other replicas are for; so the shards stop.
 
-Not tried: to go on with the other replicas when one cannot read its own records or take in a snapshot, and to keep spares of Pebble's marker files.
+Not tried: to go on with the other replicas when one cannot read its own records. Those of all a node's replicas are stored side by side, mostly in one block, so few would be left.
 
 **Cost.** One more small write and sync for each flush or compaction, and none for a commit. Not measured.
