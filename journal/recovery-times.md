@@ -24,7 +24,7 @@ No seed was staged or chosen: these are the first of the simulation. A seed does
 | The rules for an old disk beside a voter that is gone: `MayAddVoter`, `anyVoterGone`, `mapped`, `StillNeeds`, and the look at the map in `inherit` | 1-40 | 3, 11, 12, 13, 26, 29, 30, 32 | none recovers; all but 12 and 13 also read the past |
 | Keeping a damaged store (`keep-damaged-store`) | 1-40 | 7, 8, 9, 12, 16, 21, 32, 37, 38 | a shard never recovers |
 | The error of a failed read (`failed-read`) | 1-40 | 7, 16, 25, 29, 37 | a commit is now aborted |
-| Both checks for a store that has lost its beginning | 1-90 | 11, 43 | an outcome changes; a committed file is missing |
+| Both checks for a store that has lost its beginning | 1-90 | 11, 43, 75, 82, 89 | an outcome changes; a committed file is missing |
 
 The third was at first found by no seed. Long messages had moved out of the outcome record, which was then too short for a file of contents. The trial now also commits with the longest author and the longest
 message that a record keeps, and flips a bit of that on the node that loses one of the long message. It draws nothing more. The last row is from before lost marker files were made again; to repeat it, take out `mendMarkers` too.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -166,11 +167,17 @@ func (t *transport) converse(l *link, w *wire) error {
 	var speaking sync.WaitGroup
 	speaking.Go(func() { w.hangUp(t.speak(ctx, l, w)) })
 	w.hangUp(t.listen(ctx, l, w))
-	if l.wire.Load() == w {
+	if l.wire.Load() == w && !closedHere(context.Cause(ctx)) {
 		l.silent.Store(silentTicks) // no need to wait and see
 	}
 	speaking.Wait()
 	return context.Cause(ctx)
+}
+
+// closedHere reports whether a wire ended because this node closed it under the transport. It does that when
+// the other has just answered over another route, so to take that one for dead would only start an election.
+func closedHere(err error) bool {
+	return errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 // claim puts w in the place of the link's wire, and waits for that to end. A node that calls has

@@ -45,6 +45,23 @@ func (p *puppet) say(messages ...*replpb.Message) bool {
 	return err == nil
 }
 
+// The node cuts its own connections when it changes to another route, on which the peer has just answered.
+func TestAChangeOfRouteIsNotTakenForADeath(t *testing.T) {
+	withPuppets(t, func(m *machine) {
+		p := m.puppet(api.PeerProtocol.Version)
+		if !p.say() || m.Silent(2) {
+			m.Fatal("it is not heard")
+		}
+		_ = m.transport.find(2).wire.Load().SetDeadline(time.Now())
+		if synctest.Wait(); p.say() || m.Silent(2) {
+			m.Errorf("the wire is still open, or the peer is taken for dead: %v", m.Silent(2))
+		}
+		if time.Sleep((silentTicks + 1) * tickInterval); !m.Silent(2) {
+			m.Error("its silence was not noticed")
+		}
+	})
+}
+
 func TestOnlyTheNewestWireIsHeard(t *testing.T) {
 	withPuppets(t, func(m *machine) {
 		old := m.puppet(api.PeerProtocol.Version)
