@@ -35,18 +35,25 @@ func (d spareManifests) Create(name string, category vfs.DiskWriteCategory) (vfs
 	if err != nil || spareOf(d, name) == "" {
 		return f, err
 	}
-	spare, err := d.FS.Create(spareOf(d, name), category)
+	var spare vfs.File
+	if err = d.removeSpares(d.PathDir(name)); err == nil {
+		spare, err = d.FS.Create(spareOf(d, name), category)
+	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return doubledFile{f, spare}, nil
 }
 
-func (d spareManifests) Remove(name string) error {
-	if spare := spareOf(d, name); spare != "" {
-		_ = d.FS.Remove(spare) // there may be none, and one that is left does no harm
+// removeSpares is called as a manifest is begun. Pebble keeps the one before too, and to have a spare is what tells the newest from that.
+func (d spareManifests) removeSpares(dir string) error {
+	names, err := d.List(dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, sparePrefix) {
+			err = errors.Join(err, d.Remove(d.PathJoin(dir, name)))
+		}
 	}
-	return d.FS.Remove(name)
+	return err
 }
 
 // A doubledFile is written from start to end.

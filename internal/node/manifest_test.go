@@ -100,3 +100,37 @@ func TestAMarkerIsNotGuessed(t *testing.T) {
 		}
 	}
 }
+
+// Pebble keeps the manifest before the current one. Opened by that, a store would lack all that came later, and delete its tables.
+func TestAnEarlierManifestIsNotTakenForTheCurrentOne(t *testing.T) {
+	c := inMemory()
+	disk, dir := c.World.Disk, c.World.Disk.PathJoin(c.Dir, storeDir)
+	for _, name := range []string{"a", "b"} {
+		s, err := openStore(c, func(err error) { t.Error(err) })
+		if err == nil {
+			err = errors.Join(s.Set(keys.Node(name), nil, pebble.Sync), s.Flush())
+		}
+		if s.close(c, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	store, err := pebble.Peek(dir, disk)
+	names, listErr := disk.List(dir)
+	if err = errors.Join(err, listErr); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range names { // the manifest, its spare and its marker
+		if strings.HasSuffix(name, disk.PathBase(store.ManifestFilename)) && disk.Remove(disk.PathJoin(dir, name)) != nil {
+			t.Fatal(name)
+		}
+	}
+	s, err := openStore(c, func(error) {})
+	if s.close(c, nil); !damaged(err) {
+		t.Errorf("got %v, want damage", err)
+	}
+	for _, name := range names {
+		if _, err := disk.Stat(disk.PathJoin(dir, name)); strings.HasSuffix(name, ".sst") && err != nil {
+			t.Errorf("%s has been deleted", name)
+		}
+	}
+}

@@ -39,7 +39,7 @@ func mendMarkers(c Config, dir string) error {
 	if newest("marker.format-version.") == "" {
 		missing = append(missing, fmt.Sprintf("marker.format-version.000001.%03d", uint64(pebbleFormat)))
 	}
-	// The spare shows that no newer manifest has been lost too.
+	// Only the newest manifest has a spare, which so shows that no newer one has been lost too.
 	if manifest := newest("MANIFEST-"); newest("marker.manifest.") == "" {
 		if newest(sparePrefix) != sparePrefix+manifest || !finished(disk, dir, manifest) {
 			return nil
