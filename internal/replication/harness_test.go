@@ -98,6 +98,8 @@ type machine struct {
 	server    *grpc.Server
 	conns     []*grpc.ClientConn
 	answering sync.WaitGroup
+	// accepting is held from finding the listener until the call is counted, so that stop waits for every call.
+	accepting sync.Mutex
 }
 
 // withRig founds shards that start at each of starts, on the first three of n nodes.
@@ -228,6 +230,8 @@ func (m *machine) accept(ctx context.Context, _ string) (net.Conn, error) {
 // Wire goes through a tap in each direction, and has no buffers, so a write waits for its reader.
 func (m *machine) Wire(_ context.Context, id statepb.NodeID) (net.Conn, error) {
 	to := m.nodes[id]
+	to.accepting.Lock()
+	defer to.accepting.Unlock()
 	if to.listener.Load() == nil || m.firewalled.Load() {
 		return nil, errors.New("refused")
 	}
@@ -286,7 +290,9 @@ func (m *machine) stop() {
 	if m.Host == nil {
 		return
 	}
+	m.accepting.Lock()
 	m.listener.Store(nil)
+	m.accepting.Unlock()
 	m.Interrupt()
 	m.server.Stop()
 	m.answering.Wait()
