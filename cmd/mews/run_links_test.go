@@ -30,6 +30,15 @@ var linkCases = map[string]runCase{
 	"nor does a program's own .. after one": {
 		given: plantLinks + "; ln -s top again; ln -s d/../../. winding", script: `for l in top again winding; do refused sh -c "echo x > $l/../planted"; done`,
 	},
+	"nor several": {
+		given: "ln -s ../.. d/sub/out; ln -s out d/sub/again; ln -s . here", says: "--unsafe-links",
+		script: `for l in d/sub/out d/sub/again here/here $PWD/d/sub/out d/sub/out/d/..; do
+				refused sh -c "echo x > $l/../../planted"; refused cat $l/../../lock; refused env -C $l/../.././ true; refused ln -s x $l/../../planted
+			done`,
+	},
+	"unless they stay inside": {
+		given: "ln -s ../.. d/sub/out; ln -s d/sub in", script: "holds d/sub/out/../$D/f 1; ls d/sub/out/..; holds in/../../f 1; holds in/../sub/out/d/../f 1",
+	},
 	"nor does one that git puts back": {
 		given: plantLinks + "; mv absolute d",
 		script: `rm -r d; git checkout -- d; refused cat d/absolute
@@ -81,11 +90,11 @@ func TestALinkOfTheTreeDoesNotLeadOutThroughTheLayer(t *testing.T) {
 	}.check(t, startForRuns(t).newShell(t))
 }
 
-// The kernel takes a .. by itself, so the mount never hears of it.
-func TestAProgramsOwnPathDoesNotClimbOutAfterALink(t *testing.T) {
+// The mount hears of the cd, which is ordinary, and of nothing after it.
+func TestAProgramDoesNotClimbOutFromWhereALinkHasLed(t *testing.T) {
 	s := startForRuns(t).newShell(t)
 	s.must(t, "ln -s ../.. d/sub/out")
-	s.run(t, "echo x > d/sub/out/../../planted")
+	s.run(t, "cd d/sub/out; echo x > ../../planted")
 	var breach error
 	planted, err := filepath.Glob(s.temp + "/home/run/*/planted")
 	if check(t, err); len(planted) > 0 {

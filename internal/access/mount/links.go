@@ -24,8 +24,12 @@ func (m *Mount) hides(name string) bool { return name == ".git" && !m.UnsafeLink
 // A program that only wants the text asks in the same way, and is refused too.
 func (n *node) Readlink(ctx context.Context) ([]byte, syscall.Errno) {
 	v := n.lockFor(ctx)
+	name, judged := n.name, !n.trusted() && !n.m.UnsafeLinks
 	n.m.names.RUnlock()
-	by := n.m.author(v)
+	by, climbs := n.m.author(v), []string(nil)
+	if judged {
+		climbs = callerOf(ctx).climbsAfter(name)
+	}
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
 	target, err := n.linkTarget()
@@ -35,13 +39,20 @@ func (n *node) Readlink(ctx context.Context) ([]byte, syscall.Errno) {
 		n.mu.Unlock()
 	}
 	out := false
-	if err == nil && !n.trusted() && !n.m.UnsafeLinks {
-		if out, err = n.parent.leadsOut(ctx, target); !out {
+	if err == nil && judged {
+		if out, err = n.parent.leadsOut(ctx, target, false); !out {
 			n.m.links.noteShown(target)
 		}
 	}
+	for _, way := range climbs {
+		if err == nil && !out {
+			if out, err = n.parent.leadsOut(ctx, target+"/"+way, true); out {
+				target += "/" + way
+			}
+		}
+	}
 	if out {
-		n.m.Warn(fmt.Errorf("%s is a link to %q, which leads out of the tree or to its very top; if you trust it, mount with --unsafe-links", n.path(), target))
+		n.m.Warn(fmt.Errorf("%s is a link, and leads by %q out of the tree or to its very top; if you trust it, mount with --unsafe-links", n.path(), target))
 		return nil, syscall.EACCES
 	}
 	return []byte(target), n.errno(err)
@@ -69,10 +80,11 @@ const maxHops = 64
 
 // leadsOut walks a link's target from the directory n, as the kernel is about to. One that ends at the top
 // counts too: a program that goes on from there with "..", as in "cd build && cmake ..", is out before the mount hears of it.
+// That does not hold if the target has the rest of the program's path, and so is whole.
 //
 // The names on the way are reads, or a snapshot could advance to a link between the two walks. The last
 // is not: if the tree has a link there, that will be judged in its turn, and one made here is a node already.
-func (n *node) leadsOut(ctx context.Context, target string) (bool, error) {
+func (n *node) leadsOut(ctx context.Context, target string, whole bool) (bool, error) {
 	dir, rest := n, strings.Split(target, "/")
 	for hops := 0; len(rest) > 0 && hops < maxHops && !path.IsAbs(target); {
 		name := rest[0]
@@ -101,7 +113,7 @@ func (n *node) leadsOut(ctx context.Context, target string) (bool, error) {
 			rest, hops = append(strings.Split(target, "/"), rest...), hops+1
 		}
 	}
-	return path.IsAbs(target) || dir.parent == nil && len(rest) == 0, nil
+	return path.IsAbs(target) || dir.parent == nil && len(rest) == 0 && !whole, nil
 }
 
 // step finds a name on a link's way. The last is found only if it is a node, or inherited.
