@@ -205,20 +205,36 @@ func (m *Mount) LeftByCalls() []Process {
 	})...)
 }
 
-// Watchers returns the programs that use inotify on the tree, to which a retry sends no event. The first are those that a call or an
-// earlier run has left. The others have come to work in the mount in some other way, or serve the harness.
-func (m *Mount) Watchers() (ours, others []Process) {
+// Watchers returns the programs that use inotify on the tree, and were there when it last changed with no event, as it does at a retry.
+// Any of the first may be a build daemon, whoever has started it. The others serve the harness.
+func (m *Mount) Watchers() (daemons, others []Process) {
+	changed := Tick(m.unannounced.Load())
+	if changed == 0 {
+		return nil, nil
+	}
 	minor := m.minor()
 	for pid := range Processes {
-		if (Process{PID: pid}).Getenv("MEWS_ROOT") == "" || !watches(process(pid), minor) {
+		if _, _, started := process(pid).stat(); started > changed || pid == os.Getpid() || !watches(process(pid), minor) {
 			continue
-		} else if p := ProcessOf(pid); p.PID != 0 && (p.Started < m.began || m.mayBeJob(p) && !m.isHelper(p)) {
-			ours = append(ours, p)
+		}
+		p := ProcessOf(pid)
+		ofRun := p.Getenv("MEWS_ROOT") != ""
+		switch {
+		case p.PID == 0, !ofRun && m.IsServer != nil && m.IsServer(p):
+		case p.Started < m.began || m.mayBeJob(p) && !m.isHelper(p) || !ofRun && !m.startedHere(p):
+			daemons = append(daemons, p)
+		case m.mayBeJob(p):
+			others = append(others, p)
 		}
 	}
-	return ours, slices.DeleteFunc(m.LeftRunning(m.dir), func(p Process) bool {
-		return !m.mayBeJob(p) || !watches(process(p.PID), minor) || slices.ContainsFunc(ours, func(o Process) bool { return o.PID == p.PID })
-	})
+	return daemons, others
+}
+
+func (m *Mount) startedHere(p Process) bool {
+	for p.PID != 0 && p.parent != os.Getpid() && p.Started >= m.began {
+		p = p.Parent()
+	}
+	return p.parent == os.Getpid()
 }
 
 func watches(p process, minor int) bool {

@@ -113,19 +113,20 @@ type Mount struct {
 	rebuild     *rebuild // while the work is being verified
 	lastRenewal time.Time
 
-	viewers   viewers
-	calls     calls
-	changers  changers
-	jobs      jobs
-	tentative tentativeReads
-	ignores   ignores
-	links     linkTexts
-	builders  builders
-	serial    atomic.Uint64
-	touched   atomic.Bool
-	abandoned atomic.Bool
-	takingIn  sync.Mutex    // so that a sync waits for a poll that got there first
-	released  chan struct{} // signalled when one of writers goes
+	viewers     viewers
+	calls       calls
+	changers    changers
+	jobs        jobs
+	tentative   tentativeReads
+	ignores     ignores
+	links       linkTexts
+	builders    builders
+	serial      atomic.Uint64
+	touched     atomic.Bool
+	abandoned   atomic.Bool
+	unannounced atomic.Uint64 // the Tick of the last change that did not come through the mount, other than an append
+	takingIn    sync.Mutex    // so that a sync waits for a poll that got there first
+	released    chan struct{} // signalled when one of writers goes
 
 	mu       sync.Mutex
 	unstaged map[*node]bool

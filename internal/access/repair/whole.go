@@ -20,7 +20,7 @@ import (
 var errWarned = errors.New("nothing was committed, because no model has heard this")
 
 // errWatched says that the verifying command might be answered by a program that has not seen the tree as it is.
-var errWatched = errors.New("it has had no event for other agents' changes, and might pass --verify on the tree as it was; stop it")
+var errWatched = errors.New("it has had no event for some changes, and might pass --verify on the tree as it was; stop it, or if it is the user's editor, name it with --server")
 
 // A program is a process, told from any other that has had its number.
 type program struct {
@@ -157,22 +157,28 @@ func (t *Task) awaitPrograms(ctx context.Context) error {
 func (t *Task) Servers() int { return t.mount.Servers() }
 
 // warnOfWatchers follows a retry. A build daemon that waits for events would pass the verifying command on the tree as it was.
-// One that a run has started must go. Any other may be the user's editor, so the model is only told of it.
 func (t *Task) warnOfWatchers() {
 	if t.Verify == "" {
 		return
 	}
-	ours, others := t.mount.Watchers()
-	t.watchers = append(slices.DeleteFunc(t.watchers, func(p mount.Process) bool { return !p.Alive() }), ours...)
-	for _, p := range append(ours, others...) {
+	daemons, helpers := t.mount.Watchers()
+	for _, p := range append(daemons, helpers...) {
 		t.Warn(fmt.Sprintf("process %d (%.200q) watches the tree, and has had no event for other agents' changes. If builds or tests may use it, stop it first.", p.PID, p.CommandLine()))
 	}
+	t.watchers = append(slices.DeleteFunc(t.watchers, func(p mount.Process) bool { return !p.Alive() }), daemons...)
 }
 
-// checkWatchers fails while one of those that must go is still there.
+// checkWatchers fails while one is still there, unless it serves the harness. It also looks for those
+// that have missed what a command has staged, or what was taken back.
 func (t *Task) checkWatchers() error {
-	if i := slices.IndexFunc(t.watchers, mount.Process.Alive); i >= 0 {
-		return fmt.Errorf("nothing was committed, because process %d (%.200q) watches the tree: %w", t.watchers[i].PID, t.watchers[i].CommandLine(), errWatched)
+	if t.Verify == "" {
+		return nil
+	}
+	daemons, _ := t.mount.Watchers()
+	for _, p := range append(daemons, t.watchers...) {
+		if p.Alive() {
+			return fmt.Errorf("nothing was committed, because process %d (%.200q) watches the tree: %w", p.PID, p.CommandLine(), errWatched)
+		}
 	}
 	return nil
 }

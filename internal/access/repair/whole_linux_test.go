@@ -2,7 +2,6 @@ package repair_test
 
 import (
 	"context"
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/internal/access/repair"
-	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
@@ -78,18 +77,36 @@ func TestAWatcherThatNoRunHasStartedHoldsTheWorkUp(t *testing.T) {
 	s := agentStage(t)
 	s.verifyWith("true")
 	s.call("cat a; echo mine > b")
+	stop := s.watch()
+	s.theyWrite("a", "2\n")
+	s.hears("+2")
+	s.task.Heard(s.told(s.task.Land, "watches the tree", "--server"))
+	s.treeHolds("b", "1\n")
+	stop()
+	s.lands()
+}
+
+func TestAWatcherThatTheUserHasNamedDoesNot(t *testing.T) {
+	s := agentStage(t)
+	s.verifyWith("true")
+	s.mount.IsServer = func(mount.Process) bool { return true }
+	s.call("cat a; echo mine > b")
 	s.watch()
 	s.theyWrite("a", "2\n")
 	s.hears("+2")
-	knownbug.Expect(t, "a-build-daemon-misses-a-retry", s.landsAtOnce(), "has landed")
+	s.lands()
+	s.treeHolds("b", "mine\n")
 }
 
-func (s *stage) landsAtOnce() error {
-	_, err := s.task.Land(s.Context(), room)
-	if s.must(err); s.task.Landed().At != 0 {
-		return errors.New("the work has landed")
-	}
-	return nil
+func TestAWatcherMissesWhatIsTakenBack(t *testing.T) {
+	s := agentStage(t)
+	s.call("echo mine > b")
+	s.watch()
+	s.verifyWith("echo 2 > a; false")
+	s.task.Heard(s.told(s.task.Land, "fails on the tree"))
+	s.verifyWith("true")
+	s.told(s.task.Land, "watches the tree")
+	s.treeHolds("b", "1\n")
 }
 
 // leaveJob has a call change one file, and leave a job that will change another once it has done the first part.
