@@ -46,6 +46,9 @@ var linkCases = map[string]runCase{
 			rm d/absolute; git reset -q --hard; refused cat d/absolute
 			rm d/absolute; git diff > $T/patch; git apply -R $T/patch; refused cat d/absolute; test -L d/absolute`,
 	},
+	"nor one that patch makes from git's diff": {
+		given: plantLinks, script: "rm absolute; git diff -R --src-prefix=a/ --dst-prefix=b/ | patch -p1; test -L absolute; refused cat absolute",
+	},
 	"nor one that git finds in the past": {
 		given:  plantLinks,
 		script: `meanwhile 'rm absolute; : > absolute'; meanwhile 'ln -s $T/secret own; git checkout HEAD~1 -- absolute; test -L absolute; refused cat absolute; holds own secret'`,

@@ -54,12 +54,18 @@ func (n *node) copiesTree(maker process, name, target string) bool {
 	l.mu.Lock()
 	byGit, own, shown := l.byGit[link], l.removed[link], l.shown[target]
 	delete(l.byGit, link)
-	if l.mu.Unlock(); byGit {
+	if l.mu.Unlock(); byGit || maker.isPatch() {
 		return !own
 	}
 	// A second name for a link that the same process has just made, like python for python3, is its own whatever the tree has.
 	beside := n.child(target)
 	return shown && (beside == nil || !beside.trusted() || maker == 0 || process(beside.maker.Load()) != maker)
+}
+
+// isPatch reports whether p takes the texts of its links from a diff, which git may have printed from the tree.
+func (p process) isPatch() bool {
+	name, _, _ := p.stat()
+	return name == "patch"
 }
 
 const treeLinkMethod = "mount.tree-link"
