@@ -67,6 +67,29 @@ var ruleCases = map[string]layerCase{
 	},
 }
 
+func TestWhatAnEarlierMountMadeStaysLocalOnceItIsIgnored(t *testing.T) {
+	t.Parallel()
+	cluster := startForRuns(t)
+	for name, c := range map[string]struct{ next, then string }{
+		"by a new rule":            {"printf '%s\\n' .env n/ h >> .gitignore", "refused landed .env; refused landed n; holds .env key; holds n/key key"},
+		"by a move under a rule":   {"echo /e/key >> .gitignore; mv n e", "landed .env; landed e; refused landed e/key; holds e/key key"},
+		"unless a command puts it": {"echo 2 | mews put $D/.env; echo .env >> .gitignore", "landed .env; landed n/key"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			layerCase{{
+				script: "echo $MEWS_TXN > $T/txn; mkdir n; echo key | tee .env n/key; mv g h; echo 1 | mews put $D/put.o; cat f; theirs 'echo 2 > f'", code: exitConflict,
+			}}.check(t, s)
+			if got := s.start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews retry --txn $(cat txn)); mews cat $D/f; mkfifo ready
+				mews mount m > ready & read _ < ready; trap 'kill $! || true; wait' EXIT; (cd m/$D; `+c.next+`); mews commit; wait`); got.code != exitDone {
+				t.Fatal(got)
+			}
+			s.must(t, landed+"landed h; landed put.o; "+c.then)
+		})
+	}
+}
+
 func TestWhatLandsIsWhatTheRulesSayAtTheCommit(t *testing.T) {
 	cluster := startForRuns(t)
 	for name, runs := range ruleCases {

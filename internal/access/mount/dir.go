@@ -105,6 +105,9 @@ func (n *node) fetchAs(ctx context.Context, tx *client.Txn, name string, unrelie
 		n.m.compareNames(n.path())
 	}
 	child := &node{m: n.m, name: name, ino: n.inoOf(name), fingerprint: fingerprintOf(e), committed: e.Version != 0}
+	if _, carried := n.m.ignores.carried.Load(n.path().Join(name)); carried && e.Version == 0 {
+		child.added = true
+	}
 	child.unreliedAt.Store(unreliedAt)
 	child.learn(n.path().Join(name), e)
 	return n.adopt(ctx, child), nil

@@ -168,6 +168,7 @@ func (m *Mount) outdate(c client.Change) outdated {
 	m.changedBy(c)
 	if c.Op != "" {
 		m.builders.changedTree.Store(true)
+		m.ignores.carried.Delete(c.Path)
 	}
 	dir, n := m.nodeAt(c.Path)
 	if dir == nil {

@@ -29,6 +29,8 @@ type ignores struct {
 	decided atomic.Bool
 	marked  atomic.Bool
 	failed  bool // to be applied, the last time; Mount.names guards it
+	// carried has the paths that earlier work has added: see [Mount.noteCarried].
+	carried sync.Map
 	// exempt has the paths that no rule keeps local: see [Mount.Exempt].
 	exempt atomic.Pointer[map[exemption]bool]
 }

@@ -107,6 +107,7 @@ func NeedsRetry(err error) bool {
 // carryOn follows a commit. If it fails, the work has landed all the same, and the mount is of no more use.
 func (m *Mount) carryOn() {
 	m.touched.Store(false)
+	m.ignores.carried.Clear()
 	m.mu.Lock()
 	m.failure = nil // or it has been accepted, since no commit is sent before
 	m.mu.Unlock()
@@ -273,6 +274,10 @@ func (m *Mount) TakeOver(earlier *client.Txn) error {
 		if err := m.retry(false); err != nil { // so that the snapshot is no older than the earlier one's
 			return err
 		}
-		return m.tx.Proxy().TakeOver(earlier)
+		if err := m.tx.Proxy().TakeOver(earlier); err != nil {
+			return err
+		}
+		m.ignores.forget()
+		return m.noteCarried()
 	})
 }

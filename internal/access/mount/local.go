@@ -6,8 +6,10 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"syscall"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -180,11 +182,46 @@ func (n *node) eachLocal(visit func(*node) error) (err error) {
 	return err
 }
 
+// noteCarried is for a mount that takes on earlier work. What that has added, and no rule matches now, counts as added here.
+func (m *Mount) noteCarried() (err error) {
+	for _, c := range m.tx.Changes() {
+		if c.Was != workspace.None || c.From != workspace.Root || c.SetAside || c.Op == client.Patch {
+			continue
+		}
+		ignored, ruleErr := m.ignored(c.Path, c.Kind == workspace.Dir)
+		if err = cmp.Or(err, ruleErr); ruleErr == nil && !ignored {
+			m.ignores.decided.Store(true)
+			m.ignores.carried.Store(c.Path, true)
+		}
+	}
+	return err
+}
+
+// findCarried gives nodes to those of them that have none yet. A node then knows it, wherever it is moved.
+func (m *Mount) findCarried() (err error) {
+	m.ignores.carried.Range(func(key, _ any) bool {
+		n := m.root
+		for name := range strings.SplitSeq(string(key.(workspace.Path)), "/") {
+			if n, err = n.findShown(m.ctx, name); err != nil {
+				break
+			}
+		}
+		if isDeadEnd(err) || errors.Is(err, workspace.NotDir) {
+			err = nil
+		}
+		return err == nil
+	})
+	if err == nil {
+		m.ignores.carried.Clear()
+	}
+	return err
+}
+
 // applyNewRules comes before a commit, so that what lands is what the rules say then, in whatever order they and the files were written.
 func (m *Mount) applyNewRules() error {
 	err := m.trackUnignored()
 	if err == nil && m.ignores.shifted.Load() {
-		err = cmp.Or(m.root.untrackIgnored(), m.moveMarkers())
+		err = cmp.Or(m.findCarried(), m.root.untrackIgnored(), m.moveMarkers())
 	}
 	if err == nil {
 		m.rulesApplied()

@@ -164,6 +164,10 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 		return nil, err
 	}
 	m.openLayer()
+	if err := m.noteCarried(); err != nil && !NeedsRetry(err) { // or it could not be mounted to be looked at
+		m.attachment.Close()
+		return nil, err
+	}
 	control.Handle(m.Control, treeLinkMethod, m.links.expect)
 	options := &fs.Options{
 		MountOptions: fuse.MountOptions{

@@ -77,6 +77,7 @@ func (n *node) keepContent() (err error) {
 // leave takes n out of its directory.
 func (n *node) leave() {
 	dir := n.parent
+	n.m.ignores.carried.Delete(dir.path().Join(n.name))
 	if delete(dir.children, n.name); n.ino == dir.inoOf(n.name) {
 		if dir.vacated == nil {
 			dir.vacated = map[string]int{}
@@ -146,6 +147,11 @@ func (n *node) move(ctx context.Context, fenced error, dir *node, name string) e
 	}
 	if n.tracked() {
 		if err := n.reviveDeep(ctx); err != nil {
+			return err
+		}
+	}
+	if n.tracked() && n.kind() == syscall.S_IFDIR {
+		if err := n.m.findCarried(); err != nil {
 			return err
 		}
 	}
