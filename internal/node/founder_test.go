@@ -290,11 +290,14 @@ func TestALoneNodeNeedsConfirmingAfterEachRebootOnly(t *testing.T) {
 	t.Parallel()
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Secure: true})
 	put(t, c.Client(), "past")
+	keyHolder, err := client.Dial(c.Addrs(), client.WithToken(c.Authority.ProveKey())) // no token can be checked until the node serves
+	must(t, err)
+	defer keyHolder.Close()
 	for range 2 {
 		rebootFounder(c)
 		c.Restart(0)
 		expectUnconfirmed(t, c)
-		must(t, c.Client().ConfirmDisk(t.Context(), "n1"))
+		must(t, keyHolder.ConfirmDisk(t.Context(), "n1"))
 		expect(t, c.Client(), "past")
 		c.Restart(0)
 		expect(t, c.Client(), "past")
