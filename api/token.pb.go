@@ -42,7 +42,9 @@ type Grant struct {
 	// How many seconds it lasts: from issued on the cluster's clock, and up to expires on a node's.
 	TtlS uint32 `protobuf:"varint,9,opt,name=ttl_s,json=ttlS,proto3" json:"ttl_s,omitempty"`
 	// A command made it from the key for its own use, and has shown it to nobody. So it cannot have leaked, and is never revoked.
-	KeyInHand     bool `protobuf:"varint,10,opt,name=key_in_hand,json=keyInHand,proto3" json:"key_in_hand,omitempty"`
+	KeyInHand bool `protobuf:"varint,10,opt,name=key_in_hand,json=keyInHand,proto3" json:"key_in_hand,omitempty"`
+	// If it was made from the key, the directory that has that. It allows nothing, but a command that can read the key there may use it.
+	KeyDir        []byte `protobuf:"bytes,11,opt,name=key_dir,json=keyDir,proto3" json:"key_dir,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +147,13 @@ func (x *Grant) GetKeyInHand() bool {
 		return x.KeyInHand
 	}
 	return false
+}
+
+func (x *Grant) GetKeyDir() []byte {
+	if x != nil {
+		return x.KeyDir
+	}
+	return nil
 }
 
 type CreateTokenRequest struct {
@@ -418,7 +427,7 @@ var File_api_token_proto protoreflect.FileDescriptor
 
 const file_api_token_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/token.proto\x12\amews.v1\"\xee\x01\n" +
+	"\x0fapi/token.proto\x12\amews.v1\"\x87\x02\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x12\n" +
 	"\x04read\x18\x02 \x03(\tR\x04read\x12\x14\n" +
@@ -430,7 +439,8 @@ const file_api_token_proto_rawDesc = "" +
 	"\x06issued\x18\b \x01(\x04R\x06issued\x12\x13\n" +
 	"\x05ttl_s\x18\t \x01(\rR\x04ttlS\x12\x1e\n" +
 	"\vkey_in_hand\x18\n" +
-	" \x01(\bR\tkeyInHand\"O\n" +
+	" \x01(\bR\tkeyInHand\x12\x17\n" +
+	"\akey_dir\x18\v \x01(\fR\x06keyDir\"O\n" +
 	"\x12CreateTokenRequest\x12$\n" +
 	"\x05grant\x18\x01 \x01(\v2\x0e.mews.v1.GrantR\x05grant\x12\x13\n" +
 	"\x05ttl_s\x18\x02 \x01(\x04R\x04ttlS\"+\n" +

@@ -72,7 +72,7 @@ after a reboot. Without it, a rebooted node that is still alone waits for "mews 
 			if dir == "" {
 				return a.report(object{"addrs": addrs}, "founded a cluster of %s", count(len(addrs), "node"))
 			}
-			token, err := authority.Issue(&api.Grant{Identity: "admin", Admin: true}, time.Now(), adminTTL, 0)
+			token, err := issueFrom(dir, authority, &api.Grant{Identity: "admin", Admin: true}, adminTTL)
 			if err != nil {
 				return err
 			}

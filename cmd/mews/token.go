@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -86,6 +87,16 @@ func (a *app) createToken(ctx context.Context, dir string, grant *api.Grant, ttl
 	if err != nil {
 		return "", err
 	}
+	return issueFrom(dir, authority, grant, ttl)
+}
+
+// issueFrom makes a token that says where its key is. See withKey.
+func issueFrom(dir string, authority *guard.Authority, grant *api.Grant, ttl time.Duration) (string, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
+	grant.KeyDir = []byte(dir)
 	return authority.Issue(grant, time.Now(), ttl, 0)
 }
 
@@ -108,10 +119,34 @@ func withKey(a *app, cmd *cobra.Command) *cobra.Command {
 				return err
 			}
 			a.token = authority.ProveKey()
+		} else if err := a.useKeyOfToken(cmd.Context()); err != nil {
+			return err
 		}
 		return run(cmd, args)
 	}
 	return cmd
+}
+
+// useKeyOfToken stands in for --dir if the token was made from a key that this process can read.
+// A token that the node knows to have expired, or to have been revoked, is still refused.
+func (a *app) useKeyOfToken(ctx context.Context) error {
+	token, grant, _ := api.ParseToken(a.token)
+	if len(grant.GetKeyDir()) == 0 {
+		return nil
+	}
+	authority, _ := authorityIn(string(grant.KeyDir)) // on another machine, or for another user, there is none
+	if authority == nil || authority.Pin() != token.Pin {
+		return nil
+	}
+	c, err := a.client()
+	if err == nil {
+		_, err = c.Status(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	a.token, a.conn = authority.ProveKey(), nil
+	return c.Close()
 }
 
 func revokeTokenCommand(a *app) *cobra.Command {

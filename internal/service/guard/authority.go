@@ -133,7 +133,7 @@ func (a *Authority) TopicKey() (key [16]byte) {
 const LongestTTL = 2 * 365 * 24 * time.Hour
 
 // A token fits in the table which spares HTTP/2 from sending it with each call.
-const longestClaims, longestToken = 2800, 4096
+const longestClaims, longestToken, longestKeyDir = 2800, 4096, 1024
 
 // Issue makes a token. Its issued is a timestamp, or zero if there is no cluster to ask for one.
 func (a *Authority) Issue(asked *api.Grant, now time.Time, ttl time.Duration, issued workspace.Timestamp) (string, error) {
@@ -142,6 +142,9 @@ func (a *Authority) Issue(asked *api.Grant, now time.Time, ttl time.Duration, is
 	grant := &api.Grant{
 		Identity: asked.GetIdentity(), Read: asked.GetRead(), Write: asked.GetWrite(), Admin: asked.GetAdmin(), Join: asked.GetJoin(),
 		Id: binary.BigEndian.Uint64(id[:]) | 1, Expires: now.Add(ttl).Unix(), Issued: uint64(issued), TtlS: uint32(ttl / time.Second),
+	}
+	if issued == 0 && grant.Admin && len(asked.KeyDir) <= longestKeyDir {
+		grant.KeyDir = asked.KeyDir
 	}
 	if _, err := newCaller(a, grant); err != nil {
 		return "", err

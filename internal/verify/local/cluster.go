@@ -132,7 +132,7 @@ func (c *Cluster) secure() error {
 	}
 	const ttl = 30 * 24 * time.Hour
 	c.keyProof = authority.ProveKey()
-	c.admin, err = authority.Issue(&api.Grant{Identity: "admin", Admin: true}, time.Now(), ttl, 0)
+	c.admin, err = authority.Issue(&api.Grant{Identity: "admin", Admin: true, KeyDir: []byte(c.dir)}, time.Now(), ttl, 0)
 	return err
 }
 
