@@ -2,8 +2,10 @@ package shard
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
+	"weak"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -35,4 +37,23 @@ func TestComparingAPrepareWithIntentsTakesBoundedEffort(t *testing.T) {
 			t.Errorf("%+v: got %v", c, waits)
 		}
 	}
+}
+
+// A node remembers the last few thousand attempts that it has waited for.
+func TestAnAttemptThatIsRememberedDoesNotKeepItsWritesInMemory(t *testing.T) {
+	f, k := newFixture(t, keys.Tree), keys.Entry("log")
+	f.must(f.apply(k.Only(), &statepb.Command{Op: &statepb.Command_Prepare{Prepare: &statepb.Prepare{
+		Attempt: &statepb.Attempt{Id: 1, Txn: make([]byte, 16)},
+		Writes: []*statepb.Write{{Key: []byte(k), Version: &statepb.Version{
+			Kind: api.Kind_FILE, Partial: true, Patches: &api.Patches{List: []*api.Patch{{New: make([]byte, 1<<20)}}},
+		}}},
+	}}}).Refusal)
+	attempt := f.View().Unresolved()[0].Attempt
+	appended := weak.Make(&f.View().intents.parts[0].Writes[0].Version.Patches.List[0].New[0])
+	f.resolve(1, 10)
+	if runtime.GC(); appended.Value() != nil {
+		t.Error("the append has landed, and is still in memory")
+	}
+	runtime.KeepAlive(attempt)
+	runtime.KeepAlive(f)
 }

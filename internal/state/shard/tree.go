@@ -51,6 +51,7 @@ func (s *step) prepare(p *statepb.Prepare) (*statepb.Result, error) {
 	if err := kept.UnmarshalVTUnsafe(stored); err != nil {
 		return nil, err
 	}
+	kept.Attempt.Txn = slices.Clone(kept.Attempt.Txn) // those who wait for the attempt remember it, and must not keep stored alive
 	s.next.intents, s.dirty = s.next.intents.edit(), true
 	s.next.intents.add(kept)
 	return &statepb.Result{}, nil
