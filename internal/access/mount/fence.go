@@ -18,7 +18,10 @@ import (
 type fence struct{ from, to Tick }
 
 // Fence keeps the programs that calls have started so far from changing the tree any more. It comes before a retry.
-func (m *Mount) Fence() { m.fenceCalls(endOfTick()) }
+func (m *Mount) Fence() {
+	m.markLineages()
+	m.fenceCalls(endOfTick())
+}
 
 func (m *Mount) fenceCalls(to Tick) {
 	c := &m.calls
@@ -35,6 +38,7 @@ func (m *Mount) retryOnRequest() error {
 	m.calls.mu.Lock()
 	running, since := m.calls.command != "", m.calls.since
 	if m.calls.mu.Unlock(); running {
+		m.markLineages()
 		m.fenceCalls(since - 1)
 	}
 	return m.Retry(false)
@@ -66,6 +70,9 @@ func (c *calls) fences() (retried, verifying fence) {
 
 // holds reports whether p or one of its ancestors, of those that count, started in the fence's time.
 func (f fence) holds(p Process, counts func(Process) bool) bool {
+	if founder := p.founder(); founder.Started != 0 && founder.Started >= f.from && founder.Started <= f.to && counts(founder) {
+		return true
+	}
 	for ; f.to != 0 && p.PID != 0 && p.PID != os.Getpid() && p.Started >= f.from; p = p.Parent() {
 		if p.Started <= f.to && counts(p) {
 			return true

@@ -122,6 +122,7 @@ func (m *Mount) carryOn() {
 // Provisionally makes what is written from now on last only if the next Commit lands. A retry takes it back.
 // Until then, only the programs that start from now on may write.
 func (m *Mount) Provisionally() error {
+	m.markLineages()
 	to := endOfTick()
 	return m.alone(func() error {
 		m.fenceForVerify(to)

@@ -1,7 +1,9 @@
 package repair_test
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -192,4 +194,40 @@ func TestASlowJobIsNotTakenForAServer(t *testing.T) {
 		s.Fatal("it has landed")
 	}
 	s.treeHolds("x", "")
+}
+
+// orphaning starts a job that reads a. When told to, it starts a child in a session of its own, and exits. Only then does that child write b.
+func (s *stage) orphaning() (wrote func() bool) {
+	outside := s.TempDir()
+	s.must(cmp.Or(unix.Mkfifo(outside+"/go", 0o600), unix.Mkfifo(outside+"/done", 0o600), os.WriteFile(outside+"/job", []byte(`
+		old=$(cat a); echo; exec >&- 2>&-; read _ <$1/go
+		setsid env -i sh -c 'while grep -q "^PPid:.$2$" /proc/$$/status; do sleep 0.01; done; sh -c "echo $0 >b"; echo $? >$1/done' "$old" $1 $$ &`), 0o600)))
+	s.call(fmt.Sprintf("(sh %s/job %[1]s 2>&- &) | cat", outside))
+	return func() bool {
+		s.must(os.WriteFile(outside+"/go", []byte("\n"), 0))
+		status, err := os.ReadFile(outside + "/done")
+		s.must(err)
+		return string(status) == "0\n"
+	}
+}
+
+func TestAnOrphanOfAFencedJobIsFenced(t *testing.T) {
+	t.Run("after-a-retry", func(t *testing.T) {
+		s := agentStage(t)
+		wrote := s.orphaning()
+		s.theyWrite("a", "2\n")
+		if s.hears("+2"); wrote() {
+			s.Fatal("it wrote what it had read before")
+		}
+		if !s.orphaning()() {
+			s.Fatal("the orphan of a later call may not write")
+		}
+	})
+	t.Run("while-verifying", func(t *testing.T) {
+		s := agentStage(t)
+		wrote := s.orphaning()
+		if s.must(s.mount.Provisionally()); wrote() {
+			s.Fatal("it wrote")
+		}
+	})
 }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package mount
+
+func (*Mount) markLineages() {}
+
+func (Process) founder() Process { return Process{} }
