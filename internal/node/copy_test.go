@@ -151,6 +151,26 @@ func TestASingleNodeNoticesAnOldDirectoryAfterAReboot(t *testing.T) {
 	}
 }
 
+// The copy is of the running node, as with a volume that loses its last writes.
+func TestASingleNodeNoticesAnOldDirectoryAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	disk, system := vfs.NewCrashableMem(), vfs.NewCrashableMem()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{Single: true}, Configure: func(_ int, config *node.Config) {
+		config.World.Disk, config.World.SystemDisk = disk, system
+	}})
+	put(t, c.Client(), "past")
+	old := disk.CrashClone(vfs.CrashCloneCfg{})
+	put(t, c.Client(), "present")
+	rebootFounder(c)
+	config := c.Config(0)
+	config.World.Disk, config.World.SystemDisk = old, system.CrashClone(vfs.CrashCloneCfg{})
+	if n, err := node.Start(*config); err == nil {
+		t.Errorf("it started, and stopped with %v", n.Stop())
+	} else if !strings.Contains(err.Error(), "is older than") {
+		t.Error(err)
+	}
+}
+
 func TestASingleNodeWhoseWholeMachineIsPutBack(t *testing.T) {
 	t.Parallel()
 	_, loss := putBackSingle(t, true)

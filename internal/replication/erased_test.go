@@ -314,7 +314,7 @@ func TestADiskThatHasCaughtUpIsNoLongerTakenForOld(t *testing.T) {
 func (r *rig) withSystemDisks() {
 	for _, m := range r.nodes[1:] {
 		m.stop()
-		m.system = vfs.NewMem()
+		m.system = vfs.NewCrashableMem()
 		m.start()
 	}
 }
@@ -340,6 +340,23 @@ func TestAnOldDirectoryIsKnownToBeOldAfterAReboot(t *testing.T) {
 			b, c := r.outliveBothPeers(true)
 			r.refuses("a", b, c)
 		})
+	})
+}
+
+// What the system's disk had not synced goes with the power. The copy of the directory is from the same run.
+func TestAnOldDirectoryIsKnownToBeOldAfterAPowerCut(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		r.withSystemDisks()
+		a, b, c, old := r.pastEverywhere()
+		c.stop()
+		r.write("a", "present")
+		a.stop()
+		r.declareLost(a.id)
+		b.stop()
+		b.system = b.system.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+		b.rebootOn(old)
+		c.start()
+		r.refuses("a", b, c)
 	})
 }
 

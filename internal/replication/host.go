@@ -74,7 +74,7 @@ type Config struct {
 	Scratch string
 	Witness Witness
 	// Record, if set, is asked at the start for a second place to keep the witness's count: one that outlives
-	// a reboot. It is synced only once in a run, so it can show that a store is old, and never that it is not.
+	// a reboot. It may have been put back with the store, so it can show that a store is old, and never that it is not.
 	Record func() Witness
 	Peers  Peers
 	Load   func(keys.ShardID, keys.Span) (Machine, error)

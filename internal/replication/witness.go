@@ -26,6 +26,8 @@ type Witness struct {
 	log *slog.Logger
 	// warning says what comes of doing without it.
 	warning string
+	// durable is set if it must outlive a power cut, so that each write is synced.
+	durable bool
 	path    string
 	file    vfs.File
 }
@@ -38,7 +40,7 @@ const (
 
 func (h *Host) newRecord() Witness {
 	record := h.Record()
-	record.log, record.warning = h.Log, NoRecord
+	record.log, record.warning, record.durable = h.Log, NoRecord, true
 	return record
 }
 
@@ -71,6 +73,9 @@ func (w *Witness) open(name string) (*replpb.Tally, error) {
 	if err == nil {
 		w.file, err = w.FS.OpenReadWrite(w.path, vfs.WriteCategoryUnspecified)
 	}
+	if err == nil && w.durable {
+		err = errors.Join(syncDir(w.FS, w.Dir), syncDir(w.FS, w.FS.PathDir(w.Dir)))
+	}
 	if err != nil {
 		return seen, w.doWithout(err)
 	}
@@ -78,6 +83,14 @@ func (w *Witness) open(name string) (*replpb.Tally, error) {
 		return new(replpb.Tally), nil
 	}
 	return seen, nil
+}
+
+func syncDir(disk vfs.FS, name string) error {
+	dir, err := disk.OpenDir(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (w *Witness) record(t *replpb.Tally) error {
@@ -88,7 +101,11 @@ func (w *Witness) write(data []byte, offset int64) error {
 	if w.file == nil {
 		return nil
 	}
-	if _, err := w.file.WriteAt(data, offset); err != nil {
+	_, err := w.file.WriteAt(data, offset)
+	if err == nil && w.durable {
+		err = w.file.SyncData()
+	}
+	if err != nil {
 		return w.doWithout(err)
 	}
 	return nil
@@ -191,12 +208,5 @@ func (w *writer) open(replicas []keys.ShardID) error {
 	}
 	_ = batch.Delete(tallyKey(stored), nil)
 	w.tally = &replpb.Tally{Run: h.run}
-	if err := w.commit(batch); err != nil || w.record.file == nil {
-		return err
-	}
-	// Or after a power cut it might name an earlier run, and make the store look like another's.
-	if err := w.record.file.Sync(); err != nil {
-		return w.record.doWithout(err)
-	}
-	return nil
+	return w.commit(batch)
 }

@@ -127,7 +127,7 @@ const stalledTicks = 2 * electionTicks
 // Stalled reports whether the node has fallen silent because its disk does not finish a write.
 func (h *Host) Stalled() bool { return h.writer.syncing.Load() > stalledTicks }
 
-// commit syncs batch, and only then lets the witness know.
+// commit syncs batch, and only then lets the witness and the record know. Were they told first, a power cut would make the store look old.
 func (w *writer) commit(batch *pebble.Batch) error {
 	_ = batch.SingleDelete(tallyKey(w.tally), nil)
 	w.tally.Syncs++
