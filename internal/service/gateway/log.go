@@ -36,7 +36,13 @@ func (g *Gateway) Log(ctx context.Context, r *api.LogRequest) (*api.LogResponse,
 	if err != nil || r.AtOnly {
 		return response, err
 	}
-	return response, g.addMessages(ctx, response.Commits)
+	var tooOld bool
+	if response.Commits, tooOld, err = g.withMessages(ctx, response.Commits); tooOld && r.Txn != "" {
+		return nil, workspace.Errorf(workspace.Expired, "transaction %s committed longer ago than the cluster keeps history", r.Txn)
+	} else if tooOld {
+		response.Next = 0
+	}
+	return response, err
 }
 
 // newest has each shard read its change index backwards, so a page costs the same however long

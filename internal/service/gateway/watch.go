@@ -64,7 +64,11 @@ func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest) (*api.WatchRes
 	if err != nil {
 		return nil, err
 	}
-	return response, g.addMessages(ctx, response.Commits)
+	var tooOld bool
+	if response.Commits, tooOld, err = g.withMessages(ctx, response.Commits); tooOld && !c.FromFloor {
+		return nil, workspace.Errorf(workspace.Expired, "snapshot %d is older than the cluster keeps; begin again from a new one", r.After)
+	}
+	return response, err
 }
 
 func (g *Gateway) awaitCommits(ctx context.Context, p workspace.Path, c *peerpb.Chronicle) (*api.WatchResponse, error) {
@@ -204,8 +208,19 @@ func joined(parts []*api.Commit, limit int) (commits []*api.Commit, more bool) {
 	return commits, more
 }
 
-func (g *Gateway) addMessages(ctx context.Context, commits []*api.Commit) error {
-	return g.inTurnIfLarge(ctx, func(ask asker) error { return g.addMessagesWith(ctx, ask, commits) })
+// withMessages adds them. A message may have been swept since its commit was read, and then looks like an empty one.
+// So unless all have one, it leaves out the commits that are by now too old to be kept, and reports whether there were any.
+func (g *Gateway) withMessages(ctx context.Context, commits []*api.Commit) (kept []*api.Commit, tooOld bool, _ error) {
+	err := g.inTurnIfLarge(ctx, func(ask asker) error { return g.addMessagesWith(ctx, ask, commits) })
+	if err != nil || !slices.ContainsFunc(commits, func(c *api.Commit) bool { return c.Message == "" }) {
+		return commits, false, err
+	}
+	if _, err := g.Clock.Now(ctx); err != nil { // so that the floor is no lower than that of any sweep so far
+		return nil, false, err
+	}
+	floor := uint64(g.Clock.Floor(g.Router.Directory.Retention()))
+	kept = slices.DeleteFunc(commits, func(c *api.Commit) bool { return c.At <= floor })
+	return kept, len(kept) < len(commits), nil
 }
 
 func (g *Gateway) addMessagesWith(ctx context.Context, ask asker, commits []*api.Commit) error {

@@ -82,7 +82,7 @@ func (s *Steward) Sweep(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	return s.collect(ctx, keys.Outcomes, &statepb.Collect{Floor: uint64(inUse.forgettable)})
+	return s.collect(ctx, keys.Outcomes, &statepb.Collect{Floor: uint64(inUse.forgettable), LogFloor: uint64(floor)})
 }
 
 // each takes the shards at a walk. All at once, they would hold up the oracle on this node, and reads on every other.

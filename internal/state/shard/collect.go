@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -52,7 +53,7 @@ func (s *step) collect(c *statepb.Collect) (_ *statepb.Result, err error) {
 		result.More, err = unlessEnough(s.collectVersions())
 	case keys.Outcomes.Covers(s.next.Span):
 		if err = s.collectMessages(c.LogFloor); err == nil {
-			err = s.collectOutcomes()
+			err = s.collectOutcomes(c.LogFloor)
 		}
 		result.More, err = unlessEnough(err)
 	}
@@ -109,8 +110,9 @@ func (s *Shard) changesUpTo(ts workspace.Timestamp) keys.Extent {
 
 var pastEveryTxn = keys.Key(bytes.Repeat([]byte{0xff}, len(workspace.TxnID{})+1))
 
-// collectOutcomes takes the start of each bucket, where the oldest are.
-func (s *step) collectOutcomes() error {
+// collectOutcomes takes the start of each bucket, where the oldest are. A long transaction may have
+// committed above the log's floor, if one is given. Its record stays until later, since it has the author and the message.
+func (s *step) collectOutcomes(logFloor uint64) error {
 	budget := collectBound
 	all := keys.Records(s.next.Span)
 	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: all.Start, UpperBound: all.End})
@@ -124,12 +126,18 @@ func (s *step) collectOutcomes() error {
 			ok = it.SeekGE(keys.Record(k[:2] + pastEveryTxn))
 			continue
 		}
-		if budget--; budget < 0 {
-			return errEnough
+		var record statepb.Outcome
+		value, err := it.ValueAndErr()
+		if err = cmp.Or(err, record.UnmarshalVTUnsafe(value)); err != nil {
+			return err
 		}
-		value := it.LazyValue() // which knows its length without being read
-		s.Freed.Add(int64(len(it.Key()) + value.Len()))
-		_ = s.batch.Delete(it.Key(), nil)
+		if logFloor == 0 || record.Decision.GetAt() <= logFloor {
+			if budget--; budget < 0 {
+				return errEnough
+			}
+			s.Freed.Add(int64(len(it.Key()) + len(value)))
+			_ = s.batch.Delete(it.Key(), nil)
+		}
 		ok = it.Next()
 	}
 	return it.Error()
