@@ -51,3 +51,9 @@ func (n *Node) TakeTurn(ctx context.Context, identity string) (release func()) {
 	_ = hold.TakeTurn(ctx)
 	return hold.Close
 }
+
+// Fail stops the node, as one of its parts would.
+func (n *Node) Fail(reason error) { n.cancel(reason) }
+
+// CallContext is the context that each HTTP call's is made from.
+func (n *Node) CallContext() context.Context { return n.front.http.BaseContext(nil) }

@@ -96,7 +96,8 @@ type World struct {
 type Node struct {
 	config  Config
 	ctx     context.Context
-	cancel  context.CancelCauseFunc
+	endCtx  context.CancelCauseFunc
+	reason  atomic.Pointer[error] // why it is stopping
 	tasks   sync.WaitGroup
 	workers *workers
 
@@ -166,7 +167,7 @@ func Run(ctx context.Context, c Config) error {
 func start(c Config) (*Node, error) {
 	c.badBlocks = new(badBlocks)
 	n := &Node{config: c, stopped: make(chan struct{})}
-	n.ctx, n.cancel = context.WithCancelCause(context.Background())
+	n.ctx, n.endCtx = context.WithCancelCause(context.Background())
 	if err := n.open(); err != nil {
 		n.cancel(err)
 		n.close()
@@ -349,11 +350,18 @@ func (n *Node) close() {
 		n.replicas.Close()
 		n.host.Close()
 		n.directory.Close()
-		markForked(n.config, context.Cause(n.ctx))
+		markForked(n.config, *n.reason.Load())
 	}
 	if n.store != nil {
-		n.store.close(n.config, context.Cause(n.ctx))
+		n.store.close(n.config, *n.reason.Load())
 	}
+}
+
+// cancel begins to stop the node. The first reason given is for its operator. The calls that
+// are cut short are told only to try another node, since any other error would read as a refusal.
+func (n *Node) cancel(reason error) {
+	n.reason.CompareAndSwap(nil, &reason)
+	n.endCtx(n.errStopping())
 }
 
 // Stop ends the node's work, and waits. It tells nobody: to the others this is a crash.
@@ -365,7 +373,7 @@ func (n *Node) Stop() error {
 // Wait returns when the node has stopped, with the reason unless that was Stop.
 func (n *Node) Wait() error {
 	<-n.stopped
-	if err := context.Cause(n.ctx); !errors.Is(err, errStopped) {
+	if err := *n.reason.Load(); !errors.Is(err, errStopped) {
 		return err
 	}
 	return nil

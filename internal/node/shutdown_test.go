@@ -1,12 +1,15 @@
 package node_test
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/node"
 	"github.com/kestrel-works/mews/internal/service/commit"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
@@ -63,4 +66,21 @@ func TestARebootedNodeIsNotReadyUntilItsPeersHaveVouched(t *testing.T) {
 	}
 	c.Restart(2)
 	eventually(t, "ready", func() bool { return isReady(t, addr) })
+}
+
+// A call that is cut short is answered with its context's cause. After any other kind of error, a client may take it that its commit has not landed.
+func TestACallIsToldUnavailableWhateverStopsTheNode(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{})
+	contexts := []context.Context{c.Node(0).CallContext(), c.Node(1).CallContext()}
+	c.Stop(0)
+	c.Node(1).Fail(node.ErrRemoved)
+	if err := c.Node(1).Wait(); !errors.Is(err, node.ErrRemoved) {
+		t.Errorf("the node says that it stopped for %v", err)
+	}
+	for _, ctx := range contexts {
+		if err := api.FromStatus(api.ToStatus(context.Cause(ctx))); !errors.Is(err, workspace.Unavailable) {
+			t.Errorf("a call would be told %v", err)
+		}
+	}
 }
