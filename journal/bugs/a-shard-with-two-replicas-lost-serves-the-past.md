@@ -23,5 +23,5 @@ B and C hold the same bytes in both. The first is one lost disk and a power cut,
 To refuse both was built and run: a rebooted replica counted as lost whenever a voter was gone. It closed this case. But a voter is also gone when it has just been moved away, or its one old disk lacks the replica.
 So 12 of 40 power cuts in the middle of a move, after which one node stayed away, stopped the shard for good, 4 of the first 12 simulation seeds stalled, and `mews node lost` no longer brought a cluster back after a power cut. It was taken out.
 
-**Cost.** One unsynced write to the system's disk for each sync; not measured. With two of three nodes put back from copies, the shard [may stop even if the third is sound](two-old-disks-stop-a-shard-beside-a-sound-third.md), until a person confirms one of them.
+**Cost.** [A second sync](a-power-cut-hides-an-old-directory.md) for each, on the system's disk. With two of three nodes put back from copies, the shard [may stop even if the third is sound](two-old-disks-stop-a-shard-beside-a-sound-third.md), until a person confirms one of them.
 A reboot no longer hides that, so it happens more often.

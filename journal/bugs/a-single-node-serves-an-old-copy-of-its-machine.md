@@ -3,7 +3,7 @@
 - **Class:** lost data
 - **Status:** partly fixed
 - **Found by:** the outside review of 6c829ff
-- **Test:** `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` in `internal/node`, where `TestASingleNodeWhoseWholeMachineIsPutBack` is expected to fail
+- **Test:** `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` and `TestASingleNodeNoticesAnOldDirectoryAfterAPowerCut` in `internal/node`, where `TestASingleNodeWhoseWholeMachineIsPutBack` is expected to fail
 - **Format or protocol:** a node keeps a small file in `/var/tmp/mews-UID`; install the new `mews.service`, which lets it
 - **Known issue:** A cluster of one node cannot tell that its whole machine has been put back from a copy, or that an old directory is started on another machine, and serves the old tree. Take a backup first, run three nodes, or found it without `--single`, so that it asks after each reboot.
 
@@ -11,9 +11,9 @@
 
 **Cause.** The only count that could contradict the directory was in memory.
 
-**Fix.** Such a node keeps the count in `/var/tmp` too, and refuses to start on a directory that either contradicts. That copy is synced only at the start of a run, so it may lag after a power cut, and is never taken as proof that a directory is new.
+**Fix.** Such a node keeps the count in `/var/tmp` too, and refuses to start on a directory that either contradicts. That copy is [synced with each write](a-power-cut-hides-an-old-directory.md), and is never taken as proof that a directory is new.
 
 For a whole machine no fix is possible. In one history the machine loses power, and starts again. In the other it is copied at that moment, takes more commits, and is put back. It is the same in both, byte for byte, and there is no other node to ask.
 To refuse both is to need a person after every reboot, which is the one thing that `--single` is there to spare. A node that is founded without it does just that (`TestALoneNodeNeedsConfirmingAfterEachRebootOnly`), so the choice is the operator's.
 
-**Cost.** One unsynced write for each sync. Not measured.
+**Cost.** A second sync for each, on the system's disk.
