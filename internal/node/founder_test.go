@@ -382,3 +382,21 @@ func TestASingleNodeGoesBackToACopyOnlyWhenTold(t *testing.T) {
 	c.Restart(0)
 	expect(t, c.Client(), "past")
 }
+
+// A replica's first start is like one after a reboot: it must hear from all its peers, and cannot once one of them has died.
+func TestANewClusterCanLoseANodeAsSoonAsItIsFounded(t *testing.T) {
+	t.Parallel()
+	for range 10 {
+		c := nodetest.Start(t, nodetest.Options{})
+		for i := range 3 {
+			for _, g := range c.Node(i).Host().Groups() {
+				if g.VotesAs() == 0 {
+					t.Fatalf("node %d does not yet vote in shard %d", i, g.Descriptor().Id)
+				}
+			}
+		}
+		for i := range 3 {
+			c.Stop(i)
+		}
+	}
+}

@@ -51,7 +51,7 @@ func (s *Service) Init(ctx context.Context, r *api.InitRequest) (*api.InitRespon
 	}); err != nil {
 		return nil, err
 	}
-	for round := 0; s.leaders(ctx, founding) < len(founding.Map.Shards); round++ {
+	for round := 0; !s.running(ctx, founding); round++ {
 		if router.Pause(ctx, round) != nil {
 			return nil, workspace.Errorf(workspace.Invalid, "the cluster is founded, but its nodes cannot reach each other; check each one's --addr")
 		}
@@ -154,15 +154,20 @@ func firstMap(members []*statepb.Member, settings *api.Settings) *statepb.Map {
 	return m
 }
 
-func (s *Service) leaders(ctx context.Context, founding *peerpb.Founding) (n int) {
+// running reports whether every shard has a leader, and every voter takes part. One that has yet
+// to hear from both its peers never will if one of them dies, and then the shard has no majority.
+func (s *Service) running(ctx context.Context, founding *peerpb.Founding) bool {
+	leaders := 0
 	for _, d := range s.describeAll(ctx, founding.Map.Members, &peerpb.DescribeRequest{Cluster: founding.Cluster, Replicas: true}) {
 		for _, r := range d.GetReplicas() {
-			if r.Leads {
-				n++
+			if r.VotesAs == 0 && r.Shard.Generation == replication.FirstGeneration {
+				return false
+			} else if r.Leads {
+				leaders++
 			}
 		}
 	}
-	return n
+	return leaders >= len(founding.Map.Shards)
 }
 
 // reservation is how long a founder holds itself ready.
