@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"strings"
 
@@ -45,7 +47,9 @@ func Restore(ctx context.Context, c *client.Client, dir, name string, progress i
 	if err != nil {
 		return Backup{}, err
 	}
-	if err := m.load(ctx, c, s, progress); err != nil {
+	if err := m.load(ctx, c, s, progress); errors.Is(err, errOvertaken) {
+		return Backup{}, errOvertaken
+	} else if err != nil {
 		return Backup{}, fmt.Errorf("%w (the tree is incomplete; restore %s again to finish it)", err, m.Name)
 	}
 	return m.Backup, nil
@@ -68,18 +72,32 @@ func (m *manifest) admit(tx *client.Txn) error {
 	return refusal
 }
 
+var errOvertaken = workspace.Errorf(workspace.NotEmpty,
+	"another run has finished this restore meanwhile, or someone has removed its %s file; this one has written nothing since", marker+"*")
+
+// unfinished makes tx depend on the marker. Once that has gone, the cluster may be in use.
+func (m *manifest) unfinished(tx *client.Txn) error {
+	_, err := tx.Lstat(marker + m.Name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return errOvertaken
+	}
+	return err
+}
+
 func (m *manifest) load(ctx context.Context, c *client.Client, s *store, progress io.Writer) error {
 	// Imported histories go last, as in an import: git in a mount takes the commits before one for the loading of its files.
-	if _, err := transfer.Load(ctx, c, s.source(m.Pages, false), transfer.Options{Progress: progress}); err != nil {
+	if _, err := transfer.Load(ctx, c, s.source(m.Pages, false), transfer.Options{Progress: progress, Precondition: m.unfinished}); err != nil {
 		return err
-	} else if _, err := transfer.Load(ctx, c, s.source(m.Pages, true), transfer.Options{}); err != nil {
+	} else if _, err := transfer.Load(ctx, c, s.source(m.Pages, true), transfer.Options{Precondition: m.unfinished}); err != nil {
 		return err
 	}
 	tx, err := c.Begin(ctx)
 	if err != nil {
 		return err
 	}
-	if err := m.compare(tx, s); err != nil {
+	if err := m.unfinished(tx); err != nil {
+		return err
+	} else if err := m.compare(tx, s); err != nil {
 		return err
 	}
 	return c.Transact(ctx, func(_ context.Context, tx *client.Txn) error { return tx.RemoveAll(marker + m.Name) })

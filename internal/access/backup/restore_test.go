@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,6 +85,47 @@ func TestAnInterruptedRestoreFinishes(t *testing.T) {
 	mustRefuse(t, target, dir, "", workspace.NotEmpty, `"stray"`)
 	change(t, target, func(tx *client.Txn) error { return tx.Remove("stray") })
 	mustRestore(t, target, dir, "", treeOf(t, c, sum.Snapshot))
+}
+
+func TestARestoreThatWakesAfterAnotherHasFinishedWritesNothing(t *testing.T) {
+	t.Parallel()
+	c, dir := start(t).Client(), t.TempDir()
+	fill(t, c, 2)
+	sum := take(t, c, dir)
+
+	cluster := start(t)
+	target := cluster.Client()
+	suspended, wake, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	defer close(wake)
+	woken := false
+	sleeper := tapped(t, cluster, func(_, _ int64) {
+		if !woken && target.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error {
+			_, err := tx.Lstat(".mews-restoring-" + sum.Name)
+			return err
+		}) == nil {
+			close(suspended)
+			<-wake
+			woken = true
+		}
+	})
+	go func() { _, err := backup.Restore(t.Context(), sleeper, dir, "", io.Discard); ended <- err }()
+	select {
+	case <-suspended:
+	case err := <-ended:
+		t.Fatalf("it was never suspended: %v", err)
+	}
+	mustRestore(t, target, dir, "", treeOf(t, c, sum.Snapshot))
+	change(t, target, func(tx *client.Txn) error {
+		return errors.Join(tx.WriteFile("middle/000", []byte("an agent's work"), 0o644), tx.Remove("middle/001"))
+	})
+	want := treeOf(t, target, now(t, target))
+	wake <- struct{}{}
+	if err := <-ended; err == nil || !strings.Contains(err.Error(), "another run") || strings.Contains(err.Error(), "incomplete") {
+		t.Errorf("it said %v", err)
+	}
+	if got := treeOf(t, target, now(t, target)); !maps.Equal(got, want) {
+		t.Errorf("the tree was %v, and is now %v", want, got)
+	}
 }
 
 func TestDamageIsRefusedBeforeAnythingIsWritten(t *testing.T) {

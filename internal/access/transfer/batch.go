@@ -37,6 +37,11 @@ func (l *loader) land(ctx context.Context, b batch) error {
 	}
 	wrote := false
 	err := l.client.Transact(ctx, func(ctx context.Context, tx *client.Txn) error {
+		if l.precondition != nil {
+			if err := l.precondition(tx); err != nil {
+				return err
+			}
+		}
 		err := b.each(ctx, lookups, func(_ context.Context, it *item) (err error) {
 			it.refusal = nil
 			if it.staged, err = it.stage(tx); isUnfit(err) {

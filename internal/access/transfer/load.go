@@ -45,7 +45,8 @@ func Load(ctx context.Context, c *client.Client, src Source, opts Options) (Summ
 	}
 
 	l := &loader{
-		client: c, onLeftOut: opts.LeftOut, uploads: make(chan struct{}, uploaders), summary: Summary{Cuts: int64(cuts)},
+		client: c, onLeftOut: opts.LeftOut, precondition: opts.Precondition,
+		uploads: make(chan struct{}, uploaders), summary: Summary{Cuts: int64(cuts)},
 		meter: startMeter(opts.Progress, "importing", plan.Files, plan.Bytes),
 	}
 	defer l.meter.stop()
@@ -100,10 +101,11 @@ func cut(ctx context.Context, c *client.Client, plan *Plan, opts Options) (cuts 
 }
 
 type loader struct {
-	client    *client.Client
-	meter     *meter
-	onLeftOut func(workspace.Path, error)
-	uploads   chan struct{} // holds a token for each large file under way
+	client       *client.Client
+	meter        *meter
+	onLeftOut    func(workspace.Path, error)
+	precondition func(*client.Txn) error
+	uploads      chan struct{} // holds a token for each large file under way
 
 	mu      sync.Mutex
 	summary Summary

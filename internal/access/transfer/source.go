@@ -11,6 +11,7 @@ import (
 	"io"
 	"iter"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -52,6 +53,8 @@ type Options struct {
 	// LeftOut hears, one call at a time, of each path that a transfer cannot take and
 	// carries on without. If it is nil, the first such path ends a load.
 	LeftOut func(workspace.Path, error)
+	// Precondition, if set, runs first in each transaction of a [Load]. What it reads is validated with that, and its error ends the load.
+	Precondition func(*client.Txn) error
 }
 
 func (o Options) leaveOut(p workspace.Path, why error) {
