@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -171,5 +174,29 @@ func TestAPageOfHistoryIsBoundedHoweverManyShardsHaveLargeCommits(t *testing.T) 
 	}
 	if slices.Reverse(got); !slices.Equal(got, ats) {
 		t.Errorf("the log has %v, want %v", got, ats)
+	}
+}
+
+// A watch from the beginning is held up for so long that one shard has collected a commit when it is asked, and the other had not.
+func TestAWatchFromTheBeginningGivesNoPartOfACommit(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Cuts: []string{"m"}})
+	cl, n := c.Client(), c.Node(0)
+	tx, err := cl.Begin(t.Context())
+	must(t, err)
+	must(t, errors.Join(tx.WriteFile("a/f", nil, 0o644), tx.WriteFile("m/f", nil, 0o644)))
+	at, err := tx.Commit("both")
+	must(t, err)
+	for _, err := range cl.Log(t.Context(), "", 0, at) { // which waits for its intents
+		must(t, err)
+	}
+
+	n.Clock().Observe(at.Add(time.Hour)) // the call finds the time as it was, and the floor as it is an hour on
+	_, err = n.Router().Command(t.Context(), keys.Subtree("m"), &statepb.Command{Op: &statepb.Command_Collect{Collect: &statepb.Collect{Floor: uint64(at)}}})
+	must(t, err)
+	for commit, err := range cl.Log(t.Context(), "", 0, at) {
+		if must(t, err); len(commit.Changes) != 4 {
+			t.Errorf("it gave %+v", commit)
+		}
 	}
 }

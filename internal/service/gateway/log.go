@@ -37,7 +37,7 @@ func (g *Gateway) Log(ctx context.Context, r *api.LogRequest) (*api.LogResponse,
 		return response, err
 	}
 	var tooOld bool
-	if response.Commits, tooOld, err = g.withMessages(ctx, response.Commits); tooOld && r.Txn != "" {
+	if response.Commits, tooOld, err = g.withMessages(ctx, response.Commits, false); tooOld && r.Txn != "" {
 		return nil, workspace.Errorf(workspace.Expired, "transaction %s committed longer ago than the cluster keeps history", r.Txn)
 	} else if tooOld {
 		response.Next = 0

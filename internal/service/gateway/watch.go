@@ -65,7 +65,7 @@ func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest) (*api.WatchRes
 		return nil, err
 	}
 	var tooOld bool
-	if response.Commits, tooOld, err = g.withMessages(ctx, response.Commits); tooOld && !c.FromFloor {
+	if response.Commits, tooOld, err = g.withMessages(ctx, response.Commits, c.FromFloor); tooOld && !c.FromFloor {
 		return nil, workspace.Errorf(workspace.Expired, "snapshot %d is older than the cluster keeps; begin again from a new one", r.After)
 	}
 	return response, err
@@ -208,14 +208,15 @@ func joined(parts []*api.Commit, limit int) (commits []*api.Commit, more bool) {
 	return commits, more
 }
 
-// withMessages adds them. A message may have been swept since its commit was read, and then looks like an empty one.
-// So unless all have one, it leaves out the commits that are by now too old to be kept, and reports whether there were any.
-func (g *Gateway) withMessages(ctx context.Context, commits []*api.Commit) (kept []*api.Commit, tooOld bool, _ error) {
+// withMessages adds them to commits that have just been read. If the call has been held up, or they are from a kept page, some may have
+// been collected in part: a message that has gone looks like an empty one, and a shard that is asked from its floor passes over what is below that.
+// Where either may be so, it leaves out the commits that are by now too old to be kept, and reports whether there were any.
+func (g *Gateway) withMessages(ctx context.Context, commits []*api.Commit, fromFloor bool) (kept []*api.Commit, tooOld bool, _ error) {
 	err := g.inTurnIfLarge(ctx, func(ask asker) error { return g.addMessagesWith(ctx, ask, commits) })
-	if err != nil || !slices.ContainsFunc(commits, func(c *api.Commit) bool { return c.Message == "" }) {
+	if err != nil || !slices.ContainsFunc(commits, func(c *api.Commit) bool { return fromFloor || c.Message == "" }) {
 		return commits, false, err
 	}
-	if _, err := g.Clock.Now(ctx); err != nil { // so that the floor is no lower than that of any sweep so far
+	if _, err := g.Clock.Now(ctx); err != nil { // so that this floor is no lower than any shard's
 		return nil, false, err
 	}
 	floor := uint64(g.Clock.Floor(g.Router.Directory.Retention()))
