@@ -44,9 +44,11 @@ type Grant struct {
 	// A command made it from the key for its own use, and has shown it to nobody. So it cannot have leaked, and is never revoked.
 	KeyInHand bool `protobuf:"varint,10,opt,name=key_in_hand,json=keyInHand,proto3" json:"key_in_hand,omitempty"`
 	// If it was made from the key, the directory that has that. It allows nothing, but a command that can read the key there may use it.
-	KeyDir        []byte `protobuf:"bytes,11,opt,name=key_dir,json=keyDir,proto3" json:"key_dir,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyDir []byte `protobuf:"bytes,11,opt,name=key_dir,json=keyDir,proto3" json:"key_dir,omitempty"`
+	// The ID of the revocation of its identity that was in force when it was made, if any. That one does not end it.
+	AfterRevocation uint64 `protobuf:"fixed64,12,opt,name=after_revocation,json=afterRevocation,proto3" json:"after_revocation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -154,6 +156,13 @@ func (x *Grant) GetKeyDir() []byte {
 		return x.KeyDir
 	}
 	return nil
+}
+
+func (x *Grant) GetAfterRevocation() uint64 {
+	if x != nil {
+		return x.AfterRevocation
+	}
+	return 0
 }
 
 type CreateTokenRequest struct {
@@ -427,7 +436,7 @@ var File_api_token_proto protoreflect.FileDescriptor
 
 const file_api_token_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/token.proto\x12\amews.v1\"\x87\x02\n" +
+	"\x0fapi/token.proto\x12\amews.v1\"\xb2\x02\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x12\n" +
 	"\x04read\x18\x02 \x03(\tR\x04read\x12\x14\n" +
@@ -440,7 +449,8 @@ const file_api_token_proto_rawDesc = "" +
 	"\x05ttl_s\x18\t \x01(\rR\x04ttlS\x12\x1e\n" +
 	"\vkey_in_hand\x18\n" +
 	" \x01(\bR\tkeyInHand\x12\x17\n" +
-	"\akey_dir\x18\v \x01(\fR\x06keyDir\"O\n" +
+	"\akey_dir\x18\v \x01(\fR\x06keyDir\x12)\n" +
+	"\x10after_revocation\x18\f \x01(\x06R\x0fafterRevocation\"O\n" +
 	"\x12CreateTokenRequest\x12$\n" +
 	"\x05grant\x18\x01 \x01(\v2\x0e.mews.v1.GrantR\x05grant\x12\x13\n" +
 	"\x05ttl_s\x18\x02 \x01(\x04R\x04ttlS\"+\n" +

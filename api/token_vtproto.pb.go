@@ -50,6 +50,12 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AfterRevocation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AfterRevocation))
+		i--
+		dAtA[i] = 0x61
+	}
 	if len(m.KeyDir) > 0 {
 		i -= len(m.KeyDir)
 		copy(dAtA[i:], m.KeyDir)
@@ -424,6 +430,9 @@ func (m *Grant) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AfterRevocation != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -797,6 +806,16 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				m.KeyDir = []byte{}
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterRevocation", wireType)
+			}
+			m.AfterRevocation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AfterRevocation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1605,6 +1624,16 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.KeyDir = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterRevocation", wireType)
+			}
+			m.AfterRevocation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AfterRevocation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -113,18 +113,28 @@ func withKey(a *app, cmd *cobra.Command) *cobra.Command {
 	dir := cmd.Flags().String("dir", "", "use the key in a node's `directory`, not a token; a secured cluster needs that while it has no majority")
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if *dir != "" {
-			authority, err := authorityIn(*dir)
-			if err != nil {
-				return err
-			}
-			a.token = authority.ProveKey()
-		} else if err := a.useKeyOfToken(cmd.Context()); err != nil {
+		err := a.useKeyIn(*dir)
+		if *dir == "" {
+			err = a.useKeyOfToken(cmd.Context())
+		}
+		if err != nil {
 			return err
 		}
 		return run(cmd, args)
 	}
 	return cmd
+}
+
+// useKeyIn has the key in dir take the place of the token, unless dir is empty.
+func (a *app) useKeyIn(dir string) error {
+	if dir == "" {
+		return nil
+	}
+	authority, err := authorityIn(dir)
+	if err == nil {
+		a.token = authority.ProveKey()
+	}
+	return err
 }
 
 // useKeyOfToken stands in for --dir if the token was made from a key that this process can read.
@@ -150,11 +160,15 @@ func (a *app) useKeyOfToken(ctx context.Context) error {
 }
 
 func revokeTokenCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	var dir string
+	cmd := &cobra.Command{
 		Use:   "revoke NAME|TOKEN",
 		Short: "End one token, or all that have been made for a name",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := a.useKeyIn(dir); err != nil {
+				return err
+			}
 			c, err := a.client()
 			if err != nil {
 				return err
@@ -168,6 +182,8 @@ func revokeTokenCommand(a *app) *cobra.Command {
 			return a.report(object{"identity": args[0]}, "revoked every token made for %s so far", args[0])
 		},
 	}
+	cmd.Flags().StringVar(&dir, "dir", "", "use the key in a node's `directory`, not a token; that has room kept for it when too much has been revoked")
+	return cmd
 }
 
 func showTokenCommand(a *app) *cobra.Command {

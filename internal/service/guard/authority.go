@@ -137,11 +137,9 @@ const longestClaims, longestToken, longestKeyDir = 2800, 4096, 1024
 
 // Issue makes a token. Its issued is a timestamp, or zero if there is no cluster to ask for one.
 func (a *Authority) Issue(asked *api.Grant, now time.Time, ttl time.Duration, issued workspace.Timestamp) (string, error) {
-	var id [8]byte
-	rand.Read(id[:])
 	grant := &api.Grant{
 		Identity: asked.GetIdentity(), Read: asked.GetRead(), Write: asked.GetWrite(), Admin: asked.GetAdmin(), Join: asked.GetJoin(),
-		Id: binary.BigEndian.Uint64(id[:]) | 1, Expires: now.Add(ttl).Unix(), Issued: uint64(issued), TtlS: uint32(ttl / time.Second),
+		Id: randomID(), Expires: now.Add(ttl).Unix(), Issued: uint64(issued), TtlS: uint32(ttl / time.Second), AfterRevocation: asked.GetAfterRevocation(),
 	}
 	if issued == 0 && grant.Admin && len(asked.KeyDir) <= longestKeyDir {
 		grant.KeyDir = asked.KeyDir
@@ -157,6 +155,13 @@ func (a *Authority) Issue(asked *api.Grant, now time.Time, ttl time.Duration, is
 		return "", workspace.Errorf(workspace.TooLarge, "the paths are over the limit of %d bytes in one token; name directories above them", longestClaims)
 	}
 	return a.sign(claims), nil
+}
+
+// randomID is never zero.
+func randomID() uint64 {
+	var id [8]byte
+	rand.Read(id[:])
+	return binary.BigEndian.Uint64(id[:]) | 1
 }
 
 // ProveKey makes a token that allows everything, and that a node honours without asking anyone, whatever its clock says.

@@ -24,15 +24,17 @@ type blacklist struct {
 	version    uint64
 	all        *statepb.Revocations
 	tokens     map[uint64]bool
-	identities map[string]uint64 // up to when their tokens were issued
+	identities map[string]*statepb.Revocation // the latest of each
 	asked      time.Time
 	// now is a timestamp from about then.
 	now workspace.Timestamp
 }
 
+// names does not go by timestamps alone, since a cluster that has been put back to an old copy issues them again.
+// A token outlives the revocation of its name only if it was made by a node that knew of that very revocation.
 func (b *blacklist) names(c *Caller) bool {
-	issued, named := b.identities[c.grant.Identity]
-	return b.tokens[c.grant.Id] || named && c.grant.Issued <= issued
+	r := b.identities[c.grant.Identity]
+	return b.tokens[c.grant.Id] || r != nil && (c.grant.Issued <= r.Issued || r.Id != 0 && r.Id != c.grant.AfterRevocation)
 }
 
 // A renewal is the search for a newer list. It goes on until it has one.
@@ -167,12 +169,12 @@ func (g *Guard) spread(ctx context.Context) {
 }
 
 func (b *blacklist) learn(all *statepb.Revocations) {
-	b.version, b.all, b.tokens, b.identities = all.Version, all, map[uint64]bool{}, map[string]uint64{}
+	b.version, b.all, b.tokens, b.identities = all.Version, all, map[uint64]bool{}, map[string]*statepb.Revocation{}
 	for _, r := range all.List {
 		if r.Token != 0 {
 			b.tokens[r.Token] = true
-		} else {
-			b.identities[r.Identity] = max(b.identities[r.Identity], r.Issued)
+		} else if r.Issued >= b.identities[r.Identity].GetIssued() {
+			b.identities[r.Identity] = r
 		}
 	}
 }

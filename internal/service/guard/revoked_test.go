@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/node"
+	"github.com/kestrel-works/mews/internal/service/guard"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -176,4 +178,55 @@ func TestNoTokenThatIsHandedOutStandsForTheKey(t *testing.T) {
 	_, err := r.as(token).Status(t.Context())
 	wantKind(t, "the token", err, workspace.Unauthenticated)
 	must(r.as(r.Authority.ProveKey()).Status(t.Context()))(t)
+}
+
+// A cluster that is put back to an old copy goes back in time, and its tokens do not.
+func TestRevokingANameEndsTokensFromATimeThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{})
+	works := func(what, token string, want workspace.ErrorKind) {
+		t.Helper()
+		for i := range r.Addrs() {
+			_, err := r.wire(i, token).call(t, method("Begin"), `{}`)
+			wantKind(t, what, err, want)
+		}
+	}
+	later := must(r.admin.Begin(t.Context()))(t).Snapshot().Add(time.Hour)
+	for range 2 { // the second time, it was made after an earlier revocation
+		_, honest, _ := api.ParseToken(r.token(team))
+		token := must(r.Authority.Issue(honest, time.Now(), time.Hour, later))(t)
+		works("before", token, "")
+		must(0, r.admin.RevokeToken(t.Context(), team.Identity))(t)
+		works("after", token, workspace.Unauthenticated)
+		works("a new token", r.token(team), "")
+	}
+}
+
+func TestALeakedTokenCanBeRevokedWhenTooMuchHasBeen(t *testing.T) {
+	guard.ShrinkRevocationLimits(t, 10_000)
+	r := newRig(t, nodetest.Options{Nodes: 1})
+	revoke := func(what ...string) {
+		t.Helper()
+		var all errgroup.Group
+		for _, it := range what {
+			all.Go(func() error { return r.admin.RevokeToken(t.Context(), it) })
+		}
+		must(0, all.Wait())(t)
+	}
+	refused := func(what, remedy string) {
+		t.Helper()
+		if err := r.admin.RevokeToken(t.Context(), what); !errors.Is(err, workspace.TooLarge) || !strings.Contains(err.Error(), remedy) {
+			t.Fatalf("got %v, want a refusal that says %q", err, remedy)
+		}
+	}
+	first, second := r.token(&api.Grant{Identity: "first", Admin: true}), r.token(&api.Grant{Identity: "second", Admin: true})
+	revoke("a", "b")
+	refused("first", "revoke the token itself")
+	revoke(first, r.token(team))
+	refused(second, "--dir")
+	must(0, r.as(r.Authority.ProveKey()).RevokeToken(t.Context(), "second"))(t)
+	for _, token := range []string{first, second} {
+		_, err := r.as(token).Status(t.Context())
+		wantKind(t, "the leaked token", err, workspace.Unauthenticated)
+	}
 }

@@ -2,6 +2,7 @@ package guard
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
@@ -21,6 +22,14 @@ func (g *Guard) CreateToken(ctx context.Context, r *api.CreateTokenRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
+	news, err := g.revokedSince(ctx, g.revoked.Load().version)
+	if err != nil {
+		return nil, err
+	}
+	g.Learn(news)
+	if r.Grant != nil {
+		r.Grant.AfterRevocation = g.revoked.Load().identities[r.Grant.Identity].GetId()
+	}
 	token, err := g.authority.Issue(r.Grant, g.notBehind(now), time.Duration(min(r.TtlS, 1<<32))*time.Second, now)
 	return &api.CreateTokenResponse{Token: token}, err
 }
@@ -33,6 +42,10 @@ func (g *Guard) notBehind(now workspace.Timestamp) time.Time {
 	}
 	return now.Time()
 }
+
+// Every node holds all the revocations, so there is a limit to them. One by name stays for as long as any token can last,
+// so those stop first. The last room is for whoever has the key, lest a leaked admin's token save itself by filling the list.
+var mostByName, mostByToken, mostWithKey uint32 = 20_000, 40_000, 50_000
 
 // RevokeToken implements api.AdminServer.
 func (g *Guard) RevokeToken(ctx context.Context, r *api.RevokeTokenRequest) (*api.RevokeTokenResponse, error) {
@@ -48,7 +61,9 @@ func (g *Guard) RevokeToken(ctx context.Context, r *api.RevokeTokenRequest) (*ap
 	moot := func(onWall, inCluster time.Time) int64 {
 		return max(onWall.Add(slack).Unix(), inCluster.Add(slack).Unix())
 	}
-	revocation := &statepb.Revocation{Identity: r.Identity, Issued: uint64(now), Moot: moot(g.wall().Add(LongestTTL), inClusterTime(now, LongestTTL))}
+	revocation := &statepb.Revocation{
+		Identity: r.Identity, Issued: uint64(now), Id: randomID(), Moot: moot(g.wall().Add(LongestTTL), inClusterTime(now, LongestTTL)),
+	}
 	switch c, err := g.authority.verify(r.Token); {
 	case r.Token == "" && identities().MatchString(r.Identity):
 	case r.Token == "" || r.Identity != "":
@@ -58,8 +73,7 @@ func (g *Guard) RevokeToken(ctx context.Context, r *api.RevokeTokenRequest) (*ap
 	default:
 		revocation = &statepb.Revocation{Token: c.grant.Id, Moot: moot(time.Unix(c.grant.Expires, 0), c.clusterExpiry())}
 	}
-	revoke := &statepb.Revoke{Revocation: revocation, Now: min(now.Time().Unix(), g.wall().Unix())}
-	if _, err := g.router.Command(ctx, keys.System, &statepb.Command{Op: &statepb.Command_Revoke{Revoke: revoke}}); err != nil {
+	if err := g.revoke(ctx, &statepb.Revoke{Revocation: revocation, Now: min(now.Time().Unix(), g.wall().Unix())}); err != nil {
 		return nil, err
 	}
 	leases, cancel := context.WithTimeout(ctx, lease+lease/20)
@@ -69,6 +83,25 @@ func (g *Guard) RevokeToken(ctx context.Context, r *api.RevokeTokenRequest) (*ap
 		return nil, ctx.Err()
 	}
 	return &api.RevokeTokenResponse{}, nil
+}
+
+// revoke stores a revocation, if there is room for its kind.
+func (g *Guard) revoke(ctx context.Context, r *statepb.Revoke) error {
+	const withKey = "on a node's machine, give the command that node's --dir"
+	var remedy string
+	switch c := CallerOf(ctx); {
+	case c != nil && c.grant.KeyInHand:
+		r.Limit, remedy = mostWithKey, "restore a backup into a new cluster"
+	case r.Revocation.Token != 0:
+		r.Limit, remedy = mostByToken, withKey
+	default:
+		r.Limit, remedy = mostByName, "revoke the token itself, not its name; or "+withKey
+	}
+	_, err := g.router.Command(ctx, keys.System, &statepb.Command{Op: &statepb.Command_Revoke{Revoke: r}})
+	if errors.Is(err, workspace.TooLarge) {
+		return workspace.Errorf(workspace.TooLarge, "%v; %s", err, remedy)
+	}
+	return err
 }
 
 // Enlist implements api.AdminServer.

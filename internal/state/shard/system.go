@@ -98,7 +98,6 @@ func (s *step) enrol(asked *statepb.Member) (*statepb.Result, error) {
 }
 
 func (s *step) revoke(r *statepb.Revoke) (*statepb.Result, error) {
-	const most = 20_000
 	if s.next.Map == nil || r.Revocation == nil {
 		return nil, malformed("revocation")
 	}
@@ -106,8 +105,8 @@ func (s *step) revoke(r *statepb.Revoke) (*statepb.Result, error) {
 	list := slices.DeleteFunc(slices.Clone(s.next.Revoked.List), func(old *statepb.Revocation) bool {
 		return old.Moot < r.Now || old.Token == added.Token && old.Identity == added.Identity && old.Issued <= added.Issued
 	})
-	if len(list) >= most {
-		return nil, workspace.Errorf(workspace.TooLarge, "%d revocations are in force, which is the limit; issue tokens that expire sooner", most)
+	if limit := int(cmp.Or(r.Limit, 20_000)); len(list) >= limit {
+		return nil, workspace.Errorf(workspace.TooLarge, "%d revocations are in force, and the limit for this one is %d", len(list), limit)
 	}
 	s.next.Revoked, s.dirty = &statepb.Revocations{Version: s.index, List: append(list, added)}, true
 	statepb.Store(s.batch, keys.Record(revokedKey), s.next.Revoked)

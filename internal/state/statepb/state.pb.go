@@ -2115,7 +2115,9 @@ type Revocation struct {
 	Identity string                 `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
 	Issued   uint64                 `protobuf:"varint,3,opt,name=issued,proto3" json:"issued,omitempty"`
 	// Seconds since 1970, after which they have all expired anyway.
-	Moot          int64 `protobuf:"varint,4,opt,name=moot,proto3" json:"moot,omitempty"`
+	Moot int64 `protobuf:"varint,4,opt,name=moot,proto3" json:"moot,omitempty"`
+	// With an identity: a random number, which the tokens that are made later carry. Zero from an older mews.
+	Id            uint64 `protobuf:"fixed64,5,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2178,6 +2180,13 @@ func (x *Revocation) GetMoot() int64 {
 	return 0
 }
 
+func (x *Revocation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 type Revocations struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Member.
@@ -2233,9 +2242,11 @@ func (x *Revocations) GetList() []*Revocation {
 
 // Revoke adds a revocation, and drops those that were moot by now.
 type Revoke struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revocation    *Revocation            `protobuf:"bytes,1,opt,name=revocation,proto3" json:"revocation,omitempty"`
-	Now           int64                  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Revocation *Revocation            `protobuf:"bytes,1,opt,name=revocation,proto3" json:"revocation,omitempty"`
+	Now        int64                  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
+	// It is refused if so many others are in force. Zero from an older mews.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2280,6 +2291,13 @@ func (x *Revoke) GetRevocation() *Revocation {
 func (x *Revoke) GetNow() int64 {
 	if x != nil {
 		return x.Now
+	}
+	return 0
+}
+
+func (x *Revoke) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
 	}
 	return 0
 }
@@ -2677,21 +2695,23 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x04addr\x18\x04 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bdraining\x18\a \x01(\bR\bdraining\"j\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\"z\n" +
 	"\n" +
 	"Revocation\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\tR\bidentity\x12\x16\n" +
 	"\x06issued\x18\x03 \x01(\x04R\x06issued\x12\x12\n" +
-	"\x04moot\x18\x04 \x01(\x03R\x04moot\"S\n" +
+	"\x04moot\x18\x04 \x01(\x03R\x04moot\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\x06R\x02id\"S\n" +
 	"\vRevocations\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
-	"\x04list\x18\x02 \x03(\v2\x16.mews.state.RevocationR\x04list\"R\n" +
+	"\x04list\x18\x02 \x03(\v2\x16.mews.state.RevocationR\x04list\"h\n" +
 	"\x06Revoke\x126\n" +
 	"\n" +
 	"revocation\x18\x01 \x01(\v2\x16.mews.state.RevocationR\n" +
 	"revocation\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\"\xe0\x01\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xe0\x01\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
