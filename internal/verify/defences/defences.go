@@ -46,6 +46,10 @@ func amongDoors(test, says string) guard {
 
 var unshown = amongDoors("TestMCPDestroysOnlyWhatItHasShown", "was never shown")
 
+func amongRivals(says string) guard {
+	return guard{"cmd/mews", "TestGitLosesNoCommitAmongRivals", []string{"-git-invocations=3000", "-test.parallel=4"}, says}
+}
+
 func comparing(says string) guard { return guard{pkg: "client", test: "TestComparing", says: says} }
 
 func searching(test, says string) guard {
@@ -521,6 +525,28 @@ var defences = []defence{
 		with:    "if patched { //",
 		without: "if false { //",
 		guard:   amongDoors("TestNoCommitLandsOverWhatWasNotGiven", "although it was dropped"),
+	},
+
+	// What git holds for a task, while others commit.
+	{
+		name: "git-unrelated-files", file: "internal/access/git/repo/rebase.go",
+		with: "r.findCopies(changed, base)",
+		without: `if slices.ContainsFunc(changed, func(p string) bool { return slices.Contains(s.Removed, p) }) {
+			for p, was := range s.Under { if !was.Exists() { changed = append(changed, p) } }
+		}`,
+		guard: amongRivals(`(raise|revert) [abc] made a tracked file untracked`),
+	},
+	{
+		name: "git-keeps-versions", file: "internal/access/git/repo/rebase.go",
+		with:    "if !s.reapply(p, base[p], work[p], slice.patches[p]) {",
+		without: "if !slices.Contains(s.Stranded, p) { s.forget(p) } else {",
+		guard:   amongRivals(`these are nowhere: mine-`),
+	},
+	{
+		name: "git-undone-change", file: "internal/access/git/repo/slice.go",
+		with:    "t.client.Log(t.ctx, t.name(p), began,",
+		without: "if then, _, _ := t.through(t.client.At(t.ctx, began)).read(p); then.Equal(s.Base[p]) { return }\nt.client.Log(t.ctx, t.name(p), began,",
+		guard:   amongRivals(`git checkout origin/main~ -- \. brought back [abc]`),
 	},
 
 	// Long tasks.
