@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,6 +26,7 @@ type checkout struct {
 	*Branch
 	from, to Hash
 	record   *os.File // locked, for as long as this process or its git lives
+	cutShort bool     // git has failed after it began to write, and so has not merely refused
 }
 
 func (b *Branch) recordName() string { return filepath.Join(b.dir, "checkout") }
@@ -48,7 +50,7 @@ func (b *Branch) openCheckout() (*checkout, error) {
 		return nil, errors.Join(err, record.Close())
 	}
 	from, to, _ := strings.Cut(line(record.Name()), " ")
-	return &checkout{b, plumbing.NewHash(from), plumbing.NewHash(to), record}, nil
+	return &checkout{Branch: b, from: plumbing.NewHash(from), to: plumbing.NewHash(to), record: record}, nil
 }
 
 func (c *checkout) end() error {
@@ -82,10 +84,9 @@ func (c *checkout) git(paths []string, args ...string) ([]byte, error) {
 // merge moves the branch and its work tree. A commit may hold bytes that git would have converted on their way in, such as CRLF,
 // and git then takes the file that it has itself written for modified. Such a file is nobody's work, so it is taken out of the way.
 func (c *checkout) merge() error {
-	args := []string{"merge", "--quiet", "--ff-only", "--no-squash", "--no-autostash", "--no-overwrite-ignore", c.to.String()}
-	_, refusal := c.git(nil, args...)
-	if refusal == nil {
-		return nil
+	refusal := c.tryMerge()
+	if refusal == nil || c.cutShort {
+		return refusal
 	}
 	out, err := c.git(nil, "diff-files", "--name-only", "-z")
 	modified := slices.Sorted(strings.SplitSeq(string(out), "\x00"))
@@ -100,11 +101,35 @@ func (c *checkout) merge() error {
 		})
 	}
 	if err == nil && len(removed) > 0 {
-		if _, refusal = c.git(nil, args...); refusal == nil {
-			return nil
+		if refusal = c.tryMerge(); refusal == nil || c.cutShort {
+			return refusal
 		}
 	}
 	return errors.Join(refusal, err, c.restore(c.from, removed, "--worktree"))
+}
+
+// tryMerge tells a refusal from a failure half way by the files, since git's exit code does not say.
+func (c *checkout) tryMerge() error {
+	before, err := c.stamps()
+	if err != nil {
+		return err
+	}
+	if _, err = c.git(nil, "merge", "--quiet", "--ff-only", "--no-squash", "--no-autostash", "--no-overwrite-ignore", c.to.String()); err != nil {
+		after, unknown := c.stamps()
+		c.cutShort = unknown != nil || !maps.Equal(before, after)
+	}
+	return err
+}
+
+// stamps has something for each file that is to change, which differs once git has written or removed it.
+func (c *checkout) stamps() (map[string]string, error) {
+	stamps := map[string]string{}
+	return stamps, c.eachChange(func(p string, _, _ object.TreeEntry) error {
+		if info, err := os.Lstat(filepath.Join(c.repo.workTree, p)); err == nil {
+			stamps[p] = fmt.Sprint(info.Sys().(*syscall.Stat_t).Ino, info.Size(), info.Mode(), info.ModTime().UnixNano())
+		}
+		return nil
+	})
 }
 
 func (c *checkout) restore(from Hash, paths []string, where ...string) (err error) {

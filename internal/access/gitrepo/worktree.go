@@ -58,7 +58,9 @@ func (b *Branch) fastForward(from, to Hash) error {
 	}
 	defer c.record.Close()
 	failed := c.merge()
-	if err := c.end(); err != nil {
+	if c.cutShort { // the record stays, as after a crash
+		return fmt.Errorf("git stopped while it wrote %s; export again, which mends that (%w)", b.repo.workTree, failed)
+	} else if err := c.end(); err != nil {
 		return err
 	} else if failed != nil {
 		return fmt.Errorf("branch %s is checked out in %s, and git could not bring that up to date; clear the way, or export to another branch (%w)",
