@@ -188,3 +188,11 @@ func TestAnExportPlantsNoRepository(t *testing.T) {
 	}
 	y.expect("cd target; find . | LC_ALL=C sort", ".\n./.gitignore\n./d")
 }
+
+func (*liar) Outcome(context.Context, *api.OutcomeRequest) (*api.OutcomeResponse, error) {
+	return &api.OutcomeResponse{Outcome: &api.Outcome{State: api.Outcome_ABORTED}}, nil
+}
+
+func (l *liar) PeekOutcome(ctx context.Context, r *api.OutcomeRequest) (*api.OutcomeResponse, error) {
+	return l.Outcome(ctx, r)
+}

@@ -45,6 +45,9 @@ type note struct {
 	Path    string `json:"path"`
 	// Places maps a commit's hash to its snapshot. It has several only while the branch is moving.
 	Places map[string]workspace.Timestamp `json:"places"`
+	// Marker is a transaction that was aborted on purpose after those snapshots. A cluster that has been
+	// put back to an older copy hands out the same timestamps again, but does not know this outcome.
+	Marker string `json:"marker,omitempty"`
 	// Withheld says that a hazard has been left out, which only a snapshot can bring in.
 	Withheld bool `json:"withheld,omitempty"`
 	// Clashes has the paths at which mews has had a file, and the branch has kept its own.
@@ -90,7 +93,7 @@ func (m *Mirror) Export(ctx context.Context) (GitSummary, error) {
 	}
 	r := &replay{Mirror: m, cluster: cluster, objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}, submodules: map[string]bool{}, clashes: map[string]bool{}}
 	defer r.objects.Flush() // only to wait for what a failure left under way
-	if err = r.resume(); err == nil {
+	if err = r.resume(ctx); err == nil {
 		err = r.run(ctx)
 	}
 	m.opts.Overwrite = m.opts.Overwrite && err != nil // it is for what the branch held then, and not for what is committed there later
@@ -113,7 +116,7 @@ func (m *Mirror) Await(ctx context.Context, after workspace.Timestamp) {
 }
 
 // resume finds the branch's place. If it has none, the summary says why.
-func (r *replay) resume() error {
+func (r *replay) resume(ctx context.Context) error {
 	tip, err := r.branch.Tip()
 	if err != nil {
 		return err
@@ -147,6 +150,11 @@ func (r *replay) resume() error {
 	case n.Cluster != r.cluster:
 		r.summary.Snapshot = "the last export was from another cluster"
 	default:
+		if putBack, err := r.wasPutBack(ctx, n.Marker); putBack || err != nil {
+			r.summary.Snapshot = "the cluster has been put back to a copy from before the last export"
+			return err
+		}
+		r.marker = n.Marker
 		r.saved.through, r.head.through, r.summary.Snapshot = through, through, ""
 		r.withheld, r.first = n.Withheld, false
 		r.savedClashes = mapped(n.Clashes, api.Unescape)
@@ -156,6 +164,32 @@ func (r *replay) resume() error {
 		r.noted = n.Places // a git that outlived the last export may yet move the branch to one of them
 	}
 	return nil
+}
+
+// mark leaves a new marker, once the snapshot to export has been taken. If the cluster has no room for it, the last one stays.
+func (r *replay) mark(tx *client.Txn) error {
+	_, err := tx.Outcome()
+	if err == nil {
+		r.marker = tx.ID().String()
+	} else if errors.Is(err, workspace.NoSpace) {
+		return nil
+	}
+	return err
+}
+
+func (r *replay) wasPutBack(ctx context.Context, marker string) (bool, error) {
+	id, err := workspace.ParseTxnID(marker)
+	if err != nil {
+		return false, nil //nolint:nilerr // an older version left none
+	}
+	_, decided, err := r.client.PeekOutcome(ctx, id)
+	switch {
+	case errors.Is(err, workspace.Invalid): // it lies in the cluster's future
+		return true, nil
+	case errors.Is(err, workspace.Forgotten), errors.Is(err, workspace.Denied): // the place has expired too, or another identity's token left it
+		return false, nil
+	}
+	return !decided && err == nil, err
 }
 
 // neverLanded reports whether the note is from a first export that stopped before it was done.
@@ -202,7 +236,7 @@ func (r *replay) save() error {
 }
 
 func (r *replay) writeNote(places ...place) error {
-	n := note{Cluster: r.cluster, Path: api.Escape(r.from), Places: map[string]workspace.Timestamp{}, Withheld: r.withheld}
+	n := note{Cluster: r.cluster, Marker: r.marker, Path: api.Escape(r.from), Places: map[string]workspace.Timestamp{}, Withheld: r.withheld}
 	clashes := slices.AppendSeq(slices.Clone(r.savedClashes), maps.Keys(r.clashes)) // of both places, since a crash may leave the branch at either
 	slices.Sort(clashes)
 	if n.Clashes = mapped(slices.Compact(clashes), api.Escape); len(r.came.leftOut) > 0 {

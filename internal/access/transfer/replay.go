@@ -26,6 +26,7 @@ const saveEvery = 5 * time.Second
 type replay struct {
 	*Mirror
 	cluster string
+	marker  string // see [note]
 	objects *gitrepo.Writer
 	summary GitSummary
 
@@ -86,6 +87,9 @@ func (r *replay) snapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := r.mark(tx); err != nil {
+		return err
+	}
 	total, err := measure(tx, r.from)
 	if err != nil {
 		return err
@@ -126,6 +130,9 @@ func (r *replay) snapshot(ctx context.Context) error {
 func (r *replay) commits(ctx context.Context) error {
 	now, err := r.client.Begin(ctx)
 	if err != nil {
+		return err
+	}
+	if err := r.mark(now); err != nil {
 		return err
 	}
 	r.tree = r.objects.Edit(r.headTree)

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
 	"github.com/kestrel-works/mews/internal/access/transfer"
@@ -316,4 +319,47 @@ func TestACommittedFileIsNotTakenForAnUnfinishedRepository(t *testing.T) {
 		mustExport(t, c, from, d.dir, 1)
 		d.expect("git status --short; cat "+name, "theirs")
 	}
+}
+
+func TestAnExportWhoseGitFailsHalfWayCanBeRunAgain(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	for from, filter := range map[workspace.Path]string{"fails": "false", "killed": "kill -9 $PPID"} {
+		d := mirrored(t, c, from, "out")
+		for _, name := range []string{"a", "b", "c"} {
+			put(t, c, string(from)+"/"+name, "new")
+		}
+		d.sh(": > a") // which git refuses to overwrite, and so is nothing to mend
+		for range 2 {
+			mustRefuse(t, c, from, d.dir, "", "clear the way")
+		}
+		d.expect("git status --short; git checkout -q a", "M a")
+
+		d.sh("mkdir -p .git/info; echo 'c filter=f' > .git/info/attributes; git config filter.f.required true; git config filter.f.smudge '" + filter + "'")
+		mustRefuse(t, c, from, d.dir, "", "git ")
+		d.expect("cat b; rm -f .git/info/attributes .git/index.lock", "new")
+		_, err := export(t, c, from, d.dir, "")
+		must(t, err)
+		d.expect("cat a b c; git status --short", "newnewnew")
+	}
+}
+
+func TestAnExportNoticesAClusterThatWasPutBack(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{Single: true}})
+	d, config, old := mirrored(t, cluster.Client(), "tree", "out"), cluster.Config(0), t.TempDir()
+	cluster.Stop(0)
+	must(t, os.CopyFS(old, os.DirFS(config.Dir)))
+	cluster.Restart(0)
+	put(t, cluster.Client(), "tree/given-up", "2")
+	mustExport(t, cluster.Client(), "tree", d.dir, 1) // a restart alone is no reason for a snapshot
+
+	cluster.Stop(0)
+	config.Dir, config.World.Memory = old, vfs.NewMem()
+	cluster.Restart(0)
+	c := cluster.Client()
+	put(t, c, "tree/new", "3")
+	mustRefuse(t, c, "tree", d.dir, "", "given-up")
+	mustOverwrite(t, c, "tree", d.dir)
+	put(t, c, "tree/newer", "4")
+	mustExport(t, c, "tree", d.dir, 1)
+	d.expect("git ls-files", "a\nnew\nnewer")
 }
