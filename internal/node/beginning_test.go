@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
@@ -67,6 +68,48 @@ func TestAStoreThatHasLostAFileIsNeverTakenForAWholeOne(t *testing.T) {
 
 // A table may have deleted or replaced any key in its range, so no read there may be answered from the rest.
 func TestAMissingTableCostsOnlyTheKeysInItsRange(t *testing.T) {
+	loseTable(t, vfs.FS.Remove)
+}
+
+func TestATableThatIsCutShortCostsOnlyTheKeysInItsRange(t *testing.T) {
+	loseTable(t, func(disk vfs.FS, name string) error {
+		data, err := readAll(disk, name)
+		return errors.Join(err, rewriteWhole(disk, name, data[:len(data)/2]))
+	})
+}
+
+func rewriteWhole(disk vfs.FS, name string, data []byte) error {
+	file, err := disk.Create(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(slices.Clone(data))
+	return errors.Join(err, file.Close())
+}
+
+// Nothing in that file is needed to read the store.
+func TestADamagedFileOfOptionsCostsNothing(t *testing.T) {
+	for _, damaged := range []string{"[Version]\n  pebble_vers", "[Options]\n  comparer=mews.w1\n"} {
+		c := inMemory()
+		s, err := openStore(c, func(err error) { t.Error(err) })
+		if err == nil {
+			err = s.Set(keys.Node("a"), nil, pebble.Sync)
+		}
+		s.close(c, nil)
+		store, peekErr := pebble.Peek(c.World.Disk.PathJoin(c.Dir, storeDir), c.World.Disk)
+		if err = errors.Join(err, peekErr, rewriteWhole(c.World.Disk, store.OptionsFilename, []byte(damaged))); err != nil {
+			t.Fatal(err)
+		}
+		if s, err = openStore(c, func(err error) { t.Error(err) }); err != nil {
+			t.Error(err)
+		} else if found, err := statepb.Get(s, keys.Node("a"), func([]byte) error { return nil }); !found {
+			t.Errorf("the key has gone: %v", err)
+		}
+		s.close(c, nil)
+	}
+}
+
+func loseTable(t *testing.T, harm func(disk vfs.FS, name string) error) {
 	c := inMemory()
 	disk, dir := c.World.Disk, c.World.Disk.PathJoin(c.Dir, storeDir)
 	kept, deleted := keys.Node("a"), keys.Node("y")
@@ -81,7 +124,7 @@ func TestAMissingTableCostsOnlyTheKeysInItsRange(t *testing.T) {
 		t.Fatal(err)
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
-	if err := disk.Remove(disk.PathJoin(dir, slices.Max(names))); err != nil {
+	if err := harm(disk, disk.PathJoin(dir, slices.Max(names))); err != nil {
 		t.Fatal(err)
 	}
 	for range 2 { // the second time it has a stand-in

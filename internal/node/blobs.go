@@ -113,7 +113,11 @@ func findFile(c Config, name string, size uint64, fail func(error)) error {
 	case info.Size() == 0:
 		fail(damage)
 	case strings.HasSuffix(name, ".sst") && uint64(info.Size()) != size: // it may be another table, which would read without error
-		return fmt.Errorf("%w: %s has %d bytes, and should have %d", workspace.Corrupt, name, info.Size(), size)
+		damage = fmt.Errorf("%w: %s has %d bytes, and should have %d", workspace.Corrupt, name, info.Size(), size)
+		if hasOnlyCopy(c) || c.World.Disk.Rename(name, name+".wrong-size") != nil || createEmpty(c.World.Disk, name) != nil {
+			return damage
+		}
+		fail(damage)
 	}
 	return nil
 }

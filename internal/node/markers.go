@@ -70,3 +70,22 @@ func finished(disk vfs.FS, dir, name string) bool {
 	}
 	return err == nil
 }
+
+// dropDamagedOptions removes Pebble's note of the options with which it last ran, if that would keep it from opening the store.
+// It writes a new one at each start, and the manifest has all that it needs to know.
+func dropDamagedOptions(c Config, dir string, options *pebble.Options) error {
+	store, err := pebble.Peek(dir, c.World.Disk)
+	if err != nil || !store.Exists || store.OptionsFilename == "" {
+		return nil
+	}
+	text, err := readAll(c.World.Disk, store.OptionsFilename)
+	if err != nil {
+		return nil // that may pass, and is for the opening to judge
+	}
+	damage := options.CheckCompatibility(dir, string(text))
+	if damage == nil {
+		return nil
+	}
+	c.Log.Warn("a file that the store does not need was damaged, and has been removed; suspect the disk", "file", store.OptionsFilename, "damage", damage)
+	return c.World.Disk.Remove(store.OptionsFilename)
+}

@@ -56,6 +56,9 @@ func openStore(c Config, fail func(error)) (*store, error) {
 		err = inspect(disk, dir)
 	}
 	if err == nil {
+		err = dropDamagedOptions(c, dir, s.options)
+	}
+	if err == nil {
 		s.options.DisableConsistencyCheck, err = findFiles(c, dir, fail) // Pebble's own would refuse the whole store for one table
 	}
 	if err == nil {
