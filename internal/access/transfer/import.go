@@ -32,6 +32,7 @@ func Import(ctx context.Context, c *client.Client, dir string, to workspace.Path
 			return Summary{}, err
 		}
 	}
+	_, began, _ := headOf(dir) // a failure is reported once the files are in
 	var w walker
 	var leftOut []string
 	opts = opts.noting(to, &leftOut)
@@ -51,6 +52,13 @@ func Import(ctx context.Context, c *client.Client, dir string, to workspace.Path
 		}
 		return sum, err
 	}
+	// An export takes whatever differs from the imported commit for agents' work, so that must not be newer than any file.
+	moved := head != began && !opts.NoHistory
+	if moved && began.IsZero() {
+		return sum, errHeadMoved
+	} else if moved {
+		head = began
+	}
 	tree, err := repo.TreeOf(head)
 	var missing []string
 	if err == nil && repo.IsSparse() {
@@ -63,8 +71,14 @@ func Import(ctx context.Context, c *client.Client, dir string, to workspace.Path
 	if err == nil && !opts.NoHistory {
 		sum.History, err = keepHistory(ctx, c, repo, head, to, slices.Compact(slices.Sorted(slices.Values(append(leftOut, missing...)))))
 	}
+	if err == nil && moved {
+		err = errHeadMoved
+	}
 	return sum, err
 }
+
+var errHeadMoved = errors.New("git's HEAD moved while the files were being read, so the tree may have only a part of that change; " +
+	"import again, or with --rev HEAD, which reads one commit whatever happens to the checkout")
 
 // A walker visits a local tree in the cluster's order: a directory's entries, and then
 // each subdirectory. It holds only the names of subdirectories on the way down.

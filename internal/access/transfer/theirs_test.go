@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,6 +67,23 @@ func TestAFirstExportUndoesNothingThatWasCommittedSinceTheImport(t *testing.T) {
 	d.sh("git commit -q --allow-empty -m theirs")
 	mustExport(t, c, "untouched", d.dir, 1)
 	d.expect("ls", "a")
+}
+
+func TestAFirstExportUndoesNothingThatWasCommittedDuringTheImport(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, "echo bug > a; echo 1 > b")
+	theirs := sync.OnceFunc(func() { d.sh("echo fix > a; echo test > new; git rm -q b; git add -A; git commit -qm theirs") })
+	_, err := transfer.Import(t.Context(), c, d.dir, "tree", transfer.Options{Precondition: func(*client.Txn) error { theirs(); return nil }})
+	if err == nil || !strings.Contains(err.Error(), "import again") {
+		t.Errorf("the import returned %v", err)
+	}
+	mustRefuse(t, c, "tree", d.dir, "", `["a" "b" "new"]`)
+	importFiles(t, c, d, "tree")
+	mustRefuse(t, c, "tree", d.dir, "", `["b"]`)
+	commit(t, c, "", func(tx *client.Txn) error { return tx.Remove("tree/b") })
+	_, err = export(t, c, "tree", d.dir, "")
+	must(t, err)
+	d.expect("git ls-files; git show main:a", "a\nnew\nfix")
 }
 
 func TestAFirstExportDoesNotBringBackWhatWasRemovedBetweenTwoImports(t *testing.T) {
