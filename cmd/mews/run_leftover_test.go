@@ -2,10 +2,13 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
@@ -45,6 +48,31 @@ func TestAJobThatIsCutOffRefusesTheCommit(t *testing.T) {
 			script: `setsid env -i perl -e '1 while mkdir "d/" . ++$i' > /dev/null 2>&1 &`, code: exitError, says: "left running", then: "test ! -e d/1",
 		},
 	})
+}
+
+func TestAJobThatMewsHasAdoptedIsStillAJob(t *testing.T) {
+	t.Parallel()
+	cluster := startForRuns(t)
+	nodetest.Need(t, "a namespace for processes", exec.Command("unshare", "-rpf", "--mount-proc", "true").Run())
+	for name, wrapper := range map[string]string{
+		"as the first process": "unshare -rpf --mount-proc",
+		"as a subreaper":       fmt.Sprintf(`perl -e 'syscall(%d, %d, 1) == 0 or die; exec @ARGV'`, unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			run := func(script string) ran {
+				return s.start(t, "sh", "-c", wrapper+` mews run -C $D --verify true -- sh -c "$0"`, prelude+script)
+			}
+			if got := run("mkfifo $T/begun; " + pausing + "$PPID > /dev/null 2>&1 & cat $T/begun"); got.code != exitError || !strings.Contains(got.stderr, `"perl -e`) {
+				t.Errorf("want the job named, got %s", got)
+			}
+			if got := run("(: > i &) | cat; echo 2 > f"); got.code != exitDone {
+				t.Errorf("want work whose job has ended to land, got %s", got)
+			}
+			s.must(t, "test ! -e h; test -e i; holds f 2")
+		})
+	}
 }
 
 // pausing makes a file, says so, and then waits for as long as the process in its argument lasts.

@@ -234,7 +234,7 @@ func (m *Mount) startedHere(p Process) bool {
 	for p.PID != 0 && p.parent != os.Getpid() && p.Started >= m.began {
 		p = p.Parent()
 	}
-	return p.parent == os.Getpid()
+	return p.isOurs()
 }
 
 func watches(p process, minor int) bool {

@@ -68,7 +68,7 @@ func (m *Mount) LeftRunning(lock string) (left []Process) {
 	for pid := range Processes {
 		p := process(pid)
 		_, parent, started := p.stat()
-		if started < m.began || pid == os.Getpid() || parent == os.Getpid() || p.hasExited() {
+		if started < m.began || pid == os.Getpid() || p.hasExited() || (Process{PID: pid, parent: parent}).isOurs() {
 			continue
 		}
 		fds, _ := os.ReadDir(p.file("fd"))
@@ -80,6 +80,19 @@ func (m *Mount) LeftRunning(lock string) (left []Process) {
 		}
 	}
 	return left
+}
+
+// isOurs reports whether this process has started p. As a container's first process, or as a subreaper, it is also the parent of every orphan.
+// Go holds a pidfd for each child that it has started, and for no other, unless the kernel has none to give.
+func (p Process) isOurs() bool {
+	if p.parent != os.Getpid() || !adoptsOrphans() {
+		return p.parent == os.Getpid()
+	}
+	self := process(os.Getpid())
+	fds, _ := os.ReadDir(self.file("fd"))
+	return slices.ContainsFunc(fds, func(fd os.DirEntry) bool {
+		return strings.Contains(self.descriptor(fd.Name()), "pidfd") && strings.Contains(string(self.read("fdinfo/"+fd.Name())), fmt.Sprintf("\nPid:\t%d\n", p.PID))
+	})
 }
 
 // Alive reports whether the process with p's ID and start is still running.
@@ -119,7 +132,7 @@ func (m *Mount) checkTask(p Process) error {
 		return nil
 	}
 	for above := p; above.PID != 0 && above.Started >= m.began; above = above.Parent() {
-		if above.parent == os.Getpid() {
+		if above.parent == os.Getpid() { // if only by adoption, it may be this run's all the same
 			return nil
 		}
 	}

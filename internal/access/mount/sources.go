@@ -85,7 +85,7 @@ func isShell(p Process) bool {
 // runsCommands reports whether p is a shell of the task's, and not one that such a shell has started for a script.
 func runsCommands(p, parent Process) bool {
 	script := slices.IndexFunc(p.Args[1:], func(arg string) bool { return !strings.HasPrefix(arg, "-") })
-	return isShell(p) && (script < 0 || p.parent == os.Getpid() || slices.Equal(p.Args, parent.Args) ||
+	return isShell(p) && (script < 0 || p.isOurs() || slices.Equal(p.Args, parent.Args) ||
 		slices.ContainsFunc(p.Args[1:1+script], func(flag string) bool { return !strings.HasPrefix(flag, "--") && strings.Contains(flag, "c") }))
 }
 
