@@ -17,6 +17,11 @@ var ruleCases = map[string]layerCase{
 		{flags: "--verify true", script: "echo key > .env; echo .env >> .gitignore"}, {script: "echo key > .key; echo .key >> .gitignore; mews commit"},
 		{script: landed + "refused landed .env; refused landed .key"},
 	},
+	"and after a verification has changed it, and been taken back": {
+		{script: `echo 'if mkdir $T/once; then echo more >> .env; rm -r n; cat g; echo 2 | MEWS_TXN= mews put $D/g; else echo .env >> .gitignore; echo n/ >> .gitignore; fi' > check`},
+		{flags: "--verify=sh<check", script: "mkdir n; echo key | tee .env n/key; : > h"},
+		{script: landed + "landed h; refused landed .env; refused landed n; holds .env key; holds n/key key"},
+	},
 	"so does what comes under a rule with its directory": {
 		{script: "echo /e/key >> .gitignore"}, {script: "echo key > d/key; mv d e"}, {script: landed + "refused landed e/key; landed e/a"},
 	},

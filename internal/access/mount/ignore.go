@@ -29,8 +29,10 @@ type ignores struct {
 	decided atomic.Bool
 	marked  atomic.Bool
 	failed  bool // to be applied, the last time; Mount.names guards it
-	// carried has the paths that earlier work has added: see [Mount.noteCarried].
+	// carried has the paths that have been added, but may have no node that knows it: see [Mount.noteCarried].
 	carried sync.Map
+	// addedAtMark is those that were added before what is provisional, whose nodes may go with that. Mount.names guards it.
+	addedAtMark []workspace.Path
 	// exempt has the paths that no rule keeps local: see [Mount.Exempt].
 	exempt atomic.Pointer[map[exemption]bool]
 }

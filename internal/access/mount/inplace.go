@@ -127,7 +127,7 @@ func (m *Mount) Provisionally() error {
 	return m.alone(func() error {
 		m.fenceForVerify(to)
 		err := m.applyNewRules() // first, or what it stages would be taken back with the rest
-		m.provisional = m.tx.Proxy().Mark()
+		m.provisional, m.ignores.addedAtMark = m.tx.Proxy().Mark(), m.addedPaths()
 		return err
 	})
 }
@@ -146,6 +146,9 @@ func (m *Mount) takeBack() error {
 		before := m.tx.Changes()
 		err = m.tx.Proxy().TakeBack(m.provisional)
 		m.undone = m.undone || !slices.Equal(before, m.tx.Changes())
+		for _, p := range m.ignores.addedAtMark {
+			m.ignores.carried.Store(p, true)
+		}
 	}
 	if err == nil {
 		m.endProvisional()

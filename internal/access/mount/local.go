@@ -197,6 +197,16 @@ func (m *Mount) noteCarried() (err error) {
 	return err
 }
 
+// addedPaths returns those that are in the transaction only because no rule has matched them, and have nodes.
+func (m *Mount) addedPaths() (paths []workspace.Path) {
+	m.root.eachNode(func(n *node) {
+		if n.added {
+			paths = append(paths, n.path())
+		}
+	})
+	return paths
+}
+
 // findCarried gives nodes to those of them that have none yet. A node then knows it, wherever it is moved.
 func (m *Mount) findCarried() (err error) {
 	m.ignores.carried.Range(func(key, _ any) bool {

@@ -77,7 +77,6 @@ func (n *node) keepContent() (err error) {
 // leave takes n out of its directory.
 func (n *node) leave() {
 	dir := n.parent
-	n.m.ignores.carried.Delete(dir.path().Join(n.name))
 	if delete(dir.children, n.name); n.ino == dir.inoOf(n.name) {
 		if dir.vacated == nil {
 			dir.vacated = map[string]int{}
