@@ -189,6 +189,9 @@ func (a *app) keepMounted(ctx context.Context, tx *client.Txn, dir string, f mou
 		case <-tick:
 		}
 	}
+	if !m.Ended() || endedByCommand(m.Txn()) != nil { // a commit has waited for the jobs
+		m.AbandonIfBusy(m.LeftRunning(m.Dir()))
+	}
 	if err = errors.Join(err, m.Close()); m.Ended() && endedByCommand(m.Txn()) == nil {
 		m.Landed()
 	}

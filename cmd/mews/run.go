@@ -184,6 +184,11 @@ func (a *attempt) run(ctx context.Context) error {
 		m.AbandonLocal()
 	}
 	left := a.leftRunning()
+	if a.session != nil {
+		m.AbandonIfBusy(m.LeftByCalls())
+	} else if err != nil || unlanded != nil { // or else they have been judged
+		m.AbandonIfBusy(left)
+	}
 	a.berth.noteLeft(left)
 	unlanded = cmp.Or(m.Close(), unlanded)
 	a.landed = a.task.Landed()

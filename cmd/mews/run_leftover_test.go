@@ -376,3 +376,38 @@ func TestWorkOutlivesItsTokenWhateverMeetsThatFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestAnInstallThatIsCutOffDoesNotLast(t *testing.T) {
+	t.Parallel()
+	cluster := startForRuns(t)
+	const ready, begun = "mkfifo $T/begun; ", " > /dev/null 2>&1 & cat $T/begun; "
+	install := strings.Replace(pausing, ">h", ">half.o", 1)
+	for name, c := range map[string]struct{ script, then string }{
+		"a run ends on it":             {install + "$PPID" + begun, "test ! -e half.o"},
+		"a command fails beside it":    {install + "$PPID" + begun + "false", "test ! -e half.o"},
+		"but a server stands for none": {": > whole.o; " + listening + "$PPID" + begun + "false", "test -e whole.o"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			layerCase{{script: ready + "echo $PPID > $T/mews; " + c.script, code: exitError}}.check(t, s)
+			// It has the layer until it has gone.
+			s.start(t, "sh", "-c", `for lock in $(find home/run -maxdepth 2 -name lock); do flock $lock true; done`)
+			s.must(t, c.then)
+		})
+	}
+	for name, c := range map[string]struct{ script, then string }{
+		"a mount is stopped":               {install + "$MOUNT" + begun + "cd /; kill $MOUNT", "test ! -e half.o"},
+		"its transaction is aborted":       {install + "$MOUNT" + begun + "cd /; mews abort", "test ! -e half.o"},
+		"it takes input":                   {": | " + install + "$MOUNT" + begun + "cd /; kill $MOUNT", "test ! -e half.o"},
+		"but one that has finished, lasts": {"cp f whole.o; cd /; kill $MOUNT", "test -e whole.o"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			s.must(t, "echo '*.o' >> .gitignore")
+			s.inMount(t, ready+c.script+"; wait $MOUNT; rm $T/ready")
+			s.inMount(t, c.then)
+		})
+	}
+}

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -13,6 +14,17 @@ import (
 
 // AbandonLocal has the mount leave its layer as it found it. That is for a command that was cut short, perhaps in the middle of an install.
 func (m *Mount) AbandonLocal() { m.abandoned.Store(true) }
+
+// AbandonIfBusy is [Mount.AbandonLocal] if the end of the mount is about to cut one of the programs off in the middle of a job.
+// One that takes input may be an agent or an editor, unless it has been writing ignored files.
+func (m *Mount) AbandonIfBusy(left []Process) {
+	self := ProcessOf(os.Getpid())
+	jobs := slices.Concat(m.jobsAmong(left, true), those(m.jobsAmong(left, false), m.builders.hasWrittenLocal))
+	if jobs = those(jobs, func(p Process) bool { return p.Exe != self.Exe }); len(jobs) > 0 && m.saves() {
+		m.Warn(fmt.Errorf("this task's ignored files are not kept for the next, because %s may not have finished", jobs[0].Name()))
+		m.AbandonLocal()
+	}
+}
 
 // saves reports whether the local entries are to last. After a request has failed, a product may rest on a wrong answer.
 func (m *Mount) saves() bool { return m.Layer != "" && !m.abandoned.Load() && m.Failure() == nil }

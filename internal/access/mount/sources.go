@@ -31,6 +31,7 @@ type builder struct {
 	pipes  *builder // of a shell: its commands that have a pipe, since nothing says which of them feeds which
 
 	changedTree, readChange bool // it has changed the tree; it has read a file that the task has changed
+	wroteLocal              bool
 }
 
 // builders has those that may be running. Its lock comes last, and guards every builder and all their sources.
@@ -118,6 +119,14 @@ func (bs *builders) of(p Process, shell *builder, piped bool) *builder {
 		b.add(shell.read)
 	}
 	return b
+}
+
+// hasWrittenLocal reports whether p leads a builder that has.
+func (bs *builders) hasWrittenLocal(p Process) bool {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	b := bs.byProcess[identity{id: p.PID, started: p.Started}]
+	return b != nil && b.wroteLocal
 }
 
 func (b *builder) add(s *layer.Sources) {
@@ -231,6 +240,8 @@ func (n *node) noteWritten(by author, afresh bool) {
 	}
 	if n.tracked() {
 		bs.noteChange(by)
+	} else if by.builder != nil && !by.isShell {
+		by.wroteLocal = true
 	}
 	if by.builder == nil || n.isInstalled() {
 		return
