@@ -36,7 +36,8 @@ type mountFlags struct {
 	scans             func(mount.Process) bool
 	view              func(p mount.Process, search func(mount.Process) mount.View) mount.View
 
-	berth string // the name of one to take, if it is free
+	berth   string          // the name of one to take, if it is free
+	resumes workspace.TxnID // see [mount.Options]
 }
 
 func (f *mountFlags) add(cmd *cobra.Command) {
@@ -87,7 +88,7 @@ func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f
 	m, err := mount.New(ctx, a.conn, tx, dir, mount.Options{
 		Scratch: b.scratch(), Layer: lasting, Ignore: f.ignore, UnsafeLinks: f.unsafeLinks, AllowOther: f.allowOther,
 		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache}, Warn: warn,
-		VerifyWith: f.verifyWith, Resumes: f.berth != "",
+		VerifyWith: f.verifyWith, Resumes: f.resumes,
 		Exclusive: dir == b.tree(), Killed: f.killed, IsServer: f.isServer,
 		Supervised: f.supervised, Agent: f.agent, Scans: f.scans, Marker: f.marker, InIndex: f.inIndex,
 		Search: func(p mount.Process) mount.View {

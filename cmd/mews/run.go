@@ -133,7 +133,7 @@ type attempt struct {
 // attempt returns the mount's last transaction. It leaves that open if, and only if, it holds work that has not landed and might.
 func (r *runner) attempt(ctx context.Context, tx *client.Txn) (*client.Txn, error) {
 	flags := r.mountFlags
-	flags.berth = r.lastBerth(tx)
+	flags.berth, flags.resumes = r.lastRun(ctx, tx)
 	b, err := r.takeBerth(tx, r.dir, flags)
 	if err != nil {
 		return tx, errors.Join(err, tx.Discard())

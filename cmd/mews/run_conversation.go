@@ -51,19 +51,25 @@ func recordName(home string, cluster any, harness, id string) string {
 	return filepath.Join(home, "conversations", digest(16, cluster, harness, id))
 }
 
-// lastBerth is that of a conversation which the command line names. The agent and its model both remember the paths there.
-func (r *runner) lastBerth(tx *client.Txn) string {
+// lastRun returns the berth of a conversation which the command line names, since the agent and its model both remember the paths there.
+// It also returns its task, if the work of that is still kept.
+func (r *runner) lastRun(ctx context.Context, tx *client.Txn) (berth string, task workspace.TxnID) {
 	state, err := r.stateDir()
 	if err != nil || r.harness == nil {
-		return ""
+		return "", task
 	}
 	cluster, _ := tx.Proxy().Cluster() // without it there is no berth either
 	for _, arg := range r.command {
-		if _, berth, _ := readRecord(recordName(filepath.Dir(state), cluster, r.harness.Name, arg[strings.LastIndex(arg, "=")+1:])); berth != "" {
-			return berth
+		id, berth, _ := readRecord(recordName(filepath.Dir(state), cluster, r.harness.Name, arg[strings.LastIndex(arg, "=")+1:]))
+		if berth == "" {
+			continue
+		} else if earlier, err := r.conn.Resume(ctx, state, client.Latest(state, id)); err == nil {
+			earlier.Proxy().StopRenewing()
+			task, _ = earlier.Proxy().Task(), earlier.Close() // it has written nothing
 		}
+		return berth, task
 	}
-	return ""
+	return "", task
 }
 
 // takeUp is for [harness.Launch.Conversation].

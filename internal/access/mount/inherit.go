@@ -24,7 +24,8 @@ func (m *Mount) openLayer() {
 	m.layer = layer.Open(m.Layer, m.tx.Snapshot())
 	m.serial.Store(m.layer.Serial)
 	staged := m.tx.Changes()
-	if !m.Resumes && (len(staged) == 0 || m.layer.Task != m.tx.Proxy().Task() || slices.ContainsFunc(staged, func(c client.Change) bool { return c.SetAside })) {
+	resumes := m.Resumes != (workspace.TxnID{}) && m.Resumes == m.layer.Task
+	if !resumes && (len(staged) == 0 || m.layer.Task != m.tx.Proxy().Task() || slices.ContainsFunc(staged, func(c client.Change) bool { return c.SetAside })) {
 		m.layer.DropStamps()
 	}
 	m.root.inherit(m.layer.Entries)

@@ -53,8 +53,8 @@ type Options struct {
 	Ignore []string
 	// VerifyWith is patterns for the names or paths of local entries that a verification has as they are, however stale.
 	VerifyWith []string
-	// Resumes says that the mount will take over the work of an earlier one.
-	Resumes bool
+	// Resumes is the task whose work the mount will take over, if any.
+	Resumes workspace.TxnID
 	// InIndex, if set, reports whether git has been told to track a file, which a new rule then does not keep out of the tree.
 	InIndex func(workspace.Path) bool
 	// UnsafeLinks lets the tree's links lead out of it, and shows a committed .git.

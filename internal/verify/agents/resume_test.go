@@ -101,3 +101,33 @@ func TestResumingAfterTheSnapshotHasExpired(t *testing.T) {
 	s.finish()
 	w.holds("last.txt", "500000\n")
 }
+
+func TestAResumedConversationHasOnlyItsOwnStamps(t *testing.T) {
+	w, home := newWorld(t, agents.Claude), t.TempDir()
+	const id = "0e6f3c1a-5b0d-4c57-9d58-2f4f6f0b7a11"
+	w.commit(map[string]string{".gitignore": "*.done\n"})
+	once := func(name string) agents.Step {
+		return agents.Shell("test -e " + name + ".done || { echo made >>" + name + "; touch " + name + ".done; }")
+	}
+	resume := func() *session {
+		return w.runWith(agents.Options{Home: home, Command: func(usual []string) []string {
+			return append(usual[:1], "--permission-mode", "acceptEdits", "--resume", id, "-p", "Again.")
+		}})
+	}
+	s := w.runWith(agents.Options{Home: home, Args: []string{"--session-id", id}})
+	w.failsAfter(s, once("mine"))
+	w.awaitEnd(s)
+	s = resume()
+	s.do(once("mine"))
+	s.finish()
+	w.holds("mine", "made\n")
+	w.awaitEnd(s)
+
+	s = w.otherTask()
+	w.failsAfter(s, once("theirs"))
+	w.awaitEnd(s)
+	s = resume()
+	s.do(once("theirs"))
+	s.finish()
+	w.holds("theirs", "made\n")
+}
