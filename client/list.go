@@ -95,12 +95,14 @@ type listing struct {
 // snapshot, then what is staged. Changes made while it runs do not disturb it.
 func (t *Txn) list(dir workspace.Path, how listing) iter.Seq2[item, error] {
 	return func(yield func(item, error) bool) {
-		l := lister{tx: t, listing: how, yield: yield}
+		withHashes := how.detail != api.ListRequest_NAMES
+		answer := t.answer(Question{Path: dir, Lists: true, Recursive: how.recursive, All: how.all, WithHashes: withHashes})
+		l := lister{tx: t, listing: how, yield: func(it item, err error) bool { answer.addItem(it, withHashes); return yield(it, err) }}
 		err := t.inStep(func() error { l.staged = t.draft.Clone(); return nil })
 		if err == nil {
 			err = l.run(dir)
 		}
-		if err != nil && !errors.Is(err, fs.SkipAll) {
+		if answer.end(err); err != nil && !errors.Is(err, fs.SkipAll) {
 			yield(item{}, err)
 		}
 	}

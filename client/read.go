@@ -199,8 +199,12 @@ func (t *Txn) read(p workspace.Path, withContent bool) (item, error) {
 	if err != nil {
 		return item{}, err
 	}
+	answer := t.answer(Question{Path: p})
 	it, err := t.readAt(at, withContent)
-	it.path = p
+	if it.path = p; err == nil {
+		answer.addItem(it, true)
+	}
+	answer.end(err)
 	return it, err
 }
 

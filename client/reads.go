@@ -43,7 +43,7 @@ func (t *Txn) Readers(c workspace.Conflict) []string {
 
 // As returns the same transaction, with its reads credited to a command.
 func (t *Txn) As(command string) *Txn {
-	return &Txn{state: t.state, command: CommandName(command), unrelied: t.unrelied, pinned: t.pinned}
+	return &Txn{state: t.state, command: CommandName(command), unrelied: t.unrelied, pinned: t.pinned, listener: t.listener}
 }
 
 // CommandName is how a command is credited: as it stands, unless it is long. Different commands keep different names.

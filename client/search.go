@@ -100,7 +100,8 @@ type searcher struct {
 }
 
 func (t *Txn) search(op string, p workspace.Path, q Query, found func(*api.Match) error) (err error) {
-	s := &searcher{tx: t, query: q, found: found}
+	answer := t.answer(Question{Path: p, Query: q})
+	s := &searcher{tx: t, query: q, found: func(m *api.Match) error { answer.addMatch(m); return found(m) }}
 	if s.matcher, err = txn.EncodeQuery(q).Compile(); err != nil {
 		return failed(op, workspace.Root, err)
 	}
@@ -112,7 +113,7 @@ func (t *Txn) search(op string, p workspace.Path, q Query, found func(*api.Match
 	}
 	if s.stopped != nil {
 		return s.stopped
-	} else if errors.Is(err, workspace.NotExist) && !s.matcher.Greps() {
+	} else if answer.end(err); errors.Is(err, workspace.NotExist) && !s.matcher.Greps() {
 		return nil
 	}
 	return failed(op, p, err)

@@ -30,6 +30,7 @@ type Txn struct {
 	pinned   workspace.Timestamp // see [Proxy.UnreliedAt]
 	hold     *Hold               // that its searches go to, if any
 	inTurn   bool                // see withMount
+	listener Listener            // see [Proxy.Telling]
 }
 
 // state is what the handles of [Txn.As] share.

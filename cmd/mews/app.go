@@ -39,9 +39,10 @@ type app struct {
 	conn *client.Client
 
 	// Of a command that a program in a mount has forwarded: its command line, and its working directory in the tree.
-	command string
-	place   place
-	unheard bool // its output is for a subagent
+	command  string
+	listener client.Listener // of the mount, for what that command is answered
+	place    place
+	unheard  bool // its output is for a subagent
 	// Under an agent: its task, and what the command has printed, unless that is more than any harness would pass on.
 	task      *repair.Task
 	printed   *printedText

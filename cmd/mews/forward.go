@@ -128,7 +128,7 @@ func (a *app) serveForwarded(m *mount.Mount, dir string) {
 		inner.mayChange = inner.mayChangeFor(m, from.PID, dir)
 		root := rootCommand(inner)
 		inner.addr, inner.txn, inner.token, inner.home = a.addr, request.Txn, a.token, a.home
-		inner.command = "mews " + strings.Join(args, " ")
+		inner.command, inner.listener = "mews "+strings.Join(args, " "), m.Listener(from.PID)
 		root.SetArgs(args)
 		root.SetOut(inner.stdout)
 		root.SetErr(inner.stderr)

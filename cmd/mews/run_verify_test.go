@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-works/mews/internal/verify/knownbug"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
 // In this project, each d/NAME.c is copied to d/NAME.o, and all.o is made of those. It is broken if all.o lacks "good".
@@ -87,6 +88,44 @@ var brokenTrees = map[string]verifyCase{
 	},
 }
 
+// Each of these makes a product without opening or listing all that it rests on, which a change then shows.
+var unopenedSources = map[string]struct{ build, change string }{
+	"find":                   {"find d -name '*.c' | xargs cat", "echo bad > d/sub/z.c"},
+	"rg --files":             {"rg --files d | xargs cat", "echo bad > d/z.c"},
+	"grep, in a new file":    {"grep -rh good d", "echo good > d/z.c"},
+	"grep, in one it missed": {"grep -rh good d", "echo good > d/y.c"},
+	"git ls-files":           {"git ls-files d", ": > d/sub/z.c"},
+	"git show":               {"git show HEAD:d/x.c", "echo bad > d/x.c"},
+	"git grep":               {"git grep good -- d", "echo good > d/y.c"},
+	"mews cat":               {"mews cat $D/d/x.c", "echo bad > d/x.c"},
+	"mews ls":                {"mews ls $D/d", ": > d/z.c"},
+	"mews grep":              {"mews grep good d", "echo good > d/y.c"},
+	"a first subdirectory":   {`sh -c 'ls src; cat src/*.c src/*/*.c; :' 2> /dev/null | cat`, "mkdir -p src/a; : > src/a/z.c"},
+	"a copy of everything":   {"tar c d/sub", ": > d/sub/z.json"},
+	"a name that was missed": {"cat d/x.c d/z.c | cat", ": > d/z.c"},
+	"after the last write":   {"perl -e '$| = 1; open F, q(d/x.c); print <F>; print <F> if open F, q(d/z.c)'", ": > d/z.c"},
+	"nothing was written":    {"sed -n /bad/p d/y.c", "echo bad > d/y.c"},
+	"even by another":        {"test -e d/z.c || :; cat d/x.c d/z.c | cat", ": > d/z.c"},
+}
+
+func TestAProductRestsOnWhatWasSearchedForOrMissed(t *testing.T) {
+	nodetest.NeedTools(t, "rg")
+	cluster := startForRuns(t)
+	for name, c := range unopenedSources {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			layerCase{{script: project + "mkdir src; echo 1 | tee src/x.c src/README"}, {script: c.build + " > all.o"}}.check(t, s)
+			s.must(t, "echo 2 > f; : > NOTES", "--verify", "cat all.o")
+			if got := s.run(t, c.change, "--verify", "cat all.o"); got.code != exitError || !strings.Contains(got.stderr, "may be stale (all.o)") {
+				t.Errorf("want the verification to fail, got %s", got)
+			}
+			s.must(t, c.change+"; rm all.o; "+c.build+" > all.o", "--verify", "cat all.o")
+			s.must(t, "echo 3 > f", "--verify", "cat all.o")
+		})
+	}
+}
+
 func TestVerifyNeverPassesOnAStaleProduct(t *testing.T) {
 	cluster := startForRuns(t)
 	for name, c := range brokenTrees {
@@ -128,6 +167,12 @@ var soundTrees = map[string]struct {
 		verifyCase{
 			layerCase{{script: `printf 'table.o: f\n\tcp f $@\n' > Makefile; cat g; echo key > key.o; echo 'echo 1 > conftest; mkdir conf1; ls . conf1; cat conftest f > set.o; rm -r conf*' > gen; sh gen; make`}},
 			"cat g d/a | wc; echo 2 > g; rm d/a; : > notes.txt; theirs 'echo 2 > log'; cp f again.o", "cat table.o key.o set.o again.o",
+		}, "",
+	},
+	"a name that a script misses and then makes is no source, nor one that was made before the product": {
+		verifyCase{
+			layerCase{{script: `echo 'test -e made || cp f set.o; echo 1 > made' > gen; sh gen`}},
+			"test -e new || cat other || :; : > new; ln f hard; mv g moved; : | mews put $D/other; cp f late.o", "cat set.o late.o",
 		}, "",
 	},
 	"settings and packages stay even if those do not": {
@@ -266,6 +311,16 @@ func TestWhatLeavesNoTraceIsNotTakenForFresh(t *testing.T) {
 		layerCase{{script: "cp f $T/x; cp $T/x x.o"}}.check(t, s)
 		var breach error
 		if s.run(t, "rm f", "--verify", "cat x.o").code == exitDone {
+			breach = errors.New("a tree that does not pass has landed")
+		}
+		knownbug.Expect(t, "verify-passes-on-stale-products", breach, "has landed")
+	})
+	t.Run("a first source of its kind", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		layerCase{{script: "echo 'cat d/*.c d/*.h > x.o; :' > gen; echo 1 > d/x.c; sh gen"}}.check(t, s)
+		var breach error
+		if s.run(t, "echo bad > d/x.h", "--verify", "cat x.o && ! grep bad x.o").code == exitDone {
 			breach = errors.New("a tree that does not pass has landed")
 		}
 		knownbug.Expect(t, "verify-passes-on-stale-products", breach, "has landed")

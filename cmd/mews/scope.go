@@ -57,7 +57,7 @@ func (a *app) inTxn(ctx context.Context, fn func(*client.Client, *client.Txn) er
 	}
 	defer tx.Close()
 	if a.command != "" {
-		tx = tx.As(a.command)
+		tx = tx.As(a.command).Proxy().Telling(a.listener)
 	}
 	err = fn(c, tx)
 	if workspace.KindOf(err) == workspace.Invalid && tx.Ended() && client.Successor(dir, tx.ID()) != tx.ID() {

@@ -5,7 +5,7 @@
 - **Found by:** the outside review of 6c829ff
 - **Test:** `TestVerifyNeverPassesOnAStaleProduct`, `TestVerifyPassesOnASoundTree`, `TestVerifyHasTheStaleFilesThatItIsToldTo` and `TestWhatPassedVerifyPassesOnACleanExport` in `cmd/mews`; `TestWhatLeavesNoTraceIsNotTakenForFresh` is expected to fail
 - **Format or protocol:** a layer's index has more fields. An older one is still read, but `--verify` goes without its files, other than packages and settings, until they are made again.
-- **Known issue:** `--verify` takes installed packages as they are, and an ignored file that one command made outside the mount and another copied in. Have the command build or install what it tests.
+- **Known issue:** `--verify` takes installed packages as they are, and an ignored file that one command made outside the mount and another copied in. It also keeps a product when a directory that its build listed gains a kind of file that the build had not read there. Have the command build or install what it tests.
 
 **How it showed.** `make && ./app` passed, the work landed, and the same command failed on a clean mount. It took a source that was removed, or
 replaced by `cp -p`, a link that was pointed elsewhere, a product outside the mount, a new flag in the Makefile, a rule that was taken out of it, or a
@@ -23,6 +23,9 @@ temporary files for sources: `make` then found no makefile after `cmake -B build
 What is left cannot be told. In `cp f /tmp/x; cp /tmp/x x.o` and in `cp f /tmp/x; cp ~/key x.o`, the mount sees one program read `f` and another
 write `x.o`. Once `f` is edited, the first is stale and the second is needed. To withhold both is to withhold whatever a task sets up after it has
 read a file that it goes on to edit, which is nearly every task. Nor does anything show whether `npm install` would still give the same `node_modules`.
+
+And a listing does not say what it is for. `cat d/*.c` and `cat d/*.c d/*.h` make the same requests while there is no `.h`. To count every new name is to
+withhold what `./configure` or any Python script has made as soon as the task adds its notes beside them.
 
 **Cost.** A tool that goes by times builds in full at each verification: with one of 201 C files edited, `--verify make` took 6.3 s where it took
 0.34 s, and `go build` 0.36 s against 0.35 s (medians of five, load near 30 on 32 cores). Noting sources adds nothing that showed (9.4 s against 9.3 s for

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -21,9 +22,15 @@ type Read struct {
 	Kind workspace.Kind
 	Hash []byte // of a file, or the text of a link. It is nil if that is not known
 
+	Absent bool // the name was looked for, and not found
+
+	// Of what a search, git or a command of mews has asked the transaction. Its kind is a directory's.
+	Question *client.Question
+	Answer   client.Sum
+
 	// Of a listing. A directory's name ends in a slash.
 	Names    []string
-	Partial  bool     // a search was shown only some of the names
+	Partial  bool     // a search was shown only some of the names, and its question stands for the rest
 	Suffixes []string // of the entries that the program went on to read
 }
 
@@ -35,15 +42,18 @@ func Suffix(name string) string {
 	return path.Ext(name)
 }
 
-// Lists reports whether a listing holds for a directory that now has these names. Most programs list one only to find
-// their input. So a new name counts if it is like one that the program went on to read, or if it read none.
-func (r Read) Lists(names []string) bool {
+// Lists reports whether a listing holds for a directory that now has these names. Most programs list one only to find their input.
+// So a new name counts if it is like one that the program went on to read, or is a directory that has such a one, or if the program
+// read none, or some of every kind. The function under returns the names at any depth in one of the directories.
+func (r Read) Lists(names []string, under func(dir string) []string) bool {
 	lost := map[string]bool{}
 	for _, name := range r.Names {
 		lost[name] = true
 	}
+	wanted := func(name string) bool { return slices.Contains(r.Suffixes, Suffix(name)) }
+	picks := len(r.Suffixes) > 0 && slices.ContainsFunc(r.Names, func(name string) bool { return !wanted(name) })
 	for _, name := range names {
-		if !lost[name] && !r.Partial && (len(r.Suffixes) == 0 || slices.Contains(r.Suffixes, Suffix(name))) {
+		if !lost[name] && !r.Partial && (!picks || wanted(name) || Suffix(name) == "/" && slices.ContainsFunc(under(name), wanted)) {
 			return false
 		}
 		delete(lost, name)

@@ -161,12 +161,13 @@ func (m *Mount) as(v *viewer, p workspace.Path, lookup bool) *client.Txn {
 // Its reads are credited as they would be through the mount, or are not recorded, if it is a background scan.
 func (m *Mount) TxnFor(thread int) *client.Txn {
 	v := m.newViewer(ProcessOf(thread))
+	listener := m.builders.listener(m.author(v))
 	m.names.RLock()
 	defer m.names.RUnlock()
 	if v.view == (scan{}) {
 		return m.tx.Proxy().Unrelied()
 	}
-	return m.as(v, workspace.Root, false)
+	return m.as(v, workspace.Root, false).Proxy().Telling(listener)
 }
 
 // Resume says that the harness has exited, and is about to be started again to go on with its conversation.

@@ -163,6 +163,9 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	} else if child.tracked() {
 		n.m.noteEntered(p)
 	}
+	if errors.Is(err, workspace.NotExist) {
+		n.m.noteMissed(p)
+	}
 	if err != nil {
 		n.noteAbsent(name)
 		return nil, n.m.errno(p, err)

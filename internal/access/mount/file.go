@@ -417,6 +417,7 @@ func (n *node) flush(ctx context.Context, h *handle) syscall.Errno {
 	if h.blind != nil {
 		n.m.checkBlind(ctx, h.blind)
 	}
+	n.noteClosed(h, callerOf(ctx))
 	if err := n.stage(); err != nil {
 		return n.errno(err)
 	}

@@ -166,6 +166,7 @@ func (m *Mount) outdate(c client.Change) outdated {
 		m.ignores.forget() // it may be a directory, with ignore files in it
 	}
 	m.changedBy(c)
+	m.noteCame(c.Path, author{}) // or else the kernel will miss it again
 	if c.Op != "" {
 		m.builders.changedTree.Store(true)
 		m.ignores.carried.Delete(c.Path)

@@ -37,7 +37,7 @@ func (n *node) pointTo(file *node) *node {
 }
 
 func (n *node) Link(ctx context.Context, target fs.InodeEmbedder, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
-	fenced := n.m.checkFence(ctx)
+	fenced, by := n.m.checkFence(ctx), n.m.authorOf(ctx)
 	defer n.m.admit()()
 	n.m.names.Lock()
 	defer n.m.names.Unlock()
@@ -48,6 +48,8 @@ func (n *node) Link(ctx context.Context, target fs.InodeEmbedder, name string, o
 	}
 	if err != nil {
 		return nil, n.m.errno(n.path().Join(name), err)
+	} else if n.children[name].tracked() {
+		n.m.noteCame(n.path().Join(name), by)
 	}
 	return file.entry(out, true), 0
 }

@@ -88,6 +88,10 @@ func (h *dirHandle) Releasedir(context.Context, uint32) {
 
 // entries is what a process finds in the directory n. Only an ordinary listing is kept.
 func (n *node) entries(ctx context.Context, v *viewer) ([]fuse.DirEntry, syscall.Errno) {
+	var listener client.Listener
+	if v.view != nil {
+		listener = n.m.builders.listener(n.m.author(v))
+	}
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
 	tx, tracked := n.m.as(v, n.path(), false), n.tracked()
@@ -102,7 +106,7 @@ func (n *node) entries(ctx context.Context, v *viewer) ([]fuse.DirEntry, syscall
 			err = n.m.stageLocked() // so that it finds what has been written to files that are still open
 		}
 		if err == nil {
-			found, ok, err = v.view.List(tx, n.path())
+			found, ok, err = v.view.List(tx.Proxy().Telling(listener), n.path())
 		}
 		if ok && err == nil && v.view != (scan{}) {
 			n.m.noteNames(n.path(), found)

@@ -141,7 +141,7 @@ type Mount struct {
 func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Options) (_ *Mount, err error) {
 	m := &Mount{
 		Options: o, Control: new(control.Mux), ctx: ctx, client: c, tx: tx.As(""), first: tx.ID(), began: Now(), dir: dir, released: make(chan struct{}, 1),
-		builders:  builders{byProcess: map[identity]*builder{}},
+		builders:  builders{byProcess: map[identity]*builder{}, byPID: map[int]*builder{}},
 		tentative: tentativeReads{byPath: map[workspace.Path]tentativeRead{}},
 		unstaged:  map[*node]bool{}, writers: map[*handle]*node{}, untold: map[workspace.Path]error{},
 		appended: map[workspace.Path]bool{}, shared: map[uint64]*node{},

@@ -64,8 +64,8 @@ type node struct {
 	timeSet, moved time.Time
 
 	// What it was made from, and the last that was added to that: see sources.go.
-	sources, joined *layer.Sources
-	stamp           stamp
+	sources, joined, joinedMisses *layer.Sources
+	stamp                         stamp
 	// The lock of Mount.builders guards these.
 	madeBy   *builder
 	readBack []*layer.Sources // by that builder

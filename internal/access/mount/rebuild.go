@@ -181,27 +181,57 @@ func (m *Mount) sourcesStayed(r *rebuild, reader string) (bool, error) {
 type presentTree struct {
 	tx   *client.Txn
 	seen map[workspace.Path]layer.Read
+	sums map[client.Question]client.Sum
 	err  error
 }
 
 func (t *presentTree) has(r layer.Read) bool {
-	if t.err != nil || r.Kind != workspace.Dir && r.Hash == nil {
+	if t.seen == nil {
+		t.seen, t.sums = map[workspace.Path]layer.Read{}, map[client.Question]client.Sum{}
+	}
+	switch {
+	case t.err != nil:
 		return false
-	} else if t.seen == nil {
-		t.seen = map[workspace.Path]layer.Read{}
+	case r.Question != nil:
+		return r.Answer != 0 && r.Answer == t.ask(*r.Question)
+	case r.Absent:
+		_, err := t.tx.Proxy().Lookup(r.Path.String())
+		return t.fails(err) && t.err == nil
+	case r.Kind != workspace.Dir && r.Hash == nil:
+		return false
 	}
 	now := t.seen[r.Path]
 	if now.Kind != r.Kind {
 		var err error
-		if now, err = t.read(r.Path, r.Kind); err != nil {
-			if !isDeadEnd(err) && !errors.Is(err, workspace.NotDir) {
-				t.err = err
-			}
+		if now, err = t.read(r.Path, r.Kind); t.fails(err) {
 			return false
 		}
 		t.seen[r.Path] = now
 	}
-	return now.Kind == r.Kind && bytes.Equal(now.Hash, r.Hash) && r.Lists(now.Names)
+	return now.Kind == r.Kind && bytes.Equal(now.Hash, r.Hash) && r.Lists(now.Names, func(dir string) (names []string) {
+		t.fails(t.tx.Walk(r.Path.Join(strings.TrimSuffix(dir, "/")).String(), func(name string, kind workspace.Kind) error {
+			names = append(names, listedName(path.Base(name), kind == workspace.Dir))
+			return nil
+		}))
+		return names
+	})
+}
+
+func (t *presentTree) ask(q client.Question) client.Sum {
+	if _, asked := t.sums[q]; !asked {
+		sum, err := t.tx.Proxy().Ask(q)
+		t.sums[q] = sum
+		t.fails(err)
+	}
+	return t.sums[q]
+}
+
+// fails reports whether there is an error, and keeps one that is no answer.
+func (t *presentTree) fails(err error) bool {
+	if err != nil && !isDeadEnd(err) && !errors.Is(err, workspace.NotDir) {
+		t.err = err
+	}
+	return err != nil
 }
 
 // read returns the content only if p is of the kind that is wanted.

@@ -123,7 +123,9 @@ func (n *node) Rename(ctx context.Context, name string, newParent fs.InodeEmbedd
 	child.noteLeaving(by)
 	err := child.move(ctx, fenced, newParent.(*node), newName)
 	if err == nil {
-		child.file().noteWritten(by, false)
+		if child.file().noteWritten(by, false); child.tracked() {
+			n.m.noteCame(child.path(), by)
+		}
 	}
 	return n.m.errno(n.path().Join(name), err)
 }

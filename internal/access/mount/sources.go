@@ -14,6 +14,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/layer"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -29,6 +31,9 @@ type builder struct {
 	seen   map[any]bool
 	listed map[workspace.Path]*layer.Sources
 	pipes  *builder // of a shell: its commands that have a pipe, since nothing says which of them feeds which
+	piped  bool     // it is those
+
+	missesBefore int // it began: see missed.go
 
 	changedTree, readChange bool // it has changed the tree; it has read a file that the task has changed
 	wroteLocal              bool
@@ -38,7 +43,9 @@ type builder struct {
 type builders struct {
 	mu        sync.Mutex
 	byProcess map[identity]*builder
+	byPID     map[int]*builder // the latest
 	pruneAt   int
+	missed    misses
 	compiled  time.Time // the latest time of a Python module that has been read
 	// changedTree says that something has since the mount began.
 	changedTree atomic.Bool
@@ -107,15 +114,16 @@ func (bs *builders) of(p Process, shell *builder, piped bool) *builder {
 		return b
 	} else if len(bs.byProcess) >= bs.pruneAt {
 		maps.DeleteFunc(bs.byProcess, func(p identity, _ *builder) bool { return syscall.Kill(p.id, 0) == syscall.ESRCH })
+		maps.DeleteFunc(bs.byPID, func(pid int, _ *builder) bool { return syscall.Kill(pid, 0) == syscall.ESRCH })
 		bs.pruneAt = 256 + 2*len(bs.byProcess)
 	}
-	b := &builder{seen: map[any]bool{}, listed: map[workspace.Path]*layer.Sources{}}
+	b := &builder{seen: map[any]bool{}, listed: map[workspace.Path]*layer.Sources{}, piped: piped, missesBefore: bs.missed.count}
 	if piped && shell.pipes != nil {
 		b = shell.pipes
 	} else if piped {
 		shell.pipes = b
 	}
-	if bs.byProcess[key] = b; shell != nil {
+	if bs.byProcess[key], bs.byPID[p.PID] = b, b; shell != nil {
 		b.add(shell.read)
 	}
 	return b
@@ -166,6 +174,8 @@ func (n *node) noteRead(by author) {
 	r := layer.Read{Path: n.path(), Kind: workspace.File}
 	if n.kind() == syscall.S_IFLNK {
 		r.Kind, r.Hash = workspace.Symlink, []byte(n.target)
+	} else if empty := new(api.Content).Hash(); n.known && n.size == 0 { // a file that was only made has none yet
+		r.Hash = empty[:]
 	} else if !n.dirty {
 		r.Hash = n.hash
 	}
@@ -177,6 +187,28 @@ func (n *node) noteRead(by author) {
 		by.seen[key] = true
 		if s := by.note(r, n.name); n.madeBy == by.builder {
 			n.readBack = append(n.readBack, s)
+		}
+	}
+}
+
+// Listener is for what is asked of the transaction on behalf of a thread that has made a call. The caller holds no lock.
+func (m *Mount) Listener(thread int) client.Listener {
+	return m.builders.listener(m.author(m.newViewer(ProcessOf(thread))))
+}
+
+func (bs *builders) listener(by author) client.Listener {
+	if by.builder == nil {
+		return nil
+	}
+	return func(q client.Question) func(client.Sum) {
+		bs.mu.Lock()
+		defer bs.mu.Unlock()
+		s := &layer.Sources{Read: layer.Read{Path: q.Path, Kind: workspace.Dir, Question: &q}, Before: by.read}
+		by.read = s
+		return func(sum client.Sum) {
+			bs.mu.Lock()
+			defer bs.mu.Unlock()
+			s.Answer = sum
 		}
 	}
 }
@@ -236,7 +268,7 @@ func (n *node) noteWritten(by author, afresh bool) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
 	if afresh {
-		n.sources, n.joined, n.stamp = nil, nil, stamp{}
+		n.sources, n.joined, n.joinedMisses, n.stamp = nil, nil, nil, stamp{}
 	}
 	if n.tracked() {
 		bs.noteChange(by)
@@ -250,15 +282,40 @@ func (n *node) noteWritten(by author, afresh bool) {
 	if by.isShell && by.pipes != nil && !afresh { // what it writes itself may have come through a variable
 		read = layer.Join(read, by.pipes.read)
 	}
+	n.addSources(read)
+	n.stamp.note(by, bs.changedTree.Load())
+}
+
+// noteClosed is told that a process closes its output. That it has written no more, or nothing, may
+// rest on what it has read since. It cannot be looked up in /proc now: see [process.running]. It needs n locked.
+func (n *node) noteClosed(h *handle, closer process) {
+	if h.flags&syscall.O_ACCMODE != syscall.O_WRONLY || n.tracked() || n.isInstalled() {
+		return
+	}
+	n.m.builders.mu.Lock()
+	defer n.m.builders.mu.Unlock()
+	if h.author.builder != nil && !h.author.isShell {
+		n.addSources(h.author.read)
+	} else if b := n.m.builders.byPID[int(closer)]; b != nil {
+		n.addSources(b.read)
+	}
+}
+
+// addSources needs both locks.
+func (n *node) addSources(read *layer.Sources) {
 	if read != n.joined {
 		n.sources, n.joined = layer.Join(n.sources, read), read
 	}
-	n.stamp.note(by, bs.changedTree.Load())
+	if missed := n.m.builders.missed.all; n.sources != nil && !n.tracked() && n.joinedMisses != missed {
+		n.sources, n.joinedMisses = layer.Join(n.sources, missed), missed
+	}
 }
 
 // noteMade is for a new node, whose lock the caller holds.
 func (n *node) noteMade(by author) {
-	n.noteWritten(by, true)
+	if n.noteWritten(by, true); n.tracked() {
+		n.m.noteCame(n.path(), by)
+	}
 	n.m.builders.mu.Lock()
 	defer n.m.builders.mu.Unlock()
 	n.madeBy = by.builder
