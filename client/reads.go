@@ -64,6 +64,16 @@ func (x Proxy) UnreliedAt(snapshot workspace.Timestamp) *Txn {
 	return &Txn{state: x.tx.state, unrelied: true, pinned: snapshot}
 }
 
+// ListingHolds reports whether an earlier listing of a directory may be shown again. It may not once that is no longer relied on, as after a drop.
+func (x Proxy) ListingHolds(dir workspace.Path) bool {
+	t := x.tx
+	t.catchUp()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	at := t.draft.Find(dir)
+	return !at.Shows || t.draft.ReliesOn(txn.Subject{Path: at.Source, How: api.Observation_LIST})
+}
+
 // Reread credits this handle's command with the entry or the listing at name, which it was shown from a cache.
 func (x Proxy) Reread(name workspace.Path, listing bool) error {
 	t := x.tx

@@ -33,6 +33,13 @@ var repairCases = map[string]runCase{
 	"a directory that both made shows the other's files": {
 		script: "mkdir n; test ! -e n/h; meanwhile 'mkdir n; echo 2 > n/h'; mews retry --show; holds n/h 2; mews drop $D/n",
 	},
+	"a listing that a drop has given up is made and relied on again": {
+		script: `ls d; grep -r 1 d; meanwhile 'rm d/sub/c'; mews retry; mews drop $D/d; ls d > h; meanwhile ': > d/new'`, code: exitConflict, then: "test ! -e h",
+	},
+	"and lands if it holds": {
+		flags:  "--follow",
+		script: `ls d; grep -r 1 d; meanwhile 'rm d/sub/c'; mews retry; mews drop $D/d; meanwhile ': > d/new'; mews advance; ls d > h`, then: "grep -x new h",
+	},
 	"a working directory lasts through a retry that has a directory there": {
 		flags: "--ignore *.o",
 		script: `mkdir -p d/sub/x; rm -r d; mkdir d d/sub; cd d/sub; test ! -e c; : > h.o; test ! -e c; ls > /dev/null

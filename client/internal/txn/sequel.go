@@ -20,7 +20,7 @@ func (d *Draft) Sequel() (e Edit) {
 		e.Reads = append(e.Reads, Read{Subject: Subject{Path: c.Path}, Seen: Seen{Known: true, Kind: c.Kind}})
 		if c.Op == Move {
 			moves[c.From] = c.Path
-		} else if c.Op == Mkdir && !c.shared { // the agent knows all that is in it
+		} else if c.Op == Mkdir && !d.Find(c.Path).Shows { // the agent knows all that is in it, though no read says so
 			e.Reads = append(e.Reads, Read{Subject: Subject{Path: c.Path, How: api.Observation_LIST}})
 		}
 	}

@@ -119,9 +119,10 @@ func (n *node) entries(ctx context.Context, v *viewer) ([]fuse.DirEntry, syscall
 	case err != nil:
 	case ok:
 		return n.withLocal(found), 0
-	case tracked && n.listing != nil:
+	case tracked && n.listing != nil && tx.Proxy().ListingHolds(n.path()):
 		err = tx.Proxy().Reread(n.path(), true)
 	case tracked:
+		n.listing = nil
 		found, err = readDir(tx, n.path())
 		n.m.noteNames(n.path(), found)
 	}

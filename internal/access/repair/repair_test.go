@@ -146,6 +146,13 @@ var scripts = map[string]func(*stage){
 		s.lands()
 		s.call(`before=$(stat -c %y e/c); cat e/c; test "$(stat --cached=never -c %y e/c)" = "$before"`)
 	},
+	"a-new-directory-in-a-new-directory-is-relied-on-once-it-has-landed": func(s *stage) {
+		s.call("mkdir n; mkdir -p n/listed n/tried; ls n/listed; test ! -e n/tried/two")
+		s.lands()
+		s.theyWrite("n/listed/two", "2\n", "n/tried/two", "2\n")
+		s.hears("n/listed/two", "n/tried/two")
+		s.call("ls n/listed | grep two; test -e n/tried/two")
+	},
 	"a-model-that-only-has-to-hear-is-not-let-go": func(s *stage) {
 		s.call("cat a; echo mine > b")
 		for i := range 5 {
