@@ -123,11 +123,24 @@ func (a *attempt) takeOver(ctx context.Context, task *repair.Task, r record, res
 		task.Warn(fmt.Sprintf("git's stash and index have not lasted from your last run. What they held that was not in the work tree is in %s. Put back what should land.", archive))
 	}
 	a.resumed = true
-	if err := a.carryOn(ctx, task, r, id); err != nil && !a.resumeAnyway {
-		return fmt.Errorf("%s was stopped, because its model could overwrite changes that it has not seen: %v. Start a new conversation, or give --resume-anyway", a.harness.Name, err) //nolint:errorlint // its kind is not the run's
-	} else if err != nil {
-		task.Warn("this conversation has been resumed in a tree that may have changed, and may lack your own earlier changes. Read each file again before you rely on it.")
+	if err := a.carryOn(ctx, task, r, id); err != nil {
+		return a.outOfTouch(task, err, "this conversation has been resumed in a tree that may have changed, and may lack your own earlier changes.")
 	}
+	return nil
+}
+
+// rewound is for [harness.Launch.Rewound].
+func (a *attempt) rewound(task *repair.Task) error {
+	return a.outOfTouch(task, errors.New("this conversation has been rewound to before it was told of them"),
+		"this conversation has been rewound, and files may have changed since you read them.")
+}
+
+// outOfTouch refuses a conversation whose model may go by old text, or if the user insists, warns the model.
+func (a *attempt) outOfTouch(task *repair.Task, why error, warning string) error {
+	if !a.resumeAnyway {
+		return fmt.Errorf("%s was stopped, because its model could overwrite changes that it has not seen: %v. Start a new conversation, or give --resume-anyway", a.harness.Name, why) //nolint:errorlint // its kind is not the run's
+	}
+	task.Warn(warning + " " + harness.ReadAgain)
 	return nil
 }
 

@@ -31,7 +31,7 @@ func (f *harnessFlags) addHarness(cmd *cobra.Command) {
 	// This saves a conversation that mews has no record of, a gain that was not measured. It is off because the model may then write from
 	// what it read long ago, over another's commit. Turn it on only if what it remembers is known to be current. See
 	// journal/bugs/a-resumed-conversation-has-lost-its-reads-and-its-work.md.
-	cmd.Flags().BoolVar(&f.resumeAnyway, "resume-anyway", false, "let an agent resume a conversation even if there is no record of what it has read and written")
+	cmd.Flags().BoolVar(&f.resumeAnyway, "resume-anyway", false, "let an agent resume a conversation even if there is no record of what it has read and written, or it is rewound past a notice")
 	// This keeps a model from working on after its inputs have changed, a gain that was not measured. It is off because 100 tasks then
 	// repeated 3,313 turns and not 139, and took 213 s each and not 122 (docs/performance.md). Turn it on if a task must start afresh
 	// after a conflict. See journal/repair-in-place.md.
@@ -61,6 +61,7 @@ func (a *attempt) openSession(ctx context.Context) (err error) {
 	a.session, err = a.harness.Open(ctx, &harness.Launch{
 		Args: a.command, Root: b.tree(), Dir: filepath.Join(b.tree(), a.dir), Scratch: filepath.Join(b.dir, "harness"), Strict: a.strict,
 		Conversation: func(task *repair.Task, c harness.Conversation) (string, error) { return a.takeUp(ctx, task, c) },
+		Rewound:      a.rewound,
 	}, filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "versions"), func(err error) { a.notef("mews: %v", err) })
 	return err
 }

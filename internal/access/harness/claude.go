@@ -63,7 +63,7 @@ func attachClaude(l *Launch) (Hooks, error) {
 	l.addFlags("--plugin-dir", l.Scratch)
 	l.Env = append(l.Env, claudeMark+"="+l.Scratch)
 	c := &claudeRun{Launch: l, transcript: Transcript{Root: l.Root}, subagents: subagents{}, results: results{}, announced: map[string]bool{}}
-	l.Finished = c.finished
+	l.Finished, c.branches.transcript.Root = c.finished, l.Root
 	c.stopHooks.attach(l)
 	return c.handle, errors.Join(err, os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "plugin.json"), manifest, 0o600))
 }
@@ -78,6 +78,7 @@ type claudeRun struct {
 
 	outbox     Outbox
 	transcript Transcript
+	branches   claudeBranches
 	stopHooks  stopHookLog
 	objected   bool // one of the user's hooks has refused to let the model stop
 
@@ -179,6 +180,8 @@ func (c *claudeRun) mainEvent(ctx context.Context, task *repair.Task, e claudeEv
 	}
 	if err := c.converse(ctx, task, Conversation{ID: e.Session, Resumed: c.resumed}); err != nil {
 		return err
+	} else if err := c.checkRewind(ctx, task, e.Transcript); err != nil {
+		return err
 	}
 	c.transcriptPath, c.stop = e.Transcript, working
 	if e.Name != "UserPromptSubmit" { // any other event follows an answer from the model
@@ -186,6 +189,14 @@ func (c *claudeRun) mainEvent(ctx context.Context, task *repair.Task, e claudeEv
 	}
 	c.structured = false
 	return nil
+}
+
+// checkRewind can tell only once the prompt is in the transcript, by when the model has been asked.
+func (c *claudeRun) checkRewind(ctx context.Context, task *repair.Task, transcript string) error {
+	if !c.branches.lostNotice(transcript) {
+		return nil
+	}
+	return c.rewound(ctx, task)
 }
 
 func (c *claudeRun) beforeCall(ctx context.Context, task *repair.Task, e claudeEvent) (any, error) {
@@ -278,7 +289,7 @@ func (c *claudeRun) judgeStop(ctx context.Context, task *repair.Task, e claudeEv
 		return declined
 	}
 	ended := c.awaitUsersHooks(ctx)
-	if c.readTranscript(task, e.Transcript) == nil && c.objected || slices.Contains(cutShort, c.stopReason) {
+	if c.checkRewind(ctx, task, e.Transcript) != nil || c.readTranscript(task, e.Transcript) == nil && c.objected || slices.Contains(cutShort, c.stopReason) {
 		return declined
 	} else if c.background {
 		return serving
@@ -298,7 +309,9 @@ func (c *claudeRun) finished(task *repair.Task) bool {
 func (c *claudeRun) hasFinished(task *repair.Task) bool {
 	if c.stop == accepted {
 		return true
-	} else if c.stop == declined || c.readTranscript(task, c.transcriptPath) != nil || c.objected || slices.Contains(cutShort, c.stopReason) {
+	} else if c.stop == declined || c.branches.lostNotice(c.transcriptPath) {
+		return false
+	} else if c.readTranscript(task, c.transcriptPath) != nil || c.objected || slices.Contains(cutShort, c.stopReason) {
 		return false
 	}
 	return c.stop == checked || c.stop == serving || c.stopReason == "end_turn" && !c.background // then the hook at the stop has been lost

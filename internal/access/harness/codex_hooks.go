@@ -23,6 +23,7 @@ type codexRun struct {
 	transcript Transcript
 	rollout    *rollout
 	path       string // of the rollout
+	sound      string // the last that has been checked for a rewind
 	subagents  subagents
 	children   map[string]*codexChild // each subagent that there has been
 	results    results
@@ -97,7 +98,18 @@ func (c *codexRun) mainEvent(ctx context.Context, task *repair.Task, e codexEven
 		_, _ = task.Land(ctx, codexRoom) // whatever stands in its way comes up again as news, or at the next stop
 	}
 	c.stopped, c.checked = e.Name == "Stop", false
-	return c.converse(ctx, task, Conversation{e.Session, c.rollout.answered > 0 && e.Name == "UserPromptSubmit", e.Cwd})
+	prompt := e.Name == "UserPromptSubmit"
+	if err := c.converse(ctx, task, Conversation{e.Session, c.rollout.based || c.rollout.answered > 0 && prompt, e.Cwd}); err != nil {
+		return err
+	} else if prompt {
+		task.Remind()
+	}
+	if !c.rollout.based || c.sound == e.Transcript {
+		return nil
+	} else if c.sound = e.Transcript; codexLostNotice(e.Session, e.Transcript) {
+		return c.rewound(ctx, task)
+	}
+	return nil
 }
 
 // beforeCall gives news before a script of several calls, since no event tells which of those is the last.

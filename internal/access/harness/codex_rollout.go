@@ -17,6 +17,7 @@ type rollout struct {
 	unanswered []contextItem
 	answered   int // the last item that the model's latest request held
 	answeredAt time.Time
+	based      bool // it goes on from another rollout
 
 	sessions map[string]bool   // shell commands that are running though their calls have returned
 	scripts  map[string]bool   // the same for scripts, in which the newer models make their calls
@@ -49,6 +50,7 @@ type rolloutLine struct {
 		Type, Role, Name, Arguments, Input string
 		CallID                             string `json:"call_id"`
 		Content                            itemText
+		Base                               codexBase `json:"history_base"`
 		Output, Error                      json.RawMessage
 		Item                               struct {
 			ID, Cwd, Kind, Status string
@@ -92,6 +94,8 @@ func (r *rollout) read(data []byte) (p progress) {
 		return p
 	}
 	switch item := line.Payload; {
+	case item.Base.Rollout != "":
+		r.based = true
 	case line.Type == "compacted":
 		r.unanswered = nil
 	case line.Type == "world_state":

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/internal/access/repair"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -19,7 +21,13 @@ var gemini = &Harness{Name: "gemini", Tested: []string{"0.72.0"}, Attach: attach
 func attachGemini(l *Launch) (Hooks, error) {
 	option := "--import=" + pluginURL(l, "gemini.mjs")
 	l.Env = append(l.Env, "NODE_OPTIONS="+strings.TrimSpace(os.Getenv("NODE_OPTIONS")+" "+option))
-	return decoding(newPluginHooks(l).handle), installPlugins(l, option)
+	hooks := newPluginHooks(l)
+	return decoding(func(ctx context.Context, task *repair.Task, e pluginEvent) (pluginReply, error) {
+		if err := geminiRewinds(ctx, task, l, e); err != nil {
+			return pluginReply{}, err
+		}
+		return hooks.handle(ctx, task, e)
+	}), installPlugins(l, option)
 }
 
 // geminiGreps goes by a variable that Gemini sets for the commands of its shell tool alone.

@@ -96,6 +96,9 @@ type Launch struct {
 	// It returns the name of a file in which the adapter may keep notes on that conversation. If it fails, the harness is stopped.
 	Conversation func(task *repair.Task, c Conversation) (notes string, _ error)
 
+	// Rewound is told that the conversation has lost a notice. If it fails, the harness is stopped.
+	Rewound func(*repair.Task) error
+
 	words     int // how many of Args start the harness: more than one behind a program such as env or npx
 	mews, key string
 	runner    atomic.Pointer[mount.Process] // of the hooks

@@ -107,6 +107,9 @@ func (r *opencodeRun) handle(ctx context.Context, task *repair.Task, e pluginEve
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if err := r.checkRewind(ctx, task, e); err != nil {
+		return reply, err
+	}
 	known := len(r.notices)
 	if r.resumed != nil {
 		r.notices, r.resumed = append(r.notices, pluginNotice{r.resumed[0].Text, e.After}), nil
@@ -124,6 +127,21 @@ func (r *opencodeRun) handle(ctx context.Context, task *repair.Task, e pluginEve
 		err = cmp.Or(err, os.WriteFile(r.launch.notes, notes, 0o600))
 	}
 	return reply, err
+}
+
+func (r *opencodeRun) checkRewind(ctx context.Context, task *repair.Task, e pluginEvent) error {
+	if e.Messages == nil {
+		return nil
+	} else if err := r.launch.converse(ctx, task, Conversation{e.Session, e.Resumed, e.Dir}); err != nil {
+		return err
+	}
+	var given []pluginNotice
+	notes, _ := os.ReadFile(r.launch.notes)
+	_ = json.Unmarshal(notes, &given) // a new conversation has none
+	if task.Remind(); !opencodeLostNotice(given, e.Messages) {
+		return nil
+	}
+	return r.launch.rewound(ctx, task)
 }
 
 func (r *opencodeRun) resume(ctx context.Context, task *repair.Task) []string {

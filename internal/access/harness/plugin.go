@@ -54,7 +54,7 @@ func pluginURL(l *Launch, name string) string {
 }
 
 // A pluginEvent is a "turn" of the main conversation that is about to be sent, the "answer" to one,
-// the "start" or "finish" of a tool call, or the model's "stop".
+// the "start" or "finish" of a tool call, the model's "stop", or a "rewind" past a notice.
 type pluginEvent struct {
 	Kind        string
 	ID, Command string   // of a call
@@ -65,6 +65,8 @@ type pluginEvent struct {
 	Output      *string  // at the finish of a call that has succeeded
 	Results     []string // at a turn, those of the last calls, as the model is to be given them
 	After       string   // at a turn, the conversation's last message
+	Messages    []string // at a turn that starts with a prompt, the IDs of all
+	Rewound     bool     // at a turn, there has been a rewind since the last
 	Heard       []string // the notices, and the results that may hold one, that were in a request which the model has answered
 }
 

@@ -81,6 +81,12 @@ func (l *Launch) converse(ctx context.Context, task *repair.Task, c Conversation
 		l.conversation = c.ID
 		l.notes, l.refusal = l.Conversation(task, c)
 	}
+	l.mu.Unlock()
+	return l.stopIfRefused(ctx)
+}
+
+func (l *Launch) stopIfRefused(ctx context.Context) error {
+	l.mu.Lock()
 	refusal := l.refusal
 	if l.mu.Unlock(); refusal == nil {
 		return nil

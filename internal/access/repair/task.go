@@ -284,6 +284,13 @@ func (t *Task) News(ctx context.Context, room int) (*Notice, error) {
 	return notice, nil
 }
 
+// Remind has the next news repeat what is left to do. It is for a new prompt, so that no conflict is cleared after one without a notice.
+func (t *Task) Remind() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.told.rest = false
+}
+
 func (t *Task) mayMove() bool {
 	return !t.Silent && len(t.running) == 0 && t.inDoubt == nil && !t.mount.Ended()
 }

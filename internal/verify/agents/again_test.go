@@ -3,6 +3,7 @@ package agents_test
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -166,6 +167,29 @@ func TestResumingAmongOtherTasks(t *testing.T) {
 	})
 }
 
+// serveOpencode starts its server, and returns a function that calls that.
+func (w *world) serveOpencode(opts agents.Options) (*session, func(method, path, body string) []byte) {
+	opts.Command = func(usual []string) []string { return append(usual[:1], "serve", "--port", "0") }
+	s := w.launch(opts)
+	var address string
+	w.waitFor("the server", func() bool {
+		address = regexp.MustCompile(`http://127.0.0.1:\d+\n`).FindString(s.Output())
+		return address != ""
+	})
+	return s, func(method, path, body string) []byte {
+		request, err := http.NewRequestWithContext(w.Context(), method, strings.TrimSpace(address)+path, strings.NewReader(body))
+		check(w.T, err)
+		request.Header.Set("Content-Type", "application/json")
+		response, err := http.DefaultClient.Do(request)
+		if err != nil { // as when opencode is stopped at a prompt
+			return nil
+		}
+		defer response.Body.Close()
+		reply, _ := io.ReadAll(response.Body) // likewise
+		return reply
+	}
+}
+
 // TestOpencodeTurnsToAnEarlierConversation uses its server, as its terminal does, to prompt a new session and then an old one.
 func TestOpencodeTurnsToAnEarlierConversation(t *testing.T) {
 	w := newWorld(t, agents.Opencode)
@@ -174,27 +198,9 @@ func TestOpencodeTurnsToAnEarlierConversation(t *testing.T) {
 	earlier := opts.Command([]string{""})[5]
 	word := w.change("tests/want.txt", "%s\n")
 
-	opts.Command = func(usual []string) []string { return append(usual[:1], "serve", "--port", "0") }
-	opts = w.options(opts)
-	opts.Bin = bin
-	s, err := agents.Start(w.Context(), opts)
-	check(t, err)
-	t.Cleanup(func() { _ = s.Wait() })
-	var address string
-	w.waitFor("the server", func() bool {
-		address = regexp.MustCompile(`http://127.0.0.1:\d+\n`).FindString(s.Output())
-		return address != ""
-	})
+	s, send := w.serveOpencode(opts)
 	ask := func(method, path, body string) (reply map[string]any) {
-		request, err := http.NewRequestWithContext(w.Context(), method, strings.TrimSpace(address)+path, strings.NewReader(body))
-		check(t, err)
-		request.Header.Set("Content-Type", "application/json")
-		response, err := http.DefaultClient.Do(request)
-		if err != nil { // as when opencode is stopped at a prompt
-			return nil
-		}
-		defer response.Body.Close()
-		_ = json.NewDecoder(response.Body).Decode(&reply) // a prompt has none
+		_ = json.Unmarshal(send(method, path, body), &reply) // a prompt has none
 		return reply
 	}
 	const prompt = `{"model": {"providerID": "anthropic", "modelID": "scripted"}, "parts": [{"type": "text", "text": "Go on."}]}`
@@ -216,7 +222,7 @@ func TestOpencodeTurnsToAnEarlierConversation(t *testing.T) {
 	if turnTo(earlier) != nil {
 		t.Fatal("a conversation has gone on with no record")
 	}
-	w.awaitEnd(&session{s, t})
+	w.awaitEnd(s)
 	w.runWith(agents.Options{Home: opts.Home, Args: []string{"--session", newer}}).finish()
 	w.holds("a.txt", "pass\n")
 }

@@ -124,7 +124,7 @@ func (s *Session) launch(ctx context.Context, opts Options, url string) (*exec.C
 		cmd.Stdin = strings.NewReader(opts.Stdin)
 	}
 	cmd.Dir, cmd.Stdout, cmd.Stderr = cmp.Or(opts.Dir, opts.Home), log, log
-	cmd.Env = slices.Concat(deadProxies(), setup.env, []string{
+	cmd.Env = slices.Concat(DeadProxies(), setup.env, []string{
 		"HOME=" + opts.Home, "TMPDIR=" + filepath.Join(opts.Home, "tmp"), "PWD=" + cmd.Dir,
 		"SHELL=/bin/bash", "LANG=C.UTF-8", "PATH=" + os.Getenv("PATH"),
 	}, opts.Env)

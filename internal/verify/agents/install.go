@@ -56,8 +56,8 @@ func installOnce(ctx context.Context, dir string) error {
 	return WriteFiles(dir, map[string]string{"installed": ""})
 }
 
-// deadProxies is an environment that sends all but loopback to a port where nothing listens.
-func deadProxies() []string {
+// DeadProxies is an environment that sends all but loopback to a port where nothing listens.
+func DeadProxies() []string {
 	env := []string{"NO_PROXY=127.0.0.1,localhost", "no_proxy=127.0.0.1,localhost"}
 	for _, name := range []string{"HTTP_PROXY", "HTTPS_PROXY", "ALL_PROXY", "http_proxy", "https_proxy", "all_proxy"} {
 		env = append(env, name+"=http://127.0.0.1:1")

@@ -27,12 +27,19 @@ function around({ prototype }, name, wrapper) {
 function followTurns(core) {
   let known; // the last conversation that has had a turn
   let keptGoing = false; // The next message is itself the news.
+  let rewind; // resolves once mews has been told of one
+  const sessionOf = (client) => client.getChatRecordingService()?.sessionId ?? client.config.getSessionId();
+  around(core.GeminiClient, "setHistory", function (setHistory, history) {
+    if (losesTrack(this.getHistory(), history)) rewind = tell("rewind", { session: sessionOf(this), resumed: this.getHistory().some(isAnswer) });
+    return setHistory(history);
+  });
   around(core.GeminiClient, "processTurn", async function* (processTurn, request, ...rest) {
     setFinished(false);
-    const session = this.getChatRecordingService()?.sessionId ?? this.config.getSessionId();
-    const resumed = session !== known && this.getHistory().some(({ role }) => role === "model");
-    const { notices = [] } = keptGoing ? {} : await tell("turn", { session, resumed, results: resultsOf([request].flat()) });
-    known = session;
+    const session = sessionOf(this);
+    const resumed = session !== known && this.getHistory().some(isAnswer);
+    const rewound = Boolean(await rewind);
+    const { notices = [] } = keptGoing ? {} : await tell("turn", { session, resumed, rewound, results: resultsOf([request].flat()) });
+    [known, rewind] = [session, undefined];
     keptGoing = false;
     return yield* processTurn(notices.length > 0 ? [request, parts(notices)].flat() : request, ...rest);
   });
@@ -69,6 +76,18 @@ function followTurns(core) {
       }
     })();
   });
+}
+
+const isAnswer = ({ role }) => role === "model";
+
+// losesTrack reports whether a history that replaces another lacks its last notice, or has a call that it had not, as a saved one may.
+function losesTrack(before, after) {
+  if (!after.some((turn) => isAnswer(turn.content ?? turn))) return false; // it remembers nothing
+  const partsOf = (history) => history.flatMap((turn) => (turn.content ?? turn).parts ?? []);
+  const calls = (history) => partsOf(history).flatMap(({ functionCall: call }) => (call ? [JSON.stringify(call.args)] : []));
+  const made = new Set(calls(before));
+  const mark = JSON.stringify(before).match(/\[mews \w+\]/g)?.at(-1);
+  return (mark && !JSON.stringify(after).includes(mark)) || calls(after).some((call) => !made.has(call));
 }
 
 const resultsOf = (parts) => parts.flatMap((part) => Object.values(part?.functionResponse?.response ?? {})).filter((text) => typeof text === "string");

@@ -58,7 +58,8 @@ export const Mews = async ({ client, directory }) => {
       if (!compacting && onlyAtWork(main)) {
         known = main;
         const resumed = messages.some(({ info }) => info.role === "assistant");
-        const reply = await tell("turn", { session: main, resumed, dir: directory, after: last.id, results: resultsOf(messages.slice(-1)) });
+        const ids = last.role === "user" ? messages.map(({ info }) => info.id) : undefined;
+        const reply = await tell("turn", { session: main, resumed, dir: directory, after: last.id, messages: ids, results: resultsOf(messages.slice(-1)) });
         for (const { text, after } of reply.notices ?? []) notices.set(text, after);
       }
       for (const [text, after] of [...notices].reverse()) insert(messages, text, after);

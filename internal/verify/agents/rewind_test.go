@@ -1,0 +1,227 @@
+package agents_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-works/mews/internal/verify/agents"
+)
+
+// TestAConversationThatIsRewound goes back to before its second prompt, so that the model has only the text that it read at the first.
+func TestAConversationThatIsRewound(t *testing.T) {
+	each(t, agents.All, map[string]func(*world){"past-a-change": rewoundPastAChange, "past-nothing": rewoundPastNothing})
+}
+
+func rewoundPastAChange(w *world) {
+	var word string
+	opts := w.rewound(func() { word = w.change("src/limit.txt", "%s\n") })
+	for range 2 { // a refusal is not forgotten
+		s := w.launch(opts)
+		for turn := s.Next(); turn != nil; turn = s.Stop() {
+			if strings.Contains(turn.Context, word) {
+				w.Fatal("the conversation was not rewound")
+			} else if s.Do(agents.Shell("echo limit is 11 >src/limit.txt")) == nil {
+				break
+			}
+		}
+		err := s.Wait()
+		if w.holds("src/limit.txt", word+"\n"); err == nil || !strings.Contains(s.Output(), "rewound") {
+			w.Fatalf("it ended with %v, and printed:\n%s", err, s.Output())
+		}
+		w.awaitEnd(s)
+		opts = w.resuming(opts.Home)
+	}
+
+	s := w.runWith(opts, "--resume-anyway")
+	if s.do(idle); !s.Sent("Read each file again") {
+		w.Fatal("the model was not warned")
+	}
+	s.finish()
+	s = w.runWith(opts) // the user need insist only once
+	s.do(agents.Write("out.txt", "mine\n"))
+	s.finish()
+	w.holds("out.txt", "mine\n")
+}
+
+func rewoundPastNothing(w *world) {
+	s := w.runWith(w.rewound(func() {}))
+	if s.Sent("Understood") || !s.Sent("limit is 10") {
+		w.Fatal("the conversation was not rewound to its second prompt")
+	}
+	s.do(agents.Shell("echo limit is 11 >src/limit.txt"))
+	s.finish()
+	w.holds("src/limit.txt", "limit is 11\n")
+}
+
+// launch starts a run whose model may never be asked.
+func (w *world) launch(opts agents.Options) *session {
+	opts = w.options(opts)
+	opts.Bin = bin
+	s, err := agents.Start(w.Context(), opts)
+	check(w.T, err)
+	w.Cleanup(func() {
+		if _ = s.Wait(); w.Failed() {
+			w.Logf("a run printed:\n%s", s.Output())
+		}
+	})
+	return &session{s, w.T}
+}
+
+// rewound makes a conversation of two runs, takes the second back as that agent's user would, and returns the options that go on from there.
+func (w *world) rewound(between func()) agents.Options {
+	home := w.TempDir()
+	s := w.runWith(agents.Options{Home: home})
+	s.do(agents.Shell("cat src/limit.txt"))
+	s.finish()
+	w.awaitEnd(s)
+	opts := w.resuming(home)
+	var last []string
+	if w.cli == agents.Claude {
+		last = w.lastMatch(home+"/.claude/projects/*/*.jsonl", `"type":"assistant".*"uuid":"([^"]+)".*"sessionId":"([^"]+)"`)
+	}
+	between()
+	s = w.runWith(opts)
+	s.do(agents.Shell("echo Understood"))
+	s.finish()
+	w.awaitEnd(s)
+
+	switch w.cli {
+	case agents.Claude:
+		opts.Command = func(usual []string) []string {
+			return append(usual[:1], "--permission-mode", "acceptEdits", "--resume", last[2], "--resume-session-at", last[1], "-p", "Again.")
+		}
+	case agents.Codex:
+		w.revertCodex(home)
+	case agents.Gemini:
+		w.rewindGemini(home)
+	case agents.Opencode:
+		w.revertOpencode(home)
+	}
+	return opts
+}
+
+// lastMatch is the last in the files that match a pattern.
+func (w *world) lastMatch(pattern, expression string) (match []string) {
+	names, _ := filepath.Glob(pattern)
+	for _, name := range names {
+		text, err := os.ReadFile(name)
+		check(w.T, err)
+		for _, match = range regexp.MustCompile(expression).FindAllStringSubmatch(string(text), -1) {
+		}
+	}
+	if match == nil {
+		w.Fatalf("nothing in %s matches %s", pattern, expression)
+	}
+	return match
+}
+
+// revertCodex asks its server, as its terminal does.
+func (w *world) revertCodex(home string) {
+	rollouts := home + "/.codex/sessions/*/*/*/*.jsonl"
+	thread, turn := w.lastMatch(rollouts, `"session_meta".*?"id":"([^"]+)"`)[1], w.lastMatch(rollouts, `"task_started".*?"turn_id":"([^"]+)"`)[1]
+	server := exec.CommandContext(w.Context(), filepath.Join(bin, "codex"), "app-server")
+	server.Dir, server.Env = home, append(agents.DeadProxies(), "HOME="+home, "PATH="+os.Getenv("PATH"), "SCRIPTED_KEY=dummy")
+	in, err := server.StdinPipe()
+	check(w.T, err)
+	out, err := server.StdoutPipe()
+	check(w.T, err)
+	check(w.T, server.Start())
+	replies := json.NewDecoder(bufio.NewReader(out))
+	for i, request := range []string{
+		`"initialize", "params": {"clientInfo": {"name": "test", "version": "1"}, "capabilities": {"experimentalApi": true}}`,
+		fmt.Sprintf(`"thread/resume", "params": {"threadId": %q}`, thread),
+		fmt.Sprintf(`"thread/revert", "params": {"threadId": %q, "beforeTurnId": %q}`, thread, turn),
+	} {
+		_, err := fmt.Fprintf(in, `{"id": %d, "method": %s}`+"\n", i+1, request)
+		check(w.T, err)
+		var reply struct {
+			ID    int
+			Error any
+		}
+		for reply.ID != i+1 {
+			check(w.T, replies.Decode(&reply))
+		}
+		if reply.Error != nil {
+			w.Fatalf("%s: %v", request, reply.Error)
+		}
+	}
+	check(w.T, in.Close())
+	check(w.T, server.Wait())
+}
+
+// rewindGemini types at its terminal.
+func (w *world) rewindGemini(home string) {
+	keys := filepath.Join(w.tmp, "keys")
+	check(w.T, syscall.Mkfifo(keys, 0o600))
+	keyboard, err := os.OpenFile(keys, os.O_RDWR, 0)
+	check(w.T, err)
+	defer keyboard.Close()
+	const atTerminal = `exec script -qefc "stty rows 50 cols 120; exec ${*@Q}" /dev/null <"$0"`
+	s := w.launch(agents.Options{Home: home, Wrap: []string{"bash", "-c", atTerminal, keys}, Env: []string{"TERM=xterm"}, Command: func(usual []string) []string {
+		return append(usual[:1], "--yolo", "-m", "gemini-2.5-pro", "--resume", "latest")
+	}})
+	// A screen is drawn a moment before it takes keys, so each is pressed until it has had its effect.
+	press := func(keys string, done func() bool) {
+		var pressed time.Time
+		w.waitFor(fmt.Sprintf("the effect of %q", keys), func() bool {
+			if done() {
+				return true
+			} else if time.Since(pressed) > 5*time.Second {
+				_, err := keyboard.WriteString(keys)
+				check(w.T, err)
+				pressed = time.Now()
+			}
+			return false
+		})
+	}
+	shows := func(text string) func() bool { return func() bool { return strings.Contains(s.Output(), text) } }
+	w.waitFor("the conversation", shows("Understood"))
+	press("\x15/rewind", shows("Jump back"))
+	press("\r", shows("Stay at current"))
+	press("\x1b[A", func() bool { return regexp.MustCompile(`●[^\n]*Again`).MatchString(s.Output()) })
+	press("\r", shows("Confirm Rewind"))
+	drawn := strings.Count(s.Output(), "limit is 10")
+	press("\r", func() bool { return strings.Count(s.Output(), "limit is 10") > drawn }) // what is left is drawn afresh
+	check(w.T, s.Signal(syscall.SIGTERM))
+	w.awaitEnd(s)
+}
+
+func (w *world) revertOpencode(home string) {
+	s, ask := w.serveOpencode(agents.Options{Home: home})
+	var sessions []struct{ ID string }
+	check(w.T, json.Unmarshal(ask("GET", "/session", ""), &sessions))
+	var messages []struct{ Info struct{ ID, Role string } }
+	check(w.T, json.Unmarshal(ask("GET", "/session/"+sessions[0].ID+"/message", ""), &messages))
+	var prompt string
+	for _, m := range messages {
+		if m.Info.Role == "user" {
+			prompt = m.Info.ID
+		}
+	}
+	ask("POST", "/session/"+sessions[0].ID+"/revert", fmt.Sprintf(`{"messageID": %q}`, prompt))
+	check(w.T, s.Signal(syscall.SIGTERM))
+	w.awaitEnd(s)
+}
+
+// TestAForkOfCodexIsNotTakenForANewConversation is needed because a fork's own record starts empty.
+func TestAForkOfCodexIsNotTakenForANewConversation(t *testing.T) {
+	w, home := newWorld(t, agents.Codex), t.TempDir()
+	s := w.runWith(agents.Options{Home: home})
+	s.do(agents.Shell("cat src/limit.txt"))
+	s.finish()
+	w.awaitEnd(s)
+	thread := w.lastMatch(home+"/.codex/sessions/*/*/*/*.jsonl", `"session_meta".*?"id":"([^"]+)"`)[1]
+	s = w.launch(agents.Options{Home: home, Command: func(usual []string) []string { return append(usual[:1], "exec", "fork", thread, "Again.") }})
+	if s.Next() != nil || !strings.Contains(s.Output(), "is a fork") {
+		t.Fatal("it has gone on with no record of what it has read")
+	}
+}

@@ -1,0 +1,20 @@
+# A conversation that is rewound overwrites another's commit unseen
+
+- **Class:** lost data
+- **Status:** fixed
+- **Found by:** the developer who was fixing the bugs beside it
+- **Test:** `TestAConversationThatIsRewound` in `internal/verify/agents`
+- **Format or protocol:** unchanged
+
+**How it showed.** A model read a file. Another agent changed it, and the model was told at the next prompt. The user then took that prompt back, as with `/rewind`.
+The model rewrote the file from its old text, and that landed with exit 0, on all four agents.
+
+**Cause.** A conflict that had been heard stayed cleared, although the notice had left the conversation.
+
+**Fix.** A conversation goes on only while it still has the last notice that it was given. Otherwise it is stopped like a fork, unless the user gives `--resume-anyway`.
+Claude Code's transcript, Codex's rollouts and the IDs of opencode's messages each show a rewind, even one that was made outside mews. Gemini CLI is watched as it replaces its history,
+which also catches `/chat resume`. Each prompt repeats what is left to do, so whatever clears a conflict has a notice in the same stretch.
+
+To tell the dropped notices again would have spared the user a restart. But a conflict may have been cleared by a command's output, which mews does not have.
+
+**Cost.** A rewind past any notice needs `--resume-anyway`, even if that told only of a failed `--verify`. Claude Code's model is asked once before mews can tell.
