@@ -13,7 +13,8 @@ The model rewrote the file from its old text, and that landed with exit 0, on al
 
 **Fix.** A conversation goes on only while it still has the last notice that it was given. Otherwise it is stopped like a fork, unless the user gives `--resume-anyway`.
 Claude Code's transcript, Codex's rollouts and the IDs of opencode's messages each show a rewind, even one that was made outside mews. Gemini CLI is watched as it replaces its history,
-which also catches `/chat resume`. Each prompt repeats what is left to do, so whatever clears a conflict has a notice in the same stretch.
+which also catches `/chat resume`. It at first told mews of that in the background, and on a busy machine the test left before mews knew; now it waits.
+Each prompt repeats what is left to do, so whatever clears a conflict has a notice in the same stretch.
 
 To tell the dropped notices again would have spared the user a restart. But a conflict may have been cleared by a command's output, which mews does not have.
 

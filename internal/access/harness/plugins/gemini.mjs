@@ -8,7 +8,7 @@ import path from "node:path";
 import { pathToFileURL } from "node:url";
 import { isMainThread } from "node:worker_threads";
 import { narrowGlobs, withMatches } from "./gemini-glob.mjs";
-import { answered, bounded, describe, launch, setFinished, tell } from "./mews.mjs";
+import { answered, bounded, describe, launch, setFinished, tell, tellNow } from "./mews.mjs";
 
 const running = new AsyncLocalStorage(); // the ID of the tool call that this code is part of
 const noLinks = new AsyncLocalStorage(); // set where each path is known to be no symbolic link
@@ -27,19 +27,21 @@ function around({ prototype }, name, wrapper) {
 function followTurns(core) {
   let known; // the last conversation that has had a turn
   let keptGoing = false; // The next message is itself the news.
-  let rewind; // resolves once mews has been told of one
+  let rewound = false; // since the last turn
   const sessionOf = (client) => client.getChatRecordingService()?.sessionId ?? client.config.getSessionId();
   around(core.GeminiClient, "setHistory", function (setHistory, history) {
-    if (losesTrack(this.getHistory(), history)) rewind = tell("rewind", { session: sessionOf(this), resumed: this.getHistory().some(isAnswer) });
+    if (losesTrack(this.getHistory(), history)) {
+      rewound = true;
+      tellNow("rewind", { session: sessionOf(this), resumed: this.getHistory().some(isAnswer) });
+    }
     return setHistory(history);
   });
   around(core.GeminiClient, "processTurn", async function* (processTurn, request, ...rest) {
     setFinished(false);
     const session = sessionOf(this);
     const resumed = session !== known && this.getHistory().some(isAnswer);
-    const rewound = Boolean(await rewind);
     const { notices = [] } = keptGoing ? {} : await tell("turn", { session, resumed, rewound, results: resultsOf([request].flat()) });
-    [known, rewind] = [session, undefined];
+    [known, rewound] = [session, false];
     keptGoing = false;
     return yield* processTurn(notices.length > 0 ? [request, parts(notices)].flat() : request, ...rest);
   });

@@ -1,6 +1,6 @@
 // The part of a plugin that talks to `mews run`. See plugin.go for the other end.
 
-import { execFile } from "node:child_process";
+import { execFile, spawnSync } from "node:child_process";
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import path from "node:path";
 
@@ -41,6 +41,11 @@ export async function tell(kind, details) {
   for (const text of evidence) heard.delete(text);
   for (const { text } of reply.notices ?? []) unheard.add(text);
   return reply;
+}
+
+// tellNow holds the whole harness up until mews has the event, so that the user cannot leave first.
+export function tellNow(kind, details) {
+  spawnSync(launch.hook[0], launch.hook.slice(1), { cwd: "/", input: JSON.stringify({ kind, ...details }) });
 }
 
 // answered is called when the model starts to answer a request of the main conversation, with the texts and the results that were in it.
