@@ -29,6 +29,7 @@ const (
 // A fetcher copies snapshots into a store.
 type fetcher struct {
 	client   *client.Client
+	cluster  string
 	store    *store
 	progress io.Writer
 	fetched  atomic.Int64
@@ -45,6 +46,11 @@ func (f *fetcher) pass(ctx context.Context) (m manifest, _ error) {
 		tx, err := f.client.Begin(ctx)
 		if err != nil {
 			return err
+		}
+		if cluster, err := tx.Proxy().Cluster(); err != nil {
+			return err
+		} else if cluster != f.cluster {
+			return workspace.Errorf(workspace.Invalid, "cluster %s has been replaced by %s during the backup, which has not been saved; give each cluster a directory of its own", f.cluster, cluster)
 		}
 		at := tx.Snapshot()
 		m.Snapshot = at

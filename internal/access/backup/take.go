@@ -46,7 +46,7 @@ func Take(ctx context.Context, c *client.Client, dir string, progress io.Writer)
 	if err != nil {
 		return Summary{}, err
 	}
-	f := &fetcher{client: c, store: s, progress: progress}
+	f := &fetcher{client: c, cluster: cluster, store: s, progress: progress}
 	m, expired, err := f.converge(ctx)
 	if unflushed := s.flush(); err == nil { // even after an error, for the next backup to use
 		err = unflushed

@@ -231,3 +231,21 @@ func TestABackupFetchesOnlyWhatItLacks(t *testing.T) {
 	mustRestore(t, start(t).Client(), dir, "", treeOf(t, c, last.Snapshot))
 	mustRestore(t, start(t).Client(), dir, first.Name, treeOf(t, c, first.Snapshot))
 }
+
+// The client's calls go to each address in turn, so to it the cluster is replaced just after the backup has begun.
+func TestABackupDoesNotGoOnWithAnotherCluster(t *testing.T) {
+	t.Parallel()
+	first, second := start(t), start(t)
+	fill(t, first.Client(), 1)
+	dir := t.TempDir()
+	sum := take(t, first.Client(), dir)
+	for range 20 { // it starts at either
+		c, err := client.Dial(append(first.Addrs(), second.Addrs()...))
+		must(t, err)
+		defer c.Close()
+		if _, err := backup.Take(t.Context(), c, dir, io.Discard); err == nil || !strings.Contains(err.Error(), "cluster "+sum.Cluster) {
+			t.Errorf("the backup said %v", err)
+		}
+	}
+	mustRestore(t, start(t).Client(), dir, "", treeOf(t, first.Client(), sum.Snapshot))
+}

@@ -79,11 +79,24 @@ func (r *replay) run(ctx context.Context) (err error) {
 // disk whatever a commit has, now or when its branch is next checked out.
 func (m *Mirror) guarded() bool { return !m.opts.UnsafeLinks && m.repo.HasWorkTree() }
 
+// begin refuses any cluster but the one that the export began with, and takes the branch's place to be in.
+func (r *replay) begin(ctx context.Context) (*client.Txn, error) {
+	tx, err := r.client.Begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := tx.Proxy().Cluster()
+	if err == nil && cluster != r.cluster {
+		err = workspace.Errorf(workspace.Invalid, "cluster %s has been replaced by %s during the export; to export from that one, run it again", r.cluster, cluster)
+	}
+	return tx, err
+}
+
 // snapshot makes one commit of the present.
 func (r *replay) snapshot(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(exportWorkers + 1)
-	tx, err := r.client.Begin(ctx)
+	tx, err := r.begin(ctx)
 	if err != nil {
 		return err
 	}
@@ -128,7 +141,7 @@ func (r *replay) snapshot(ctx context.Context) error {
 
 // commits replays those from the head to the present.
 func (r *replay) commits(ctx context.Context) error {
-	now, err := r.client.Begin(ctx)
+	now, err := r.begin(ctx)
 	if err != nil {
 		return err
 	}
@@ -150,7 +163,8 @@ func (r *replay) commits(ctx context.Context) error {
 		}
 	}
 	r.head.through = now.Snapshot()
-	return nil
+	_, err = r.begin(ctx) // another cluster would have answered that there were no more
+	return err
 }
 
 // commit replays one. It lists every entry of a directory that it moved or removed, so only

@@ -118,6 +118,17 @@ func TestAnExportFromAnotherClusterUndoesNothing(t *testing.T) {
 	}
 }
 
+// The client's calls go to each address in turn, so to it the cluster is replaced just after the export has begun.
+func TestAnExportDoesNotGoOnWithAnotherCluster(t *testing.T) {
+	first, second := nodetest.Start(t, nodetest.Options{Nodes: 1}), nodetest.Start(t, nodetest.Options{Nodes: 1})
+	put(t, first.Client(), "tree/a", "first")
+	put(t, second.Client(), "tree/a", "second")
+	c, err := client.Dial(append(first.Addrs(), second.Addrs()...))
+	must(t, err)
+	defer c.Close()
+	mustRefuse(t, c, "tree", newDisk(t).dir, "", "has been replaced")
+}
+
 func TestAnExportKeepsAFileThatGitWasToldToSkip(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
 	d := newRepo(t, "echo 1 > a; echo 1 > b")
