@@ -1,6 +1,7 @@
 package given
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -22,7 +23,7 @@ func TestMCPDestroysOnlyWhatItHasShown(t *testing.T) {
 		defer m.call("abort", args{})
 		for range 30 {
 			pick(m.trial, []func(){
-				m.rival, m.rival, m.read, m.read, m.sample, m.edit, m.replace, m.replace, m.move, m.together,
+				m.rival, m.rival, m.read, m.read, m.sample, m.edit, m.replace, m.replace, m.move, m.together, m.batch,
 				m.beginOrEnd, m.beginOrEnd, m.restart, m.task, m.task,
 			})()
 		}
@@ -105,6 +106,36 @@ func (m *model) together() {
 	m.note("mcp: read and write %s together => ok=%t", m.focus, wrote.ok)
 	m.see(read.Content[0].(*mcp.TextContent).Text)
 	m.checkLosses()
+}
+
+// batch sends several changes at once. However the server groups them, each reply must say truly whether its change has landed.
+func (m *model) batch() {
+	m.tool("list_allowed_directories", args{}) // which joins the transaction
+	var calls sync.WaitGroup
+	replies, marks := make([]*mcp.CallToolResult, 3), make([]string, 3)
+	for i, p := range []string{m.focus, m.focus, m.mark("n")} {
+		marks[i] = m.mark("m")
+		m.shown[marks[i]] = true
+		tool := pick(m.trial, []string{"write_file", "edit_file", "append"})
+		arguments := args{"path": m.full(p), "content": marks[i] + "\n", "edits": []args{{"oldText": "head ", "newText": "head " + marks[i] + " "}}}
+		m.note("mcp: %s %s %s, in a batch", tool, p, marks[i])
+		calls.Go(func() {
+			replies[i], _ = m.server.CallTool(m.Context(), &mcp.CallToolParams{Name: tool, Arguments: arguments})
+		})
+	}
+	if calls.Wait(); slices.Contains(replies, nil) {
+		m.fail("a call got no answer")
+	}
+	for _, reply := range replies {
+		m.see(reply.Content[0].(*mcp.TextContent).Text)
+	}
+	m.checkLosses()
+	for i, reply := range replies {
+		landed, alone := m.newest.places()[marks[i]] != "", m.txn == workspace.TxnID{}
+		if landed && (reply.IsError || !alone) || !landed && !reply.IsError && alone && i == 2 { // of the other two, one may replace the other
+			m.fail("%s has landed: %t, but its reply was %q", marks[i], landed, reply.Content[0].(*mcp.TextContent).Text)
+		}
+	}
 }
 
 func (m *model) beginOrEnd() {
