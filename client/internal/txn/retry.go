@@ -70,11 +70,13 @@ func (r *retry) takeOut(conflict workspace.Conflict) {
 		if r.staged.Get(p) == nil {
 			continue // it has gone for an earlier conflict
 		}
-		r.staged.drop(p)
+		if r.staged.drop(p); r.isImplied(c) {
+			continue
+		}
 		move := moveOf(c, group)
 		if back := r.underOldName(c, move); back != nil {
-			r.returned = append(r.returned, back)
-		} else if _, older := r.setAside[p]; !r.isImplied(c) && !older {
+			r.returned = append(r.returned, back...)
+		} else if _, older := r.setAside[p]; !older {
 			aside := *c
 			aside.SetAside, aside.Since, aside.Base = true, r.from.Snapshot, r.from.baseOf(c)
 			r.setAside[p] = SetAside{&aside, r.ownConflict(c, move, conflict), oldName(c, move)}
@@ -167,27 +169,27 @@ func (r *retry) formerSites(p workspace.Path) (sites []workspace.Path) {
 	return sites
 }
 
-// underOldName is c under the old name of a renamed directory, or nil if it is not under one or cannot return.
-// It returns only together with the changes between it and that directory.
-func (r *retry) underOldName(c, move *Change) *Change {
+// underOldName is c under the old name of a renamed directory, with the changes between the two, which it cannot stand without.
+// It is nil if c is not under one or cannot return.
+func (r *retry) underOldName(c, move *Change) (back []*Change) {
 	if move == nil || c == move {
 		return nil
 	}
-	var top workspace.Path
 	for p := c.Path; p != move.Path; p = p.Parent() {
 		if at := r.from.Get(p); at != nil {
-			if top = oldName(at, move); !r.isFreeFor(at, top) {
+			moved := *at
+			if moved.Path = oldName(at, move); !r.isFreeFor(at, moved.Path) {
 				return nil
 			}
+			back = append(back, &moved)
 		}
 	}
+	top := back[len(back)-1].Path
 	inConflict := func(p workspace.Path) bool { return len(r.open.byPath[p]) > 0 }
 	if r.open.within[top] > 0 || slices.ContainsFunc(slices.Collect(top.Ancestors()), inConflict) {
 		return nil
 	}
-	back := *c
-	back.Path = oldName(c, move)
-	return &back
+	return back
 }
 
 // isFreeFor reports whether c can return to p. It must not cover the source of a rename, which is
