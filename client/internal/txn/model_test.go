@@ -196,6 +196,20 @@ func (r *rig) keeps(c Change) bool {
 	return slices.ContainsFunc(r.draft.Changes(), func(k Change) bool { return k.Op == Put && k.Content.Hash() == c.Content.Hash() })
 }
 
+// checkRedone demands that a file which was set aside is let go only for one that is written, for a directory, or by a removal.
+func (r *rig) checkRedone(before []Change) {
+	for _, c := range before {
+		if !c.SetAside || c.Op != Put || r.keeps(c) {
+			continue
+		}
+		now := r.draft.Get(c.Path)
+		renamed := slices.ContainsFunc(r.draft.Changes(), func(k Change) bool { return k.Op == Put && k.From == c.Path })
+		if !renamed && (now == nil || now.Op == Move || now.Op == Remove && now.vacated) {
+			r.Fatalf("what was set aside at %s has gone for a rename", c.Path)
+		}
+	}
+}
+
 // noteNames adds to the names that each staged file has: its path, and the one that it had before each rename.
 func (r *rig) noteNames() {
 	for c := range r.draft.Under(workspace.Root) {
@@ -232,6 +246,7 @@ func TestADraftAgreesWithANaiveModel(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"change": func(t *rapid.T) {
 				o, ungiven := drawOp(t, fmt.Sprint("mine ", step)), r.draft.Ungiven()
+				defer r.checkRedone(r.draft.Changes())
 				if err := r.do(o); errors.Is(err, workspace.Conflicted) && len(ungiven) > 0 {
 					return
 				} else if ok := o.model(want); ok != (err == nil) {
