@@ -73,6 +73,8 @@ func (c *Change) redoes(aside *Change) bool {
 		return true
 	case c.isRenamed() && (c.Op == Move || c.unedited):
 		return !aside.hasOwnContent() && (c.From != c.Path || aside.From == c.From) && (aside.Op != Put || !aside.isRenamed())
+	case c.Op == Mkdir, c.Op == Symlink && aside.Op != Symlink: // which holds nothing of a file that was written
+		return !aside.hasOwnContent()
 	}
 	return !c.unedited && !c.isEmptyAppend()
 }

@@ -196,7 +196,7 @@ func (r *rig) keeps(c Change) bool {
 	return slices.ContainsFunc(r.draft.Changes(), func(k Change) bool { return k.Op == Put && k.Content.Hash() == c.Content.Hash() })
 }
 
-// checkRedone demands that a file which was set aside is let go only for one that is written, for a directory, or by a removal.
+// checkRedone demands that a file which was set aside is let go only for one that is written, or by a removal.
 func (r *rig) checkRedone(before []Change) {
 	for _, c := range before {
 		if !c.SetAside || c.Op != Put || r.keeps(c) {
@@ -204,7 +204,7 @@ func (r *rig) checkRedone(before []Change) {
 		}
 		now := r.draft.Get(c.Path)
 		renamed := slices.ContainsFunc(r.draft.Changes(), func(k Change) bool { return k.Op == Put && k.From == c.Path })
-		if !renamed && (now == nil || now.Op == Move || now.Op == Remove && now.vacated) {
+		if !renamed && (now == nil || now.Op == Move || now.Op == Mkdir || now.Op == Remove && now.vacated) {
 			r.Fatalf("what was set aside at %s has gone for a rename", c.Path)
 		}
 	}
