@@ -19,6 +19,9 @@ const lastWord = 2 * time.Second
 
 // Check returns the conflicts that [Txn.Commit] would meet now. It changes nothing,
 // except that a transaction which follows advances if that is due.
+//
+// Once a commit has been sent, and until it is known to have aborted, what looks like a conflict may
+// be that commit itself, or come after it. The error is then of the kind Unknown: call Commit again.
 func (t *Txn) Check() (conflicts []workspace.Conflict, err error) {
 	var req *api.CommitRequest
 	var carried []workspace.Conflict
@@ -31,7 +34,17 @@ func (t *Txn) Check() (conflicts []workspace.Conflict, err error) {
 	if err == nil {
 		conflicts, err = t.check(t.ctx, req)
 	}
+	if len(conflicts) > 0 && t.mayHaveLanded() {
+		conflicts, err = nil, workspace.Errorf(workspace.Unknown, "transaction %s has been sent to commit, and may have landed; commit again, or ask for its outcome", t.id)
+	}
 	return txn.Merge(conflicts, carried), failed("check", workspace.Root, err)
+}
+
+func (t *Txn) mayHaveLanded() bool {
+	t.catchUp()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.draft.Sends > 0 && !t.aborted && !t.draft.Aborted
 }
 
 // request needs the lock.

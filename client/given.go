@@ -60,7 +60,10 @@ func (t *Txn) Drop(name string) error {
 	}
 	return failed("drop", p, t.alone(func() error {
 		e, err := t.draft.Drop(p)
-		if err = cmp.Or(t.checkUnsent(), err); err != nil {
+		if !t.draft.Aborted { // one that has may hold too much to be retried
+			err = cmp.Or(t.checkUnsent(), err)
+		}
+		if err != nil {
 			return err
 		}
 		return t.record(e)

@@ -103,6 +103,9 @@ func (t *Txn) successor() (*Txn, error) {
 		t.mu.Lock()
 		landed, t.aborted = outcome.Committed, !outcome.Committed
 		t.mu.Unlock()
+		if !landed { // so that a Drop is allowed, if the retry fails
+			_ = t.locked(func() error { return t.record(txn.Edit{Aborted: true}) })
+		}
 	}
 	if landed {
 		return nil, workspace.Errorf(workspace.Invalid, "transaction %s has committed, so there is nothing to do again", t.id)

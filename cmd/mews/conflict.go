@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -57,8 +56,9 @@ func awaitConflicts(ctx context.Context, tx *client.Txn) ([]workspace.Conflict, 
 		conflicts, err := tx.Check()
 		if tx.Ended() {
 			return nil, nil
-		}
-		if conflicts = slices.DeleteFunc(conflicts, func(c workspace.Conflict) bool { return c.By == tx.ID() }); err != nil || len(conflicts) > 0 {
+		} else if errors.Is(err, workspace.Unknown) { // another process is committing it
+			continue
+		} else if err != nil || len(conflicts) > 0 {
 			return conflicts, err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
@@ -39,17 +40,9 @@ type txn struct {
 
 // learn takes in the result of a Check.
 func (t *txn) learn(conflicts []workspace.Conflict, err error) {
-	if t.current, t.expired = err == nil, errors.Is(err, workspace.Expired); err != nil {
-		return
-	}
-	t.fresh = nil
-	for _, c := range conflicts {
-		switch {
-		case c.By == t.ID(): // it has landed, and whoever sent it has not heard
-			t.inDoubt = true
-		case !t.Clearable(c):
-			t.fresh = append(t.fresh, c)
-		}
+	t.inDoubt = t.inDoubt || errors.Is(err, workspace.Unknown) // it may have landed, and whoever sent it has not heard
+	if t.current, t.expired = err == nil, errors.Is(err, workspace.Expired); err == nil {
+		t.fresh = slices.DeleteFunc(slices.Clone(conflicts), t.Clearable)
 	}
 }
 
@@ -137,7 +130,7 @@ func (s *session) check(ctx context.Context, _ struct{}) (*reply, error) {
 	}
 	if !t.inDoubt {
 		conflicts, err := t.Check()
-		if t.learn(conflicts, err); err != nil && !t.expired {
+		if t.learn(conflicts, err); err != nil && !t.expired && !t.inDoubt {
 			return nil, err
 		}
 	}
