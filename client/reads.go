@@ -31,6 +31,9 @@ func (t *Txn) ReadersAt(p workspace.Path) (commands []string, read bool) {
 	return t.draft.ReadersAt(p)
 }
 
+// Unshown is among those commands if the first read gave nobody the content, as when a change has failed, or only a diff was shown.
+const Unshown = txn.Unshown
+
 // MostReaders is how many commands are remembered for each read. With so many, there may have been others.
 const MostReaders = txn.MostCredits
 

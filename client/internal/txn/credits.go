@@ -18,6 +18,32 @@ type Credit struct {
 // MostCredits bounds the commands that are kept for one subject.
 const MostCredits = 4
 
+// Unshown is credited in the place of a command for a read that gave nobody the file's content, as when a change has
+// failed or a diff was shown. A read with no credit is some program's own. To all but [Draft.ReadersAt], both are reads by no known command.
+const Unshown = "(not shown)"
+
+// unshown returns that credit for those of the reads that would otherwise pass for an unknown program's.
+func (s *readSet) unshown(reads ...Read) (credits []Credit) {
+	for _, r := range reads {
+		if r.How == api.Observation_READ && r.Extent == Whole && !s.hasWhole(r.Subject) && len(s.commands[r.Subject]) == 0 {
+			credits = append(credits, Credit{r.Subject, Unshown})
+		}
+	}
+	return credits
+}
+
+func (s *readSet) hasWhole(subject Subject) bool {
+	return s.marks[subject]&(Read{}.mark()|Read{Carried: true}.mark()) != 0
+}
+
+// known returns a subject's commands, or none if it has also been read by one that is not known.
+func (s *readSet) known(subject Subject) []string {
+	if slices.Contains(s.commands[subject], Unshown) {
+		return nil
+	}
+	return slices.Clone(s.commands[subject])
+}
+
 func (s *readSet) lacks(c Credit) bool {
 	commands := s.commands[c.Subject]
 	return c.Command != "" && len(commands) < MostCredits && !slices.Contains(commands, c.Command)
@@ -54,6 +80,8 @@ func (d *Draft) Observe(command string, reads ...Read) (e Edit, isNew bool) {
 		}
 		if c := (Credit{r.Subject, command}); d.reads.wants(c) {
 			e.Credits = append(e.Credits, c)
+		} else if first := d.reads.unshown(r); command != "" && len(first) > 0 && !d.reads.overflowed { // so far only a change has looked at it
+			e.Credits = append(e.Credits, first[0], c)
 		}
 	}
 	return e, len(e.Reads)+len(e.Credits) > 0
@@ -73,7 +101,7 @@ type Reliance struct {
 // Reliances returns all that has been read, sorted by path.
 func (d *Draft) Reliances() []Reliance {
 	return mapped(slices.SortedFunc(maps.Keys(d.reads.marks), Subject.compare), func(s Subject) Reliance {
-		return Reliance{s, slices.Clone(d.reads.commands[s])}
+		return Reliance{s, d.reads.known(s)}
 	})
 }
 
@@ -82,7 +110,7 @@ func (d *Draft) Readers(c workspace.Conflict) (commands []string) {
 	switch {
 	case c.More != "":
 	case overRead(c):
-		commands = d.reads.commands[Subject{Path: c.Via}]
+		commands = d.reads.known(Subject{Path: c.Via})
 	case c.Why == workspace.Listed:
 		commands = d.reads.commands[Subject{Path: c.Via, How: api.Observation_LIST}]
 	case c.Why == workspace.Walked:
@@ -104,7 +132,7 @@ func (d *Draft) ReadersAt(p workspace.Path) (commands []string, read bool) {
 	source := Subject{Path: at.Source}
 	switch c := at.Staged; {
 	case at.Shows:
-		read = d.reads.marks[source]&(Read{}.mark()|Read{Carried: true}.mark()) != 0
+		read = d.reads.hasWhole(source)
 	case c != nil && c.isRenamed():
 		source.Path, read = c.From, true
 	case c != nil && c.Was == workspace.File && parent.Shows:

@@ -48,7 +48,7 @@ func (d *Draft) Given(views ...View) (e Edit) {
 			}
 		}
 	}
-	e.Close = d.open.withSummaries(e.Close)
+	e.Close, e.Credits = d.open.withSummaries(e.Close), d.reads.unshown(e.Reads...)
 	return e
 }
 

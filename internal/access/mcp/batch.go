@@ -124,7 +124,7 @@ func (s *session) stage(tx *client.Txn, calls []*batched, do func(*sdk.CallToolP
 // It looks only at a file on which the transaction relies already, or that it has itself changed.
 func (s *session) patch(tx *client.Txn, p workspace.Path, stage func() error) ([]sighting, error) {
 	k := s.known[p]
-	if s.batch == nil || !k.part.seen || !k.watched && !tx.Proxy().Staged(p) {
+	if s.batch == nil || !k.part.seen || !k.watched.seen && !tx.Proxy().Staged(p) {
 		return nil, stage()
 	}
 	before, err := sight(tx, p, false, wasWritten)

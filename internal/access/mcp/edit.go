@@ -50,7 +50,7 @@ func (s *session) edit(tx *client.Txn, args editArgs) (*reply, error) {
 		return r, nil
 	}
 	if err = tx.WriteFile(p.String(), []byte(after), 0o644); err == nil {
-		r.sightings, err = sight(tx, p, whole, wasRead)
+		r.sightings, err = sight(tx, p, whole, wasEdited)
 	}
 	return r, err
 }

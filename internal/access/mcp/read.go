@@ -38,6 +38,7 @@ func (s *session) readFile(tx *client.Txn, name string, show func(f io.ReadSeeke
 	if err != nil {
 		return nil, err
 	}
+	named := p
 	f, err := tx.Open(p.String())
 	if err == nil {
 		defer f.Close()
@@ -45,8 +46,8 @@ func (s *session) readFile(tx *client.Txn, name string, show func(f io.ReadSeeke
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		r := failure("Error: %v", err)
-		r.sightings = []sighting{{path: p, whole: true, how: wasRead}}
-		return r, nil
+		r.sightings, err = throughLinks(tx, named, sighting{whole: true, how: wasRead})
+		return r, err
 	} else if err != nil {
 		return nil, err
 	}
@@ -59,10 +60,10 @@ func (s *session) readFile(tx *client.Txn, name string, show func(f io.ReadSeeke
 	if err != nil {
 		return nil, err
 	}
-	if r.sightings = []sighting{{path: p, hash: hashOf(info), whole: whole, page: r.page, how: wasRead}}; whole {
+	if r.sightings, err = throughLinks(tx, named, sighting{path: p, hash: hashOf(info), whole: whole, page: r.page, how: wasRead}); whole {
 		r.shows(client.Content, p)
 	}
-	return r, nil
+	return r, err
 }
 
 func (s *session) readText(tx *client.Txn, args readArgs) (*reply, error) {
@@ -227,11 +228,16 @@ func (s *session) fileInfo(tx *client.Txn, args pathArgs) (*reply, error) {
 	if err != nil {
 		return nil, err
 	}
+	named := p
 	info, err := tx.Stat(p.String())
 	if err == nil {
 		p, err = tx.Resolve(p.String())
 	}
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		r := failure("Error: %v", err)
+		r.sightings, err = throughLinks(tx, named, sighting{how: wasStated})
+		return r, err
+	} else if err != nil {
 		return nil, err
 	}
 	var modified string
@@ -241,8 +247,7 @@ func (s *session) fileInfo(tx *client.Txn, args pathArgs) (*reply, error) {
 	r := say("size: %d\n%sisDirectory: %t\nisFile: %t\npermissions: %o", info.Size(), modified, info.IsDir(), !info.IsDir(), info.Mode().Perm())
 	if r.shows(client.Attributes, p); info.IsDir() { // then there is no more to it
 		r.shows(client.Content, p)
-	} else {
-		r.sightings = []sighting{{path: p, hash: hashOf(info), how: wasStated}}
 	}
-	return r, nil
+	r.sightings, err = throughLinks(tx, named, sighting{path: p, hash: hashOf(info), how: wasStated})
+	return r, err
 }

@@ -30,7 +30,9 @@ func searching[A any](s *session, tool fileTool[A]) handler[A] {
 	handle := inTxn(s, tool)
 	return func(ctx context.Context, args A) (*reply, error) {
 		r, err := handle(ctx, args)
-		if err != nil || r.failed {
+		if errors.Is(err, workspace.NotExist) || errors.Is(err, workspace.NotDir) { // which is an answer too
+			r = failure("Error: %v", err)
+		} else if err != nil || r.failed {
 			return r, err
 		}
 		call := fmt.Sprintf("%#v", args) // each such tool has its own type of arguments
@@ -65,7 +67,7 @@ func (s *session) changedResults(tx *client.Txn) (results []*result, paths []wor
 
 func (r *result) changed(tx *client.Txn) (paths []workspace.Path, _ error) {
 	now, err := r.again(tx)
-	if errors.Is(err, workspace.NotExist) || errors.Is(err, workspace.NotDir) || errors.Is(err, workspace.Invalid) || errors.Is(err, workspace.TooLarge) {
+	if slices.Contains([]workspace.ErrorKind{workspace.NotExist, workspace.NotDir, workspace.Invalid, workspace.TooLarge, workspace.NoMatch}, workspace.KindOf(err)) {
 		now = new(reply) // the tree no longer allows the call, and that must not refuse every change
 	} else if err != nil {
 		return nil, err

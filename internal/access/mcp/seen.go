@@ -1,9 +1,11 @@
 package mcp
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
+	"path"
 	"slices"
 
 	"github.com/kestrel-works/mews/api"
@@ -33,8 +35,9 @@ func (v version) is(hash string) bool { return v.seen && v.hash == hash }
 // known is what the client has last seen of a path: all of it, and any part of it.
 type known struct {
 	whole, part version
-	lines       int  // how many it has been shown of part, from the first on
-	watched     bool // it has read the file, and has not been told of a change since
+	lines       int // how many it has been shown of part, from the first on
+	// watched is what it has read, until it is told of a change. To see a part of a later version is not to be told.
+	watched version
 }
 
 // A sighting is the content that a path had when the client read it or wrote it.
@@ -52,8 +55,11 @@ type sightingKind int
 const (
 	wasWritten sightingKind = iota
 	wasRead
+	wasEdited // which counts as reading it
 	wasStated
-	wasPeeked // outside any transaction, and not to be relied on
+	wasDeduced // from a version that it had read, and a diff or a change of its own
+	wasMade    // a directory, by the client
+	wasPeeked  // outside any transaction, and not to be relied on
 	wasMoved
 )
 
@@ -64,8 +70,13 @@ type page struct {
 }
 
 func hashOf(info fs.FileInfo) string {
-	if info == nil {
+	switch {
+	case info == nil:
 		return ""
+	case info.IsDir():
+		return "directory"
+	case info.Mode()&fs.ModeSymlink != 0:
+		return "link " + string(info.Sys().(*api.Entry).Hash)
 	}
 	return string(info.Sys().(*api.Entry).Hash)
 }
@@ -85,6 +96,30 @@ func sight(tx *client.Txn, p workspace.Path, whole bool, how sightingKind) ([]si
 	return []sighting{{path: target, hash: hashOf(info), whole: whole, how: how}}, nil
 }
 
+// throughLinks adds to a sighting of what a name leads to, or of the lack of that, those of the symbolic links on the way.
+func throughLinks(tx *client.Txn, name workspace.Path, end sighting) (sightings []sighting, _ error) {
+	if name == end.path && end.hash != "" {
+		return []sighting{end}, nil
+	}
+	for p := name; !slices.ContainsFunc(sightings, func(link sighting) bool { return link.path == p }); {
+		info, err := tx.Lstat(p.String())
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		} else if err != nil || info.Mode()&fs.ModeSymlink == 0 {
+			end.path = p
+			return append(sightings, end), nil
+		}
+		sightings = append(sightings, sighting{path: p, hash: hashOf(info), whole: true, how: wasRead})
+		target, err := tx.ReadLink(p.String())
+		if err != nil {
+			return nil, err
+		} else if p, err = workspace.ParsePath(path.Join(string(p.Parent()), target)); err != nil || path.IsAbs(target) {
+			break // it leads out of the tree
+		}
+	}
+	return sightings, nil
+}
+
 // remember takes in a sighting that was made during a task.
 func (s *session) remember(seen sighting, during task) {
 	k := s.known[seen.path]
@@ -92,7 +127,21 @@ func (s *session) remember(seen sighting, during task) {
 	case seen.how == wasMoved:
 		s.known[seen.path] = seen.moved
 		return
+	case seen.how == wasDeduced:
+		if k.watched.seen {
+			k.watched = version{true, seen.hash, during}
+			s.known[seen.path] = k
+		}
+		return
+	case seen.how == wasMade:
+		if k.watched.is("") {
+			k.watched = version{}
+			s.known[seen.path] = k
+		}
+		return
 	case seen.how == wasStated && k.part.seen: // it says too little to stand for a read of a later version
+		k.watched = cmp.Or(k.watched, version{true, seen.hash, during})
+		s.known[seen.path] = k
 		return
 	case seen.how == wasPeeked && during != task{} && k.part.task == during: // what the transaction has read stands
 		return
@@ -108,7 +157,10 @@ func (s *session) remember(seen sighting, during task) {
 	if k.part = (version{true, seen.hash, during}); seen.whole || k.whole.is(seen.hash) {
 		k.whole = k.part
 	}
-	k.watched = k.watched || seen.how == wasRead || seen.how == wasStated
+	own, checked := seen.how == wasWritten || seen.how == wasEdited, during != task{} && k.watched.task == during
+	if k.watched.seen && (own || checked || k.watched.is(seen.hash) || k.whole.is(seen.hash)) || !k.watched.seen && seen.how != wasWritten && seen.how != wasPeeked {
+		k.watched = k.part
+	}
 	s.known[seen.path] = k
 }
 
@@ -125,7 +177,7 @@ func (s *session) wasShown(p workspace.Path) bool {
 		return false
 	}
 	commands, read := s.txn.ReadersAt(p)
-	return read && !slices.Equal(commands, []string{byTool})
+	return read && (len(commands) == 0 || slices.ContainsFunc(commands, func(c string) bool { return c != byTool && c != client.Unshown }))
 }
 
 // isChecked reports whether the open transaction has seen v, so that it cannot commit until it has been given any change since.
@@ -167,10 +219,13 @@ func (s *session) moved(from, to workspace.Path) (sightings []sighting) {
 			sightings = append(sightings, sighting{path: p, how: wasMoved})
 		}
 	}
-	gone := version{seen: true}
 	for p, k := range s.known {
 		if from.Contains(p) {
-			sightings = append(sightings, sighting{path: p, how: wasMoved, moved: known{whole: gone, part: gone}}, sighting{path: p.Rebase(from, to), how: wasMoved, moved: k})
+			gone := known{whole: version{seen: true}, part: version{seen: true}}
+			if k.watched.seen && s.txn != nil { // an abort brings it back
+				gone.watched = version{seen: true, task: s.txn.task}
+			}
+			sightings = append(sightings, sighting{path: p, how: wasMoved, moved: gone}, sighting{path: p.Rebase(from, to), how: wasMoved, moved: k})
 		}
 	}
 	return sightings
@@ -179,7 +234,7 @@ func (s *session) moved(from, to workspace.Path) (sightings []sighting) {
 // dropped is for a path on which the transaction no longer relies, so that the cluster would not check a write of it.
 func (s *session) dropped(p workspace.Path) {
 	k := s.known[p]
-	k.whole.task, k.part.task, k.watched = task{}, task{}, false
+	k.whole.task, k.part.task, k.watched = task{}, task{}, version{}
 	s.known[p] = k
 }
 
@@ -187,7 +242,7 @@ func (s *session) dropped(p workspace.Path) {
 // was applied to. This looks at the past, since to read the file in the same transaction would rely on it.
 func (s *session) patched(ctx context.Context, id workspace.TxnID, c client.Change) []sighting {
 	k := s.known[c.Path]
-	if c.Op != client.Patch || !k.part.seen {
+	if c.Op != client.Patch || !k.part.seen && !k.watched.seen {
 		return nil
 	}
 	at, err := s.client.Landed(ctx, id)
@@ -195,9 +250,13 @@ func (s *session) patched(ctx context.Context, id workspace.TxnID, c client.Chan
 		return nil // so it will be asked to read the file again
 	}
 	before, err := sight(s.client.At(ctx, at-1), c.Path, false, wasWritten)
-	if err != nil || before[0].hash != k.part.hash {
+	if err != nil || !k.part.is(before[0].hash) && !k.watched.is(before[0].hash) {
 		return nil
 	}
-	after, _ := sight(s.client.At(ctx, at), c.Path, k.whole.is(k.part.hash), wasWritten)
+	how := wasWritten
+	if !k.part.is(before[0].hash) {
+		how = wasDeduced
+	}
+	after, _ := sight(s.client.At(ctx, at), c.Path, k.whole.is(k.part.hash), how)
 	return after
 }

@@ -1,9 +1,14 @@
 package mcp_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/kestrel-works/mews/client"
 )
@@ -222,4 +227,159 @@ func TestWhatWasKnownOfAMoveThatIsSetAsideCoversNothingAtItsTarget(t *testing.T)
 	m.does("retry")
 	m.does("drop", "path", "e")
 	m.fails("write_file", "path", "e/f", "content", "1+mine").says("CONFLICT")
+}
+
+func TestWhatATransactionOnlyReliesOnHasNotBeenShown(t *testing.T) {
+	w := newWorld(t)
+	lines := strings.Join(numbered("line %d", 100), "\n") + "\n"
+	for name, glimpse := range map[string]func(*model){
+		"a diff": func(m *model) {
+			m.does("move_file", "source", "src", "destination", "lib")
+			m.put("src/f=" + lines + "theirs\n")
+			m.does("retry", "show", true)
+		},
+		"a directory in its place": func(m *model) { m.fails("create_directory", "path", "src/f") },
+		"a move under it":          func(m *model) { m.fails("move_file", "source", "other", "destination", "src/f/x") },
+	} {
+		t.Log(name)
+		w.put("src/f="+lines, "other=")
+		m := w.connect()
+		m.does("begin")
+		glimpse(m)
+		m.does("read_text_file", "path", "src/f", "head", 1)
+		m.fails("write_file", "path", "src/f", "content", "mine").says("Read it first")
+		m.does("read_text_file", "path", "src/f")
+		id := m.does("retry").txn()
+		m.disconnect()
+		m = w.connect()
+		m.does("begin", "txn", id)
+		m.does("write_file", "path", "src/f", "content", "mine")
+		m.does("abort")
+	}
+}
+
+func TestAChangeIsNamedHoweverThePathWasLookedAt(t *testing.T) {
+	w := newWorld(t, "v1=1", "v2=2")
+	link := func(target string) func(*client.Txn, string) error {
+		return func(tx *client.Txn, p string) error { return errors.Join(tx.RemoveAll(p), tx.Symlink(target, p)) }
+	}
+	file := func(text string) func(*client.Txn, string) error {
+		return func(tx *client.Txn, p string) error {
+			return errors.Join(tx.RemoveAll(p), tx.WriteFile(p, []byte(text), 0o644))
+		}
+	}
+	nothing, read, stat, head := (*client.Txn).RemoveAll, []any{"read_text_file"}, []any{"get_file_info"}, []any{"read_text_file", "head", 1}
+	for i, c := range []struct {
+		before, after func(*client.Txn, string) error
+		look          []any
+		then          [][]any
+	}{
+		{file("a\n1"), file("a\n2"), read, [][]any{head}},
+		{file("a\n1"), file("a\n2"), read, [][]any{{"peek", "head", 1}}},
+		{file("a\n1"), file("a\n2"), read, [][]any{{"begin"}, head}},
+		{link("v1"), link("v2"), read, nil},
+		{link("v1"), file("v1"), stat, nil},
+		{link("missing"), link("v2"), read, nil},
+		{nothing, file("a"), stat, nil},
+		{nothing, (*client.Txn).Mkdir, stat, nil},
+		{(*client.Txn).Mkdir, nothing, stat, nil},
+		{nothing, file("a"), []any{"grep", "pattern", "a"}, nil},
+		{nothing, func(tx *client.Txn, p string) error { return tx.Mkdir(p + "/x") }, []any{"list_directory"}, nil},
+	} {
+		m, p := w.connect(), fmt.Sprint("case", i)
+		call := func(words []any) {
+			if words[0] == "begin" {
+				m.does("begin")
+			} else {
+				m.call(words[0].(string), append([]any{"path", p}, words[1:]...)...)
+			}
+		}
+		w.change(func(tx *client.Txn) error { return c.before(tx, p) })
+		call(c.look)
+		m.does("append", "path", "log", "content", "x")
+		w.change(func(tx *client.Txn) error { return c.after(tx, p) })
+		for _, words := range c.then {
+			call(words)
+		}
+		m.fails("append", "path", "log", "content", "x").says("- /repo/" + p)
+		m.does("append", "path", "log", "content", "x")
+	}
+}
+
+func TestToMakeWhatWasFoundMissingRefusesNothing(t *testing.T) {
+	w := newWorld(t)
+	for _, end := range []string{"", "commit", "abort"} {
+		m, top := w.connect(), "top"+end
+		for _, p := range []string{"", "/made", "/parent", "/parent/f", "/log"} {
+			m.fails("get_file_info", "path", top+p)
+			m.fails("list_directory", "path", top+p)
+		}
+		if end != "" {
+			m.does("begin")
+		}
+		m.does("create_directory", "path", top+"/made")
+		m.does("write_file", "path", top+"/parent/f", "content", "1")
+		m.does("append", "path", top+"/log", "content", "1")
+		m.does("get_file_info", "path", top+"/made")
+		m.does("move_file", "source", top+"/made", "destination", top+"/moved")
+		if end != "" {
+			m.does(end)
+		}
+		m.does("write_file", "path", "after-"+end, "content", "")
+	}
+}
+
+func TestWhatWasReadBeforeBeginIsCheckedAsTheCommitLands(t *testing.T) {
+	w := newWorld(t, "d/api=1")
+	for i, look := range [][]any{{"read_text_file", "path", "d/api"}, {"grep", "path", "d", "pattern", "."}} {
+		var rival sync.Once
+		m := w.connectThrough(w.dial(client.WithTimeout(5*time.Minute), client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			return hookedConn{conn, "a slow commit", func() { rival.Do(func() { w.put(fmt.Sprint("d/api=theirs", i)) }) }}, err
+		})))
+		user := fmt.Sprint("user", i)
+		m.does(look[0].(string), look[1:]...)
+		m.does("begin")
+		m.does("write_file", "path", user, "content", "mine")
+		m.fails("commit", "message", "a slow commit").says("NOT COMMITTED", "d/api")
+		w.holds(user, "absent")
+		m.does("retry", "show", true)
+		m.call("commit") // a search may be named once more
+		m.call("commit")
+		w.holds(user, "mine")
+	}
+}
+
+// A hookedConn calls before ahead of sending its words.
+type hookedConn struct {
+	net.Conn
+	words  string
+	before func()
+}
+
+func (c hookedConn) Write(p []byte) (int, error) {
+	if strings.Contains(string(p), c.words) {
+		c.before()
+	}
+	return c.Conn.Write(p)
+}
+
+func TestAFileIsStillWatchedAfterAnAbortOrADiff(t *testing.T) {
+	m := newWorld(t, "edited=1", "moved=1", "shown=1").connect()
+	m.does("read_multiple_files", "paths", []string{"edited", "moved"})
+	m.does("begin")
+	m.does("edit_file", "path", "edited", "edits", edits("1", "mine"))
+	m.does("move_file", "source", "moved", "destination", "elsewhere")
+	m.does("abort")
+
+	m.does("begin")
+	m.does("read_text_file", "path", "shown")
+	m.does("append", "path", "shown", "content", "mine")
+	m.put("shown=2")
+	m.does("retry", "show", true)
+	m.does("commit")
+	m.does("append", "path", "log", "content", "x")
+
+	m.put("edited=3", "moved=3", "shown=3")
+	m.fails("append", "path", "log", "content", "x").says("/repo/edited", "/repo/moved", "/repo/shown")
 }

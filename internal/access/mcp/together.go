@@ -36,6 +36,9 @@ func (s *session) together(next sdk.MethodHandler) sdk.MethodHandler {
 		heldBack := s.sending != nil && s.sending.heldBack
 		if s.failing = hasFailed(result) && !s.readOnly[call.Params.Name] && !heldBack; s.failing {
 			time.Sleep(straggle)
+			if running := s.conn.current(); running != nil {
+				s.conn.sentTogether(ctx, running) // the client must not hear of it while it is still sending
+			}
 		}
 		return result, err
 	}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
@@ -192,4 +194,21 @@ func TestABeginThatItsSchemaRefusesLetsNothingLandSingly(t *testing.T) {
 	m.does("begin", "txn", nil).says("Began")
 	m.fails("write_file", "path", "f", "content", nil)
 	m.holds("f", "absent")
+}
+
+func TestAFailureIsNotAnsweredWhileCallsAreStillArriving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := (&world{T: t, config: mcp.Config{Root: "/", Log: io.Discard}}).batcher()
+		const calls = 6
+		for i := range calls {
+			if len(b.replies) > 0 {
+				t.Errorf("call %d would count as having heard that the first has failed", i)
+			}
+			b.ask("tools/call", `{"name":"drop","arguments":{"path":"f"}}`)
+			time.Sleep(30 * time.Millisecond)
+		}
+		for range calls {
+			<-b.replies
+		}
+	})
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/diff"
@@ -105,7 +107,9 @@ func (s *session) commit(ctx context.Context, args commitArgs) (*reply, error) {
 	if !t.inDoubt && !t.Ended() {
 		if refusal := s.holdBack(); refusal != nil {
 			return refusal, nil
-		} else if refusal, err := s.checkWatched(t.Txn); refusal != nil || err != nil {
+		} else if refusal, err := s.relyOnWatched(t.Txn); errors.Is(err, workspace.Expired) {
+			return failure("NOT COMMITTED. %s", expired), nil
+		} else if refusal != nil || err != nil {
 			return refusal, err
 		}
 	}
@@ -166,9 +170,11 @@ func (s *session) retry(ctx context.Context, args retryArgs) (*reply, error) {
 		e.views = nil
 	}
 	r := say("%s Others have changed this:\n%s\n%s", text, e.text, cmp.Or(s.txn.chores(e.views), "Mend whatever rested on that, and commit."))
+	var shown []workspace.Path
 	for _, v := range e.views {
-		r.views, r.told = append(r.views, v), append(r.told, v.Path)
+		shown = append(shown, v.Path)
 	}
+	r.views, r.sightings = e.views, s.deduced(ctx, next.Snapshot(), shown)
 	return r, nil
 }
 
@@ -189,7 +195,7 @@ func (s *session) drop(_ context.Context, args pathArgs) (*reply, error) {
 }
 
 // abort asks the cluster first, since an earlier commit, perhaps another process's, may be on its way.
-func (s *session) abort(_ context.Context, _ struct{}) (*reply, error) {
+func (s *session) abort(ctx context.Context, _ struct{}) (*reply, error) {
 	t, err := s.open()
 	if err != nil {
 		return nil, err
@@ -198,16 +204,17 @@ func (s *session) abort(_ context.Context, _ struct{}) (*reply, error) {
 	if err != nil {
 		return failure("Nothing was thrown away, because the cluster could not say whether the transaction has landed. Call abort again.\n%v", err), nil
 	}
-	if !outcome.Committed { // the client knows that its own changes are gone
-		s.unwatch(covered(t.Changes()))
-	}
+	own := covered(t.Changes())
+	undone := slices.DeleteFunc(slices.Collect(maps.Keys(s.known)), func(p workspace.Path) bool { return !own(p) })
 	if err := t.Discard(); outcome.Committed {
 		return failure("Too late: transaction %s has committed. %s", s.land(), alone), nil
 	} else if err != nil {
 		return nil, err
 	}
 	s.leave()
-	return say("Aborted transaction %s, and threw its changes away. %s", t.ID(), alone), nil
+	r := say("Aborted transaction %s, and threw its changes away. %s", t.ID(), alone)
+	r.sightings = s.deduced(ctx, t.Snapshot(), undone) // the client knows that its own changes are gone
+	return r, nil
 }
 
 type outcomeArgs struct {
@@ -228,6 +235,10 @@ func (s *session) outcome(ctx context.Context, args outcomeArgs) (*reply, error)
 		return failure("The outcome is still unknown: %v", err), nil
 	case outcome.Committed:
 		return say("committed: transaction %s has landed.", id), nil
+	}
+	if next := client.Successor(s.stateDir, id); next != id {
+		return say("retried: the work of transaction %s was carried to %s, so do not do it again. "+
+			"To carry on there, call begin with that ID as txn. If it has ended, call outcome with it.", id, next), nil
 	}
 	return say("aborted: transaction %s has not landed, and never will.", id), nil
 }

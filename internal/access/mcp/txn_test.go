@@ -390,3 +390,16 @@ func TestASecondConflictOverWhatCanStillBeDroppedIsNoDoom(t *testing.T) {
 	m.does("commit")
 	m.holds("g", "mine")
 }
+
+func TestTheOutcomeOfARetriedTransactionLeadsToItsWork(t *testing.T) {
+	w := newWorld(t)
+	m := w.connect()
+	first := m.does("begin").txn()
+	m.does("append", "path", "log", "content", "once")
+	m.does("retry")
+	last := m.does("retry").txn()
+	w.connect().does("outcome", "txn", first).says(last).omits("never")
+	m.does("commit")
+	w.connect().does("outcome", "txn", first).says(last).omits("never")
+	w.connect().does("outcome", "txn", last).says("committed")
+}

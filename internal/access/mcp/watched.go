@@ -1,6 +1,7 @@
 package mcp
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"slices"
@@ -25,15 +26,23 @@ func changing[A any](s *session, tool fileTool[A]) handler[A] {
 			return refusal, err
 		}
 		r, err := tool(tx, args)
-		if s.batch != nil && err == nil && !r.failed { // the client gets this reply only if the batch lands
+		if err != nil || r.failed {
+			return r, err
+		}
+		for _, c := range tx.Changes() {
+			if c.Op == client.Mkdir {
+				r.sightings = append(r.sightings, sighting{path: c.Path, how: wasMade})
+			}
+		}
+		if s.batch != nil { // the client gets this reply only if the batch lands
 			r.note("No transaction is open, so this was committed at once, with the changes that you sent together with it.")
 		}
-		return r, err
+		return r, nil
 	})
 }
 
 // checkWatched returns the refusal, or nil. A transaction of one call comes to rely on the files. An open one
-// does not, since they may be of other tasks, so this is asked again before each of its changes and before its commit.
+// does not, since they may be of other tasks, so this is asked again before each of its changes, until [session.relyOnWatched].
 func (s *session) checkWatched(tx *client.Txn) (_ *reply, err error) {
 	if s.batch != nil && s.batch.checked {
 		return nil, nil
@@ -65,9 +74,23 @@ func (s *session) checkWatched(tx *client.Txn) (_ *reply, err error) {
 	return r, nil
 }
 
+// relyOnWatched is checkWatched for a commit, which may wait long before it lands. So the open transaction
+// now looks at it all too, and the cluster checks that from there on. The second check covers the time before that look.
+func (s *session) relyOnWatched(tx *client.Txn) (*reply, error) {
+	if refusal, err := s.checkWatched(tx); refusal != nil || err != nil || tx.Proxy().Sent() {
+		return refusal, err
+	}
+	if _, err := s.changedAmong(tx, slices.DeleteFunc(s.watched(), covered(tx.Changes()))); err != nil {
+		return nil, err
+	} else if _, _, err := s.changedResults(tx); err != nil {
+		return nil, err
+	}
+	return s.checkWatched(tx)
+}
+
 func (s *session) watched() (paths []workspace.Path) {
 	for p, k := range s.known {
-		if k.watched && !s.isChecked(k.part) {
+		if k.watched.seen && !s.isChecked(k.watched) {
 			paths = append(paths, p)
 		}
 	}
@@ -87,6 +110,27 @@ func covered(changes []client.Change) func(workspace.Path) bool {
 }
 
 func (s *session) changedAmong(tx *client.Txn, paths []workspace.Path) (changed []workspace.Path, _ error) {
+	hashes, err := hashesAt(tx, paths)
+	for i, hash := range hashes {
+		if !s.known[paths[i]].watched.is(hash) {
+			changed = append(changed, paths[i])
+		}
+	}
+	return changed, err
+}
+
+// deduced returns sightings of what a snapshot has at those of the paths that are watched. If it cannot
+// tell there are none, so the old versions are still watched, and the next change is refused once.
+func (s *session) deduced(ctx context.Context, snapshot workspace.Timestamp, paths []workspace.Path) (sightings []sighting) {
+	paths = slices.DeleteFunc(paths, func(p workspace.Path) bool { return !s.known[p].watched.seen })
+	hashes, _ := hashesAt(s.client.At(ctx, snapshot), paths)
+	for i, hash := range hashes {
+		sightings = append(sightings, sighting{path: paths[i], hash: hash, how: wasDeduced})
+	}
+	return sightings
+}
+
+func hashesAt(tx *client.Txn, paths []workspace.Path) ([]string, error) {
 	const atOnce = 16
 	hashes := make([]string, len(paths))
 	var stats errgroup.Group
@@ -94,7 +138,7 @@ func (s *session) changedAmong(tx *client.Txn, paths []workspace.Path) (changed 
 	for i, p := range paths {
 		stats.Go(func() error {
 			info, err := tx.Lstat(p.String())
-			if errors.Is(err, fs.ErrNotExist) {
+			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, workspace.NoMatch) { // of a swap, the commit will say so
 				return nil
 			}
 			hashes[i] = hashOf(info)
@@ -104,19 +148,14 @@ func (s *session) changedAmong(tx *client.Txn, paths []workspace.Path) (changed 
 	if err := stats.Wait(); err != nil {
 		return nil, err
 	}
-	for i, p := range paths {
-		if !s.known[p].part.is(hashes[i]) {
-			changed = append(changed, p)
-		}
-	}
-	return changed, nil
+	return hashes, nil
 }
 
 // unwatch is for paths whose changes the client knows of.
 func (s *session) unwatch(which func(workspace.Path) bool) {
 	for p, k := range s.known {
-		if k.watched && which(p) {
-			k.watched = false
+		if k.watched.seen && which(p) {
+			k.watched = version{}
 			s.known[p] = k
 		}
 	}

@@ -504,8 +504,8 @@ var defences = []defence{
 	},
 	{
 		name: "mcp-edit", file: "internal/access/mcp/edit.go",
-		with:    "sight(tx, p, whole, wasRead)",
-		without: "sight(tx, p, whole || true, wasRead)",
+		with:    "sight(tx, p, whole, wasEdited)",
+		without: "sight(tx, p, whole || true, wasEdited)",
 		guard:   unshown,
 	},
 	{
