@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"net"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/node"
 	"github.com/kestrel-works/mews/internal/replication"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
@@ -213,4 +215,27 @@ func TestANodeReturnsAfterAllItsPeersWereReplaced(t *testing.T) {
 	}
 	c.Restart(2) // the others call it
 	expectSoon(t, c.Client(2), "f")
+}
+
+func TestAnEmptiedNodeIsNotRefusedByAMemberThatMissedItsMove(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{})
+	put(t, c.Client(), "f")
+	c.Stop(2)
+	c.Stop(1)
+	memory := c.Config(1).World.Memory // or it would wait for the third
+	*c.Config(1) = elsewhere(t, *c.Config(1))
+	c.Config(1).World.Memory, c.Config(1).Join = memory, c.Addrs()
+	c.Restart(1)
+	moved := &statepb.Member{Name: "n2", Zone: c.Config(1).Zone, Addr: c.Config(1).Addr}
+	eventually(t, "the move is in the map", func() bool { return c.Node(0).Router().Directory.Named("n2").GetAddr() == moved.Addr })
+	c.Stop(0)
+	c.Stop(1)
+
+	c.Restart(2)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := c.Node(2).Join(ctx, moved); errors.Is(err, workspace.Exist) {
+		t.Errorf("a map that nobody has borne out gave %v", err)
+	}
 }

@@ -9,7 +9,9 @@ import (
 	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/oracle"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 )
 
 // Clock is where the node's gateway gets its snapshots.
@@ -57,3 +59,9 @@ func (n *Node) Fail(reason error) { n.cancel(reason) }
 
 // CallContext is the context that each HTTP call's is made from.
 func (n *Node) CallContext() context.Context { return n.front.http.BaseContext(nil) }
+
+// Join asks the node, as a blank one would.
+func (n *Node) Join(ctx context.Context, m *statepb.Member) error {
+	_, err := n.membership.Join(ctx, &peerpb.JoinRequest{Member: m})
+	return err
+}

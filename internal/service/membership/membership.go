@@ -176,13 +176,11 @@ func (s *Service) Join(ctx context.Context, r *peerpb.JoinRequest) (*peerpb.Iden
 		s.refresh(ctx) // it may have been removed by now
 	}
 	member := s.Directory.Named(r.Member.Name)
-	if member == nil || member.Lost {
+	if member == nil || member.Lost || member.Admits(r.Member) != nil { // a refusal is final, so it must not rest on this node's map
 		var err error
 		if member, err = s.enrol(ctx, &statepb.Member{Name: r.Member.Name, Zone: r.Member.Zone, Addr: r.Member.Addr}); err != nil {
 			return nil, err
 		}
-	} else if err := member.Admits(r.Member); err != nil {
-		return nil, err
 	}
 	return s.Directory.IdentityFor(member.Id), nil
 }
