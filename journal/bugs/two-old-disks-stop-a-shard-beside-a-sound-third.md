@@ -5,7 +5,7 @@
 - **Found by:** the recorded check of the promises
 - **Test:** `TestTwoOldDisksCatchUpWithTheThird`, `TestTwoOldDisksThatCommittedWithoutTheThirdStopTheShard` and `TestALogsEndIsNotBelievedAfterARunElsewhere` in `internal/replication`, where `TestTwoOldDisksOnRebootedMachinesCatchUpWithTheThird` is expected to fail; `TestStatusSaysHowToGoOnFromTheThirdOfTwoOldDisks` in `internal/node`
 - **Format or protocol:** the node's file in `/dev/shm` gains 64 bytes for each replica; an older file is read as it is
-- **Known issue:** If two of a shard's three nodes are put back from copies and both machines are rebooted, it stops, even if the third has every commit. `mews status` says how to go on from the third.
+- **Known issue:** If two of a shard's three nodes are put back from copies, it may stop even if the third has every commit, and it does if both machines are rebooted. `mews status` says how to go on from the third.
 
 **How it showed.** In a run under faults, two of three nodes were put back from copies while the third stayed up. Two minutes later their shards were still stopped. Commit 6c829ff recovered from that by itself.
 `mews status` said that too few replicas answered, though all did.
