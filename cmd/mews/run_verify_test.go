@@ -315,6 +315,16 @@ func TestWhatLeavesNoTraceIsNotTakenForFresh(t *testing.T) {
 		}
 		knownbug.Expect(t, "verify-passes-on-stale-products", breach, "has landed")
 	})
+	t.Run("a package that is no longer wanted", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		layerCase{{script: "echo node_modules >> .gitignore; mkdir node_modules; cp f node_modules/p"}}.check(t, s)
+		var breach error
+		if s.run(t, "rm f", "--verify", "cat node_modules/p").code == exitDone {
+			breach = errors.New("a tree that does not pass has landed")
+		}
+		knownbug.Expect(t, "verify-passes-on-stale-products", breach, "has landed")
+	})
 	t.Run("a first source of its kind", func(t *testing.T) {
 		t.Parallel()
 		s := cluster.newShell(t)

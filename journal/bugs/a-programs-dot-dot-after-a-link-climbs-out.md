@@ -17,7 +17,7 @@ mount reads the path from its system call, and refuses the link if the rest of t
 
 What is left cannot be told. `cd d/sub/out; make` and `cd d/sub/out; cp x ../../y` ask the mount for the same up to the `cd`, and the kernel then leaves
 the mount without another request. To refuse both is to refuse entering any link to a shallower directory, and workspaces are made of those. Empty
-directories above the mount point would only move the bound, since links can be chained, and `mews mount` does not choose its place. That was not built.
+directories above the mount point would raise the number of `..` that it takes under `mews run`, but set no end to it, and `mews mount` does not choose its place. That has not been tried.
 
 **Cost.** In a project that was imported at the very top of the tree, a link to its root needs `--unsafe-links`. Each time that a link of the tree is
 followed, the mount reads two files of `/proc`; not measured.

@@ -23,6 +23,7 @@ temporary files for sources: `make` then found no makefile after `cmake -B build
 What is left cannot be told. In `cp f /tmp/x; cp /tmp/x x.o` and in `cp f /tmp/x; cp ~/key x.o`, the mount sees one program read `f` and another
 write `x.o`. Once `f` is edited, the first is stale and the second is needed. To withhold both is to withhold whatever a task sets up after it has
 read a file that it goes on to edit, which is nearly every task. Nor does anything show whether `npm install` would still give the same `node_modules`.
+To withhold packages once a lock file has changed would catch a part of that, and has not been tried.
 
 And a listing does not say what it is for. `cat d/*.c` and `cat d/*.c d/*.h` make the same requests while there is no `.h`. To count every new name is to
 withhold what `./configure` or any Python script has made as soon as the task adds its notes beside them.

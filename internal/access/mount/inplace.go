@@ -48,9 +48,13 @@ func (m *Mount) retry(finished bool) error {
 	next, err := m.tx.Proxy().Retry(finished)
 	if err == nil {
 		m.tx = next
-		m.undone = m.undone || slices.ContainsFunc(next.Changes(), func(c client.Change) bool { return c.SetAside })
+		m.noteSetAside()
 	}
 	return err
+}
+
+func (m *Mount) noteSetAside() {
+	m.undone = m.undone || slices.ContainsFunc(m.tx.Changes(), func(c client.Change) bool { return c.SetAside })
 }
 
 // NeedsCommit reports whether programs have changed anything, or have set out to. It fails if a file is still being written.
@@ -282,6 +286,7 @@ func (m *Mount) TakeOver(earlier *client.Txn) error {
 			return err
 		}
 		m.ignores.forget()
+		m.noteSetAside()
 		return m.noteCarried()
 	})
 }

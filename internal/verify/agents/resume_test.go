@@ -131,3 +131,25 @@ func TestAResumedConversationHasOnlyItsOwnStamps(t *testing.T) {
 	s.finish()
 	w.holds("theirs", "made\n")
 }
+
+func TestAStampGoesWithWorkThatIsSetAsideAtAResume(t *testing.T) {
+	w, home := newWorld(t, agents.Claude), t.TempDir()
+	const id = "7a1d9b52-0c3e-4f86-b2a4-6d5e8c1f9a22"
+	w.commit(map[string]string{".gitignore": "done\n"})
+	s := w.runWith(agents.Options{Home: home, Args: []string{"--session-id", id}})
+	w.failsAfter(s, agents.Shell("echo mine >made; touch done"))
+	w.awaitEnd(s)
+	w.change("made", "%s\n")
+	s = w.runWith(agents.Options{Home: home, Command: func(usual []string) []string {
+		return append(usual[:1], "--permission-mode", "acceptEdits", "--allowedTools", "Bash", "--resume", id, "-p", "Again.")
+	}})
+	s.do(agents.Shell("mews drop " + w.dir + "/made && test -e done && echo yes >dropped"))
+	s.finish()
+	w.holds("dropped", "yes\n")
+	w.awaitEnd(s)
+
+	s = w.otherTask()
+	s.do(agents.Shell("test -e done || echo yes >again"))
+	s.finish()
+	w.holds("again", "yes\n")
+}
