@@ -72,7 +72,8 @@ func (t *Txn) newPut(p workspace.Path, content *api.Content, perm fs.FileMode) (
 	return Change{Path: p, Op: Put, Kind: workspace.File, Content: content, Executable: isExecutable(perm)}, nil
 }
 
-func isExecutable(perm fs.FileMode) bool { return perm&0o111 != 0 }
+// isExecutable goes by the owner's bit, as git does.
+func isExecutable(perm fs.FileMode) bool { return perm&0o100 != 0 }
 
 // Chmod sets or clears the executable bit of a file, by reading it and writing it
 // back. A directory has no such bit, and is left as it is.

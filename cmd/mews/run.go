@@ -92,6 +92,7 @@ and no other descriptor, since it could not be read twice.`,
 }
 
 func (r *runner) run(ctx context.Context) error {
+	mount.MarkDescendants()
 	r.inherited = inheritedFiles()
 	var err error
 	if r.input, err = r.openInput(); err != nil {

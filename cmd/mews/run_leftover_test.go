@@ -27,6 +27,7 @@ func TestAJobThatIsCutOffRefusesTheCommit(t *testing.T) {
 		"one that pauses":                         {script: ready + job + " . h" + begun, code: exitError, says: `"perl -e`, then: "test ! -e h"},
 		"one that has only its directory":         {script: ready + "echo 2 > f; " + unmarked + job + " . /dev/null" + begun, code: exitError, says: "--server", then: "holds f 1"},
 		"one that has only written there":         {script: ready + unmarked + job + " / $PWD/h" + begun, code: exitError, says: "--server", then: "test ! -e h"},
+		"one that has only its lineage":           {script: ready + "echo 2 > f; (cd /; " + unmarked + job + " / /dev/null" + begun + ")", code: exitError, says: "--server", then: "holds f 1"},
 		"one that has the ID of a retry":          {script: ready + "export MEWS_TXN=$(mews retry); " + job + " . h" + begun, code: exitError, says: "--server", then: "test ! -e h"},
 		"but not one that is said to be a server": {flags: "--server perl", script: ready + job + " . h" + begun, says: "taken for a server", then: "test -e h"},
 		"which excuses no other":                  {flags: "--server nginx", script: ready + job + " . h" + begun, code: exitError, then: "test ! -e h"},

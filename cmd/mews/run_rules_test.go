@@ -13,6 +13,12 @@ var ruleCases = map[string]layerCase{
 		{script: "echo key > .env; echo 1 >> new.log; mkdir -p n/o; ln -s f n/l; ln f n/o/f; echo 2 > h; printf '%s\\n' .env '*.log' n/ >> .gitignore"},
 		{script: landed + "refused landed .env; refused landed new.log; refused landed n; landed h; holds .env key; holds new.log 1; holds n/o/f 1"},
 	},
+	"and takes nothing with it that another has made there meanwhile": {
+		{flags: "--follow", script: "mkdir -p out; echo 1 > out/mine; echo out >> .gitignore; theirs 'mkdir out; echo 2 > out/theirs'"},
+		{flags: "--follow", script: "echo mine >> log; echo log >> .gitignore; theirs 'echo theirs > log'"},
+		{flags: "--follow", script: "mkdir -p bare; echo bare >> .gitignore; theirs 'mkdir bare'"},
+		{script: landed + "landed out/theirs; refused landed out/mine; landed log; grep -x theirs log; landed bare"},
+	},
 	"and so before a verification, or a commit by the command": {
 		{flags: "--verify true", script: "echo key > .env; echo .env >> .gitignore"}, {script: "echo key > .key; echo .key >> .gitignore; mews commit"},
 		{script: landed + "refused landed .env; refused landed .key"},
@@ -123,4 +129,13 @@ func TestWhatLandsIsWhatTheRulesSayAtTheCommit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheOwnersBitSaysWhetherAFileIsExecutable(t *testing.T) {
+	t.Parallel()
+	checkRuns(t, startForRuns(t), map[string]runCase{
+		"taken away": {script: "chmod +x f; chmod u-x f", then: "test ! -x f"},
+		"given":      {script: "chmod g+x f; chmod u+x f", then: "test -x f"},
+		"written":    {script: "echo 2 > h; chmod 654 h; echo 3 >> h", then: "test ! -x h"},
+	})
 }

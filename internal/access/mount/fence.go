@@ -70,7 +70,7 @@ func (c *calls) fences() (retried, verifying fence) {
 
 // holds reports whether p or one of its ancestors, of those that count, started in the fence's time.
 func (f fence) holds(p Process, counts func(Process) bool) bool {
-	if founder := p.founder(); founder.Started != 0 && founder.Started >= f.from && founder.Started <= f.to && counts(founder) {
+	if since := lineageOf(p.PID).since; since != 0 && since >= f.from && since <= f.to && counts(Process{Started: since}) {
 		return true
 	}
 	for ; f.to != 0 && p.PID != 0 && p.PID != os.Getpid() && p.Started >= f.from; p = p.Parent() {

@@ -58,7 +58,7 @@ func (c *changers) has(pid int, started Tick) bool {
 }
 
 // LeftRunning returns the programs that have started since the mount did, and still have to do with it: by their
-// environment, their working directory or a descriptor, or because they have changed something. The caller holds no lock.
+// lineage, environment, working directory or a descriptor, or because they or their children have changed something. The caller holds no lock.
 // A descriptor for the file lock counts too, since a run's programs inherit that.
 func (m *Mount) LeftRunning(lock string) (left []Process) {
 	inMount := func(link string) bool {
@@ -72,7 +72,8 @@ func (m *Mount) LeftRunning(lock string) (left []Process) {
 			continue
 		}
 		fds, _ := os.ReadDir(p.file("fd"))
-		if m.changers.has(pid, started) || (Process{PID: pid}).Getenv("MEWS_ROOT") == m.dir || inMount(p.file("cwd")) ||
+		if m.changers.has(pid, started) || m.jobs.has(Process{PID: pid, Started: started}) || lineageOf(pid).run == os.Getpid() ||
+			(Process{PID: pid}).Getenv("MEWS_ROOT") == m.dir || inMount(p.file("cwd")) ||
 			slices.ContainsFunc(fds, func(fd os.DirEntry) bool { return inMount(p.file("fd/" + fd.Name())) }) {
 			if found := ProcessOf(pid); found.PID != 0 {
 				left = append(left, found)

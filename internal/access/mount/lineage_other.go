@@ -2,6 +2,6 @@
 
 package mount
 
-func (*Mount) markLineages() {}
+func lineageOf(int) lineage { return lineage{} }
 
-func (Process) founder() Process { return Process{} }
+func (lineage) set(int) (ok bool) { return false }

@@ -266,13 +266,28 @@ func (n *node) untrackIgnored() error {
 		}
 		local, err := child.mayBecomeLocal()
 		if local && err == nil {
-			err = child.untrack(n.m.ctx)
+			err = child.takeBackAdded()
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// takeBackAdded must remove nothing of another's. After "mkdir -p" or an append, nothing relies on the path's absence, so a transaction
+// that follows may yet move to a snapshot that has it. So it decides again once it has read all that it would remove.
+func (n *node) takeBackAdded() error {
+	if _, err := n.fetchAll(n.m.ctx); err != nil {
+		return err
+	} else if local, err := n.mayBecomeLocal(); err != nil || !local {
+		return err
+	} else if err := n.untrack(n.m.ctx); err != nil || n.kind() != syscall.S_IFDIR {
+		return err
+	} else if local, err := n.parent.keepsLocal(n.name, n.kind()); err != nil || local { // another's empty directory changes no listing
+		return err
+	}
+	return n.track(true)
 }
 
 func (n *node) mayBecomeLocal() (bool, error) {

@@ -166,7 +166,7 @@ func (n *node) learn(p workspace.Path, e *api.Entry) {
 	} else if e.Kind == api.Kind_SYMLINK {
 		mode |= 0o777 // as on every Linux file system
 	}
-	if n.mode == 0 || (n.mode&0o111 == 0) != (mode&0o111 == 0) {
+	if n.mode == 0 || (n.mode^mode)&syscall.S_IXUSR != 0 {
 		n.mode = mode
 	}
 	if e.Kind == api.Kind_DIR {
@@ -267,7 +267,7 @@ func (n *node) Setattr(ctx context.Context, _ fs.FileHandle, in *fuse.SetAttrIn,
 }
 
 func (n *node) chmod(perm uint32) error {
-	if flips := (n.mode&0o111 == 0) != (perm&0o111 == 0); flips && n.kind() == syscall.S_IFREG && n.tracked() && !n.dirty {
+	if flips := (n.mode^perm)&syscall.S_IXUSR != 0; flips && n.kind() == syscall.S_IFREG && n.tracked() && !n.dirty {
 		if err := n.mayWrite(); err != nil {
 			return err
 		}
