@@ -172,6 +172,7 @@ func TestGitMovesAndRemovesALinkThatLeadsOut(t *testing.T) {
 func TestAnImportedHistoryComesBackWithItsDirectory(t *testing.T) {
 	cases := map[string]runCase{}
 	for script, dir := range map[string]string{
+		"echo '*.bak' > .gitignore; mv lib x.bak; mv x.bak lib":                "lib",
 		"git mv lib lib2; git reset -q --hard":                                 "lib",
 		"git mv lib lib2; git stash -q; git stash pop -q":                      "lib2",
 		"rm -r lib; git checkout -- lib; rm -r lib; git checkout -- lib":       "lib",

@@ -112,6 +112,7 @@ func NeedsRetry(err error) bool {
 func (m *Mount) carryOn() {
 	m.touched.Store(false)
 	m.ignores.carried.Clear()
+	m.root.eachNode(func(n *node) { n.added = false }) // the tree has it now
 	m.mu.Lock()
 	m.failure = nil // or it has been accepted, since no commit is sent before
 	m.mu.Unlock()

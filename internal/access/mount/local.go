@@ -93,6 +93,14 @@ func (n *node) fetchAll(ctx context.Context) ([]*node, error) {
 		return nodes, err
 	}
 	entries, err := n.m.tx.ReadDir(n.path().String())
+	if history, err := n.find(ctx, workspace.HistoryName); err == nil { // which no listing shows
+		if _, err := history.fetchAll(ctx); err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, history)
+	} else if !isDeadEnd(err) {
+		return nil, err
+	}
 	for _, e := range entries {
 		if n.m.hides(e.Name()) {
 			return nil, syscall.EXDEV // so that mv copies the rest, and then says that it cannot remove the directory

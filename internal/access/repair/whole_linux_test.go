@@ -231,3 +231,12 @@ func TestAnOrphanOfAFencedJobIsFenced(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatHasLandedStaysInTheTreeWhenItIsMovedUnderARule(t *testing.T) {
+	s := agentStage(t)
+	s.call("echo 'tests/**/*.log' > .gitignore; mkdir tests fixtures; echo 1 > fixtures/a.log")
+	s.lands()
+	s.call("mv fixtures tests/")
+	s.lands()
+	s.treeHolds("tests/fixtures/a.log", "1\n")
+}
