@@ -22,14 +22,14 @@ func (t *Txn) Doomed() <-chan struct{} {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.ear == nil {
-		t.ear = &ear{doomed: make(chan struct{}), suspicion: make(chan struct{}, 1)}
+		t.ear = &ear{doomed: make(chan struct{}), suspicion: make(chan struct{}, 1), answered: make(chan struct{})}
 		t.ear.open, t.ear.cancel = context.WithCancel(t.ctx)
 		if t.draft.Ended || t.aborted {
 			t.ear.close()
 		} else if !t.draft.IsEmpty() {
 			t.ear.suspect()
 		}
-		go t.listen(t.ear)
+		go t.listen(t.ear, t.draft.Task.Reserves() && !t.draft.Task.Tentative() && !t.draft.IsEmpty())
 	}
 	return t.ear.doomed
 }
@@ -55,6 +55,7 @@ type ear struct {
 	open      context.Context
 	cancel    context.CancelFunc
 	suspicion chan struct{}
+	answered  chan struct{} // closed, under the listener's lock, once a node has named the transaction
 
 	doomed    chan struct{}
 	conflicts []workspace.Conflict // set before doomed is closed
@@ -98,14 +99,24 @@ func (e *ear) suspect() {
 	}
 }
 
+func (e *ear) hear() {
+	select {
+	case <-e.answered:
+	default:
+		close(e.answered)
+	}
+	e.suspect()
+}
+
 func (e *ear) close() {
 	if e != nil {
 		e.cancel()
 	}
 }
 
-// listen turns suspicions into checks.
-func (t *Txn) listen(e *ear) {
+// listen turns suspicions into checks. A task that is owed a turn at a hot file may have lost before it listens.
+// Its next attempt gets that turn only if the cluster hears of this one's reservations, so it then waits for a node's notice.
+func (t *Txn) listen(e *ear, owedTurn bool) {
 	// A false alarm is rare, but a wide search raises many, and is dear to check.
 	const between, longest, journalPoll = 250 * time.Millisecond, 10 * time.Second, 200 * time.Millisecond
 	defer t.client.listenFor(t)()
@@ -125,7 +136,14 @@ func (t *Txn) listen(e *ear) {
 		}
 		began := time.Now()
 		conflicts, err := t.newConflicts(e.open)
-		if len(conflicts) > 0 {
+		if len(conflicts) > 0 && owedTurn {
+			select {
+			case <-e.answered:
+			case <-e.open.Done():
+			case <-time.After(min(t.client.timeout/10, longest)):
+			}
+		}
+		if owedTurn = false; len(conflicts) > 0 {
 			e.conflicts = conflicts
 			close(e.doomed)
 			return

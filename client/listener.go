@@ -162,7 +162,7 @@ func (l *listener) hear(resp *api.ListenResponse, missed bool) {
 	for _, text := range resp.Txns {
 		id, _ := workspace.ParseTxnID(text) // a server wrote it
 		for _, t := range l.txns[id] {
-			t.ear.suspect()
+			t.ear.hear()
 		}
 	}
 	if missed {

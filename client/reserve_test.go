@@ -141,3 +141,27 @@ func TestAPlainRenameThatKeepsLosingCanReserve(t *testing.T) {
 		return nil
 	}, client.Plain(), client.Reserving(3)))
 }
+
+func TestATaskThatHasLostBeforeItListensStillAsksForItsTurn(t *testing.T) {
+	t.Parallel()
+	cluster, other := start(t)
+	n := faulty(none, "a starving task", 1) // only a reservation, or a commit, names its author
+	c := dial(t, cluster.Addrs(), n.option(), client.WithAuthor("a starving task"), client.WithTimeout(5*time.Minute))
+	for range 10 {
+		tx := begin(t, c)
+		for range 2 {
+			var err error
+			tx, err = tx.Restart()
+			check(t, err)
+		}
+		_, _ = tx.ReadFile("hot")
+		rival := begin(t, other)
+		check(t, rival.Append("hot", []byte("x")))
+		_, err := rival.Commit("")
+		check(t, err)
+		n.charges.Store(1)
+		<-tx.Doomed()
+		n.wantFired(t)
+		<-n.fired
+	}
+}

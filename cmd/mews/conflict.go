@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,12 @@ func checkCommand(a *app) *cobra.Command {
 				conflicts, err := tx.Check()
 				if wait && err == nil && len(conflicts) == 0 {
 					conflicts, err = awaitConflicts(cmd.Context(), tx)
+				} else if wait && slices.ContainsFunc(conflicts, func(c workspace.Conflict) bool { return !tx.Clearable(c) }) {
+					select { // it listens all the same, since that is how its next attempt gets a turn at a hot file
+					case <-tx.Doomed():
+					case <-cmd.Context().Done():
+					case <-time.After(5 * time.Second):
+					}
 				}
 				if err != nil {
 					return err
