@@ -108,8 +108,14 @@ func journalPath(stateDir string, id workspace.TxnID) string {
 }
 
 // successorPath is a symbolic link whose target is the ID of the transaction that took over from id.
+// Once it is there, id has ended, whatever its journal says.
 func successorPath(stateDir string, id workspace.TxnID) string {
 	return filepath.Join(stateDir, id.String()+".next")
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }
 
 // lastSuccessor is where the work of a transaction went, or that transaction if it went nowhere.

@@ -210,3 +210,29 @@ func TestTheOldIDOfARetriedTransactionNamesTheNewOne(t *testing.T) {
 		t.Errorf("after the commit, these are left: %v", left)
 	}
 }
+
+func TestARetryThatDiesAfterItsLinkLeavesTheWorkInOnePlace(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	for _, successorFirst := range []bool{false, true} {
+		plant(t, c, "log=0")
+		k := keep(t, c)
+		k.run(t, "append log 1")
+		before := k.bytes(t)
+		next, _, err := k.resume(t).Retry()
+		check(t, err)
+		link := strings.TrimSuffix(k.file(), ".txn") + ".next"
+		check(t, errors.Join(os.WriteFile(k.file(), before, 0o600), os.Rename(link, link+".later")))
+		open := k.resume(t) // a process that has had it open since before the retry
+		check(t, os.Rename(link+".later", link))
+
+		if successorFirst {
+			commit(t, next)
+		}
+		wantError(t, open.Mkdir("lost"), workspace.Invalid, "has ended")
+		_, err = c.Resume(t.Context(), k.dir, k.id)
+		wantError(t, err, workspace.NotExist, next.ID().String())
+		commit(t, next)
+		wantTree(t, begin(t, c), "log=01")
+	}
+}

@@ -141,15 +141,19 @@ func (t *Txn) handOver(next *Txn, first txn.Edit) error {
 	if err := next.keep(dir, first); err != nil {
 		return err
 	}
-	// Whoever asked for the retry may die before it has told anyone the new ID.
-	_ = os.Remove(successorPath(dir, t.id)) // of an earlier try
-	err := os.Symlink(next.id.String(), successorPath(dir, t.id))
-	if err == nil {
-		err = t.record(txn.Edit{End: true})
-	}
-	if err != nil {
+	// The link moves the work, in one step. It also gives the new ID if whoever asked for the retry dies before it has told anyone.
+	if err := os.Symlink(next.id.String(), successorPath(dir, t.id)); err != nil {
 		return errors.Join(err, next.journal.Remove()) // or the work could land twice
 	}
-	_ = t.journal.Remove() // one that is left behind says that it has ended
+	t.retire()
 	return nil
+}
+
+// retire ends a kept transaction that has a link to its successor. It needs the lock.
+func (t *Txn) retire() {
+	if end := (txn.Edit{End: true}); t.record(end) != nil {
+		t.apply(end) // others learn it from the link
+	} else {
+		_ = t.journal.Remove() // one that is left behind says that it has ended
+	}
 }

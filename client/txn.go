@@ -178,6 +178,9 @@ func (t *Txn) synced(fn func() error) error {
 			return err
 		}
 		defer t.journal.Unlock()
+		if !t.draft.Ended && exists(successorPath(t.journal.Dir(), t.id)) { // a retry has died after it handed the work over
+			t.retire()
+		}
 	}
 	if t.draft.Ended {
 		return workspace.Errorf(workspace.Invalid, "transaction %s has ended; begin a new one", t.id)
@@ -233,7 +236,9 @@ func (t *Txn) end(landed workspace.Timestamp) error {
 		t.noteLanded()
 	}
 	for _, id := range t.draft.Task.Earlier {
-		_ = os.Remove(successorPath(t.journal.Dir(), id)) // it would only point at nothing
+		if !exists(journalPath(t.journal.Dir(), id)) { // or the link may be all that says that it has ended
+			_ = os.Remove(successorPath(t.journal.Dir(), id)) // it would only point at nothing
+		}
 	}
 	_ = os.RemoveAll(t.spareDir()) // nothing needs them now
 	return t.journal.Remove()
