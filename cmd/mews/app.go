@@ -35,6 +35,7 @@ type app struct {
 
 	stdin          io.Reader
 	stdout, stderr io.Writer
+	signals        chan os.Signal // has the one that interrupts, before the context ends; nil for a forwarded command
 
 	conn *client.Client
 

@@ -29,7 +29,7 @@ type forwardRequest struct {
 var errNotOurs = workspace.Errorf(workspace.Exist, "the mount has another transaction")
 
 // forward returns false if the command has to be carried out here.
-func (a *app) forward(args []string) (exit int, ok bool) {
+func (a *app) forward(ctx context.Context, args []string) (exit int, ok bool) {
 	root := os.Getenv("MEWS_ROOT")
 	if !mayForward(args) || (root == "" || a.txn == "") && !isSearch(args) {
 		return 0, false
@@ -39,7 +39,7 @@ func (a *app) forward(args []string) (exit int, ok bool) {
 		var err error
 		if !a.sandboxed() || slices.Contains(args, "--help") {
 			return 0, false
-		} else if request.Input, err = a.forwardedInput(args[0]); err != nil {
+		} else if request.Input, err = a.forwardedInput(ctx, args[0]); err != nil {
 			a.notef("mews: %v", err)
 			return exitError, true
 		}

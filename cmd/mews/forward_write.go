@@ -50,11 +50,11 @@ func (a *app) sandboxed() bool {
 }
 
 // forwardedInput is the standard input of a command that takes one.
-func (a *app) forwardedInput(command string) ([]byte, error) {
+func (a *app) forwardedInput(ctx context.Context, command string) ([]byte, error) {
 	if command != "put" && command != "append" {
 		return nil, nil
 	}
-	input, err := io.ReadAll(io.LimitReader(a.stdin, mostForwardedInput+1))
+	input, err := io.ReadAll(io.LimitReader(a.input(ctx), mostForwardedInput+1))
 	if len(input) > mostForwardedInput {
 		err = fmt.Errorf("in a sandbox, the input is limited to %d MiB; write the file in the mount instead", mostForwardedInput>>20)
 	}

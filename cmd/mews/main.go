@@ -27,13 +27,14 @@ func run(args []string) int {
 	// The first signal asks the command to clean up. A second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	context.AfterFunc(ctx, stop)
+	a := &app{stdin: os.Stdin, stdout: forDisplay(os.Stdout), stderr: forDisplay(os.Stderr), signals: make(chan os.Signal, 1)}
+	signal.Notify(a.signals, os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, func() { stop(); signal.Stop(a.signals) })
 
-	a := &app{stdin: os.Stdin, stdout: forDisplay(os.Stdout), stderr: forDisplay(os.Stderr)}
 	defer a.close()
 	root := rootCommand(a)
 	defer a.keepMewsTxnSet(root, args)()
-	if exit, ok := a.forward(args); ok {
+	if exit, ok := a.forward(ctx, args); ok {
 		return exit
 	}
 	root.SetArgs(args)

@@ -57,7 +57,7 @@ func appendCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			data, err := io.ReadAll(io.LimitReader(interruptible(cmd.Context(), a.stdin), most+1))
+			data, err := io.ReadAll(io.LimitReader(a.input(cmd.Context()), most+1))
 			if err != nil {
 				return err
 			} else if len(data) > most {

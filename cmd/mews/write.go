@@ -24,7 +24,7 @@ func putCommand(a *app) *cobra.Command {
 				return err
 			}
 			ctx := cmd.Context()
-			input := interruptible(ctx, a.stdin)
+			input := a.input(ctx)
 			if a.txn == "" {
 				return a.putAlone(ctx, path.String(), input)
 			}
@@ -61,17 +61,6 @@ func (a *app) putAlone(ctx context.Context, name string, input io.Reader) error 
 		}
 		return tx.WriteContent(name, content, perm)
 	})
-}
-
-// interruptible lets Ctrl-C end a read of a terminal or a pipe.
-func interruptible(ctx context.Context, r io.Reader) io.Reader {
-	out, in := io.Pipe()
-	context.AfterFunc(ctx, func() { in.CloseWithError(ctx.Err()) })
-	go func() {
-		_, err := io.Copy(in, r)
-		in.CloseWithError(err)
-	}()
-	return out
 }
 
 // writer makes a command whose arguments are all paths, and which stages one change.
