@@ -49,6 +49,9 @@ func (t *Txn) As(command string) *Txn {
 	return &Txn{state: t.state, command: CommandName(command), unrelied: t.unrelied, pinned: t.pinned, listener: t.listener}
 }
 
+// Command is the name to which this handle's reads are credited.
+func (x Proxy) Command() string { return x.tx.command }
+
 // CommandName is how a command is credited: as it stands, unless it is long. Different commands keep different names.
 func CommandName(command string) string {
 	const longest, kept = 200, 180

@@ -182,7 +182,10 @@ func (a *app) grep(tx *client.Txn, r grepRequest, paths []string) error {
 		given = append(given, client.View{Kind: client.Matches, Path: path, Query: q})
 	}
 	err := out.end()
-	if err == nil && !r.Count && !r.OnlyMatching && r.Most == 0 {
+	if !r.Query.FilesOnly && (r.Count || r.OnlyMatching || r.Most > 0) {
+		given = slices.DeleteFunc(given, func(v client.View) bool { return !clearsOnlyOwn(tx, v) })
+	}
+	if err == nil {
 		err = a.give(tx, given...)
 	}
 	if err != nil || passed == nil {
@@ -192,6 +195,22 @@ func (a *app) grep(tx *client.Txn, r grepRequest, paths []string) error {
 		a.noteLeftOut(workspace.Path(a.place.show(f.Path)), errors.New(f.Why))
 	}
 	return workspace.Errorf(workspace.Incomplete, "left out %s, named above; all else is searched", count(len(passed), "file"))
+}
+
+var txnFlag = regexp.MustCompile(` --txn[= ]\w+`)
+
+// clearsOnlyOwn is for a command that prints only part of a search's result. That is all that it printed
+// before the retry too, but it cannot stand for another command that made the same search and printed more.
+func clearsOnlyOwn(tx *client.Txn, v client.View) bool {
+	own, left := txnFlag.ReplaceAllString(tx.Proxy().Command(), ""), map[workspace.Conflict]bool{}
+	for _, c := range tx.Ungiven(v) {
+		left[c] = true
+	}
+	return !slices.ContainsFunc(tx.Ungiven(), func(c workspace.Conflict) bool {
+		readers := tx.Readers(c)
+		return !left[c] && (len(readers) == 0 || len(readers) >= client.MostReaders ||
+			slices.ContainsFunc(readers, func(reader string) bool { return txnFlag.ReplaceAllString(reader, "") != own }))
+	})
 }
 
 // A grepOutput prints matches a file at a time.

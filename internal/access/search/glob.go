@@ -6,6 +6,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/bmatcuk/doublestar/v4"
+
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -78,9 +80,30 @@ func AnyOf(globs []string) string {
 		start = ""
 	}
 	for i := range globs {
-		globs[i] = globs[i][len(start):]
+		if !doublestar.ValidatePattern(globs[i]) {
+			return globs[i] // to be refused, since another might close its bracket
+		}
+		globs[i] = escapeCommas(globs[i][len(start):])
 	}
 	return start + "{" + strings.Join(globs, ",") + "}"
+}
+
+var globSyntax = regexp.MustCompile(`(?s)\\.|\[(\\.|[^\]\\])*\]|[{},]`)
+
+// escapeCommas makes a valid glob mean the same inside braces.
+func escapeCommas(glob string) string {
+	depth := 0
+	return globSyntax.ReplaceAllStringFunc(glob, func(part string) string {
+		switch {
+		case part == "{":
+			depth++
+		case part == "}":
+			depth--
+		case part == "," && depth == 0:
+			return `\,`
+		}
+		return part
+	})
 }
 
 var globSpecial = regexp.MustCompile(`[*?\[\]{},\\]`)
