@@ -77,6 +77,32 @@ func TestASecuredClusterRoutesAroundCutLinks(t *testing.T) {
 	}
 }
 
+// The other two have rebooted, so there is no majority until the first is declared lost.
+func TestANodeOfASecuredClusterIsDeclaredLostWithoutAMajority(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	c, err := startCluster(ctx, local.Options{Binary: binary, Dir: evidenceDir(t), Nodes: 3, Secure: true}, func(err error) { t.Error(err) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.close()
+	c.down(c.members[0])
+	up := c.down(c.members[1:]...)
+	for _, m := range c.members {
+		c.forget(m)
+	}
+	up()
+	r := &run{cluster: c}
+	for err = r.declareLost(ctx, c.members[0]); err != nil && workload.Sleep(ctx, pollInterval); {
+		t.Log(err)
+		err = r.declareLost(ctx, c.members[0])
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestRunAgainstAClusterThatSomebodyElseBreaks(t *testing.T) {
 	t.Parallel()
 	s := newStage(t)

@@ -87,7 +87,17 @@ func (s *strike) destroy(ctx context.Context, unaided bool) {
 		s.insist(ctx, "repair of "+m.Name, func(ctx context.Context) error { return workload.Repaired(ctx, s.admin, m.Name) })
 	}
 	m.dismissed.Store(true)
-	s.insist(ctx, "declaration that "+m.Name+" is lost", func(ctx context.Context) error { return s.admin.DeclareLost(ctx, m.Name) })
+	s.insist(ctx, "declaration that "+m.Name+" is lost", func(ctx context.Context) error { return s.declareLost(ctx, m) })
+}
+
+// declareLost is "mews node lost --dir". A secured cluster that has no majority does that for no token, but only for the key.
+func (r *run) declareLost(ctx context.Context, m *member) error {
+	operator, err := client.Dial(r.cluster.Addrs(), client.WithToken(r.cluster.KeyProof()))
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	return operator.DeclareLost(ctx, m.Name)
 }
 
 // insist tries for as long as the run has patience. The rest of the bout is over long before that.

@@ -70,7 +70,7 @@ type Cluster struct {
 	resumed bool
 	// admin is a token, if the cluster is secured.
 	admin    string
-	keyProof string // founds it, if it is secured, and is shown to nobody
+	keyProof string // founds it, if it is secured, and is never printed
 
 	mu     sync.Mutex
 	plan   *layout
@@ -138,6 +138,9 @@ func (c *Cluster) secure() error {
 
 // Token is an admin's, or empty if the cluster is open.
 func (c *Cluster) Token() string { return c.admin }
+
+// KeyProof is what a command that is given --dir uses for a token, or empty if the cluster is open.
+func (c *Cluster) KeyProof() string { return c.keyProof }
 
 // launch starts the plan's nodes that are new.
 func (c *Cluster) launch(plan *layout) error {
