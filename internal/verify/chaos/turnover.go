@@ -92,7 +92,7 @@ func (s *strike) destroy(ctx context.Context, unaided bool) {
 
 // declareLost is "mews node lost --dir". A secured cluster that has no majority does that for no token, but only for the key.
 func (r *run) declareLost(ctx context.Context, m *member) error {
-	operator, err := client.Dial(r.cluster.Addrs(), client.WithToken(r.cluster.KeyProof()))
+	operator, err := client.Dial(r.cluster.Addrs(), client.WithToken(r.KeyProof()))
 	if err != nil {
 		return err
 	}
