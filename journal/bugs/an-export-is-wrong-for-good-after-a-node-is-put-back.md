@@ -11,6 +11,6 @@
 **Cause.** The note knew its place by the cluster's ID and a timestamp. The copy has the same ID, and hands out the same timestamps again.
 
 **Fix.** Each export aborts a transaction on purpose, and notes its ID. If the cluster does not know that outcome the next time, it is treated as another cluster: the export stops unless that undoes nothing, or it is given `--overwrite`.
-This cannot tell if the next export has another identity's token that is not an admin's, or if only some shards of a larger cluster have lost commits, by `mews node confirm` or `lost`.
+An export whose token may not ask about that outcome takes a snapshot. The marker says nothing if only some shards of a larger cluster have lost commits, by `mews node confirm` or `lost`.
 
-**Cost.** Two more requests and one stored outcome for each export.
+**Cost.** Two more requests and one stored outcome for each export. The commits since the last export are folded into one when the identity changes.

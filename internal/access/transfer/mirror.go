@@ -150,12 +150,15 @@ func (r *replay) resume(ctx context.Context) error {
 	case n.Cluster != r.cluster:
 		r.summary.Snapshot = "the last export was from another cluster"
 	default:
-		if putBack, err := r.wasPutBack(ctx, n.Marker); putBack || err != nil {
+		r.summary.Snapshot = ""
+		if putBack, err := r.wasPutBack(ctx, n.Marker); errors.Is(err, workspace.Denied) { // a snapshot is right either way
+			r.summary.Snapshot = "the last export was made with another identity's token"
+		} else if putBack || err != nil {
 			r.summary.Snapshot = "the cluster has been put back to a copy from before the last export"
 			return err
 		}
 		r.marker = n.Marker
-		r.saved.through, r.head.through, r.summary.Snapshot = through, through, ""
+		r.saved.through, r.head.through = through, through
 		r.withheld, r.first = n.Withheld, false
 		r.savedClashes = mapped(n.Clashes, api.Unescape)
 		for _, name := range r.savedClashes {
@@ -186,7 +189,7 @@ func (r *replay) wasPutBack(ctx context.Context, marker string) (bool, error) {
 	switch {
 	case errors.Is(err, workspace.Invalid): // it lies in the cluster's future
 		return true, nil
-	case errors.Is(err, workspace.Forgotten), errors.Is(err, workspace.Denied): // the place has expired too, or another identity's token left it
+	case errors.Is(err, workspace.Forgotten): // the place has expired too
 		return false, nil
 	}
 	return !decided && err == nil, err

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -392,4 +393,22 @@ func TestAnExportNoticesAClusterThatWasPutBack(t *testing.T) {
 	put(t, c, "tree/newer", "4")
 	mustExport(t, c, "tree", d.dir, 1)
 	d.expect("git ls-files", "a\nnew\nnewer")
+}
+
+func TestAnExportThatMayNotAskAboutTheLastTakesASnapshot(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Secure: true})
+	admin := cluster.Client()
+	d := mirrored(t, admin, "tree", "out")
+	token, err := admin.CreateToken(t.Context(), &api.Grant{Identity: "mirror", Read: []string{"tree"}}, time.Hour)
+	must(t, err)
+	reader, err := client.Dial(cluster.Addrs(), client.WithToken(token))
+	must(t, err)
+	defer reader.Close()
+	for i, name := range []string{"b", "c"} {
+		put(t, admin, "tree/"+name, name)
+		if sum := mustExport(t, reader, "tree", d.dir, 1); (sum.Snapshot != "") != (i == 0) {
+			t.Errorf("export %d said %+v", i, sum)
+		}
+	}
+	d.expect("cat a b c", "firstbc")
 }
