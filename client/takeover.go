@@ -43,8 +43,9 @@ func (x Proxy) StopRenewing() {
 }
 
 // TakeOver ends an earlier kept transaction, and adds its reads and its changes to this one, as [Txn.Retry] would to an
-// empty one. So what has changed between their snapshots is in conflict. If it fails, both are as they were.
-func (x Proxy) TakeOver(earlier *Txn) error {
+// empty one. So what has changed between their snapshots is in conflict. If it fails, the earlier one is as it was.
+// In the moment when both have the work, it calls note, so that a crash cannot leave the caller knowing only an ID that has ended.
+func (x Proxy) TakeOver(earlier *Txn, note func(workspace.TxnID) error) error {
 	t := x.tx
 	if _, err := earlier.successor(); err != nil { // which makes sure that it will not land
 		return failed("resume", workspace.Root, err)
@@ -67,6 +68,8 @@ func (x Proxy) TakeOver(earlier *Txn) error {
 			t.foreign = append(t.foreign, unknownAt(mapped(e.Stage, func(c *Change) workspace.Path { return c.Path }))...)
 			return errors.Join(t.record(e), t.journal.Sync())
 		}); err != nil {
+			return err
+		} else if err := note(t.id); err != nil {
 			return err
 		}
 		return earlier.end(0)

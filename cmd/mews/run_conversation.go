@@ -30,9 +30,11 @@ type record struct{ *os.File }
 
 func (r record) shelf() string { return r.Name() + ".reads" }
 
-func (a *attempt) writeRecord() error {
-	_, err := a.record.WriteAt(fmt.Appendln(nil, a.mount.Txn().ID(), filepath.Base(a.berth.dir), filepath.Base(a.git.Archive)), 0)
-	return cmp.Or(err, a.record.Sync())
+func (a *attempt) writeRecord() error { return a.noteIn(a.record, a.mount.Txn().ID()) }
+
+func (a *attempt) noteIn(r record, id workspace.TxnID) error {
+	_, err := r.WriteAt(fmt.Appendln(nil, id, filepath.Base(a.berth.dir), filepath.Base(a.git.Archive)), 0)
+	return cmp.Or(err, r.Sync())
 }
 
 // readRecord returns zeros if there is none.
@@ -153,7 +155,7 @@ func (a *attempt) carryOn(ctx context.Context, task *repair.Task, r record, id w
 			return err
 		}
 		changes := len(earlier.Changes())
-		if err = task.TakeOver(earlier); err == nil && changes > 0 {
+		if err = task.TakeOver(earlier, func(id workspace.TxnID) error { return a.noteIn(r, id) }); err == nil && changes > 0 {
 			a.notef("mews: carrying on with the %s that this conversation had staged", count(changes, "change"))
 			task.Warn("your last run ended before its work had landed. That work is here, but a command or a subagent that was running then may have done only a part of its own.")
 		}

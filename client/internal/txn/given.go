@@ -11,6 +11,7 @@ type View struct {
 	Kind  ViewKind
 	Path  workspace.Path
 	Query Query // of Matches
+	Lines bool  // a Diff has shown lines of the file, which a search that found it does not cover
 }
 
 // A ViewKind is what a [View] shows.
@@ -43,7 +44,7 @@ func (d *Draft) Given(views ...View) (e Edit) {
 				continue
 			}
 			// The agent will act on what it has just seen. A patch needs no such read, since it is checked by itself.
-			if e.Close = append(e.Close, c); overChange(c) && !overPatch(c) {
+			if e.Close = append(e.Close, c); overChange(c) && !overPatch(c) || v.Lines && c.Why == workspace.Searched {
 				e.Reads = append(e.Reads, ReadOf(c.Path, Whole))
 			}
 		}

@@ -47,7 +47,17 @@ func Accounts(tx *client.Txn, conflicts []workspace.Conflict) (accounts []Accoun
 }
 
 // View is what the agent has been given, once it has the account's conflicts and its complete diff.
-func (a Account) View() client.View { return client.View{Kind: client.Diff, Path: a.Path} }
+func (a Account) View() client.View {
+	return client.View{Kind: client.Diff, Path: a.Path, Lines: !a.namesOnly()}
+}
+
+// namesOnly reports whether the transaction has relied on no more than whether the path is there.
+func (a Account) namesOnly() bool {
+	return !slices.ContainsFunc(a.Conflicts, func(c workspace.Conflict) bool {
+		globbed := c.Why == workspace.Searched && c.More == "" && strings.HasPrefix(c.Search, api.NamesLike)
+		return c.Why != workspace.Listed && c.Why != workspace.Walked && !globbed
+	})
+}
 
 func (a Account) name(p workspace.Path) workspace.Path {
 	if a.Name == nil {
@@ -98,11 +108,8 @@ func (a Account) AsOf(ctx context.Context, c *client.Client, now workspace.Times
 // Diff shows the changes, from just before the first of them up to a snapshot.
 // It is complete if it leaves out nothing that the transaction had relied on.
 func (a Account) Diff(ctx context.Context, c *client.Client, now workspace.Timestamp) (text string, complete bool) {
-	namesOnly := true
 	for _, conflict := range a.Conflicts {
 		now = max(now, conflict.At)
-		globbed := conflict.Why == workspace.Searched && conflict.More == "" && strings.HasPrefix(conflict.Search, api.NamesLike)
-		namesOnly = namesOnly && (conflict.Why == workspace.Listed || conflict.Why == workspace.Walked || globbed)
 	}
 	after, err := a.sideAt(ctx, c, now)
 	if err != nil {
@@ -110,7 +117,7 @@ func (a Account) Diff(ctx context.Context, c *client.Client, now workspace.Times
 	}
 	if after.kind == workspace.Dir && slices.ContainsFunc(a.Conflicts, workspace.Conflict.OfResult) {
 		return a.results(now)
-	} else if namesOnly || after.content == nil {
+	} else if a.namesOnly() || after.content == nil {
 		return state(after), true
 	}
 	before, err := a.sideAt(ctx, c, a.since)

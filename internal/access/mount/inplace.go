@@ -277,13 +277,13 @@ func (n *node) checkCurrent() error {
 }
 
 // TakeOver carries the reads and the work of an earlier transaction into the mount: see [client.Proxy.TakeOver].
-func (m *Mount) TakeOver(earlier *client.Txn) error {
+func (m *Mount) TakeOver(earlier *client.Txn, note func(workspace.TxnID) error) error {
 	return m.alone(func() error {
 		earlier.Proxy().StopRenewing()
 		if err := m.retry(false); err != nil { // so that the snapshot is no older than the earlier one's
 			return err
 		}
-		if err := m.tx.Proxy().TakeOver(earlier); err != nil {
+		if err := m.tx.Proxy().TakeOver(earlier, note); err != nil {
 			return err
 		}
 		m.ignores.forget()

@@ -89,7 +89,7 @@ func (t *Task) describe(ctx context.Context, room int, atStop bool) *Notice {
 		commands := t.reruns(tx, workspace.ByPath(account.Conflicts)[0])
 		due := t.due(tx, commands, account.Path)
 		if len(commands) > 0 && len(due) == 0 {
-			r.views, ranAgain = append(r.views, account.View()), ranAgain+1
+			r.views, ranAgain = append(r.views, client.View{Kind: client.Diff, Path: account.Path}), ranAgain+1
 		} else if !r.show(account) {
 			key := r.toRun(due, account.Path)
 			r.left[key] = append(r.left[key], workspace.ByPath(account.Conflicts)[0])

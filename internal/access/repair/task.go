@@ -229,11 +229,11 @@ func (t *Task) due(tx *client.Txn, commands []string, p workspace.Path) []string
 }
 
 // TakeOver gives the task the reads and the work of the transaction in which its conversation last worked.
-func (t *Task) TakeOver(earlier *client.Txn) error {
+func (t *Task) TakeOver(earlier *client.Txn, note func(workspace.TxnID) error) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.mount.Fence()
-	return t.mount.TakeOver(earlier)
+	return t.mount.TakeOver(earlier, note)
 }
 
 // credit tells the mount which calls are running now, and notes whether it has served those that were running before.

@@ -5,7 +5,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -152,4 +154,36 @@ func TestAStampGoesWithWorkThatIsSetAsideAtAResume(t *testing.T) {
 	s.do(agents.Shell("test -e done || echo yes >again"))
 	s.finish()
 	w.holds("again", "yes\n")
+}
+
+// TestARunThatIsKilledAsItResumesKeepsTheConversation kills it as soon as the earlier transaction has ended.
+func TestARunThatIsKilledAsItResumesKeepsTheConversation(t *testing.T) {
+	w, home := newWorld(t, agents.Claude), t.TempDir()
+	s := w.runWith(agents.Options{Home: home})
+	w.failsAfter(s, agents.Write("a.txt", "new\n"))
+	w.awaitEnd(s)
+	id := regexp.MustCompile(`MEWS_TXN=(\w+)`).FindStringSubmatch(s.Output())[1]
+	kept, _ := filepath.Glob(w.tmp + "/home/txn/" + id + "*")
+	s = w.launch(w.resuming(home))
+	for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline); {
+		if _, err := os.Stat(kept[0]); err != nil {
+			break
+		}
+	}
+	check(t, s.Signal(syscall.SIGKILL))
+	w.awaitEnd(s)
+	w.runWith(w.resuming(home)).finish()
+	w.holds("a.txt", "new\n")
+}
+
+func TestAFileThatANoticeHasShownIsReliedOn(t *testing.T) {
+	w := newWorld(t, agents.Claude)
+	s := w.run()
+	s.do(agents.Shell("grep -rn frobnicate src"))
+	first := w.change("src/new.txt", "frobnicate\n%s\n")
+	w.tells(s.do(idle), first)
+	s.do(idle)
+	second := w.change("src/new.txt", "frobnicate\n"+first+"\n%s\n")
+	w.tells(s.do(idle), second)
+	w.lands(s)
 }
