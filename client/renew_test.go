@@ -155,6 +155,28 @@ func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
 				wantFile(t, begin(t, c), name+"/large", string(data))
 			}
 		},
+		"what was appended to a large file outlasts that file": func(name string) func(*testing.T) {
+			tx, old := begin(t, c), map[string][]byte{name + "/first": large(), name + "/last": large()}
+			for name, data := range old {
+				check(t, tx.WriteFile(name, data, 0o644))
+			}
+			commit(t, tx)
+			tx = beginKept(t, c, dir)
+			take(tx, "mv "+name+"/first "+name+"/first.moved", "append "+name+"/first.moved mine")
+			take(tx, "append "+name+"/last mine", "mv "+name+"/last "+name+"/last.moved")
+			others(t, c, "put "+name+"/first 2", "put "+name+"/last 2")
+			return func(t *testing.T) {
+				for _, change := range tx.Changes() {
+					if change.Op == client.Put {
+						awaitCollection(t, c, change.Content)
+					}
+				}
+				for name, data := range old {
+					wantFile(t, tx, name+".moved", string(data)+"mine")
+				}
+				check(t, tx.Discard())
+			}
+		},
 		"an upload that the cluster has let go of can still be read": func(name string) func(*testing.T) {
 			tx, data := beginKept(t, c, dir), large()
 			check(t, tx.WriteFile(name+"/large", data, 0o644))

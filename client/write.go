@@ -122,6 +122,11 @@ func (t *Txn) rewriteOnce(p workspace.Path, fn func(*item) (bool, error)) error 
 		return err
 	}
 	unedited := it.content.Hash() == before
+	if !unedited || at.Staged != nil && at.Staged.Op == Patch { // what it has added cannot be read without the rest
+		if err := t.spareAll(it.content.GetChunks()); err != nil {
+			return err
+		}
+	}
 	c, err := t.newPut(p, cmp.Or(it.content, &api.Content{}), 0)
 	if err != nil {
 		return err
