@@ -22,7 +22,7 @@ import (
 // one after another, the newest first. A directory that the commit made stays if it has gained other
 // entries, unless it took the place of something, or the commit renamed a directory: that would leave them stranded.
 //
-// After an error some paths may be staged, so call it again or discard the transaction.
+// It stages all the paths or none, even if it fails or its process is killed.
 func (t *Txn) Revert(commit Commit) ([]workspace.Conflict, error) {
 	if commit.Partial {
 		return nil, workspace.Errorf(workspace.Denied, "%s also changed paths that this token may not read; use one that covers all of it", commit.Txn).During("revert")
@@ -45,6 +45,9 @@ type reversal struct {
 	commit Commit
 	undos  []*undo // each after those above it
 	byPath map[workspace.Path]*undo
+
+	steps  []func(*txn.Plan) error // to be staged as one
+	inline int                     // the bytes of content that they hold
 }
 
 // An undo is what it takes to put one path back.
@@ -178,18 +181,21 @@ func (r *reversal) stage() (err error) {
 	}
 	for _, u := range slices.Backward(undos) {
 		if err == nil && u.Kind != workspace.None {
-			err = r.tx.replace(u.now, u.before)
+			err = r.replace(u.now, u.before)
 		}
 	}
 	for _, u := range undos {
 		if err == nil && u.Kind == workspace.None {
-			err = r.tx.replace(u.now, u.before)
+			err = r.replace(u.now, u.before)
 		}
 	}
-	return err
+	if err != nil || len(r.steps) == 0 {
+		return err
+	}
+	return r.tx.change("revert", ".", func(pl *txn.Plan, _ workspace.Path) error { return pl.Sequence(r.steps) })
 }
 
-// mayChange refuses before anything is staged, or a conflict that is open since a retry would stop the revert halfway.
+// mayChange refuses a conflict that is open since a retry, even under a directory whose removal is all that will be staged.
 func (r *reversal) mayChange(undos []*undo) error {
 	for _, u := range undos {
 		if err := r.tx.draft.MayChange(u.Path); err != nil {
@@ -199,20 +205,32 @@ func (r *reversal) mayChange(undos []*undo) error {
 	return nil
 }
 
-func (t *Txn) replace(old, it item) error {
-	name, was, kind := it.path.String(), kindOf(old.entry), kindOf(it.entry)
+// replace adds the steps that put it in the place of old.
+func (r *reversal) replace(old, it item) error {
+	p, was, kind := it.path, kindOf(old.entry), kindOf(it.entry)
 	if was != workspace.None && (was != workspace.File || kind != workspace.File) {
-		if err := t.Remove(name); err != nil {
-			return err
-		}
+		r.addStep(p, func(pl *txn.Plan) error { return pl.Remove(p, false) })
 	}
 	switch kind {
 	case workspace.Dir:
-		return t.Mkdir(name)
+		r.addStep(p, func(pl *txn.Plan) error { return pl.Mkdir(p) })
 	case workspace.Symlink:
-		return t.Symlink(string(it.content.GetData()), name)
+		link := Change{Path: p, Op: Symlink, Kind: workspace.Symlink, Content: cloneContent(it.content)}
+		r.addStep(p, func(pl *txn.Plan) error { return pl.Put(link, false) })
 	case workspace.File:
-		return t.WriteContent(name, it.content, fileInfo{it.path, it.entry}.Mode())
+		if err := r.tx.spareAll(it.content.GetChunks()); err != nil {
+			return failed("revert", p, err)
+		}
+		file, err := r.tx.newPut(p, cloneContent(it.content), fileInfo{p, it.entry}.Mode(), r.inline)
+		if err != nil {
+			return failed("revert", p, err)
+		}
+		r.inline += len(file.Content.GetData())
+		r.addStep(p, func(pl *txn.Plan) error { return pl.Put(file, false) })
 	}
 	return nil
+}
+
+func (r *reversal) addStep(p workspace.Path, step func(*txn.Plan) error) {
+	r.steps = append(r.steps, func(pl *txn.Plan) error { return failed("revert", p, step(pl)) })
 }

@@ -46,21 +46,21 @@ func (t *Txn) WriteContent(name string, content *api.Content, perm fs.FileMode) 
 
 // put takes over content.
 func (t *Txn) put(p workspace.Path, content *api.Content, perm fs.FileMode, keepMode bool) error {
-	c, err := t.newPut(p, content, perm)
+	c, err := t.newPut(p, content, perm, 0)
 	if err != nil {
 		return err
 	}
 	return t.stage(func(pl *txn.Plan) error { return pl.Put(c, keepMode) })
 }
 
-// newPut uploads inline content for which the commit or the budget has no room.
-func (t *Txn) newPut(p workspace.Path, content *api.Content, perm fs.FileMode) (Change, error) {
+// newPut uploads inline content for which the commit or the budget has no room. So many unstaged bytes count against that too.
+func (t *Txn) newPut(p workspace.Path, content *api.Content, perm fs.FileMode, unstaged int) (Change, error) {
 	content, err := content.Spill(t.putChunk)
 	if err != nil {
 		return Change{}, err
 	}
 	t.mu.Lock()
-	full := t.draft.InlineBytes()+len(content.Data) > inlineBudget
+	full := t.draft.InlineBytes()+unstaged+len(content.Data) > inlineBudget
 	t.mu.Unlock()
 	if full && len(content.Data) > 0 {
 		chunk, err := t.putChunk(content.Data)
@@ -127,7 +127,7 @@ func (t *Txn) rewriteOnce(p workspace.Path, fn func(*item) (bool, error)) error 
 			return err
 		}
 	}
-	c, err := t.newPut(p, cmp.Or(it.content, &api.Content{}), 0)
+	c, err := t.newPut(p, cmp.Or(it.content, &api.Content{}), 0, 0)
 	if err != nil {
 		return err
 	}
@@ -198,12 +198,14 @@ func (t *Txn) change(op, name string, work func(*txn.Plan, workspace.Path) error
 func (t *Txn) stage(work func(*txn.Plan) error) error {
 	for {
 		err := t.alone(func() error { return t.carryOut(work) })
-		missing, ok := errors.AsType[*txn.Need](err)
-		if !ok {
+		missing := txn.NeedsOf(err)
+		if missing == nil {
 			return err
 		}
-		if err := t.learn(missing); err != nil {
-			return err
+		for need := range missing {
+			if err := t.learn(&need); err != nil {
+				return err
+			}
 		}
 	}
 }

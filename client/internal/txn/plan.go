@@ -2,6 +2,7 @@ package txn
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/kestrel-works/mews/api"
@@ -33,7 +34,21 @@ type Need struct {
 	Behind bool
 }
 
+// Needs is all that a [Plan.Sequence] has found missing, so that it is not run again for each.
+type Needs map[Need]bool
+
+func (Needs) Error() string { return "facts are missing" }
+
 func (*Need) Error() string { return "a fact is missing" }
+
+// NeedsOf is nil unless err says that a plan lacks facts.
+func NeedsOf(err error) Needs {
+	if need, ok := errors.AsType[*Need](err); ok {
+		return Needs{*need: true}
+	}
+	needs, _ := errors.AsType[Needs](err)
+	return needs
+}
 
 // The answers that an operation may get from the shape of the tree.
 var (
@@ -49,7 +64,7 @@ var (
 func (d *Draft) Plan(facts *Facts, op func(*Plan) error) (Edit, error) {
 	pl := Plan{staged: &d.Overlay, facts: facts}
 	err := op(&pl)
-	if _, ok := errors.AsType[*Need](err); ok {
+	if NeedsOf(err) != nil {
 		return Edit{}, err
 	}
 	if err == nil {
@@ -86,6 +101,34 @@ func (d *Draft) admits(e Edit) error {
 
 // Staging is the changes that the plan has come to so far.
 func (pl *Plan) Staging() []*Change { return pl.edit.Stage }
+
+// Sequence makes one edit of several operations, each of which sees those before it.
+func (pl *Plan) Sequence(ops []func(*Plan) error) error {
+	after, missing := pl.staged.Clone(), Needs{}
+	for _, op := range ops {
+		step := Plan{staged: after, facts: pl.facts}
+		err := op(&step)
+		if maps.Copy(missing, NeedsOf(err)); err != nil && len(missing) == 0 {
+			pl.saw = step.saw
+			return err
+		} else if err != nil { // it may have failed only because an earlier one is missing
+			continue
+		}
+		for _, p := range step.edit.Unstage {
+			after.drop(p)
+		}
+		for _, c := range step.edit.Stage {
+			after.set(c)
+		}
+		pl.edit.Reads, pl.took = append(pl.edit.Reads, step.edit.Reads...), append(pl.took, step.took...)
+	}
+	if len(missing) > 0 {
+		return missing
+	}
+	net := pl.staged.editTo(after)
+	pl.edit.Unstage, pl.edit.Stage = net.Unstage, net.Stage
+	return nil
+}
 
 // Put stages a file or a link. With keepMode, a file that is there keeps its executable bit.
 func (pl *Plan) Put(c Change, keepMode bool) error {

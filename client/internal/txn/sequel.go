@@ -55,9 +55,12 @@ func (o *Overlay) Differences(other *Overlay) []workspace.Path {
 }
 
 // TakeBack is the edit that leaves staged what an earlier clone of the overlay has. The reads since then stand.
-func (d *Draft) TakeBack(earlier *Overlay) (e Edit) {
-	for _, p := range d.Differences(earlier) {
-		if c := earlier.Get(p); c != nil {
+func (d *Draft) TakeBack(earlier *Overlay) Edit { return d.editTo(earlier) }
+
+// editTo is the edit that makes o the same as other.
+func (o *Overlay) editTo(other *Overlay) (e Edit) {
+	for _, p := range o.Differences(other) {
+		if c := other.Get(p); c != nil {
 			e.Stage = append(e.Stage, c)
 		} else {
 			e.Unstage = append(e.Unstage, p)
