@@ -360,6 +360,52 @@ func TestAnOldDirectoryIsKnownToBeOldAfterAPowerCut(t *testing.T) {
 	})
 }
 
+// runAlone stops all three, and gives B a run in which it syncs only once.
+func runAlone(a, b, c *machine) {
+	a.stop()
+	c.stop()
+	b.stop()
+	b.start()
+	if b.writer.tally.Syncs != 1 {
+		b.Fatalf("it has synced %d times", b.writer.tally.Syncs)
+	}
+	b.stop()
+}
+
+func TestACopyFromARunWithOneSyncIsKnownToBeOld(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		a, b, c, _ := r.pastEverywhere()
+		runAlone(a, b, c)
+		old := b.image()
+		a.start()
+		b.start()
+		r.write("a", "present")
+		a.stop()
+		r.declareLost(a.id)
+		b.stop()
+		b.disk = old
+		b.start()
+		c.start()
+		r.refuses("a", b, c)
+	})
+}
+
+func TestACrashBeforeARunsFirstSyncIsCountedCastsNoDoubt(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		a, b, c, _ := r.pastEverywhere()
+		b.stop()
+		before := vfs.NewMem()
+		_, err := vfs.Clone(b.memory, before, "witness", "witness")
+		b.must(err)
+		runAlone(a, b, c)
+		b.memory = before
+		r.declareLost(a.id)
+		b.start()
+		c.start()
+		b.expect("a", "past")
+	})
+}
+
 func TestARecordThatLagsAfterAPowerCutCastsNoDoubt(t *testing.T) {
 	withRig(t, 3, oneShard, func(r *rig) {
 		r.withSystemDisks()

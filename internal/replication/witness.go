@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -137,7 +138,7 @@ func (h *Host) witnessName() string {
 
 // Contradicted returns the files, of the witness and the record, that have seen writes which the store lacks. It is called before Start.
 func (h *Host) Contradicted() (files []string, _ error) {
-	stored, err := storedTally(h.DB)
+	stored, err := loadWrites(h.DB)
 	if err != nil {
 		return nil, err
 	}
@@ -152,19 +153,35 @@ func (h *Host) Contradicted() (files []string, _ error) {
 	return files, nil
 }
 
+// storedWrites is what a store says of its own past: its last run's count, and the runs before that.
+type storedWrites struct {
+	*replpb.Tally
+	earlier *replpb.Runs
+}
+
+func loadWrites(db *pebble.DB) (stored storedWrites, err error) {
+	stored.earlier = new(replpb.Runs)
+	if stored.Tally, err = storedTally(db); err == nil {
+		_, err = statepb.Load(db, accountedKey, stored.earlier)
+	}
+	return stored, err
+}
+
 // contradicts reports whether the witness has seen writes that the store lacks.
-func contradicts(seen, stored *replpb.Tally) bool {
+func contradicts(seen *replpb.Tally, stored storedWrites) bool {
 	if seen.Run == stored.Run {
 		return seen.Syncs > stored.Syncs
 	}
-	return seen.Run != 0 && stored.Syncs > 1 // a crash may have kept a run's first sync from the witness
+	// A crash may have kept a run's first sync from the witness. That then still has one of the store's earlier runs.
+	lags := stored.Syncs == 1 && slices.ContainsFunc(stored.earlier.Runs, func(i *replpb.Incarnation) bool { return i.Run == seen.Run })
+	return seen.Run != 0 && stored.Run != 0 && !lags
 }
 
 // open starts a new run. Unless the witness vouches for the store, it marks the
 // replicas as doubted in the same write, so that a crash cannot clear the doubt.
 func (w *writer) open(replicas []keys.ShardID) error {
 	h := w.host
-	stored, err := storedTally(h.DB)
+	stored, err := loadWrites(h.DB)
 	if err != nil {
 		return err
 	}
@@ -206,7 +223,7 @@ func (w *writer) open(replicas []keys.ShardID) error {
 			statepb.Store(batch, keys.Group(id, keys.Vouching), v)
 		}
 	}
-	_ = batch.Delete(tallyKey(stored), nil)
+	_ = batch.Delete(tallyKey(stored.Tally), nil)
 	w.tally = &replpb.Tally{Run: h.run}
 	return w.commit(batch)
 }
