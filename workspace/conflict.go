@@ -50,7 +50,7 @@ type Conflict struct {
 	Via    Path       `json:"via"` // ...and to which path: Path itself, or a directory above it
 	// Search is the query, in words, if Why is Searched.
 	Search string `json:"search,omitempty"`
-	// Advice is set if doing the same work again is likely to meet the same conflict.
+	// Advice is set if doing the same work again is likely to meet the same conflict, or if more has to be done again than it names.
 	Advice string `json:"advice,omitempty"`
 	// More is set if it stands for other conflicts too.
 	More More `json:"more,omitempty"`

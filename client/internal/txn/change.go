@@ -2,6 +2,7 @@ package txn
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/workspace"
@@ -75,8 +76,31 @@ func (c *Change) redoes(aside *Change) bool {
 		return !aside.hasOwnContent() && (c.From != c.Path || aside.From == c.From) && (aside.Op != Put || !aside.isRenamed())
 	case c.Op == Mkdir, c.Op == Symlink && aside.Op != Symlink: // which holds nothing of a file that was written
 		return !aside.hasOwnContent()
+	case c.Op == Patch && aside.Op == Patch:
+		return !c.isEmptyAppend() && c.redoesPatches(aside)
 	}
 	return !c.unedited && !c.isEmptyAppend()
+}
+
+// redoesPatches goes by number, since a patch that is made again may have other text. Appends in a row are joined and have
+// no number, so any will do but a part of what was appended before. For one swap alone, any patch will do.
+func (c *Change) redoesPatches(aside *Change) bool {
+	swaps, appended := c.tally()
+	swapsBefore, before := aside.tally()
+	isPart := len(appended) < len(before) && strings.Contains("\n"+before, "\n"+appended)
+	return swaps >= swapsBefore && !isPart || swapsBefore == 1 && before == ""
+}
+
+// tally sums up the patches of a Patch.
+func (c *Change) tally() (swaps int, appended string) {
+	for _, p := range c.Patches.List {
+		if p.IsSwap() {
+			swaps++
+		} else {
+			appended += string(p.New)
+		}
+	}
+	return swaps, appended
 }
 
 // redoesRenamed reports whether c, an edit of a file under its new name, can stand for an edit under the old one that was set aside.

@@ -97,6 +97,12 @@ func (d *Draft) Conflicts() []workspace.Conflict {
 	for _, p := range slices.Sorted(maps.Keys(d.setAside)) {
 		all = append(all, d.setAside[p].Conflict)
 	}
+	for i, c := range all {
+		aside, staged := d.setAside[c.Via].Change, d.Get(c.Via)
+		if aside != nil && aside.Op == Patch && (len(aside.Patches.List) > 1 || staged != nil && !staged.isEmptyAppend()) {
+			all[i].Advice = "all your swaps and appends to it are set aside: make each again, or drop the path and then make those that you still want"
+		}
+	}
 	return Merge(all)
 }
 

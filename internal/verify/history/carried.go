@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -27,6 +28,36 @@ type carriedConflict struct {
 	given bool
 	// optional is set where the rules leave it to the client whether a view has closed it.
 	optional bool
+	// aside is the patches that were set aside at Via, if its change was nothing else.
+	aside patchTally
+}
+
+// A patchTally sums up the swaps and appends to a file.
+type patchTally struct {
+	swaps    int
+	appended string
+}
+
+// tallyPatches is false, and empty, if the calls have changed p in some other way too.
+func tallyPatches(calls []*Event, p workspace.Path) (sum patchTally, only bool) {
+	for _, e := range calls {
+		switch {
+		case e.Path != p || e.void || e.looks():
+		case e.Op == Swap:
+			sum.swaps++
+		case e.Op == Append:
+			sum.appended += e.Text
+		default:
+			return patchTally{}, false
+		}
+	}
+	return sum, true
+}
+
+// fallsShortOf reports whether some of the patches that were set aside have not been made again.
+func (now patchTally) fallsShortOf(aside patchTally) bool {
+	return aside != patchTally{swaps: 1} &&
+		(now.swaps < aside.swaps || now.appended != aside.appended && strings.Contains("\n"+aside.appended, "\n"+now.appended))
 }
 
 // carriedConflicts are never changed in place, since each call keeps those that it met.
@@ -61,12 +92,17 @@ func (c carriedConflict) closedBy(e *Event) bool {
 }
 
 // with adds those that a retry has named. It also settles the optional ones, since a retry names all that are left.
-func (cs carriedConflicts) with(named []workspace.Conflict) carriedConflicts {
+// The calls are those of the transaction that was retried.
+func (cs carriedConflicts) with(named []workspace.Conflict, calls []*Event) carriedConflicts {
 	old := cs.certain()
 	all := slices.Clone(old)
 	for _, n := range named {
 		if !slices.ContainsFunc(old, func(c carriedConflict) bool { return c.Compare(n) == 0 && c.By == n.By }) {
-			all = append(all, carriedConflict{Conflict: n})
+			aside, _ := tallyPatches(calls, n.Via)
+			if i := slices.IndexFunc(old, func(c carriedConflict) bool { return c.overChange() && c.Via == n.Via }); i >= 0 {
+				aside = old[i].aside // what was set aside first is what is kept
+			}
+			all = append(all, carriedConflict{Conflict: n, aside: aside})
 		}
 	}
 	return all
@@ -93,9 +129,13 @@ func (cs carriedConflicts) given(e *Event, earlier []*Event, carried int) (left 
 	return left, relies
 }
 
-// rewritten is what is left after the change e. To append nothing is not to write again.
-func (cs carriedConflicts) rewritten(e *Event) carriedConflicts {
-	return cs.without(func(c carriedConflict) bool { return c.given && c.Via == e.Path && (e.Op != Append || e.Text != "") })
+// rewritten is what is left after the change that is the last of the calls. To append nothing is not to write again, nor to make only some patches again.
+func (cs carriedConflicts) rewritten(calls []*Event) carriedConflicts {
+	e := calls[len(calls)-1]
+	patches, only := tallyPatches(calls, e.Path)
+	return cs.without(func(c carriedConflict) bool {
+		return c.given && c.Via == e.Path && (e.Op != Append || e.Text != "") && (!only || !patches.fallsShortOf(c.aside))
+	})
 }
 
 func (cs carriedConflicts) dropped(p workspace.Path) carriedConflicts {

@@ -44,7 +44,7 @@ func (c *checker) carryOver() {
 
 // inherit puts the calls of t's prior before its own, and returns the conflicts that it starts with.
 func (c *checker) inherit(t *txn) carriedConflicts {
-	cs := t.prior.conflicts[t.begin].with(t.begin.Conflicts)
+	cs := t.prior.conflicts[t.begin].with(t.begin.Conflicts, t.prior.calls)
 	if t.opaque = len(cs) > 0 && (len(t.calls) == 0 || !t.plain()); t.opaque {
 		if slices.ContainsFunc(t.calls, func(e *Event) bool { return !cs.probedBy(e) }) {
 			c.violate(BadRecord, t, "the checker follows a repair only for plain files and listings")
@@ -100,7 +100,7 @@ func (c *checker) followConflicts(t *txn, cs carriedConflicts) {
 			c.drop(t, i)
 			cs = cs.dropped(e.Path)
 		case e.Op.mutates():
-			cs = cs.rewritten(e)
+			cs = cs.rewritten(t.calls[:i+1])
 		}
 	}
 	for _, e := range t.commits {

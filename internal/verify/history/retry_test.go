@@ -96,3 +96,11 @@ func TestWhatWasCarriedMayFillADirectoryThatIsInConflict(t *testing.T) {
 	expect(t, `a begin 20; a write d/sub/x x1; a walk e; b begin 21; b remove-all d/sub; b mkdir d/sub; b commit 30;
 		a retry r@35 d/sub,replaced,b@30,made-in,d/sub; r remove d/sub !not-empty`, WrongRead)
 }
+
+func TestEachPatchThatWasSetAsideIsOwed(t *testing.T) {
+	const redone = claimed + `a append d/b x; a retry r@35` + lostRow + `r given d/b newest; r swap d/b [2] [a];`
+	expect(t, redone+`r commit 40`, Laundered)
+	expect(t, redone+`r commit conflict`+lostRow)
+	expect(t, redone+`r append d/b y; r commit 40`)
+	expect(t, redone+`r append d/b y; r commit conflict`+lostRow, FalseConflict)
+}
