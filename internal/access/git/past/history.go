@@ -87,14 +87,29 @@ func (h *History) answer(ctx context.Context, from control.Caller, encoded []byt
 	if err != nil {
 		return err
 	}
+	// After a pause, the snapshot may have expired since the command began.
+	renewedSince := func(snapshot workspace.Timestamp) bool {
+		if !errors.Is(err, workspace.Expired) {
+			return false
+		}
+		tx.Proxy().Renew()
+		return tx.Snapshot() != snapshot
+	}
 	var answer any
 	switch {
 	case r.Query != nil:
 		answer, err = despiteDamage(h, func() (miniature, error) { return h.miniature(ctx, tx.Proxy().Unrelied(), *r.Query) })
+		if r.Fresh && renewedSince(r.Query.Snapshot) {
+			answer, err = miniature{Renewed: true}, nil
+		}
 	case r.Rely != nil:
 		answer, err = h.rely(ctx, tx, r.Rely)
 	default:
-		answer, err = despiteDamage(h, func() (resolution, error) { return h.resolve(ctx, tx.Proxy().Unrelied(), r.Names) })
+		resolve := func() (resolution, error) { return h.resolve(ctx, tx.Proxy().Unrelied(), r.Names) }
+		snapshot := tx.Snapshot()
+		if answer, err = despiteDamage(h, resolve); renewedSince(snapshot) {
+			answer, err = despiteDamage(h, resolve)
+		}
 	}
 	if err != nil {
 		return err

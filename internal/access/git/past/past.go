@@ -104,6 +104,7 @@ type miniature struct {
 	Warnings    []string
 	InIndex     bool        // the task has added the query's one file
 	StandIns    []mini.File // for the large files in it
+	Renewed     bool        // there is none, because the query's snapshot has expired, and the transaction has a newer one
 
 	// Boundary, if set, is the commit at which the miniature stops short. It is there only as a parent.
 	Boundary string
@@ -115,4 +116,6 @@ type request struct {
 	Names []name   // answered with a resolution
 	Query *query   // with a miniature
 	Rely  []string // files that are about to be shown at HEAD; with the snapshot, which reading them may have advanced
+
+	Fresh bool // git has printed nothing, and so can start again at a newer snapshot
 }

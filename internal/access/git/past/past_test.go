@@ -262,3 +262,33 @@ func TestWhatCannotBeAnsweredSaysWhatToDo(t *testing.T) {
 		k.refuses(line, remedy)
 	}
 }
+
+func TestACommandOutlastsAPauseInItsMiddle(t *testing.T) {
+	t.Parallel()
+	_, c, _ := start(t, nodetest.Options{Settings: &api.Settings{RetentionMs: 3000}})
+	land(t, c, "repo", "third", text("lib/a", "3\n"))
+	for before := range 3 { // each of the command's requests
+		t.Run(fmt.Sprint(before), func(t *testing.T) {
+			t.Parallel()
+			tx, err := c.BeginIn(t.Context(), t.TempDir(), client.Follow())
+			must(t, err)
+			defer tx.Close()
+			tx.Proxy().StopRenewing()
+			k, sent := newTask(t, c, "repo"), 0
+			k.tx = tx
+			var out strings.Builder
+			must(t, run(mini.Command{Top: k.dir, Name: "show", Args: []string{"HEAD:lib/a"}, Stdout: &out}, func(request []byte, reply io.Writer) error {
+				for ; sent == before; time.Sleep(50 * time.Millisecond) {
+					if _, err := c.At(t.Context(), tx.Snapshot()).Lstat("repo/lib/a"); errors.Is(err, workspace.Expired) {
+						break
+					}
+				}
+				sent++
+				return k.send(request, reply)
+			}))
+			if out.String() != "3\n" {
+				t.Errorf("it printed %q", out.String())
+			}
+		})
+	}
+}

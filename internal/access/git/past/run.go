@@ -75,6 +75,7 @@ type runner struct {
 	ask    asker
 	relied map[string]bool // and so the same in every later snapshot
 	warned map[string]bool
+	ran    bool // git has, and may have printed
 
 	repo      *mini.Repo
 	miniature miniature // that is in it
@@ -190,6 +191,7 @@ func (r *runner) hasEnough(limit int) bool {
 }
 
 func (r *runner) git(out io.Writer) error {
+	r.ran = true
 	return mini.RunHiding(r.command(out), r.miniature.StandIns)
 }
 
@@ -207,8 +209,10 @@ func (r *runner) command(out io.Writer, more ...string) *exec.Cmd {
 // within calls fn while there is a miniature for the query.
 func (r *runner) within(fn func() error) (err error) {
 	r.miniature, r.stopAt = miniature{}, nil
-	if err := r.ask(request{Query: &r.query}, &r.miniature); err != nil {
+	if err := r.ask(request{Query: &r.query, Fresh: !r.ran}, &r.miniature); err != nil {
 		return err
+	} else if r.miniature.Renewed {
+		return errAdvanced
 	} else if r.repo, err = mini.New(); err != nil {
 		return err
 	}
