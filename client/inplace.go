@@ -150,12 +150,28 @@ type Mark struct {
 	staged *txn.Overlay
 }
 
-// Mark is for [Proxy.TakeBack].
-func (x Proxy) Mark() *Mark {
+// Mark is for [Proxy.TakeBack]. It is in the journal, so if the mount dies first, the next handle takes back in its place.
+func (x Proxy) Mark() (m *Mark, _ error) {
 	t := x.tx
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return &Mark{t.id, t.draft.Clone()}
+	err := t.locked(func() error {
+		if err := t.record(txn.Edit{Save: true}); err != nil {
+			return err
+		}
+		m = &Mark{t.id, t.draft.Savepoint.Staged}
+		return nil
+	})
+	return m, failed("mark", workspace.Root, err)
+}
+
+// Unmark keeps what has been staged since a mark.
+func (x Proxy) Unmark() error {
+	t := x.tx
+	return failed("unmark", workspace.Root, t.locked(func() error {
+		if t.draft.Savepoint == nil {
+			return nil
+		}
+		return t.record(txn.Edit{Release: true})
+	}))
 }
 
 // TakeBack undoes what has been staged since a mark of the same transaction, unless a commit may have landed it.
@@ -165,11 +181,7 @@ func (x Proxy) TakeBack(m *Mark) error {
 		if m.tx != t.id || t.draft.Sends > 0 && !t.aborted {
 			return workspace.Errorf(workspace.Invalid, "transaction %s has been sent to commit; ask for its outcome", m.tx)
 		}
-		stale := t.draft.Differences(m.staged)
-		if len(stale) == 0 {
-			return nil
-		}
-		t.foreign = append(t.foreign, unknownAt(stale)...)
-		return t.record(t.draft.TakeBack(m.staged))
+		t.foreign = append(t.foreign, unknownAt(t.draft.Differences(m.staged))...)
+		return t.record(t.draft.RollBack(m.staged))
 	}))
 }

@@ -37,7 +37,7 @@ func (x Proxy) Attach() (*Attachment, error) {
 	a, err := t.mountPlace().Claim()
 	if err != nil {
 		return nil, err
-	} else if err := t.locked(t.taintAbandoned); err != nil {
+	} else if err := t.locked(t.recoverAbandoned); err != nil {
 		a.Close()
 		return nil, err
 	}
@@ -68,10 +68,10 @@ func (t *Txn) withMount(r attach.Request, fn func(*Txn) error) error {
 				return err
 			}
 			if err := t.locked(func() error {
-				if len(t.draft.Writing) == 0 {
+				if len(t.draft.Writing) == 0 && !t.hasProvisional() {
 					return nil
 				} else if !place.Claimed() {
-					return t.taintAbandoned()
+					return t.recoverAbandoned()
 				} else if r == attach.Sync {
 					return nil
 				}
@@ -137,13 +137,23 @@ func (x Proxy) NoneWriting() error {
 	})
 }
 
-// taintAbandoned is for what a mount that has died was writing. It needs the lock.
-func (t *Txn) taintAbandoned() error {
-	if len(t.draft.Writing) == 0 {
+// hasProvisional reports whether there is a mark to go back to. While a commit may have landed, there is not. It needs the lock.
+func (t *Txn) hasProvisional() bool {
+	return t.draft.Savepoint != nil && (t.draft.Sends == 0 || t.aborted || t.draft.Aborted)
+}
+
+// recoverAbandoned follows a mount that has died. It takes back what was provisional, and taints the other files that were being written.
+// It needs the lock.
+func (t *Txn) recoverAbandoned() error {
+	var e txn.Edit
+	unfinished := t.draft.Writing
+	if t.hasProvisional() {
+		e, unfinished = t.draft.RollBack(t.draft.Savepoint.Staged), t.draft.Savepoint.Writing
+	} else if len(unfinished) == 0 {
 		return nil
 	}
-	e := t.draft.EndWriting()
-	for number, p := range t.draft.Writing {
+	e.Writing = t.draft.EndWriting().Writing
+	for number, p := range unfinished {
 		cause := killedWhileOpen
 		if number == NewRules {
 			cause = "the mount was killed before it had applied the ignore rules that changed here, so files may be missing from the work, or in it against them"

@@ -48,12 +48,20 @@ type Draft struct {
 	Landed  workspace.Timestamp // if committed
 	// Writing is the files that programs in a mount have yet to finish, by the numbers that it has given them.
 	Writing map[uint64]workspace.Path
+	// Savepoint is set while what is being staged is to last only if the next commit lands.
+	Savepoint *Savepoint
 
 	reads    readSet
 	trees    map[workspace.Path]Seen // the walks of directories that are removed or renamed
 	open     openConflicts
 	setAside map[workspace.Path]SetAside
 	taints   map[workspace.Path]string
+}
+
+// A Savepoint is what a draft had staged at some moment, and the files that were then being written.
+type Savepoint struct {
+	Staged  *Overlay
+	Writing map[uint64]workspace.Path
 }
 
 // A Task is what carries over from one transaction to the next attempt at the same work.
@@ -113,6 +121,8 @@ type Edit struct {
 	Taints      []Taint
 	Untaint     []workspace.Path
 	Writing     map[uint64]workspace.Path // the root for a file that is finished
+	// Save sets the savepoint, and Release forgets it.
+	Save, Release bool
 
 	Sends   int
 	Aborted bool
@@ -153,6 +163,11 @@ func (d *Draft) Apply(e Edit) {
 	}
 	d.applyToConflicts(e)
 	d.applyToTaints(e)
+	if e.Save {
+		d.Savepoint = &Savepoint{d.Clone(), maps.Clone(d.Writing)}
+	} else if e.Release {
+		d.Savepoint = nil
+	}
 	d.Sends, d.Aborted = d.Sends+e.Sends, d.Aborted || e.Aborted
 	d.Ended, d.Landed = d.Ended || e.End, max(d.Landed, e.Landed)
 }

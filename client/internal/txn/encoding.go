@@ -30,6 +30,8 @@ type storedEdit struct {
 	Taints   [][2]string         `json:"taints,omitempty"`
 	Untaint  []string            `json:"untaint,omitempty"`
 	Writing  map[uint64]string   `json:"writing,omitempty"`
+	Save     bool                `json:"save,omitempty"`
+	Release  bool                `json:"release,omitempty"`
 	Sends    int                 `json:"sends,omitempty"`
 	Aborted  bool                `json:"aborted,omitempty"`
 	End      bool                `json:"end,omitempty"`
@@ -134,6 +136,7 @@ type storedSetAside struct {
 func (e Edit) Marshal() ([]byte, error) {
 	return json.Marshal(storedEdit{
 		Task: e.Task, Advance: e.Advance, Renewed: e.Renewed, Sends: e.Sends, Aborted: e.Aborted, End: e.End, Landed: e.Landed,
+		Save: e.Save, Release: e.Release,
 		Trees:    mappedPairs(e.Trees, api.Escape, storeSeen),
 		Writing:  mappedPairs(e.Writing, same, api.Escape),
 		Reads:    mapped(e.Reads, storeRead),
@@ -181,6 +184,7 @@ func UnmarshalEdit(payload []byte) (e Edit, err error) {
 	}
 	e = Edit{
 		Task: in.Task, Advance: in.Advance, Renewed: in.Renewed, Sends: in.Sends, Aborted: in.Aborted, End: in.End, Landed: in.Landed,
+		Save: in.Save, Release: in.Release,
 		Trees:    mappedPairs(in.Trees, decodePath, loadSeen),
 		Writing:  mappedPairs(in.Writing, same, decodePath),
 		Reads:    mapped(in.Reads, loadRead),

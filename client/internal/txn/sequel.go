@@ -57,6 +57,13 @@ func (o *Overlay) Differences(other *Overlay) []workspace.Path {
 // TakeBack is the edit that leaves staged what an earlier clone of the overlay has. The reads since then stand.
 func (d *Draft) TakeBack(earlier *Overlay) Edit { return d.editTo(earlier) }
 
+// RollBack is [Draft.TakeBack] to what a savepoint has staged, and releases the savepoint.
+func (d *Draft) RollBack(saved *Overlay) Edit {
+	e := d.TakeBack(saved)
+	e.Release = true
+	return e
+}
+
 // editTo is the edit that makes o the same as other.
 func (o *Overlay) editTo(other *Overlay) (e Edit) {
 	for _, p := range o.Differences(other) {

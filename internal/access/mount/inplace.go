@@ -87,6 +87,9 @@ func (m *Mount) Commit(message string) (landed Landing, err error) {
 		}
 		// If it cannot be pruned, because it has been sent or has expired, Commit will say so.
 		if changed, _ := m.tx.Proxy().Prune(); !changed && !m.Touched() {
+			if err := m.tx.Proxy().Unmark(); err != nil {
+				return err
+			}
 			m.endProvisional()
 			return nil
 		}
@@ -124,7 +127,7 @@ func (m *Mount) carryOn() {
 	}
 }
 
-// Provisionally makes what is written from now on last only if the next Commit lands. A retry takes it back.
+// Provisionally makes what is written from now on last only if the next Commit lands. A retry takes it back, and so does a crash.
 // Until then, only the programs that start from now on may write.
 func (m *Mount) Provisionally() error {
 	m.markLineages()
@@ -132,8 +135,9 @@ func (m *Mount) Provisionally() error {
 	return m.alone(func() error {
 		m.fenceForVerify(to)
 		err := m.applyNewRules() // first, or what it stages would be taken back with the rest
-		m.provisional, m.ignores.addedAtMark = m.tx.Proxy().Mark(), m.addedPaths()
-		return err
+		mark, markErr := m.tx.Proxy().Mark()
+		m.provisional, m.ignores.addedAtMark = mark, m.addedPaths()
+		return cmp.Or(err, markErr)
 	})
 }
 
