@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
+	"github.com/kestrel-works/mews/internal/access/ignore"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -47,6 +48,12 @@ type replay struct {
 	submodules map[string]bool
 	clashes    map[string]bool // see [replay.spares]
 	tree       *gitrepo.Tree   // that of the head, on its way to the next commit's
+	replaced   *gitrepo.Tree   // that of the head, once a snapshot has begun
+
+	// See [replay.filtersIn].
+	base            *gitrepo.Tree
+	filters         map[string]ignore.Filters
+	localAttributes string
 }
 
 func (r *replay) run(ctx context.Context) (err error) {
@@ -59,7 +66,7 @@ func (r *replay) run(ctx context.Context) (err error) {
 		} else if err == nil && r.withheld && !r.guarded() {
 			r.summary.Snapshot = "an earlier export left out unsafe links"
 		} else if err == nil && len(r.clashes) > 0 && r.opts.Overwrite {
-			r.summary.Snapshot = "an earlier export left out files that would have replaced the branch's own"
+			r.summary.Snapshot = "an earlier export left out files that would have replaced the branch's own, or needed a filter"
 		}
 	}
 	if r.summary.Snapshot != "" {

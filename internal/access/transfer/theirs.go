@@ -58,7 +58,7 @@ func (r *replay) startSnapshot() error {
 	if r.saved.commit.IsZero() && !r.head.commit.IsZero() && !came.commit.IsZero() {
 		r.head.commit, r.headTree, r.baseTree = came.commit, came.tree, came.tree
 	}
-	r.tree = r.objects.Edit(gitrepo.Hash{})
+	r.tree, r.replaced = r.objects.Edit(gitrepo.Hash{}), r.objects.Edit(r.headTree)
 	clear(r.clashes)
 	return r.repo.Compare([]gitrepo.Hash{r.baseTree, came.tree}, func(t []gitrepo.Hash) bool { return t[0].IsZero() }, func(p string, e []object.TreeEntry) error {
 		if branch, then := e[0], e[1]; branch.Mode == filemode.Submodule || branch.Mode.IsFile() && then.Mode.IsFile() && came.hasLeftOut(p) {
@@ -71,10 +71,18 @@ func (r *replay) startSnapshot() error {
 // spares leaves a file out if it would replace something of the branch that mews never had, and so nobody there has seen.
 // That is whatever is in the way of a new file. The path is then a clash: no later edit or removal there reaches
 // the branch either, until mews has the very file that the branch has, or the user asks to overwrite it.
+// So is a path that needs a filter.
 func (r *replay) spares(file object.TreeEntry, isNew bool) (bool, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !isNew && !r.clashes[file.Name] {
+	follows := !isNew && !r.clashes[file.Name]
+	if skips, err := r.wouldSkipFilter(file, follows); err != nil {
+		return false, err
+	} else if skips {
+		r.clashes[file.Name] = true
+		r.leaveOut(file.Name, errFiltered)
+		return true, nil
+	} else if follows {
 		return false, nil
 	}
 	theirs, err := r.tree.InTheWay(file.Name)

@@ -1,0 +1,51 @@
+package transfer_test
+
+import (
+	"testing"
+
+	"github.com/kestrel-works/mews/internal/access/transfer"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+)
+
+// newEncrypted has "secret" on disk in three files, and "frperg" in git.
+func newEncrypted(t *testing.T) disk {
+	return newRepo(t, `git config filter.rot.clean 'tr a-z n-za-m'; git config filter.rot.smudge 'tr a-z n-za-m'; mkdir d
+		printf '%s\n' '[attr]crypt filter=rot' '*.key filter=rot -text' 'public.key !filter' > .gitattributes; echo '"a b" crypt' > d/.gitattributes
+		echo secret | tee a.key d/b.key 'd/a b' > public.key; : > empty.key`)
+}
+
+func TestAnExportCommitsNothingPastAFilter(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newEncrypted(t)
+	importFiles(t, c, d, "tree")
+	if sum := mustExport(t, c, "tree", d.dir, 0); sum.LeftOut != 3 {
+		t.Errorf("the export said %+v", sum)
+	}
+	for _, snapshot := range []bool{false, true} {
+		for _, name := range []string{"a.key", "empty.key", "d/new.key"} {
+			put(t, c, "tree/"+name, "another secret")
+		}
+		if put(t, c, "tree/public.key", map[bool]string{false: "one", true: "two"}[snapshot]); snapshot {
+			d.snapshotNext()
+		}
+		mustExport(t, c, "tree", d.dir, 1)
+		d.expect("git diff --name-only main~ main; git status --short", "public.key")
+	}
+	d.sh("git commit -q --allow-empty -m theirs; mkdir -p .git/info; echo 'a.key -filter' > .git/info/attributes; git show main:a.key > a.key; git add a.key")
+	mustOverwrite(t, c, "tree", d.dir)
+	d.expect("git diff --name-only main~ main", "a.key")
+	d.expect("git show main:a.key", "another secret")
+}
+
+func TestAFilteredFileThatCameAsGitStoresItIsExported(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newEncrypted(t)
+	_, err := transfer.ImportRevision(t.Context(), c, d.dir, "HEAD", "tree", transfer.Options{})
+	must(t, err)
+	if sum := mustExport(t, c, "tree", d.dir, 0); sum.LeftOut != 0 {
+		t.Errorf("the export said %+v", sum)
+	}
+	put(t, c, "tree/a.key", "arj")
+	mustExport(t, c, "tree", d.dir, 1)
+	d.expect("cat a.key", "new")
+}
