@@ -23,7 +23,7 @@ var (
 	ClientProtocol = Protocol{"mews-version", "3", workspace.Invalid}
 	// PeerProtocol is that between nodes, with the commands in their logs and the snapshots that they send.
 	// A node of another version counts as down, so its peers turn to others, and no client is blamed.
-	PeerProtocol = Protocol{"mews-peer-version", "6", workspace.Unavailable}
+	PeerProtocol = Protocol{"mews-peer-version", "7", workspace.Unavailable}
 )
 
 // Announce makes a connection name the protocol in every call.

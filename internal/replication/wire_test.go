@@ -123,7 +123,7 @@ func TestASuccessorWaitsForWhatIsStillBeingDelivered(t *testing.T) {
 
 func TestAWireIsOnlyForMembersOfThisVersion(t *testing.T) {
 	withPuppets(t, func(m *machine) {
-		if m.puppet("") != nil || m.puppet("99") != nil {
+		if m.puppet("") != nil || m.puppet("99") != nil || m.puppet("6") != nil {
 			m.Error("another version was answered")
 		}
 		p := m.puppet(api.PeerProtocol.Version)

@@ -9,7 +9,7 @@ Each bug's file says which format or protocol its fix changed. Together they com
 
 1. **End every mount and `mews run` first.** The mount's socket has moved into `$MEWS_HOME`, and a new `mews commit` refuses beside an old mount.
    Open transactions need nothing.
-2. **Stop every node, and then start the new version on all.** The peer protocol is now 6, and there is no rolling upgrade from 5. Stores, tokens,
+2. **Stop every node, and then start the new version on all.** The peer protocol is now 7. There is no rolling upgrade from 5, nor from the 6 of f24c1f1: nodes of two versions count each other as down. Stores, tokens,
    backups and layers are read as they are. Install the new `deploy/mews.service`.
 3. **Upgrade clients after nodes.** A node now refuses a gRPC request with a field that it does not know, and an old node
    may keep a new client's stuck commit waiting for 15 minutes.
