@@ -55,5 +55,10 @@ func unsound(status *api.StatusResponse) error {
 	if short := healthOf(status, false).UnderReplicated; short > 0 {
 		return fmt.Errorf("%s short of a replica; see mews status --shards", count(short, "shard"))
 	}
+	for _, s := range status.Shards {
+		if len(s.Replicas) == 2 { // with one, there was never a promise to go on without it
+			return fmt.Errorf("shard %d has two replicas, and stops if either does; add a node, or stop one anyway and accept the pause", s.Id)
+		}
+	}
 	return nil
 }
