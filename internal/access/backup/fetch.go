@@ -55,8 +55,9 @@ func (f *fetcher) pass(ctx context.Context) (m manifest, _ error) {
 		at := tx.Snapshot()
 		m.Snapshot = at
 		return tx.ScanAll(".", func(path string, e *api.Entry) error {
-			if name, restoring := strings.CutPrefix(path, marker); restoring && e.Kind == api.Kind_FILE && !strings.Contains(name, "/") {
-				return workspace.Errorf(workspace.Invalid, "the tree holds only part of backup %s; finish that with mews restore, and back up then", name)
+			if isMarker(path, e) {
+				return workspace.Errorf(workspace.Invalid, "the tree holds only part of backup %s; finish that with mews restore, and back up then. If no restore was begun here, remove %q",
+					strings.TrimPrefix(path, marker), path)
 			} else if e.Kind == api.Kind_FILE {
 				m.Bytes += int64(e.Size)
 			}

@@ -19,7 +19,15 @@ import (
 
 // While a restore is under way, the root holds a file named marker and then the backup's name.
 // It tells a half-restored tree from one that is simply not empty, whoever looks and from wherever.
-const marker = ".mews-restoring-"
+const (
+	marker     = ".mews-restoring-"
+	markerText = "This tree is incomplete until mews restore removes this file.\n"
+)
+
+// isMarker tells the file that a restore has written from one that merely has such a name.
+func isMarker(path string, e *api.Entry) bool {
+	return strings.HasPrefix(path, marker) && !strings.Contains(path, "/") && e.Kind == api.Kind_FILE && asHash(e.Hash) == workspace.HashOf([]byte(markerText))
+}
 
 // Restore makes an empty cluster hold the named backup, or with no name, the newest. It writes
 // nothing until it has verified the backup. It is many commits, and running it again finishes it.
@@ -42,7 +50,7 @@ func Restore(ctx context.Context, c *client.Client, dir, name string, progress i
 		if err := m.admit(tx); err != nil {
 			return err
 		}
-		return tx.WriteFile(marker+m.Name, []byte("This tree is incomplete until mews restore removes this file.\n"), 0o644)
+		return tx.WriteFile(marker+m.Name, []byte(markerText), 0o644)
 	})
 	if err != nil {
 		return Backup{}, err

@@ -87,6 +87,13 @@ func TestAnInterruptedRestoreFinishes(t *testing.T) {
 	mustRestore(t, target, dir, "", treeOf(t, c, sum.Snapshot))
 }
 
+func TestAFileThatIsOnlyNamedLikeTheMarkerIsBackedUp(t *testing.T) {
+	t.Parallel()
+	c, dir := start(t).Client(), t.TempDir()
+	change(t, c, func(tx *client.Txn) error { return tx.WriteFile(".mews-restoring-notes", []byte("an agent's"), 0o644) })
+	mustRestore(t, start(t).Client(), dir, "", treeOf(t, c, take(t, c, dir).Snapshot))
+}
+
 func TestARestoreThatWakesAfterAnotherHasFinishedWritesNothing(t *testing.T) {
 	t.Parallel()
 	c, dir := start(t).Client(), t.TempDir()
