@@ -85,6 +85,15 @@ func TestATokenFromTheKeyIsToldWhyItsNameIsSpent(t *testing.T) {
 	}
 }
 
+func TestAnAdminCanRevokeItsOwnName(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{Nodes: 1})
+	c := r.as(r.token(&api.Grant{Identity: "leaving", Admin: true}))
+	must(0, c.RevokeToken(t.Context(), "leaving"))(t)
+	_, err := c.Begin(t.Context())
+	wantKind(t, "Begin", err, workspace.Unauthenticated)
+}
+
 // Each way to pad a token would take a place in the node's cache.
 func TestAPaddedTokenIsRefused(t *testing.T) {
 	t.Parallel()

@@ -76,12 +76,11 @@ func (g *Guard) RevokeToken(ctx context.Context, r *api.RevokeTokenRequest) (*ap
 	if err := g.revoke(ctx, &statepb.Revoke{Revocation: revocation, Now: min(now.Time().Unix(), g.wall().Unix())}); err != nil {
 		return nil, err
 	}
-	leases, cancel := context.WithTimeout(ctx, lease+lease/20)
+	// A caller who has revoked their own token has the call cancelled for it, and is still owed the answer.
+	leases, cancel := context.WithTimeout(context.WithoutCancel(ctx), lease+lease/20)
 	defer cancel()
 	g.spread(leases)
-	if <-leases.Done(); ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
+	<-leases.Done()
 	return &api.RevokeTokenResponse{}, nil
 }
 
