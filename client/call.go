@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -178,7 +179,9 @@ func (c *Client) gaveUp(after time.Duration, n *node, last *workspace.Error) *wo
 		addrs = append(addrs, fmt.Sprintf("and %d more", more))
 	}
 	format := "gave up on %s after %v (%s: %s)"
-	if !c.answered.Load() {
+	if answered := c.answered.Load(); !answered && slices.ContainsFunc(c.nodes, (*node).isConnected) {
+		format = "gave up on %s after %v: a node is running there, but too many others may be down; see mews status (%s: %s)"
+	} else if !answered {
 		format = "no mews node answered at %s in %v; check the address, and that the cluster is running (%s: %s)"
 	}
 	err := workspace.Errorf(last.Kind, format, strings.Join(addrs, ", "), after.Round(100*time.Millisecond), n.addr, last.Message)

@@ -70,9 +70,11 @@ func newNode(addr, token string, dial func(context.Context, string) (net.Conn, e
 	return n, nil
 }
 
+func (n *node) isConnected() bool { return n.conn.GetState() == connectivity.Ready }
+
 // connect waits for a working connection. While it fails, nothing has been sent.
 func (n *node) connect(ctx context.Context, patience time.Duration) error {
-	if n.conn.GetState() == connectivity.Ready {
+	if n.isConnected() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)

@@ -75,6 +75,19 @@ func TestANodeCutOffKeepsTheKeyFromATokenThatMayBeRevoked(t *testing.T) {
 	}
 }
 
+func TestANodeWithoutAMajorityIsNotTakenForAWrongAddress(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{})
+	r.Stop(1)
+	r.Stop(2)
+	c := must(client.Dial(r.Addrs(), client.WithToken(r.Token), client.WithTimeout(8*time.Second)))(t)
+	defer c.Close()
+	_, err := c.Begin(t.Context())
+	if wantKind(t, "Begin", err, workspace.Unavailable); strings.Contains(fmt.Sprint(err), "check the address") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestATokenFromTheKeyIsToldWhyItsNameIsSpent(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nodetest.Options{Nodes: 1})
