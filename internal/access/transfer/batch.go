@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,7 +33,8 @@ type item struct {
 // land commits one batch. Its content goes first and outside the transaction, so
 // that a slow upload cannot outlast the snapshot, and a redo does not repeat it.
 func (l *loader) land(ctx context.Context, b batch) error {
-	if err := b.each(ctx, uploaders, l.upload); err != nil {
+	before := sync.OnceValues(func() (*client.Txn, error) { return l.client.Begin(ctx) })
+	if err := b.each(ctx, uploaders, func(ctx context.Context, it *item) error { return l.upload(ctx, it, before) }); err != nil {
 		return err
 	}
 	wrote := false
@@ -74,7 +76,7 @@ func (b batch) each(ctx context.Context, parallel int, fn func(context.Context, 
 }
 
 // upload fails only if the cluster does. A file that cannot be read becomes a Problem.
-func (l *loader) upload(ctx context.Context, it *item) error {
+func (l *loader) upload(ctx context.Context, it *item, before func() (*client.Txn, error)) error {
 	switch {
 	case it.Kind == workspace.Dir:
 		return nil
@@ -87,6 +89,12 @@ func (l *loader) upload(ctx context.Context, it *item) error {
 	case it.Size > workspace.MaxInlineBytes:
 		l.uploads <- struct{}{}
 		defer func() { <-l.uploads }()
+		if tx, err := before(); err != nil {
+			return err
+		} else if it.content = it.alreadyIn(ctx, tx); it.content != nil {
+			l.meter.bytes.Add(it.Size)
+			return nil
+		}
 	}
 	f, err := it.Open()
 	if err != nil {
@@ -99,6 +107,32 @@ func (l *loader) upload(ctx context.Context, it *item) error {
 		it.Problem, err = r.failure, nil
 	}
 	return err
+}
+
+// alreadyIn returns the content of a large file that the tree has at its path, and otherwise nil.
+// To upload it would send little, but would count against the quota, and a load that resumes would spend that on what has landed.
+func (it *item) alreadyIn(ctx context.Context, tx *client.Txn) *api.Content {
+	info, err := tx.Lstat(it.Path.String())
+	if err != nil || info.Size() != it.Size {
+		return nil
+	}
+	f, err := it.Open()
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	local := item{Entry: it.Entry, content: new(api.Content)}
+	for buffer := make([]byte, min(it.Size+1, workspace.MaxChunkBytes)); err == nil && ctx.Err() == nil; {
+		var n int
+		if n, err = io.ReadFull(f, buffer); n > 0 {
+			hash := workspace.HashOf(buffer[:n])
+			local.content.Chunks = append(local.content.Chunks, &api.Chunk{Hash: hash[:], Size: uint32(n)})
+		}
+	}
+	if ended := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF); !ended || !local.matches(info.Sys().(*api.Entry)) {
+		return nil
+	}
+	return local.content
 }
 
 // A watchedReader tells the failures of a source from those of the cluster.

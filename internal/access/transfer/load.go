@@ -109,6 +109,7 @@ type loader struct {
 
 	mu      sync.Mutex
 	summary Summary
+	written int64 // the bytes of the files that have landed, and were not there before
 }
 
 // divide hands the entries of src to land, a batch at a time.
@@ -121,7 +122,7 @@ func (l *loader) divide(ctx context.Context, src Source, land func(batch)) error
 		}
 		b = append(b, item{Entry: e})
 		weight, bytes = weight+e.weight(), bytes+e.Size
-		if len(b) == batchEntries || weight >= batchWeight || bytes >= batchBytes {
+		if len(b) == batchEntries || weight >= batchWeight || bytes >= l.bytesPerBatch() {
 			land(b)
 			b, weight, bytes = nil, 0, 0
 		}
@@ -130,6 +131,14 @@ func (l *loader) divide(ctx context.Context, src Source, land func(batch)) error
 		land(b)
 	}
 	return nil
+}
+
+// bytesPerBatch starts small, and grows with what has landed. So a load that is
+// stopped, as by a quota, has landed a good share of what it sent, and the next gets further.
+func (l *loader) bytesPerBatch() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return min(max(l.written/(2*committers), batchWeight), batchBytes)
 }
 
 // account adds a batch that has landed to the summary.
@@ -153,6 +162,8 @@ func (l *loader) account(b batch, wrote bool) error {
 			}
 			if !it.staged {
 				l.summary.Unchanged++
+			} else {
+				l.written += it.Size
 			}
 		}
 	}

@@ -21,7 +21,7 @@ type Entry struct {
 	Kind workspace.Kind
 
 	// Of a file. Size only guides planning: the file is whatever Open yields.
-	// Open is called once, on any goroutine.
+	// Open is called once or twice, on any goroutine.
 	Size       int64
 	Executable bool
 	Open       func() (io.ReadCloser, error)
