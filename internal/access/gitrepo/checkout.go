@@ -14,14 +14,17 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/go-git/go-git/v5/plumbing"
 	"github.com/go-git/go-git/v5/plumbing/filemode"
 	"github.com/go-git/go-git/v5/plumbing/object"
+	"golang.org/x/sys/unix"
 )
 
 // A checkout is git taking a work tree from one commit to another. Git syncs none of the files that it writes, so a record
-// names both commits from before it starts until all is on disk. After a crash, the record says which files may be torn.
+// names both commits from before it starts until all is on disk. After a crash, the record says which files may be torn,
+// and its modification time says until when git was writing.
 type checkout struct {
 	*Branch
 	from, to Hash
@@ -81,6 +84,33 @@ func (c *checkout) git(paths []string, args ...string) ([]byte, error) {
 	return out, err
 }
 
+// write is [checkout.git] for a command that writes the work tree. It touches the record for as long as that runs.
+func (c *checkout) write(paths []string, args ...string) error {
+	touch := func() { _ = os.Chtimes(c.record.Name(), time.Time{}, time.Now()) } // at worst, a torn file is taken for an edit
+	defer touch()
+	done := make(chan error)
+	go func() { _, err := c.git(paths, args...); done <- err }()
+	for {
+		touch()
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(time.Second):
+		}
+	}
+}
+
+// lastWrite is the latest time at which git may have torn a file. A power cut can undo the last touches of the record, so it is no earlier than the boot.
+func (c *checkout) lastWrite() (time.Time, error) {
+	const slack = 5 * time.Second
+	var up unix.Timespec
+	info, err := c.record.Stat()
+	if err = cmp.Or(err, unix.ClockGettime(unix.CLOCK_MONOTONIC, &up)); err != nil {
+		return time.Time{}, err
+	}
+	return slices.MaxFunc([]time.Time{info.ModTime().Add(slack), time.Now().Add(-time.Duration(up.Nano()))}, time.Time.Compare), nil
+}
+
 // merge moves the branch and its work tree. A commit may hold bytes that git would have converted on their way in, such as CRLF,
 // and git then takes the file that it has itself written for modified. Such a file is nobody's work, so it is taken out of the way.
 func (c *checkout) merge() error {
@@ -114,7 +144,7 @@ func (c *checkout) tryMerge() error {
 	if err != nil {
 		return err
 	}
-	if _, err = c.git(nil, "merge", "--quiet", "--ff-only", "--no-squash", "--no-autostash", "--no-overwrite-ignore", c.to.String()); err != nil {
+	if err = c.write(nil, "merge", "--quiet", "--ff-only", "--no-squash", "--no-autostash", "--no-overwrite-ignore", c.to.String()); err != nil {
 		after, unknown := c.stamps()
 		c.cutShort = unknown != nil || !maps.Equal(before, after)
 	}
@@ -134,7 +164,7 @@ func (c *checkout) stamps() (map[string]string, error) {
 
 func (c *checkout) restore(from Hash, paths []string, where ...string) (err error) {
 	if len(paths) > 0 {
-		_, err = c.git(paths, append([]string{"restore", "--quiet", "--source=" + from.String(), "--pathspec-from-file=-", "--pathspec-file-nul"}, where...)...)
+		err = c.write(paths, append([]string{"restore", "--quiet", "--source=" + from.String(), "--pathspec-from-file=-", "--pathspec-file-nul"}, where...)...)
 	}
 	return err
 }
@@ -232,12 +262,17 @@ func (c *checkout) mend(tip Hash) error {
 	if lock := filepath.Join(c.repo.own, "index.lock"); exists(lock) { // now, and not once files have been removed
 		return fmt.Errorf("git has locked its index; try again, or if no git is running, remove %s", lock)
 	}
+	lastWrite, err := c.lastWrite()
+	if err != nil {
+		return err
+	}
 	var wanted, unwanted []string
-	err := c.eachChange(func(p string, was, now object.TreeEntry) error {
+	err = c.eachChange(func(p string, was, now object.TreeEntry) error {
 		name := filepath.Join(c.repo.workTree, p)
 		info, err := os.Lstat(name)
 		isThere := err == nil && !info.IsDir()
-		if isThere && info.Size() > 0 && !c.holds(p, now, c.to, true) && !c.holds(p, was, c.from, false) {
+		mayBeTorn := isThere && !info.ModTime().After(lastWrite)
+		if isThere && (!mayBeTorn || info.Size() > 0) && !c.holds(p, now, c.to, mayBeTorn) && !c.holds(p, was, c.from, false) {
 			return nil
 		} else if tip == c.from && was.Mode.IsFile() || tip == c.to && now.Mode.IsFile() {
 			wanted = append(wanted, p)

@@ -376,6 +376,19 @@ func TestAnExportWhoseGitFailsHalfWayCanBeRunAgain(t *testing.T) {
 	}
 }
 
+func TestAnExportKeepsAnEditThatShortensAFileAfterACrash(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := mirrored(t, c, "tree", "out")
+	for _, name := range []string{"emptied", "shortened", "torn", "whole"} {
+		put(t, c, "tree/"+name, "new")
+	}
+	mustExport(t, c, "tree", d.dir, 4)
+	d.sh(`echo $(git rev-parse HEAD~4 HEAD) > .git/mews/main/checkout; printf n > torn; touch -t 200001010000 .git/mews/main/checkout torn
+		: > emptied; printf ne > shortened; touch whole`)
+	mustExport(t, c, "tree", d.dir, 0)
+	d.expect("cat shortened torn whole; git status --short", "nenewnew M emptied\n M shortened")
+}
+
 func TestAnExportNoticesAClusterThatWasPutBack(t *testing.T) {
 	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{Single: true}})
 	d, config, old := mirrored(t, cluster.Client(), "tree", "out"), cluster.Config(0), t.TempDir()
