@@ -51,6 +51,9 @@ func (a Account) View() client.View {
 	return client.View{Kind: client.Diff, Path: a.Path, Lines: !a.namesOnly()}
 }
 
+// Since is the snapshot from which the diff starts.
+func (a Account) Since() workspace.Timestamp { return a.since }
+
 // namesOnly reports whether the transaction has relied on no more than whether the path is there.
 func (a Account) namesOnly() bool {
 	return !slices.ContainsFunc(a.Conflicts, func(c workspace.Conflict) bool {

@@ -22,7 +22,8 @@ const (
 // An explanation names conflicts, and shows what the others have made of as many paths as there is room for.
 type explanation struct {
 	text  string
-	views []client.View // of the paths whose changes it shows in full
+	views []client.View  // of the paths whose changes it shows in full
+	shown []diff.Account // of the same
 }
 
 // explain shows the changes up to a snapshot, or with zero, up to the present.
@@ -42,7 +43,7 @@ func (s *session) explain(ctx context.Context, conflicts []workspace.Conflict, n
 		text, complete := a.Diff(ctx, s.client, now)
 		text, most := strings.TrimSuffix(text, "\n"), max(roomForDiffs/len(accounts), mostOfDiff)
 		if complete && len(text) <= most {
-			e.views = append(e.views, a.View())
+			e.views, e.shown = append(e.views, a.View()), append(e.shown, a)
 		}
 		diffs = append(diffs, clip(text, most))
 		room -= len(diffs[i])

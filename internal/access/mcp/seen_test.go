@@ -383,3 +383,32 @@ func TestAFileIsStillWatchedAfterAnAbortOrADiff(t *testing.T) {
 	m.put("edited=3", "moved=3", "shown=3")
 	m.fails("append", "path", "log", "content", "x").says("/repo/edited", "/repo/moved", "/repo/shown")
 }
+
+func TestADiffTellsOfAChangeOnlyIfItStartsFromWhatWasRead(t *testing.T) {
+	w := newWorld(t)
+	grep := func(m *model, dir string) { m.does("grep", "path", dir, "pattern", "v") }
+	for dir, c := range map[string]struct {
+		steps func(m *model, dir string)
+		told  bool
+	}{
+		"whole": {func(m *model, dir string) { m.does("begin"); grep(m, dir) }, true},
+		"later": {func(m *model, dir string) { w.put(dir + "/api=v2"); m.does("begin"); grep(m, dir) }, false},
+		"named": {func(m *model, dir string) {
+			m.does("begin")
+			m.does("list_directory", "path", dir)
+			w.change(func(tx *client.Txn) error { return tx.Remove(dir + "/api") })
+		}, false},
+	} {
+		t.Log(dir)
+		w.put(dir + "/api=v1")
+		m := w.connect()
+		m.does("read_text_file", "path", dir+"/api")
+		c.steps(m, dir)
+		w.put(dir + "/api=v3")
+		if m.does("retry", "show", true); !c.told {
+			m.fails("write_file", "path", dir+"-user", "content", "mine").says("- /repo/" + dir + "/api")
+		}
+		m.does("write_file", "path", dir+"-user", "content", "mine")
+		m.does("abort")
+	}
+}

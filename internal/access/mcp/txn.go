@@ -167,14 +167,10 @@ func (s *session) retry(ctx context.Context, args retryArgs) (*reply, error) {
 	}
 	e := s.explain(ctx, conflicts, next.Snapshot())
 	if !args.Show {
-		e.views = nil
+		e.views, e.shown = nil, nil
 	}
 	r := say("%s Others have changed this:\n%s\n%s", text, e.text, cmp.Or(s.txn.chores(e.views), "Mend whatever rested on that, and commit."))
-	var shown []workspace.Path
-	for _, v := range e.views {
-		shown = append(shown, v.Path)
-	}
-	r.views, r.sightings = e.views, s.deduced(ctx, next.Snapshot(), shown)
+	r.views, r.sightings = e.views, s.toldBy(ctx, next.Snapshot(), e.shown)
 	return r, nil
 }
 

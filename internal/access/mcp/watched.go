@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/diff"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -128,6 +130,28 @@ func (s *session) deduced(ctx context.Context, snapshot workspace.Timestamp, pat
 		sightings = append(sightings, sighting{path: paths[i], hash: hash, how: wasDeduced})
 	}
 	return sightings
+}
+
+// toldBy is deduced, for diffs up to a snapshot. One that gives only a file's name, or starts from
+// a later version than the client has read, leaves a change untold, so the old version is still watched.
+func (s *session) toldBy(ctx context.Context, snapshot workspace.Timestamp, shown []diff.Account) []sighting {
+	hasContent := func(hash string) bool { return hash != "" && hash != "directory" }
+	accounts := map[workspace.Path]diff.Account{}
+	for _, a := range shown {
+		accounts[a.Path] = a
+	}
+	return slices.DeleteFunc(s.deduced(ctx, snapshot, slices.Collect(maps.Keys(accounts))), func(now sighting) bool {
+		a, read := accounts[now.path], s.known[now.path].watched
+		if !hasContent(read.hash) || !hasContent(now.hash) {
+			return false
+		} else if !a.View().Lines {
+			return true
+		} else if s.isChecked(read) { // the transaction has read that very version
+			return false
+		}
+		base, err := hashesAt(s.client.At(ctx, a.Since()), []workspace.Path{now.path})
+		return err != nil || !read.is(base[0])
+	})
 }
 
 func hashesAt(tx *client.Txn, paths []workspace.Path) ([]string, error) {
