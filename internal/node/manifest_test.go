@@ -134,3 +134,37 @@ func TestAnEarlierManifestIsNotTakenForTheCurrentOne(t *testing.T) {
 		}
 	}
 }
+
+// Pebble goes by the marker with the highest number.
+func TestALostMarkerThatIsPutBackLaterDoesNoHarm(t *testing.T) {
+	c := inMemory()
+	disk, dir := c.World.Disk, c.World.Disk.PathJoin(c.Dir, storeDir)
+	write := func(name string) {
+		s, err := openStore(c, func(err error) { t.Error(err) })
+		if err == nil {
+			err = errors.Join(s.Set(keys.Node(name), nil, pebble.Sync), s.Flush())
+		}
+		if s.close(c, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		write(name)
+	}
+	names, _ := disk.List(dir)
+	marker := disk.PathJoin(dir, names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "marker.manifest.") })])
+	if err := disk.Remove(marker); err != nil {
+		t.Fatal(err)
+	}
+	write("later")
+	if err := createEmpty(disk, marker); err != nil {
+		t.Fatal(err)
+	}
+	s, err := openStore(c, func(err error) { t.Error(err) })
+	defer s.close(c, nil)
+	if err != nil {
+		t.Fatal(err)
+	} else if _, closer, err := s.Get(keys.Node("later")); err != nil || closer.Close() != nil {
+		t.Errorf("what was written meanwhile gives %v", err)
+	}
+}

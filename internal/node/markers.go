@@ -44,7 +44,8 @@ func mendMarkers(c Config, dir string) error {
 		if newest(sparePrefix) != sparePrefix+manifest || !finished(disk, dir, manifest) {
 			return nil
 		}
-		missing = append(missing, "marker.manifest.000001."+manifest)
+		// Markers count manifests, so this number is above that of any earlier one, should that be put back.
+		missing = append(missing, "marker.manifest."+strings.TrimPrefix(manifest, "MANIFEST-")+"."+manifest)
 	}
 	for _, name := range missing {
 		c.Log.Warn("an empty file that the store needs was missing, and has been made again; keep whatever removed it away from the directory", "file", name)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -404,6 +406,35 @@ func TestACrashBeforeARunsFirstSyncIsCountedCastsNoDoubt(t *testing.T) {
 		c.start()
 		b.expect("a", "past")
 	})
+}
+
+// Only the system's disk is put back, to an earlier run. Or it has turned read-only, so that its count stays as it was.
+func TestARecordOfAnEarlierRunCastsNoDoubt(t *testing.T) {
+	for _, readOnly := range []bool{false, true} {
+		withRig(t, 3, oneShard, func(r *rig) {
+			r.withSystemDisks()
+			a, b, _, _ := r.pastEverywhere()
+			b.stop()
+			earlier := b.system.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+			if readOnly {
+				b.system = errorfs.Wrap(b.system, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+						return syscall.EROFS
+					}
+					return nil
+				}))
+			}
+			b.start()
+			r.write("a", "present")
+			b.expect("a", "present")
+			a.stop()
+			r.declareLost(a.id)
+			b.stop()
+			b.system = earlier
+			b.reboot()
+			b.expect("a", "present")
+		})
+	}
 }
 
 func TestARecordThatLagsAfterAPowerCutCastsNoDoubt(t *testing.T) {

@@ -64,7 +64,7 @@ func (k *incarnations) set(i *replpb.Incarnation) {
 
 // incarnate loads what the node knew, and adds this run to batch. A run that the witness vouches
 // for stays in its epoch, so that no number of restarts takes it past a copy that has run elsewhere.
-func (h *Host) incarnate(batch *pebble.Batch, vouched bool) error {
+func (h *Host) incarnate(batch *pebble.Batch, lastSyncs uint64, vouched bool) error {
 	k := &h.incarnations
 	k.latest = map[statepb.NodeID]learnt{}
 	if err := statepb.Each(h.DB, keys.Extent{Start: keys.Node("incarnation/"), End: keys.Node("incarnation0")}, func(_, value []byte) error {
@@ -83,6 +83,7 @@ func (h *Host) incarnate(batch *pebble.Batch, vouched bool) error {
 	if _, err := statepb.Load(h.DB, accountedKey, earlier); err != nil {
 		return err
 	} else if last != nil {
+		last.Syncs = lastSyncs
 		earlier.Runs = append(earlier.Runs[max(len(earlier.Runs)-mostAccounted, 0):], last)
 	}
 	k.accounted = earlier.Runs

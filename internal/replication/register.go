@@ -18,20 +18,22 @@ import (
 // A restart must not have to wait for a zone that is down. Where one zone would have half of
 // the registrars, as in a cluster of three, there are none, and the witness is believed.
 
-// registrars is the longest-standing other members of each zone.
-func (h *Host) registrars() (nodes []statepb.NodeID) {
-	const perZone = 3
-	inZone := map[string]int{}
-	for _, m := range h.Members() {
-		if m.Id != h.self && !m.Lost && inZone[m.Zone] < perZone {
-			inZone[m.Zone]++
-			nodes = append(nodes, m.Id)
+// registrars is the longest-standing other members of each zone: three, or two if that keeps a large zone from having half.
+func (h *Host) registrars() []statepb.NodeID {
+	for _, perZone := range []int{3, 2} {
+		var nodes []statepb.NodeID
+		inZone := map[string]int{}
+		for _, m := range h.Members() {
+			if m.Id != h.self && !m.Lost && inZone[m.Zone] < perZone {
+				inZone[m.Zone]++
+				nodes = append(nodes, m.Id)
+			}
+		}
+		if !h.needOneZone(nodes) {
+			return nodes
 		}
 	}
-	if h.needOneZone(nodes) {
-		return nil
-	}
-	return nodes
+	return nil
 }
 
 // needOneZone reports whether some zone has half of those registrars that are not lost.

@@ -56,6 +56,20 @@ func TestARestartDoesNotWaitForAZoneThatIsDown(t *testing.T) {
 	}
 }
 
+// The operations guide promises that for two nodes or more in each of three zones. Seven are three, two and two.
+func TestEveryNodeOfSixOrMoreHasRegistrars(t *testing.T) {
+	for nodes := 6; nodes <= 12; nodes++ {
+		withRig(t, nodes, oneShard, func(r *rig) {
+			r.registrarsInUse = true
+			for _, m := range r.nodes[1:] {
+				if len(m.registrars()) == 0 {
+					r.Errorf("node %d of %d has none", m.id, nodes)
+				}
+			}
+		})
+	}
+}
+
 func TestARestartDoesNotWaitForMembersThatAreLost(t *testing.T) {
 	withRig(t, 6, oneShard, func(r *rig) {
 		r.registrarsInUse = true

@@ -112,11 +112,11 @@ func (w *Witness) write(data []byte, offset int64) error {
 	return nil
 }
 
-// doWithout goes on with no witness. It fails only if an old count is left, which could later vouch for an old disk.
+// doWithout goes on with no witness. It fails only if an old count is left, which could later vouch for an old disk. The record's never does.
 func (w *Witness) doWithout(reason error) error {
 	w.close()
 	w.file = nil
-	if err := w.FS.Remove(w.path); err != nil {
+	if err := w.FS.Remove(w.path); err != nil && !w.durable {
 		if _, statErr := w.FS.Stat(w.path); !errors.Is(statErr, os.ErrNotExist) {
 			return fmt.Errorf("the count of synced writes cannot be kept (%w), nor removed: %w", reason, err)
 		}
@@ -172,8 +172,8 @@ func contradicts(seen *replpb.Tally, stored storedWrites) bool {
 	if seen.Run == stored.Run {
 		return seen.Syncs > stored.Syncs
 	}
-	// A crash may have kept a run's first sync from the witness. That then still has one of the store's earlier runs.
-	lags := stored.Syncs == 1 && slices.ContainsFunc(stored.earlier.Runs, func(i *replpb.Incarnation) bool { return i.Run == seen.Run })
+	// It may only be behind, as when a crash has kept a run's first sync from it, or the system's disk has been put back.
+	lags := slices.ContainsFunc(stored.earlier.Runs, func(i *replpb.Incarnation) bool { return i.Run == seen.Run && i.Syncs >= seen.Syncs })
 	return seen.Run != 0 && stored.Run != 0 && !lags
 }
 
@@ -198,7 +198,7 @@ func (w *writer) open(replicas []keys.ShardID) error {
 	defer batch.Close()
 	h.firstRun = stored.Run == 0
 	doubted := h.AlwaysAsk || seen.Run == 0 || seen.Run != stored.Run || seen.Syncs > stored.Syncs
-	if err := h.incarnate(batch, !doubted); err != nil {
+	if err := h.incarnate(batch, stored.Syncs, !doubted); err != nil {
 		return err
 	}
 	w.began = h.incarnations.latestOf(h.self)

@@ -11,6 +11,6 @@ A single node served the old tree without a word. In a cluster that had also los
 
 **Cause.** A crash can fall between a run's first sync and the machine's count of it. So a store whose last run had synced only once was never held to that count, whichever run it named.
 
-**Fix.** Such a store is excused only if the count names one of its own earlier runs.
+**Fix.** A store is excused only if the count names one of its own earlier runs, and [no more syncs than it has of that](the-count-on-the-systems-disk-stops-sound-nodes.md).
 
 **Cost.** None.

@@ -154,8 +154,10 @@ type Incarnation struct {
 	Epoch    uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Restarts uint64 `protobuf:"varint,3,opt,name=restarts,proto3" json:"restarts,omitempty"`
 	// Names the process, at random, and the one whose place it took.
-	Run           uint64 `protobuf:"fixed64,4,opt,name=run,proto3" json:"run,omitempty"`
-	Supersedes    uint64 `protobuf:"fixed64,5,opt,name=supersedes,proto3" json:"supersedes,omitempty"`
+	Run        uint64 `protobuf:"fixed64,4,opt,name=run,proto3" json:"run,omitempty"`
+	Supersedes uint64 `protobuf:"fixed64,5,opt,name=supersedes,proto3" json:"supersedes,omitempty"`
+	// In a store's list of its earlier runs: how many of that run's syncs it has.
+	Syncs         uint64 `protobuf:"varint,6,opt,name=syncs,proto3" json:"syncs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,13 @@ func (x *Incarnation) GetRun() uint64 {
 func (x *Incarnation) GetSupersedes() uint64 {
 	if x != nil {
 		return x.Supersedes
+	}
+	return 0
+}
+
+func (x *Incarnation) GetSyncs() uint64 {
+	if x != nil {
+		return x.Syncs
 	}
 	return 0
 }
@@ -1143,7 +1152,7 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\rR\x02to\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\x123\n" +
-	"\x05yours\x18\x06 \x01(\v2\x1d.mews.replication.IncarnationR\x05yours\"\x85\x01\n" +
+	"\x05yours\x18\x06 \x01(\v2\x1d.mews.replication.IncarnationR\x05yours\"\x9b\x01\n" +
 	"\vIncarnation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1151,7 +1160,8 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\x06R\x03run\x12\x1e\n" +
 	"\n" +
 	"supersedes\x18\x05 \x01(\x06R\n" +
-	"supersedes\"9\n" +
+	"supersedes\x12\x14\n" +
+	"\x05syncs\x18\x06 \x01(\x04R\x05syncs\"9\n" +
 	"\x04Runs\x121\n" +
 	"\x04runs\x18\x01 \x03(\v2\x1d.mews.replication.IncarnationR\x04runs\"q\n" +
 	"\x0fRegisterRequest\x12-\n" +
