@@ -133,6 +133,11 @@ func (c *call) run(ctx context.Context) {
 		if err != nil {
 			return
 		}
+		// No node will take the request now. It is not sent under the new number, since it may rest on a history that was refuted.
+		if cluster, _ := c.Directory.History(); cluster != c.request.Cluster {
+			c.finish(0, nil, workspace.Errorf(workspace.Unavailable, "the founder has restarted or been confirmed meanwhile; try again"))
+			return
+		}
 		if !route.Span.Covers(c.span) {
 			c.finish(0, nil, ErrSplit)
 			return

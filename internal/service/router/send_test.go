@@ -118,3 +118,41 @@ func TestAPanicWhileWorkingForACallEndsOnlyThatCall(t *testing.T) {
 		}
 	})
 }
+
+// A newHistory is a replica that refuses a request, having accepted a confirmation since that was made.
+type newHistory struct{ *directory.Directory }
+
+func (r newHistory) Call(_ context.Context, request *peerpb.Request) (*peerpb.Response, error) {
+	if err := r.Accept(&peerpb.Confirmation{At: 5}); err != nil {
+		return nil, err
+	} else if cluster, _ := r.History(); request.Cluster != cluster {
+		return nil, workspace.Errorf(workspace.Unavailable, "it belongs to another cluster")
+	}
+	return new(peerpb.Response), nil
+}
+
+func TestACallFromBeforeAConfirmationEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Comparer: keys.Comparer})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer db.Close()
+		span := keys.Span{Start: "a", End: "z"}
+		m := &statepb.Map{Version: 1, Members: []*statepb.Member{{Id: 1}},
+			Shards: []*statepb.Descriptor{{Id: 1, Span: statepb.FromSpan(span), Generation: 1, Voters: []uint64{statepb.NewReplicaID(1)}}}}
+		known, err := directory.Open(db, nil)
+		if err = errors.Join(err, known.Become(&peerpb.Identity{Cluster: 1, Node: 1, Map: m}, db.NewBatch())); err != nil {
+			t.Fatal(err)
+		}
+		r := &Router{Directory: known, Local: newHistory{known}, Log: slog.New(slog.DiscardHandler)}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*hedgeChore)
+		defer cancel()
+		if _, err := r.Send(ctx, span, new(peerpb.Request)); !errors.Is(err, workspace.Unavailable) || ctx.Err() != nil {
+			t.Fatalf("it got %v, and its context %v", err, ctx.Err())
+		}
+		if _, err := r.Send(ctx, span, new(peerpb.Request)); err != nil {
+			t.Errorf("a new call got %v", err)
+		}
+	})
+}
