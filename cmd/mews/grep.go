@@ -136,6 +136,11 @@ func (r grepRequest) query(from place, top workspace.Path) (client.Query, error)
 		} else {
 			glob = from.glob(strings.TrimPrefix(glob, "/")) // which only anchors it
 		}
+		if excludes {
+			if glob = onlyDeeper(glob, strings.Count(below, "/")); glob == "" {
+				continue
+			}
+		}
 		// As in ripgrep, the last pattern that matches a file decides, but a directory that is excluded is never entered.
 		overruled := excludes && slices.ContainsFunc(r.Globs[i:], func(later string) bool { return !strings.HasPrefix(later, "!") })
 		if overruled && len(only) > 0 {
@@ -157,6 +162,22 @@ func (r grepRequest) query(from place, top workspace.Path) (client.Query, error)
 	q.Glob, q.Except = search.AnyOf(only), search.AnyOf(except)
 	q.LineNumbers = q.LineNumbers || r.Before+r.After > 0
 	return q, nil
+}
+
+// onlyDeeper narrows a glob to the paths of more than so many names, and is empty if it matches none.
+// It leaves one as it is if it cannot tell, or if that is for what is inside a directory.
+func onlyDeeper(glob string, depth int) string {
+	names := strings.Split(strings.TrimSuffix(glob, "/"), "/")
+	wild := slices.Index(names, "**")
+	switch unclosed := func(name string) bool { return strings.Count(name, "{") > strings.Count(name, "}") }; {
+	case slices.ContainsFunc(names, unclosed), wild == len(names)-1, slices.Contains(names[wild+1:], "**"):
+		return glob
+	case wild >= 0:
+		return strings.Join(slices.Insert(names, wild, slices.Repeat([]string{"*"}, max(depth+2-len(names), 0))...), "/")
+	case len(names) <= depth:
+		return ""
+	}
+	return glob
 }
 
 // grep has given its whole result once it has named the files that it passed over, so those do not keep a conflict open.
