@@ -52,6 +52,8 @@ type note struct {
 	Withheld bool `json:"withheld,omitempty"`
 	// Clashes has the paths at which mews has had a file, and the branch has kept its own.
 	Clashes []string `json:"clashes,omitempty"`
+	// Owned is the blobs that exports have put where the import left something out. Those are no longer the branch's own.
+	Owned map[string]string `json:"owned,omitempty"`
 	// Imported and LeftOut are those of the last snapshot's origin, for when the imported history has gone.
 	Imported string   `json:"imported,omitempty"`
 	LeftOut  []string `json:"left_out,omitempty"`
@@ -91,7 +93,7 @@ func (m *Mirror) Export(ctx context.Context) (GitSummary, error) {
 	if err != nil {
 		return GitSummary{}, err
 	}
-	r := &replay{Mirror: m, cluster: cluster, objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}, submodules: map[string]bool{}, clashes: map[string]bool{}}
+	r := &replay{Mirror: m, cluster: cluster, objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}, submodules: map[string]bool{}, clashes: map[string]bool{}, owned: map[string]string{}}
 	defer r.objects.Flush() // only to wait for what a failure left under way
 	if err = r.resume(ctx); err == nil {
 		err = r.run(ctx)
@@ -139,6 +141,9 @@ func (r *replay) resume(ctx context.Context) error {
 	}
 	if n.Path == api.Escape(r.from) {
 		r.came = origin{commit: plumbing.NewHash(n.Imported), leftOut: mapped(n.LeftOut, api.Unescape)}
+		if n.Cluster == r.cluster {
+			maps.Copy(r.owned, n.Owned)
+		}
 	}
 	switch through, known := n.Places[tip.String()]; {
 	case !known && n.neverLanded():
@@ -239,7 +244,7 @@ func (r *replay) save() error {
 }
 
 func (r *replay) writeNote(places ...place) error {
-	n := note{Cluster: r.cluster, Marker: r.marker, Path: api.Escape(r.from), Places: map[string]workspace.Timestamp{}, Withheld: r.withheld}
+	n := note{Cluster: r.cluster, Marker: r.marker, Path: api.Escape(r.from), Places: map[string]workspace.Timestamp{}, Withheld: r.withheld, Owned: r.owned}
 	clashes := slices.AppendSeq(slices.Clone(r.savedClashes), maps.Keys(r.clashes)) // of both places, since a crash may leave the branch at either
 	slices.Sort(clashes)
 	if n.Clashes = mapped(slices.Compact(clashes), api.Escape); len(r.came.leftOut) > 0 {

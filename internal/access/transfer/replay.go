@@ -46,9 +46,10 @@ type replay struct {
 	mu sync.Mutex // for files that arrive together
 	// submodules are those in which something has been left out.
 	submodules map[string]bool
-	clashes    map[string]bool // see [replay.spares]
-	tree       *gitrepo.Tree   // that of the head, on its way to the next commit's
-	replaced   *gitrepo.Tree   // that of the head, once a snapshot has begun
+	clashes    map[string]bool   // see [replay.spares]
+	owned      map[string]string // see [note]
+	tree       *gitrepo.Tree     // that of the head, on its way to the next commit's
+	replaced   *gitrepo.Tree     // that of the head, once a snapshot has begun
 
 	// See [replay.filtersIn].
 	base            *gitrepo.Tree
@@ -273,6 +274,7 @@ func (r *replay) put(ctx context.Context, name string, isNew bool, e *api.Entry,
 	if spared, err := r.spares(object.TreeEntry{Name: name, Mode: mode, Hash: blob}, isNew); spared || err != nil {
 		return err
 	}
+	r.own(name, blob)
 	if why := tooLongToCheckOut(name, e.Kind, content); why != nil && r.repo.HasWorkTree() {
 		return r.edit(func() error {
 			r.leaveOut(name, why)

@@ -9,6 +9,7 @@ import (
 	"github.com/go-git/go-git/v5/plumbing/filemode"
 	"github.com/go-git/go-git/v5/plumbing/object"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
 	"github.com/kestrel-works/mews/internal/access/imported"
@@ -60,12 +61,24 @@ func (r *replay) startSnapshot() error {
 	}
 	r.tree, r.replaced = r.objects.Edit(gitrepo.Hash{}), r.objects.Edit(r.headTree)
 	clear(r.clashes)
+	owned := r.owned
+	r.owned = map[string]string{}
 	return r.repo.Compare([]gitrepo.Hash{r.baseTree, came.tree}, func(t []gitrepo.Hash) bool { return t[0].IsZero() }, func(p string, e []object.TreeEntry) error {
-		if branch, then := e[0], e[1]; branch.Mode == filemode.Submodule || branch.Mode.IsFile() && then.Mode.IsFile() && came.hasLeftOut(p) {
+		branch, then := e[0], e[1]
+		if branch.Mode == filemode.Submodule || branch.Mode.IsFile() && then.Mode.IsFile() && came.hasLeftOut(p) && owned[api.Escape(p)] != branch.Hash.String() {
 			return r.tree.Set(p, branch.Mode, branch.Hash)
 		}
 		return nil
 	})
+}
+
+// own records that the branch is to have a file from mews, if a later snapshot might take that for one which was never imported.
+func (r *replay) own(name string, blob gitrepo.Hash) {
+	if r.came.hasLeftOut(name) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.owned[api.Escape(name)] = blob.String()
+	}
 }
 
 // spares leaves a file out if it would replace something of the branch that mews never had, and so nobody there has seen.

@@ -173,6 +173,27 @@ func (d disk) snapshotNext() {
 	d.sh(`sed -E 's/":[0-9]+/":1/' .git/mews/main/note > .git/note; mv .git/note .git/mews/main/note`)
 }
 
+func TestASnapshotKnowsWhatEarlierExportsPutWhereTheImportLeftOut(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	for from, name := range map[workspace.Path]string{"reimported": "out/new", "overwritten": "out/b"} {
+		d, file := importSparse(t, c, from), string(from.Join(name))
+		mustExport(t, c, from, d.dir, 0)
+		put(t, c, file, "1")
+		mustOverwrite(t, c, from, d.dir)
+		if from == "reimported" {
+			importFiles(t, c, d, from)
+		}
+		put(t, c, file, "2")
+		d.snapshotNext()
+		mustExport(t, c, from, d.dir, 1)
+		d.expect("git show main:"+name, "2")
+		commit(t, c, "", func(tx *client.Txn) error { return tx.Remove(file) })
+		d.snapshotNext()
+		mustExport(t, c, from, d.dir, 1)
+		d.expect("git diff --name-status main~ main", "D\t"+name)
+	}
+}
+
 // Whoever made these files in mews never saw what the branch has there.
 func TestAnExportDoesNotReplaceWhatTheImportLeftOut(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
