@@ -46,3 +46,20 @@ exited 0, though another commit had cut the file short. Now any open for writing
 
 Two more runs, of about 25,000 programs each, found one bug apiece. A mapping's pages, written back through a descriptor that was open for appending, went to the end
 of the file: we had guessed that the kernel's own writes carry no process ID. The request's flags now decide. And a directory had size 0, so `test -s` was false of it.
+
+## When something comes between
+
+A review found three losses that these programs could not meet, since each had its mount to itself until it ended. Two more tests now have a commit,
+a kill, a job, another writer or a retry come between. With each fix taken out, one ordinary run of 88 programs fails:
+
+| Bug | What was taken out | Wrong programs |
+|---|---|---|
+| [A commit lands an empty file](bugs/a-commit-from-outside-lands-an-empty-file.md) | the hold on writers during a commit | 1 |
+| [`mews append` is lost](bugs/mews-append-is-lost-beside-another-writer.md) | the mark on appends | 8 |
+| | the hold on writers while a command stages | 7 |
+| [Files that are no longer ignored vanish](bugs/files-that-are-no-longer-ignored-vanish.md) | the marker for new rules | 8 |
+| | what a retry does with local files | 3, and 9 of 64 in the test of the last rules |
+
+With the fixes in, two tests ran for one continuous hour under faults, side by side on a machine with a load near 250 on 32 cores, and nothing was wrong.
+The first had 19,230 programs and 834 faults, and 46.5% of the programs committed. Before the fixes, 45.9% of 2,340 did. In the one where something comes
+between, 2,453 of 3,333 committed. Without faults, 694 of 1,200 programs committed and 187 changed nothing, against 703 and 177 before.
