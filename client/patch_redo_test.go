@@ -1,10 +1,12 @@
 package client_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 )
 
 func TestEachPatchThatWasSetAsideMustBeMadeAgain(t *testing.T) {
@@ -42,4 +44,46 @@ func TestEachPatchThatWasSetAsideMustBeMadeAgain(t *testing.T) {
 		commit(t, tx)
 		wantTree(t, begin(t, c), "f="+test.want)
 	}
+}
+
+// withTwoSwapsSetAside has made one of them again.
+func withTwoSwapsSetAside(t *testing.T, c *client.Client) *client.Txn {
+	plant(t, c, "f=[1][2][3]")
+	tx := begin(t, c)
+	take(tx, "swap f [1] [me]", "swap f [3] [too]")
+	others(t, c, "swap f [1] [you]")
+	tx = retry(t, tx, "f")
+	check(t, tx.Given(client.View{Kind: client.Newest, Path: "f"}))
+	take(tx, "swap f [2] [me]")
+	return tx
+}
+
+func TestASecondRetryKeepsAnAppendThatWasMadeSinceTheFirst(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	tx := withTwoSwapsSetAside(t, c)
+	take(tx, "append f note")
+	others(t, c, "swap f [2] [them]")
+	tx, _, err := tx.Retry()
+	check(t, err)
+	check(t, tx.Given(client.View{Kind: client.Newest, Path: "f"}))
+	take(tx, "swap f [them] [me]", "swap f [3] [too]")
+	if conflicts, err := tx.Check(); len(conflicts) == 0 {
+		t.Fatalf("it would land without the append (%v)", err)
+	}
+	take(tx, "append f note")
+	commit(t, tx)
+	wantTree(t, begin(t, c), "f=[you][me][too]note")
+}
+
+func TestARenameDoesNotLetOneSwapStandForTwo(t *testing.T) {
+	t.Parallel()
+	_, c := start(t)
+	tx := withTwoSwapsSetAside(t, c)
+	check(t, tx.Rename("f", "g"))
+	var loss error
+	if _, err := tx.Commit(""); err == nil {
+		loss = errors.New("it has landed without the second swap")
+	}
+	knownbug.Expect(t, "a-rename-lets-one-patch-pass-for-several", loss, "without the second swap")
 }

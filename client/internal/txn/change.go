@@ -91,6 +91,23 @@ func (c *Change) redoesPatches(aside *Change) bool {
 	return swaps >= swapsBefore && !isPart || swapsBefore == 1 && before == ""
 }
 
+// withPatchesOf adds to patches that are set aside what a later try at them had besides: further swaps, and other text to append.
+func (c *Change) withPatchesOf(later *Change) *Change {
+	swaps, appended := c.tally()
+	_, appendedLater := later.tally()
+	both := *c
+	both.Patches = &api.Patches{List: slices.Clone(c.Patches.List)}
+	for _, p := range later.Patches.List {
+		if p.IsSwap() {
+			swaps--
+		}
+		if p.IsSwap() && swaps < 0 || !p.IsSwap() && !strings.Contains(appended, appendedLater) {
+			both.Patches.List = append(both.Patches.List, p)
+		}
+	}
+	return &both
+}
+
 // tally sums up the patches of a Patch.
 func (c *Change) tally() (swaps int, appended string) {
 	for _, p := range c.Patches.List {

@@ -54,6 +54,14 @@ func tallyPatches(calls []*Event, p workspace.Path) (sum patchTally, only bool) 
 	return sum, true
 }
 
+// with is what is owed once a later try at some patches has been set aside too.
+func (now patchTally) with(later patchTally) patchTally {
+	if now.swaps = max(now.swaps, later.swaps); !strings.Contains(now.appended, later.appended) {
+		now.appended += later.appended
+	}
+	return now
+}
+
 // fallsShortOf reports whether some of the patches that were set aside have not been made again.
 func (now patchTally) fallsShortOf(aside patchTally) bool {
 	return aside != patchTally{swaps: 1} &&
@@ -99,8 +107,11 @@ func (cs carriedConflicts) with(named []workspace.Conflict, calls []*Event) carr
 	for _, n := range named {
 		if !slices.ContainsFunc(old, func(c carriedConflict) bool { return c.Compare(n) == 0 && c.By == n.By }) {
 			aside, _ := tallyPatches(calls, n.Via)
-			if i := slices.IndexFunc(old, func(c carriedConflict) bool { return c.overChange() && c.Via == n.Via }); i >= 0 {
-				aside = old[i].aside // what was set aside first is what is kept
+			for _, c := range slices.Backward(old) {
+				if c.overChange() && c.Via == n.Via {
+					aside = c.aside.with(aside)
+					break
+				}
 			}
 			all = append(all, carriedConflict{Conflict: n, aside: aside})
 		}
