@@ -45,7 +45,7 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 
 ## Every bug
 
-169 are fixed, 13 partly, and 1 not at all. Each file has who found it, the cause, the fix and what that cost.
+238 are fixed, 12 partly, and 2 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -55,41 +55,59 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [A job that has left its session is taken for a daemon, and cut off with exit 0](a-detached-job-is-taken-for-a-daemon.md) | **partly fixed** | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A directory that has run on another machine, or still does, is trusted at home](a-directory-that-ran-elsewhere-is-trusted-at-home.md) | **partly fixed** | `TestADirectoryThatHasRunElsewhereIsNotVouchedForAtHome` |
 | [A machine that is put back with its memory vouches for itself](a-machine-put-back-with-its-memory-vouches-for-itself.md) | **partly fixed** | `TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory` |
+| [A rename lets one patch pass for several that were set aside](a-rename-lets-one-patch-pass-for-several.md) | **open** | `TestARenameDoesNotLetOneSwapStandForTwo` |
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestADamagedManifestCostsNoGoodCopy` |
 | [One old disk loses a commit after a former voter is erased](one-old-disk-loses-a-commit-after-a-former-voter-is-erased.md) | **partly fixed** | `TestNoVoterIsAddedBehindTheBackOfOneThatStays` |
 | [A background job is cut off, and part of its work lands with exit 0](a-background-job-is-cut-off-and-half-lands.md) | fixed | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A bare rename passes for an edit that was set aside](a-bare-rename-passes-for-an-edit-that-was-set-aside.md) | fixed | `TestScripts/set-aside` |
 | [A burst of large appends leaves a file that nobody can read](a-burst-of-appends-leaves-an-unreadable-file.md) | fixed | `TestABurstOfLargeAppendsIsFoldedAsItComes` |
+| [A git commit during an import is undone by the first export](a-commit-during-an-import-is-undone-by-the-first-export.md) | fixed | `TestAFirstExportUndoesNothingThatWasCommittedDuringTheImport` |
 | [`mews commit` lands a file that is being written, as an empty one](a-commit-from-outside-lands-an-empty-file.md) | fixed | `TestACommitFromOutsideLandsOnlyWholeFiles` |
 | [A container's own uptime turns the fence off](a-containers-uptime-turns-the-fence-off.md) | fixed | `TestTicksDoNotGoByAContainersUptime` |
+| [A directory that was copied after a run with only one sync is not known to be old](a-copy-from-a-run-with-one-sync-is-not-known-to-be-old.md) | fixed | `TestACopyFromARunWithOneSyncIsKnownToBeOld` |
 | [A damaged node gives up the only sound copy of another shard](a-damaged-node-gives-up-the-only-sound-copy.md) | fixed | `TestDamageThatNobodyHasMetCostsNoGoodCopy` |
+| [A directory passes for an edit that was set aside](a-directory-passes-for-an-edit-that-was-set-aside.md) | fixed | `TestScripts/set-aside` |
 | [Beside two renames, to drop one path throws away an edit of another](a-drop-beside-two-renames-takes-another-edit-along.md) | fixed | `TestScripts/drop` |
+| [A fenced job lands old bytes through a child that outlives it](a-fenced-job-lands-old-bytes-through-an-orphan.md) | fixed | `TestAnOrphanOfAFencedJobIsFenced` |
 | [A fenced program lands old bytes through `mews put`](a-fenced-program-lands-old-bytes-through-put.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
+| [A file that a notice has shown is not relied on, so its next change is overwritten unseen](a-file-that-a-notice-shows-is-not-relied-on.md) | fixed | `TestAFileThatANoticeHasShownIsReliedOn` |
+| [A file that landed at an earlier stop leaves the tree when it is moved under an ignore rule](a-file-that-has-landed-leaves-the-tree-when-moved-under-a-rule.md) | fixed | `TestWhatHasLandedStaysInTheTreeWhenItIsMovedUnderARule` |
 | [A finished export does not survive a power cut](a-finished-export-does-not-survive-a-power-cut.md) | fixed | `TestAnExportEndsOnlyOnceItIsOnDisk` |
+| [A fork of a Codex conversation passes for a new one](a-fork-of-codex-passes-for-a-new-conversation.md) | fixed | `TestAForkOfCodexIsNotTakenForANewConversation` |
 | [After a power cut, a half-written file commits with no refusal](a-half-written-file-commits-after-a-power-cut.md) | fixed | `TestTheJournalAloneTellsOfAHalfWrittenFile` |
 | [A job left by one task writes into the next, and undoes another's commit](a-job-of-one-task-writes-into-the-next.md) | fixed | `TestAProgramOfAnotherTaskChangesNothing` |
 | [A job that `--verify` leaves running lands in part](a-job-that-a-verification-leaves-lands-in-part.md) | fixed | `TestAJobThatAVerificationLeavesLandsWholeOrNotAtAll` |
+| [A job with its own environment and directory is cut off unseen](a-job-with-its-own-environment-is-cut-off-unseen.md) | fixed | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A transaction's journal takes damage for a torn write, and the other way round](a-journal-takes-damage-for-a-torn-write.md) | fixed | `TestDamageToTheLastChangeIsNotTakenForATornWrite` |
 | [One missing empty file on one node deletes large files from every replica](a-missing-empty-file-deletes-large-files-everywhere.md) | fixed | `TestAStoreThatHasLostAFileIsNeverTakenForAWholeOne` |
 | [A mistaken `mews node confirm` is believed, and never noticed](a-mistaken-confirmation-is-believed-and-never-noticed.md) | fixed | `TestADiskIsNotConfirmedWhileItsSeedsAreSilent` |
 | [A mistyped flag leaves the shell outside any transaction](a-mistyped-flag-leaves-the-shell-outside-any-transaction.md) | fixed | `TestCommands/failed_begin` |
+| [A directory that is moved to an ignored name and back loses its imported history](a-move-to-an-ignored-name-and-back-deletes-an-imported-history.md) | fixed | `TestAnImportedHistoryComesBackWithItsDirectory` |
+| [A power cut hides that a directory is old](a-power-cut-hides-an-old-directory.md) | fixed | `TestAnOldDirectoryIsKnownToBeOldAfterAPowerCut` |
 | [A rename throws away an edit that was set aside](a-rename-throws-away-an-edit-that-was-set-aside.md) | fixed | `TestScripts/set-aside` |
 | [A resumed agent works in another task's mount](a-resumed-agent-works-in-another-tasks-mount.md) | fixed | `TestResumingAmongOtherTasks` |
 | [A resumed conversation has lost its reads and its work](a-resumed-conversation-has-lost-its-reads-and-its-work.md) | fixed | `TestResumedConversations` |
 | [A retry takes unrelated files out of the task's commits, and `git clean` deletes them](a-retry-takes-unrelated-files-out-of-the-tasks-commits.md) | fixed | `TestARetryLeavesOtherFilesInTheTasksCommits` |
+| [A conversation that is rewound overwrites another's commit unseen](a-rewound-conversation-overwrites-anothers-commit.md) | fixed | `TestAConversationThatIsRewound` |
+| [A second retry throws away an append that was made since the first](a-second-retry-throws-away-a-new-append.md) | fixed | `TestASecondRetryKeepsAnAppendThatWasMadeSinceTheFirst` |
 | [A staged large file is lost in a long power cut](a-staged-large-file-is-lost-in-a-long-power-cut.md) | fixed | `TestSpareCopiesAreSynced` |
 | [A staged revert of a large file is lost when the snapshot expires](a-staged-revert-of-a-large-file-is-lost-at-expiry.md) | fixed | `TestTasksThatOutlastTheirSnapshots` |
+| [A suspended restore wakes up, and undoes later commits](a-suspended-restore-undoes-later-commits.md) | fixed | `TestARestoreThatWakesAfterAnotherHasFinishedWritesNothing` |
 | [A third retry loses the newer of two edits to a file](a-third-retry-loses-the-newer-of-two-edits.md) | fixed | `TestScripts/set-aside` |
 | [A transaction commits on another cluster](a-transaction-commits-on-another-cluster.md) | fixed | `TestATransactionBelongsToItsCluster` |
 | [After mews is killed, a file that a child still had open commits with no refusal](a-truncated-file-commits-after-a-kill.md) | fixed | `TestAFileThatAChildStillHasOpenIsHalfWritten` |
 | [After a long pause, a write covers another's new file](after-a-pause-a-write-covers-anothers-new-file.md) | fixed | `TestAnExpiredSnapshotIsAnOrdinaryRetry` |
 | [After an upgrade, a half-written file commits with no refusal](after-an-upgrade-a-half-written-file-commits.md) | fixed | `TestAMountOfAnOlderVersionIsHeeded` |
+| [What was appended to a large file cannot be got back once the snapshot has expired](an-append-to-a-large-file-is-lost-at-expiry.md) | fixed | `TestTasksThatOutlastTheirSnapshots` |
 | [An import and an export delete what the import left out](an-export-deletes-what-the-import-left-out.md) | fixed | `TestAnExportKeepsWhatTheImportLeftOut` |
 | [An export from another cluster undoes the branch's commits](an-export-from-another-cluster-undoes-the-branchs-commits.md) | fixed | `TestAnExportFromAnotherClusterUndoesNothing` |
 | [An export replaces what the import left out](an-export-replaces-what-the-import-left-out.md) | fixed | `TestAnExportDoesNotReplaceWhatTheImportLeftOut` |
+| [An export undoes an edit that shortens a file after a crash](an-export-undoes-an-edit-that-shortens-a-file-after-a-crash.md) | fixed | `TestAnExportKeepsAnEditThatShortensAFileAfterACrash` |
 | [An ignore rule hides a file that git would keep](an-ignore-rule-hides-a-file-that-git-would-keep.md) | fixed | `TestAPatternMatchesWhatItDoesInGit` |
 | [An interrupted agent's work is discarded](an-interrupted-agents-work-is-discarded.md) | fixed | `TestWorkIsKept` |
+| [An interrupted `put` or `append` stages half of its input](an-interrupted-put-stages-half-of-its-input.md) | fixed | `TestInputThatASignalCutsShortIsNotWritten` |
+| [As a container's first process, `mews run` cuts off a background job, and lands half](as-a-containers-first-process-a-run-cuts-off-its-jobs.md) | fixed | `TestAJobThatMewsHasAdoptedIsStillAJob` |
 | [Dropping one path throws away an edit to another](dropping-one-path-throws-away-an-edit-to-another.md) | fixed | `TestScripts/drop` |
 | [Files that are no longer ignored vanish, and the rest lands](files-that-are-no-longer-ignored-vanish.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
 | [`git checkout REV -- path` undoes another's revert](git-checkout-undoes-anothers-revert.md) | fixed | `TestGitDoesNotUndoAnothersRevert` |
@@ -97,16 +115,20 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [Git puts the task's new file in the place of another's](git-puts-a-new-file-in-the-place-of-anothers.md) | fixed | `TestGitPutsNoNewFileInThePlaceOfAnothers` |
 | [`git reset` or `git stash` after a move deletes an imported history](git-reset-after-a-move-deletes-an-imported-history.md) | fixed | `TestAnImportedHistoryComesBackWithItsDirectory` |
 | [`git stash pop` drops a tracked file that an ignore rule matches](git-stash-pop-drops-a-tracked-file-that-a-rule-ignores.md) | fixed | `TestATrackedFileLandsWhateverTheIgnoreRulesSay` |
+| [A task that makes a path and then ignores it deletes what another has committed there](ignoring-a-new-path-deletes-what-another-committed-there.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
 | ["The work is kept" is said before the work is on disk](kept-work-is-not-on-disk.md) | fixed | `TestKeptWorkIsOnDisk` |
 | [MCP counts a read that was cancelled as its reply left](mcp-counts-a-read-that-was-cancelled-as-its-reply-left.md) | fixed | `TestACancellationMayCrossItsAnswer` |
+| [In a transaction, MCP replaces a file of which it has shown a line or a diff](mcp-replaces-a-file-of-which-it-has-shown-a-line.md) | fixed | `TestWhatATransactionOnlyReliesOnHasNotBeenShown` |
 | [MCP replaces a file that its client has not been shown](mcp-replaces-a-file-that-its-client-has-not-been-shown.md) | fixed | `TestOnlyAFileThatHasBeenShownIsReplaced` |
 | [`mews append` is lost or mangled when a program in the mount writes the same file](mews-append-is-lost-beside-another-writer.md) | fixed | `TestCommandsBesideAProgramThatWritesTheSameFile` |
 | [One conversation of a run clears another's conflicts](one-conversation-clears-anothers-conflicts.md) | fixed | `TestEachConversationOfARunKeepsItsOwnReads` |
+| [After a retry, one swap passes for all the swaps and appends that were set aside](one-swap-passes-for-all-the-patches-that-were-set-aside.md) | fixed | `TestEachPatchThatWasSetAsideMustBeMadeAgain` |
 | [Output that never reached the model clears a conflict](output-that-was-cut-clears-a-conflict.md) | fixed | `TestOnlyWhatReachesTheModelClearsAConflict` |
 | [The archive of stashes does not survive a power cut](the-archive-of-stashes-is-not-synced.md) | fixed | `TestTheArchiveIsOnDiskBeforeTheStateIsSaved` |
 | [The first export to a branch undoes what people have committed since the import](the-first-export-undoes-what-was-committed-since-the-import.md) | fixed | `TestAFirstExportUndoesNothingThatWasCommittedSinceTheImport` |
 | [The task's commit forgets a change that no conflict will bring back](the-tasks-commit-forgets-a-change-that-no-conflict-brings-back.md) | fixed | `TestTheTasksCommitsKeepWhatMeetsNoConflict` |
 | [Two flipped bits, in different shards on different nodes, stop a shard for good](two-flipped-bits-stop-a-shard-for-good.md) | fixed | `TestDamageOnTwoNodesCostsNoGoodCopy` |
+| [With zones of three, two and two nodes, a machine that is put back loses a commit](uneven-zones-leave-a-node-without-registrars.md) | fixed | `TestEveryNodeOfSixOrMoreHasRegistrars` |
 | [When a token ends and git or a `mews` command meets that first, the work is discarded](work-is-discarded-when-its-token-ends.md) | fixed | `TestWorkOutlivesItsTokenWhateverMeetsThatFirst` |
 | [Work that is only in one of the task's commits is lost with no copy](work-that-is-only-in-a-dropped-commit-is-lost.md) | fixed | `TestWorkThatGitHasHeldCanBeHadBack` |
 
@@ -114,18 +136,32 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 
 | Bug | Status | Test |
 |---|---|---|
-| [A build daemon misses a retry](a-build-daemon-misses-a-retry.md) | **partly fixed** | `TestAProgramThatWatchesTheTreeIsNamedAfterARetry` |
 | [A shard with two of three replicas lost serves the past](a-shard-with-two-replicas-lost-serves-the-past.md) | **partly fixed** | `TestTwoLostReplicasOfThreeStopTheShard` |
 | [A stamp outlives the work that it stands for, so the next attempt lands without that work](a-stamp-outlives-work-that-did-not-land.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
 | [`--verify` passes on stale products, and a broken tree lands](verify-passes-on-stale-products.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
+| [A backup goes on with a new cluster, and saves its empty tree](a-backup-goes-on-with-a-new-cluster.md) | fixed | `TestABackupDoesNotGoOnWithAnotherCluster` |
+| [A build daemon misses a retry](a-build-daemon-misses-a-retry.md) | fixed | `TestAProgramThatWatchesTheTreeIsNamedAfterARetry` |
 | [A `mews` or git command that gets no answer does not stop a run from landing](a-command-that-gets-no-answer-lets-half-land.md) | fixed | `TestACommandThatGetsNoAnswerRefusesTheCommit` |
+| [A rename that is dropped leaves an empty directory, which lands](a-dropped-rename-leaves-an-empty-directory.md) | fixed | `TestScripts/drop` |
+| [A `retry` that is killed leaves the work in two transactions](a-killed-retry-leaves-the-work-in-two-transactions.md) | fixed | `TestARetryThatDiesAfterItsLinkLeavesTheWorkInOnePlace` |
 | [A model is not told that a directory has gone, if `--verify` entered it first](a-model-is-not-told-of-a-directory-that-verify-entered-first.md) | fixed | `TestScripts/nor-is-a-directory-that-verify-entered-first` |
 | [A model is not told of a write that was refused](a-model-is-not-told-of-a-refused-write.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
+| [After a commit or a drop, a mount shows an old listing, and work that rests on it lands](a-mount-shows-an-old-listing-after-a-commit-or-a-drop.md) | fixed | `TestScripts` |
 | [A power cut takes half of a resumed conversation's work](a-power-cut-takes-half-of-a-resumed-conversations-work.md) | fixed | `TestWhatACallHasStagedIsOnDiskWhenItEnds` |
 | [A product from before the clock went back passes for fresh](a-product-from-before-the-clock-went-back-passes-for-fresh.md) | fixed | `TestALayerIsNotTrustedOnceTheClockHasGoneBack` |
 | [A commit that has landed is refused when it is sent again](a-repeat-of-a-landed-commit-is-refused.md) | fixed | `TestARepeatOfACommitThatLandedIsNeverRefused` |
+| [A conversation that is resumed by its ID inherits another task's stamp, and makes it last](a-resumed-conversation-inherits-another-tasks-stamp.md) | fixed | `TestAResumedConversationHasOnlyItsOwnStamps` |
+| [A snapshot export keeps a file that agents have removed](a-snapshot-export-keeps-a-file-that-agents-have-removed.md) | fixed | `TestASnapshotKnowsWhatEarlierExportsPutWhereTheImportLeftOut` |
 | [A stop commits in the middle of a job](a-stop-commits-in-the-middle-of-a-job.md) | fixed | `TestProgramsLeftRunning` |
+| [A stopping node answers `internal`, even to the repeat of a commit that has landed](a-stopping-node-answers-with-why-it-stopped.md) | fixed | `TestACallIsToldUnavailableWhateverStopsTheNode` |
+| [A watch from the beginning gives half of a commit](a-watch-from-the-beginning-gives-half-of-a-commit.md) | fixed | `TestAWatchFromTheBeginningGivesNoPartOfACommit` |
+| [`watch` and `log` give a commit without its message](a-watch-gives-a-commit-without-its-message.md) | fixed | `TestAWatchNeverGivesACommitWithoutItsMessage` |
+| [After `begin`, MCP lands half of the calls that come 30 ms apart](after-begin-mcp-lands-half-of-calls-that-come-30-ms-apart.md) | fixed | `TestAFailureIsNotAnsweredWhileCallsAreStillArriving` |
+| [An export is wrong for good after a single node is put back to an old copy](an-export-is-wrong-for-good-after-a-node-is-put-back.md) | fixed | `TestAnExportNoticesAClusterThatWasPutBack` |
+| [An install that the end of a mount cuts off lasts, and later tasks take it for whole](an-install-that-a-mounts-end-cuts-off-lasts.md) | fixed | `TestAnInstallThatIsCutOffDoesNotLast` |
+| [An MCP commit lands although a file that was read before `begin` changed while it waited](an-mcp-commit-lands-over-a-read-from-before-begin.md) | fixed | `TestWhatWasReadBeforeBeginIsCheckedAsTheCommitLands` |
 | [An MCP server's listing is not relied on](an-mcp-servers-listing-is-not-relied-on.md) | fixed | `TestAnMCPServersListingIsNotClaudesIndex` |
+| [`mews check` says that a commit which has landed would abort](check-says-that-a-landed-commit-would-abort.md) | fixed | `TestACheckDoesNotSayThatACommitWhichHasLandedWouldAbort` |
 | [`mews commit` exits 1 although it has landed](commit-exits-1-although-it-has-landed.md) | fixed | `TestCommands/unprinted` |
 | [After a retry in a mount, `mews commit` prints an ID whose outcome is "aborted"](commit-prints-an-id-whose-outcome-is-aborted.md) | fixed | `TestAnIDThatCommitPrintsHasTheOutcomeOfTheWork` |
 | ["Denied" is taken for "absent"](denied-is-taken-for-absent.md) | fixed | `TestDeniedIsNotTakenForAbsent` |
@@ -135,17 +171,24 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [`git grep` and `git ls-files` miss files under a directory with `[` in its path](git-grep-misses-files-under-a-directory-with-brackets.md) | fixed | `TestGitTakesADirectoryWithBracketsAsItIsSpelled` |
 | [Git prints the stand-in for a file of over 16 MiB as its content](git-prints-the-stand-in-for-a-large-file.md) | fixed | `TestGitNeverPrintsAStandIn` |
 | [Some operands make git answer from a miniature that lacks the files](git-runs-on-a-miniature-that-lacks-the-files.md) | fixed | `TestGitRefusesWhatAMiniatureWouldGetWrong` |
+| [`grep` excludes its own path by a glob with a slash](grep-excludes-its-own-path-by-a-glob-with-a-slash.md) | fixed | `TestCommands/ripgrep_flags` |
 | [`mews grep -g '!NAME'` excludes more than it was told to](grep-excludes-more-than-it-was-told-to.md) | fixed | `TestCommands/ripgrep_flags` |
 | [`mews grep -o` misses what is late in a long line](grep-o-misses-what-is-late-in-a-long-line.md) | fixed | `TestCommands/ripgrep_flags` |
+| [`mews grep` with several `-g` misses a name that has a comma](grep-with-several-globs-misses-a-name-with-a-comma.md) | fixed | `TestCommands/ripgrep_flags` |
 | [Half the work lands when a model is halted](half-the-work-lands-when-a-model-is-halted.md) | fixed | `TestATaskThatIsCutShort` |
+| [MCP lands a change on a stale link, a stale absence, or a file that it has only sampled since](mcp-does-not-watch-a-link-an-absence-or-a-file-it-has-sampled.md) | fixed | `TestAChangeIsNamedHoweverThePathWasLookedAt` |
 | [MCP lands half of the calls that were sent together](mcp-lands-half-of-the-calls-that-were-sent-together.md) | fixed | `TestCallsThatWereSentTogetherDoNotLandInPart` |
 | [MCP shows a name that is not UTF-8 as another](mcp-shows-a-name-that-is-not-utf-8-as-another.md) | fixed | `TestANameThatIsNotUTF8IsNotShownAsAnother` |
+| [MCP takes a later diff for news of an earlier change](mcp-takes-a-later-diff-for-news-of-an-earlier-change.md) | fixed | `TestADiffTellsOfAChangeOnlyIfItStartsFromWhatWasRead` |
 | [MCP writes without checking the other files that were read](mcp-writes-without-checking-the-other-files-that-were-read.md) | fixed | `TestAChangeToAnotherFileThatWasReadRefusesTheNextChangeOnce` |
 | [`mews grep -g` misses files that ripgrep finds](mews-grep-misses-files-with-some-globs.md) | fixed | `TestCommands/ripgrep_flags` |
 | [Nodes that lose their empty files ask to be founded again, and a single node sets its only replica aside](nodes-that-lose-their-empty-files-ask-to-be-founded-again.md) | fixed | `TestAnOnlyReplicaIsKeptWhenEveryEmptyFileHasGone` |
 | [One flipped bit turns "committed" into "aborted"](one-flipped-bit-turns-committed-into-aborted.md) | fixed | `TestARecordThatCannotBeReadIsNotTakenForAnEmptyOne` |
 | [Claude Code's `grep` misses matches that span lines](ugrep-misses-matches-that-span-lines.md) | fixed | `TestWhatUgrepMatchesAcrossLinesIsRefused` |
+| [`--verify` keeps a product whose sources were searched for, came through git, or were missed](verify-keeps-a-product-whose-sources-were-searched-for.md) | fixed | `TestAProductRestsOnWhatWasSearchedForOrMissed` |
+| [What `--verify` wrote lands after a kill](what-verify-wrote-lands-after-a-kill.md) | fixed | `TestToolsInAMount/crash` |
 | [Work lands that the user's stop hook refuses](work-lands-that-a-stop-hook-refuses.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
+| [Work that has landed after a retry is reported as aborted](work-that-landed-after-a-retry-is-reported-aborted.md) | fixed | `TestTheOutcomeOfARetriedTransactionLeadsToItsWork` |
 
 ### Security
 
@@ -155,12 +198,14 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [A committed link reaches the host through a link in the layer](a-committed-link-reaches-the-host-through-the-layer.md) | fixed | `TestALinkOfTheTreeDoesNotLeadOutThroughTheLayer` |
 | [A node that is cut off honours a new token that has been revoked](a-cut-off-node-honours-a-new-token-that-was-revoked.md) | fixed | `TestANodeThatMissedARevocationRefusesEvenATokenJustMade` |
 | [Another's file name becomes shell syntax in a notice](a-file-name-becomes-shell-syntax-in-a-notice.md) | fixed | `TestNamesInANoticeAreNoShellSyntax` |
+| [A file that an earlier mount made lands, though the next one has ignored it](a-file-of-an-earlier-mount-lands-though-it-is-ignored.md) | fixed | `TestWhatAnEarlierMountMadeStaysLocalOnceItIsIgnored` |
 | [A file that is ignored after it was made lands, and `git status` does not show it](a-file-that-is-ignored-after-it-was-made-lands.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
 | [A link of the tree is trusted once git or `cp -a` makes it again](a-link-is-trusted-once-git-or-cp-makes-it-again.md) | fixed | `TestTheTreeDoesNotLeadOutOfTheMount` |
 | [Any user can drive a mount, and a commit from another network namespace goes round it](a-mounts-socket-is-open-to-all-and-hidden-from-some.md) | fixed | `TestAMountIsReachedThroughTheHomeAlone` |
 | [A revoked founding token gets the authority's key](a-revoked-founding-token-gets-the-key.md) | fixed | `TestAnIdleNodeThatRestartsAloneKnowsWhatWasRevoked` |
 | [A web page whose name points at 127.0.0.1 reaches an open node](a-web-page-reaches-an-open-node.md) | fixed | `TestAnOpenNodeRefusesAPageWhoseNamePointsAtIt` |
 | [A wrong clock undoes a revocation, or makes new tokens expired](a-wrong-clock-undoes-a-revocation.md) | fixed | `TestAClockThatIsYearsBehindNeitherUndoesARevocationNorEndsAToken` |
+| [An export commits filtered files as plain text](an-export-commits-filtered-files-as-plain-text.md) | fixed | `TestAnExportCommitsNothingPastAFilter` |
 | [An ignored file lands because git once wrote it](an-ignored-file-lands-because-git-once-wrote-it.md) | fixed | `TestAnIgnoredFileThatGitNoLongerTracksStaysLocal` |
 | [A file with an unknown field stops backups, searches and sweeps](an-unknown-field-stops-backups-and-sweeps.md) | fixed | `TestAnUnknownFieldIsRefusedAtAnyDepth` |
 | [Another local user can have a node overwrite a file, or keep it from starting](another-user-can-aim-a-node-at-any-file.md) | fixed | `TestTheWitnessIsOnlyWhereNobodyElseCanWrite` |
@@ -169,6 +214,8 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [Errors tell a narrow token the names at which shards start](errors-tell-where-shards-start.md) | fixed | `TestAnErrorDoesNotSayWhereAShardStarts` |
 | [One small commit has many times its quota written](folds-write-past-the-disk-quota.md) | fixed | `TestTheFoldsOfOneCommitStopAtTheQuota` |
 | [One token's outcomes fill the disks, and stay after it is revoked](outcomes-keep-their-space-after-a-revocation.md) | fixed | `TestOneTokensOutcomesCannotFillADisk` |
+| [After 20,000 names have been revoked, no token can be for two years](revocations-run-out-for-two-years.md) | fixed | `TestALeakedTokenCanBeRevokedWhenTooMuchHasBeen` |
+| [Revoking a name misses some of its tokens after a node is put back](revoking-a-name-misses-tokens-after-a-node-is-put-back.md) | fixed | `TestRevokingANameEndsTokensFromATimeThatWasGivenUp` |
 | [The run's `git` obeys a committed `config` if its environment has been trimmed](the-runs-git-obeys-a-committed-config.md) | fixed | `TestNoCommitTurnsGitAgainstOthers` |
 
 ### Crash or hang
@@ -181,10 +228,14 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [A compaction that fails is repeated without pause](a-failed-compaction-is-repeated-without-pause.md) | fixed | `TestACompactionThatMeetsAKnownBadBlockPauses` |
 | [One file with CRLF endings stops the export to a checked-out branch for good](a-file-with-crlf-stops-the-export-for-good.md) | fixed | `TestAFileThatGitWouldHaveConvertedIsNotUncommittedWork` |
 | [A forged history crashes every `mews run` that uses git](a-forged-history-crashes-mews-run.md) | fixed | `TestAForgedHistoryIsPassedOver` |
+| [A founder's restart while the cluster grows leaves shards on one replica](a-founders-restart-leaves-shards-on-one-replica.md) | fixed | `TestACallFromBeforeAConfirmationEnds` |
 | [A command that is killed with the journal locked hangs its mount for ever](a-killed-command-hangs-its-mount.md) | fixed | `TestACommandThatIsKilledWithTheJournalLockedDoesNotHangTheMount` |
 | [A killed mews leaves `--verify` hanging in the dead mount](a-killed-mews-leaves-verify-hanging.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
 | [A commit that outlasts `--timeout` is begun again a thousand times, in silence](a-large-rename-starts-over-without-end.md) | fixed | `TestACommitThatMakesProgressOutlastsTheTimeout` |
+| [A load of more than the quota never gets further](a-load-of-more-than-the-quota-never-gets-further.md) | fixed | `TestALoadOfMoreThanTheQuotaGetsFurtherEachTime` |
+| [A shard of a new cluster stalls if a node dies just after `mews init`](a-new-cluster-stalls-if-a-node-dies-at-once.md) | fixed | `TestANewClusterCanLoseANodeAsSoonAsItIsFounded` |
 | [A node cannot start while `/dev/shm` is full](a-node-cannot-start-while-shared-memory-is-full.md) | fixed | `TestANodeDoesWithoutAWitnessThatItCannotWrite` |
+| [A node keeps in memory every large commit that it has waited for](a-node-keeps-every-large-commit-that-it-waited-for.md) | fixed | `TestAnAttemptThatIsRememberedDoesNotKeepItsWritesInMemory` |
 | [A node with a stalled disk cannot be removed](a-node-with-a-stalled-disk-cannot-be-removed.md) | fixed | `TestANodeWhoseDiskHasStalledIsRemoved` |
 | [A panic in a goroutine that works for a call ends the node](a-panic-beside-a-call-ends-the-node.md) | fixed | `TestAPanicWhileWorkingForACallEndsOnlyThatCall` |
 | [A restart waits for a zone that is down, once another node has been declared lost](a-restart-waits-for-a-zone-once-a-registrar-is-lost.md) | fixed | `TestARestartDoesNotWaitForAZoneOnceARegistrarIsLost` |
@@ -192,6 +243,8 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [A short pattern takes seconds to compile, and holds up others' commits](a-short-pattern-takes-seconds-to-compile.md) | fixed | `TestAPatternThatWouldTakeSecondsToCompileIsRefused` |
 | [A stranger with no token takes a node past 2 GiB](a-stranger-fills-a-node-with-headers.md) | fixed | `TestAStrangerCanMakeANodeHoldLittle` |
 | [One write after an aborted commit blocks `mews retry` for good](a-write-after-an-aborted-commit-blocks-the-retry.md) | fixed | `TestAWriteAfterAnAbortedCommitDoesNotHinderARetry` |
+| [An emptied node exits, on the word of a member that missed its move](an-emptied-node-exits-on-the-word-of-a-stale-member.md) | fixed | `TestAnEmptiedNodeIsNotRefusedByAMemberThatMissedItsMove` |
+| [An export whose git fails half way cannot be run again](an-export-whose-git-fails-half-way-cannot-be-run-again.md) | fixed | `TestAnExportWhoseGitFailsHalfWayCanBeRunAgain` |
 | [Commits of long paths stop the log for everyone, after their token is revoked](commits-of-long-paths-stop-the-log-for-everyone.md) | fixed | `TestAPageOfHistoryIsBoundedHoweverManyShardsHaveLargeCommits` |
 | [A mews that is killed as it mounts never ends](mews-killed-as-it-mounts-never-ends.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
 | [`mews node remove` never returns beside a dead member, and nothing says why](node-remove-never-returns-beside-a-dead-member.md) | fixed | `TestANodeIsNotRemovedWhileAnotherIsAway` |
@@ -203,6 +256,7 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [`rg` spins for ever in a directory that cannot be listed](rg-spins-in-a-directory-that-cannot-be-listed.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
 | [Searches with many matches kill the replicas, or always fail](searches-with-many-matches-kill-the-replicas.md) | fixed | `TestAPageOfASearchHasOneLargeResultAtMost` |
 | [Stored versions make the sweep kill every node, again after each restart](stored-versions-make-the-sweep-kill-every-node.md) | fixed | `TestAPageOfTheCensusMayEndAmongTheVersionsOfOneFile` |
+| [The count on the system's disk stops nodes whose data is sound](the-count-on-the-systems-disk-stops-sound-nodes.md) | fixed | `TestARecordOfAnEarlierRunCastsNoDoubt` |
 | [Watchers of one large commit take nodes far past their memory](watchers-of-a-large-commit-fill-the-nodes.md) | fixed | `TestOnlyALargePageOfHistoryWaitsForATurn` |
 
 ### Other promise
@@ -212,45 +266,60 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [A commit of many long paths is refused](a-commit-of-many-long-paths-is-refused.md) | **open** | `TestACommitMayHaveManyEntriesWithLongPaths` |
 | [A backup of a half-restored tree succeeds](a-backup-of-a-half-restored-tree-succeeds.md) | fixed | `TestAnInterruptedRestoreFinishes` |
 | [A bad sector is not taken for damage, and blocks the moves of its shard](a-bad-sector-blocks-a-shards-moves.md) | fixed | `TestALeaderWithABadSectorHandsOverAndIsReplaced` |
+| [A change of route is taken for the leader's death](a-change-of-route-is-taken-for-the-leaders-death.md) | fixed | `TestAChangeOfRouteIsNotTakenForADeath` |
 | [A change that is over a limit cannot be taken back](a-change-over-a-limit-cannot-be-taken-back.md) | fixed | `TestScripts/drop` |
 | [One script of Codex sees half of a commit](a-codex-script-sees-half-a-commit.md) | fixed | `TestCodexLandsOnlyWholeWork` |
+| [A commit over a limit, once it has been cut off, can neither `drop` nor `retry`](a-commit-over-a-limit-that-was-cut-off-can-neither-drop-nor-retry.md) | fixed | `TestAChangeOverALimitCanBeDroppedAfterItsCommitWasCutOff` |
 | [A commit that keeps being told "reserved" is aborted](a-commit-that-keeps-being-told-reserved-is-aborted.md) | fixed | `TestACommitThatIsToldReservedAgainAndAgainStaysOpen` |
 | [A committed file passes for the mark of an unfinished repository](a-committed-file-passes-for-an-unfinished-repository.md) | fixed | `TestACommittedFileIsNotTakenForAnUnfinishedRepository` |
 | [A directory's time hides new names from `make`](a-directorys-time-hides-new-names-from-make.md) | fixed | `TestProductsAreNoFresherThanTheTree` |
 | [After a Codex subagent fails, the model hears no more news](a-failed-codex-subagent-silences-the-news.md) | fixed | `TestCodexLandsOnlyWholeWork` |
+| [A file named like the restore's marker stops backups](a-file-named-like-the-restore-marker-stops-backups.md) | fixed | `TestAFileThatIsOnlyNamedLikeTheMarkerIsBackedUp` |
 | [A first `export --git` that is killed cannot be run again](a-first-export-that-is-killed-cannot-be-run-again.md) | fixed | `TestAnExportMendsWhatACrashLeft` |
 | [A full disk refuses a busy fleet's deletions and outcomes](a-full-disk-refuses-a-busy-fleets-deletions-and-outcomes.md) | fixed | `TestOutcomesFromBeforeADiskFilledKeepNobodyFromDeleting` |
+| [A kill during a resume leaves the conversation with no record](a-kill-during-a-resume-loses-the-conversations-record.md) | fixed | `TestARunThatIsKilledAsItResumesKeepsTheConversation` |
 | [A commit of more than 5,000 paths can go past a reservation](a-large-commit-goes-past-a-reservation.md) | fixed | `TestEveryPathOfALargeCommitWaitsForAReservation` |
 | [After a lost election a shard waits one to two seconds more](a-lost-election-costs-two-more-seconds.md) | fixed | `TestALostElectionIsSoonHeldAgain` |
 | [One commit message that is not UTF-8 breaks `log` and `watch` over HTTP](a-message-that-is-not-text-breaks-the-log.md) | fixed | `TestAMessageMustBeText` |
 | [A node in a crash loop is never repaired](a-node-in-a-crash-loop-is-never-repaired.md) | fixed | `TestOutagesAddUpUntilANodeHasStayedUp` |
+| [A node without a majority is taken for a wrong address](a-node-without-a-majority-is-taken-for-a-wrong-address.md) | fixed | `TestANodeWithoutAMajorityIsNotTakenForAWrongAddress` |
 | [A notice asks for a command that cannot clear its conflict](a-notice-asks-for-a-command-that-cannot-clear-it.md) | fixed | `TestAFileThatWasSearchedTooIsNotLeftToCat` |
+| [A pause that falls inside `git show` ends a run that follows](a-pause-inside-git-show-ends-a-run-that-follows.md) | fixed | `TestACommandOutlastsAPauseInItsMiddle` |
 | [One refused hard link keeps a narrow token's work from landing](a-refused-hard-link-blocks-the-commit.md) | fixed | `TestRunWithANarrowToken` |
 | [A retry in a mount calls an outage "invalid"](a-retry-in-a-mount-calls-an-outage-invalid.md) | fixed | `TestARetryInAMountFailsWithTheKindOfItsCause` |
+| [A revert that fails in a transaction leaves half of itself staged](a-revert-that-fails-leaves-half-staged.md) | fixed | `TestARevertThatFailsHalfwayStagesNothing` |
 | [A server in Claude Code's background keeps its work from landing](a-server-in-claudes-background-keeps-its-work-from-landing.md) | fixed | `TestClaudeLeavesAServerInTheBackground` |
 | [A signal can reach another process with the same PID](a-signal-can-reach-another-process-with-the-same-pid.md) | fixed | `TestARefusalStopsTheHarnessAndNoOtherWithItsPID` |
 | [A node whose disk stays stalled is "up" for ever](a-stalled-disk-is-up-for-ever.md) | fixed | `TestTheReplicasOnAStalledDiskAreRebuilt` |
 | [A `stat` clears a conflict over a removal under a directory](a-stat-clears-a-conflict-over-a-removal-under-a-directory.md) | fixed | `TestAStatDoesNotShowWhatHasGoneFromUnderADirectory` |
+| [A task that reserves with `mews check --wait` never gets its turn at a hot file](a-task-that-listens-late-never-gets-its-turn.md) | fixed | `TestATaskThatHasLostBeforeItListensStillAsksForItsTurn` |
 | [A task that greps, globs, walks or renames a directory can lose for ever](a-task-that-searches-or-renames-loses-for-ever.md) | fixed | `TestATaskHoldsWhatItSearchesWalksOrRenamesAgainstOnlyThoseWhoWouldChangeIt` |
 | [After an outage, a second attempt holds others up for half the length of the outage](after-an-outage-writers-wait-for-half-its-length.md) | fixed | `TestATasksAgeIsToldByClusterTime` |
 | [An imported history shows in listings over HTTP, and keeps its directory from being removed](an-imported-history-shows-over-http-and-keeps-its-directory.md) | fixed | `TestOverHTTPAnImportedHistoryIsNotListedAndGoesWithItsDirectory` |
 | [After Ctrl-C, `--continue` finds no conversation, and nothing says why](an-interrupted-conversation-is-not-found-again.md) | fixed | `TestAProgramThatOutlivesAnInterruptedAgentIsNamed` |
 | [An old `mews mount` unmounts its successor](an-old-mount-unmounts-its-successor.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
 | [`mews append` fails in Codex's sandbox](append-fails-in-codexs-sandbox.md) | fixed | `TestCodexLandsOnlyWholeWork` |
+| [`mews chaos --secure` cannot declare a node lost, and reports a stall](chaos-cannot-declare-a-node-of-a-secured-cluster-lost.md) | fixed | `TestANodeOfASecuredClusterIsDeclaredLostWithoutAMajority` |
+| [`chmod u-x` in a mount is dropped](chmod-u-x-is-dropped.md) | fixed | `TestTheOwnersBitSaysWhetherAFileIsExecutable` |
 | [Copying old content spends the disk quota many times over](copying-old-content-spends-the-disk-quota.md) | fixed | `TestNamingAnOldChunkCostsNoMoreThanStoringIt` |
 | [`cp -p` fails in a mount for every user but root](cp-p-fails-in-a-mount-for-all-but-root.md) | fixed | `TestAnOrdinaryUserWorksInAMount` |
 | [`find -size` with a unit relies on the whole tree](find-size-with-a-unit-relies-on-the-whole-tree.md) | fixed | `TestFindUnderstandsArgumentsThatItHasOverwritten` |
 | [With `--replicas 5`, the loss of one zone stops a cluster that status calls healthy](five-replicas-do-not-outlive-a-zone.md) | fixed | `TestFiveReplicasWaitForRoomForFive` |
+| [Freed blocks take a node past its cache plus 1 GiB](freed-blocks-take-a-node-past-its-memory.md) | fixed | `TestTheHeapLeavesRoomForWhatIsHeldOutsideIt` |
 | [Git cannot move or remove a link that leads out of the tree](git-cannot-move-or-remove-a-link-that-leads-out.md) | fixed | `TestGitMovesAndRemovesALinkThatLeadsOut` |
 | [`git commit` fails for good once the task's commits add up to 190 MB](git-commit-fails-once-the-tasks-commits-add-up.md) | fixed | `TestManyCommitsShareALargeFile` |
 | [Git loses its colors beside a large file](git-loses-its-colors-beside-a-large-file.md) | fixed | `TestALargeFileDoesNotChangeHowGitPrintsToATerminal` |
+| [`mews grep -c` never clears its own conflict](grep-that-counts-never-clears-its-own-conflict.md) | fixed | `TestCommands/ripgrep_flags` |
 | [Junk under the history's name stops git for everybody](junk-under-the-historys-name-stops-git-for-everybody.md) | fixed | `TestNoCommitTurnsGitAgainstOthers` |
 | [Kept work never lands if it is resumed with `--no-repair`](kept-work-never-lands-with-no-repair.md) | fixed | `TestKeptWorkLandsWhenItIsResumedWithNoRepair` |
 | [With `--json-schema`, nothing is repaired at the stop](nothing-is-repaired-with-json-schema.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
 | [`mews put` fails if its input outlasts the retention time](put-fails-if-its-input-outlasts-the-retention-time.md) | fixed | `TestAnUploadMayOutlastTheRetentionTime` |
+| [Revoking your own name exits with 1](revoking-your-own-name-exits-with-1.md) | fixed | `TestAnAdminCanRevokeItsOwnName` |
+| [`status --wait` calls it safe to stop one of two nodes](status-calls-it-safe-to-stop-one-of-two-nodes.md) | fixed | `TestItIsNotSafeToStopOneOfTwoReplicas` |
 | [`tar` fails, saying that a file changed as it was read](tar-says-that-a-file-changed-as-it-was-read.md) | fixed | `TestScripts/a-read-does-not-change-the-time-of-an-append-that-has-landed` |
 | [The last watchers of a large commit time out](the-last-watchers-of-a-large-commit-time-out.md) | fixed | `TestAWatcherOutlastsItsTimeoutInAQueueThatMoves` |
 | [A long task starves on a file that changes once a minute](the-seventeenth-writer-breaks-a-firm-reservation.md) | fixed | `TestAFirmHolderKeepsAFileThatManyWantOnlyNowAndThen` |
 | [`Transact` gives up when a doomed attempt was running a command](transact-gives-up-when-a-doomed-attempt-runs-a-command.md) | fixed | `TestADoomedAttemptIsRedoneHoweverItReportsItsCancellation` |
+| [Two versions that cannot mix accept each other](two-versions-that-cannot-mix-accept-each-other.md) | fixed | `TestAWireIsOnlyForMembersOfThisVersion` |
 | [Unread scrapes keep the metrics from everyone](unread-scrapes-keep-the-metrics-from-everyone.md) | fixed | `TestUnreadScrapesDoNotKeepTheMetricsFromOthers` |
 | [Without `begin`, MCP lands the calls ahead of a failed one](without-begin-mcp-lands-the-calls-ahead-of-a-failed-one.md) | fixed | `TestWithoutBeginCallsThatWereSentTogetherDoNotLandInPart` |
