@@ -54,9 +54,19 @@ func (s *Service) refresh(ctx context.Context) (answered bool) {
 	_ = s.Directory.Learn(response.GetMap()) // if the store has failed, the node is stopping
 	// The answer may have come from our own replica, which cannot catch up without the very node that it lacks.
 	if s.unanswered.Store(err != nil); s.Directory.Stranger.Swap(false) || err != nil {
+		s.learnFromOwnReplica()
 		s.compare(ctx)
 	}
 	return err == nil
+}
+
+// learnFromOwnReplica is for when the system shard has moved to this node and others, and all whom the map names for it are gone.
+func (s *Service) learnFromOwnReplica() {
+	for _, r := range s.Replicas.Describe() {
+		if r.Shard.GetSpan().Keys() == keys.System {
+			_ = s.Directory.Learn(&statepb.Map{Shards: []*statepb.Descriptor{r.Shard}}) // if the store has failed, the node is stopping
+		}
+	}
 }
 
 // keepInTouch asks at the addresses that the map lacks, whenever the node may have lost touch with its cluster.
