@@ -62,6 +62,10 @@ func (l *liar) Begin(context.Context, *api.BeginRequest) (*api.BeginResponse, er
 	return &api.BeginResponse{Txn: workspace.NewTxnID(1).String(), Snapshot: uint64(1 + len(l.lines))}, nil
 }
 
+func (*liar) Search(context.Context, *api.SearchRequest) (*api.SearchResponse, error) {
+	return &api.SearchResponse{}, nil
+}
+
 func (l *liar) List(_ context.Context, r *api.ListRequest) (*api.ListResponse, error) {
 	if r.Detail == api.ListRequest_CONTENT && l.meanwhile != nil {
 		l.meanwhile()

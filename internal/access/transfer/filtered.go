@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -8,42 +9,79 @@ import (
 	"path"
 	"path/filepath"
 
-	"github.com/go-git/go-git/v5/plumbing"
 	"github.com/go-git/go-git/v5/plumbing/filemode"
 	"github.com/go-git/go-git/v5/plumbing/object"
 
+	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/gitrepo"
 	"github.com/kestrel-works/mews/internal/access/ignore"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // An export runs no filter, and an import from disk takes files as a filter has left them. To commit those
 // bytes would put a secret in git unencrypted, or a large file in place of its pointer.
 // Overwrite does not lift that, since it is given for other reasons, such as a branch that has moved.
 
-var errFiltered = errors.New("the branch's .gitattributes gives it a filter, such as LFS or git-crypt, and mews runs none; " +
+var errFiltered = errors.New("its .gitattributes gives it a filter, such as LFS or git-crypt, and mews runs none; " +
 	"commit it with git, or to export it as it is, give it -filter in git's info/attributes, and then give --overwrite")
 
-var emptyBlob = plumbing.ComputeHash(plumbing.BlobObject, nil)
+// isFilterOutput knows what LFS and git-crypt store by how it starts.
+func isFilterOutput(data []byte) bool {
+	return bytes.HasPrefix(data, []byte("version https://git-lfs.github.com/spec/")) || bytes.HasPrefix(data, []byte("\x00GITCRYPT\x00"))
+}
 
 // wouldSkipFilter reports whether a file needs a filter, and may not be in the form that git stores. It is in that form
-// if the branch has those very bytes there, or had those of the version that it follows. It needs r.mu held.
-func (r *replay) wouldSkipFilter(file object.TreeEntry, follows bool) (bool, error) {
-	if file.Mode == filemode.Symlink {
+// if its data says so, or the branch has those very bytes there or in another filtered file. It needs r.mu held.
+func (r *replay) wouldSkipFilter(file object.TreeEntry, data []byte) (bool, error) {
+	if file.Mode == filemode.Symlink || isFilterOutput(data) {
 		return false, nil
-	}
-	filters, err := r.filtersIn(path.Dir(file.Name))
-	if err != nil || !filters.With(r.localAttributes, "").Match(file.Name) {
+	} else if filtered, err := r.isFiltered(file.Name); err != nil || !filtered {
 		return false, err
 	}
 	own, err := cmp.Or(r.replaced, r.tree).InTheWay(file.Name)
-	if err != nil || own.Name != file.Name || !own.Mode.IsFile() {
-		return true, err
-	} else if own.Hash == file.Hash || follows && own.Hash != emptyBlob { // filters leave an empty file as it is
-		return false, nil
+	isThere := own.Name == file.Name && own.Mode.IsFile()
+	if err != nil || isThere && own.Hash == file.Hash {
+		return false, err
+	} else if err := r.findStored(); err != nil || r.stored[file.Hash] {
+		return false, err
+	} else if isThere {
+		return true, r.tree.Set(own.Name, own.Mode, own.Hash)
 	}
-	return true, r.tree.Set(own.Name, own.Mode, own.Hash)
+	return true, nil
 }
 
-// filtersIn goes by the attribute files of the branch, from its top down to dir.
+func (r *replay) isFiltered(name string) (bool, error) {
+	filters, err := r.filtersIn(path.Dir(name))
+	return err == nil && filters.With(r.localAttributes, "").Match(name), err
+}
+
+// findStored lists, once, the blobs of the branch's filtered files.
+func (r *replay) findStored() error {
+	if r.stored != nil {
+		return nil
+	}
+	r.stored = map[gitrepo.Hash]bool{}
+	return r.repo.Compare([]gitrepo.Hash{r.baseTree}, func(t []gitrepo.Hash) bool { return t[0].IsZero() }, func(p string, e []object.TreeEntry) error {
+		filtered, err := r.isFiltered(p)
+		if filtered {
+			r.stored[e[0].Hash] = true
+		}
+		return err
+	})
+}
+
+// addAttributes takes in a file, if it has attributes, that this export is about to bring. That must come before any put of the same commit.
+func (r *replay) addAttributes(tx *client.Txn, p workspace.Path, kind workspace.Kind) error {
+	if kind != workspace.File || p.Name() != ".gitattributes" {
+		return nil
+	}
+	text, err := tx.ReadFile(string(p))
+	r.attributes[r.nameOf(p)] = string(text)
+	clear(r.filters)
+	return err
+}
+
+// filtersIn goes by the attribute files of the branch, and then by those that this export brings, from its top down to dir.
 func (r *replay) filtersIn(dir string) (f ignore.Filters, err error) {
 	if f, known := r.filters[dir]; known {
 		return f, nil
@@ -59,7 +97,7 @@ func (r *replay) filtersIn(dir string) (f ignore.Filters, err error) {
 	}
 	text, err := r.attributesAt(base + ".gitattributes")
 	if err == nil {
-		f = f.With(text, base)
+		f = f.With(text, base).With(r.attributes[base+".gitattributes"], base)
 		r.filters[dir] = f
 	}
 	return f, err

@@ -3,8 +3,10 @@ package transfer_test
 import (
 	"testing"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/transfer"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // newEncrypted has "secret" on disk in three files, and "frperg" in git.
@@ -45,7 +47,28 @@ func TestAFilteredFileThatCameAsGitStoresItIsExported(t *testing.T) {
 	if sum := mustExport(t, c, "tree", d.dir, 0); sum.LeftOut != 0 {
 		t.Errorf("the export said %+v", sum)
 	}
-	put(t, c, "tree/a.key", "arj")
-	mustExport(t, c, "tree", d.dir, 1)
-	d.expect("cat a.key", "new")
+	commit(t, c, "", func(tx *client.Txn) error { return tx.Rename("tree/a.key", "tree/moved.key") })
+	put(t, c, "tree/large.key", "version https://git-lfs.github.com/spec/v1\n")
+	mustExport(t, c, "tree", d.dir, 2)
+	d.expect("cat moved.key; git ls-files large.key", "secret\nlarge.key")
+
+	importFiles(t, c, d, "tree") // now as the filter leaves them
+	mustExport(t, c, "tree", d.dir, 0)
+}
+
+func TestARuleThatIsNotOnTheBranchYetKeepsASecretOut(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	for _, from := range []workspace.Path{"commits", "snapshot"} {
+		d := newEncrypted(t)
+		importFiles(t, c, d, from)
+		mustExport(t, c, from, d.dir, 0)
+		commit(t, c, "", func(tx *client.Txn) error { return tx.Rename(string(from)+"/d", string(from)+"/e") })
+		put(t, c, string(from)+"/new/.gitattributes", ".env filter=rot")
+		if put(t, c, string(from)+"/new/.env", "secret"); from == "snapshot" {
+			d.snapshotNext()
+		}
+		_, err := export(t, c, from, d.dir, "")
+		must(t, err)
+		d.expect("git grep -l secret main", "main:public.key")
+	}
 }

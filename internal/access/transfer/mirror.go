@@ -94,6 +94,7 @@ func (m *Mirror) Export(ctx context.Context) (GitSummary, error) {
 		return GitSummary{}, err
 	}
 	r := &replay{Mirror: m, cluster: cluster, objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}, submodules: map[string]bool{}, clashes: map[string]bool{}, owned: map[string]string{}}
+	r.attributes = map[string]string{}
 	defer r.objects.Flush() // only to wait for what a failure left under way
 	if err = r.resume(ctx); err == nil {
 		err = r.run(ctx)

@@ -55,6 +55,8 @@ type replay struct {
 	base            *gitrepo.Tree
 	filters         map[string]ignore.Filters
 	localAttributes string
+	attributes      map[string]string     // the files of them that this export brings
+	stored          map[gitrepo.Hash]bool // see [replay.findStored]
 }
 
 func (r *replay) run(ctx context.Context) (err error) {
@@ -120,6 +122,13 @@ func (r *replay) snapshot(ctx context.Context) error {
 	if err := r.findImport(tx); err != nil {
 		return err
 	} else if err := r.startSnapshot(); err != nil {
+		return err
+	} else if err := tx.Find(r.from.String(), client.Query{Glob: "**/.gitattributes"}, func(p string, kind workspace.Kind) error {
+		if _, err := nameUnder(r.from, workspace.Path(p)); err != nil {
+			return err
+		}
+		return r.addAttributes(tx, workspace.Path(p), kind)
+	}); err != nil {
 		return err
 	}
 	group.Go(func() error {
@@ -191,6 +200,11 @@ func (r *replay) commit(ctx context.Context, commit client.Commit) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(exportWorkers)
 	tx := r.client.At(ctx, commit.At)
+	for _, c := range commit.Changes {
+		if err := r.addAttributes(tx, c.Path, c.Kind); err != nil {
+			return err
+		}
+	}
 	for _, c := range commit.Changes {
 		name, ok := r.admit(c.Path, c.Kind)
 		switch {
@@ -271,7 +285,7 @@ func (r *replay) put(ctx context.Context, name string, isNew bool, e *api.Entry,
 	} else if e.Executable {
 		mode = filemode.Executable
 	}
-	if spared, err := r.spares(object.TreeEntry{Name: name, Mode: mode, Hash: blob}, isNew); spared || err != nil {
+	if spared, err := r.spares(object.TreeEntry{Name: name, Mode: mode, Hash: blob}, content.GetData(), isNew); spared || err != nil {
 		return err
 	}
 	r.own(name, blob)

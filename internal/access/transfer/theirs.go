@@ -85,17 +85,16 @@ func (r *replay) own(name string, blob gitrepo.Hash) {
 // That is whatever is in the way of a new file. The path is then a clash: no later edit or removal there reaches
 // the branch either, until mews has the very file that the branch has, or the user asks to overwrite it.
 // So is a path that needs a filter.
-func (r *replay) spares(file object.TreeEntry, isNew bool) (bool, error) {
+func (r *replay) spares(file object.TreeEntry, data []byte, isNew bool) (bool, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	follows := !isNew && !r.clashes[file.Name]
-	if skips, err := r.wouldSkipFilter(file, follows); err != nil {
+	if skips, err := r.wouldSkipFilter(file, data); err != nil {
 		return false, err
 	} else if skips {
 		r.clashes[file.Name] = true
 		r.leaveOut(file.Name, errFiltered)
 		return true, nil
-	} else if follows {
+	} else if !isNew && !r.clashes[file.Name] {
 		return false, nil
 	}
 	theirs, err := r.tree.InTheWay(file.Name)

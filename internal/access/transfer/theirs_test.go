@@ -377,7 +377,7 @@ func TestAnExportWhoseGitFailsHalfWayCanBeRunAgain(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
 	for from, filter := range map[workspace.Path]string{"fails": "false", "killed": "kill -9 $PPID"} {
 		d := mirrored(t, c, from, "out")
-		put(t, c, string(from)+"/c", "old") // since a new file that has a filter is left out
+		put(t, c, string(from)+"/c.first", "new") // since a file that has a filter is left out, unless the branch has its bytes in another such
 		mustExport(t, c, from, d.dir, 1)
 		for _, name := range []string{"a", "b", "c"} {
 			put(t, c, string(from)+"/"+name, "new")
@@ -388,7 +388,7 @@ func TestAnExportWhoseGitFailsHalfWayCanBeRunAgain(t *testing.T) {
 		}
 		d.expect("git status --short; git checkout -q a", "M a")
 
-		d.sh("mkdir -p .git/info; echo 'c filter=f' > .git/info/attributes; git config filter.f.required true; git config filter.f.clean cat; git config filter.f.smudge '" + filter + "'")
+		d.sh("mkdir -p .git/info; echo 'c* filter=f' > .git/info/attributes; git config filter.f.required true; git config filter.f.clean cat; git config filter.f.smudge '" + filter + "'")
 		mustRefuse(t, c, from, d.dir, "", "git ")
 		d.expect("cat b; rm -f .git/info/attributes .git/index.lock", "new")
 		_, err := export(t, c, from, d.dir, "")
