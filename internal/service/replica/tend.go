@@ -69,6 +69,9 @@ func (s *Server) Tend(ctx context.Context) {
 			case g.Leads():
 				if route == nil || !route.Published() || route.Shard.Generation < d.Generation {
 					news.Shards = append(news.Shards, d)
+					if d.Span.Keys() == keys.System { // the news goes to this very shard, and the map may name only voters that are gone
+						_ = s.router.Directory.Learn(&statepb.Map{Shards: []*statepb.Descriptor{d}}) // if the store has failed, the node is stopping
+					}
 				}
 				if g.Health().Broken {
 					chores.Go(func() { s.mend(ctx, g) })
