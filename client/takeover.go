@@ -43,14 +43,15 @@ func (x Proxy) StopRenewing() {
 }
 
 // TakeOver ends an earlier kept transaction, and adds its reads and its changes to this one, as [Txn.Retry] would to an
-// empty one. So what has changed between their snapshots is in conflict. If it fails, the earlier one is as it was.
-// In the moment when both have the work, it calls note, so that a crash cannot leave the caller knowing only an ID that has ended.
+// empty one. So what has changed between their snapshots is in conflict.
+// It calls note before the earlier journal goes, so that a crash cannot leave the caller knowing only an ID that has ended.
 func (x Proxy) TakeOver(earlier *Txn, note func(workspace.TxnID) error) error {
 	t := x.tx
 	if _, err := earlier.successor(); err != nil { // which makes sure that it will not land
 		return failed("resume", workspace.Root, err)
 	}
 	var at workspace.Timestamp
+	shelved := earlier.journal.Dir() != t.journal.Dir() // and so it has only reads
 	return failed("resume", workspace.Root, earlier.revalidate(func() (*api.CheckRequest, error) {
 		if at = t.Snapshot(); at < earlier.draft.Snapshot {
 			return nil, workspace.Errorf(workspace.Invalid, "transaction %s is in use elsewhere; try again once it is not", earlier.id)
@@ -64,15 +65,25 @@ func (x Proxy) TakeOver(earlier *Txn, note func(workspace.TxnID) error) error {
 			} else if err := t.checkApart(earlier, e); err != nil {
 				return err
 			}
+			if task := t.draft.Task; !shelved {
+				task.Earlier = slices.Concat(task.Earlier, earlier.draft.Task.Earlier, []workspace.TxnID{earlier.id})
+				e.Task = &task
+			}
 			t.takeSpares(earlier)
 			t.foreign = append(t.foreign, unknownAt(mapped(e.Stage, func(c *Change) workspace.Path { return c.Path }))...)
 			return errors.Join(t.record(e), t.journal.Sync())
 		}); err != nil {
 			return err
-		} else if err := note(t.id); err != nil {
+		} else if shelved {
+			if err := note(t.id); err != nil {
+				return err
+			}
+			return earlier.end(0)
+		} else if err := os.Symlink(t.id.String(), successorPath(t.journal.Dir(), earlier.id)); err != nil {
 			return err
 		}
-		return earlier.end(0)
+		defer earlier.retire()
+		return note(t.id)
 	}))
 }
 

@@ -2,6 +2,7 @@
 
 - **Class:** other promise
 - **Status:** fixed
+- **Found by:** the simulation
 - **Test:** `TestAChangeOfRouteIsNotTakenForADeath` in `internal/replication`
 - **Format or protocol:** unchanged
 

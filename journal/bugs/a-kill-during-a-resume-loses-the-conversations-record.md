@@ -10,6 +10,6 @@
 
 **Cause.** The earlier transaction was ended before the record named the new one.
 
-**Fix.** The record is written while both have the work.
+**Fix.** The record is written before the earlier journal goes. That left a moment with the work under two IDs, so the work now moves by a link, as in a retry (`TestWorkThatIsTakenOverHasOneID` in `client`).
 
-**Cost.** One more sync at a resume. A kill in that moment leaves a spare transaction, which `mews abort` discards.
+**Cost.** One more sync at a resume.
