@@ -35,13 +35,31 @@ type checkout struct {
 func (b *Branch) recordName() string { return filepath.Join(b.dir, "checkout") }
 
 func (b *Branch) beginCheckout(from, to Hash) (*checkout, error) {
-	name := b.recordName()
-	if err := writeSynced(name+".new", fmt.Append(nil, from, " ", to)); err != nil {
+	name, c := b.recordName(), &checkout{Branch: b, from: from, to: to}
+	if stamps, err := c.stamps(); err != nil {
+		return nil, err
+	} else if err := c.noteIntact(stamps); err != nil {
+		return nil, err
+	} else if err := writeSynced(name+".new", fmt.Append(nil, from, " ", to)); err != nil {
 		return nil, err
 	} else if err := renameSynced(name+".new", name); err != nil {
 		return nil, err
 	}
 	return b.openCheckout()
+}
+
+// intactName has the stamps of files from before git began to write. One that still has its stamp is not torn, whatever it holds.
+func (b *Branch) intactName() string { return b.recordName() + ".intact" }
+
+func (c *checkout) noteIntact(stamps map[string]string) error {
+	var text []byte
+	for p, stamp := range stamps {
+		text = fmt.Appendf(text, "%q %s\n", p, stamp)
+	}
+	if err := writeSynced(c.intactName()+".new", text); err != nil {
+		return err
+	}
+	return renameSynced(c.intactName()+".new", c.intactName())
 }
 
 // openCheckout waits for a git that has outlived its export.
@@ -62,6 +80,7 @@ func (c *checkout) end() error {
 			return err
 		}
 	}
+	defer os.Remove(c.intactName())
 	return cmp.Or(os.Remove(c.record.Name()), syncDir(c.dir))
 }
 
@@ -156,10 +175,14 @@ func (c *checkout) stamps() (map[string]string, error) {
 	stamps := map[string]string{}
 	return stamps, c.eachChange(func(p string, _, _ object.TreeEntry) error {
 		if info, err := os.Lstat(filepath.Join(c.repo.workTree, p)); err == nil {
-			stamps[p] = fmt.Sprint(info.Sys().(*syscall.Stat_t).Ino, info.Size(), info.Mode(), info.ModTime().UnixNano())
+			stamps[p] = stampOf(info)
 		}
 		return nil
 	})
+}
+
+func stampOf(info fs.FileInfo) string {
+	return fmt.Sprint(info.Sys().(*syscall.Stat_t).Ino, info.Size(), info.Mode(), info.ModTime().UnixNano())
 }
 
 func (c *checkout) restore(from Hash, paths []string, where ...string) (err error) {
@@ -266,13 +289,20 @@ func (c *checkout) mend(tip Hash) error {
 	if err != nil {
 		return err
 	}
+	text, _ := os.ReadFile(c.intactName()) // an older version left none
+	intact, edited := slices.Sorted(strings.Lines(string(text))), map[string]string{}
 	var wanted, unwanted []string
 	err = c.eachChange(func(p string, was, now object.TreeEntry) error {
 		name := filepath.Join(c.repo.workTree, p)
 		info, err := os.Lstat(name)
 		isThere := err == nil && !info.IsDir()
 		mayBeTorn := isThere && !info.ModTime().After(lastWrite)
+		if mayBeTorn {
+			_, found := slices.BinarySearch(intact, fmt.Sprintf("%q %s\n", p, stampOf(info)))
+			mayBeTorn = !found
+		}
 		if isThere && (!mayBeTorn || info.Size() > 0) && !c.holds(p, now, c.to, mayBeTorn) && !c.holds(p, was, c.from, false) {
+			edited[p] = stampOf(info)
 			return nil
 		} else if tip == c.from && was.Mode.IsFile() || tip == c.to && now.Mode.IsFile() {
 			wanted = append(wanted, p)
@@ -289,6 +319,9 @@ func (c *checkout) mend(tip Hash) error {
 		}
 		return nil
 	})
+	if err == nil {
+		err = c.noteIntact(edited) // since git is about to write again
+	}
 	if err == nil && len(unwanted) > 0 {
 		_, err = c.git(append(unwanted, ""), "update-index", "--force-remove", "-z", "--stdin")
 	}

@@ -96,6 +96,47 @@ func neverImported(repo *gitrepo.Repo, earlier imported.Header, tip gitrepo.Hash
 	return never
 }
 
+// lacking takes out of some paths of a git tree the files that mews has just as they are there, as it does those that it has exported.
+func lacking(tx *client.Txn, repo *gitrepo.Repo, tree gitrepo.Hash, to workspace.Path, paths []string) (lacks []string) {
+	for _, p := range paths {
+		info, err := tx.Lstat(string(to.Join(p)))
+		if err != nil {
+			lacks = append(lacks, p)
+		} else if e, _ := repo.Find(tree, p); e.Mode == filemode.Dir && info.IsDir() {
+			entries, _ := repo.Entries(e.Hash) // writing the history reports a failure
+			var all []string
+			for _, child := range entries {
+				all = append(all, p+"/"+child.Name)
+			}
+			slices.Sort(all)
+			if some := lacking(tx, repo, tree, to, all); slices.Equal(some, all) {
+				lacks = append(lacks, p)
+			} else {
+				lacks = append(lacks, some...)
+			}
+		} else if mode, _ := filemode.NewFromOSFileMode(info.Mode()); mode != e.Mode || !holdsBlob(tx, to.Join(p), info, e.Hash) {
+			lacks = append(lacks, p)
+		}
+	}
+	slices.Sort(lacks)
+	return lacks
+}
+
+func holdsBlob(tx *client.Txn, p workspace.Path, info fs.FileInfo, blob gitrepo.Hash) bool {
+	if !info.Mode().IsRegular() {
+		target, err := tx.ReadLink(string(p))
+		return err == nil && plumbing.ComputeHash(plumbing.BlobObject, []byte(target)) == blob
+	}
+	f, err := tx.Open(string(p))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	hasher := plumbing.NewHasher(plumbing.BlobObject, info.Size())
+	_, err = io.Copy(hasher, f)
+	return err == nil && hasher.Sum() == blob
+}
+
 // noting returns options that also add to a list, by its path under to, whatever is left out.
 func (o Options) noting(to workspace.Path, leftOut *[]string) Options {
 	if tell := o.LeftOut; tell != nil {
@@ -120,6 +161,8 @@ func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip 
 	var removed []string
 	if kept, err := imported.Open(tx, to); err == nil {
 		leftOut = neverImported(repo, kept.Header, tip, leftOut, func(p string) bool { _, err := tx.Lstat(string(to.Join(p))); return err == nil })
+		tree, _ := repo.TreeOf(tip) // Write reports a failure
+		leftOut = lacking(tx, repo, tree, to, leftOut)
 		if kept.Tip == tip && imported.Lines(kept.Shallow) == imported.Lines(shallow) && kept.LeftOut == imported.JoinPaths(leftOut) {
 			return kept.Commits, nil
 		}

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-git/go-git/v5/plumbing"
@@ -144,6 +145,7 @@ func (r *replay) resume(ctx context.Context) error {
 		r.came = origin{commit: plumbing.NewHash(n.Imported), leftOut: mapped(n.LeftOut, api.Unescape)}
 		if n.Cluster == r.cluster {
 			maps.Copy(r.owned, n.Owned)
+			r.savedOwned = n.Owned
 		}
 	}
 	switch through, known := n.Places[tip.String()]; {
@@ -240,12 +242,18 @@ func (r *replay) save() error {
 	r.summary.Commits += r.unsaved
 	r.summary.Head, r.summary.Through = r.head.commit.String(), r.head.through
 	r.saved, r.unsaved, r.noted = r.head, 0, nil
-	r.savedClashes = slices.Collect(maps.Keys(r.clashes))
+	r.savedClashes, r.savedOwned = slices.Collect(maps.Keys(r.clashes)), maps.Clone(r.owned)
 	return r.writeNote(r.head)
 }
 
 func (r *replay) writeNote(places ...place) error {
-	n := note{Cluster: r.cluster, Marker: r.marker, Path: api.Escape(r.from), Places: map[string]workspace.Timestamp{}, Withheld: r.withheld, Owned: r.owned}
+	n := note{Cluster: r.cluster, Marker: r.marker, Path: api.Escape(r.from), Places: map[string]workspace.Timestamp{}, Withheld: r.withheld, Owned: maps.Clone(r.owned)}
+	for p, blobs := range r.savedOwned { // the branch may stay where it is
+		if !strings.Contains(blobs, n.Owned[p]) {
+			blobs += " " + n.Owned[p]
+		}
+		n.Owned[p] = blobs
+	}
 	clashes := slices.AppendSeq(slices.Clone(r.savedClashes), maps.Keys(r.clashes)) // of both places, since a crash may leave the branch at either
 	slices.Sort(clashes)
 	if n.Clashes = mapped(slices.Compact(clashes), api.Escape); len(r.came.leftOut) > 0 {

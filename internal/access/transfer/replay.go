@@ -41,7 +41,8 @@ type replay struct {
 	withheld bool         // the branch lacks something that was left out as a hazard
 	came     origin       // as of the last snapshot
 
-	savedClashes []string // the clashes where the branch is
+	savedClashes []string          // the clashes where the branch is
+	savedOwned   map[string]string // and what is owned there
 
 	mu sync.Mutex // for files that arrive together
 	// submodules are those in which something has been left out.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/go-git/go-git/v5/plumbing/filemode"
 	"github.com/go-git/go-git/v5/plumbing/object"
@@ -65,7 +66,7 @@ func (r *replay) startSnapshot() error {
 	r.owned = map[string]string{}
 	return r.repo.Compare([]gitrepo.Hash{r.baseTree, came.tree}, func(t []gitrepo.Hash) bool { return t[0].IsZero() }, func(p string, e []object.TreeEntry) error {
 		branch, then := e[0], e[1]
-		if branch.Mode == filemode.Submodule || branch.Mode.IsFile() && then.Mode.IsFile() && came.hasLeftOut(p) && owned[api.Escape(p)] != branch.Hash.String() {
+		if branch.Mode == filemode.Submodule || branch.Mode.IsFile() && then.Mode.IsFile() && came.hasLeftOut(p) && !strings.Contains(owned[api.Escape(p)], branch.Hash.String()) {
 			return r.tree.Set(p, branch.Mode, branch.Hash)
 		}
 		return nil

@@ -194,6 +194,30 @@ func TestASnapshotKnowsWhatEarlierExportsPutWhereTheImportLeftOut(t *testing.T) 
 	}
 }
 
+func TestASnapshotRemovesAnExportedFileThatALaterImportLeftOut(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	for from, way := range map[workspace.Path]struct{ name, branch string }{
+		"directory": {"pkg/new", "main"}, "branch": {"out/new", "other"}, "refused": {"out/b", "main"},
+	} {
+		d, file := importSparse(t, c, from), string(from.Join(way.name))
+		mustExport(t, c, from, d.dir, 0)
+		put(t, c, file, "ours")
+		if mustOverwrite(t, c, from, d.dir); from != "refused" {
+			importFiles(t, c, d, from)
+		}
+		commit(t, c, "", func(tx *client.Txn) error { return tx.Remove(file) })
+		put(t, c, string(from)+"/in/a", "2")
+		if d.snapshotNext(); from == "refused" {
+			d.sh("echo mine > in/a")
+			mustRefuse(t, c, from, d.dir, "", "clear the way")
+			d.sh("git checkout -q in/a")
+		}
+		_, err := export(t, c, from, d.dir, way.branch)
+		must(t, err)
+		d.expect("git diff --name-status "+way.branch+"~ "+way.branch, "M\tin/a\nD\t"+way.name)
+	}
+}
+
 // Whoever made these files in mews never saw what the branch has there.
 func TestAnExportDoesNotReplaceWhatTheImportLeftOut(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
@@ -408,6 +432,20 @@ func TestAnExportKeepsAnEditThatShortensAFileAfterACrash(t *testing.T) {
 		: > emptied; printf ne > shortened; touch whole`)
 	mustExport(t, c, "tree", d.dir, 0)
 	d.expect("cat shortened torn whole; git status --short", "nenewnew M emptied\n M shortened")
+}
+
+func TestAnExportThatStopsAgainStillKeepsAShortenedFile(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := mirrored(t, c, "tree", "out")
+	put(t, c, "tree/a", "new")
+	put(t, c, "tree/z", "new")
+	d.sh(": > .git/refs/heads/main.lock")
+	mustRefuse(t, c, "tree", d.dir, "", "git ")
+	d.sh("touch -t 200001010000 .git/mews/main/checkout; printf n > a")
+	mustRefuse(t, c, "tree", d.dir, "", "git ")
+	d.sh("rm .git/refs/heads/main.lock")
+	_, _ = export(t, c, "tree", d.dir, "") // git may or may not find the edit in its way
+	d.expect("cat a", "n")
 }
 
 func TestAnExportNoticesAClusterThatWasPutBack(t *testing.T) {
