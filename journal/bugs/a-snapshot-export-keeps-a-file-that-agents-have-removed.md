@@ -1,10 +1,11 @@
 # A snapshot export keeps a file that agents have removed
 
 - **Class:** wrong answer
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** a tester of the clients' fixes
-- **Test:** `TestASnapshotKnowsWhatEarlierExportsPutWhereTheImportLeftOut` and `TestASnapshotRemovesAnExportedFileThatALaterImportLeftOut` in `internal/access/transfer`
+- **Test:** `TestASnapshotKnowsWhatEarlierExportsPutWhereTheImportLeftOut`, `TestASnapshotRemovesAnExportedFileThatALaterImportLeftOut` and, expected to fail, `TestASnapshotRemovesAnExportedFileThatWentBeforeALaterImport` in `internal/access/transfer`
 - **Format or protocol:** an export's note gains a field, which an older mews ignores
+- **Known issue:** If agents remove an exported file that lies outside the cone of a sparse checkout, and that checkout is imported again before the next export, a snapshot may keep the file on the branch. Export before you import again, or import with `--rev`.
 
 **How it showed.** Agents made a file outside the cone of a sparse checkout, and it was exported. After a second import, or if it had needed `--overwrite`, a snapshot kept it on the branch though they had removed it, and refused their edits to it.
 

@@ -1,6 +1,7 @@
 package transfer_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
 	"github.com/kestrel-works/mews/internal/access/transfer"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -216,6 +218,23 @@ func TestASnapshotRemovesAnExportedFileThatALaterImportLeftOut(t *testing.T) {
 		must(t, err)
 		d.expect("git diff --name-status "+way.branch+"~ "+way.branch, "M\tin/a\nD\t"+way.name)
 	}
+}
+
+func TestASnapshotRemovesAnExportedFileThatWentBeforeALaterImport(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := importSparse(t, c, "tree")
+	put(t, c, "tree/pkg/new", "ours")
+	mustExport(t, c, "tree", d.dir, 1)
+	commit(t, c, "", func(tx *client.Txn) error { return tx.Remove("tree/pkg/new") })
+	importFiles(t, c, d, "tree")
+	d.snapshotNext()
+	_, err := export(t, c, "tree", d.dir, "")
+	must(t, err)
+	var breach error
+	if d.sh("git ls-tree main pkg/new") != "" {
+		breach = errors.New("the branch has kept the file")
+	}
+	knownbug.Expect(t, "a-snapshot-export-keeps-a-file-that-agents-have-removed", breach, "kept the file")
 }
 
 // Whoever made these files in mews never saw what the branch has there.
