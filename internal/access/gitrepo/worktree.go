@@ -1,8 +1,10 @@
 package gitrepo
 
 import (
+	"cmp"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 )
@@ -67,6 +69,19 @@ func (b *Branch) fastForward(from, to Hash) error {
 			b.Name, b.repo.workTree, failed)
 	}
 	return b.expect(to)
+}
+
+// UserAttributes is the text of the attribute file that git's settings name, or else of the user's own. Most have neither.
+func (r *Repo) UserAttributes() string {
+	out, _ := exec.Command("git", "--git-dir", r.own, "config", "--path", "--get", "core.attributesFile").Output()
+	name := strings.TrimSuffix(string(out), "\n")
+	if name == "" {
+		name = filepath.Join(cmp.Or(os.Getenv("XDG_CONFIG_HOME"), os.Getenv("HOME")+"/.config"), "git", "attributes")
+	} else if !filepath.IsAbs(name) {
+		name = filepath.Join(cmp.Or(r.workTree, r.Dir), name)
+	}
+	text, _ := os.ReadFile(name)
+	return string(text)
 }
 
 // checkClear guards a first checkout, in which git would overwrite ignored files whatever it is told.

@@ -90,6 +90,7 @@ func (r *replay) filtersIn(dir string) (f ignore.Filters, err error) {
 	if dir == "." {
 		local, _ := os.ReadFile(filepath.Join(r.repo.Dir, "info", "attributes")) // most repositories have none
 		r.filters, r.localAttributes, r.base = map[string]ignore.Filters{}, string(local), r.objects.Edit(r.baseTree)
+		f = f.With(r.repo.UserAttributes(), "")
 	} else if f, err = r.filtersIn(path.Dir(dir)); err != nil {
 		return f, err
 	} else {

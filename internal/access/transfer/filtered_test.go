@@ -72,3 +72,17 @@ func TestARuleThatIsNotOnTheBranchYetKeepsASecretOut(t *testing.T) {
 		d.expect("git grep -l secret main", "main:public.key")
 	}
 }
+
+func TestAFilterFromGitsSettingsCountsAndARemovalIsNamed(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, `git config filter.rot.clean 'tr a-z n-za-m'; git config filter.rot.smudge 'tr a-z n-za-m'
+		echo '*.key filter=rot' > .git/rules; git config core.attributesFile .git/rules; echo secret > a.key; echo 1 > b`)
+	importFiles(t, c, d, "tree")
+	mustExport(t, c, "tree", d.dir, 0)
+	commit(t, c, "", func(tx *client.Txn) error { return tx.Remove("tree/a.key") })
+	if sum := mustExport(t, c, "tree", d.dir, 0); sum.LeftOut != 1 {
+		t.Errorf("the export said %+v", sum)
+	}
+	mustOverwrite(t, c, "tree", d.dir)
+	d.expect("git ls-files", "b")
+}

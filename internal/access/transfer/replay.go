@@ -254,10 +254,16 @@ func (r *replay) admit(p workspace.Path, kind workspace.Kind) (string, bool) {
 
 // remove spares a submodule and a clash, since what mews had at its path was never exported.
 func (r *replay) remove(name string) error {
-	if sub, err := r.tree.Submodule(name); sub != "" || r.clashes[name] || err != nil {
+	if sub, err := r.tree.Submodule(name); sub != "" || err != nil {
 		return err
+	} else if !r.clashes[name] {
+		return r.tree.Remove(name)
 	}
-	return r.tree.Remove(name)
+	theirs, err := r.tree.InTheWay(name)
+	if theirs.Name == name {
+		r.leaveOut(name, errors.New("mews has removed it, but the branch keeps its own version; if that was imported, --overwrite removes it"))
+	}
+	return err
 }
 
 // leaveOut needs r.mu held.
