@@ -158,10 +158,23 @@ func (r grepRequest) query(from place, top workspace.Path) (client.Query, error)
 			return r.Query, workspace.Errorf(workspace.Invalid, "mews does not know all of the types %q; name the files with -g '*.EXT'", r.Types)
 		}
 	}
+	// If top is a file, it is searched whatever the filters say. No other path of the search has as few names.
+	if top != workspace.Root && len(only) > 0 && !anyMatches(only, top) {
+		only = append(only, strings.TrimSuffix(below, "/"))
+	}
+	if top != workspace.Root && anyMatches(except, top) { // and so all that is under it
+		except = []string{below + "*/**"}
+	}
 	q := r.Query
 	q.Glob, q.Except = search.AnyOf(only), search.AnyOf(except)
 	q.LineNumbers = q.LineNumbers || r.Before+r.After > 0
 	return q, nil
+}
+
+// anyMatches is false if a glob is malformed, which the search itself then says.
+func anyMatches(globs []string, p workspace.Path) bool {
+	m, err := (&api.Query{Glob: search.AnyOf(globs)}).Compile()
+	return err == nil && m.WantsPath(p)
 }
 
 // onlyDeeper narrows a glob to the paths of more than so many names, and is empty if it matches none.
