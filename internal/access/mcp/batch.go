@@ -36,16 +36,16 @@ func (b *batched) refuse(r *reply) { b.reply, b.result, b.err = r, r.result(), n
 
 var errCallFailed = errors.New("a call of the batch has failed")
 
-// gather returns the running call and those that were sent with it, up to the last change before any call about a transaction.
+// gather returns the running call and those that were sent with it, up to the last change before any begin.
 func (s *session) gather(ctx context.Context, running *call) (calls []*batched) {
 	changes := 0
 	for _, c := range s.conn.sentTogether(ctx, running) {
 		b := &batched{call: c}
 		_ = json.Unmarshal(c.request.Params, &b.params) // a malformed one names no tool, and so fails
 		b.params.Arguments = withoutNulls(b.params.Arguments)
-		if slices.Contains(transactionTools, b.params.Name) {
+		if b.params.Name == "begin" {
 			break
-		} else if b.params.Name == "peek" { // which shows only what has landed, and so keeps its turn
+		} else if b.params.Name == "peek" || slices.Contains(transactionTools, b.params.Name) { // these see nothing of the batch, and so keep their turns
 			continue
 		} else if calls = append(calls, b); !s.readOnly[b.params.Name] {
 			changes = len(calls)

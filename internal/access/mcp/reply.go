@@ -33,6 +33,7 @@ type reply struct {
 	views      []client.View // these clear conflicts, so only what is shown whole
 	page       page          // that the body is, if any
 	sightings  []sighting
+	from, to   workspace.Path   // of a move
 	told       []workspace.Path // that have changed since it read them
 	watch      *result          // that the body is, if it is to be watched
 	settled    []*result        // that it has been shown again, or told of a change to

@@ -221,14 +221,32 @@ func (s *session) moved(from, to workspace.Path) (sightings []sighting) {
 	}
 	for p, k := range s.known {
 		if from.Contains(p) {
-			gone := known{whole: version{seen: true}, part: version{seen: true}}
-			if k.watched.seen && s.txn != nil { // an abort brings it back
-				gone.watched = version{seen: true, task: s.txn.task}
-			}
-			sightings = append(sightings, sighting{path: p, how: wasMoved, moved: gone}, sighting{path: p.Rebase(from, to), how: wasMoved, moved: k})
+			sightings = append(sightings, sighting{path: p, how: wasMoved, moved: s.gone(k.watched.seen)}, sighting{path: p.Rebase(from, to), how: wasMoved, moved: k})
 		}
 	}
 	return sightings
+}
+
+// gone is what the client knows of a path from which it has moved a file.
+func (s *session) gone(watched bool) known {
+	k := known{whole: version{seen: true}, part: version{seen: true}}
+	if watched && s.txn != nil { // an abort brings it back
+		k.watched = version{seen: true, task: s.txn.task}
+	}
+	return k
+}
+
+// moveUnheard is moved, for the replies to the calls that were sent together with the move, and ahead of it.
+func (s *session) moveUnheard(from, to workspace.Path) {
+	for i := range s.unheard {
+		s.unheard[i] = slices.DeleteFunc(s.unheard[i], func(seen sighting) bool { return to.Contains(seen.path) })
+		for j, seen := range s.unheard[i] {
+			if from.Contains(seen.path) {
+				s.known[seen.path] = s.gone(s.known[seen.path].watched.seen || seen.how != wasWritten && seen.how != wasPeeked)
+				s.unheard[i][j].path = seen.path.Rebase(from, to)
+			}
+		}
+	}
 }
 
 // dropped is for a path on which the transaction no longer relies, so that the cluster would not check a write of it.

@@ -89,9 +89,10 @@ type session struct {
 	wanted bool            // begin has failed, and what follows it must not land singly
 
 	known   map[workspace.Path]known
-	results []*result // that are watched, oldest first
-	sending *reply    // to the call that is under way
-	failing bool      // that call was to change something, and has failed
+	unheard [][]sighting // those of each reply that has been sent and not yet settled, oldest first
+	results []*result    // that are watched, oldest first
+	sending *reply       // to the call that is under way
+	failing bool         // that call was to change something, and has failed
 
 	unheardFailures int // such calls whose answers the client did not have when it made this one
 }
@@ -111,22 +112,28 @@ func (s *session) answered(delivered bool) (settle func(heard bool)) {
 		s.unheardFailures++
 	}
 	s.watchResult(r.watch)
-	remember := func() {
-		for _, seen := range r.sightings {
+	remember := func(sightings []sighting) {
+		for _, seen := range sightings {
 			s.remember(seen, during)
 		}
 	}
-	if !r.onlyLooked { // the client knows what it has asked for. This is done again below, to come after the reads before it.
-		remember()
+	if !r.onlyLooked { // the client knows what it has asked for. But for a move, this is done again below, to come after the reads before it.
+		remember(r.sightings)
 	}
+	if r.to != "" {
+		s.moveUnheard(r.from, r.to)
+	}
+	s.unheard = append(s.unheard, slices.DeleteFunc(slices.Clone(r.sightings), func(seen sighting) bool { return seen.how == wasMoved }))
 	return func(heard bool) {
+		sightings := s.unheard[0]
+		s.unheard = slices.Delete(s.unheard, 0, 1)
 		if failed {
 			s.unheardFailures--
 		}
 		if !heard {
 			return
 		}
-		remember()
+		remember(sightings)
 		s.results = slices.DeleteFunc(s.results, func(old *result) bool { return slices.Contains(r.settled, old) })
 		if len(r.told) > 0 {
 			s.unwatch(func(p workspace.Path) bool { return slices.Contains(r.told, p) })

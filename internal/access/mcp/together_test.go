@@ -2,6 +2,7 @@ package mcp_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -13,7 +14,9 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/mcp"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 )
 
 // A batcher is a client that sends its calls in batches. No call of one is answered before all have been read.
@@ -211,4 +214,62 @@ func TestAFailureIsNotAnsweredWhileCallsAreStillArriving(t *testing.T) {
 			<-b.replies
 		}
 	})
+}
+
+func TestAFileThatIsReadAndMovedTogetherIsWatchedUnderItsNewName(t *testing.T) {
+	const read, move = `read_text_file {"path":"d/f"}`, `move_file {"source":"d","destination":"e"}`
+	const moveOn = `move_file {"source":"e/f","destination":"g"}`
+	w := newWorld(t)
+	for i, test := range []struct {
+		at    string
+		calls []string
+	}{
+		{"e/f", []string{read, move}},
+		{"e/f", []string{`read_text_file {"path":"e/f"}`, read, move}},
+		{"g", []string{writeOf("first"), read, move, moveOn}},
+		{"g", []string{"begin {}", read, move, moveOn, "commit {}"}},
+		{"d/f", []string{"begin {}", read, move, "abort {}"}},
+	} {
+		w.check(w.other.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error {
+			return errors.Join(tx.RemoveAll("d"), tx.RemoveAll("e"), tx.RemoveAll("g"))
+		}))
+		w.put("d/f=1")
+		b := w.batcher()
+		b.send(test.calls...)
+		if got := b.send(writeOf(fmt.Sprint("honest", i))); strings.Contains(got, "CONFLICT") {
+			t.Errorf("after %s, with no change by others, a write said %s", test.calls, got)
+		}
+		w.put(test.at + "=theirs")
+		if got := b.send(writeOf(fmt.Sprint("stale", i))); !strings.Contains(got, "/repo/"+test.at) {
+			t.Errorf("after %s, and a change to %s, a write said %s", test.calls, test.at, got)
+		}
+	}
+}
+
+func TestACallThatBeginsNothingDoesNotDivideABatch(t *testing.T) {
+	w := newWorld(t, "unread=theirs")
+	for i, between := range []string{`outcome {"txn":"00000000000000010000000000000001"}`, "commit {}", "retry {}", "abort {}", `drop {"path":"f"}`} {
+		first, last := fmt.Sprint("first", i), fmt.Sprint("last", i)
+		b := w.batcher()
+		b.send(writeOf(first), between, writeOf("unread"))
+		w.holds(first, "absent")
+		b.send(writeOf(first), between, writeOf(last))
+		w.holds(first, "mine")
+		w.holds(last, "mine")
+	}
+}
+
+func TestABeginOrACommitDoesNotDivideABatch(t *testing.T) {
+	w := newWorld(t, "unread=theirs")
+	for name, calls := range map[string][]string{
+		"before-begin":  {writeOf("before-begin"), "begin {}", writeOf("unread"), "commit {}"},
+		"before-commit": {"begin {}", writeOf("before-commit"), "commit {}", writeOf("unread")},
+	} {
+		w.batcher().send(calls...)
+		var breach error
+		if got := w.batcher().send(fmt.Sprintf(`read_text_file {"path":%q}`, name)); strings.Contains(got, "mine") {
+			breach = fmt.Errorf("%s has landed, though a later change has failed", name)
+		}
+		knownbug.Expect(t, "a-begin-or-a-commit-divides-mcp-calls-that-were-sent-together", breach, "has landed")
+	}
 }

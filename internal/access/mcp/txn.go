@@ -201,7 +201,12 @@ func (s *session) abort(ctx context.Context, _ struct{}) (*reply, error) {
 		return failure("Nothing was thrown away, because the cluster could not say whether the transaction has landed. Call abort again.\n%v", err), nil
 	}
 	own := covered(t.Changes())
-	undone := slices.DeleteFunc(slices.Collect(maps.Keys(s.known)), func(p workspace.Path) bool { return !own(p) })
+	undone := slices.DeleteFunc(slices.Collect(maps.Keys(s.known)), func(p workspace.Path) bool { return !own(p) || !s.known[p].watched.seen })
+	for _, seen := range slices.Concat(s.unheard...) {
+		if own(seen.path) && seen.how != wasWritten {
+			undone = append(undone, seen.path)
+		}
+	}
 	if err := t.Discard(); outcome.Committed {
 		return failure("Too late: transaction %s has committed. %s", s.land(), alone), nil
 	} else if err != nil {
@@ -209,7 +214,7 @@ func (s *session) abort(ctx context.Context, _ struct{}) (*reply, error) {
 	}
 	s.leave()
 	r := say("Aborted transaction %s, and threw its changes away. %s", t.ID(), alone)
-	r.sightings = s.deduced(ctx, t.Snapshot(), undone) // the client knows that its own changes are gone
+	r.sightings = s.deducedAt(ctx, t.Snapshot(), undone) // the client knows that its own changes are gone
 	return r, nil
 }
 

@@ -123,8 +123,12 @@ func (s *session) changedAmong(tx *client.Txn, paths []workspace.Path) (changed 
 
 // deduced returns sightings of what a snapshot has at those of the paths that are watched. If it cannot
 // tell there are none, so the old versions are still watched, and the next change is refused once.
-func (s *session) deduced(ctx context.Context, snapshot workspace.Timestamp, paths []workspace.Path) (sightings []sighting) {
-	paths = slices.DeleteFunc(paths, func(p workspace.Path) bool { return !s.known[p].watched.seen })
+func (s *session) deduced(ctx context.Context, snapshot workspace.Timestamp, paths []workspace.Path) []sighting {
+	return s.deducedAt(ctx, snapshot, slices.DeleteFunc(paths, func(p workspace.Path) bool { return !s.known[p].watched.seen }))
+}
+
+// deducedAt is deduced, for paths that are watched or are about to be.
+func (s *session) deducedAt(ctx context.Context, snapshot workspace.Timestamp, paths []workspace.Path) (sightings []sighting) {
 	hashes, _ := hashesAt(s.client.At(ctx, snapshot), paths)
 	for i, hash := range hashes {
 		sightings = append(sightings, sighting{path: paths[i], hash: hash, how: wasDeduced})

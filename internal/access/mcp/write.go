@@ -74,7 +74,7 @@ func (s *session) move(tx *client.Txn, args moveArgs) (*reply, error) {
 		return nil, err
 	}
 	r := say("Moved %s to %s.", args.Source, args.Destination)
-	r.sightings = s.moved(from, to)
+	r.sightings, r.from, r.to = s.moved(from, to), from, to
 	return r, nil
 }
 
