@@ -3,7 +3,7 @@
 - **Class:** security
 - **Status:** fixed
 - **Found by:** a tester of the operator's tools
-- **Test:** `TestAnExportCommitsNothingPastAFilter`, `TestAFilterFromGitsSettingsCountsAndARemovalIsNamed`, `TestAFilteredFileThatCameAsGitStoresItIsExported` and `TestARuleThatIsNotOnTheBranchYetKeepsASecretOut` in `internal/access/transfer`
+- **Test:** `TestAnExportCommitsNothingPastAFilter`, `TestAnEditToAFilteredFileThatCameAsGitStoresItReachesTheBranch`, `TestAFilterFromGitsSettingsCountsAndARemovalIsNamed`, `TestAFilteredFileThatCameAsGitStoresItIsExported` and `TestARuleThatIsNotOnTheBranchYetKeepsASecretOut` in `internal/access/transfer`
 - **Format or protocol:** unchanged
 
 **How it showed.** After an import from the disk of a repository that uses git-crypt, `export --git` committed every secret unencrypted, though nobody had touched one, and exited with 0. With LFS, files took the place of their pointers.

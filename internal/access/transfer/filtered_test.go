@@ -86,3 +86,24 @@ func TestAFilterFromGitsSettingsCountsAndARemovalIsNamed(t *testing.T) {
 	mustOverwrite(t, c, "tree", d.dir)
 	d.expect("git ls-files", "b")
 }
+
+// An export cannot tell an edit in the form that git stores from plain text, unless the content says so.
+func TestAnEditToAFilteredFileThatCameAsGitStoresItReachesTheBranch(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newEncrypted(t)
+	_, err := transfer.ImportRevision(t.Context(), c, d.dir, "HEAD", "tree", transfer.Options{})
+	must(t, err)
+	mustExport(t, c, "tree", d.dir, 0)
+	const pointer = "version https://git-lfs.github.com/spec/v1"
+	put(t, c, "tree/d/b.key", pointer)
+	mustExport(t, c, "tree", d.dir, 1)
+	d.expect("git show main:d/b.key", pointer)
+
+	put(t, c, "tree/a.key", "arj")
+	if sum := mustExport(t, c, "tree", d.dir, 0); sum.LeftOut != 1 {
+		t.Errorf("the export said %+v", sum)
+	}
+	d.sh("mkdir -p .git/info; echo 'a.key -filter' > .git/info/attributes; git show main:a.key > a.key; git add a.key")
+	mustOverwrite(t, c, "tree", d.dir)
+	d.expect("rm a.key .git/info/attributes; git checkout -q a.key; cat a.key", "new")
+}
