@@ -159,8 +159,8 @@ func (r *replay) resume(ctx context.Context) error {
 		r.summary.Snapshot = "the last export was from another cluster"
 	default:
 		r.summary.Snapshot = ""
-		if putBack, err := r.wasPutBack(ctx, n.Marker); errors.Is(err, workspace.Denied) { // a snapshot is right either way
-			r.summary.Snapshot = "the last export was made with another identity's token"
+		if putBack, err := r.wasPutBack(ctx, n.Marker); errors.Is(err, workspace.Denied) {
+			r.summary.Snapshot, r.unconfirmed = "the last export was made with another identity's token", true
 		} else if putBack || err != nil {
 			r.summary.Snapshot = "the cluster has been put back to a copy from before the last export"
 			return err

@@ -41,6 +41,9 @@ type replay struct {
 	withheld bool         // the branch lacks something that was left out as a hazard
 	came     origin       // as of the last snapshot
 
+	// unconfirmed says that the cluster may have been put back to before the branch's place, since this identity may not ask.
+	unconfirmed bool
+
 	savedClashes []string          // the clashes where the branch is
 	savedOwned   map[string]string // and what is owned there
 
@@ -104,8 +107,8 @@ func (r *replay) begin(ctx context.Context) (*client.Txn, error) {
 }
 
 // snapshot makes one commit of the present.
-func (r *replay) snapshot(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
+func (r *replay) snapshot(outer context.Context) error {
+	group, ctx := errgroup.WithContext(outer)
 	group.SetLimit(exportWorkers + 1)
 	tx, err := r.begin(ctx)
 	if err != nil {
@@ -148,7 +151,7 @@ func (r *replay) snapshot(ctx context.Context) error {
 	})
 	if err := group.Wait(); err != nil {
 		return err
-	} else if err := r.checkUndoes(); err != nil {
+	} else if err := r.checkUndoes(outer); err != nil {
 		return err
 	}
 	return r.advance(tx.Snapshot(), gitrepo.Commit{
@@ -273,24 +276,10 @@ func (r *replay) leaveOut(name string, why error) {
 }
 
 // put sets a file or a link in the tree, and shows its bytes to progress. If isNew, the tree has no earlier version of it from mews.
-func (r *replay) put(ctx context.Context, name string, isNew bool, e *api.Entry, content *api.Content, progress io.Writer) (err error) {
-	var blob gitrepo.Hash
-	if len(content.GetChunks()) == 0 {
-		blob = r.objects.Blob(content.GetData())
-		_, err = progress.Write(content.GetData())
-	} else {
-		blob, err = r.objects.StreamBlob(int64(e.Size), func(w io.Writer) error {
-			return r.client.Download(ctx, content, io.MultiWriter(w, progress))
-		})
-	}
+func (r *replay) put(ctx context.Context, name string, isNew bool, e *api.Entry, content *api.Content, progress io.Writer) error {
+	mode, blob, err := r.store(ctx, e, content, progress)
 	if err != nil {
 		return fmt.Errorf("export %s: %w", name, err)
-	}
-	mode := filemode.Regular
-	if e.Kind == api.Kind_SYMLINK {
-		mode = filemode.Symlink
-	} else if e.Executable {
-		mode = filemode.Executable
 	}
 	if spared, err := r.spares(object.TreeEntry{Name: name, Mode: mode, Hash: blob}, content.GetData(), isNew); spared || err != nil {
 		return err
@@ -319,6 +308,25 @@ func (r *replay) put(ctx context.Context, name string, isNew bool, e *api.Entry,
 		r.leaveOut(name, why)
 		return r.tree.Remove(name)
 	})
+}
+
+// store gives the repository the content of a file or a link.
+func (r *replay) store(ctx context.Context, e *api.Entry, content *api.Content, progress io.Writer) (mode filemode.FileMode, blob gitrepo.Hash, err error) {
+	if len(content.GetChunks()) == 0 {
+		blob = r.objects.Blob(content.GetData())
+		_, err = progress.Write(content.GetData())
+	} else {
+		blob, err = r.objects.StreamBlob(int64(e.Size), func(w io.Writer) error {
+			return r.client.Download(ctx, content, io.MultiWriter(w, progress))
+		})
+	}
+	mode = filemode.Regular
+	if e.Kind == api.Kind_SYMLINK {
+		mode = filemode.Symlink
+	} else if e.Executable {
+		mode = filemode.Executable
+	}
+	return mode, blob, err
 }
 
 func (r *replay) edit(fn func() error) error {

@@ -1,8 +1,10 @@
 package transfer
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"path"
 	"slices"
 	"strings"
@@ -109,10 +111,11 @@ func (r *replay) spares(file object.TreeEntry, data []byte, isNew bool) (bool, e
 }
 
 // checkUndoes refuses a first export that would change a file which the branch does not have as it was imported,
-// or bring back one that only an earlier import had.
-func (r *replay) checkUndoes() error {
+// or bring back one that only an earlier import had. If the branch's place is unconfirmed, it refuses likewise,
+// but for a file that the cluster shows to have had at that place.
+func (r *replay) checkUndoes(ctx context.Context) error {
 	came := r.came
-	if !r.first || r.saved.commit.IsZero() || r.opts.Overwrite {
+	if !r.first && !r.unconfirmed || r.saved.commit.IsZero() || r.opts.Overwrite {
 		return nil
 	}
 	next, err := r.tree.Write()
@@ -122,14 +125,40 @@ func (r *replay) checkUndoes() error {
 	var undone []string
 	settled := func(t []gitrepo.Hash) bool { return t[0] == t[2] || t[0] == t[1] && len(came.removed) == 0 }
 	err = r.repo.Compare([]gitrepo.Hash{r.baseTree, came.tree, next}, settled, func(p string, e []object.TreeEntry) error {
-		if _, removed := slices.BinarySearch(came.removed, p); e[0] != e[2] && (e[0] != e[1] || removed) {
+		if _, removed := slices.BinarySearch(came.removed, p); e[0] == e[2] || e[0] == e[1] && !removed {
+			return nil
+		}
+		had, err := r.hadAtPlace(ctx, p, e[0])
+		if !had {
 			undone = append(undone, p)
 		}
-		return nil
+		return err
 	})
 	if err != nil || len(undone) == 0 {
 		return err
 	}
 	const most = 10
-	return r.refuse(fmt.Errorf("that would undo what it holds, and mews did not import, in %d files, such as %q", len(undone), undone[:min(len(undone), most)]))
+	files := fmt.Sprintf("%d files, such as %q", len(undone), undone[:min(len(undone), most)])
+	if r.unconfirmed {
+		return r.refuse(fmt.Errorf("that would change %s, and only the last export's identity or an admin can tell that the cluster has not been put back since", files))
+	}
+	return r.refuse(fmt.Errorf("that would undo what it holds, and mews did not import, in %s", files))
+}
+
+// hadAtPlace reports whether the snapshot of an unconfirmed place is still kept, and has what the branch has at a name.
+func (r *replay) hadAtPlace(ctx context.Context, name string, branch object.TreeEntry) (bool, error) {
+	if !r.unconfirmed {
+		return false, nil
+	}
+	e, content, err := r.client.At(ctx, r.saved.through).Content(string(workspace.Path(name).Rebase(workspace.Root, r.from)))
+	switch {
+	case errors.Is(err, workspace.NotExist), errors.Is(err, workspace.NotDir), errors.Is(err, workspace.IsDir), e.GetKind() == api.Kind_DIR:
+		return branch.Hash.IsZero(), nil
+	case errors.Is(err, workspace.Expired), errors.Is(err, workspace.Invalid): // the latter if it lies in the cluster's future
+		return false, nil
+	case err != nil:
+		return false, err
+	}
+	mode, blob, err := r.store(ctx, e, content, io.Discard)
+	return mode == branch.Mode && blob == branch.Hash, err
 }

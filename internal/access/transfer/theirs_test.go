@@ -505,3 +505,32 @@ func TestAnExportThatMayNotAskAboutTheLastTakesASnapshot(t *testing.T) {
 	}
 	d.expect("cat a b c", "firstbc")
 }
+
+func TestAnExportWithAnotherIdentityNoticesAClusterThatWasPutBack(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Secure: true, Settings: &api.Settings{Single: true}})
+	as := func(identity string) *client.Client {
+		token, err := cluster.Client().CreateToken(t.Context(), &api.Grant{Identity: identity, Read: []string{"tree"}}, time.Hour)
+		must(t, err)
+		c, err := client.Dial(cluster.Addrs(), client.WithToken(token))
+		must(t, err)
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+	put(t, cluster.Client(), "tree/removed", "1")
+	d, config, old := mirrored(t, cluster.Client(), "tree", "out"), cluster.Config(0), t.TempDir()
+	cluster.Stop(0)
+	must(t, os.CopyFS(old, os.DirFS(config.Dir)))
+	cluster.Restart(0)
+	put(t, cluster.Client(), "tree/a", "edited")
+	put(t, cluster.Client(), "tree/given-up", "2")
+	commit(t, cluster.Client(), "", func(tx *client.Txn) error { return tx.Remove("tree/removed") })
+	mustExport(t, as("one"), "tree", d.dir, 1) // another identity alone is no reason to stop
+
+	cluster.Stop(0)
+	config.Dir, config.World.Memory = old, vfs.NewMem()
+	cluster.Restart(0)
+	put(t, cluster.Client(), "tree/new", "3")
+	mustRefuse(t, as("two"), "tree", d.dir, "", `["a" "given-up"]`)
+	mustOverwrite(t, as("two"), "tree", d.dir)
+	d.expect("git ls-files", "a\nnew\nremoved")
+}
