@@ -46,8 +46,17 @@ func checkCommand(a *app) *cobra.Command {
 	return cmd
 }
 
+// An awaited is what awaitConflicts needs of a transaction.
+type awaited interface {
+	Doomed() <-chan struct{}
+	Ended() bool
+	Check() ([]workspace.Conflict, error)
+}
+
 // awaitConflicts also checks now and then by itself, since a notice can be lost.
-func awaitConflicts(ctx context.Context, tx *client.Txn) ([]workspace.Conflict, error) {
+// It gives another process's commit a while to end, but that process may have died.
+func awaitConflicts(ctx context.Context, tx awaited) ([]workspace.Conflict, error) {
+	var inDoubt time.Time // since when
 	for doomed, ended, recheck := tx.Doomed(), time.Tick(100*time.Millisecond), time.Tick(10*time.Second); ; {
 		select {
 		case <-ctx.Done():
@@ -60,13 +69,17 @@ func awaitConflicts(ctx context.Context, tx *client.Txn) ([]workspace.Conflict, 
 			doomed = nil
 		case <-recheck:
 		}
-		conflicts, err := tx.Check()
-		if tx.Ended() {
+		switch conflicts, err := tx.Check(); {
+		case tx.Ended():
 			return nil, nil
-		} else if errors.Is(err, workspace.Unknown) { // another process is committing it
-			continue
-		} else if err != nil || len(conflicts) > 0 {
+		case errors.Is(err, workspace.Unknown):
+			if inDoubt = cmp.Or(inDoubt, time.Now()); time.Since(inDoubt) > 5*time.Second {
+				return nil, err
+			}
+		case err != nil || len(conflicts) > 0:
 			return conflicts, err
+		default:
+			inDoubt = time.Time{}
 		}
 	}
 }
