@@ -34,7 +34,7 @@ func (t *Txn) Check() (conflicts []workspace.Conflict, err error) {
 	if err == nil {
 		conflicts, err = t.check(t.ctx, req)
 	}
-	if len(conflicts) > 0 && t.mayHaveLanded() {
+	if (len(conflicts) > 0 || errors.Is(err, workspace.Invalid)) && t.mayHaveLanded() {
 		conflicts, err = nil, workspace.Errorf(workspace.Unknown, "transaction %s has been sent to commit, and may have landed; commit again, or ask for its outcome", t.id)
 	}
 	return txn.Merge(conflicts, carried), failed("check", workspace.Root, err)

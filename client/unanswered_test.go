@@ -49,6 +49,10 @@ func TestACheckDoesNotSayThatACommitWhichHasLandedWouldAbort(t *testing.T) {
 	if wantError(t, err, workspace.Unknown); len(conflicts) > 0 {
 		t.Errorf("it found %v", conflicts)
 	}
+	resp, err := api.NewMewsClient(connect(t, cluster.Addrs()[0])).Check(t.Context(), &api.CheckRequest{Txn: req.Txn, Snapshot: req.Snapshot, Changes: req.Changes})
+	if err == nil || !strings.Contains(err.Error(), "has already committed") {
+		t.Errorf("a node found %v (%v)", resp.GetConflicts(), err)
+	}
 }
 
 func TestAChangeOverALimitCanBeDroppedAfterItsCommitWasCutOff(t *testing.T) {

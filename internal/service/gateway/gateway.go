@@ -5,6 +5,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/kestrel-works/mews/api"
@@ -219,10 +220,26 @@ func (g *Gateway) Check(ctx context.Context, r *api.CheckRequest) (*api.CheckRes
 		return nil, err
 	}
 	response, err := g.Coordinator.Check(ctx, t, r)
-	if err == nil {
-		response.Issued = g.Guard.Attest(workspace.Timestamp(response.At))
+	if err == nil && len(response.Conflicts) > 0 && r.Txn != "" && r.Until == 0 {
+		err = g.checkNotCommitted(ctx, r.Txn)
 	}
-	return response, err
+	if err != nil {
+		return nil, err
+	}
+	response.Issued = g.Guard.Attest(workspace.Timestamp(response.At))
+	return response, nil
+}
+
+// checkNotCommitted is asked after conflicts have been found, since they may be the transaction's own commit, or come after it.
+func (g *Gateway) checkNotCommitted(ctx context.Context, txn string) error {
+	peeked, err := g.PeekOutcome(ctx, &api.OutcomeRequest{Txn: txn})
+	switch {
+	case peeked.GetOutcome().GetState() == api.Outcome_COMMITTED:
+		return workspace.Errorf(workspace.Invalid, "transaction %s has already committed, so there is nothing to check; ask for its outcome", txn)
+	case errors.Is(err, workspace.Invalid), errors.Is(err, workspace.Forgotten): // there is no outcome to go by
+		return nil
+	}
+	return err
 }
 
 // Listen implements api.MewsServer.
