@@ -35,7 +35,7 @@ func (t *Txn) patch(op, name string, patch *api.Patch) error {
 		return failed(op, p, txn.ErrIsDir)
 	}
 	if err = t.stage(func(pl *txn.Plan) error { return pl.Patch(p, patch) }); errors.Is(err, txn.ErrOwnContent) {
-		err = t.rewrite(p, func(it *item) (bool, error) {
+		err = t.rewrite(p, patch, func(it *item) (bool, error) {
 			changes := patch.IsSwap() || len(patch.New) > 0 || kindOf(it.entry) == workspace.None
 			return changes, t.applyTo(it, &api.Patches{List: []*api.Patch{patch}})
 		})

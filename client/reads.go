@@ -32,6 +32,7 @@ func (t *Txn) ReadersAt(p workspace.Path) (commands []string, read bool) {
 }
 
 // Unshown is among those commands if the first read gave nobody the content, as when a change has failed, or only a diff was shown.
+// It also stands for each command that has seen only the attributes.
 const Unshown = txn.Unshown
 
 // MostReaders is how many commands are remembered for each read. With so many, there may have been others.
@@ -82,13 +83,20 @@ func (x Proxy) ListingHolds(dir workspace.Path) bool {
 
 // Reread credits this handle's command with the entry or the listing at name, which it was shown from a cache.
 func (x Proxy) Reread(name workspace.Path, listing bool) error {
+	if listing {
+		return x.credit(name, txn.Credit{Subject: txn.Subject{How: api.Observation_LIST}})
+	}
+	return x.credit(name, txn.Credit{})
+}
+
+// Restat is [Proxy.Reread] for a command that was shown only the attributes of the entry.
+func (x Proxy) Restat(name workspace.Path) error { return x.credit(name, txn.Credit{StatOnly: true}) }
+
+func (x Proxy) credit(name workspace.Path, credit txn.Credit) error {
 	t := x.tx
 	return failed("read", name, t.locked(func() error {
 		at := t.draft.Find(name)
-		credit := txn.Credit{Subject: txn.Subject{Path: at.Source}, Command: t.command}
-		if listing {
-			credit.How = api.Observation_LIST
-		}
+		credit.Path, credit.Command = at.Source, t.command
 		if e, isNew := t.draft.Reread(credit); isNew && at.Shows {
 			return t.record(e)
 		}

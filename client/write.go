@@ -82,7 +82,7 @@ func (t *Txn) Chmod(name string, perm fs.FileMode) error {
 	if err != nil {
 		return err
 	}
-	return failed("chmod", p, t.rewrite(p, func(it *item) (changed bool, err error) {
+	return failed("chmod", p, t.rewrite(p, nil, func(it *item) (changed bool, err error) {
 		switch kindOf(it.entry) {
 		case workspace.None:
 			return false, txn.ErrNotExist
@@ -99,16 +99,16 @@ func (t *Txn) Chmod(name string, perm fs.FileMode) error {
 
 var errOvertaken = errors.New("another goroutine or process staged a change to the file meanwhile")
 
-// rewrite reads p, lets fn change its content or its mode, and puts it back. fn gets no entry if p is absent.
+// rewrite reads p, lets fn apply a patch or change its mode, and puts it back. fn gets no entry if p is absent.
 // A mount's writers wait throughout, or a busy one would overtake it every time.
-func (t *Txn) rewrite(p workspace.Path, fn func(*item) (changed bool, err error)) (err error) {
+func (t *Txn) rewrite(p workspace.Path, patch *api.Patch, fn func(*item) (changed bool, err error)) (err error) {
 	for err = errOvertaken; errors.Is(err, errOvertaken); {
-		err = t.withMount(attach.Hold, func(t *Txn) error { return t.rewriteOnce(p, fn) })
+		err = t.withMount(attach.Hold, func(t *Txn) error { return t.rewriteOnce(p, patch, fn) })
 	}
 	return err
 }
 
-func (t *Txn) rewriteOnce(p workspace.Path, fn func(*item) (bool, error)) error {
+func (t *Txn) rewriteOnce(p workspace.Path, patch *api.Patch, fn func(*item) (bool, error)) error {
 	at, err := t.find(p)
 	if err != nil {
 		return err
@@ -136,9 +136,9 @@ func (t *Txn) rewriteOnce(p workspace.Path, fn func(*item) (bool, error)) error 
 		if t.draft.Find(p) != at {
 			return errOvertaken
 		} else if unedited {
-			return pl.PutBack(c)
+			return pl.PutBack(pl.Count(c, patch))
 		}
-		return pl.Put(c, false)
+		return pl.Put(pl.Count(c, patch), false)
 	})
 }
 
@@ -236,7 +236,7 @@ func (t *Txn) checkUnsent() error {
 func (t *Txn) learn(missing *txn.Need) error {
 	switch {
 	case missing.Patched:
-		return t.rewrite(missing.Path, func(*item) (bool, error) { return true, nil })
+		return t.rewrite(missing.Path, nil, func(*item) (bool, error) { return true, nil })
 	case missing.Names:
 		return t.learnNames(missing.Path)
 	}

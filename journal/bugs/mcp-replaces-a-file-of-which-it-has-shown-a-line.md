@@ -10,6 +10,6 @@
 
 **Cause.** A read that was credited to no command was taken for another program's, which counts as shown. A failed change and a conflict that is given both leave such reads.
 
-**Fix.** Those reads are marked as not shown. What another program has looked at in the same transaction still counts, as the guide says, and the journal does not tell whether that was all of the file.
+**Fix.** Those reads are marked as not shown. What another program has read in the same transaction still counts, as the guide says, and the journal does not tell whether that was all of the file.
 
 **Cost.** After `mews retry --show` in another process, the client has to read such a file before it replaces it.

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/workspace"
@@ -46,6 +45,8 @@ type Change struct {
 	shared   bool // a Mkdir that others may make too
 	vacated  bool // what was at the path has been renamed, whatever became of it then
 	unedited bool // a Put of the content that the snapshot has, for a new mode or a new name
+	// made is set for a Put of what the snapshot has with nothing but patches applied, and for what is set aside in the name of one.
+	made *tally
 }
 
 // IsMissingParent reports whether the change only sees to it that a directory exists.
@@ -76,54 +77,14 @@ func (c *Change) redoes(aside *Change) bool {
 		return !aside.hasOwnContent() && (c.From != c.Path || aside.From == c.From) && (aside.Op != Put || !aside.isRenamed())
 	case c.Op == Mkdir, c.Op == Symlink && aside.Op != Symlink: // which holds nothing of a file that was written
 		return !aside.hasOwnContent()
-	case c.Op == Patch && aside.Op == Patch:
-		return !c.isEmptyAppend() && c.redoesPatches(aside)
 	}
-	return !c.unedited && !c.isEmptyAppend()
-}
-
-// redoesPatches goes by number, since a patch that is made again may have other text. Appends in a row are joined and have
-// no number, so any will do but a part of what was appended before. For one swap alone, any patch will do.
-func (c *Change) redoesPatches(aside *Change) bool {
-	swaps, appended := c.tally()
-	swapsBefore, before := aside.tally()
-	isPart := len(appended) < len(before) && strings.Contains("\n"+before, "\n"+appended)
-	return swaps >= swapsBefore && !isPart || swapsBefore == 1 && before == ""
-}
-
-// withPatchesOf adds to patches that are set aside what a later try at them had besides: further swaps, and other text to append.
-func (c *Change) withPatchesOf(later *Change) *Change {
-	swaps, appended := c.tally()
-	_, appendedLater := later.tally()
-	both := *c
-	both.Patches = &api.Patches{List: slices.Clone(c.Patches.List)}
-	for _, p := range later.Patches.List {
-		if p.IsSwap() {
-			swaps--
-		}
-		if p.IsSwap() && swaps < 0 || !p.IsSwap() && !strings.Contains(appended, appendedLater) {
-			both.Patches.List = append(both.Patches.List, p)
-		}
-	}
-	return &both
-}
-
-// tally sums up the patches of a Patch.
-func (c *Change) tally() (swaps int, appended string) {
-	for _, p := range c.Patches.List {
-		if p.IsSwap() {
-			swaps++
-		} else {
-			appended += string(p.New)
-		}
-	}
-	return swaps, appended
+	return !c.unedited && !c.isEmptyAppend() && !c.lacksPatchesOf(aside)
 }
 
 // redoesRenamed reports whether c, an edit of a file under its new name, can stand for an edit under the old one that was set aside.
 func (c *Change) redoesRenamed(aside *Change) bool {
 	isEdit := aside.Op == Patch || aside.Op == Put && aside.Was == workspace.File && !aside.vacated && !aside.isRenamed()
-	return isEdit && c.Op == Put && !c.unedited
+	return isEdit && c.Op == Put && !c.unedited && !c.lacksPatchesOf(aside)
 }
 
 // showsThrough reports whether the change is made on top of what the snapshot has, and not in its place.

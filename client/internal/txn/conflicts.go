@@ -91,16 +91,22 @@ func (d *Draft) applyToConflicts(e Edit) {
 // InConflict reports whether anything from a retry is left to deal with. Until nothing is, no commit lands.
 func (d *Draft) InConflict() bool { return len(d.open.byPath)+len(d.setAside) > 0 }
 
+const eachPatchAgain = "all your swaps and appends to it are set aside: make each again, or drop the path and then make those that you still want"
+
 // Conflicts returns those that are open, and those for which a change is still set aside.
 func (d *Draft) Conflicts() []workspace.Conflict {
 	all := d.open.all()
 	for _, p := range slices.Sorted(maps.Keys(d.setAside)) {
-		all = append(all, d.setAside[p].Conflict)
+		s := d.setAside[p]
+		if s.Change.made != nil {
+			s.Conflict.Advice = eachPatchAgain
+		}
+		all = append(all, s.Conflict)
 	}
 	for i, c := range all {
 		aside, staged := d.setAside[c.Via].Change, d.Get(c.Via)
 		if aside != nil && aside.Op == Patch && (len(aside.Patches.List) > 1 || staged != nil && !staged.isEmptyAppend()) {
-			all[i].Advice = "all your swaps and appends to it are set aside: make each again, or drop the path and then make those that you still want"
+			all[i].Advice = eachPatchAgain
 		}
 	}
 	return Merge(all)

@@ -13,6 +13,14 @@ import (
 type Credit struct {
 	Subject
 	Command string
+	// StatOnly says that the command has seen no more than the attributes of an entry.
+	StatOnly bool
+}
+
+// A reader is a command that has read a subject.
+type reader struct {
+	Subject
+	command string
 }
 
 // MostCredits bounds the commands that are kept for one subject.
@@ -26,7 +34,7 @@ const Unshown = "(not shown)"
 func (s *readSet) unshown(reads ...Read) (credits []Credit) {
 	for _, r := range reads {
 		if r.How == api.Observation_READ && r.Extent == Whole && !s.hasWhole(r.Subject) && len(s.commands[r.Subject]) == 0 {
-			credits = append(credits, Credit{r.Subject, Unshown})
+			credits = append(credits, Credit{Subject: r.Subject, Command: Unshown})
 		}
 	}
 	return credits
@@ -46,7 +54,10 @@ func (s *readSet) known(subject Subject) []string {
 
 func (s *readSet) lacks(c Credit) bool {
 	commands := s.commands[c.Subject]
-	return c.Command != "" && len(commands) < MostCredits && !slices.Contains(commands, c.Command)
+	if slices.Contains(commands, c.Command) {
+		return !c.StatOnly && s.statOnly[reader{c.Subject, c.Command}]
+	}
+	return c.Command != "" && len(commands) < MostCredits
 }
 
 // wants is false for a subject that was first read by no known command. A later one would pass for its only reader.
@@ -56,17 +67,25 @@ func (s *readSet) wants(c Credit) bool {
 
 func (s *readSet) credit(c Credit) {
 	if s.commands == nil {
-		s.commands = map[Subject][]string{}
+		s.commands, s.statOnly = map[Subject][]string{}, map[reader]bool{}
 	}
-	if s.marks[c.Subject] != 0 && s.lacks(c) {
+	if s.marks[c.Subject] == 0 || !s.lacks(c) {
+		return
+	}
+	if !slices.Contains(s.commands[c.Subject], c.Command) {
 		s.commands[c.Subject] = append(s.commands[c.Subject], c.Command)
+	}
+	if by := (reader{c.Subject, c.Command}); c.StatOnly {
+		s.statOnly[by] = true
+	} else {
+		delete(s.statOnly, by)
 	}
 }
 
 func (s *readSet) credits() (all []Credit) {
 	for subject, commands := range s.commands {
 		for _, command := range commands {
-			all = append(all, Credit{subject, command})
+			all = append(all, Credit{subject, command, s.statOnly[reader{subject, command}]})
 		}
 	}
 	return all
@@ -78,7 +97,7 @@ func (d *Draft) Observe(command string, reads ...Read) (e Edit, isNew bool) {
 		if !d.Has(r) {
 			e.Reads = append(e.Reads, r)
 		}
-		if c := (Credit{r.Subject, command}); d.reads.wants(c) {
+		if c := (Credit{r.Subject, command, r.How == api.Observation_READ && r.Extent != Whole}); d.reads.wants(c) {
 			e.Credits = append(e.Credits, c)
 		} else if first := d.reads.unshown(r); command != "" && len(first) > 0 && !d.reads.overflowed { // so far only a change has looked at it
 			e.Credits = append(e.Credits, first[0], c)
@@ -127,6 +146,7 @@ func (d *Draft) Readers(c workspace.Conflict) (commands []string) {
 
 // ReadersAt reports whether the content of the file that shows at p has been read or written,
 // and returns the commands that have looked at the file of the snapshot which it is, or replaces.
+// [Unshown] stands for each that has seen only its attributes.
 func (d *Draft) ReadersAt(p workspace.Path) (commands []string, read bool) {
 	at, parent := d.Find(p), d.Find(p.Parent())
 	source := Subject{Path: at.Source}
@@ -140,5 +160,11 @@ func (d *Draft) ReadersAt(p workspace.Path) (commands []string, read bool) {
 	default:
 		return nil, c != nil
 	}
-	return slices.Clone(d.reads.commands[source]), read
+	for _, command := range d.reads.commands[source] {
+		if d.reads.statOnly[reader{source, command}] {
+			command = Unshown
+		}
+		commands = append(commands, command)
+	}
+	return commands, read
 }

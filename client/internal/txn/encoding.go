@@ -113,7 +113,8 @@ func loadConflict(stored storedConflict) workspace.Conflict {
 
 type storedCredit struct {
 	storedSubject
-	Command string `json:"command"`
+	Command  string `json:"command"`
+	StatOnly bool   `json:"stat_only,omitempty"`
 }
 
 type storedChange struct {
@@ -122,6 +123,7 @@ type storedChange struct {
 	Change   []byte   `json:"change"`         // an api.Change
 	From     string   `json:"from,omitempty"` // of a Put, for which that has no place
 	Unedited bool     `json:"unedited,omitempty"`
+	Made     *tally   `json:"made,omitempty"`
 }
 
 type storedSetAside struct {
@@ -140,7 +142,7 @@ func (e Edit) Marshal() ([]byte, error) {
 		Trees:    mappedPairs(e.Trees, api.Escape, storeSeen),
 		Writing:  mappedPairs(e.Writing, same, api.Escape),
 		Reads:    mapped(e.Reads, storeRead),
-		Credits:  mapped(e.Credits, func(c Credit) storedCredit { return storedCredit{storeSubject(c.Subject), c.Command} }),
+		Credits:  mapped(e.Credits, func(c Credit) storedCredit { return storedCredit{storeSubject(c.Subject), c.Command, c.StatOnly} }),
 		Withdraw: mapped(e.Withdraw, api.Escape), Unsearch: mapped(e.Unsearch, storeSubject), Unread: mapped(e.Unread, api.Escape),
 		Unstage: mapped(e.Unstage, api.Escape), Stage: mapped(e.Stage, storeChange),
 		Open: mapped(e.Open, storeConflict), Close: mapped(e.Close, storeConflict),
@@ -154,7 +156,7 @@ func (e Edit) Marshal() ([]byte, error) {
 
 func storeChange(c *Change) storedChange {
 	change, _ := EncodeChange(c).MarshalVT() // it cannot fail
-	stored := storedChange{Was: api.Kind(c.Was), Kind: api.Kind(c.Kind), Change: change}
+	stored := storedChange{Was: api.Kind(c.Was), Kind: api.Kind(c.Kind), Change: change, Made: c.made}
 	if c.Op == Put {
 		stored.From, stored.Unedited = api.Escape(c.From), c.unedited
 	}
@@ -173,11 +175,11 @@ func UnmarshalEdit(payload []byte) (e Edit, err error) {
 	}
 	loadChange := func(c storedChange) *Change {
 		var change api.Change
-		if err = cmp.Or(err, change.UnmarshalVT(c.Change)); change.GetPatches() != nil && change.GetPatches().Check() != nil {
+		if err = cmp.Or(err, change.UnmarshalVT(c.Change)); change.GetPatches() != nil && len(change.GetPatches().List) == 0 {
 			err = workspace.Corrupt
 		}
 		loaded := decodeChange(&change, workspace.Kind(c.Was), workspace.Kind(c.Kind))
-		if loaded.Op == Put {
+		if loaded.made = c.Made; loaded.Op == Put {
 			loaded.From, loaded.unedited = decodePath(c.From), c.Unedited
 		}
 		return loaded
@@ -188,7 +190,7 @@ func UnmarshalEdit(payload []byte) (e Edit, err error) {
 		Trees:    mappedPairs(in.Trees, decodePath, loadSeen),
 		Writing:  mappedPairs(in.Writing, same, decodePath),
 		Reads:    mapped(in.Reads, loadRead),
-		Credits:  mapped(in.Credits, func(c storedCredit) Credit { return Credit{c.load(), c.Command} }),
+		Credits:  mapped(in.Credits, func(c storedCredit) Credit { return Credit{c.load(), c.Command, c.StatOnly} }),
 		Withdraw: mapped(in.Withdraw, decodePath), Unsearch: mapped(in.Unsearch, storedSubject.load), Unread: mapped(in.Unread, decodePath),
 		Unstage: mapped(in.Unstage, decodePath), Stage: mapped(in.Stage, loadChange),
 		Open: mapped(in.Open, loadConflict), Close: mapped(in.Close, loadConflict),
@@ -199,6 +201,9 @@ func UnmarshalEdit(payload []byte) (e Edit, err error) {
 		}),
 		Abandon: mapped(in.Abandon, decodePath), Untaint: mapped(in.Untaint, decodePath),
 		Taints: mapped(in.Taints, func(t [2]string) Taint { return Taint{decodePath(t[0]), t[1]} }),
+	}
+	if slices.ContainsFunc(e.Stage, func(c *Change) bool { return c.Op == Patch && c.Patches.Check() != nil }) { // those set aside can be of several tries
+		err = workspace.Corrupt
 	}
 	return e, err
 }

@@ -105,6 +105,7 @@ type readSet struct {
 	marks    map[Subject]marks
 	seen     map[Subject]Seen
 	commands map[Subject][]string
+	statOnly map[reader]bool
 	searches []Subject
 	// overflowed says that reads were let go to bound memory. Reading may go on, but no commit.
 	overflowed bool
@@ -155,6 +156,9 @@ func (s *readSet) unmark(subject Subject, m marks) {
 	} else {
 		delete(s.marks, subject)
 		delete(s.seen, subject)
+		for _, command := range s.commands[subject] {
+			delete(s.statOnly, reader{subject, command})
+		}
 		delete(s.commands, subject)
 	}
 }

@@ -76,10 +76,10 @@ func (r *retry) takeOut(conflict workspace.Conflict) {
 		move := moveOf(c, group)
 		if back := r.underOldName(c, move); back != nil {
 			r.returned = append(r.returned, back...)
-		} else if older, ok := r.setAside[p]; ok && older.Change.Op == Patch && c.Op == Patch {
+		} else if older, ok := r.setAside[p]; ok {
 			older.Change = older.Change.withPatchesOf(c)
 			r.setAside[p] = older
-		} else if !ok {
+		} else {
 			aside := *c
 			aside.SetAside, aside.Since, aside.Base = true, r.from.Snapshot, r.from.baseOf(c)
 			r.setAside[p] = SetAside{&aside, r.ownConflict(c, move, conflict), oldName(c, move)}

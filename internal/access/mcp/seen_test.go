@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 func TestAWriteIsCheckedAgainstAReadFromBeforeBegin(t *testing.T) {
@@ -254,6 +255,44 @@ func TestWhatATransactionOnlyReliesOnHasNotBeenShown(t *testing.T) {
 		m = w.connect()
 		m.does("begin", "txn", id)
 		m.does("write_file", "path", "src/f", "content", "mine")
+		m.does("abort")
+	}
+}
+
+func TestAnotherProgramsStatShowsNothing(t *testing.T) {
+	w := newWorld(t, "f=1\n2\n3\n")
+	for _, steps := range []string{"stat head", "head stat", "head cached", "stat head retry", "stat stat stat stat head"} {
+		t.Log(steps)
+		m := w.connect()
+		id := m.does("begin").txn()
+		as := func(command string) *client.Txn {
+			parsed, err := workspace.ParseTxnID(id)
+			w.check(err)
+			tx, err := w.other.Resume(w.Context(), w.config.StateDir, parsed)
+			w.check(err)
+			w.Cleanup(func() { tx.Close() })
+			return tx.As(command)
+		}
+		var program string
+		for i, step := range strings.Fields(steps) {
+			switch step {
+			case "stat":
+				program = fmt.Sprint("program ", i)
+				_, err := as(program).Stat("f")
+				w.check(err)
+			case "cached":
+				program = "in a mount"
+				w.check(as(program).Proxy().Restat("f"))
+			case "head":
+				m.does("read_text_file", "path", "f", "head", 1)
+			case "retry":
+				id = m.does("retry").txn()
+			}
+		}
+		m.fails("write_file", "path", "f", "content", "mine").says("Read it first")
+		_, err := as(program).ReadFile("f")
+		w.check(err)
+		m.does("write_file", "path", "f", "content", "mine")
 		m.does("abort")
 	}
 }

@@ -194,7 +194,7 @@ func (n *node) lookupAs(ctx context.Context, tx *client.Txn, name string, child 
 		return n.current(ctx, child)
 	}
 	if child, err = n.current(ctx, child); err == nil && child.tracked() {
-		err = tx.Proxy().Reread(child.path(), false)
+		err = tx.Proxy().Restat(child.path())
 	}
 	return child, err
 }
