@@ -127,6 +127,37 @@ func TestALogsEndIsNotBelievedAfterARunElsewhere(t *testing.T) {
 	}
 }
 
+// B's directory is known to be old before it comes home, so no peer has news of the runs that its first machine missed.
+func TestALogsEndIsNotBelievedIfTheStoreHasRunSince(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		a, b, c, _ := r.pastEverywhere()
+		r.write("a", "past")
+		b.expect("a", "past")
+		b.stop()
+		homeMemory := b.memory
+		b.reboot()
+		b.expect("a", "past")
+		old := b.image()
+		b.stop()
+		b.start()
+		b.expect("a", "past")
+		time.Sleep(time.Second)
+		c.stop()
+		r.write("a", "present")
+		a.stop()
+		r.declareLost(a.id)
+		b.stop()
+		b.disk = old
+		b.start()
+		c.start()
+		r.refuses("a", b, c)
+		b.stop()
+		b.memory = homeMemory
+		b.start()
+		r.refuses("a", b, c)
+	})
+}
+
 // C has every commit, but holds just what it would had it been cut off while A and B made more.
 func TestTwoOldDisksOnRebootedMachinesCatchUpWithTheThird(t *testing.T) {
 	withRig(t, 3, oneShard, func(r *rig) {

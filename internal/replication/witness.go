@@ -203,7 +203,10 @@ func (w *writer) open(replicas []keys.ShardID) error {
 	}
 	w.began = h.incarnations.latestOf(h.self)
 	if contradicts(seen, stored) {
-		h.lostEnds.Store(h.Witness.readLogEnds(seen.Run))
+		// The store may have been away. No peer will tell of the runs that it knows of itself.
+		if ends := h.Witness.readLogEnds(seen.Run); !slices.ContainsFunc(h.incarnations.accounted, ends.outdatedBy) {
+			h.lostEnds.Store(ends)
+		}
 	}
 	if doubted {
 		if stored.Run != 0 {
