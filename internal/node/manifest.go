@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"io"
 	"os"
@@ -90,9 +91,11 @@ func mendManifest(c Config, dir string) error {
 	sound, bad := soundRecords(manifest)
 	spareSound, spareBad := soundRecords(spare)
 	damage = cmp.Or(damage, bad)
-	better := cmp.Or(spareErr, spareBad) == nil && spareSound > sound && bytes.HasPrefix(spare, manifest[:sound])
+	agrees := cmp.Or(spareErr, spareBad) == nil && bytes.HasPrefix(spare, manifest[:sound])
+	better := agrees && spareSound > sound && (damage == nil || spareSound >= len(manifest))
+	appendedTo := agrees && bad != nil && len(spare) == sound && !resemblesRecord(manifest, sound)
 	switch {
-	case better && (damage == nil || spareSound >= len(manifest)):
+	case better || appendedTo:
 		if damage != nil { // and not only a crash between the two writes
 			c.Log.Warn("the store's manifest was damaged, and has been replaced by its spare; suspect the disk", "file", name, "damage", damage)
 		}
@@ -110,6 +113,17 @@ func mendManifest(c Config, dir string) error {
 		return nil
 	}
 	return syncDir(disk, dir)
+}
+
+// resemblesRecord reports whether the rest of a manifest may be a damaged record: it has the type of one's start, or the length of the last.
+// Then the spare may have lost that record, and is not to be trusted.
+func resemblesRecord(manifest []byte, offset int) bool {
+	const block, header, whole, first = 32 << 10, 7, 1, 2
+	if left := block - offset%block; left < header {
+		offset += left
+	}
+	rest := manifest[min(offset, len(manifest)):]
+	return len(rest) < header || rest[6] == whole || rest[6] == first || header+int(binary.LittleEndian.Uint16(rest[4:])) == len(rest)
 }
 
 func readAll(disk vfs.FS, name string) ([]byte, error) {

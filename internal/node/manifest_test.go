@@ -40,6 +40,9 @@ func TestEitherManifestIsEnough(t *testing.T) {
 			file, _ := c.World.Disk.Create(name, vfs.WriteCategoryUnspecified)
 			_, _ = file.Write(bytes.Clone(data))
 			_ = file.Close()
+			if data == nil {
+				_ = c.World.Disk.Remove(name)
+			}
 		}
 		s, err := openStore(c, func(err error) { t.Error(err) })
 		defer s.close(c, nil)
@@ -57,6 +60,25 @@ func TestEitherManifestIsEnough(t *testing.T) {
 			if err := errors.Join(open(map[string][]byte{name: harmed}), open(map[string][]byte{spare: harmed})); err != nil {
 				t.Fatalf("harmed at byte %d, with %d of %d left: %v", at, len(harmed), len(whole), err)
 			}
+		}
+	}
+	for what, harmed := range map[string][]byte{
+		"lost":                nil,
+		"text is appended":    slices.Concat(whole, []byte("a line that was meant for a log\n")),
+		"garbage is appended": slices.Concat(whole, bytes.Repeat([]byte{0xff}, 100)),
+		"a block is appended": slices.Concat(whole, bytes.Repeat([]byte{7}, 40<<10)),
+	} {
+		if err := errors.Join(open(map[string][]byte{name: harmed}), open(map[string][]byte{spare: harmed})); err != nil {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+	// A damaged record is not taken for garbage because the spare ends just before it.
+	last, _ := soundRecords(whole[:len(whole)-1])
+	for _, at := range []int{last, len(whole) - 1} {
+		flipped := bytes.Clone(whole)
+		flipped[at] ^= 0x80
+		if err := open(map[string][]byte{name: flipped, spare: whole[:last]}); !damaged(err) {
+			t.Errorf("with byte %d harmed, and the spare cut at %d: %v", at, last, err)
 		}
 	}
 	flipped := bytes.Clone(whole)
