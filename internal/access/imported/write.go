@@ -50,6 +50,26 @@ func Write(ctx context.Context, w io.Writer, repo *gitrepo.Repo, tip gitrepo.Has
 	return h, writeArchive(w, h, listing, packs)
 }
 
+// Deleted returns the paths that some commit has deleted, of those that lead to tip and not to since, which may be zero.
+// Of a shallow or partial clone, it takes what is there.
+func Deleted(ctx context.Context, repo *gitrepo.Repo, since, tip gitrepo.Hash) ([]string, error) {
+	shallow, err := repo.Shallow()
+	if err != nil {
+		return nil, err
+	}
+	b, err := borrow(ctx, filepath.Join(repo.Dir, "objects"), shallow)
+	if err != nil {
+		return nil, err
+	}
+	defer b.remove()
+	args := []string{"log", "--format=", "--name-only", "-z", "--no-renames", "--diff-filter=D", tip.String()}
+	if repo.Has(since) {
+		args = append(args, "^"+since.String())
+	}
+	paths, _ := b.output("", args...) // it stops at a tree that a partial clone lacks
+	return slices.Compact(slices.Sorted(slices.Values(Paths(paths).List()))), ctx.Err()
+}
+
 // tagsOf returns the tags of tip and its ancestors.
 func (b borrower) tagsOf(repo *gitrepo.Repo, tip gitrepo.Hash) (map[string]gitrepo.Hash, error) {
 	all, err := repo.Tags()

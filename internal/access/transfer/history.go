@@ -71,6 +71,40 @@ func removedSince(repo *gitrepo.Repo, earlier imported.Header, tip gitrepo.Hash)
 	return slices.Compact(slices.Sorted(slices.Values(removed)))
 }
 
+// leftBehind returns the files that git has deleted since the last import that ended, and the tree has. One that was stopped
+// has left no history, and may have brought them in.
+func leftBehind(ctx context.Context, tx *client.Txn, repo *gitrepo.Repo, since, tip gitrepo.Hash, to workspace.Path) (left []string, _ error) {
+	deleted, err := imported.Deleted(ctx, repo, since, tip)
+	if err != nil {
+		return nil, err
+	}
+	now, _ := repo.TreeOf(tip) // writing the history reports a failure
+	for _, p := range deleted {
+		if e, _ := repo.Find(now, p); e.Mode.IsFile() {
+			continue
+		} else if _, err := workspace.ParsePath(string(to.Join(p))); err != nil {
+			continue
+		}
+		if info, err := tx.Lstat(string(to.Join(p))); err == nil && !info.IsDir() {
+			left = append(left, p)
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !isUnfit(err) {
+			return nil, err
+		}
+	}
+	return left, nil
+}
+
+// isEmpty reports whether a directory is known to hold nothing, and so nothing of an earlier import.
+func isEmpty(ctx context.Context, c *client.Client, dir workspace.Path) bool {
+	tx, err := c.Begin(ctx)
+	if err != nil {
+		return false
+	}
+	defer tx.Close()
+	entries, err := tx.ReadDir(string(dir))
+	return errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0
+}
+
 // neverImported narrows what an import has left out to what the tree does not have from an earlier one, in the same version.
 func neverImported(repo *gitrepo.Repo, earlier imported.Header, tip gitrepo.Hash, leftOut []string, has func(string) bool) (never []string) {
 	before := origin{leftOut: earlier.LeftOut.List()}
@@ -150,7 +184,7 @@ func (o Options) noting(to workspace.Path, leftOut *[]string) Options {
 
 // keepHistory stores the history of a commit whose files have just been loaded. It must come after them:
 // git in a mount takes the commits before it for the loading, and shows the history in their place.
-func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip gitrepo.Hash, to workspace.Path, leftOut []string) (commits int64, _ error) {
+func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip gitrepo.Hash, to workspace.Path, leftOut []string, wasEmpty bool) (commits int64, _ error) {
 	slices.Sort(leftOut)
 	tx, err := c.Begin(ctx)
 	if err != nil {
@@ -159,6 +193,7 @@ func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip 
 	defer tx.Close()
 	shallow, _ := repo.Shallow() // Write reports a failure
 	var removed []string
+	var since gitrepo.Hash
 	if kept, err := imported.Open(tx, to); err == nil {
 		leftOut = neverImported(repo, kept.Header, tip, leftOut, func(p string) bool { _, err := tx.Lstat(string(to.Join(p))); return err == nil })
 		tree, _ := repo.TreeOf(tip) // Write reports a failure
@@ -166,7 +201,14 @@ func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip 
 		if kept.Tip == tip && imported.Lines(kept.Shallow) == imported.Lines(shallow) && kept.LeftOut == imported.JoinPaths(leftOut) {
 			return kept.Commits, nil
 		}
-		removed = removedSince(repo, kept.Header, tip)
+		removed, since = removedSince(repo, kept.Header, tip), kept.Tip
+	}
+	if !wasEmpty {
+		left, err := leftBehind(ctx, tx, repo, since, tip, to)
+		if err != nil {
+			return 0, historyError(err)
+		}
+		removed = slices.Compact(slices.Sorted(slices.Values(append(removed, left...))))
 	}
 	r, w := io.Pipe()
 	defer r.Close()

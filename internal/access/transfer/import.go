@@ -33,6 +33,7 @@ func Import(ctx context.Context, c *client.Client, dir string, to workspace.Path
 		}
 	}
 	_, began, _ := headOf(dir) // a failure is reported once the files are in
+	wasEmpty := isEmpty(ctx, c, to)
 	var w walker
 	var leftOut []string
 	opts = opts.noting(to, &leftOut)
@@ -69,7 +70,7 @@ func Import(ctx context.Context, c *client.Client, dir string, to workspace.Path
 		opts.leaveOut(to.Join(name), errors.New("git tracks it, but this checkout is sparse; --rev HEAD imports all of the commit"))
 	}
 	if err == nil && !opts.NoHistory {
-		sum.History, err = keepHistory(ctx, c, repo, head, to, slices.Compact(slices.Sorted(slices.Values(append(leftOut, missing...)))))
+		sum.History, err = keepHistory(ctx, c, repo, head, to, slices.Compact(slices.Sorted(slices.Values(append(leftOut, missing...)))), wasEmpty)
 	}
 	if err == nil && moved {
 		err = errHeadMoved

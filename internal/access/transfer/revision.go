@@ -31,6 +31,7 @@ func ImportRevision(ctx context.Context, c *client.Client, dir, rev string, to w
 	if err != nil {
 		return Summary{}, err
 	}
+	wasEmpty := isEmpty(ctx, c, to)
 	var leftOut []string
 	sum, err := Load(ctx, c, func(yield func(Entry, error) bool) {
 		if yield(Entry{Path: to, Kind: workspace.Dir}, nil) {
@@ -38,7 +39,7 @@ func ImportRevision(ctx context.Context, c *client.Client, dir, rev string, to w
 		}
 	}, opts.noting(to, &leftOut))
 	if err == nil && !opts.NoHistory {
-		sum.History, err = keepHistory(ctx, c, repo, commit, to, leftOut)
+		sum.History, err = keepHistory(ctx, c, repo, commit, to, leftOut, wasEmpty)
 	}
 	return sum, err
 }

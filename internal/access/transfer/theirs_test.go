@@ -103,6 +103,30 @@ func TestAFirstExportDoesNotBringBackWhatWasRemovedBetweenTwoImports(t *testing.
 	d.expect("git ls-files", "a\nd/new")
 }
 
+// An import that is stopped leaves what one without its history does.
+func TestAFirstExportDoesNotBringBackWhatAStoppedImportLeft(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	for _, to := range []workspace.Path{"first", "second"} {
+		d := newRepo(t, "mkdir d; echo 1 > a; echo 1 > d/old; echo 1 > d/kept")
+		d.sh("git rm -q d/old; git commit -qm theirs")
+		if to == "second" {
+			importFiles(t, c, d, to)
+		}
+		d.sh("echo 1 > d/b; echo 1 > d/c; git add -A; git commit -qm theirs")
+		_, err := transfer.Import(t.Context(), c, d.dir, to, transfer.Options{NoHistory: true})
+		must(t, err)
+		d.sh("git rm -q d/b; git commit -qm theirs; git mv d/c d/e; git commit -qm theirs")
+		put(t, c, string(to)+"/d/new", "ours")
+		importFiles(t, c, d, to)
+		put(t, c, string(to)+"/d/old", "ours")
+		mustRefuse(t, c, to, d.dir, "", `["d/b" "d/c"]`)
+		commit(t, c, "", func(tx *client.Txn) error { return tx.Remove(string(to) + "/d/b") })
+		commit(t, c, "", func(tx *client.Txn) error { return tx.Remove(string(to) + "/d/c") })
+		mustExport(t, c, to, d.dir, 1)
+		d.expect("git ls-files", "a\nd/e\nd/kept\nd/new\nd/old")
+	}
+}
+
 // The other cluster may have been restored from an older backup, or be the wrong one.
 func TestAnExportFromAnotherClusterUndoesNothing(t *testing.T) {
 	first, c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client(), nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
