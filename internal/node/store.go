@@ -62,6 +62,8 @@ func openStore(c Config, fail func(error)) (*store, error) {
 		s.options.DisableConsistencyCheck, err = findFiles(c, dir, fail) // Pebble's own would refuse the whole store for one table
 	}
 	if err == nil {
+		s.options.Cache = pebble.NewCache(s.options.CacheSize)
+		defer s.options.Cache.Unref() // an open store holds it
 		s.DB, err = pebble.Open(dir, s.options)
 		err = unreadable(err)
 	}
@@ -170,6 +172,23 @@ func (s *store) checkFormat(dir string) error {
 		return err
 	}
 	return s.Set(keys.Node("format"), []byte(format), pebble.Sync)
+}
+
+// emptyCaches drops Pebble's copies of the store's blocks, and the kernel's.
+func (s *store) emptyCaches(c Config) {
+	disk := c.World.Disk
+	dir := disk.PathJoin(c.Dir, storeDir)
+	names, _ := disk.List(dir) // the reads that follow will meet whatever is wrong
+	for _, name := range names {
+		if ext := filepath.Ext(name); ext != ".sst" && ext != ".blob" {
+			continue
+		} else if f, err := disk.Open(disk.PathJoin(dir, name)); err == nil {
+			dropPages(f)
+			_ = f.Close()
+		}
+	}
+	release := s.options.Cache.Reserve(int(s.options.Cache.MaxSize()))
+	release()
 }
 
 // close is told why the node has stopped.

@@ -206,6 +206,36 @@ func TestDamageThatNobodyHasMetCostsNoGoodCopy(t *testing.T) {
 	}
 }
 
+// Each node reads a large file from its own replica, and then has it in memory.
+func TestAScrubFindsDamageToBlocksThatAreCached(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{})
+	var files [3][]byte
+	for i, name := range []string{"a", "b", "c"} {
+		files[i] = append(noise(), noise()...)
+		commitFile(t, c.Client(), name, files[i])
+	}
+	intoFiles(t, c)
+	supervise(t, c, 1)
+	supervise(t, c, 2)
+	stop := supervise(t, c, 0)
+	untilStatus(t, c.Client(), "all are ready", allWhole)
+	for i, name := range []string{"b", "c"} {
+		_, err := readFile(t, c.Client(i+1), name)
+		must(t, err)
+	}
+	stop()
+	for i := range 3 {
+		flipBit(t, c.Config(i), files[i])
+	}
+	supervise(t, c, 0)
+	first := c.Client(0)
+	untilStatus(t, c.Client(), "all three are refilled", func(s *api.StatusResponse) bool {
+		_, _ = readFile(t, first, "a") // so that it meets its damage
+		return strings.Count(strings.Join(s.Advice, ""), "Delete that") == 3 && allWhole(s)
+	})
+}
+
 // Two of the three could not open their stores if each had only one manifest.
 func TestADamagedManifestCostsNoGoodCopy(t *testing.T) {
 	t.Parallel()

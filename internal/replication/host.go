@@ -26,6 +26,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
@@ -84,6 +85,8 @@ type Config struct {
 	AdmitSnapshot func(newReplica bool) error
 	// Damaged, if set, is told of bytes that cannot be read. The host goes on without them.
 	Damaged func(error)
+	// EmptyCaches, if set, makes the store's next reads go to the disk.
+	EmptyCaches func()
 	// AlwaysAsk makes every start a doubted one, for a machine whose memory may be rolled back with its disk.
 	AlwaysAsk bool
 	// Members, if set, is the cluster's nodes in the order that they joined.
@@ -119,6 +122,8 @@ type Host struct {
 	pace               *rate.Limiter
 	// scrubbing lets one replica be scrubbed at a time.
 	scrubbing chan struct{}
+	// cachesEmptied belongs to whoever is scrubbing.
+	cachesEmptied time.Time
 
 	// Calls of FetchMaps. One counts as ended only if no member was silent.
 	searchWanted                 chan struct{}

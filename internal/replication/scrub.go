@@ -51,6 +51,11 @@ func (g *Group) scrub() error {
 	case <-h.ctx.Done():
 		return h.ctx.Err()
 	}
+	// A block in memory says nothing of the disk, unless it has only just come from there.
+	if h.EmptyCaches != nil && time.Since(h.cachesEmptied) >= time.Minute {
+		h.EmptyCaches()
+		h.cachesEmptied = time.Now()
+	}
 	size := 0
 	for _, extent := range keys.Extents(g.id, g.Span()) {
 		if err := statepb.Each(h.DB, extent, func(key, value []byte) (err error) {
