@@ -43,6 +43,10 @@ func (d spareManifests) Create(name string, category vfs.DiskWriteCategory) (vfs
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
+	// Pebble syncs this name only together with its marker, and a power cut might keep the marker alone.
+	if err := syncDir(d.FS, d.PathDir(name)); err != nil {
+		return nil, errors.Join(err, f.Close(), spare.Close())
+	}
 	return doubledFile{f, spare}, nil
 }
 

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/kestrel-works/mews/internal/state/keys"
 )
@@ -188,5 +191,76 @@ func TestALostMarkerThatIsPutBackLaterDoesNoHarm(t *testing.T) {
 		t.Fatal(err)
 	} else if _, closer, err := s.Get(keys.Node("later")); err != nil || closer.Close() != nil {
 		t.Errorf("what was written meanwhile gives %v", err)
+	}
+}
+
+// Someone has brought the marker back from a copy, in place of the one that was lost.
+func TestAnEarlierMarkerDoesNoHarm(t *testing.T) {
+	for restarts := 1; restarts <= 3; restarts++ {
+		c := inMemory()
+		disk, dir := c.World.Disk, c.World.Disk.PathJoin(c.Dir, storeDir)
+		var markers []string
+		for i := range 2 + restarts {
+			s, err := openStore(c, func(err error) { t.Error(err) })
+			if err == nil {
+				err = errors.Join(s.Set(keys.Node(fmt.Sprint(i)), nil, pebble.Sync), s.Flush())
+			}
+			if s.close(c, nil); err != nil {
+				t.Fatal(err)
+			}
+			names, _ := disk.List(dir)
+			markers = append(markers, disk.PathJoin(dir, names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "marker.manifest.") })]))
+		}
+		if err := disk.Rename(markers[len(markers)-1], markers[1]); err != nil {
+			t.Fatal(err)
+		}
+		s, err := openStore(c, func(err error) { t.Error(err) })
+		for i := 0; i < len(markers) && err == nil; i++ {
+			if _, closer, getErr := s.Get(keys.Node(fmt.Sprint(i))); getErr != nil || closer.Close() != nil {
+				err = fmt.Errorf("key %d: %w", i, getErr)
+			}
+		}
+		if s.close(c, nil); err != nil {
+			t.Errorf("with the marker of %d restarts ago: %v", restarts, err)
+		}
+	}
+}
+
+// A crash may come at any moment of a start, and so between the writing of a manifest and of its marker.
+func TestACrashBeforeAMarkerMovesLosesNothing(t *testing.T) {
+	c := inMemory()
+	disk := vfs.NewCrashableMem()
+	c.World.Disk = disk
+	s, err := openStore(c, func(err error) { t.Error(err) })
+	if err != nil || s.Set(keys.Node("a"), nil, pebble.Sync) != nil {
+		t.Fatal(err)
+	}
+	s.close(c, nil)
+	var mu sync.Mutex
+	var crashes []vfs.FS
+	dice := rand.New(rand.NewPCG(1, 1))
+	c.World.Disk = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			for _, percent := range []int{0, 50, 50, 50, 50, 100} {
+				crashes = append(crashes, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: dice}))
+			}
+		}
+		return nil
+	}))
+	s, err = openStore(c, func(err error) { t.Error(err) })
+	if s.close(c, nil); err != nil {
+		t.Fatal(err)
+	}
+	for i, crashed := range crashes {
+		c.World.Disk = crashed
+		s, err := openStore(c, func(err error) { t.Error(err) })
+		if err != nil {
+			t.Errorf("crash %d: %v", i, err)
+		} else if _, closer, err := s.Get(keys.Node("a")); err != nil || closer.Close() != nil {
+			t.Errorf("crash %d: the key gives %v", i, err)
+		}
+		s.close(c, nil)
 	}
 }

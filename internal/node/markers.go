@@ -44,8 +44,7 @@ func mendMarkers(c Config, dir string) error {
 		if newest(sparePrefix) != sparePrefix+manifest || !finished(disk, dir, manifest) {
 			return nil
 		}
-		// Markers count manifests, so this number is above that of any earlier one, should that be put back.
-		missing = append(missing, "marker.manifest."+strings.TrimPrefix(manifest, "MANIFEST-")+"."+manifest)
+		missing = append(missing, markerOf(manifest))
 	}
 	for _, name := range missing {
 		c.Log.Warn("an empty file that the store needs was missing, and has been made again; keep whatever removed it away from the directory", "file", name)
@@ -54,6 +53,37 @@ func mendMarkers(c Config, dir string) error {
 		}
 	}
 	return nil
+}
+
+// markerOf outranks the marker of any earlier manifest: Pebble goes by the highest number, and its own count the manifests.
+func markerOf(manifest string) string {
+	return "marker.manifest." + strings.TrimPrefix(manifest, "MANIFEST-") + "." + manifest
+}
+
+// advanceMarker makes the newest finished manifest the current one. A crash may have come just before Pebble did so, and then either
+// would do. But the marker may also have been put back from a copy, and by its manifest Pebble would delete all that came later.
+func advanceMarker(c Config, dir string) error {
+	disk := c.World.Disk
+	store, err := pebble.Peek(dir, disk)
+	if err != nil || !store.Exists {
+		return nil
+	}
+	names, err := disk.List(dir)
+	marked := disk.PathBase(store.ManifestFilename)
+	newest := marked
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST-") && cmp.Or(len(name)-len(newest), strings.Compare(name, newest)) > 0 && finished(disk, dir, name) {
+			newest = name
+		}
+	}
+	if err != nil || newest == marked {
+		return err
+	}
+	c.Log.Info("the store's marker named an earlier manifest, and has been moved on", "from", marked, "to", newest)
+	if err := errors.Join(syncFile(disk, disk.PathJoin(dir, newest)), syncDir(disk, dir)); err != nil {
+		return err
+	}
+	return errors.Join(createEmpty(disk, disk.PathJoin(dir, markerOf(newest))), syncDir(disk, dir))
 }
 
 // finished reports whether a manifest was written far enough to be made the current one. All but a store's first need two records for that.

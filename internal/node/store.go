@@ -50,6 +50,9 @@ func openStore(c Config, fail func(error)) (*store, error) {
 		s.options.ErrorIfNotExists = true
 	}
 	if err = mendMarkers(c, dir); err == nil {
+		err = advanceMarker(c, dir)
+	}
+	if err == nil {
 		err = mendManifest(c, dir)
 	}
 	if err == nil {

@@ -3,7 +3,7 @@
 - **Class:** lost data
 - **Status:** partly fixed
 - **Found by:** a reviewer who tried to break the first fixes
-- **Test:** `TestADamagedManifestCostsNoGoodCopy`, `TestEitherManifestIsEnough`, `TestAClusterOutlivesTheLossOfEveryEmptyFile`, `TestAnEarlierManifestIsNotTakenForTheCurrentOne`, `TestALostMarkerThatIsPutBackLaterDoesNoHarm`, `TestADamagedFileOfOptionsCostsNothing`, `TestAMissingTableCostsOnlyTheKeysInItsRange`, `TestATableThatIsCutShortCostsOnlyTheKeysInItsRange` and `TestAMissingFileOfContentsCostsNoGoodCopy` in `internal/node`, where `TestTwoStoresThatCannotBeOpenedStopTheirShards` is expected to fail; `TestASnapshotThatMeetsDamageCostsNoOtherReplica` in `internal/replication`
+- **Test:** `TestADamagedManifestCostsNoGoodCopy`, `TestEitherManifestIsEnough`, `TestAClusterOutlivesTheLossOfEveryEmptyFile`, `TestAnEarlierManifestIsNotTakenForTheCurrentOne`, `TestALostMarkerThatIsPutBackLaterDoesNoHarm`, `TestAnEarlierMarkerDoesNoHarm`, `TestADamagedFileOfOptionsCostsNothing`, `TestAMissingTableCostsOnlyTheKeysInItsRange`, `TestATableThatIsCutShortCostsOnlyTheKeysInItsRange` and `TestAMissingFileOfContentsCostsNoGoodCopy` in `internal/node`, where `TestTwoStoresThatCannotBeOpenedStopTheirShards` is expected to fail; `TestASnapshotThatMeetsDamageCostsNoOtherReplica` in `internal/replication`
 - **Format or protocol:** A store has a `spare-MANIFEST-*` beside each manifest, which an older version ignores. A missing `.blob` or `.sst` file is replaced by an empty one, which an older version takes for damage too. So is a table of the wrong size, which is kept as `*.wrong-size`.
 - **Known issue:** Damage to a store's log, to both copies of its manifest, or to the part of a table that has the node's own records, counts as a lost disk, so two such nodes stop the shards that they share. No answer is wrong and the old stores stay in `damaged-*`, but unless you can mend one you must restore a backup.
 
@@ -16,6 +16,8 @@ of every file. With one node down, a second that had lost one table or one file 
 The two empty files that name the format and the manifest are made again, if the other files leave no doubt of what they said.
 The first try took any manifest that had a spare. When the newest was lost with its spare and its marker, that opened the store by the one before, and Pebble deleted the later tables. Now only the newest has a spare.
 It also numbered the new marker 1, so the lost one outranked it if someone put that back, with the same result. It now takes the manifest's own number.
+A tester then put back a marker from a copy before the node had made its own, with that result again. A marker is now moved on to the newest manifest that is finished, as Pebble would have done next if a crash had left it behind.
+The test of such crashes, `TestACrashBeforeAMarkerMovesLosesNothing`, showed that a simulated power cut can keep a marker and lose the name of its manifest. That name is now synced first.
 A damaged `OPTIONS-*` file is removed, since Pebble needs nothing from it.
 A snapshot that the store could not take in without reading a bad block is refused, before Raft has taken it.
 For a table that is lost or cut short, or a lost file of contents the manifest says which keys are in doubt. An empty file stands in for it, the reads that need it fail, and the node keeps its store until its shards can spare it.
