@@ -4,6 +4,10 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 )
 
 // Only A has shared a shard with B's second run, and C has been down since before that.
@@ -35,6 +39,37 @@ func TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory(t *testing.T) {
 		a.start()
 		b.expect("a", "present")
 	})
+}
+
+// The two majorities of B's registrars share only its neighbour, which has forgotten too.
+func TestAMachinePutBackWithItsMemoryBesideARegistrarThatHasForgotten(t *testing.T) {
+	for _, emptied := range []bool{false, true} {
+		withRig(t, 6, oneShard, func(r *rig) {
+			r.registrarsInUse = true
+			a, b, c, _ := r.pastEverywhere()
+			time.Sleep(time.Second)
+			neighbour := func(m *machine) *machine { return r.nodes[m.id+3] }
+			for _, m := range []*machine{c, neighbour(c), b, neighbour(b)} {
+				m.stop()
+			}
+			revert, revertNeighbour := b.snapshot(), neighbour(b).snapshot()
+			b.start()
+			neighbour(b).start()
+			r.write("a", "present")
+			for _, m := range []*machine{a, neighbour(a), b} {
+				m.stop()
+			}
+			if emptied {
+				neighbour(b).rebootOn(vfs.NewCrashableMem())
+			} else {
+				revertNeighbour()
+			}
+			revert()
+			c.start()
+			neighbour(c).start()
+			knownbug.Expect(r.T, "a-machine-put-back-with-its-memory-vouches-for-itself", c.staleRead(), `read "past"`)
+		})
+	}
 }
 
 func TestARestartDoesNotWaitForAZoneThatIsDown(t *testing.T) {
