@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-works/mews/internal/replication"
 	"github.com/kestrel-works/mews/internal/service/account"
@@ -11,6 +12,7 @@ import (
 	"github.com/kestrel-works/mews/internal/service/oracle"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 )
 
@@ -64,4 +66,21 @@ func (n *Node) CallContext() context.Context { return n.front.http.BaseContext(n
 func (n *Node) Join(ctx context.Context, m *statepb.Member) error {
 	_, err := n.membership.Join(ctx, &peerpb.JoinRequest{Member: m})
 	return err
+}
+
+// ForgetGrowth makes the saved map say that the system shard has only its first voter, as if the node had not yet heard of more.
+func ForgetGrowth(c Config) error {
+	c.World.Disk, c.CacheBytes = vfs.Default, 64<<20
+	s, err := openStore(c, func(error) {})
+	if err != nil {
+		return err
+	}
+	defer s.close(c, nil)
+	identity := new(peerpb.Identity)
+	if _, err := statepb.Load(s, keys.Node("identity"), identity); err != nil {
+		return err
+	}
+	system := identity.Map.Shards[0]
+	system.Voters, system.Outgoing, system.Learners, system.Generation = system.Voters[:1], nil, nil, 0
+	return s.Set(keys.Node("identity"), statepb.Encode(identity), pebble.Sync)
 }

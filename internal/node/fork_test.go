@@ -175,3 +175,18 @@ func TestAMemberThatWasAwayAcceptsARightConfirmation(t *testing.T) {
 	expectSoon(t, c.Client(1), "past", "present")
 	awaitShards(t, c.Client(0), everyShardHas(3))
 }
+
+// No other node is up to tell it, and the only voter that its map names is one of those.
+func TestANodeFindsTheSystemShardByItsOwnReplica(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{})
+	awaitWhole(t, c.Client())
+	for i := range 3 {
+		c.Stop(i)
+	}
+	must(t, node.ForgetGrowth(*c.Config(2)))
+	c.Restart(2)
+	eventually(t, "its map has all three voters", func() bool {
+		return len(c.Node(2).Router().Directory.Essentials().Shards[0].Voters) == 3
+	})
+}

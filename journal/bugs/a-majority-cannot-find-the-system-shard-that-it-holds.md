@@ -3,7 +3,7 @@
 - **Class:** crash or hang
 - **Status:** fixed
 - **Found by:** the developer who was fixing calls that outlive a confirmation
-- **Test:** `TestALoneFounderThatHasGrownAtHomeStopsWhenItMeetsItsCluster` in `internal/node`, which failed in most runs
+- **Test:** `TestANodeFindsTheSystemShardByItsOwnReplica`, and `TestALoneFounderThatHasGrownAtHomeStopsWhenItMeetsItsCluster` in `internal/node`, which failed in most runs
 - **Format or protocol:** unchanged
 
 **How it showed.** A lone founder grew to three nodes, and all stopped a moment later. The two new nodes came back without it. Every shard had a leader, and no transaction could begin.
