@@ -55,6 +55,7 @@ func (m *machine) Apply(batch *pebble.Batch, index uint64, command []byte) (any,
 	result, err := m.Shard.Apply(batch, index, command)
 	if applied, _ := result.(shard.Applied); applied.Cost.Payer != "" {
 		m.space.Charge(applied.Cost.Payer, applied.Cost.Stored, applied.Cost.Kept)
+		m.space.ChargeDeletion(applied.Cost.Payer, applied.Cost.Deleting)
 		m.space.ChargeRecord(applied.Cost.Payer, applied.Cost.Recorded)
 	}
 	return result, err
@@ -282,6 +283,10 @@ func (s *Server) command(ctx context.Context, r replica, c *statepb.Command) (*s
 	}
 	if r.group.Leads() && shard.AddsContent(c) {
 		if err := s.space.Admit(r.group.Descriptor(), c.Payer); err != nil {
+			return nil, err
+		}
+	} else if r.group.Leads() && c.GetPrepare() != nil {
+		if err := s.space.AdmitDeletion(r.group.Descriptor(), c.Payer, c.SizeVT()); err != nil {
 			return nil, err
 		}
 	}

@@ -5,6 +5,7 @@
 // and refuses new content if any is down to its reserve (disk.go), or if the writer has used up its
 // quota (ledger.go). The reserve is left for deletions, outcomes, compactions and restarts. Outcomes
 // stay for weeks, so each node also limits how fast an identity may store them (outcomes.go).
+// Deletions take room before they give any back, so an identity's may use only a part of it (deletions.go).
 //
 // So that one full disk does not stop every writer, a full node stands aside if the others can do
 // without it: it stops replicating, as if it were down, and catches up once it has room again.
@@ -57,6 +58,8 @@ type Keeper struct {
 	room    atomic.Pointer[peerpb.Room]
 	reports reports
 	ledger  ledger
+	// deletions is apart from the ledger, since an identity that is over its quota may still delete.
+	deletions ledger
 	// outcomes is for outcome records, which an identity that is over its quota still needs.
 	outcomes rateLimit
 
@@ -97,6 +100,7 @@ func (k *Keeper) Run() {
 		if k.check(); time.Since(pruned) > time.Minute {
 			pruned = time.Now()
 			k.ledger.prune(pruned, k.Window())
+			k.deletions.prune(pruned, k.Window())
 		}
 		if !sleep(k.ctx, intervalFor(k.Room())) {
 			return

@@ -13,6 +13,8 @@ type Cost struct {
 	Payer string
 	// Stored is the bytes that it added.
 	Stored int64
+	// Deleting is the bytes of a prepare that only deletes. They are counted apart, since a writer that is over its quota may still delete.
+	Deleting int64
 	// Recorded is the bytes of an outcome record that it wrote. They are counted apart, since even a deletion needs one.
 	Recorded int64
 	// Kept is by how much it put off the collection of chunks, in bytes times seconds.

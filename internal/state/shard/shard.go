@@ -166,8 +166,11 @@ func (s *step) run(encoded []byte) (*statepb.Result, error) {
 	s.cost.Payer = strings.Clone(command.Payer) // it outlives the entry
 	switch op := command.Op.(type) {
 	case *statepb.Command_Prepare:
+		onlyDeletes := !AddsContent(&command) // asked first, since prepare drops the writes that are repeats
 		result, err := s.prepare(op.Prepare)
-		if err == nil && !result.GetBlocked() && len(result.GetConflicts()) == 0 && AddsContent(&command) {
+		if onlyDeletes {
+			s.cost.Deleting = int64(len(encoded))
+		} else if err == nil && !result.GetBlocked() && len(result.GetConflicts()) == 0 && AddsContent(&command) {
 			s.cost.Stored = int64(len(encoded))
 		}
 		return result, err
