@@ -174,13 +174,16 @@ func fetch(ctx context.Context, r *router.Router, at workspace.Timestamp, wanted
 	return found, nil
 }
 
-// subtree is all that is under a directory.
-func (p *past) subtree(ctx context.Context, dir workspace.Path) ([]located, error) {
+// subtree is all that is under a directory. Unless that is moved, it finds only the kinds, for which no patched file is assembled.
+func (p *past) subtree(ctx context.Context, dir workspace.Path, moved bool) ([]located, error) {
 	if entries, ok := p.subtrees[dir]; ok {
 		return entries, nil
 	}
 	var entries []located
-	scan := &peerpb.Scan{At: uint64(p.at), Detail: api.ListRequest_ENTRIES, Limit: 10_000}
+	scan := &peerpb.Scan{At: uint64(p.at), Detail: api.ListRequest_NAMES, Limit: 10_000}
+	if moved {
+		scan.Detail = api.ListRequest_ENTRIES
+	}
 	for rest := keys.Subtree(dir); !rest.Empty(); {
 		var page *peerpb.Response
 		var err error

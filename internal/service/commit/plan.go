@@ -207,7 +207,7 @@ func (p *planner) ensureDir(dir workspace.Path) error {
 func (p *planner) clear(ctx context.Context, c *change, hidden bool) error {
 	if !hidden {
 		p.plan.guards = append(p.plan.guards, guard(c.path, workspace.TookTree, p.snapshot, true))
-		entries, err := p.past.subtree(ctx, c.path)
+		entries, err := p.past.subtree(ctx, c.path, p.sources[c.path])
 		if err != nil {
 			return err
 		}
@@ -257,7 +257,7 @@ func (p *planner) move(ctx context.Context, c *change, w *write) error {
 	if top.Kind != api.Kind_DIR {
 		return nil
 	}
-	entries, err := p.past.subtree(ctx, c.from)
+	entries, err := p.past.subtree(ctx, c.from, true)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/replication"
@@ -183,7 +184,8 @@ func (s *Server) fromStore(ctx context.Context, r replica, span keys.Span, l *lo
 }
 
 func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peerpb.Scan) (*peerpb.Response, error) {
-	const pageBytes = 2 << 20
+	// A patched file must be assembled to find its hash, which adds little to the page but may take long.
+	const pageBytes, mostAssembled, longestAssembling = 2 << 20, 64 << 20, 500 * time.Millisecond
 	l := &looking{at: workspace.Timestamp(scan.At), detail: scan.Detail}
 	namesOnly := l.detail == api.ListRequest_NAMES
 	if err := s.finalize(ctx, r, reading{span, l.at, claim{at: l.at}, func(v *shard.View, found *shard.Obstacles) {
@@ -214,9 +216,9 @@ func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peer
 		return nil, err
 	}
 	defer reader.Close()
-	size := 0
+	size, assembled, assembling := 0, uint64(0), time.Duration(0)
 	outdated, err := reader.Scan(span, l.at, namesOnly, func(k keys.Key, version mvcc.Version) (more bool, err error) {
-		if len(l.Items) >= max(int(scan.Limit), 1) || size >= pageBytes {
+		if len(l.Items) >= max(int(scan.Limit), 1) || size >= pageBytes || assembled >= mostAssembled || assembling >= longestAssembling {
 			l.Next = []byte(k)
 			return false, nil
 		} else if uint64(version.At) <= scan.WrittenAfter && !namesOnly {
@@ -224,8 +226,11 @@ func (s *Server) scan(ctx context.Context, r replica, span keys.Span, scan *peer
 		}
 		item := &router.Item{Entry: &api.Entry{Kind: version.Kind}}
 		if !namesOnly {
+			began := time.Now()
 			if item, err = s.item(ctx, reader, k, version, l.detail); err != nil {
 				return false, err
+			} else if version.Partial {
+				assembled, assembling = assembled+min(item.Entry.Size, workspace.MaxSwapFileBytes), assembling+time.Since(began)
 			}
 		}
 		item.Path = api.Escape(k.Path())
