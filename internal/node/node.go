@@ -292,7 +292,7 @@ func (n *Node) wire() {
 	n.keepRevocations()
 	n.gateway = &gateway.Gateway{
 		Guard: n.guard, Router: routes, Replicas: n.replicas, Clock: clock, Relay: relay,
-		Coordinator: &commit.Coordinator{Background: n.ctx, Router: routes, Clock: clock, Relay: relay, Reached: c.World.Reached},
+		Coordinator: &commit.Coordinator{Background: n.ctx, Router: routes, Clock: clock, Relay: relay, LargeMoves: admission.NewTurns(4), Reached: c.World.Reached},
 	}
 	n.membership = &membership.Service{
 		Self: &statepb.Member{Name: c.Name, Zone: c.Zone, Addr: c.Addr}, Seeds: c.Join,

@@ -172,27 +172,22 @@ func nextPart(writes []*write) (part, rest []*write) {
 // encode fetches the content of moved files only now, a part at a time, so that
 // moving a large directory needs little memory.
 func (a *attempt) encode(ctx context.Context, part []*write) (*statepb.Prepare, error) {
-	var sources []workspace.Path
-	for _, w := range part {
-		if w.source != workspace.Root && w.version.Size > 0 {
-			sources = append(sources, w.source)
+	moved, spilled := map[workspace.Path]*api.Content{}, false
+	for rest := part; len(rest) > 0; {
+		var sources []workspace.Path
+		var large bool
+		sources, large, rest = nextSources(rest)
+		some, err := a.fetchMoved(ctx, sources, large, moved)
+		if spilled = spilled || some; err != nil {
+			return nil, err
 		}
-	}
-	moved, err := fetch(ctx, a.Router, a.snapshot, sources, api.ListRequest_CONTENT)
-	if err != nil {
-		return nil, err
 	}
 	prepare := &statepb.Prepare{Attempt: a.name, Touched: uint64(a.touched), Writes: make([]*statepb.Write, len(part))}
+	if spilled {
+		prepare.Touched = cmp.Or(prepare.Touched, a.name.Bound)
+	}
 	for i, w := range part {
-		content, v := w.content, w.version
-		if item := moved[w.source]; item != nil {
-			if content = item.Content; len(content.GetData()) > workspace.MaxInlineBytes { // it has been patched
-				prepare.Touched = cmp.Or(prepare.Touched, a.name.Bound)
-				if content, err = a.Router.Spill(ctx, content, a.Clock.Known()); err != nil {
-					return nil, err
-				}
-			}
-		}
+		content, v := cmp.Or(moved[w.source], w.content), w.version
 		prepare.Writes[i] = &statepb.Write{
 			Key: []byte(w.key), Since: uint64(a.snapshot), Edit: w.edits(), Body: content.Pack(),
 			Version: &statepb.Version{
@@ -203,6 +198,47 @@ func (a *attempt) encode(ctx context.Context, part []*write) (*statepb.Prepare, 
 		}
 	}
 	return prepare, nil
+}
+
+// nextSources cuts off as many moved files as may be fetched at once. A large file is usually
+// a short list of chunks, but if it has been patched it comes whole, so it counts at its size.
+func nextSources(writes []*write) (sources []workspace.Path, large bool, rest []*write) {
+	size := uint64(0)
+	for i, w := range writes {
+		if w.source == workspace.Root || w.version.Size == 0 {
+			continue
+		}
+		if size += w.version.Size; size > workspace.MaxSwapFileBytes && len(sources) > 0 {
+			return sources, large, writes[i:]
+		}
+		sources, large = append(sources, w.source), large || w.version.Size > workspace.MaxInlineBytes
+	}
+	return sources, large, nil
+}
+
+// fetchMoved adds the content of sources to moved, fit to be stored, and reports whether it has made chunks for that.
+func (a *attempt) fetchMoved(ctx context.Context, sources []workspace.Path, large bool, moved map[workspace.Path]*api.Content) (spilled bool, err error) {
+	if large {
+		leave, err := a.LargeMoves.Take(ctx)
+		if err != nil {
+			return false, err
+		}
+		defer leave()
+	}
+	items, err := fetch(ctx, a.Router, a.snapshot, sources, api.ListRequest_CONTENT)
+	if err != nil {
+		return false, err
+	}
+	for source, item := range items {
+		spilled = spilled || len(item.Content.GetData()) > workspace.MaxInlineBytes // it has been patched
+		if moved[source], err = a.Router.Spill(ctx, item.Content, a.Clock.Known()); err != nil {
+			return false, err
+		}
+	}
+	if large {
+		admission.Progressed(ctx)
+	}
+	return spilled, nil
 }
 
 // resolve tidies up after the attempt. Whatever it misses, the sweeper will find.

@@ -47,19 +47,28 @@ func (s *slowChunks) Call(_ context.Context, r *peerpb.Request) (*peerpb.Respons
 
 var errDecided = workspace.Errorf(workspace.Invalid, "it got as far as deciding")
 
-func TestACommitHoldsNothingWhileItsChunksAreDown(t *testing.T) {
+// oneShard is the directory of a node that has everything in one shard.
+func oneShard(t *testing.T) *directory.Directory {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Comparer: keys.Comparer})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer db.Close()
+	t.Cleanup(func() { _ = db.Close() })
 	everything := &statepb.Descriptor{Id: 1, Span: statepb.FromSpan(keys.Span{Start: "c", End: "u"}), Generation: 1, Voters: []uint64{statepb.NewReplicaID(1)}}
 	identity := &peerpb.Identity{Cluster: 1, Node: 1, Map: &statepb.Map{Version: 1, Members: []*statepb.Member{{Id: 1}}, Shards: []*statepb.Descriptor{everything}}}
 	known, opening := directory.Open(db, nil)
-	txn, parsing := Parse(t.Context(), &api.CommitRequest{Txn: workspace.NewTxnID(1).String(), Snapshot: 1, Changes: []*api.Change{{
+	if err := errors.Join(opening, known.Become(identity, db.NewBatch())); err != nil {
+		t.Fatal(err)
+	}
+	return known
+}
+
+func TestACommitHoldsNothingWhileItsChunksAreDown(t *testing.T) {
+	known := oneShard(t)
+	txn, err := Parse(t.Context(), &api.CommitRequest{Txn: workspace.NewTxnID(1).String(), Snapshot: 1, Changes: []*api.Change{{
 		Path: "f", Op: &api.Change_Put_{Put: &api.Change_Put{Content: &api.Content{Chunks: []*api.Chunk{{Hash: make([]byte, 32), Size: 1}}}}},
 	}}}, "")
-	if err := errors.Join(opening, parsing, known.Become(identity, db.NewBatch())); err != nil {
+	if err != nil {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {

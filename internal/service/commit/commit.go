@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/service/admission"
 	"github.com/kestrel-works/mews/internal/service/notice"
 	"github.com/kestrel-works/mews/internal/service/oracle"
 	"github.com/kestrel-works/mews/internal/service/router"
@@ -58,6 +59,8 @@ type Coordinator struct {
 	Router     *router.Router
 	Clock      *oracle.Clock
 	Relay      *notice.Relay
+	// LargeMoves bounds how many commits are fetching large files that they move, each of which may come whole.
+	LargeMoves admission.Turns
 	// Reached, if set, is called at each step.
 	Reached func(Step, workspace.TxnID)
 }
