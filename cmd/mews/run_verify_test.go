@@ -14,7 +14,9 @@ const (
 	project   = `echo good > d/x.c; echo other > d/y.c; printf '%%.o: %%.c\n\tcp $< $@\n.DEFAULT_GOAL = all.o\n' > Makefile; `
 	byPattern = project + `printf 'all.o: $(patsubst %%.c,%%.o,$(wildcard d/*.c))\n\tcat $^ > $@\n' >> Makefile; `
 	byName    = project + `printf 'all.o: d/x.o d/y.o\n\tcat $^ > $@\n' >> Makefile; `
-	makeCheck = "make && grep -q good all.o"
+	// spoilsOnce has another agent change f during the first verification.
+	spoilsOnce = "{ ! mkdir $T/once || echo bad | MEWS_TXN= mews put $D/f; }"
+	makeCheck  = "make && grep -q good all.o"
 	// python leaves its compiled files beside the sources, whatever this machine's settings.
 	python = "env -u PYTHONDONTWRITEBYTECODE -u PYTHONPYCACHEPREFIX python3 -S "
 )
@@ -69,8 +71,22 @@ var brokenTrees = map[string]verifyCase{
 	"it is a link, or a directory": {
 		layerCase{{script: "echo 'mkdir build; ln -s f x.o' > gen; sh gen"}}, "rm gen", "test -d build -o -e x.o",
 	},
-	"a copy of a file was installed by the task": {nil, "mkdir build; cp f build/f; echo 2 > f", "grep -q 1 build/f"},
-	"a product is dated in the future":           {layerCase{{script: byName + "make; touch -d tomorrow d/x.o all.o"}}, "echo bad > d/x.c", makeCheck},
+	"a file that was only tested for has gone": {layerCase{{script: "test -e g; cp f x.o"}}, "rm g", "cat x.o"},
+	"or is empty":                           {layerCase{{script: "test -s g; cp f x.o"}}, ": > g", "cat x.o"},
+	"or no longer is":                       {layerCase{{script: ": > g"}, {script: "test ! -s g; cp f x.o"}}, "echo 1 > g", "cat x.o"},
+	"or was made by the same task":          {layerCase{{script: ": > z; test -e z; cp f x.o"}}, "rm z", "cat x.o"},
+	"or came with its directory":            {layerCase{{script: "test -e d/a; mv d e; test -e e/a; cp f x.o"}}, "rm e/a", "cat x.o"},
+	"or is a directory":                     {layerCase{{script: "test -d empty; cp f x.o"}}, "rmdir empty", "cat x.o"},
+	"its generator is no longer executable": {layerCase{{script: "echo 'echo 1' > gen; chmod +x gen"}, {script: "./gen > x.o"}}, "chmod -x gen", "cat x.o"},
+	"a program builds, and then adds what the build missed": {
+		nil, `perl -e 'system "cat f z > x.o"; open F, ">z"'`, "cat x.o",
+	},
+	"or a script does": {nil, "echo 'cat f z > x.o; : > z' > $T/gen; sh $T/gen", "cat x.o"},
+	"a product is only tested for, and another changes its source": {layerCase{{script: "cp f x.o"}}, ":", "test -e x.o && " + spoilsOnce},
+	"which the kernel has cached":                                  {layerCase{{script: "cp f x.o"}}, "stat x.o", "test -e x.o && " + spoilsOnce},
+	"or is only listed":                                            {layerCase{{script: "mkdir build; cp f build/x"}}, ":", "ls build | grep x && " + spoilsOnce},
+	"a copy of a file was installed by the task":                   {nil, "mkdir build; cp f build/f; echo 2 > f", "grep -q 1 build/f"},
+	"a product is dated in the future":                             {layerCase{{script: byName + "make; touch -d tomorrow d/x.o all.o"}}, "echo bad > d/x.c", makeCheck},
 	"a product outside the mount is of an edit that was abandoned": {
 		layerCase{{script: `echo bad > x; printf '$(T)/out: x\n\tcp x $@\n' > Makefile`}, {script: "echo good > x; make; exit 3", code: 3}},
 		":", "make && grep -q good $T/out",
@@ -175,6 +191,12 @@ var soundTrees = map[string]struct {
 			"test -e new || cat other || :; : > new; ln f hard; mv g moved; : | mews put $D/other; cp f late.o", "cat set.o late.o",
 		}, "",
 	},
+	"nor is a name that had gone, moved or been filled before the product": {
+		verifyCase{
+			layerCase{{script: `ls -lR > /dev/null; rm g d/b; mv d e; mews rm -r $D/e/sub; : > new; test -e new; echo 1 > new; chmod +x new; cp f set.o > out; echo 1 >> out`}},
+			"echo 2 > new; echo 2 > e/a", "cat set.o",
+		}, "",
+	},
 	"settings and packages stay even if those do not": {
 		verifyCase{
 			layerCase{{script: `printf '%s\n' .env vendor env >> .gitignore; mkdir -p vendor env/bin build/p-1.dist-info; tee .env vendor/p env/bin/p env/pyvenv.cfg build/p < f`}},
@@ -228,12 +250,26 @@ var unlandedCases = map[string]layerCase{
 	},
 	"nor does one that goes by no time": {{script: once + "; exit 3", code: 3}, {script: once}, {script: "holds f 2; test -e done.o"}},
 	"whatever it holds, and whenever it was made": {
-		{script: "mkdir build lock.o; touch build/done; echo 1 > build/x; echo 2 > f; date > date.o; cksum g > sum.o; exit 3", code: 3},
-		{script: "for s in build/done lock.o date.o sum.o; do test ! -e $s; done; holds build/x 1"},
+		{script: "mkdir build lock.o; touch build/done; mkdir kept.o; echo 1 > kept.o/x; echo 2 > f; date > date.o; cksum g > sum.o; exit 3", code: 3},
+		{script: "for s in build/done lock.o date.o sum.o; do test ! -e $s; done; holds kept.o/x 1"},
 	},
 	"nor what the generator keeps for itself": {
 		{script: "echo 'mkdir -p build/state; echo did > build/state/f; echo 2 > f' > gen; : > x.o"}, {script: "sh gen; exit 3", code: 3},
 		{script: "test ! -e build/state/f; test -e x.o"},
+	},
+	"an install goes whole if it has changed the tree": {
+		{script: "echo 'echo 1 > build/a; echo 2 > f' > fetch"}, {script: "mkdir build; sh fetch; exit 3", code: 3}, {script: "test ! -e build"},
+	},
+	"or has what may be a stamp": {
+		{script: "mkdir -p build/p build/q/.git; echo 1 > build/a; touch build/p/b; echo 2 > f; exit 3", code: 3}, {script: "test ! -e build"},
+	},
+	"but a Python environment loses only that": {
+		{script: "mkdir -p build/lib; echo 1 | tee build/pyvenv.cfg build/lib/p; touch build/done; echo 2 > f; exit 3", code: 3},
+		{script: "test ! -e build/done; holds build/lib/p 1"},
+	},
+	"a verification that is run again has none of an install": {
+		{script: "echo 'test -d build || { mkdir build; echo 1 > build/a; touch build/b; echo 2 > f; }; cat g build/b && { ! mkdir $T/once || echo 2 | MEWS_TXN= mews put $D/g; }' > check"},
+		{flags: "--verify=eval${IFS}$(cat<check)", script: ": > h"}, {script: "holds f 2"},
 	},
 	"but packages do, and the stamps of work that landed": {
 		{script: "echo node_modules >> .gitignore; " + once},
@@ -281,6 +317,39 @@ func TestProductsAreNoFresherThanTheTree(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAStampGoesHoweverTheTreeWasChanged(t *testing.T) {
+	cluster := startForRuns(t)
+	for _, change := range []string{"echo 2 | mews put $D/f", "mews rm $D/f", "chmod +x f", "truncate -s0 f", "ln f h"} {
+		t.Run(strings.ReplaceAll(change, "/", " "), func(t *testing.T) {
+			t.Parallel()
+			layerCase{
+				{script: "echo '" + change + "; mkdir build; echo ok > build/done' > $T/gen; cp g before.o; sh $T/gen; mkdir after.o; cp g after.o; exit 3", code: 3},
+				{script: "test ! -e build/done; cat before.o after.o/g"},
+			}.check(t, cluster.newShell(t))
+		})
+	}
+}
+
+func TestAScriptThatIsTheTaskMakesProductsThatGoStale(t *testing.T) {
+	cluster := startForRuns(t)
+	for name, c := range map[string]struct{ script, change string }{
+		"of what its commands read":        {"grep -q 1 f && echo > x.o", "echo 2 > f"},
+		"of a source that it then removes": {"echo 1 > z; cp z x.o; (rm z)", ": > h"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			layerCase{{script: "echo '" + c.script + "' > gen"}}.check(t, s)
+			if got := s.start(t, "mews", "run", "-C", s.dir, "--", "sh", "gen"); got.code != exitDone {
+				t.Fatal(got)
+			}
+			if got := s.run(t, c.change, "--verify", "cat x.o"); got.code != exitError || !strings.Contains(got.stderr, "may be stale (x.o)") {
+				t.Errorf("want the verification to fail, got %s", got)
+			}
+		})
+	}
 }
 
 func TestAStampLastsAsLongAsItsWork(t *testing.T) {
@@ -334,6 +403,36 @@ func TestWhatLeavesNoTraceIsNotTakenForFresh(t *testing.T) {
 			breach = errors.New("a tree that does not pass has landed")
 		}
 		knownbug.Expect(t, "verify-passes-on-stale-products", breach, "has landed")
+	})
+	t.Run("a file that was only measured", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		layerCase{{script: "echo 'stat -c %s f > x.o' > gen; sh gen"}}.check(t, s)
+		var breach error
+		if s.run(t, "echo longer > f", "--verify", "grep -x 2 x.o").code == exitDone {
+			breach = errors.New("a tree that does not pass has landed")
+		}
+		knownbug.Expect(t, "verify-keeps-a-product-whose-source-was-only-looked-at", breach, "has landed")
+	})
+	t.Run("an install that is in no ignored directory", func(t *testing.T) {
+		t.Parallel()
+		s, once := cluster.newShell(t), "test -e a.o || { echo 1 > a.o; touch b.o; }"
+		layerCase{{script: once + "; echo 2 > f; exit 3", code: 3}}.check(t, s)
+		var breach error
+		if s.run(t, once+"; test -e b.o").code != exitDone {
+			breach = errors.New("half of it is left")
+		}
+		knownbug.Expect(t, "dropping-stamps-leaves-half-an-install", breach, "half of it")
+	})
+	t.Run("an install of which some is stale", func(t *testing.T) {
+		t.Parallel()
+		s, once := cluster.newShell(t), "test -d build || { mkdir build; cp f build; }"
+		layerCase{{script: once}}.check(t, s)
+		var breach error
+		if s.run(t, "echo bad > f", "--verify", once+"; ! grep -r bad build").code == exitDone {
+			breach = errors.New("a tree that does not pass has landed")
+		}
+		knownbug.Expect(t, "dropping-stamps-leaves-half-an-install", breach, "has landed")
 	})
 	t.Run("a stamp that is written like a download", func(t *testing.T) {
 		t.Parallel()

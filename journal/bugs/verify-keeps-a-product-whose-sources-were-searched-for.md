@@ -13,7 +13,7 @@
 results, git and `mews` are answered over the control channel, and a lookup that failed was not noted.
 
 **Fix.** What is asked of the transaction for a builder is kept with a sum of its answer, and asked again before a verification. The kernel caches a miss for all
-programs, so a product rests on every name missed before it was written, unless the command that missed it went on to make it. A listing also minds a new
+programs, so a product rests on every name missed before it was written, unless a script that missed it went on to make it. A listing also minds a new
 directory that has the kind of file that was read, and any new name if every kind was read. The test showed two more faults. What a program read after its last write did not count, so
 sources are now noted at the close too. And a product was withheld for no cause if it had read an empty file that the task had just made.
 

@@ -37,8 +37,7 @@ func (l *Layer) unlanded() bool {
 // DropStamps follows Open, unless the mount carries on with the work of the last. If that has not landed, it drops what may say that it was done.
 func (l *Layer) DropStamps() {
 	if l.unlanded() {
-		stamps := Withheld(l.Entries, func(workspace.Path) bool { return false }, func(e *Entry) bool { return e.Stamp })
-		l.Entries = without(workspace.Root, l.Entries, stamps)
+		l.Entries = without(workspace.Root, l.Entries, Stamped(l.Entries, func(workspace.Path) bool { return false }))
 	}
 	walk(l.Entries, func(e *Entry) { e.Stamp = false })
 }

@@ -23,6 +23,7 @@ type Read struct {
 	Hash []byte // of a file, or the text of a link. It is nil if that is not known
 
 	Absent bool // the name was looked for, and not found
+	Stat   Stat
 
 	// Of what a search, git or a command of mews has asked the transaction. Its kind is a directory's.
 	Question *client.Question
@@ -32,6 +33,17 @@ type Read struct {
 	Names    []string
 	Partial  bool     // a search was shown only some of the names, and its question stands for the rest
 	Suffixes []string // of the entries that the program went on to read
+}
+
+// A Stat is what a program may have learned of an entry without opening it, besides its kind.
+type Stat struct {
+	Found, Executable bool
+	Empty, NotEmpty   bool // neither, while it was being written
+}
+
+// Fits reports whether it is true of such a file.
+func (s Stat) Fits(executable, empty bool) bool {
+	return s.Executable == executable && (empty && !s.NotEmpty || !empty && !s.Empty)
 }
 
 // Suffix is a name's extension, or a slash for a directory.

@@ -30,7 +30,7 @@ func (e *Entry) installedIn(dir []Entry) bool {
 
 // Withheld returns the paths of the local entries that judge lets go. Nothing at or under a path that is kept does.
 // A directory goes only once it is empty, and then also if it was made along with the products in it.
-func Withheld(entries []Entry, kept func(workspace.Path) bool, judge func(*Entry) bool) map[workspace.Path]bool {
+func Withheld(entries []Entry, kept func(workspace.Path) bool, judge func(workspace.Path, *Entry) bool) map[workspace.Path]bool {
 	paths := map[workspace.Path]bool{}
 	var visit func(workspace.Path, []Entry) bool
 	visit = func(dir workspace.Path, entries []Entry) (emptied bool) {
@@ -38,7 +38,7 @@ func Withheld(entries []Entry, kept func(workspace.Path) bool, judge func(*Entry
 		for i := range entries {
 			e, p := &entries[i], dir.Join(entries[i].Name)
 			stays := kept(p) || !e.InTree && e.installedIn(entries) || e.Name == ".gitignore" || e.Name == ".mewsignore"
-			if stays || !visit(p, e.Children) || e.InTree || (len(e.Children) == 0 || e.sources == nil) && !judge(e) {
+			if stays || !visit(p, e.Children) || e.InTree || (len(e.Children) == 0 || e.sources == nil) && !judge(p, e) {
 				emptied = false
 			} else {
 				paths[p] = true
@@ -48,6 +48,38 @@ func Withheld(entries []Entry, kept func(workspace.Path) bool, judge func(*Entry
 	}
 	visit(workspace.Root, entries)
 	return paths
+}
+
+// Stamped returns the paths of the entries that may be stamps, and of all that shares an ignored directory with one. What was left of that
+// could pass for a whole install. A Python environment is whole without its stamps, and loses only those.
+func Stamped(entries []Entry, kept func(workspace.Path) bool) map[workspace.Path]bool {
+	paths := Withheld(entries, kept, func(_ workspace.Path, e *Entry) bool { return e.Stamp })
+	var visit func(workspace.Path, []Entry)
+	visit = func(dir workspace.Path, entries []Entry) {
+		for _, e := range entries {
+			p := dir.Join(e.Name)
+			if e.InTree {
+				visit(p, e.Children)
+			} else if all := pathsAt(nil, p, e); slices.ContainsFunc(all, func(p workspace.Path) bool { return paths[p] }) &&
+				!slices.ContainsFunc(e.Children, func(e Entry) bool { return e.Name == "pyvenv.cfg" }) {
+				for _, p := range all {
+					paths[p] = true
+				}
+			}
+		}
+	}
+	if len(paths) > 0 {
+		visit(workspace.Root, entries)
+	}
+	return paths
+}
+
+// pathsAt appends p, where e is, and the paths of all under it.
+func pathsAt(paths []workspace.Path, p workspace.Path, e Entry) []workspace.Path {
+	for _, child := range e.Children {
+		paths = pathsAt(paths, p.Join(child.Name), child)
+	}
+	return append(paths, p)
 }
 
 // without returns the entries of dir, but for those at the paths.

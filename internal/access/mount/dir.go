@@ -164,7 +164,7 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 		n.m.noteEntered(p)
 	}
 	if errors.Is(err, workspace.NotExist) {
-		n.m.noteMissed(p)
+		n.m.noteMissed(p, v.PID)
 	}
 	if err != nil {
 		n.noteAbsent(name)
@@ -272,13 +272,12 @@ func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out 
 	}
 	child.mu.Lock()
 	defer child.mu.Unlock()
-	child.noteMade(by)
 	child.markedAs, child.marker, child.unfinished = number, marker, true
 	pages := uint32(fuse.FOPEN_DIRECT_IO)
 	if err = cmp.Or(child.attach(h), child.beginChange()); err == nil && h.blind == nil {
 		pages, err = fuse.FOPEN_KEEP_CACHE, child.copyUp(nil, 0)
 	}
-	if err != nil {
+	if child.noteMade(by); err != nil {
 		return nil, nil, 0, child.errno(cmp.Or(err, child.detach(h)))
 	}
 	return child.entry(out, h.blind == nil), h, pages, 0

@@ -38,6 +38,7 @@ func (m *Mount) answer(r client.MountRequest, pid int, turn func() (finished boo
 	case r == client.MountCommit:
 		m.awaitWriters(false)
 	}
+	m.author(m.newViewer(ProcessOf(pid))) // so that its builder is known to be running: see noteForeignChange
 	return m.holdWriters(r == client.MountCommit, turn)
 }
 
@@ -116,7 +117,11 @@ func (m *Mount) takeInForeign() {
 func (m *Mount) outdateForeign() (stale []outdated) {
 	tx := m.Txn()
 	defer m.noteForeignTaint(tx)
-	for _, c := range tx.Proxy().Foreign() {
+	changes := tx.Proxy().Foreign()
+	if len(changes) > 0 {
+		m.builders.noteForeignChange()
+	}
+	for _, c := range changes {
 		m.names.Lock()
 		stale = append(stale, m.outdate(c))
 		m.names.Unlock()
@@ -166,7 +171,7 @@ func (m *Mount) outdate(c client.Change) outdated {
 		m.ignores.forget() // it may be a directory, with ignore files in it
 	}
 	m.changedBy(c)
-	m.noteCame(c.Path, author{}) // or else the kernel will miss it again
+	m.forgetLookup(c.Path)
 	if c.Op != "" {
 		m.builders.changedTree.Store(true)
 		m.ignores.carried.Delete(c.Path)
@@ -189,6 +194,7 @@ func (m *Mount) outdate(c client.Change) outdated {
 			n.known, n.copied, n.resized, n.mtime = false, false, true, time.Now()
 		}
 	default:
+		n.forgetLookups()
 		n.orphan()
 		n.taken = true
 	}

@@ -50,6 +50,7 @@ func (n *node) Link(ctx context.Context, target fs.InodeEmbedder, name string, o
 		return nil, n.m.errno(n.path().Join(name), err)
 	} else if n.children[name].tracked() {
 		n.m.noteCame(n.path().Join(name), by)
+		n.m.noteChange(by)
 	}
 	return file.entry(out, true), 0
 }

@@ -64,10 +64,10 @@ type node struct {
 	timeSet, moved time.Time
 
 	// What it was made from, and the last that was added to that: see sources.go.
-	sources, joined, joinedMisses *layer.Sources
-	stamp                         stamp
+	sources, joined, joinedLookups *layer.Sources
+	stamp                          stamp
 	// The lock of Mount.builders guards these.
-	madeBy   *builder
+	madeBy   *builder         // if that is a script
 	readBack []*layer.Sources // by that builder
 
 	// Of a link.
@@ -196,6 +196,7 @@ func (n *node) refresh() error {
 }
 
 func (n *node) fill(a *fuse.Attr) {
+	n.noteShown()
 	*a = fuse.Attr{Ino: n.ino, Mode: n.mode, Size: uint64(n.size), Blocks: uint64(n.size+511) / 512, Blksize: 64 << 10, Nlink: uint32(max(n.links, 1))}
 	a.Owner = owner // go-fuse fills it in for some answers, but not for that to a change of attributes
 	if n.gone {
@@ -237,7 +238,10 @@ func (n *node) rely() error {
 }
 
 func (n *node) Setattr(ctx context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
-	fenced := n.m.checkFence(ctx)
+	fenced, by := n.m.checkFence(ctx), author{}
+	if in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_MODE) != 0 {
+		by = n.m.authorOf(ctx)
+	}
 	defer n.m.admit()()
 	defer n.lock()()
 	if fenced != nil && n.tracked() {
@@ -247,11 +251,15 @@ func (n *node) Setattr(ctx context.Context, _ fs.FileHandle, in *fuse.SetAttrIn,
 	}
 	n.touch()
 	err := n.rely()
+	oldSize, oldMode := n.size, n.mode
 	if size, ok := in.GetSize(); ok && err == nil {
 		err = n.truncate(int64(min(size, math.MaxInt64)))
 	}
 	if mode, ok := in.GetMode(); ok && err == nil {
 		err = n.chmod(mode)
+	}
+	if n.tracked() && (n.size != oldSize || (n.mode^oldMode)&syscall.S_IXUSR != 0) {
+		n.m.noteChange(by)
 	}
 	if n.opens == 0 && err == nil {
 		err = n.release()

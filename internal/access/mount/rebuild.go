@@ -80,13 +80,38 @@ func (r *rebuild) withholds(n *node) bool {
 	return r != nil && r.withheld[n.parent.path().Join(n.name)]
 }
 
+// noteUsed is told that a program has learned of an entry with these sources, if only that it is there. It needs the lock of Mount.builders.
+func (r *rebuild) noteUsed(sources *layer.Sources) {
+	if r != nil && r.fresh[sources] {
+		r.used[sources] = true
+	}
+}
+
+// useListed does that for all that is local in the directory n. It needs Mount.names.
+func (n *node) useListed() {
+	if n.m.rebuild == nil {
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.m.builders.mu.Lock()
+	defer n.m.builders.mu.Unlock()
+	for _, child := range n.children {
+		if child.local {
+			n.m.rebuild.noteUsed(child.file().sources)
+		}
+	}
+}
+
 // staleProducts relies on nothing, since the build may have no use for them.
 func (m *Mount) staleProducts(r *rebuild) (map[workspace.Path]bool, error) {
 	m.builders.mu.Lock()
 	defer m.builders.mu.Unlock()
 	tree := presentTree{tx: m.tx.Proxy().Unrelied()}
-	stale := layer.Withheld(m.root.localEntries(), m.verifiesWith, func(e *layer.Entry) bool {
-		return m.undone && e.Stamp || !e.Sources().Hold(r.fresh, tree.has)
+	entries := m.root.localEntries()
+	stamped := layer.Stamped(entries, m.verifiesWith)
+	stale := layer.Withheld(entries, m.verifiesWith, func(p workspace.Path, e *layer.Entry) bool {
+		return m.undone && stamped[p] || !e.Sources().Hold(r.fresh, tree.has)
 	})
 	return stale, tree.err
 }
@@ -197,6 +222,9 @@ func (t *presentTree) has(r layer.Read) bool {
 	case r.Absent:
 		_, err := t.tx.Proxy().Lookup(r.Path.String())
 		return t.fails(err) && t.err == nil
+	case r.Stat.Found:
+		e, err := t.tx.Proxy().Lookup(r.Path.String())
+		return !t.fails(err) && workspace.Kind(e.Kind) == r.Kind && (r.Kind != workspace.File || r.Stat.Fits(e.Executable, e.Size == 0))
 	case r.Kind != workspace.Dir && r.Hash == nil:
 		return false
 	}
@@ -272,12 +300,12 @@ func (n *node) shownTime() time.Time {
 	return n.mtime
 }
 
-// tellTimes has the kernel ask again for the attributes that a rebuild changes.
+// tellTimes has the kernel ask again for the attributes that a rebuild changes, and for those of products, so that a look at one is noticed.
 func (m *Mount) tellTimes() {
 	var nodes []*node
 	m.names.Lock()
 	m.root.eachNode(func(n *node) {
-		if !n.local || n.file().mtime.After(m.lastRenewal) {
+		if !n.local || n.file().sources != nil || n.file().mtime.After(m.lastRenewal) {
 			nodes = append(nodes, n.file())
 		}
 	})

@@ -34,7 +34,12 @@ func (n *node) Unlink(ctx context.Context, name string) syscall.Errno {
 		n.m.noteWriter(ctx)
 		child.noteLeaving(by)
 	}
-	return n.m.errno(n.path().Join(name), n.children[name].remove())
+	tracked := n.children[name] != nil && n.children[name].tracked()
+	err := n.children[name].remove()
+	if err == nil && tracked {
+		n.m.forgetLookup(n.path().Join(name))
+	}
+	return n.m.errno(n.path().Join(name), err)
 }
 
 func (n *node) Rmdir(ctx context.Context, name string) syscall.Errno { return n.Unlink(ctx, name) }
@@ -120,12 +125,18 @@ func (n *node) Rename(ctx context.Context, name string, newParent fs.InodeEmbedd
 	n.m.names.Lock()
 	defer n.m.names.Unlock()
 	child := n.children[name]
-	child.noteLeaving(by)
+	if child.noteLeaving(by); child != nil && child.tracked() {
+		child.forgetLookups()
+	}
 	err := child.move(ctx, fenced, newParent.(*node), newName)
 	if err == nil {
-		if child.file().noteWritten(by, false); child.tracked() {
+		if child.tracked() {
 			n.m.noteCame(child.path(), by)
 		}
+		child.file().noteWritten(by, false)
+	}
+	if child != nil && child.tracked() { // the kernel knows all that it did, under the name that it has now
+		child.eachNode(func(n *node) { n.file().noteShown() })
 	}
 	return n.m.errno(n.path().Join(name), err)
 }

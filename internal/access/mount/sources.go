@@ -33,8 +33,6 @@ type builder struct {
 	pipes  *builder // of a shell: its commands that have a pipe, since nothing says which of them feeds which
 	piped  bool     // it is those
 
-	missesBefore int // it began: see missed.go
-
 	changedTree, readChange bool // it has changed the tree; it has read a file that the task has changed
 	wroteLocal              bool
 }
@@ -45,7 +43,7 @@ type builders struct {
 	byProcess map[identity]*builder
 	byPID     map[int]*builder // the latest
 	pruneAt   int
-	missed    misses
+	lookups   lookups
 	compiled  time.Time // the latest time of a Python module that has been read
 	// changedTree says that something has since the mount began.
 	changedTree atomic.Bool
@@ -54,6 +52,7 @@ type builders struct {
 // An author is a process, as a part of its builder. The zero value is of a harness, or the kernel, which make no products.
 type author struct {
 	*builder
+	pid      int
 	isShell  bool // that runs the task's commands
 	inScript bool // it is part of a shell script that the task has started
 	byHand   bool // it is that shell or one of its commands, or else any shell or touch: see stamps.go
@@ -74,7 +73,12 @@ func (m *Mount) author(v *viewer) author {
 		var shell Process
 		for i, p := range slices.Backward(line) {
 			piped := shell.PID != 0 && hasOwnPipe(p, shell)
-			v.author = author{builder: m.builders.of(p, v.author.builder, piped), isShell: !piped && runsCommands(p, shell), byHand: p.PID == v.PID}
+			// A script that is the task itself is one builder, like any other task that is no shell. But what it makes is not temporary.
+			isTask := hasScript(p) && p.isOurs()
+			v.author = author{builder: m.builders.of(p, v.author.builder, piped), pid: v.PID, isShell: !piped && runsCommands(p, shell), byHand: p.PID == v.PID}
+			if isTask {
+				shell = p
+			}
 			if !v.author.isShell {
 				v.author.inScript = slices.ContainsFunc(line[:i+1], func(p Process) bool { return isShell(p) && !runsCommands(p, shell) })
 				break
@@ -92,9 +96,14 @@ func isShell(p Process) bool {
 
 // runsCommands reports whether p is a shell of the task's, and not one that such a shell has started for a script.
 func runsCommands(p, parent Process) bool {
+	return isShell(p) && (!hasScript(p) || slices.Equal(p.Args, parent.Args))
+}
+
+// hasScript reports whether p is a shell that takes its commands from a file.
+func hasScript(p Process) bool {
 	script := slices.IndexFunc(p.Args[1:], func(arg string) bool { return !strings.HasPrefix(arg, "-") })
-	return isShell(p) && (script < 0 || p.isOurs() || slices.Equal(p.Args, parent.Args) ||
-		slices.ContainsFunc(p.Args[1:1+script], func(flag string) bool { return !strings.HasPrefix(flag, "--") && strings.Contains(flag, "c") }))
+	return isShell(p) && script >= 0 &&
+		!slices.ContainsFunc(p.Args[1:1+script], func(flag string) bool { return !strings.HasPrefix(flag, "--") && strings.Contains(flag, "c") })
 }
 
 func hasOwnPipe(p, shell Process) bool {
@@ -117,7 +126,7 @@ func (bs *builders) of(p Process, shell *builder, piped bool) *builder {
 		maps.DeleteFunc(bs.byPID, func(pid int, _ *builder) bool { return syscall.Kill(pid, 0) == syscall.ESRCH })
 		bs.pruneAt = 256 + 2*len(bs.byProcess)
 	}
-	b := &builder{seen: map[any]bool{}, listed: map[workspace.Path]*layer.Sources{}, piped: piped, missesBefore: bs.missed.count}
+	b := &builder{seen: map[any]bool{}, listed: map[workspace.Path]*layer.Sources{}, piped: piped}
 	if piped && shell.pipes != nil {
 		b = shell.pipes
 	} else if piped {
@@ -162,8 +171,8 @@ func (n *node) isSource() bool {
 func (n *node) noteRead(by author) {
 	n.m.builders.mu.Lock()
 	defer n.m.builders.mu.Unlock()
-	if r := n.m.rebuild; r != nil && !n.tracked() && r.fresh[n.sources] {
-		r.used[n.sources] = true
+	if !n.tracked() {
+		n.m.rebuild.noteUsed(n.sources)
 	}
 	if by.builder == nil {
 		return
@@ -217,6 +226,7 @@ func (bs *builders) listener(by author) client.Listener {
 func (n *node) noteListed(v *viewer, listing []fuse.DirEntry) {
 	n.m.names.RLock()
 	tracked := n.tracked()
+	n.useListed()
 	if n.m.names.RUnlock(); !tracked {
 		return
 	}
@@ -268,10 +278,11 @@ func (n *node) noteWritten(by author, afresh bool) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
 	if afresh {
-		n.sources, n.joined, n.joinedMisses, n.stamp = nil, nil, nil, stamp{}
+		n.sources, n.joined, n.joinedLookups, n.stamp = nil, nil, nil, stamp{}
 	}
 	if n.tracked() {
 		bs.noteChange(by)
+		n.noteFound()
 	} else if by.builder != nil && !by.isShell {
 		by.wroteLocal = true
 	}
@@ -306,19 +317,22 @@ func (n *node) addSources(read *layer.Sources) {
 	if read != n.joined {
 		n.sources, n.joined = layer.Join(n.sources, read), read
 	}
-	if missed := n.m.builders.missed.all; n.sources != nil && !n.tracked() && n.joinedMisses != missed {
-		n.sources, n.joinedMisses = layer.Join(n.sources, missed), missed
+	if looked := n.m.builders.lookups.all; n.sources != nil && !n.tracked() && n.joinedLookups != looked {
+		n.sources, n.joinedLookups = layer.Join(n.sources, looked), looked
 	}
 }
 
 // noteMade is for a new node, whose lock the caller holds.
 func (n *node) noteMade(by author) {
-	if n.noteWritten(by, true); n.tracked() {
+	if n.tracked() {
 		n.m.noteCame(n.path(), by)
 	}
-	n.m.builders.mu.Lock()
-	defer n.m.builders.mu.Unlock()
-	n.madeBy = by.builder
+	if by.inScript {
+		n.m.builders.mu.Lock()
+		n.madeBy = by.builder
+		n.m.builders.mu.Unlock()
+	}
+	n.noteWritten(by, true)
 }
 
 func (n *node) isInstalled() bool {

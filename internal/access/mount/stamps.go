@@ -26,6 +26,22 @@ func (bs *builders) noteChange(by author) {
 	}
 }
 
+// noteChange is the same for a caller that lacks it.
+func (m *Mount) noteChange(by author) {
+	m.builders.mu.Lock()
+	defer m.builders.mu.Unlock()
+	m.builders.noteChange(by)
+}
+
+// noteForeignChange is told of a change that was not made through the mount, as by "mews put". Any builder that is running may have made it.
+func (bs *builders) noteForeignChange() {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	for p, b := range bs.byProcess {
+		b.changedTree = b.changedTree || syscall.Kill(p.id, 0) != syscall.ESRCH
+	}
+}
+
 // mayBeStamp is true of all that a builder writes which changes the tree, since that may keep its records in any form. Others leave
 // products. So what else may be one is written by hand, and is empty, or follows a change and is in no ignored directory.
 func (n *node) mayBeStamp() bool {
