@@ -39,6 +39,14 @@ var linkCases = map[string]runCase{
 	"unless they stay inside": {
 		given: "ln -s ../.. d/sub/out; ln -s d/sub in", script: "holds d/sub/out/../$D/f 1; ls d/sub/out/..; holds in/../../f 1; holds in/../sub/out/d/../f 1",
 	},
+	"even by way of a directory that has the link's name": {
+		given: "ln -s d lib; mkdir -p a/b/c/lib d/x/y/lib",
+		script: `for p in a/b/c/lib/../../../../lib lib/x/y/lib/../../..; do holds $p/a 1; holds $PWD/$p/a 1; (cd d; holds ../$p/a 1); done
+			refused cat a/b/c/lib/../../../../lib/../../../lock`,
+	},
+	"and a buffer is no path": {
+		given: "ln -s d lib", script: `python3 -c 'import ctypes; assert ctypes.CDLL(None).readlink(b"lib", ctypes.create_string_buffer(b"lib/../../../.."), 9) == 1'`,
+	},
 	"nor does one that git puts back": {
 		given: plantLinks + "; mv absolute d",
 		script: `rm -r d; git checkout -- d; refused cat d/absolute

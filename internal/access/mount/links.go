@@ -24,11 +24,11 @@ func (m *Mount) hides(name string) bool { return name == ".git" && !m.UnsafeLink
 // A program that only wants the text asks in the same way, and is refused too.
 func (n *node) Readlink(ctx context.Context) ([]byte, syscall.Errno) {
 	v := n.lockFor(ctx)
-	name, judged := n.name, !n.trusted() && !n.m.UnsafeLinks
+	judged := !n.trusted() && !n.m.UnsafeLinks
 	n.m.names.RUnlock()
-	by, climbs := n.m.author(v), []string(nil)
+	by, paths := n.m.author(v), []givenPath(nil)
 	if judged {
-		climbs = callerOf(ctx).climbsAfter(name)
+		paths = callerOf(ctx).pathsThatClimb()
 	}
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
@@ -44,7 +44,7 @@ func (n *node) Readlink(ctx context.Context) ([]byte, syscall.Errno) {
 			n.m.links.noteShown(target)
 		}
 	}
-	for _, way := range climbs {
+	for _, way := range n.climbsAfter(paths) {
 		if err == nil && !out {
 			if out, err = n.parent.leadsOut(ctx, target+"/"+way, true); out {
 				target += "/" + way
