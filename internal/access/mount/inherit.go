@@ -42,9 +42,7 @@ func (m *Mount) openLayer() {
 
 // changedBy is for a change that was not made through the mount. A directory that is made has no files to outdate.
 func (m *Mount) changedBy(c client.Change) {
-	if c.Op != client.Patch || c.OnlySwaps() {
-		m.unannounced.Store(uint64(Now()))
-	}
+	m.unannounced.Store(uint64(Now()))
 	if c.Op != client.Mkdir {
 		m.layer.Times.Changed(c.Path)
 	}

@@ -124,7 +124,7 @@ type Mount struct {
 	serial      atomic.Uint64
 	touched     atomic.Bool
 	abandoned   atomic.Bool
-	unannounced atomic.Uint64 // the Tick of the last change that did not come through the mount, other than an append
+	unannounced atomic.Uint64 // the Tick of the last change that did not come through the mount
 	takingIn    sync.Mutex    // so that a sync waits for a poll that got there first
 	released    chan struct{} // signalled when one of writers goes
 

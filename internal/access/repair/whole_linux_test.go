@@ -111,6 +111,23 @@ func TestAWatcherMissesWhatIsTakenBack(t *testing.T) {
 	s.treeHolds("b", "1\n")
 }
 
+func TestAWatcherMissesAnAppend(t *testing.T) {
+	s := agentStage(t)
+	s.verifyWith("true")
+	s.call("echo mine > b")
+	stop := s.watch()
+	tx, err := s.client.Resume(s.Context(), s.state, s.mount.Txn().ID())
+	s.must(err)
+	s.must(tx.Append(s.top+"/a", []byte("2\n")))
+	s.must(tx.Close())
+	s.call("until grep -q 2 a; do sleep 0.01; done")
+	s.task.Heard(s.told(s.task.Land, "watches the tree"))
+	s.treeHolds("a", "1\n")
+	stop()
+	s.lands()
+	s.treeHolds("a", "1\n2\n")
+}
+
 // leaveJob has a call change one file, and leave a job that will change another once it has done the first part.
 func (s *stage) leaveJob(first string) {
 	s.call("echo mine > b")
