@@ -190,6 +190,14 @@ func TestAnImportedHistoryComesBackWithItsDirectory(t *testing.T) {
 	checkGitRuns(t, cases)
 }
 
+func TestAnImportedHistoryIsHiddenInAnIgnoredDirectory(t *testing.T) {
+	const moved = "echo '*.bak' > .gitignore; mv lib lib.bak; "
+	checkGitRuns(t, map[string]runCase{
+		"no listing shows it":            {given: "imports lib", script: moved + "prints '' find lib.bak -name '.mews*'; rm -r lib.bak"},
+		"and it goes with the directory": {given: "imports lib", script: moved + "mkdir lib; mv lib.bak/* lib; rmdir lib.bak", then: "holds lib/sub/b 2; test ! -e lib.bak"},
+	})
+}
+
 func TestATrackedFileLandsWhateverTheIgnoreRulesSay(t *testing.T) {
 	const locked = `meanwhile 'echo 1 > d/x.lock; mkdir d/out; echo 1 > d/out/x'; meanwhile "printf '*.lock\nout\n' > .gitignore"`
 	checkGitRuns(t, map[string]runCase{

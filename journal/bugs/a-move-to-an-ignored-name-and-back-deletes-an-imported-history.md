@@ -12,4 +12,4 @@
 
 **Fix.** The history is looked for by name, and copied too.
 
-**Cost.** Such a move fetches the history, which then shows as a file in the ignored directory.
+**Cost.** Such a move fetches the history.

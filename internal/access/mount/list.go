@@ -181,6 +181,11 @@ func (n *node) copyOfChildren() map[string]*node {
 	return maps.Clone(n.children)
 }
 
+// isHistory reports whether n is an imported history. No listing shows one, whether it is in the tree or local.
+func (n *node) isHistory() bool {
+	return n.name == workspace.HistoryName && n.kind() == syscall.S_IFREG
+}
+
 // withLocal makes a listing of what the transaction has in n.
 func (n *node) withLocal(entries []Entry) []fuse.DirEntry {
 	listing := []fuse.DirEntry{{Name: ".", Mode: syscall.S_IFDIR, Ino: n.ino}, {Name: "..", Mode: syscall.S_IFDIR, Ino: n.ino}}
@@ -188,7 +193,7 @@ func (n *node) withLocal(entries []Entry) []fuse.DirEntry {
 		listing[1].Ino = n.parent.ino
 	}
 	for name, child := range n.children {
-		if child.local && !n.unlisted(name) {
+		if child.local && !n.unlisted(name) && !child.isHistory() {
 			listing = append(listing, fuse.DirEntry{Name: name, Mode: child.kind(), Ino: child.ino})
 		}
 	}

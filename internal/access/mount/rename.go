@@ -54,7 +54,7 @@ func (n *node) remove() error {
 	}
 	maps.DeleteFunc(n.children, func(_ string, child *node) bool { return child.unrelied() }) // the transaction knows if they are there
 	history := n.children[workspace.HistoryName]                                              // which no listing shows, so it goes with its directory
-	if len(n.children) > 0 && (len(n.children) > 1 || history == nil || !history.tracked() || history.kind() != syscall.S_IFREG) {
+	if len(n.children) > 0 && (len(n.children) > 1 || history == nil || !history.isHistory()) {
 		return syscall.ENOTEMPTY
 	}
 	if n.noteRules(); n.tracked() {
