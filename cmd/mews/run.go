@@ -187,7 +187,7 @@ func (a *attempt) run(ctx context.Context) error {
 	left := a.leftRunning()
 	if a.session != nil {
 		m.AbandonIfBusy(m.LeftByCalls())
-	} else if err != nil || unlanded != nil { // or else they have been judged
+	} else {
 		m.AbandonIfBusy(left)
 	}
 	a.berth.noteLeft(left)

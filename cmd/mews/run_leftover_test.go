@@ -182,11 +182,20 @@ func TestAQuietJobIsNotTakenForAServer(t *testing.T) {
 	for name, script := range map[string]string{
 		"one that has left its session, and has yet to change anything": "setsid " + late + "$PPID" + begun,
 		"one that waits for a download":                                 server + "setsid " + download + begun,
+		"one whose output goes to its child":                            "mkfifo $T/never; setsid bash -c 'exec > >(cat); : > $T/begun; while kill -0 $0; do read -t 5 <> $T/never; done; : > i' $PPID" + begun,
 		"one that has started a server":                                 "setsid sh -c " + quote(listening+"$0 & while kill -0 $0; do sleep 5; done; : > i") + " $PPID" + begun,
 		"one that listens, but is never idle":                           "setsid " + strings.Replace(listening, "select undef, undef, undef, 0.5", "1", 1) + "$PPID" + begun,
 		"one that the command's own commit would cut off":               late + "$PPID" + begun + "; mews commit",
 	} {
 		cases[name] = runCase{script: ready + script, code: exitError, says: "may not have finished", then: "test ! -e h"}
+	}
+	waiting := strings.Replace(pausing, `open F, ">h"; close F; `, "", 1) + "$PPID"
+	cases["one that has only inherited its input"] = runCase{
+		script: ready + ": | (exec 4<&0; " + waiting + " <&4" + begun + "; (exec mews commit < /dev/null); :)", code: exitError, says: "may not have finished", then: "test ! -e h",
+	}
+	cases["but a helper that has an input of its own is no job"] = runCase{script: ready + ": | " + waiting + begun + "; mews commit", then: "test -e h"}
+	cases["nor is a server whose script logs through a child"] = runCase{
+		script: ready + "setsid bash -c " + quote("exec > >(cat); "+listening+"$0; :") + " $PPID" + begun, says: "taken for a server", then: "test -e h",
 	}
 	checkRuns(t, cluster, cases)
 
@@ -386,6 +395,7 @@ func TestAnInstallThatIsCutOffDoesNotLast(t *testing.T) {
 	for name, c := range map[string]struct{ script, then string }{
 		"a run ends on it":             {install + "$PPID" + begun, "test ! -e half.o"},
 		"a command fails beside it":    {install + "$PPID" + begun + "false", "test ! -e half.o"},
+		"a command aborts beside it":   {install + "$PPID" + begun + "mews abort", "test ! -e half.o"},
 		"but a server stands for none": {": > whole.o; " + listening + "$PPID" + begun + "false", "test -e whole.o"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -397,7 +407,19 @@ func TestAnInstallThatIsCutOffDoesNotLast(t *testing.T) {
 			s.must(t, c.then)
 		})
 	}
+	t.Run("a verification leaves it", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		s.must(t, "echo '*.o' >> .gitignore", "--verify", ready+install+"$PPID"+begun)
+		s.start(t, "sh", "-c", `for lock in $(find home/run -maxdepth 2 -name lock); do flock $lock true; done`)
+		s.must(t, "test ! -e half.o")
+	})
+	download := strings.Replace(pausing, `open F, ">h"; close F; `, "", 1)
 	for name, c := range map[string]struct{ script, then string }{
+		"it waits for a child that has its input": {": | sh -c " + quote("cp f half.o; "+download+"$0; :") + " $MOUNT" + begun + "cd /; kill $MOUNT", "test ! -e half.o"},
+		"but a shell at its prompt is no job": {
+			`(cd /; echo 'cp f whole.o; : > $T/begun'; exec tail --pid $MOUNT -f /dev/null) | sh` + begun + "cd /; kill $MOUNT", "test -e whole.o",
+		},
 		"a mount is stopped":               {install + "$MOUNT" + begun + "cd /; kill $MOUNT", "test ! -e half.o"},
 		"its transaction is aborted":       {install + "$MOUNT" + begun + "cd /; mews abort", "test ! -e half.o"},
 		"it takes input":                   {": | " + install + "$MOUNT" + begun + "cd /; kill $MOUNT", "test ! -e half.o"},

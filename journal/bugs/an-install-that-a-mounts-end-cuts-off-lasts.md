@@ -12,6 +12,6 @@ in the background ended. The next task found `node_modules`, and skipped the ins
 **Cause.** A layer was left as it had been only if a signal had ended a run's command.
 
 **Fix.** A mount that ends without having judged its jobs, as a commit does, looks for them by [the same rule](a-detached-job-is-taken-for-a-daemon.md).
-If there is one, it saves no layer, and says so. A program that takes input counts as well if it has written ignored files, as an install in a terminal has.
+If there is one, it saves no layer, and says so. That [missed three cases](an-install-that-is-cut-off-lasts-if-it-takes-input-or-the-run-succeeds.md) at first.
 
 **Cost.** Such a task's products and packages are made again, even if its job had nothing to do with them. Not measured.

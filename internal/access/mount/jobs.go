@@ -153,8 +153,8 @@ func (m *Mount) awaitJobs(committer int) error {
 	const looksInARow = 3 // since a job may be caught between two of its steps
 	for deadline, calm := time.Now().Add(writerGrace), 0; ; time.Sleep(20 * time.Millisecond) {
 		late := time.Now().After(deadline)
-		writers, all := m.besides(ProcessOf(committer))
-		err := m.checkIdle(writers, all)
+		asking, writers, all := m.besides(ProcessOf(committer))
+		err := m.checkIdle(asking, writers, all)
 		if calm++; err != nil {
 			calm = 0
 		}
@@ -166,28 +166,28 @@ func (m *Mount) awaitJobs(committer int) error {
 
 // besides returns the programs that a commit would cut off, and which of them have changed the tree.
 // Those that have started the committer, or give it its input, have asked for the commit too.
-func (m *Mount) besides(committer Process) (writers, all []Process) {
-	asking := map[int]bool{}
+func (m *Mount) besides(committer Process) (asking, writers, all []Process) {
 	for p := committer; p.PID != 0; p = p.Parent() {
-		asking[p.PID] = true
+		asking = append(asking, p)
 	}
 	asks := func(p Process) bool {
-		return asking[p.PID] || committer.readsFrom(p) || p.Exe == committer.Exe && slices.Contains(p.Args, "commit")
+		return slices.ContainsFunc(asking, p.is) || committer.readsFrom(p) || p.Exe == committer.Exe && slices.Contains(p.Args, "commit")
 	}
 	writers = slices.DeleteFunc(m.Writers(), asks)
 	others := slices.DeleteFunc(m.LeftRunning(m.dir), func(p Process) bool { return asks(p) || slices.ContainsFunc(writers, p.is) })
-	return writers, slices.Concat(writers, others)
+	return asking, writers, slices.Concat(writers, others)
 }
 
 // checkIdle fails if one of the programs may be halfway. In a run, one that has changed the tree is a server only if the user says so.
-func (m *Mount) checkIdle(writers, all []Process) error {
+func (m *Mount) checkIdle(asking, writers, all []Process) error {
 	m.jobs.mu.Lock()
 	quiet := time.Since(m.jobs.lastAt) > writerGrace
 	if m.jobs.mu.Unlock(); len(writers) > 0 && !quiet {
 		return fmt.Errorf("the tree is still being changed, and %s may not have finished. Wait for it, or stop it", writers[0].Name())
 	}
 	jobs := those(writers, func(p Process) bool { return m.Exclusive && !m.declared(p) })
-	if jobs = slices.Concat(jobs, m.jobsAmong(all, true), m.atWork(all)); len(jobs) > 0 {
+	unasked := those(m.jobsAmong(all), func(p Process) bool { return !p.waitsForInput(all, asking) })
+	if jobs = slices.Concat(jobs, unasked, m.atWork(all)); len(jobs) > 0 {
 		return fmt.Errorf(`%s may not have finished. Wait for it or stop it. If it is a server, name its program with --server to "mews run" or "mews mount"`, jobs[0].Name())
 	}
 	return nil

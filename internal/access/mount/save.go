@@ -16,11 +16,11 @@ import (
 func (m *Mount) AbandonLocal() { m.abandoned.Store(true) }
 
 // AbandonIfBusy is [Mount.AbandonLocal] if the end of the mount is about to cut one of the programs off in the middle of a job.
-// One that takes input may be an agent or an editor, unless it has been writing ignored files.
+// An install in a terminal takes input as an editor does, so only a shell at its prompt is let off for that.
 func (m *Mount) AbandonIfBusy(left []Process) {
 	self := ProcessOf(os.Getpid())
-	jobs := slices.Concat(m.jobsAmong(left, true), those(m.jobsAmong(left, false), m.builders.hasWrittenLocal))
-	if jobs = those(jobs, func(p Process) bool { return p.Exe != self.Exe }); len(jobs) > 0 && m.saves() {
+	jobs := those(m.jobsAmong(left), func(p Process) bool { return p.Exe != self.Exe && (!p.atPrompt(left) || m.builders.hasWrittenLocal(p)) })
+	if len(jobs) > 0 && m.saves() {
 		m.Warn(fmt.Errorf("this task's ignored files are not kept for the next, because %s may not have finished", jobs[0].Name()))
 		m.AbandonLocal()
 	}

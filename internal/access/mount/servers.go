@@ -19,11 +19,11 @@ import (
 
 // Jobs returns those of the programs that may be halfway through a job, or else the oldest of them that has started such a one.
 func (m *Mount) Jobs(programs []Process) []Process {
-	return eldest(programs, m.jobsAmong(programs, false))
+	return eldest(programs, m.jobsAmong(programs))
 }
 
-// jobsAmong returns the jobs themselves. While a task goes on, a program may also be asked through its input, as an agent or an editor is.
-func (m *Mount) jobsAmong(programs []Process, byInput bool) []Process {
+// jobsAmong returns the jobs themselves.
+func (m *Mount) jobsAmong(programs []Process) []Process {
 	minor := m.minor()
 	servers := those(programs, func(p Process) bool {
 		return m.declared(p) || process(p.PID).listens() || watches(process(p.PID), minor)
@@ -35,10 +35,10 @@ func (m *Mount) jobsAmong(programs []Process, byInput bool) []Process {
 			return false
 		case process(p.PID).sleeps() || slices.ContainsFunc(children, p.pausesWith):
 			return true
-		case len(children) > 0: // it waits for those, and each is judged by itself
+		case slices.ContainsFunc(children, func(child Process) bool { return !child.readsFrom(p) }): // it waits for that, which is judged by itself
 			return false
 		}
-		return !slices.ContainsFunc(servers, p.worksFor) && !slices.ContainsFunc(programs, p.readsFrom) && (!byInput || !p.takesInput())
+		return !slices.ContainsFunc(servers, p.worksFor) && !slices.ContainsFunc(programs, p.readsFrom)
 	})
 }
 
@@ -94,6 +94,21 @@ func (p Process) worksFor(server Process) bool {
 func (p Process) readsFrom(other Process) bool {
 	in, from := process(p.PID).descriptor("0"), process(other.PID)
 	return strings.HasPrefix(in, "pipe:") && !other.OnlyWaits() && (from.descriptor("1") == in || from.descriptor("2") == in)
+}
+
+// waitsForInput reports whether p, which is no server, may only be waiting to be asked, as an agent or an editor is.
+// An input that it shares with those that ask for the commit is one that it has inherited, and says nothing.
+func (p Process) waitsForInput(programs, asking []Process) bool {
+	in := process(p.PID).descriptor("0")
+	return p.takesInput() && !process(p.PID).sleeps() &&
+		!slices.ContainsFunc(programs, func(child Process) bool { return child.parent == p.PID && p.pausesWith(child) }) &&
+		!slices.ContainsFunc(asking, func(other Process) bool { return in != "" && process(other.PID).descriptor("0") == in })
+}
+
+// atPrompt reports whether p is a shell that has no script, and waits for a command.
+func (p Process) atPrompt(programs []Process) bool {
+	return isShell(p) && !slices.ContainsFunc(p.Args[min(1, len(p.Args)):], func(arg string) bool { return !strings.HasPrefix(arg, "-") }) &&
+		p.waitsForInput(programs, nil)
 }
 
 // takesInput reports whether anyone can talk to p. A shell gives a job nothing to read, or leaves it in the background of its terminal.
