@@ -93,6 +93,8 @@ type machine struct {
 	// unheardOf: it joined so late that those who ask around do not miss it.
 	unheardOf atomic.Bool
 	alwaysAsk bool
+	// unknown is how many of the latest members it has yet to hear of.
+	unknown atomic.Int64
 
 	*Host
 	server    *grpc.Server
@@ -152,7 +154,7 @@ func (m *machine) members() (members []*statepb.Member) {
 	if !m.registrarsInUse {
 		return nil
 	}
-	for _, other := range m.nodes[1:] {
+	for _, other := range m.nodes[1 : len(m.nodes)-int(m.unknown.Load())] {
 		members = append(members, &statepb.Member{Id: other.id, Zone: m.Zone(other.id), Lost: m.Lost(other.id)})
 	}
 	return members

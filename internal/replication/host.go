@@ -188,8 +188,11 @@ func (h *Host) Start() error {
 	if err := h.clearScratch(); err != nil {
 		return err
 	}
-	own, registrars := h.incarnations.latestOf(h.self), h.registrars()
-	if vouched := own.Restarts > 0; vouched && len(registrars) > 0 {
+	own := h.incarnations.latestOf(h.self)
+	registrars, err := h.pinRegistrars(own.Restarts > 0)
+	if err != nil {
+		return err
+	} else if len(registrars) > 0 {
 		h.awaitedRegistrars.Store(&registrars)
 		h.transport.muted.Store(true)
 	}

@@ -2,11 +2,15 @@ package replication
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/kestrel-works/mews/internal/replication/replpb"
+	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 )
 
@@ -51,22 +55,61 @@ func (h *Host) needOneZone(registrars []statepb.NodeID) bool {
 // registering reports whether the node must still neither send nor take messages.
 func (h *Host) registering() bool { return h.awaitedRegistrars.Load() != nil }
 
+// registrarsKey has the registrars from a start until they have answered. The node may learn of
+// other members while it waits, and a restart must not then choose anew.
+var registrarsKey = keys.Node("registrars")
+
+// pinRegistrars returns those whom this run must ask. It is called before the node can learn of any member.
+func (h *Host) pinRegistrars(vouched bool) (registrars []statepb.NodeID, _ error) {
+	found, err := statepb.Get(h.DB, registrarsKey, func(value []byte) error {
+		registrars = make([]statepb.NodeID, len(value)/binary.Size(h.self))
+		_, err := binary.Decode(value, binary.LittleEndian, registrars)
+		return err
+	})
+	switch {
+	case err != nil || !found && !vouched:
+		return nil, err
+	case !vouched: // it asks all its peers instead
+		return nil, h.DB.Delete(registrarsKey, pebble.NoSync)
+	case found:
+		return registrars, nil
+	}
+	if registrars = h.registrars(); len(registrars) == 0 {
+		return nil, nil
+	}
+	value, _ := binary.Append(nil, binary.LittleEndian, registrars) // the size of each is fixed
+	return registrars, h.DB.Set(registrarsKey, value, pebble.Sync)
+}
+
 // register asks before it tells, or this run might take an earlier one's place with the only registrar that knew of that.
+// If so many are declared lost that the rest depend on one zone, it chooses others as well.
 func (h *Host) register(registrars []statepb.NodeID, own *replpb.Incarnation) {
-	for len(registrars) > 0 && h.ctx.Err() == nil && h.incarnations.latestOf(h.self) == own {
-		if h.callMajority(registrars, own, nil) && h.callMajority(registrars, own, own) {
+	sets := [][]statepb.NodeID{registrars}
+	call := func(tell *replpb.Incarnation) bool {
+		return !slices.ContainsFunc(sets, func(set []statepb.NodeID) bool { return !h.callMajority(set, own, tell) })
+	}
+	choosesMore := func() bool {
+		more := h.registrars()
+		if len(more) == 0 || !h.needOneZone(sets[len(sets)-1]) {
+			return false
+		}
+		sets = append(sets, more)
+		return true
+	}
+	for call(nil) {
+		if !choosesMore() && (!call(own) || !choosesMore()) {
 			break
 		}
-		registrars = h.registrars() // as the next start would
 	}
 	if h.ctx.Err() == nil {
+		h.writer.enqueue(job{write: func(batch *pebble.Batch) { _ = batch.Delete(registrarsKey, nil) }})
 		h.awaitedRegistrars.Store(nil)
 	}
 }
 
 // callMajority reports whether most of the registrars that are not lost have answered.
+// If those depend on one zone, it is enough that the silent ones could give no other run a majority.
 // It gives up if the node stops, or is no longer own: then it has doubted every replica.
-// It also does if so many have been declared lost that the rest depend on one zone.
 func (h *Host) callMajority(registrars []statepb.NodeID, own, tell *replpb.Incarnation) bool {
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -87,10 +130,8 @@ func (h *Host) callMajority(registrars []statepb.NodeID, own, tell *replpb.Incar
 	}
 	for heard := map[statepb.NodeID]bool{}; ctx.Err() == nil && h.incarnations.latestOf(h.self) == own; {
 		awaited := slices.DeleteFunc(slices.Clone(registrars), func(node statepb.NodeID) bool { return heard[node] || h.Peers.Lost(node) })
-		if len(awaited) == 0 || len(heard) > len(awaited) {
+		if len(awaited) == 0 || len(heard) > len(awaited) || 2*len(awaited) <= len(registrars) && h.needOneZone(registrars) {
 			return true
-		} else if h.needOneZone(registrars) {
-			return false
 		}
 		h.awaitedRegistrars.Store(&awaited)
 		select {

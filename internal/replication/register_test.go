@@ -150,3 +150,34 @@ func TestARestartDoesNotWaitForAZoneOnceARegistrarIsLost(t *testing.T) {
 		})
 	}
 }
+
+// Three nodes have joined while B was stopped. Three of the five that its disk names are away, and could register another run from that disk.
+func TestNewMembersDoNotStandInForTheRegistrarsThatTheDiskNames(t *testing.T) {
+	for name, meanwhile := range map[string]func(r *rig, a, b *machine){
+		"it is restarted":      func(_ *rig, _, b *machine) { b.stop(); b.start() },
+		"one is declared lost": func(r *rig, a, _ *machine) { r.nodes[a.id+3].stop(); r.declareLost(a.id + 3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 9, oneShard, func(r *rig) {
+				r.registrarsInUse = true
+				a, b, c, _ := r.pastEverywhere()
+				for _, m := range []*machine{b, c, r.nodes[b.id+3], r.nodes[c.id+3]} {
+					m.stop()
+				}
+				b.unknown.Store(3)
+				b.start()
+				b.unknown.Store(0)
+				meanwhile(r, a, b)
+				r.refuses("a", a, b)
+
+				c.start()
+				b.expect("a", "past")
+				time.Sleep(time.Second)
+				c.stop()
+				b.stop()
+				b.start() // and now the new ones count
+				b.expect("a", "past")
+			})
+		})
+	}
+}

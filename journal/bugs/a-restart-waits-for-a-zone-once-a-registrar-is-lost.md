@@ -10,6 +10,6 @@
 
 **Cause.** It came with the fix for [a machine that is put back with its memory](a-machine-put-back-with-its-memory-vouches-for-itself.md). Registrars are chosen at the start, so that no zone has half of them. Without the lost one, the zone that was down did.
 
-**Fix.** When that happens the node chooses its registrars again, as its next start would.
+**Fix.** When that happens the node chooses its registrars again. At first it then forgot the old ones, which [lost a commit](new-members-stand-in-for-a-nodes-registrars.md).
 
 **Cost.** If the nodes that are left are too few to have registrars, that start believes the machine's memory, like any later one.
