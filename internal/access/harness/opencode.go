@@ -97,7 +97,7 @@ type opencodeRun struct {
 
 	mu      sync.Mutex
 	session string
-	notices []pluginNotice // all so far: opencode does not store them, so the plugin adds them to each request
+	notices []pluginNotice // all of that session so far: opencode does not store them, so the plugin adds them to each request
 	resumed []pluginNotice // why the work did not land, until the next turn
 }
 
@@ -110,19 +110,21 @@ func (r *opencodeRun) handle(ctx context.Context, task *repair.Task, e pluginEve
 	if err := r.checkRewind(ctx, task, e); err != nil {
 		return reply, err
 	}
-	known := len(r.notices)
 	if r.resumed != nil {
-		r.notices, r.resumed = append(r.notices, pluginNotice{r.resumed[0].Text, e.After}), nil
-		reply.Notices = r.notices
-	} else if reply, err = r.pluginHooks.handle(ctx, task, e); r.session == e.Session {
-		r.notices = append(r.notices, reply.Notices...)
-	} else { // A conversation that is resumed has the old text of each file, so it needs the diffs that it was given in earlier runs.
+		reply.Notices = []pluginNotice{{r.resumed[0].Text, e.After}}
+	} else {
+		reply, err = r.pluginHooks.handle(ctx, task, e)
+	}
+	fresh := reply.Notices
+	if r.session != e.Session { // A conversation that is resumed has the old text of each file, so it needs the diffs that it was given before.
+		r.notices = nil
 		notes, _ := os.ReadFile(r.launch.notes)
 		_ = json.Unmarshal(notes, &r.notices) // a new one has none
-		r.notices = append(r.notices, reply.Notices...)
+	}
+	if r.notices = append(r.notices, fresh...); r.resumed != nil || r.session != e.Session {
 		reply.Notices = r.notices
 	}
-	if r.session = e.Session; len(r.notices) > known {
+	if r.session, r.resumed = e.Session, nil; len(fresh) > 0 {
 		notes, _ := json.Marshal(r.notices) // which are only strings
 		err = cmp.Or(err, os.WriteFile(r.launch.notes, notes, 0o600))
 	}
