@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/internal/access/repair"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // claude is Claude Code. It has a hook for the end of a whole batch of tool calls, which is exactly when there can be news.
@@ -137,7 +138,11 @@ func (c *claudeRun) handle(ctx context.Context, task *repair.Task, data []byte) 
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if e.Name == "SessionStart" || e.Name == "UserPromptSubmit" {
+		c.checkRestored(task)
+	}
 	if e.Name == "SessionStart" {
+		c.transcriptPath = cmp.Or(c.transcriptPath, e.Transcript)
 		c.resumed = e.Source == "resume" || e.Source == "fork"
 		return nil, nil
 	} else if e.Agent == "" {
@@ -199,6 +204,13 @@ func (c *claudeRun) checkRewind(ctx context.Context, task *repair.Task, transcri
 	return c.rewound(ctx, task)
 }
 
+// checkRestored is for when the user may have had Claude Code put its copies of files back. Those lack whatever a notice has told of since.
+func (c *claudeRun) checkRestored(task *repair.Task) {
+	if c.branches.lostNotice(c.transcriptPath); c.branches.heard > 0 {
+		task.TaintUnasked(func(p workspace.Path) bool { return strings.Contains("/"+string(p), "/.claude/") })
+	}
+}
+
 func (c *claudeRun) beforeCall(ctx context.Context, task *repair.Task, e claudeEvent) (any, error) {
 	if e.Tool == "StructuredOutput" && e.Agent == "" { // which is the last moment at which the model can be kept going
 		notice, err := task.Check(ctx, claudeRoom-len(noTranscript))
@@ -242,6 +254,7 @@ func (c *claudeRun) afterBatch(task *repair.Task, e claudeEvent) (denied bool) {
 // betweenTurns gives the main conversation its news, or at the stop, lands its work.
 func (c *claudeRun) betweenTurns(ctx context.Context, task *repair.Task, e claudeEvent) (any, error) {
 	defer func() { c.turnBegan = mount.Now() }()
+	defer task.Accounted()
 	// If a prompt has come straight after a batch, the next request has the notice already.
 	told := c.outbox.Pending() || c.afterBatch(task, e)
 	step := task.News
@@ -303,6 +316,7 @@ func (c *claudeRun) judgeStop(ctx context.Context, task *repair.Task, e claudeEv
 func (c *claudeRun) finished(task *repair.Task) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.checkRestored(task)
 	return c.hasFinished(task)
 }
 

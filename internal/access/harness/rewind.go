@@ -49,13 +49,17 @@ func (b *claudeBranches) lostNotice(path string) bool {
 		var row struct {
 			claudeRow
 			UUID, ParentUUID string
-			ToolUseResult    json.RawMessage // which names its call as its parent, whatever has come between
+			// A summary has no parent. It names the last row that it stands for, and the last that is kept beside it.
+			LogicalParentUUID string
+			CompactMetadata   struct{ PreservedSegment struct{ TailUUID string } }
+			ToolUseResult     json.RawMessage // which names its call as its parent, whatever has come between
 		}
 		if json.Unmarshal(line, &row) != nil || row.UUID == "" || row.IsSidechain || b.rows[row.UUID] > 0 {
 			return
 		}
 		b.rows[row.UUID] = len(b.rows) + 1
-		if parent := b.rows[row.ParentUUID]; parent > 0 && parent < b.heard && row.ToolUseResult == nil {
+		parent := max(b.rows[row.ParentUUID], b.rows[row.LogicalParentUUID], b.rows[row.CompactMetadata.PreservedSegment.TailUUID])
+		if parent > 0 && parent < b.heard && row.ToolUseResult == nil {
 			b.rewound = true
 		}
 		if row.Type == "assistant" && row.Message.Model != "<synthetic>" {
@@ -126,7 +130,7 @@ func geminiRewinds(ctx context.Context, task *repair.Task, l *Launch, e pluginEv
 	return os.RemoveAll(l.notes)
 }
 
-// opencodeLostNotice goes by the IDs of messages, which ascend. A summary replaces the earliest messages, and a rewind the latest.
+// opencodeLostNotice goes by the IDs of the stored messages, which ascend. A rewind removes the latest, and a summary none.
 func opencodeLostNotice(notices []pluginNotice, messages []string) bool {
 	if len(notices) == 0 {
 		return false

@@ -23,6 +23,8 @@ type jobs struct {
 	lastAt  time.Time        // and when
 	writers map[process]Tick // those that have, and the programs that started them, with their starts
 	refused []Refusal
+
+	unasked bool // the harness itself has changed the tree, outside any call
 }
 
 // A Refusal is a change to the tree that a program was not allowed to make, because of a conflict or a fence.
@@ -81,6 +83,7 @@ func (m *Mount) noteWriting(thread process) {
 		defer close(done)
 		found := map[process]Tick{}
 		p := ProcessOf(int(thread))
+		unasked := m.Agent && p.PID != 0 && p.PID != os.Getpid() && !m.calls.ofCall(p) && m.calls.idle()
 		if !m.Agent && p.PID != 0 && p.PID != os.Getpid() { // however old it is
 			found[process(p.PID)] = p.Started
 		}
@@ -92,6 +95,7 @@ func (m *Mount) noteWriting(thread process) {
 			j.writers = map[process]Tick{}
 		}
 		maps.Copy(j.writers, found)
+		j.unasked = j.unasked || unasked
 		crowded := len(j.writers) > mostKept
 		if j.mu.Unlock(); crowded {
 			m.Writers() // which forgets those that have exited
@@ -101,6 +105,15 @@ func (m *Mount) noteWriting(thread process) {
 	case <-done:
 	case <-time.After(time.Second):
 	}
+}
+
+// Unasked reports whether the harness itself has changed the tree outside any call, since this was last asked.
+func (m *Mount) Unasked() (unasked bool) {
+	j := &m.jobs
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	unasked, j.unasked, j.last = j.unasked, false, 0
+	return unasked
 }
 
 func (j *jobs) has(p Process) bool {

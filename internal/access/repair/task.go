@@ -75,6 +75,7 @@ type Task struct {
 	unfinished error           // what was still at work when the model last stopped
 	verified   []client.Change // that passed at a stop which did not commit them
 	verifiedIn workspace.TxnID
+	accounted  []client.Change // when the calls last ended
 	stopped    []client.Change // at the last stop that waited for a program
 	stoppedIn  workspace.TxnID
 	watchers   []mount.Process // of the task's own, that have missed a retry

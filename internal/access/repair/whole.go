@@ -153,6 +153,32 @@ func (t *Task) awaitPrograms(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// Accounted notes that the calls so far account for all that is staged.
+func (t *Task) Accounted() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.mount.Unasked()
+	t.accounted = t.mount.Txn().Changes()
+}
+
+// TaintUnasked refuses the commit if the harness itself has since replaced or removed a file of the tree, other than one of its own.
+func (t *Task) TaintUnasked(own func(workspace.Path) bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.mount.Unasked() {
+		return
+	}
+	_ = t.mount.Flush() // a commit would fail in the same way
+	tx := t.mount.Txn()
+	for _, c := range tx.Changes() {
+		i, found := slices.BinarySearchFunc(t.accounted, c.Path, func(c client.Change, p workspace.Path) int { return strings.Compare(string(c.Path), string(p)) })
+		if c.Was != workspace.None && !own(c.Path) && (!found || !SameChanges(t.accounted[i:i+1], []client.Change{c})) {
+			// This process will not commit, even if that cannot be recorded.
+			_ = tx.Proxy().Taint(string(c.Path), errors.New("the agent has put back its own copy, which may lack what others have committed since"))
+		}
+	}
+}
+
 // Servers counts the calls that have left programs running, if each has left only a server: see [mount.Mount.Servers].
 func (t *Task) Servers() int { return t.mount.Servers() }
 

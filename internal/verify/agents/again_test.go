@@ -255,13 +255,20 @@ const driver = `
 const [prompts, gate, ...command] = process.argv.slice(1), todo = JSON.parse(prompts);
 const child = require("child_process").spawn(command[0], command.slice(1), {stdio: ["pipe", "pipe", "inherit"]});
 const send = (message) => child.stdin.write(JSON.stringify(message) + "\n");
-const next = () => todo.length ? send({type: "user", message: {role: "user", content: todo.shift()}}) : child.stdin.end();
+const id = (n) => "0b0b0b0b-1111-4222-8333-" + String(n).padStart(12, "0");
+let sent = 0;
+const next = () => {
+	if (!todo.length) return child.stdin.end();
+	const content = todo.shift(), [, restore] = /^restore (\d+)/.exec(content) ?? [];
+	if (restore) return send({type: "control_request", request_id: "restore", request: {subtype: "rewind_files", user_message_id: id(restore)}});
+	send({type: "user", message: {role: "user", content}, ...(process.env.CLAUDE_CODE_ENABLE_SDK_FILE_CHECKPOINTING && {uuid: id(++sent)})});
+};
 send({type: "control_request", request_id: "1", request: {subtype: "initialize", hooks: gate ? {Stop: [{hookCallbackIds: ["stop"]}]} : {}}});
 next();
 let asked = 0;
 require("readline").createInterface({input: child.stdout}).on("line", async (line) => {
-	const {type, request, request_id} = JSON.parse(line);
-	if (type === "result") next();
+	const {type, request, request_id, response: reply} = JSON.parse(line);
+	if (type === "result" || reply?.request_id === "restore") next();
 	if (request?.subtype !== "hook_callback") return;
 	while (!require("fs").existsSync(gate)) await new Promise((resolve) => setTimeout(resolve, 20));
 	const response = asked++ ? {} : {decision: "block", reason: "b.txt is not done"};

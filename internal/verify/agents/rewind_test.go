@@ -195,19 +195,24 @@ func (w *world) rewindGemini(home string) {
 	w.awaitEnd(s)
 }
 
-func (w *world) revertOpencode(home string) {
-	s, ask := w.serveOpencode(agents.Options{Home: home})
+func (w *world) onlySession(ask func(method, path, body string) []byte) string {
 	var sessions []struct{ ID string }
 	check(w.T, json.Unmarshal(ask("GET", "/session", ""), &sessions))
+	return sessions[0].ID
+}
+
+func (w *world) revertOpencode(home string) {
+	s, ask := w.serveOpencode(agents.Options{Home: home})
+	id := w.onlySession(ask)
 	var messages []struct{ Info struct{ ID, Role string } }
-	check(w.T, json.Unmarshal(ask("GET", "/session/"+sessions[0].ID+"/message", ""), &messages))
+	check(w.T, json.Unmarshal(ask("GET", "/session/"+id+"/message", ""), &messages))
 	var prompt string
 	for _, m := range messages {
 		if m.Info.Role == "user" {
 			prompt = m.Info.ID
 		}
 	}
-	ask("POST", "/session/"+sessions[0].ID+"/revert", fmt.Sprintf(`{"messageID": %q}`, prompt))
+	ask("POST", "/session/"+id+"/revert", fmt.Sprintf(`{"messageID": %q}`, prompt))
 	check(w.T, s.Signal(syscall.SIGTERM))
 	w.awaitEnd(s)
 }
@@ -224,4 +229,62 @@ func TestAForkOfCodexIsNotTakenForANewConversation(t *testing.T) {
 	if s.Next() != nil || !strings.Contains(s.Output(), "is a fork") {
 		t.Fatal("it has gone on with no record of what it has read")
 	}
+}
+
+// TestARewindIsNoticedBehindASummary has the summary written from the old text alone.
+func TestARewindIsNoticedBehindASummary(t *testing.T) {
+	each(t, []*agents.CLI{agents.Claude, agents.Opencode}, map[string]func(*world){"compact": func(w *world) {
+		var word string
+		opts := w.rewound(func() { word = w.change("src/limit.txt", "%s\n") })
+		if w.cli == agents.Claude {
+			opts = w.driven(opts.Home, "", []string{"/compact", "Again."}, opts.Command([]string{""})[3:7]...)
+		} else {
+			s, ask := w.serveOpencode(agents.Options{Home: opts.Home})
+			ask("POST", "/session/"+w.onlySession(ask)+"/summarize", `{"providerID": "anthropic", "modelID": "scripted"}`)
+			check(w.T, s.Signal(syscall.SIGTERM))
+			w.awaitEnd(s)
+		}
+		s := w.launch(opts)
+		for turn, wrote := s.Next(), false; turn != nil; {
+			if wrote || !strings.Contains(turn.News, "Again.") || strings.Contains(turn.News, "create a detailed summary") {
+				turn = s.Stop()
+			} else {
+				turn, wrote = s.Do(agents.Shell("echo limit is 11 >src/limit.txt")), true
+			}
+		}
+		err := s.Wait()
+		if w.holds("src/limit.txt", word+"\n"); err == nil || !strings.Contains(s.Output(), "rewound") {
+			w.Fatalf("it ended with %v", err)
+		}
+	}})
+}
+
+func TestFilesThatClaudePutsBack(t *testing.T) {
+	each(t, []*agents.CLI{agents.Claude}, map[string]func(*world){"undo-no-other": restoresOverARival, "undo-its-own": restoresAlone})
+}
+
+// restoring has two prompts, of which the first has changed a file. Then the user has that put back, and leaves.
+func (w *world) restoring() *session {
+	opts := w.driven(w.TempDir(), "", []string{"One.", "Two.", "restore 1"})
+	opts.Env = []string{"CLAUDE_CODE_ENABLE_SDK_FILE_CHECKPOINTING=1"}
+	s := w.runWith(opts)
+	s.do(agents.Read("src/limit.txt"))
+	s.do(agents.Write("src/limit.txt", "mine\n"))
+	s.stop()
+	return s
+}
+
+func restoresOverARival(w *world) {
+	s := w.restoring()
+	word := w.change("src/limit.txt", "mine\n%s\n")
+	w.tells(s.do(idle), word)
+	if s.Stop() != nil || s.Wait() == nil || !strings.Contains(s.Output(), "put back its own copy") {
+		w.Error("the commit was not refused")
+	}
+	w.holds("src/limit.txt", "mine\n"+word+"\n")
+}
+
+func restoresAlone(w *world) {
+	w.restoring().finish()
+	w.holds("src/limit.txt", project["src/limit.txt"])
 }

@@ -17,6 +17,9 @@ export const Mews = async ({ client, directory }) => {
   const onlyAtWork = (session) => [...busy].every((other) => other === main || other === session);
   const notices = new Map(); // by their text, the message that each follows
 
+  // storedIDs are of all a session's messages, even those that a summary now stands for.
+  const storedIDs = async (id, otherwise) => ((await client.session.messages({ path: { id } })).data ?? otherwise).map(({ info }) => info.id);
+
   // onAnswer is called for the text and the tool calls of each answer, which cannot come before its request.
   const onAnswer = async (session) => {
     if (session === main) await answered(request.flatMap((message) => message.parts.map((part) => part.text)), resultsOf(request));
@@ -58,7 +61,7 @@ export const Mews = async ({ client, directory }) => {
       if (!compacting && onlyAtWork(main)) {
         known = main;
         const resumed = messages.some(({ info }) => info.role === "assistant");
-        const ids = last.role === "user" ? messages.map(({ info }) => info.id) : undefined;
+        const ids = last.role === "user" ? await storedIDs(main, messages) : undefined;
         const reply = await tell("turn", { session: main, resumed, dir: directory, after: last.id, messages: ids, results: resultsOf(messages.slice(-1)) });
         for (const { text, after } of reply.notices ?? []) notices.set(text, after);
       }
