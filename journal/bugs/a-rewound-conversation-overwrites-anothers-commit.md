@@ -16,6 +16,13 @@ Claude Code's transcript, Codex's rollouts and the IDs of opencode's messages ea
 which also catches `/chat resume`. It at first told mews of that in the background, and on a busy machine the test left before mews knew; now it waits.
 Each prompt repeats what is left to do, so whatever clears a conflict has a notice in the same stretch.
 
+A tester who tried to break that fix found three ways round it, now closed:
+
+- A summary straight after the rewind hid it (`TestARewindIsNoticedBehindASummary`). Claude Code's summary names its parent in another field, and opencode is now asked for its stored messages.
+- Gemini's saved chat passed if it had made no other call than the present one (`TestAChatThatGeminiHasSavedIsAFork`). Any saved chat now counts as a fork.
+- Claude Code put its own old copies of files back, and those landed when the user left (`TestFilesThatClaudePutsBack`). Once a conversation has had a notice, a file
+  that the agent itself replaces outside any call refuses the commit, until `mews drop` accepts it.
+
 To tell the dropped notices again would have spared the user a restart. But a conflict may have been cleared by a command's output, which mews does not have.
 
 **Cost.** A rewind past any notice needs `--resume-anyway`, even if that told only of a failed `--verify`. Claude Code's model is asked once before mews can tell.

@@ -76,7 +76,11 @@ func (g *Guard) Identify(ctx context.Context, authorization string) (context.Con
 		g.callers.Add(authorization, c)
 	}
 	// What can be refused already is, before its request has been read.
-	return context.WithValue(ctx, callerKey{}, c), g.good(c, g.revoked.Load())
+	list := g.revoked.Load()
+	if list.mayLag(c) { // Confirm judges that by a list that is current
+		list = &blacklist{tokens: list.tokens, asked: list.asked, now: list.now}
+	}
+	return context.WithValue(ctx, callerKey{}, c), g.good(c, list)
 }
 
 // ErrNoToken refuses a call that came without one, or without TLS.

@@ -37,6 +37,12 @@ func (b *blacklist) names(c *Caller) bool {
 	return b.tokens[c.grant.Id] || r != nil && (c.grant.Issued <= r.Issued || r.Id != 0 && r.Id != c.grant.AfterRevocation)
 }
 
+// mayLag reports whether a token is newer than the revocation of its name that the list has, and knows of another, which may be a later one.
+func (b *blacklist) mayLag(c *Caller) bool {
+	r := b.identities[c.grant.Identity]
+	return r != nil && c.grant.Issued > r.Issued && c.grant.AfterRevocation != 0 && c.grant.AfterRevocation != r.Id
+}
+
 // A renewal is the search for a newer list. It goes on until it has one.
 type renewal struct {
 	began time.Time

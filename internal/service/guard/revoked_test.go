@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/node"
 	"github.com/kestrel-works/mews/internal/service/guard"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -228,5 +229,18 @@ func TestALeakedTokenCanBeRevokedWhenTooMuchHasBeen(t *testing.T) {
 	for _, token := range []string{first, second} {
 		_, err := r.as(token).Status(t.Context())
 		wantKind(t, "the leaked token", err, workspace.Unauthenticated)
+	}
+}
+
+// TestANodeThatHasMissedARevocationAsksBeforeItRefuses has a token that was made after a later one than the node knows of.
+func TestANodeThatHasMissedARevocationAsksBeforeItRefuses(t *testing.T) {
+	t.Parallel()
+	authority := must(guard.NewAuthority())(t)
+	g := guard.New(t.Context(), authority, nil, nil, time.Now)
+	g.Restore(&statepb.Revocations{List: []*statepb.Revocation{{Identity: "agent", Issued: 10, Id: 1}}}, nil)
+	for issued, want := range map[workspace.Timestamp]workspace.ErrorKind{5: workspace.Unauthenticated, 30: ""} {
+		token := must(authority.Issue(&api.Grant{Identity: "agent", Read: []string{"a"}, AfterRevocation: 2}, time.Now(), time.Hour, issued))(t)
+		_, err := g.Identify(t.Context(), "Bearer "+token)
+		wantKind(t, "at the door", err, want)
 	}
 }

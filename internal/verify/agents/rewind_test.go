@@ -158,19 +158,19 @@ func (w *world) revertCodex(home string) {
 	check(w.T, server.Wait())
 }
 
-// rewindGemini types at its terminal.
-func (w *world) rewindGemini(home string) {
+// geminiAtTerminal resumes the last conversation, and returns a function that presses keys.
+func (w *world) geminiAtTerminal(home string) (*session, func(keys string, done func() bool)) {
 	keys := filepath.Join(w.tmp, "keys")
 	check(w.T, syscall.Mkfifo(keys, 0o600))
 	keyboard, err := os.OpenFile(keys, os.O_RDWR, 0)
 	check(w.T, err)
-	defer keyboard.Close()
+	w.Cleanup(func() { keyboard.Close() })
 	const atTerminal = `exec script -qefc "stty rows 50 cols 120; exec ${*@Q}" /dev/null <"$0"`
 	s := w.launch(agents.Options{Home: home, Wrap: []string{"bash", "-c", atTerminal, keys}, Env: []string{"TERM=xterm"}, Command: func(usual []string) []string {
 		return append(usual[:1], "--yolo", "-m", "gemini-2.5-pro", "--resume", "latest")
 	}})
 	// A screen is drawn a moment before it takes keys, so each is pressed until it has had its effect.
-	press := func(keys string, done func() bool) {
+	return s, func(keys string, done func() bool) {
 		var pressed time.Time
 		w.waitFor(fmt.Sprintf("the effect of %q", keys), func() bool {
 			if done() {
@@ -183,12 +183,19 @@ func (w *world) rewindGemini(home string) {
 			return false
 		})
 	}
-	shows := func(text string) func() bool { return func() bool { return strings.Contains(s.Output(), text) } }
-	w.waitFor("the conversation", shows("Understood"))
-	press("\x15/rewind", shows("Jump back"))
-	press("\r", shows("Stay at current"))
+}
+
+func (s *session) shows(text string) func() bool {
+	return func() bool { return strings.Contains(s.Output(), text) }
+}
+
+func (w *world) rewindGemini(home string) {
+	s, press := w.geminiAtTerminal(home)
+	w.waitFor("the conversation", s.shows("Understood"))
+	press("\x15/rewind", s.shows("Jump back"))
+	press("\r", s.shows("Stay at current"))
 	press("\x1b[A", func() bool { return regexp.MustCompile(`●[^\n]*Again`).MatchString(s.Output()) })
-	press("\r", shows("Confirm Rewind"))
+	press("\r", s.shows("Confirm Rewind"))
 	drawn := strings.Count(s.Output(), "limit is 10")
 	press("\r", func() bool { return strings.Count(s.Output(), "limit is 10") > drawn }) // what is left is drawn afresh
 	check(w.T, s.Signal(syscall.SIGTERM))
@@ -287,4 +294,25 @@ func restoresOverARival(w *world) {
 func restoresAlone(w *world) {
 	w.restoring().finish()
 	w.holds("src/limit.txt", project["src/limit.txt"])
+}
+
+// TestAChatThatGeminiHasSavedIsAFork has one that has made no call, and so lacks nothing that the present one has.
+func TestAChatThatGeminiHasSavedIsAFork(t *testing.T) {
+	w, home := newWorld(t, agents.Gemini), t.TempDir()
+	first := w.runWith(agents.Options{Home: home})
+	first.do(agents.Shell("echo Understood"))
+	first.finish()
+	w.awaitEnd(first)
+	chats, _ := filepath.Glob(home + "/.gemini/tmp/*/chats")
+	check(t, os.WriteFile(filepath.Dir(chats[0])+"/checkpoint-zebra.json", []byte(`{"history": [{"role": "user", "parts": [{"text": "Hello."}]},
+		{"role": "user", "parts": [{"text": "limit is 9"}]}, {"role": "model", "parts": [{"text": "Remembered."}]}]}`), 0o600))
+	s, press := w.geminiAtTerminal(home)
+	w.waitFor("the conversation", s.shows("Understood"))
+	press("\x15/chat resume z", s.shows("zebra"))
+	press("\r", s.shows("Remembered"))
+	press("\x15Go ahead", s.shows("Go ahead"))
+	press("\r", func() bool { return s.shows("--resume-anyway")() || s.Sent("Go ahead") })
+	if s.Sent("Go ahead") {
+		t.Error("the model was asked")
+	}
 }

@@ -29,11 +29,18 @@ function followTurns(core) {
   let keptGoing = false; // The next message is itself the news.
   let rewound = false; // since the last turn
   const sessionOf = (client) => client.getChatRecordingService()?.sessionId ?? client.config.getSessionId();
+  let ownPast = false; // The next history is an earlier state of this one, and not a saved one.
+  around(core.ChatRecordingService, "rewindToAsync", (rewindTo, id) => {
+    ownPast = true;
+    return rewindTo(id);
+  });
   around(core.GeminiClient, "setHistory", function (setHistory, history) {
-    if (losesTrack(this.getHistory(), history)) {
+    const remembers = history.some((turn) => isAnswer(turn.content ?? turn));
+    if (remembers && (!ownPast || losesTrack(this.getHistory(), history))) {
       rewound = true;
       tellNow("rewind", { session: sessionOf(this), resumed: this.getHistory().some(isAnswer) });
     }
+    ownPast = false;
     return setHistory(history);
   });
   around(core.GeminiClient, "processTurn", async function* (processTurn, request, ...rest) {
@@ -41,7 +48,7 @@ function followTurns(core) {
     const session = sessionOf(this);
     const resumed = session !== known && this.getHistory().some(isAnswer);
     const { notices = [] } = keptGoing ? {} : await tell("turn", { session, resumed, rewound, results: resultsOf([request].flat()) });
-    [known, rewound] = [session, false];
+    [known, rewound, ownPast] = [session, false, false];
     keptGoing = false;
     return yield* processTurn(notices.length > 0 ? [request, parts(notices)].flat() : request, ...rest);
   });
@@ -82,9 +89,8 @@ function followTurns(core) {
 
 const isAnswer = ({ role }) => role === "model";
 
-// losesTrack reports whether a history that replaces another lacks its last notice, or has a call that it had not, as a saved one may.
+// losesTrack reports whether a history that replaces another lacks its last notice, or goes back behind a summary, which may hide one.
 function losesTrack(before, after) {
-  if (!after.some((turn) => isAnswer(turn.content ?? turn))) return false; // it remembers nothing
   const partsOf = (history) => history.flatMap((turn) => (turn.content ?? turn).parts ?? []);
   const calls = (history) => partsOf(history).flatMap(({ functionCall: call }) => (call ? [JSON.stringify(call.args)] : []));
   const made = new Set(calls(before));
