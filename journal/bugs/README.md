@@ -45,7 +45,7 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 
 ## Every bug
 
-238 are fixed, 12 partly, and 2 not at all. Each file has who found it, the cause, the fix and what that cost.
+264 are fixed, 16 partly, and 2 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -55,7 +55,6 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [A job that has left its session is taken for a daemon, and cut off with exit 0](a-detached-job-is-taken-for-a-daemon.md) | **partly fixed** | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A directory that has run on another machine, or still does, is trusted at home](a-directory-that-ran-elsewhere-is-trusted-at-home.md) | **partly fixed** | `TestADirectoryThatHasRunElsewhereIsNotVouchedForAtHome` |
 | [A machine that is put back with its memory vouches for itself](a-machine-put-back-with-its-memory-vouches-for-itself.md) | **partly fixed** | `TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory` |
-| [A rename lets one patch pass for several that were set aside](a-rename-lets-one-patch-pass-for-several.md) | **open** | `TestARenameDoesNotLetOneSwapStandForTwo` |
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestADamagedManifestCostsNoGoodCopy` |
 | [One old disk loses a commit after a former voter is erased](one-old-disk-loses-a-commit-after-a-former-voter-is-erased.md) | **partly fixed** | `TestNoVoterIsAddedBehindTheBackOfOneThatStays` |
@@ -78,6 +77,7 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [After a power cut, a half-written file commits with no refusal](a-half-written-file-commits-after-a-power-cut.md) | fixed | `TestTheJournalAloneTellsOfAHalfWrittenFile` |
 | [A job left by one task writes into the next, and undoes another's commit](a-job-of-one-task-writes-into-the-next.md) | fixed | `TestAProgramOfAnotherTaskChangesNothing` |
 | [A job that `--verify` leaves running lands in part](a-job-that-a-verification-leaves-lands-in-part.md) | fixed | `TestAJobThatAVerificationLeavesLandsWholeOrNotAtAll` |
+| [A job that has inherited its input, or logs through a child, is taken for a server](a-job-that-inherits-its-input-or-logs-through-a-child-is-cut-off.md) | fixed | `TestAQuietJobIsNotTakenForAServer` |
 | [A job with its own environment and directory is cut off unseen](a-job-with-its-own-environment-is-cut-off-unseen.md) | fixed | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A transaction's journal takes damage for a torn write, and the other way round](a-journal-takes-damage-for-a-torn-write.md) | fixed | `TestDamageToTheLastChangeIsNotTakenForATornWrite` |
 | [One missing empty file on one node deletes large files from every replica](a-missing-empty-file-deletes-large-files-everywhere.md) | fixed | `TestAStoreThatHasLostAFileIsNeverTakenForAWholeOne` |
@@ -85,11 +85,13 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [A mistyped flag leaves the shell outside any transaction](a-mistyped-flag-leaves-the-shell-outside-any-transaction.md) | fixed | `TestCommands/failed_begin` |
 | [A directory that is moved to an ignored name and back loses its imported history](a-move-to-an-ignored-name-and-back-deletes-an-imported-history.md) | fixed | `TestAnImportedHistoryComesBackWithItsDirectory` |
 | [A power cut hides that a directory is old](a-power-cut-hides-an-old-directory.md) | fixed | `TestAnOldDirectoryIsKnownToBeOldAfterAPowerCut` |
+| [A rename lets one patch pass for several that were set aside](a-rename-lets-one-patch-pass-for-several.md) | fixed | `TestARenameDoesNotLetOneSwapStandForTwo` |
 | [A rename throws away an edit that was set aside](a-rename-throws-away-an-edit-that-was-set-aside.md) | fixed | `TestScripts/set-aside` |
 | [A resumed agent works in another task's mount](a-resumed-agent-works-in-another-tasks-mount.md) | fixed | `TestResumingAmongOtherTasks` |
 | [A resumed conversation has lost its reads and its work](a-resumed-conversation-has-lost-its-reads-and-its-work.md) | fixed | `TestResumedConversations` |
 | [A retry takes unrelated files out of the task's commits, and `git clean` deletes them](a-retry-takes-unrelated-files-out-of-the-tasks-commits.md) | fixed | `TestARetryLeavesOtherFilesInTheTasksCommits` |
 | [A conversation that is rewound overwrites another's commit unseen](a-rewound-conversation-overwrites-anothers-commit.md) | fixed | `TestAConversationThatIsRewound` |
+| [A second retry of large patches leaves a journal that cannot be read](a-second-retry-of-large-patches-leaves-a-journal-that-cannot-be-read.md) | fixed | `TestASecondRetryOwesTheAppendsOfBothTries` |
 | [A second retry throws away an append that was made since the first](a-second-retry-throws-away-a-new-append.md) | fixed | `TestASecondRetryKeepsAnAppendThatWasMadeSinceTheFirst` |
 | [A staged large file is lost in a long power cut](a-staged-large-file-is-lost-in-a-long-power-cut.md) | fixed | `TestSpareCopiesAreSynced` |
 | [A staged revert of a large file is lost when the snapshot expires](a-staged-revert-of-a-large-file-is-lost-at-expiry.md) | fixed | `TestTasksThatOutlastTheirSnapshots` |
@@ -107,6 +109,7 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [An ignore rule hides a file that git would keep](an-ignore-rule-hides-a-file-that-git-would-keep.md) | fixed | `TestAPatternMatchesWhatItDoesInGit` |
 | [An interrupted agent's work is discarded](an-interrupted-agents-work-is-discarded.md) | fixed | `TestWorkIsKept` |
 | [An interrupted `put` or `append` stages half of its input](an-interrupted-put-stages-half-of-its-input.md) | fixed | `TestInputThatASignalCutsShortIsNotWritten` |
+| [An old disk that is brought back to its first machine serves the past](an-old-disk-that-is-brought-home-serves-the-past.md) | fixed | `TestALogsEndIsNotBelievedIfTheStoreHasRunSince` |
 | [As a container's first process, `mews run` cuts off a background job, and lands half](as-a-containers-first-process-a-run-cuts-off-its-jobs.md) | fixed | `TestAJobThatMewsHasAdoptedIsStillAJob` |
 | [Dropping one path throws away an edit to another](dropping-one-path-throws-away-an-edit-to-another.md) | fixed | `TestScripts/drop` |
 | [Files that are no longer ignored vanish, and the rest lands](files-that-are-no-longer-ignored-vanish.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
@@ -120,9 +123,12 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [MCP counts a read that was cancelled as its reply left](mcp-counts-a-read-that-was-cancelled-as-its-reply-left.md) | fixed | `TestACancellationMayCrossItsAnswer` |
 | [In a transaction, MCP replaces a file of which it has shown a line or a diff](mcp-replaces-a-file-of-which-it-has-shown-a-line.md) | fixed | `TestWhatATransactionOnlyReliesOnHasNotBeenShown` |
 | [MCP replaces a file that its client has not been shown](mcp-replaces-a-file-that-its-client-has-not-been-shown.md) | fixed | `TestOnlyAFileThatHasBeenShownIsReplaced` |
+| [MCP takes another program's stat for a read](mcp-takes-another-programs-stat-for-a-read.md) | fixed | `TestAnotherProgramsStatShowsNothing` |
 | [`mews append` is lost or mangled when a program in the mount writes the same file](mews-append-is-lost-beside-another-writer.md) | fixed | `TestCommandsBesideAProgramThatWritesTheSameFile` |
+| [New members stand in for a node's registrars, and a machine that is put back loses a commit](new-members-stand-in-for-a-nodes-registrars.md) | fixed | `TestNewMembersDoNotStandInForTheRegistrarsThatTheDiskNames` |
 | [One conversation of a run clears another's conflicts](one-conversation-clears-anothers-conflicts.md) | fixed | `TestEachConversationOfARunKeepsItsOwnReads` |
 | [After a retry, one swap passes for all the swaps and appends that were set aside](one-swap-passes-for-all-the-patches-that-were-set-aside.md) | fixed | `TestEachPatchThatWasSetAsideMustBeMadeAgain` |
+| [opencode loses a notice when the user turns back to a session](opencode-loses-a-notice-when-the-user-turns-back-to-a-session.md) | fixed | `TestEachSessionKeepsAllItsNoticesAndNoOthers` |
 | [Output that never reached the model clears a conflict](output-that-was-cut-clears-a-conflict.md) | fixed | `TestOnlyWhatReachesTheModelClearsAConflict` |
 | [The archive of stashes does not survive a power cut](the-archive-of-stashes-is-not-synced.md) | fixed | `TestTheArchiveIsOnDiskBeforeTheStateIsSaved` |
 | [The first export to a branch undoes what people have committed since the import](the-first-export-undoes-what-was-committed-since-the-import.md) | fixed | `TestAFirstExportUndoesNothingThatWasCommittedSinceTheImport` |
@@ -137,10 +143,15 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | Bug | Status | Test |
 |---|---|---|
 | [A shard with two of three replicas lost serves the past](a-shard-with-two-replicas-lost-serves-the-past.md) | **partly fixed** | `TestTwoLostReplicasOfThreeStopTheShard` |
+| [A snapshot export keeps a file that agents have removed](a-snapshot-export-keeps-a-file-that-agents-have-removed.md) | **partly fixed** | `TestASnapshotKnowsWhatEarlierExportsPutWhereTheImportLeftOut` |
 | [A stamp outlives the work that it stands for, so the next attempt lands without that work](a-stamp-outlives-work-that-did-not-land.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
+| [An export does not notice a loss in only some shards](an-export-does-not-notice-a-loss-in-only-some-shards.md) | **open** | `TestAnExportNoticesALossInOnlySomeShards` |
+| [Dropping stamps leaves half of an install, and the next task takes it for whole](dropping-stamps-leaves-half-an-install.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
+| [`--verify` keeps a product whose source was only looked at](verify-keeps-a-product-whose-source-was-only-looked-at.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
 | [`--verify` passes on stale products, and a broken tree lands](verify-passes-on-stale-products.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
 | [A backup goes on with a new cluster, and saves its empty tree](a-backup-goes-on-with-a-new-cluster.md) | fixed | `TestABackupDoesNotGoOnWithAnotherCluster` |
 | [A build daemon misses a retry](a-build-daemon-misses-a-retry.md) | fixed | `TestAProgramThatWatchesTheTreeIsNamedAfterARetry` |
+| [A build daemon passes a verification on a file as it was before `mews append`](a-build-daemon-misses-an-append.md) | fixed | `TestAWatcherMissesAnAppend` |
 | [A `mews` or git command that gets no answer does not stop a run from landing](a-command-that-gets-no-answer-lets-half-land.md) | fixed | `TestACommandThatGetsNoAnswerRefusesTheCommit` |
 | [A rename that is dropped leaves an empty directory, which lands](a-dropped-rename-leaves-an-empty-directory.md) | fixed | `TestScripts/drop` |
 | [A `retry` that is killed leaves the work in two transactions](a-killed-retry-leaves-the-work-in-two-transactions.md) | fixed | `TestARetryThatDiesAfterItsLinkLeavesTheWorkInOnePlace` |
@@ -151,14 +162,16 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [A product from before the clock went back passes for fresh](a-product-from-before-the-clock-went-back-passes-for-fresh.md) | fixed | `TestALayerIsNotTrustedOnceTheClockHasGoneBack` |
 | [A commit that has landed is refused when it is sent again](a-repeat-of-a-landed-commit-is-refused.md) | fixed | `TestARepeatOfACommitThatLandedIsNeverRefused` |
 | [A conversation that is resumed by its ID inherits another task's stamp, and makes it last](a-resumed-conversation-inherits-another-tasks-stamp.md) | fixed | `TestAResumedConversationHasOnlyItsOwnStamps` |
-| [A snapshot export keeps a file that agents have removed](a-snapshot-export-keeps-a-file-that-agents-have-removed.md) | fixed | `TestASnapshotKnowsWhatEarlierExportsPutWhereTheImportLeftOut` |
+| [A stamp outlasts work that did not land, if that was done by `mews put`, `chmod`, `truncate` or `ln`](a-stamp-outlasts-mews-put-chmod-truncate-and-ln.md) | fixed | `TestAStampGoesHoweverTheTreeWasChanged` |
 | [A stop commits in the middle of a job](a-stop-commits-in-the-middle-of-a-job.md) | fixed | `TestProgramsLeftRunning` |
 | [A stopping node answers `internal`, even to the repeat of a commit that has landed](a-stopping-node-answers-with-why-it-stopped.md) | fixed | `TestACallIsToldUnavailableWhateverStopsTheNode` |
 | [A watch from the beginning gives half of a commit](a-watch-from-the-beginning-gives-half-of-a-commit.md) | fixed | `TestAWatchFromTheBeginningGivesNoPartOfACommit` |
 | [`watch` and `log` give a commit without its message](a-watch-gives-a-commit-without-its-message.md) | fixed | `TestAWatchNeverGivesACommitWithoutItsMessage` |
 | [After `begin`, MCP lands half of the calls that come 30 ms apart](after-begin-mcp-lands-half-of-calls-that-come-30-ms-apart.md) | fixed | `TestAFailureIsNotAnsweredWhileCallsAreStillArriving` |
+| [An export brings back a removed file that a stopped import left](an-export-brings-back-a-file-that-a-stopped-import-left.md) | fixed | `TestAFirstExportDoesNotBringBackWhatAStoppedImportLeft` |
 | [An export is wrong for good after a single node is put back to an old copy](an-export-is-wrong-for-good-after-a-node-is-put-back.md) | fixed | `TestAnExportNoticesAClusterThatWasPutBack` |
 | [An install that the end of a mount cuts off lasts, and later tasks take it for whole](an-install-that-a-mounts-end-cuts-off-lasts.md) | fixed | `TestAnInstallThatIsCutOffDoesNotLast` |
+| [An install that is cut off still lasts, if it waits for a child that takes input or the run's command succeeds](an-install-that-is-cut-off-lasts-if-it-takes-input-or-the-run-succeeds.md) | fixed | `TestAnInstallThatIsCutOffDoesNotLast` |
 | [An MCP commit lands although a file that was read before `begin` changed while it waited](an-mcp-commit-lands-over-a-read-from-before-begin.md) | fixed | `TestWhatWasReadBeforeBeginIsCheckedAsTheCommitLands` |
 | [An MCP server's listing is not relied on](an-mcp-servers-listing-is-not-relied-on.md) | fixed | `TestAnMCPServersListingIsNotClaudesIndex` |
 | [`mews check` says that a commit which has landed would abort](check-says-that-a-landed-commit-would-abort.md) | fixed | `TestACheckDoesNotSayThatACommitWhichHasLandedWouldAbort` |
@@ -173,9 +186,11 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [Some operands make git answer from a miniature that lacks the files](git-runs-on-a-miniature-that-lacks-the-files.md) | fixed | `TestGitRefusesWhatAMiniatureWouldGetWrong` |
 | [`grep` excludes its own path by a glob with a slash](grep-excludes-its-own-path-by-a-glob-with-a-slash.md) | fixed | `TestCommands/ripgrep_flags` |
 | [`mews grep -g '!NAME'` excludes more than it was told to](grep-excludes-more-than-it-was-told-to.md) | fixed | `TestCommands/ripgrep_flags` |
+| [`mews grep` filters out a file that it was given](grep-filters-out-a-file-that-it-was-given.md) | fixed | `TestCommands/ripgrep_flags` |
 | [`mews grep -o` misses what is late in a long line](grep-o-misses-what-is-late-in-a-long-line.md) | fixed | `TestCommands/ripgrep_flags` |
 | [`mews grep` with several `-g` misses a name that has a comma](grep-with-several-globs-misses-a-name-with-a-comma.md) | fixed | `TestCommands/ripgrep_flags` |
 | [Half the work lands when a model is halted](half-the-work-lands-when-a-model-is-halted.md) | fixed | `TestATaskThatIsCutShort` |
+| [MCP does not watch a file that is read and moved together](mcp-does-not-watch-a-file-that-is-read-and-moved-together.md) | fixed | `TestAFileThatIsReadAndMovedTogetherIsWatchedUnderItsNewName` |
 | [MCP lands a change on a stale link, a stale absence, or a file that it has only sampled since](mcp-does-not-watch-a-link-an-absence-or-a-file-it-has-sampled.md) | fixed | `TestAChangeIsNamedHoweverThePathWasLookedAt` |
 | [MCP lands half of the calls that were sent together](mcp-lands-half-of-the-calls-that-were-sent-together.md) | fixed | `TestCallsThatWereSentTogetherDoNotLandInPart` |
 | [MCP shows a name that is not UTF-8 as another](mcp-shows-a-name-that-is-not-utf-8-as-another.md) | fixed | `TestANameThatIsNotUTF8IsNotShownAsAnother` |
@@ -185,6 +200,7 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [Nodes that lose their empty files ask to be founded again, and a single node sets its only replica aside](nodes-that-lose-their-empty-files-ask-to-be-founded-again.md) | fixed | `TestAnOnlyReplicaIsKeptWhenEveryEmptyFileHasGone` |
 | [One flipped bit turns "committed" into "aborted"](one-flipped-bit-turns-committed-into-aborted.md) | fixed | `TestARecordThatCannotBeReadIsNotTakenForAnEmptyOne` |
 | [Claude Code's `grep` misses matches that span lines](ugrep-misses-matches-that-span-lines.md) | fixed | `TestWhatUgrepMatchesAcrossLinesIsRefused` |
+| [`--verify` does not rely on the sources of a product that it only looks at](verify-does-not-rely-on-a-product-that-it-only-looks-at.md) | fixed | `TestVerifyNeverPassesOnAStaleProduct` |
 | [`--verify` keeps a product whose sources were searched for, came through git, or were missed](verify-keeps-a-product-whose-sources-were-searched-for.md) | fixed | `TestAProductRestsOnWhatWasSearchedForOrMissed` |
 | [What `--verify` wrote lands after a kill](what-verify-wrote-lands-after-a-kill.md) | fixed | `TestToolsInAMount/crash` |
 | [Work lands that the user's stop hook refuses](work-lands-that-a-stop-hook-refuses.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
@@ -209,13 +225,16 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [An ignored file lands because git once wrote it](an-ignored-file-lands-because-git-once-wrote-it.md) | fixed | `TestAnIgnoredFileThatGitNoLongerTracksStaysLocal` |
 | [A file with an unknown field stops backups, searches and sweeps](an-unknown-field-stops-backups-and-sweeps.md) | fixed | `TestAnUnknownFieldIsRefusedAtAnyDepth` |
 | [Another local user can have a node overwrite a file, or keep it from starting](another-user-can-aim-a-node-at-any-file.md) | fixed | `TestTheWitnessIsOnlyWhereNobodyElseCanWrite` |
+| [Deletions that abort fill every disk](deletions-that-abort-fill-every-disk.md) | fixed | `TestDeletionsThatAbortStopShortOfTheFreeSpace` |
 | [`mews dev --secure` shows a join token to every user of the machine](dev-shows-a-join-token-to-every-user.md) | fixed | `TestALocalClusterPutsNoTokenOnACommandLine` |
 | [A token with no paths fills every disk with empty commits](empty-commits-fill-every-disk.md) | fixed | `TestLongMessagesCountAsContent` |
 | [Errors tell a narrow token the names at which shards start](errors-tell-where-shards-start.md) | fixed | `TestAnErrorDoesNotSayWhereAShardStarts` |
 | [One small commit has many times its quota written](folds-write-past-the-disk-quota.md) | fixed | `TestTheFoldsOfOneCommitStopAtTheQuota` |
 | [One token's outcomes fill the disks, and stay after it is revoked](outcomes-keep-their-space-after-a-revocation.md) | fixed | `TestOneTokensOutcomesCannotFillADisk` |
+| [A few renames of swapped files kill every node](renames-of-swapped-files-kill-every-node.md) | fixed | `TestRenamesFetchOnlyAFewLargeFilesAtOnce` |
 | [After 20,000 names have been revoked, no token can be for two years](revocations-run-out-for-two-years.md) | fixed | `TestALeakedTokenCanBeRevokedWhenTooMuchHasBeen` |
 | [Revoking a name misses some of its tokens after a node is put back](revoking-a-name-misses-tokens-after-a-node-is-put-back.md) | fixed | `TestRevokingANameEndsTokensFromATimeThatWasGivenUp` |
+| [Many swapped files stop backups, and their own removal](swapped-files-stop-backups-and-their-own-removal.md) | fixed | `TestLargeSwappedFilesAreListedAFewAtATimeAndCanBeMoved` |
 | [The run's `git` obeys a committed `config` if its environment has been trimmed](the-runs-git-obeys-a-committed-config.md) | fixed | `TestNoCommitTurnsGitAgainstOthers` |
 
 ### Crash or hang
@@ -233,6 +252,7 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [A killed mews leaves `--verify` hanging in the dead mount](a-killed-mews-leaves-verify-hanging.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
 | [A commit that outlasts `--timeout` is begun again a thousand times, in silence](a-large-rename-starts-over-without-end.md) | fixed | `TestACommitThatMakesProgressOutlastsTheTimeout` |
 | [A load of more than the quota never gets further](a-load-of-more-than-the-quota-never-gets-further.md) | fixed | `TestALoadOfMoreThanTheQuotaGetsFurtherEachTime` |
+| [A majority of nodes cannot find the system shard that they hold](a-majority-cannot-find-the-system-shard-that-it-holds.md) | fixed | `TestANodeFindsTheSystemShardByItsOwnReplica` |
 | [A shard of a new cluster stalls if a node dies just after `mews init`](a-new-cluster-stalls-if-a-node-dies-at-once.md) | fixed | `TestANewClusterCanLoseANodeAsSoonAsItIsFounded` |
 | [A node cannot start while `/dev/shm` is full](a-node-cannot-start-while-shared-memory-is-full.md) | fixed | `TestANodeDoesWithoutAWitnessThatItCannotWrite` |
 | [A node keeps in memory every large commit that it has waited for](a-node-keeps-every-large-commit-that-it-waited-for.md) | fixed | `TestAnAttemptThatIsRememberedDoesNotKeepItsWritesInMemory` |
@@ -245,8 +265,10 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [One write after an aborted commit blocks `mews retry` for good](a-write-after-an-aborted-commit-blocks-the-retry.md) | fixed | `TestAWriteAfterAnAbortedCommitDoesNotHinderARetry` |
 | [An emptied node exits, on the word of a member that missed its move](an-emptied-node-exits-on-the-word-of-a-stale-member.md) | fixed | `TestAnEmptiedNodeIsNotRefusedByAMemberThatMissedItsMove` |
 | [An export whose git fails half way cannot be run again](an-export-whose-git-fails-half-way-cannot-be-run-again.md) | fixed | `TestAnExportWhoseGitFailsHalfWayCanBeRunAgain` |
+| [`mews check --wait` is silent for ever after a commit is killed](check-wait-is-silent-for-ever-after-a-commit-is-killed.md) | fixed | `TestAWaitingCheckGivesUpOnACommitThatNeverEnds` |
 | [Commits of long paths stop the log for everyone, after their token is revoked](commits-of-long-paths-stop-the-log-for-everyone.md) | fixed | `TestAPageOfHistoryIsBoundedHoweverManyShardsHaveLargeCommits` |
 | [A mews that is killed as it mounts never ends](mews-killed-as-it-mounts-never-ends.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
+| [A mount's memory grows with the square of the names that are missed and then made](names-that-are-missed-and-then-made-take-gigabytes.md) | fixed | `TestProductsShareTheNamesThatWereMissed` |
 | [`mews node remove` never returns beside a dead member, and nothing says why](node-remove-never-returns-beside-a-dead-member.md) | fixed | `TestANodeIsNotRemovedWhileAnotherIsAway` |
 | [Nodes that know only old addresses never recover](nodes-that-know-only-old-addresses-never-recover.md) | fixed | `TestMostOfAClusterMovesToNewAddresses` |
 | [One listener stops `Outcome` and `Watch` for everyone](one-listener-stops-outcome-and-watch.md) | fixed | `TestComparingSwapsWithLandingsTakesBoundedEffort` |
@@ -257,12 +279,14 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [Searches with many matches kill the replicas, or always fail](searches-with-many-matches-kill-the-replicas.md) | fixed | `TestAPageOfASearchHasOneLargeResultAtMost` |
 | [Stored versions make the sweep kill every node, again after each restart](stored-versions-make-the-sweep-kill-every-node.md) | fixed | `TestAPageOfTheCensusMayEndAmongTheVersionsOfOneFile` |
 | [The count on the system's disk stops nodes whose data is sound](the-count-on-the-systems-disk-stops-sound-nodes.md) | fixed | `TestARecordOfAnEarlierRunCastsNoDoubt` |
+| [The system shard has a leader that nobody can find](the-system-shard-has-a-leader-that-nobody-can-find.md) | fixed | `TestALoneFounderThatHasGrownAtHomeStopsWhenItMeetsItsCluster` |
 | [Watchers of one large commit take nodes far past their memory](watchers-of-a-large-commit-fill-the-nodes.md) | fixed | `TestOnlyALargePageOfHistoryWaitsForATurn` |
 
 ### Other promise
 
 | Bug | Status | Test |
 |---|---|---|
+| [A `begin` or a `commit` divides MCP calls that were sent together](a-begin-or-a-commit-divides-mcp-calls-that-were-sent-together.md) | **partly fixed** | `TestACallThatBeginsNothingDoesNotDivideABatch` |
 | [A commit of many long paths is refused](a-commit-of-many-long-paths-is-refused.md) | **open** | `TestACommitMayHaveManyEntriesWithLongPaths` |
 | [A backup of a half-restored tree succeeds](a-backup-of-a-half-restored-tree-succeeds.md) | fixed | `TestAnInterruptedRestoreFinishes` |
 | [A bad sector is not taken for damage, and blocks the moves of its shard](a-bad-sector-blocks-a-shards-moves.md) | fixed | `TestALeaderWithABadSectorHandsOverAndIsReplaced` |
@@ -282,12 +306,15 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [After a lost election a shard waits one to two seconds more](a-lost-election-costs-two-more-seconds.md) | fixed | `TestALostElectionIsSoonHeldAgain` |
 | [One commit message that is not UTF-8 breaks `log` and `watch` over HTTP](a-message-that-is-not-text-breaks-the-log.md) | fixed | `TestAMessageMustBeText` |
 | [A node in a crash loop is never repaired](a-node-in-a-crash-loop-is-never-repaired.md) | fixed | `TestOutagesAddUpUntilANodeHasStayedUp` |
+| [A node that has missed a revocation calls a good token revoked](a-node-that-was-cut-off-calls-a-good-token-revoked.md) | fixed | `TestANodeThatHasMissedARevocationAsksBeforeItRefuses` |
 | [A node without a majority is taken for a wrong address](a-node-without-a-majority-is-taken-for-a-wrong-address.md) | fixed | `TestANodeWithoutAMajorityIsNotTakenForAWrongAddress` |
 | [A notice asks for a command that cannot clear its conflict](a-notice-asks-for-a-command-that-cannot-clear-it.md) | fixed | `TestAFileThatWasSearchedTooIsNotLeftToCat` |
+| [A path that stays in the tree is refused, if a directory on it has the name of a link on it](a-path-is-refused-for-a-directory-that-has-a-links-name.md) | fixed | `TestTheTreeDoesNotLeadOutOfTheMount` |
 | [A pause that falls inside `git show` ends a run that follows](a-pause-inside-git-show-ends-a-run-that-follows.md) | fixed | `TestACommandOutlastsAPauseInItsMiddle` |
 | [One refused hard link keeps a narrow token's work from landing](a-refused-hard-link-blocks-the-commit.md) | fixed | `TestRunWithANarrowToken` |
 | [A retry in a mount calls an outage "invalid"](a-retry-in-a-mount-calls-an-outage-invalid.md) | fixed | `TestARetryInAMountFailsWithTheKindOfItsCause` |
 | [A revert that fails in a transaction leaves half of itself staged](a-revert-that-fails-leaves-half-staged.md) | fixed | `TestARevertThatFailsHalfwayStagesNothing` |
+| [A scrub passes on blocks that are in memory](a-scrub-passes-on-blocks-that-are-in-memory.md) | fixed | `TestAScrubFindsDamageToBlocksThatAreCached` |
 | [A server in Claude Code's background keeps its work from landing](a-server-in-claudes-background-keeps-its-work-from-landing.md) | fixed | `TestClaudeLeavesAServerInTheBackground` |
 | [A signal can reach another process with the same PID](a-signal-can-reach-another-process-with-the-same-pid.md) | fixed | `TestARefusalStopsTheHarnessAndNoOtherWithItsPID` |
 | [A node whose disk stays stalled is "up" for ever](a-stalled-disk-is-up-for-ever.md) | fixed | `TestTheReplicasOnAStalledDiskAreRebuilt` |
@@ -295,6 +322,8 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [A task that reserves with `mews check --wait` never gets its turn at a hot file](a-task-that-listens-late-never-gets-its-turn.md) | fixed | `TestATaskThatHasLostBeforeItListensStillAsksForItsTurn` |
 | [A task that greps, globs, walks or renames a directory can lose for ever](a-task-that-searches-or-renames-loses-for-ever.md) | fixed | `TestATaskHoldsWhatItSearchesWalksOrRenamesAgainstOnlyThoseWhoWouldChangeIt` |
 | [After an outage, a second attempt holds others up for half the length of the outage](after-an-outage-writers-wait-for-half-its-length.md) | fixed | `TestATasksAgeIsToldByClusterTime` |
+| [An export with another identity undoes the branch after a node is put back](an-export-with-another-identity-undoes-the-branch-after-a-node-is-put-back.md) | fixed | `TestAnExportWithAnotherIdentityNoticesAClusterThatWasPutBack` |
+| [An imported history shows in an ignored directory, which then cannot be removed](an-imported-history-shows-in-an-ignored-directory.md) | fixed | `TestAnImportedHistoryIsHiddenInAnIgnoredDirectory` |
 | [An imported history shows in listings over HTTP, and keeps its directory from being removed](an-imported-history-shows-over-http-and-keeps-its-directory.md) | fixed | `TestOverHTTPAnImportedHistoryIsNotListedAndGoesWithItsDirectory` |
 | [After Ctrl-C, `--continue` finds no conversation, and nothing says why](an-interrupted-conversation-is-not-found-again.md) | fixed | `TestAProgramThatOutlivesAnInterruptedAgentIsNamed` |
 | [An old `mews mount` unmounts its successor](an-old-mount-unmounts-its-successor.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
@@ -306,6 +335,7 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [`find -size` with a unit relies on the whole tree](find-size-with-a-unit-relies-on-the-whole-tree.md) | fixed | `TestFindUnderstandsArgumentsThatItHasOverwritten` |
 | [With `--replicas 5`, the loss of one zone stops a cluster that status calls healthy](five-replicas-do-not-outlive-a-zone.md) | fixed | `TestFiveReplicasWaitForRoomForFive` |
 | [Freed blocks take a node past its cache plus 1 GiB](freed-blocks-take-a-node-past-its-memory.md) | fixed | `TestTheHeapLeavesRoomForWhatIsHeldOutsideIt` |
+| [Garbage after a manifest stops a node that has a sound spare](garbage-after-a-manifest-stops-a-node-with-a-sound-spare.md) | fixed | `TestEitherManifestIsEnough` |
 | [Git cannot move or remove a link that leads out of the tree](git-cannot-move-or-remove-a-link-that-leads-out.md) | fixed | `TestGitMovesAndRemovesALinkThatLeadsOut` |
 | [`git commit` fails for good once the task's commits add up to 190 MB](git-commit-fails-once-the-tasks-commits-add-up.md) | fixed | `TestManyCommitsShareALargeFile` |
 | [Git loses its colors beside a large file](git-loses-its-colors-beside-a-large-file.md) | fixed | `TestALargeFileDoesNotChangeHowGitPrintsToATerminal` |
