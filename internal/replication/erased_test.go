@@ -204,6 +204,9 @@ func (r *rig) outliveBothPeers(unheardOf bool) (b, c *machine) {
 	a, b, c, old := r.pastEverywhere()
 	c.stop()
 	r.moveTo(a.id, b.id, 4)
+	for _, m := range []*machine{b, r.nodes[4]} { // until then they need two of the old voters, and only B would be left
+		r.eventually("the others know that C has been replaced", func() bool { return m.group("a").Descriptor().Generation == a.group("a").Descriptor().Generation })
+	}
 	a.stop()
 	r.moveTo(b.id, 4, 5)
 	r.declareLost(a.id)
