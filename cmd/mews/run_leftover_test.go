@@ -253,6 +253,22 @@ func TestAJobThatLooksLikeAServerRefusesTheCommit(t *testing.T) {
 		script := "mkfifo $T/begun $T/end; (cd /; cat $T/end) | (: > h; : > $T/begun; read _ || : > i) & cat $T/begun; cd /; mews commit || code=1; : > $T/end; exit $code"
 		expect(t, s, s.start(t, "sh", "-c", prelude+strings.Replace(mounted, "--timeout 3s ", "", 1)+script), "a-commit-falls-between-the-files-of-a-job")
 	})
+	t.Run("one that has an input of its own in a run", func(t *testing.T) {
+		t.Parallel()
+		s, job := cluster.newShell(t), strings.NewReplacer(`open F, ">h"; close F; `, "", "$ARGV[0]'", `$ARGV[0]; open F, ">i"'`).Replace(pausing)
+		expect(t, s, s.run(t, "mkfifo $T/begun; : > h; : | "+job+"$PPID > /dev/null 2>&1 & cat $T/begun; mews commit"), "a-commit-falls-between-the-files-of-a-job")
+	})
+	t.Run("an install that takes input in a mount", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		s.must(t, "echo '*.o' >> .gitignore")
+		s.inMount(t, "mkfifo $T/begun; : | "+strings.Replace(pausing, ">h", ">half.o", 1)+"$MOUNT > /dev/null 2>&1 & cat $T/begun; cd /; mews commit || kill $MOUNT; wait $MOUNT; rm $T/ready")
+		var breach error
+		if strings.Contains(s.inMount(t, "ls").stdout, "half.o") {
+			breach = errors.New("half of the install has lasted")
+		}
+		knownbug.Expect(t, "a-commit-falls-between-the-files-of-a-job", breach, "has lasted")
+	})
 }
 
 func TestAProgramOfAnotherTaskChangesNothing(t *testing.T) {
