@@ -90,7 +90,9 @@ func restoreCommand(a *app) *cobra.Command {
 		Long: `Restore verifies the whole backup before it writes anything, and refuses a damaged one.
 
 It is many commits, so keep agents away until it ends. Until then, the root holds a file
-named .mews-restoring-NAME. If it is interrupted, run it again.`,
+named .mews-restoring-NAME. If it is interrupted, run it again.
+
+A file that is over the limit of 16 GiB is named and left out, and the exit code is 3.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if a.txn != "" {

@@ -9,6 +9,8 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-works/mews/api"
@@ -31,7 +33,7 @@ func isMarker(path string, e *api.Entry) bool {
 
 // Restore makes an empty cluster hold the named backup, or with no name, the newest. It writes
 // nothing until it has verified the backup. It is many commits, and running it again finishes it.
-// Progress must not be nil.
+// A path that is over a limit is left out and named to progress, which must not be nil; the error is then [workspace.Incomplete].
 func Restore(ctx context.Context, c *client.Client, dir, name string, progress io.Writer) (Backup, error) {
 	m, err := readManifest(dir, name)
 	if err != nil {
@@ -55,12 +57,23 @@ func Restore(ctx context.Context, c *client.Client, dir, name string, progress i
 	if err != nil {
 		return Backup{}, err
 	}
-	if err := m.load(ctx, c, s, progress); errors.Is(err, errOvertaken) {
+	over, err := m.load(ctx, c, s, progress)
+	if err == nil {
+		err = m.finish(ctx, c, s, over)
+	}
+	if errors.Is(err, errOvertaken) {
 		return Backup{}, errOvertaken
 	} else if err != nil {
 		return Backup{}, fmt.Errorf("%w (the tree is incomplete; restore %s again to finish it)", err, m.Name)
+	} else if len(over) == 0 {
+		return m.Backup, nil
 	}
-	return m.Backup, nil
+	paths := slices.Sorted(maps.Keys(over))
+	for _, p := range paths {
+		fmt.Fprintf(progress, "left out %q: %v\n", string(p), over[p])
+	}
+	return m.Backup, workspace.Errorf(workspace.Incomplete, "left out what no cluster can hold (%d in all, named above, starting with %q); all else of backup %s is restored, and the cluster is ready for use",
+		len(paths), string(paths[0]), m.Name)
 }
 
 // admit refuses a tree unless it is empty, or is an unfinished restore of this backup.
@@ -92,20 +105,38 @@ func (m *manifest) unfinished(tx *client.Txn) error {
 	return err
 }
 
-func (m *manifest) load(ctx context.Context, c *client.Client, s *store, progress io.Writer) error {
+// overLimit has the paths that no run of a restore could write, and why.
+type overLimit map[workspace.Path]error
+
+// load writes all that it can. Any other trouble with a path ends it, since another run may do better.
+func (m *manifest) load(ctx context.Context, c *client.Client, s *store, progress io.Writer) (overLimit, error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	over := overLimit{}
+	opts := transfer.Options{Progress: progress, Precondition: m.unfinished, LeftOut: func(p workspace.Path, why error) {
+		if errors.Is(why, workspace.TooLarge) {
+			over[p] = why
+		} else {
+			stop(fmt.Errorf("load %s: %w", p, why))
+		}
+	}}
 	// Imported histories go last, as in an import: git in a mount takes the commits before one for the loading of its files.
-	if _, err := transfer.Load(ctx, c, s.source(m.Pages, false), transfer.Options{Progress: progress, Precondition: m.unfinished}); err != nil {
-		return err
-	} else if _, err := transfer.Load(ctx, c, s.source(m.Pages, true), transfer.Options{Precondition: m.unfinished}); err != nil {
-		return err
+	_, err := transfer.Load(ctx, c, s.source(m.Pages, false), opts)
+	if opts.Progress = nil; err == nil {
+		_, err = transfer.Load(ctx, c, s.source(m.Pages, true), opts)
 	}
+	return over, cmp.Or(context.Cause(ctx), err)
+}
+
+// finish removes the marker, if the tree holds the backup and nothing else.
+func (m *manifest) finish(ctx context.Context, c *client.Client, s *store, over overLimit) error {
 	tx, err := c.Begin(ctx)
 	if err != nil {
 		return err
 	}
 	if err := m.unfinished(tx); err != nil {
 		return err
-	} else if err := m.compare(tx, s); err != nil {
+	} else if err := m.compare(tx, s, over); err != nil {
 		return err
 	}
 	return c.Transact(ctx, func(_ context.Context, tx *client.Txn) error { return tx.RemoveAll(marker + m.Name) })
@@ -113,11 +144,17 @@ func (m *manifest) load(ctx context.Context, c *client.Client, s *store, progres
 
 // compare finds what others have written during the restore. Large files are compared
 // only by size: one that had been appended to is cut afresh, and so gets another hash.
-func (m *manifest) compare(tx *client.Txn, s *store) error {
+func (m *manifest) compare(tx *client.Txn, s *store, over overLimit) error {
 	differs := func(p workspace.Path) error {
 		return workspace.Errorf(workspace.NotEmpty, "someone else has written to the cluster, at or just before %q; stop them, and remove what they added", p)
 	}
-	next, stop := iter.Pull2(s.entries(m.Pages))
+	next, stop := iter.Pull2(func(yield func(entry, error) bool) {
+		for e, err := range s.entries(m.Pages) {
+			if (err != nil || over[e.path] == nil) && !yield(e, err) {
+				return
+			}
+		}
+	})
 	defer stop()
 	err := tx.ScanAll(".", func(path string, got *api.Entry) error {
 		if path == marker+m.Name {

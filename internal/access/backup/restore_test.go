@@ -57,6 +57,27 @@ func TestEveryKindOfEntryComesBack(t *testing.T) {
 	mustRefuse(t, target, dir, "yesterday", workspace.NotExist, "no backup named")
 }
 
+func TestAFileOverTheLimitIsNamedAndAllElseIsRestored(t *testing.T) {
+	t.Parallel()
+	for _, huge := range []string{"first", "middle/050", "the/last"} {
+		c, dir := start(t).Client(), t.TempDir()
+		fill(t, c, 100)
+		change(t, c, func(tx *client.Txn) error { return tx.WriteFile(huge, []byte("x"), 0o644) })
+		want := treeOf(t, c, take(t, c, dir).Snapshot)
+		delete(want, huge)
+		must(t, backup.Resize(t.Context(), dir, huge, workspace.MaxFileBytes+1))
+
+		target := start(t).Client()
+		var said strings.Builder
+		if _, err := backup.Restore(t.Context(), target, dir, "", &said); !errors.Is(err, workspace.Incomplete) || !strings.Contains(said.String(), huge) {
+			t.Errorf("the restore ended with %v, and said %q of %s", err, said.String(), huge)
+		}
+		if got := treeOf(t, target, now(t, target)); !maps.Equal(got, want) {
+			t.Fatalf("without %s, restored %d entries, want %d", huge, len(got), len(want))
+		}
+	}
+}
+
 func TestAnInterruptedRestoreFinishes(t *testing.T) {
 	t.Parallel()
 	c, dir := start(t).Client(), t.TempDir()
