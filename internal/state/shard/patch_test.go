@@ -141,3 +141,63 @@ func TestALateRepeatOfAPatchLaysNoIntent(t *testing.T) {
 	f.collect(30)
 	f.holds(30, "abc", 1)
 }
+
+// nearlyFull writes, at 5, a file that has room for so many more bytes.
+func (f *fixture) nearlyFull(room uint64) {
+	f.must(f.apply(f.View().Span, &statepb.Command{Op: &statepb.Command_Prepare{Prepare: &statepb.Prepare{
+		Attempt: &statepb.Attempt{Id: 100},
+		Writes:  []*statepb.Write{{Key: []byte(keys.Entry(patched)), Version: &statepb.Version{Kind: api.Kind_FILE, Size: workspace.MaxFileBytes - room}}},
+	}}}).Refusal)
+	f.resolve(100, 5)
+}
+
+// fits prepares an append of so many bytes, and reports whether the limit on a file's size allows it.
+func (f *fixture) fits(attempt uint64, txn byte, size int) bool {
+	applied := f.apply(f.View().Span, &statepb.Command{Op: &statepb.Command_Prepare{Prepare: &statepb.Prepare{
+		Attempt: &statepb.Attempt{Id: attempt, Txn: []byte{txn}, Bound: 5},
+		Writes: []*statepb.Write{{Key: []byte(keys.Entry(patched)), Since: 5, Version: &statepb.Version{
+			Kind: api.Kind_FILE, Partial: true, Patches: &api.Patches{List: []*api.Patch{{New: make([]byte, size)}}},
+		}}},
+	}}})
+	if errors.Is(applied.Refusal, workspace.TooLarge) {
+		return false
+	}
+	f.must(applied.Refusal)
+	return f.View().Holds(Intent{Key: keys.Entry(patched), Attempt: &statepb.Attempt{Id: attempt}})
+}
+
+func TestAppendsUnderWayCountTowardsAFilesLimit(t *testing.T) {
+	f := newFixture(t, keys.Tree)
+	f.nearlyFull(10)
+	if !f.fits(1, 1, 4) || !f.fits(2, 2, 6) || !f.fits(2, 2, 6) {
+		t.Fatal("appends that just fit together are refused, or a repeat of one is")
+	}
+	if f = f.open(1, keys.Tree); f.fits(3, 3, 1) {
+		t.Fatal("an append too many is let in")
+	}
+	if !f.fits(4, 2, 6) {
+		t.Error("a transaction's second attempt is refused because of its first")
+	}
+	f.resolve(2, 0)
+	if f.resolve(4, 0); !f.fits(5, 5, 6) {
+		t.Error("an append that was aborted still counts")
+	}
+}
+
+func TestAppendsThatLandInAnyOrderCountTowardsAFilesLimit(t *testing.T) {
+	for _, order := range [][]uint64{{1, 2, 3}, {1, 3, 2}, {2, 1, 3}, {2, 3, 1}, {3, 1, 2}, {3, 2, 1}} {
+		f := newFixture(t, keys.Tree)
+		f.nearlyFull(10)
+		if !f.fits(1, 1, 1) || !f.fits(2, 2, 2) || !f.fits(3, 3, 4) {
+			t.Fatal("an append that fits is refused")
+		}
+		for _, attempt := range order {
+			f.resolve(attempt, 10*attempt)
+			f.resolve(attempt, 10*attempt) // a repeat
+			f = f.open(1, keys.Tree)
+		}
+		if f.fits(4, 4, 4) || !f.fits(5, 5, 3) {
+			t.Errorf("after they landed in the order %v, the room is not 3 bytes", order)
+		}
+	}
+}

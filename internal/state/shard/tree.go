@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -34,7 +35,7 @@ func (s *step) prepare(p *statepb.Prepare) (*statepb.Result, error) {
 		return &statepb.Result{}, err
 	}
 	bodies := make([][]byte, len(p.Writes))
-	if conflicts, err := s.follow(p.Writes, bodies); err != nil || len(conflicts) > 0 {
+	if conflicts, err := s.follow(p, bodies); err != nil || len(conflicts) > 0 {
 		return &statepb.Result{Conflicts: api.FromConflicts(conflicts)}, err
 	}
 
@@ -92,14 +93,14 @@ func (s *step) hasLanded(p *statepb.Prepare) (bool, error) {
 
 // follow fits each write on to its key's latest version, and finds those whose keys have changed under them.
 // It keeps the body for each whose head has content, since someone is reading that file here.
-func (s *step) follow(writes []*statepb.Write, bodies [][]byte) (conflicts []workspace.Conflict, err error) {
+func (s *step) follow(p *statepb.Prepare, bodies [][]byte) (conflicts []workspace.Conflict, err error) {
 	r, err := mvcc.Open(s.db, s.id)
 	if err != nil {
 		return nil, err
 	}
 	defer r.Close()
 	memo := s.Memo()
-	for i, w := range writes {
+	for i, w := range p.Writes {
 		k := keys.Key(w.Key)
 		var latest mvcc.Version
 		if head := s.Head(k, mvcc.Latest); head != nil {
@@ -111,7 +112,8 @@ func (s *step) follow(writes []*statepb.Write, bodies [][]byte) (conflicts []wor
 		} else if latest.Exists() { // what is written again is likely to be once more
 			memo.Entry(k, latest, nil)
 		}
-		if err := inherit(w, latest); err != nil {
+		inherit(w, latest)
+		if err := s.admitGrowth(w, p.Attempt); err != nil {
 			return nil, err
 		}
 		if uint64(latest.At) <= w.Since {
@@ -165,8 +167,8 @@ func guardOf(w *statepb.Write) *statepb.Guard {
 	return &statepb.Guard{Path: []byte(keys.Key(w.Key).Path()), Why: string(why), Since: w.Since}
 }
 
-func inherit(w *statepb.Write, latest mvcc.Version) error {
-	v, size := w.Version, 0
+func inherit(w *statepb.Write, latest mvcc.Version) {
+	v := w.Version
 	switch w.Supersedes = nil; {
 	case v.Kind == api.Kind_NONE || v.Partial || v.Shared || latest.GetPartial() || latest.GetChunked():
 	case latest.Exists():
@@ -175,13 +177,37 @@ func inherit(w *statepb.Write, latest mvcc.Version) error {
 		w.Supersedes = &statepb.Superseded{Known: true}
 	}
 	if v.Kind == api.Kind_FILE && !v.Moved && latest.GetKind() == api.Kind_FILE {
-		v.FileSince, size = cmp.Or(latest.FileSince, uint64(latest.At)), int(latest.Size)
+		v.FileSince = cmp.Or(latest.FileSince, uint64(latest.At))
 		v.Executable = v.Executable || v.Partial && latest.Executable
 	}
 	if v.Partial {
-		if v.Size = uint64(max(size+v.Patches.Growth(), 0)); v.Size > workspace.MaxFileBytes {
-			return workspace.Errorf(workspace.TooLarge, "the file would be over the limit of %d bytes", workspace.MaxFileBytes).At(keys.Key(w.Key).Path())
+		v.Size = sizeAfter(latest, v.Patches)
+	}
+}
+
+// sizeAfter is the size of the file that patches make of a version.
+func sizeAfter(v mvcc.Version, patches *api.Patches) uint64 {
+	size := 0
+	if v.GetKind() == api.Kind_FILE {
+		size = int(v.Size)
+	}
+	return uint64(max(size+patches.Growth(), 0))
+}
+
+// admitGrowth refuses patches that would take their file over the limit, were all the others that share its key to land too.
+// Those of the transaction's other attempts do not count, since only one attempt can commit.
+func (s *step) admitGrowth(w *statepb.Write, by *statepb.Attempt) error {
+	if !w.Version.Partial {
+		return nil
+	}
+	k, size := keys.Key(w.Key), w.Version.Size
+	s.next.intents.each(k.Only(), func(i Intent) {
+		if !bytes.Equal(i.Attempt.Txn, by.Txn) {
+			size += uint64(max(i.write.Version.Patches.Growth(), 0))
 		}
+	})
+	if size > workspace.MaxFileBytes {
+		return workspace.Errorf(workspace.TooLarge, "the file would be over the limit of %d bytes, counting any other appends that are under way", workspace.MaxFileBytes).At(k.Path())
 	}
 	return nil
 }
@@ -213,6 +239,7 @@ func (s *step) fold(f *statepb.Fold) (*statepb.Result, error) {
 func (s *step) resolve(r *statepb.Resolve) (*statepb.Result, error) {
 	s.next.intents = s.next.intents.edit()
 	in := &s.next.intents
+	var err error
 	in.parts = slices.DeleteFunc(in.parts, func(p part) bool {
 		if p.Attempt.Id != r.Attempt {
 			return false
@@ -221,7 +248,7 @@ func (s *step) resolve(r *statepb.Resolve) (*statepb.Result, error) {
 			in.byKey.Delete(Intent{Key: keys.Key(w.Key), Attempt: p.Attempt})
 		}
 		if r.At != 0 {
-			s.land(p, workspace.Timestamp(r.At))
+			err = cmp.Or(err, s.land(p, workspace.Timestamp(r.At)))
 		} else {
 			s.drop(p)
 		}
@@ -229,10 +256,10 @@ func (s *step) resolve(r *statepb.Resolve) (*statepb.Result, error) {
 		s.dirty = true
 		return true
 	})
-	return &statepb.Result{}, nil
+	return &statepb.Result{}, err
 }
 
-func (s *step) land(p part, at workspace.Timestamp) {
+func (s *step) land(p part, at workspace.Timestamp) error {
 	changes := &statepb.Changes{Keys: make([][]byte, len(p.Writes)), Superseded: make([]*statepb.Superseded, len(p.Writes))}
 	for i, w := range p.Writes {
 		changes.Keys[i], changes.Superseded[i] = w.Key, w.Supersedes
@@ -240,12 +267,39 @@ func (s *step) land(p part, at workspace.Timestamp) {
 		if p.bodies != nil && len(p.bodies[i]) > 0 {
 			l.body = p.bodies[i]
 		}
+		if l.Partial {
+			if err := s.countGrowth(keys.Key(w.Key), l.Version); err != nil {
+				return err
+			}
+		}
 		statepb.Store(s.batch, keys.Version(keys.Key(w.Key), at), l.Version.Version)
 		s.Written.Add(weight(keys.Key(w.Key), w.Version))
 		s.landed = append(s.landed, l)
 	}
 	s.next.Landed = max(s.next.Landed, at)
 	statepb.Store(s.batch, keys.Local(s.id, keys.Changes, uint64(at), p.index), changes)
+	return nil
+}
+
+// countGrowth keeps the size in a key's latest version true, as the partial version v is about to be stored.
+// Others may have landed since v was prepared, both below it and above it.
+func (s *step) countGrowth(k keys.Key, v mvcc.Version) error {
+	r, err := mvcc.Open(s.db, s.id)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	latest, err := r.Get(k, mvcc.Latest)
+	switch {
+	case err != nil:
+		return err
+	case latest.At < v.At:
+		v.Size = sizeAfter(latest, v.Patches)
+	case latest.At > v.At && latest.Partial:
+		latest.Size = sizeAfter(latest, v.Patches)
+		statepb.Store(s.batch, keys.Version(k, latest.At), latest.Version)
+	}
+	return nil
 }
 
 func (s *step) drop(p part) {

@@ -528,7 +528,7 @@ type Version struct {
 	Moved bool `protobuf:"varint,9,opt,name=moved,proto3" json:"moved,omitempty"`
 	// What the commit did to the version before, if it appended or swapped.
 	Patches *api.Patches `protobuf:"bytes,10,opt,name=patches,proto3" json:"patches,omitempty"`
-	// The version is only its patches: it has no hash and no body, and its size is a guess.
+	// The version is only its patches: it has no hash and no body, and its size is a guess unless it is its key's latest.
 	Partial bool `protobuf:"varint,11,opt,name=partial,proto3" json:"partial,omitempty"`
 	// An earlier version from which the entry has been a file without a break, if any.
 	FileSince     uint64 `protobuf:"varint,12,opt,name=file_since,json=fileSince,proto3" json:"file_since,omitempty"`
