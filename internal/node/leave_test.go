@@ -63,6 +63,30 @@ func TestANodeIsNotRemovedWhileAnotherIsAway(t *testing.T) {
 	expect(t, admin, "f")
 }
 
+func TestAnAdminsTokenDeclaresANodeLostWhileThereIsAMajority(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Secure: true})
+	admin := c.Client(0, 1)
+	var err error
+	c.Token, err = c.Authority.Issue(&api.Grant{Identity: "agent", Write: []string{"f"}}, time.Now(), time.Hour, 0)
+	must(t, err)
+	agent := c.Client(0, 1)
+	awaitShards(t, admin, someOn("n3"))
+	c.Stop(2)
+	put(t, agent, "f") // so the other two have a leader
+
+	if err := agent.DeclareLost(t.Context(), "n3"); !errors.Is(err, workspace.Denied) {
+		t.Errorf("a token that is no admin's got %v", err)
+	}
+	must(t, admin.DeclareLost(t.Context(), "n3"))
+	eventually(t, "n3 is shown as lost", func() bool {
+		status, err := admin.Status(t.Context())
+		must(t, err)
+		return slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Name == "n3" && n.Lost })
+	})
+	expect(t, admin, "f")
+}
+
 // It can never remove its own replicas, which takes a write.
 func TestANodeWhoseDiskHasStalledIsRemoved(t *testing.T) {
 	t.Parallel()
