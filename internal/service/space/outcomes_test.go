@@ -1,11 +1,13 @@
 package space
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 )
 
 const (
@@ -51,6 +53,20 @@ func TestAFloodOfOutcomesNeverMakesADiskLow(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFloodOfOutcomesDoesNotFillADiskWithTwoReservesFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, began := newLone(t, &fakeDisk{size: 100 * gib, free: 8 * gib}, 0), time.Now()
+		var breach error
+		l.live(30, func() int64 {
+			if breach == nil && l.Full() {
+				breach = fmt.Errorf("the disk is full after %v", time.Since(began))
+			}
+			return l.record("flood", 16*mib, true)
+		})
+		knownbug.Expect(t, "outcomes-keep-their-space-after-a-revocation", breach, "the disk is full")
+	})
 }
 
 func TestAFloodOfOutcomesLeavesAFullDiskRoomToWork(t *testing.T) {
