@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
@@ -16,6 +18,7 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/node"
+	"github.com/kestrel-works/mews/internal/service/commit"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
@@ -68,5 +71,62 @@ func TestTheFoldsOfOneCommitStopAtTheQuota(t *testing.T) {
 		if folded := swap(identity); folded > most || folded == 0 && i > 0 {
 			t.Fatalf("with a quota of %d files, the %s identity had %d written again", quota/fileBytes, identity, folded)
 		}
+	}
+}
+
+func TestAFullBacklogStillHoldsPatchesBackAfterAnUnpaidFold(t *testing.T) {
+	t.Parallel()
+	const writers = 16
+	var prepared atomic.Int32
+	allPrepared := make(chan struct{})
+	adding, failed := errgroup.WithContext(t.Context())
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Secure: true, Configure: func(_ int, c *node.Config) {
+		c.DiskQuota = 1 << 20
+		c.World.Reached = func(step commit.Step, _ workspace.TxnID) { // nothing lands until every writer is over its quota
+			if step != commit.Prepared {
+				return
+			} else if prepared.Add(1) == writers {
+				close(allPrepared)
+			}
+			select {
+			case <-allPrepared:
+			case <-failed.Done():
+			}
+		}
+	}})
+	conn, err := grpc.NewClient(c.Addrs()[0], grpc.WithTransportCredentials(credentials.NewTLS(c.Authority.Pin().TLS())))
+	must(t, err)
+	defer conn.Close()
+	raw := api.NewMewsClient(conn)
+	add := func(identity string, size int) error {
+		token, err := c.Authority.Issue(&api.Grant{Identity: identity, Write: []string{"."}}, time.Now(), time.Hour, 0)
+		must(t, err)
+		ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+token)
+		begun, err := raw.Begin(ctx, &api.BeginRequest{})
+		must(t, err)
+		list := []*api.Patch{{New: bytes.Repeat([]byte("x"), size)}}
+		_, err = raw.Commit(ctx, &api.CommitRequest{Txn: begun.Txn, Snapshot: begun.Snapshot, Changes: []*api.Change{
+			{Path: "log", Op: &api.Change_Patches{Patches: &api.Patches{List: list}}},
+		}})
+		return api.FromStatus(err)
+	}
+	for i := range writers {
+		// A patch may count twice as it arrives. So they come one by one, and only the last comes near the bound.
+		size := 2_000_000
+		if i == writers-1 {
+			size *= 2
+		}
+		adding.Go(func() error { return add(fmt.Sprint("writer", i), size) })
+		eventually(t, "it is prepared", func() bool { return int(prepared.Load()) > i || failed.Err() != nil })
+	}
+	must(t, adding.Wait())
+	eventually(t, "the fold is left", func() bool { return c.Node(0).Folding() == 0 })
+	if err := add("next", 1); !errors.Is(err, workspace.NoSpace) { // it pays for the fold
+		must(t, err)
+	}
+	chunks := 0
+	must(t, statepb.Each(c.Node(0).Store(), keys.Records(keys.Chunks), func(_, _ []byte) error { chunks++; return nil }))
+	if chunks == 0 {
+		t.Error("a patch was let in while 34 MB of them were not folded")
 	}
 }

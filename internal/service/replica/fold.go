@@ -57,7 +57,9 @@ type backlog struct {
 	lead  int
 	// stirred says that patches have been let in since it was weighed, and closed that nobody is folding it any more.
 	stirred, closed bool
-	failing         atomic.Bool
+	// parked says that it is full, and that its payer could not pay for the fold. It keeps patches out until another has.
+	parked  bool
+	failing atomic.Bool
 }
 
 // admitPatches returns once the files that p patches have room for that. Now and then it sees if they are due to be folded.
@@ -124,10 +126,30 @@ func (b *backlog) admit(patches *api.Patches, payer string) (weight int, closed 
 func (s *Server) backlogOf(r replica, k keys.Key, payer string) *backlog {
 	found, busy := s.folding.LoadOrStore(k, &backlog{payer: payer})
 	b := found.(*backlog)
-	if !busy {
+	if !busy || b.resume(payer) {
 		go s.keepFolding(r, k, b)
 	}
 	return b
+}
+
+// park leaves b to the next payer. One that is not full is closed instead, and weighed again with the next patches.
+func (b *backlog) park() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.failing.Store(false)
+	b.parked, b.closed = b.weight >= mostUnfolded, b.weight < mostUnfolded
+	return b.parked
+}
+
+// resume reports whether b was parked, in which case the caller must set about folding it.
+func (b *backlog) resume(payer string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.parked {
+		return false
+	}
+	b.parked, b.payer, b.lead = false, payer, 0
+	return true
 }
 
 // foldIfHeavy is for a read that has met what a former leader left. Only appends make so much, and they have been paid for.
@@ -145,7 +167,12 @@ func (s *Server) foldIfHeavy(k keys.Key, assembled *api.Content) {
 // If the payer is over its quota, it can add no patches here, and the fold is left to whoever next does.
 func (s *Server) keepFolding(r replica, k keys.Key, b *backlog) {
 	const failuresBeforeWarning, slowest = 10, 10
-	defer s.folding.CompareAndDelete(k, b)
+	parked := false
+	defer func() {
+		if !parked {
+			s.folding.CompareAndDelete(k, b)
+		}
+	}()
 	for idle, failures := 0, 0; s.enter(); idle++ {
 		var folded, more bool
 		err := shield.Run(s.log, func() (err error) {
@@ -155,9 +182,7 @@ func (s *Server) keepFolding(r replica, k keys.Key, b *backlog) {
 		current, gone := s.owner(k.Only())
 		s.open.RUnlock()
 		if errors.Is(err, errUnpaid) {
-			b.mu.Lock()
-			b.closed = true
-			b.mu.Unlock()
+			parked = b.park()
 			return
 		}
 		if gone != nil || current.machine != r.machine || b.closeIfLight(!more && err == nil, err != nil) {
@@ -181,8 +206,12 @@ func (s *Server) keepFolding(r replica, k keys.Key, b *backlog) {
 
 // Folding counts the files that this node is folding, or watching until their patches land.
 func (s *Server) Folding() (n int) {
-	for range s.folding.Range {
-		n++
+	for _, found := range s.folding.Range {
+		b := found.(*backlog)
+		if b.mu.Lock(); !b.parked {
+			n++
+		}
+		b.mu.Unlock()
 	}
 	return n
 }
