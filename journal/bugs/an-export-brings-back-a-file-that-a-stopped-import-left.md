@@ -10,6 +10,6 @@
 
 **Cause.** An import learnt of [removed files](the-first-export-undoes-what-was-committed-since-the-import.md) from the last import's history, and one that is stopped leaves none.
 
-**Fix.** An import into a directory that is not empty also lists the files that the tree has, and that git's history has deleted since the last import that ended. The export stops for those. A file that left git with no commit that deletes it, as by an amend or a change of branch, still passes for an agent's.
+**Fix.** An import into a directory that is not empty also lists the files that the tree has, and that git's history has deleted since the last import that ended. The export stops for those. The first try missed what a merge commit deletes. A file that left git with no commit that deletes it, as by an amend or a change of branch, still passes for an agent's.
 
-**Cost.** Such an import runs `git log` over that history, which was not timed. If an agent has made a file of a deleted name before it, the first export needs `--overwrite`.
+**Cost.** Such an import runs `git log` over that history, comparing each merge with every parent. That was not timed, and may be long where there are many merges. If an agent has made a file of a deleted name before it, the first export needs `--overwrite`.

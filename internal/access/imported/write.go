@@ -62,7 +62,7 @@ func Deleted(ctx context.Context, repo *gitrepo.Repo, since, tip gitrepo.Hash) (
 		return nil, err
 	}
 	defer b.remove()
-	args := []string{"log", "--format=", "--name-only", "-z", "--no-renames", "--diff-filter=D", tip.String()}
+	args := []string{"log", "-m", "--format=", "--name-only", "-z", "--no-renames", "--diff-filter=D", tip.String()}
 	if repo.Has(since) {
 		args = append(args, "^"+since.String())
 	}
