@@ -45,7 +45,7 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 
 ## Every bug
 
-264 are fixed, 16 partly, and 2 not at all. Each file has who found it, the cause, the fix and what that cost.
+266 are fixed, 17 partly, and 2 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -59,6 +59,7 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestADamagedManifestCostsNoGoodCopy` |
 | [One old disk loses a commit after a former voter is erased](one-old-disk-loses-a-commit-after-a-former-voter-is-erased.md) | **partly fixed** | `TestNoVoterIsAddedBehindTheBackOfOneThatStays` |
 | [A background job is cut off, and part of its work lands with exit 0](a-background-job-is-cut-off-and-half-lands.md) | fixed | `TestAJobThatIsCutOffRefusesTheCommit` |
+| [A backup that holds a file over the limit restores nothing](a-backup-with-a-file-over-the-limit-restores-nothing.md) | fixed | `TestAFileOverTheLimitIsNamedAndAllElseIsRestored` |
 | [A bare rename passes for an edit that was set aside](a-bare-rename-passes-for-an-edit-that-was-set-aside.md) | fixed | `TestScripts/set-aside` |
 | [A burst of large appends leaves a file that nobody can read](a-burst-of-appends-leaves-an-unreadable-file.md) | fixed | `TestABurstOfLargeAppendsIsFoldedAsItComes` |
 | [A git commit during an import is undone by the first export](a-commit-during-an-import-is-undone-by-the-first-export.md) | fixed | `TestAFirstExportUndoesNothingThatWasCommittedDuringTheImport` |
@@ -211,6 +212,7 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | Bug | Status | Test |
 |---|---|---|
 | [A program's own `..` after a committed link climbs out of the mount](a-programs-dot-dot-after-a-link-climbs-out.md) | **partly fixed** | `TestTheTreeDoesNotLeadOutOfTheMount` |
+| [One token's outcomes fill the disks, and stay after it is revoked](outcomes-keep-their-space-after-a-revocation.md) | **partly fixed** | `TestOneTokensOutcomesCannotFillADisk` |
 | [A committed link reaches the host through a link in the layer](a-committed-link-reaches-the-host-through-the-layer.md) | fixed | `TestALinkOfTheTreeDoesNotLeadOutThroughTheLayer` |
 | [A node that is cut off honours a new token that has been revoked](a-cut-off-node-honours-a-new-token-that-was-revoked.md) | fixed | `TestANodeThatMissedARevocationRefusesEvenATokenJustMade` |
 | [Another's file name becomes shell syntax in a notice](a-file-name-becomes-shell-syntax-in-a-notice.md) | fixed | `TestNamesInANoticeAreNoShellSyntax` |
@@ -225,12 +227,13 @@ Two of three nodes that are both put back from copies now [stop their shards](a-
 | [An ignored file lands because git once wrote it](an-ignored-file-lands-because-git-once-wrote-it.md) | fixed | `TestAnIgnoredFileThatGitNoLongerTracksStaysLocal` |
 | [A file with an unknown field stops backups, searches and sweeps](an-unknown-field-stops-backups-and-sweeps.md) | fixed | `TestAnUnknownFieldIsRefusedAtAnyDepth` |
 | [Another local user can have a node overwrite a file, or keep it from starting](another-user-can-aim-a-node-at-any-file.md) | fixed | `TestTheWitnessIsOnlyWhereNobodyElseCanWrite` |
+| [Appends that race take a file past its limit](appends-that-race-take-a-file-past-its-limit.md) | fixed | `TestAppendsUnderWayCountTowardsAFilesLimit` |
 | [Deletions that abort fill every disk](deletions-that-abort-fill-every-disk.md) | fixed | `TestDeletionsThatAbortStopShortOfTheFreeSpace` |
 | [`mews dev --secure` shows a join token to every user of the machine](dev-shows-a-join-token-to-every-user.md) | fixed | `TestALocalClusterPutsNoTokenOnACommandLine` |
 | [A token with no paths fills every disk with empty commits](empty-commits-fill-every-disk.md) | fixed | `TestLongMessagesCountAsContent` |
 | [Errors tell a narrow token the names at which shards start](errors-tell-where-shards-start.md) | fixed | `TestAnErrorDoesNotSayWhereAShardStarts` |
 | [One small commit has many times its quota written](folds-write-past-the-disk-quota.md) | fixed | `TestTheFoldsOfOneCommitStopAtTheQuota` |
-| [One token's outcomes fill the disks, and stay after it is revoked](outcomes-keep-their-space-after-a-revocation.md) | fixed | `TestOneTokensOutcomesCannotFillADisk` |
+| [A file's patches pass their bound after an unpaid fold](patches-pass-their-bound-after-an-unpaid-fold.md) | fixed | `TestAFullBacklogStillHoldsPatchesBackAfterAnUnpaidFold` |
 | [A few renames of swapped files kill every node](renames-of-swapped-files-kill-every-node.md) | fixed | `TestRenamesFetchOnlyAFewLargeFilesAtOnce` |
 | [After 20,000 names have been revoked, no token can be for two years](revocations-run-out-for-two-years.md) | fixed | `TestALeakedTokenCanBeRevokedWhenTooMuchHasBeen` |
 | [Revoking a name misses some of its tokens after a node is put back](revoking-a-name-misses-tokens-after-a-node-is-put-back.md) | fixed | `TestRevokingANameEndsTokensFromATimeThatWasGivenUp` |
