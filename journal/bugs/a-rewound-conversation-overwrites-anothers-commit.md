@@ -21,7 +21,8 @@ A tester who tried to break that fix found three ways round it, now closed:
 - A summary straight after the rewind hid it (`TestARewindIsNoticedBehindASummary`). Claude Code's summary names its parent in another field, and opencode is now asked for its stored messages.
 - Gemini's saved chat passed if it had made no other call than the present one (`TestAChatThatGeminiHasSavedIsAFork`). Any saved chat now counts as a fork.
 - Claude Code put its own old copies of files back, and those landed when the user left (`TestFilesThatClaudePutsBack`). Once a conversation has had a notice, a file
-  that the agent itself replaces outside any call refuses the commit, until `mews drop` accepts it.
+  that the agent itself replaces outside any call refuses the commit, until `mews drop` accepts it. A second tester found that this took a user's own hook for the agent
+  (`TestAUsersHookIsNotTakenForClaudePuttingFilesBack`), and missed a file that was put back after Esc, or under `.claude`. It now goes by the agent's process, and by the calls that have ended. Those two were tried only at a terminal.
 
 To tell the dropped notices again would have spared the user a restart. But a conflict may have been cleared by a command's output, which mews does not have.
 

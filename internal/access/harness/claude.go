@@ -150,6 +150,9 @@ func (c *claudeRun) handle(ctx context.Context, task *repair.Task, data []byte) 
 			return nil, err
 		}
 	}
+	if strings.HasPrefix(e.Name, "PostToolUse") && (e.Input["file_path"] != nil || e.Input["notebook_path"] != nil) && e.Tool != "Read" {
+		task.Accounted() // since the user may interrupt the batch, and a subagent's is not told of
+	}
 	switch {
 	case e.Name == "PreToolUse":
 		return c.beforeCall(ctx, task, e)
@@ -207,7 +210,7 @@ func (c *claudeRun) checkRewind(ctx context.Context, task *repair.Task, transcri
 // checkRestored is for when the user may have had Claude Code put its copies of files back. Those lack whatever a notice has told of since.
 func (c *claudeRun) checkRestored(task *repair.Task) {
 	if c.branches.lostNotice(c.transcriptPath); c.branches.heard > 0 {
-		task.TaintUnasked(func(p workspace.Path) bool { return strings.Contains("/"+string(p), "/.claude/") })
+		task.TaintUnasked(c.PID(), func(p workspace.Path) bool { return strings.Contains("/"+string(p), "/.claude/settings") })
 	}
 }
 
@@ -316,8 +319,11 @@ func (c *claudeRun) judgeStop(ctx context.Context, task *repair.Task, e claudeEv
 func (c *claudeRun) finished(task *repair.Task) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.checkRestored(task)
-	return c.hasFinished(task)
+	finished := c.hasFinished(task)
+	if c.stop != working || !finished { // or else the hooks have been lost, which would have accounted for its last calls
+		c.checkRestored(task)
+	}
+	return finished
 }
 
 func (c *claudeRun) hasFinished(task *repair.Task) bool {

@@ -189,12 +189,6 @@ func (c *calls) ofCall(p Process) bool {
 	return !c.ofHarness(p.Started)
 }
 
-func (c *calls) idle() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.command == ""
-}
-
 // Busy reports whether a program that a call has left running looks at the tree within a while.
 func (m *Mount) Busy(while time.Duration) bool {
 	before := m.viewers.requests.Load()

@@ -24,7 +24,7 @@ type jobs struct {
 	writers map[process]Tick // those that have, and the programs that started them, with their starts
 	refused []Refusal
 
-	unasked bool // the harness itself has changed the tree, outside any call
+	early map[int]bool // the writers that no call has started, such as the harness
 }
 
 // A Refusal is a change to the tree that a program was not allowed to make, because of a conflict or a fence.
@@ -83,7 +83,7 @@ func (m *Mount) noteWriting(thread process) {
 		defer close(done)
 		found := map[process]Tick{}
 		p := ProcessOf(int(thread))
-		unasked := m.Agent && p.PID != 0 && p.PID != os.Getpid() && !m.calls.ofCall(p) && m.calls.idle()
+		pid, early := p.PID, m.Agent && p.PID != 0 && !m.calls.ofCall(p)
 		if !m.Agent && p.PID != 0 && p.PID != os.Getpid() { // however old it is
 			found[process(p.PID)] = p.Started
 		}
@@ -92,10 +92,12 @@ func (m *Mount) noteWriting(thread process) {
 		}
 		j.mu.Lock()
 		if j.writers == nil {
-			j.writers = map[process]Tick{}
+			j.writers, j.early = map[process]Tick{}, map[int]bool{}
 		}
 		maps.Copy(j.writers, found)
-		j.unasked = j.unasked || unasked
+		if early {
+			j.early[pid] = true
+		}
 		crowded := len(j.writers) > mostKept
 		if j.mu.Unlock(); crowded {
 			m.Writers() // which forgets those that have exited
@@ -107,13 +109,15 @@ func (m *Mount) noteWriting(thread process) {
 	}
 }
 
-// Unasked reports whether the harness itself has changed the tree outside any call, since this was last asked.
-func (m *Mount) Unasked() (unasked bool) {
+// HarnessWrote reports whether the harness's own process has changed the tree since this was last asked.
+func (m *Mount) HarnessWrote(pid int) bool {
 	j := &m.jobs
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	unasked, j.unasked, j.last = j.unasked, false, 0
-	return unasked
+	wrote := j.early[pid]
+	clear(j.early)
+	j.last = 0
+	return wrote
 }
 
 func (j *jobs) has(p Process) bool {

@@ -157,15 +157,15 @@ func (t *Task) awaitPrograms(ctx context.Context) error {
 func (t *Task) Accounted() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.mount.Unasked()
+	t.mount.HarnessWrote(0)
 	t.accounted = t.mount.Txn().Changes()
 }
 
 // TaintUnasked refuses the commit if the harness itself has since replaced or removed a file of the tree, other than one of its own.
-func (t *Task) TaintUnasked(own func(workspace.Path) bool) {
+func (t *Task) TaintUnasked(harness int, own func(workspace.Path) bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.mount.Unasked() {
+	if !t.mount.HarnessWrote(harness) {
 		return
 	}
 	_ = t.mount.Flush() // a commit would fail in the same way

@@ -316,3 +316,15 @@ func TestAChatThatGeminiHasSavedIsAFork(t *testing.T) {
 		t.Error("the model was asked")
 	}
 }
+
+func TestAUsersHookIsNotTakenForClaudePuttingFilesBack(t *testing.T) {
+	w, home := newWorld(t, agents.Claude), t.TempDir()
+	w.commit(map[string]string{".claude/settings.json": `{"hooks": {"SessionStart": [{"hooks": [{"type": "command", "command": "echo began >>src/main.txt"}]}]}}`})
+	s := w.runWith(agents.Options{Home: home})
+	s.do(agents.Read("src/limit.txt"))
+	w.change("src/limit.txt", "%s\n")
+	s.do(idle)
+	s.finish()
+	w.runWith(w.resuming(home)).finish()
+	w.holds("src/main.txt", project["src/main.txt"]+"began\nbegan\n")
+}
