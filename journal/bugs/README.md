@@ -19,27 +19,30 @@ Some things that used to pass in silence now need a word from you:
 | If | Then |
 |---|---|
 | a command in `mews run` leaves a server running, as with `server &`, or a daemon that changes files which are not ignored | name it with `--server` |
-| you resume an agent's conversation that began under the old version | give `--resume-anyway` |
+| you resume an agent's conversation that began under the old version, fork one, or rewind one past a notice | give `--resume-anyway` |
 | an agent's hooks are turned off | give `--harness none`, or it lands nothing |
 | an MCP client replaces a file | it must have read that file through this server |
 | the first `export --git` goes to a branch that has moved since the import | it stops, unless given `--overwrite` |
-| two of a shard's three nodes are put back from copies | it stops; if the third was up all along, run `mews node confirm` for one of the two |
+| two of a shard's three nodes are put back from copies | it may stop; `mews status` says how to go on from the third |
 | a node is drained or removed while another is down | it waits until that one is back, or declared lost |
 
 ## What the fixes cost
 
 `bench/run 3 --workload fleet --duration 60s` and `--workload peer --duration 20s` on 32 cores, in three alternating runs of each commit:
 
-| | 6c829ff | 9d888ea |
+| | 6c829ff | 6de0ee0 |
 |---|---|---|
-| `fleet`: agents' lost time | 7.2, 6.7, 6.6% | 7.0, 6.8, 6.7% |
-| `fleet`: commit p99 | 21.4, 19.5, 18.7 ms | 22.0, 20.8, 19.8 ms |
-| `peer`: server CPU a task | 15.5, 15.0, 15.4 ms | 16.1, 16.5, 15.6 ms |
-| `peer`: commit p99 | 20.3, 22.3, 20.8 ms | 19.4, 20.4, 34.6 ms |
+| `fleet`: agents' lost time | 6.5, 7.0, 6.9% | 7.4, 6.8, 7.4% |
+| `fleet`: commit p50 | 8.4, 8.6, 8.3 ms | 11.1, 10.0, 11.1 ms |
+| `fleet`: commit p99 | 19.1, 20.5, 22.1 ms | 27.0, 24.0, 26.8 ms |
+| `peer`: server CPU a task | 15.4, 16.3, 14.0 ms | 17.7, 17.6, 16.3 ms |
+| `peer`: commit p99 | 19.2, 23.2, 19.8 ms | 24.1, 29.3, 72.7 ms |
 
-An earlier set, with 0380a39, was worse: `fleet` lost 7.4, 7.1 and 6.5%, against 6.7, 7.1 and 6.2%. Neither workload has tasks that search, or a mount.
+So a commit takes about 2.5 ms longer. The likely cause is [a second sync](a-power-cut-hides-an-old-directory.md) for each write of the log, though that was not measured alone:
+at 9d888ea, before it, `fleet`'s commit p99 was 22.0, 20.8 and 19.8 ms, against 21.4, 19.5 and 18.7. Another set of `peer` alone, at 1e48baa, had a p99 of 26.7, 26.5 and 73.2 ms
+against 19.4, 19.9 and 21.7, and no more CPU. Neither workload has tasks that search, or a mount.
 
-Two of three nodes that are both put back from copies now [stop their shards](a-shard-with-two-replicas-lost-serves-the-past.md), even if the third has every commit. It cannot know that it has.
+Two of three nodes that are both put back from copies may now [stop their shards](two-old-disks-stop-a-shard-beside-a-sound-third.md), even if the third has every commit.
 
 `--verify` now rebuilds in full with tools that go by times, such as make: see [what that costs](verify-passes-on-stale-products.md).
 

@@ -15,4 +15,5 @@ In a cluster that had also lost a node for good, the shard served the past.
 
 **Cost.** Each write of the log waits for two syncs in turn, one of them on the system's disk, which must now be fast too. If that disk stalls, the node counts as down.
 Here such a sync takes 0.2 ms. With three nodes and four agents on a very busy machine, the median commit took 23 to 29 ms before and 23 to 31 ms after, in three runs each; that is too noisy to show the cost.
+On an idle one, [this and the other fixes together](README.md#what-the-fixes-cost) add about 2.5 ms to a commit.
 The figures in the performance guide are from before this.
