@@ -44,6 +44,12 @@ var linkCases = map[string]runCase{
 		script: `for p in a/b/c/lib/../../../../lib lib/x/y/lib/../../..; do holds $p/a 1; holds $PWD/$p/a 1; (cd d; holds ../$p/a 1); done
 			refused cat a/b/c/lib/../../../../lib/../../../lock`,
 	},
+	"nor is the number of a directory, even if a heap lies at that address": {
+		given: "ln -s ../.. d/sub/out",
+		script: `python3 -c 'import ctypes; c = ctypes.CDLL(None)
+c.mmap(ctypes.c_void_p(0xfffff000), 4096, 3, 0x32, -1, 0)
+assert c.open(b"d/sub/out/../../lock", 0) < 0'`,
+	},
 	"and a buffer is no path": {
 		given: "ln -s d lib", script: `python3 -c 'import ctypes; assert ctypes.CDLL(None).readlink(b"lib", ctypes.create_string_buffer(b"lib/../../../.."), 9) == 1'`,
 	},

@@ -15,11 +15,11 @@ import (
 // The kernel takes a ".." by itself, from wherever the link before it has led, and asks the mount nothing. But it does
 // ask for the link, and the program then waits in the system call that has the path. So the mount reads that, and judges all of it.
 
-// takesOnePath has the numbers of Linux's system calls in which the first address is a path, and no other is. They are the forms of
-// open, stat, access, readlink, getxattr, statfs, execve, chdir, mkdir and unlink. Of any other call, every argument is tried.
-var takesOnePath = map[string][]string{
-	"amd64": strings.Fields("2 257 437  4 6 262 332  21 269 439  89 267  191 192  137  59  80  83 258  87 263"),
-	"arm64": strings.Fields("56 437  79 291  48 439  78  8 9  43  221  49  34  35"),
+// takesOnePath has the numbers of Linux's system calls whose only path is the first argument, and of those in which it is the second. They are
+// the forms of open, stat, access, readlink, getxattr, statfs, execve, chdir, mkdir and unlink. Of any other call, every argument is tried.
+var takesOnePath = map[string][2][]string{
+	"amd64": {strings.Fields("2 4 6 21 89 191 192 137 59 80 83 87"), strings.Fields("257 437 262 332 269 439 267 258 263")},
+	"arm64": {strings.Fields("8 9 43 221 49"), strings.Fields("56 437 79 291 48 439 78 34 35")},
 }[runtime.GOARCH]
 
 // A givenPath is one in a system call, up to its last "..".
@@ -43,6 +43,9 @@ func (p process) pathsThatClimb() (paths []givenPath) {
 	defer memory.Close()
 	text := make([]byte, workspace.MaxPathBytes)
 	for i := 1; i <= arguments && i < len(call); i++ {
+		if only := 1 + slices.IndexFunc(takesOnePath[:], func(calls []string) bool { return slices.Contains(calls, call[0]) }); only > 0 && i != only {
+			continue
+		}
 		address, _ := strconv.ParseInt(call[i], 0, 64)
 		got, _ := memory.ReadAt(text, address)
 		path, _, _ := strings.Cut(string(text[:got]), "\x00")
@@ -55,9 +58,6 @@ func (p process) pathsThatClimb() (paths []givenPath) {
 				given.from = p.startOf(call[1:i])
 			}
 			paths = append(paths, given)
-		}
-		if got > 0 && slices.Contains(takesOnePath, call[0]) {
-			break
 		}
 	}
 	return paths
