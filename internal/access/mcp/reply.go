@@ -100,12 +100,27 @@ func (r *reply) finish(err error, ifEmpty, ifCut string) (*reply, error) {
 func (r *reply) result() *sdk.CallToolResult {
 	result := &sdk.CallToolResult{IsError: r.failed, Content: []sdk.Content{r.media}}
 	if r.media == nil {
-		result.Content[0] = &sdk.TextContent{Text: clip(r.body.String(), mostBytes)}
+		result.Content[0] = &sdk.TextContent{Text: escapeInvalid(clip(r.body.String(), mostBytes))}
 	}
 	for _, note := range r.notes {
-		result.Content = append(result.Content, &sdk.TextContent{Text: note})
+		result.Content = append(result.Content, &sdk.TextContent{Text: escapeInvalid(note)})
 	}
 	return result
+}
+
+// escapeInvalid spells out the bytes that are not UTF-8, which JSON would all turn into one character, and so a name into another.
+func escapeInvalid(text string) string {
+	var b strings.Builder
+	for text != "" {
+		c, size := utf8.DecodeRuneInString(text)
+		if c == utf8.RuneError && size == 1 {
+			fmt.Fprintf(&b, `\x%02x`, text[0])
+		} else {
+			b.WriteString(text[:size])
+		}
+		text = text[size:]
+	}
+	return b.String()
 }
 
 // clip shortens text to about n bytes, and says so.
