@@ -50,9 +50,13 @@ func (r *replay) wouldSkipFilter(file object.TreeEntry, data []byte) (bool, erro
 	return true, nil
 }
 
+// isFiltered asks git too, which alone knows every rule that held for the files on disk, but none that this export brings.
 func (r *replay) isFiltered(name string) (bool, error) {
 	filters, err := r.filtersIn(path.Dir(name))
-	return err == nil && filters.With(r.localAttributes, "").Match(name), err
+	if err != nil || filters.With(r.localAttributes, "").Match(name) {
+		return err == nil, err
+	}
+	return r.onDisk.HasFilter(name)
 }
 
 // findStored lists, once, the blobs of the branch's filtered files.

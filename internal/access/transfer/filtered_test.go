@@ -107,3 +107,22 @@ func TestAnEditToAFilteredFileThatCameAsGitStoresItReachesTheBranch(t *testing.T
 	mustOverwrite(t, c, "tree", d.dir)
 	d.expect("rm a.key .git/info/attributes; git checkout -q a.key; cat a.key", "new")
 }
+
+func TestEveryFilterThatGitSeesInTheWorkTreeCounts(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	for from, rule := range map[workspace.Path]string{
+		"ignored": `echo .gitattributes >> .git/info/exclude; echo '*.key filter=rot' > .gitattributes`,
+		"case":    `git config core.ignoreCase true; echo '*.KEY filter=rot' > .gitattributes`,
+		"macro":   `echo '[attr]crypt filter=rot' > .git/info/attributes; echo '*.key crypt' > .gitattributes`,
+		"user":    `echo '[attr]crypt filter=rot' > .gitattributes; echo '*.key crypt' > .git/rules; git config core.attributesFile .git/rules`,
+	} {
+		d := newRepo(t, `git config filter.rot.clean 'tr a-z n-za-m'; git config filter.rot.smudge 'tr a-z n-za-m'
+			mkdir -p .git/info; echo secret > a.key; `+rule)
+		importFiles(t, c, d, from)
+		put(t, c, string(from)+"/plain", "new")
+		if sum := mustExport(t, c, from, d.dir, 1); sum.LeftOut != 1 {
+			t.Errorf("%s: the export said %+v", from, sum)
+		}
+		d.expect("git show main:a.key main:plain", "frperg\nnew")
+	}
+}

@@ -95,7 +95,8 @@ func (m *Mirror) Export(ctx context.Context) (GitSummary, error) {
 		return GitSummary{}, err
 	}
 	r := &replay{Mirror: m, cluster: cluster, objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}, submodules: map[string]bool{}, clashes: map[string]bool{}, owned: map[string]string{}}
-	r.attributes = map[string]string{}
+	r.attributes, r.onDisk = map[string]string{}, m.repo.NewFilterCheck()
+	defer r.onDisk.Close()
 	defer r.objects.Flush() // only to wait for what a failure left under way
 	if err = r.resume(ctx); err == nil {
 		err = r.run(ctx)
@@ -162,7 +163,7 @@ func (r *replay) resume(ctx context.Context) error {
 		if putBack, err := r.wasPutBack(ctx, n.Marker); errors.Is(err, workspace.Denied) {
 			r.summary.Snapshot, r.unconfirmed = "the last export was made with another identity's token", true
 		} else if putBack || err != nil {
-			r.summary.Snapshot = "the cluster has been put back to a copy from before the last export"
+			r.summary.Snapshot, r.putBack = "the cluster has been put back to a copy from before the last export", true
 			return err
 		}
 		r.marker = n.Marker

@@ -43,6 +43,7 @@ type replay struct {
 
 	// unconfirmed says that the cluster may have been put back to before the branch's place, since this identity may not ask.
 	unconfirmed bool
+	putBack     bool // it is known to have been
 
 	savedClashes []string          // the clashes where the branch is
 	savedOwned   map[string]string // and what is owned there
@@ -59,6 +60,7 @@ type replay struct {
 	base            *gitrepo.Tree
 	filters         map[string]ignore.Filters
 	localAttributes string
+	onDisk          *gitrepo.FilterCheck
 	attributes      map[string]string     // the files of them that this export brings
 	stored          map[gitrepo.Hash]bool // see [replay.findStored]
 }

@@ -111,7 +111,8 @@ func (r *replay) spares(file object.TreeEntry, data []byte, isNew bool) (bool, e
 }
 
 // checkUndoes refuses a first export that would change a file which the branch does not have as it was imported,
-// or bring back one that only an earlier import had. If the branch's place is unconfirmed, it refuses likewise,
+// or bring back one that only an earlier import had. After a put-back it refuses any change, since the branch may have
+// come back to what was imported by a commit that the cluster has lost. So it does if the branch's place is unconfirmed,
 // but for a file that the cluster shows to have had at that place.
 func (r *replay) checkUndoes(ctx context.Context) error {
 	came := r.came
@@ -123,9 +124,12 @@ func (r *replay) checkUndoes(ctx context.Context) error {
 		return err
 	}
 	var undone []string
-	settled := func(t []gitrepo.Hash) bool { return t[0] == t[2] || t[0] == t[1] && len(came.removed) == 0 }
+	trustsImport := !r.putBack && !r.unconfirmed
+	settled := func(t []gitrepo.Hash) bool {
+		return t[0] == t[2] || trustsImport && t[0] == t[1] && len(came.removed) == 0
+	}
 	err = r.repo.Compare([]gitrepo.Hash{r.baseTree, came.tree, next}, settled, func(p string, e []object.TreeEntry) error {
-		if _, removed := slices.BinarySearch(came.removed, p); e[0] == e[2] || e[0] == e[1] && !removed {
+		if _, removed := slices.BinarySearch(came.removed, p); e[0] == e[2] || trustsImport && e[0] == e[1] && !removed {
 			return nil
 		}
 		had, err := r.hadAtPlace(ctx, p, e[0])
@@ -141,6 +145,8 @@ func (r *replay) checkUndoes(ctx context.Context) error {
 	files := fmt.Sprintf("%d files, such as %q", len(undone), undone[:min(len(undone), most)])
 	if r.unconfirmed {
 		return r.refuse(fmt.Errorf("that would change %s, and only the last export's identity or an admin can tell that the cluster has not been put back since", files))
+	} else if r.putBack {
+		return r.refuse(fmt.Errorf("that may undo commits which the cluster lost when it was put back, in %s", files))
 	}
 	return r.refuse(fmt.Errorf("that would undo what it holds, and mews did not import, in %s", files))
 }

@@ -555,7 +555,36 @@ func TestAnExportWithAnotherIdentityNoticesAClusterThatWasPutBack(t *testing.T) 
 	config.Dir, config.World.Memory = old, vfs.NewMem()
 	cluster.Restart(0)
 	put(t, cluster.Client(), "tree/new", "3")
-	mustRefuse(t, as("two"), "tree", d.dir, "", `["a" "given-up"]`)
+	for _, undone := range []string{`["a" "given-up" `, `"removed"]`} {
+		mustRefuse(t, as("two"), "tree", d.dir, "", undone)
+	}
 	mustOverwrite(t, as("two"), "tree", d.dir)
 	d.expect("git ls-files", "a\nnew\nremoved")
+}
+
+func TestAnExportAfterAPutBackUndoesNoRemovalOrRevert(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{Single: true}})
+	c, d := cluster.Client(), newRepo(t, "printf imported > reverted")
+	importFiles(t, c, d, "tree")
+	put(t, c, "tree/reverted", "edited")
+	put(t, c, "tree/removed", "1")
+	mustExport(t, c, "tree", d.dir, 1)
+	config, old := cluster.Config(0), t.TempDir()
+	cluster.Stop(0)
+	must(t, os.CopyFS(old, os.DirFS(config.Dir)))
+	cluster.Restart(0)
+	put(t, cluster.Client(), "tree/reverted", "imported")
+	commit(t, cluster.Client(), "", func(tx *client.Txn) error { return tx.Remove("tree/removed") })
+	mustExport(t, cluster.Client(), "tree", d.dir, 2)
+
+	cluster.Stop(0)
+	config.Dir, config.World.Memory = old, vfs.NewMem()
+	cluster.Restart(0)
+	c = cluster.Client()
+	mustRefuse(t, c, "tree", d.dir, "", `["removed" "reverted"]`)
+	put(t, c, "tree/reverted", "imported")
+	commit(t, c, "", func(tx *client.Txn) error { return tx.Remove("tree/removed") })
+	mustExport(t, c, "tree", d.dir, 0)
+	put(t, c, "tree/new", "2")
+	mustExport(t, c, "tree", d.dir, 1)
 }

@@ -1,0 +1,69 @@
+package gitrepo
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+)
+
+// A FilterCheck asks one git process which paths of the work tree have a filter. It is not safe for concurrent use.
+type FilterCheck struct {
+	repo    *Repo
+	git     *exec.Cmd // nil until the first question
+	paths   io.WriteCloser
+	answers *bufio.Reader
+}
+
+// NewFilterCheck returns a check that must be closed.
+func (r *Repo) NewFilterCheck() *FilterCheck { return &FilterCheck{repo: r} }
+
+// HasFilter is false of every path if there is no work tree, or git is not installed.
+func (c *FilterCheck) HasFilter(name string) (bool, error) {
+	if !c.repo.HasWorkTree() {
+		return false, nil
+	} else if c.git == nil {
+		if err := c.start(); err != nil {
+			return false, err
+		}
+	}
+	if c.git.Process == nil {
+		return false, nil
+	}
+	_, err := io.WriteString(c.paths, "./"+name+"\x00")
+	var value string
+	for i := 0; i < 3 && err == nil; i++ { // the path, the attribute and its value
+		value, err = c.answers.ReadString(0)
+	}
+	if err != nil {
+		return false, fmt.Errorf("git check-attr did not say whether %q has a filter; see that git works in %s (%w)", name, c.repo.workTree, err)
+	}
+	return value != "unspecified\x00" && value != "unset\x00" && value != "set\x00" && value != "\x00", nil
+}
+
+func (c *FilterCheck) start() (err error) {
+	git := exec.Command("git", "-C", c.repo.workTree, "--git-dir", c.repo.own, "--work-tree", c.repo.workTree,
+		"-c", "core.fsmonitor=", "check-attr", "--stdin", "-z", "filter")
+	git.Env = append(os.Environ(), "GIT_FLUSH=1", "GIT_INDEX_FILE="+c.repo.own+"/index")
+	if c.paths, err = git.StdinPipe(); err != nil {
+		return err
+	}
+	out, err := git.StdoutPipe()
+	if err != nil {
+		return err
+	} else if err := git.Start(); err != nil && !errors.Is(err, exec.ErrNotFound) {
+		return err
+	}
+	c.git, c.answers = git, bufio.NewReader(out)
+	return nil
+}
+
+// Close ends the process.
+func (c *FilterCheck) Close() {
+	if c.git != nil && c.git.Process != nil {
+		_ = c.paths.Close()
+		_ = c.git.Wait() // a failure has shown in an answer
+	}
+}
