@@ -90,6 +90,7 @@ func TestARenameDoesNotLetOneSwapStandForTwo(t *testing.T) {
 		{[]string{lost, other}, []string{rename, againThere, "mv g f"}, []string{other}, "f=[you][me][too]"},
 		{[]string{lost, other}, []string{again, rename}, []string{"put g whole"}, "g=whole"},
 		{[]string{lost, other}, []string{again, rename}, []string{"drop f"}, "g=[you][me][3]"},
+		{[]string{lost, other}, []string{rename, "append f moved"}, []string{againThere, otherThere}, "f=moved g=[you][me][too]"},
 		{[]string{lost, other}, []string{again, "chmod+x f"}, []string{other}, "f*=[you][me][too]"},
 		{[]string{lost, other}, []string{"chmod+x f", again}, []string{other}, "f*=[you][me][too]"},
 		{[]string{lost, other, rename}, []string{rename, againThere}, []string{otherThere}, "g=[you][me][too]"},

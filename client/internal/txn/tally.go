@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // A tally sums up the swaps and appends to a file, to tell whether those that a retry has set aside have been made again.
@@ -51,7 +52,7 @@ func (c *Change) tally() (_ tally, ok bool) {
 // and one more unless that is nil. It notes none if the transaction has also written the file.
 func (pl *Plan) Count(c Change, next *api.Patch) Change {
 	at := pl.staged.Find(c.Path)
-	sum, ok := tally{}, at.Shows
+	sum, ok := tally{}, at.Shows || pl.staged.vacated(c.Path)
 	if at.Staged != nil {
 		sum, ok = at.Staged.tally()
 		ok = ok || at.Staged.Op == Move || at.Staged.unedited
@@ -63,6 +64,16 @@ func (pl *Plan) Count(c Change, next *api.Patch) Change {
 		c.made = sum.kept()
 	}
 	return c
+}
+
+// vacated reports whether a rename has taken away what was at p, or a directory above it.
+func (o *Overlay) vacated(p workspace.Path) bool {
+	for ; p != workspace.Root; p = p.Parent() {
+		if c := o.Get(p); c != nil && c.vacated {
+			return true
+		}
+	}
+	return false
 }
 
 // lacksPatchesOf goes by number, since a patch that is made again may have other text. Appends in a row are joined and have
