@@ -1,10 +1,12 @@
 package transfer_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/transfer"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -125,4 +127,19 @@ func TestEveryFilterThatGitSeesInTheWorkTreeCounts(t *testing.T) {
 		}
 		d.expect("git show main:a.key main:plain", "frperg\nnew")
 	}
+}
+
+func TestARuleThatComesWithTheExportCountsAsInGit(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, `git config filter.rot.clean 'tr a-z n-za-m'; git config filter.rot.smudge 'tr a-z n-za-m'; git config core.ignoreCase true; echo 1 > plain`)
+	importFiles(t, c, d, "tree")
+	commit(t, c, "", func(tx *client.Txn) error {
+		return errors.Join(tx.WriteFile("tree/.gitattributes", []byte("*.KEY filter=rot\n"), 0o644), tx.WriteFile("tree/a.key", []byte("secret\n"), 0o644))
+	})
+	var breach error
+	if mustExport(t, c, "tree", d.dir, 1).LeftOut == 0 {
+		d.expect("git show main:a.key", "secret")
+		breach = errors.New("the secret is in clear")
+	}
+	knownbug.Expect(t, "an-export-commits-filtered-files-as-plain-text", breach, "in clear")
 }
