@@ -84,7 +84,7 @@ func soundRecords(manifest []byte) (size int, _ error) {
 
 // checkFiles finds two losses that Pebble passes over. With no manifest it makes a new store, deletes the
 // tables, and replays the log on nothing. With no log it opens without the latest writes. A store has
-// its manifest before its first log, and from before its first table it is never without a log.
+// its manifest before its first log, and from before its first table it is never without a log (see keepLogs).
 func checkFiles(disk vfs.FS, dir string, hasManifest bool) error {
 	names, err := disk.List(dir)
 	has := func(suffix string) bool {

@@ -112,8 +112,9 @@ func storeOptions(c Config, report func(error)) *pebble.Options {
 	var metDamage atomic.Bool
 	fail := func(err error) { metDamage.Store(true); report(err) }
 	blobs := &checkBlobs{FS: checkSectors{stopWhenFull(c), fail, c.badBlocks}, fail: fail, log: c.Log}
+	logs := &keepLogs{FS: blobs, log: c.Log}
 	o := &pebble.Options{
-		FS: spareManifests{gatherWrites{blobs}}, Comparer: keys.Comparer, FormatMajorVersion: pebbleFormat,
+		FS: spareManifests{gatherWrites{logs}}, Comparer: keys.Comparer, FormatMajorVersion: pebbleFormat,
 		Logger: storeLogger{c.Log}, Cleaner: noRecycling{},
 		CacheSize: c.CacheBytes / 2, WALMinSyncInterval: c.World.SyncInterval,
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -125,7 +126,7 @@ func storeOptions(c Config, report func(error)) *pebble.Options {
 			} else {
 				c.Log.Error("the store's housekeeping failed", "err", err)
 			}
-		}, BlobFileRewriteBegin: blobs.beginRewrite, BlobFileRewriteEnd: blobs.endRewrite},
+		}, BlobFileRewriteBegin: blobs.beginRewrite, BlobFileRewriteEnd: blobs.endRewrite, WALCreated: logs.created},
 		MemTableSize: uint64(memTableBytes(c)), MemTableStopWritesThreshold: 4,
 		FlushDelayDeleteRange: 10 * time.Second, // so that a replica that has moved away gives its space back
 		L0CompactionThreshold: 4, BytesPerSync: 4 << 20, L0StopWritesThreshold: 200,
