@@ -263,6 +263,15 @@ var unlandedCases = map[string]layerCase{
 	"or has what may be a stamp": {
 		{script: "mkdir -p build/p build/q/.git; echo 1 > build/a; touch build/p/b; echo 2 > f; exit 3", code: 3}, {script: "test ! -e build"},
 	},
+	"but not the clones, packages and settings of an earlier task": {
+		{script: "mkdir -p build/c/.git build/node_modules; tee build/c/w build/node_modules/p build/.env build/old < f"},
+		{script: "sed -i s/1/3/ build/.env; cp f build/half; cat f 2> build/err; echo 2 > f; exit 3", code: 3},
+		{script: "holds build/.env 3; cat build/c/w build/node_modules/p build/old; test ! -e build/err; test ! -e build/half"},
+	},
+	"even if they were moved there": {
+		{script: "mkdir -p c.o/.git; cp f c.o/w"}, {script: "mkdir build; mv c.o build; : > build/done; echo 2 > f; exit 3", code: 3},
+		{script: "holds build/c.o/w 1; test ! -e build/done"},
+	},
 	"but a Python environment loses only that": {
 		{script: "mkdir -p build/lib; echo 1 | tee build/pyvenv.cfg build/lib/p; touch build/done; echo 2 > f; exit 3", code: 3},
 		{script: "test ! -e build/done; holds build/lib/p 1"},
@@ -348,6 +357,70 @@ func TestAScriptThatIsTheTaskMakesProductsThatGoStale(t *testing.T) {
 			if got := s.run(t, c.change, "--verify", "cat x.o"); got.code != exitError || !strings.Contains(got.stderr, "may be stale (x.o)") {
 				t.Errorf("want the verification to fail, got %s", got)
 			}
+		})
+	}
+}
+
+func TestAStampThatLandedWorkRemovedStaysGone(t *testing.T) {
+	s := startForRuns(t).newShell(t)
+	layerCase{{script: once + "; mkdir -p build/c/.git; tee kept.o build/.env build/done < f"}}.check(t, s)
+	job := "mkfifo $T/begun; " + strings.Replace(pausing, ">h", ">half.o", 1) + "$PPID > /dev/null 2>&1 & cat $T/begun"
+	s.must(t, "echo 1 > f; rm done.o build/done", "--verify", job)
+	s.start(t, "sh", "-c", `for lock in $(find home/run -maxdepth 2 -name lock); do flock $lock true; done`)
+	s.must(t, "test ! -e done.o -a ! -e build/done -a ! -e half.o && test -e kept.o -a -e build/.env -a -e build/c/.git")
+}
+
+func TestAStampThatLandedWorkChangedDoesNotComeBack(t *testing.T) {
+	cluster := startForRuns(t)
+	for name, c := range map[string]struct{ stamp, change string }{
+		"it was rewritten": {"done.o", "echo 2 >"}, "it was removed from among packages": {"build/vendor/done", "rm"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			layerCase{{script: "mkdir -p build/vendor; cp f " + c.stamp}}.check(t, s)
+			job := "mkfifo $T/begun; " + strings.Replace(pausing, ">h", ">half.o", 1) + "$PPID > /dev/null 2>&1 & cat $T/begun"
+			s.must(t, "echo 2 > f; "+c.change+" "+c.stamp, "--verify", job)
+			s.start(t, "sh", "-c", `for lock in $(find home/run -maxdepth 2 -name lock); do flock $lock true; done`)
+			var breach error
+			if s.run(t, "grep -q 1 "+c.stamp).code == exitDone {
+				breach = errors.New("the old stamp is back")
+			}
+			knownbug.Expect(t, "a-removed-stamp-comes-back-after-a-landed-run", breach, "is back")
+		})
+	}
+}
+
+func TestVerifyTakesNoShellOptionForAScript(t *testing.T) {
+	cluster := startForRuns(t)
+	for _, options := range []string{"-euo pipefail", "+o posix -O extglob", "+x"} {
+		t.Run(options, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			layerCase{}.check(t, s)
+			args := append([]string{"run", "-C", s.dir, "--verify", "cat x.o", "--", "bash"}, strings.Fields(options)...)
+			if got := s.start(t, "mews", append(args, "-c", "grep -q 1 f; cp g x.o; echo 2 > f")...); got.code != exitDone {
+				t.Error(got)
+			}
+		})
+	}
+}
+
+func TestVerifyShowsAProductWhoseSourcesAreUnchanged(t *testing.T) {
+	cluster := startForRuns(t)
+	for name, c := range map[string]verifyCase{
+		"its log was removed":                     {nil, "echo 'cp f x.o' > $T/gen; sh $T/gen > out; rm out; : > h", "cat x.o"},
+		"a name that was only listed has changed": {layerCase{{script: "ls -lR > /dev/null; cp f x.o"}}, "mv g h", "cat x.o"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			c.before.check(t, s)
+			var breach error
+			if got := s.run(t, c.script, "--verify", c.command); got.code != exitDone {
+				breach = errors.New(got.stderr)
+			}
+			knownbug.Expect(t, "verify-hides-a-product-for-a-name-that-it-never-used", breach, "may be stale (x.o)")
 		})
 	}
 }

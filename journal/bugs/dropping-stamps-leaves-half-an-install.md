@@ -5,7 +5,7 @@
 - **Found by:** a tester of the mount
 - **Test:** `TestProductsAreNoFresherThanTheTree` in `cmd/mews`; `TestWhatLeavesNoTraceIsNotTakenForFresh` is expected to fail
 - **Format or protocol:** unchanged
-- **Known issue:** After work that did not land, an install that is not inside one ignored directory can lose its empty files and keep the rest. And `--verify` hides the stale files of an ignored directory, but may show the directory. Do not take one file or directory for a sign that the others are there, or use `--layer none`.
+- **Known issue:** After work that did not land, an install that is not inside one ignored directory, or that adds packages to an older one, can lose its empty files and keep the rest. And `--verify` hides the stale files of an ignored directory, but may show the directory. Do not take one file or directory for a sign that the others are there, or use `--layer none`.
 
 **How it showed.** `test -d deps || { mkdir deps; sh fetch.sh; }` filled `deps` and wrote a lock file, in a task that failed. The next task found `deps` empty,
 skipped the fetch, and landed an empty manifest. An `__init__.py` that `touch` had made went from an install that was otherwise whole.
@@ -17,4 +17,4 @@ skipped the fetch, and landed an empty manifest. An `__init__.py` that `touch` h
 Nothing says which files belong together if they share no ignored directory. To hide a whole directory for one stale product would have every edit cost a
 verification its configured build directory. Neither was tried.
 
-**Cost.** After a task that did not land, one stamp costs all of `build` or `target`, even what earlier tasks left there, and any packages or clones inside it. Not measured.
+**Cost.** After a task that did not land, one stamp costs all of `build` or `target`, even what earlier tasks left there, [unless it holds packages, settings or clones](an-empty-log-deletes-a-clone-and-settings-beside-it.md). Not measured.

@@ -46,6 +46,7 @@ type Entry struct {
 	sources  *Sources
 	MadeFrom int  // their number in the index
 	Stamp    bool // it may say that the work of the mount which wrote it was done
+	New      bool // that mount made it, and did not inherit it
 
 	Children []Entry
 }

@@ -37,9 +37,35 @@ func (l *Layer) unlanded() bool {
 // DropStamps follows Open, unless the mount carries on with the work of the last. If that has not landed, it drops what may say that it was done.
 func (l *Layer) DropStamps() {
 	if l.unlanded() {
-		l.Entries = without(workspace.Root, l.Entries, Stamped(l.Entries, func(workspace.Path) bool { return false }))
+		l.dropStamped()
 	}
-	walk(l.Entries, func(e *Entry) { e.Stamp = false })
+	walk(l.Entries, func(e *Entry) { e.Stamp, e.New = false, false })
+}
+
+// Drop is for a mount that has not saved the layer, though its work has landed. What that removed from these paths
+// may say that something was done which it has undone, so it goes as a stamp does.
+func (l *Layer) Drop(removed map[workspace.Path]bool) error {
+	saved := &Layer{dir: l.dir, opened: time.Now()}
+	if err := saved.read(); err != nil {
+		return err
+	}
+	saved.linkSources()
+	saved.DropStamps()
+	markStamps(workspace.Root, saved.Entries, removed, false)
+	saved.dropStamped()
+	return saved.write()
+}
+
+func markStamps(dir workspace.Path, entries []Entry, paths map[workspace.Path]bool, all bool) {
+	for i := range entries {
+		e, p := &entries[i], dir.Join(entries[i].Name)
+		e.Stamp = all || paths[p]
+		markStamps(p, e.Children, paths, e.Stamp)
+	}
+}
+
+func (l *Layer) dropStamped() {
+	l.Entries = without(workspace.Root, l.Entries, Stamped(l.Entries, func(workspace.Path) bool { return false }))
 }
 
 // Landed says that the work of the mount that has just saved the layer is in the tree.

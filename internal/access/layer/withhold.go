@@ -52,8 +52,14 @@ func Withheld(entries []Entry, kept func(workspace.Path) bool, judge func(worksp
 
 // Stamped returns the paths of the entries that may be stamps, and of all that shares an ignored directory with one. What was left of that
 // could pass for a whole install. A Python environment is whole without its stamps, and loses only those.
+// A directory that holds packages or settings, and anything of an earlier task's, keeps both.
 func Stamped(entries []Entry, kept func(workspace.Path) bool) map[workspace.Path]bool {
 	paths := Withheld(entries, kept, func(_ workspace.Path, e *Entry) bool { return e.Stamp })
+	if len(paths) == 0 {
+		return paths
+	}
+	products := Withheld(entries, kept, func(workspace.Path, *Entry) bool { return true })
+	added := Withheld(entries, kept, func(_ workspace.Path, e *Entry) bool { return e.New })
 	var visit func(workspace.Path, []Entry)
 	visit = func(dir workspace.Path, entries []Entry) {
 		for _, e := range entries {
@@ -62,16 +68,21 @@ func Stamped(entries []Entry, kept func(workspace.Path) bool) map[workspace.Path
 				visit(p, e.Children)
 			} else if all := pathsAt(nil, p, e); slices.ContainsFunc(all, func(p workspace.Path) bool { return paths[p] }) &&
 				!slices.ContainsFunc(e.Children, func(e Entry) bool { return e.Name == "pyvenv.cfg" }) {
+				whole := products[p] || e.allNew()
 				for _, p := range all {
-					paths[p] = true
+					if whole || added[p] {
+						paths[p] = true
+					}
 				}
 			}
 		}
 	}
-	if len(paths) > 0 {
-		visit(workspace.Root, entries)
-	}
+	visit(workspace.Root, entries)
 	return paths
+}
+
+func (e *Entry) allNew() bool {
+	return e.New && !slices.ContainsFunc(e.Children, func(child Entry) bool { return !child.allNew() })
 }
 
 // pathsAt appends p, where e is, and the paths of all under it.

@@ -42,6 +42,7 @@ type node struct {
 	// vacated counts, for a directory, how often each name has lost its entry.
 	vacated   map[string]int
 	inherited bool // from an earlier mount
+	earlier   bool // an earlier task made it, whatever this one has done to it since
 	added     bool // to the transaction by this mount, and only because no rule matched it
 
 	// Mount.names guards these too: see hardlinks.go.

@@ -130,7 +130,7 @@ func (n *node) localEntries() (entries []layer.Entry) {
 		entries = append(entries, *e)
 	}
 	for name, child := range n.children {
-		e := layer.Entry{Name: name, InTree: child.file().tracked(), Stamp: child.mayBeStamp()}
+		e := layer.Entry{Name: name, InTree: child.file().tracked(), Stamp: child.mayBeStamp(), New: !child.file().earlier}
 		if e.SetSources(child.file().sources); e.InTree || !layer.Installed(name) {
 			e.Children = child.localEntries()
 		}

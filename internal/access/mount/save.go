@@ -39,6 +39,8 @@ type survey struct {
 // saveLayer only warns if it fails: the next task will have more to build.
 func (m *Mount) saveLayer(unfinished []*node) {
 	if !m.saves() {
+		m.removed = map[workspace.Path]bool{}
+		m.root.findRemoved(m.layer.Entries, m.removed)
 		return
 	}
 	s := survey{m, map[*node]bool{}, map[workspace.Path]layer.File{}}
@@ -61,8 +63,32 @@ func (m *Mount) saveLayer(unfinished []*node) {
 	}
 }
 
+// findRemoved adds the paths of those of the entries, which n has inherited, that it no longer has.
+func (n *node) findRemoved(entries []layer.Entry, removed map[workspace.Path]bool) {
+	for _, e := range entries {
+		if child := n.children[e.Name]; child != nil {
+			child.findRemoved(e.Children, removed)
+		} else if n.saved[e.Name] == nil {
+			removed[n.path().Join(e.Name)] = true
+		}
+	}
+}
+
+// KeepRemovals is for a mount that has closed, and some of whose work is in the tree. Even if it has not saved its layer, a stamp that it removed must not come back.
+func (m *Mount) KeepRemovals() {
+	m.names.RLock()
+	defer m.names.RUnlock()
+	if len(m.removed) == 0 {
+		return
+	}
+	if err := m.layer.Drop(m.removed); err != nil {
+		m.Warn(fmt.Errorf("the ignored files that this task removed may come back; start the next with --clean: %w", err))
+	}
+}
+
 // Landed is for a mount that has closed, and whose work is now in the tree. Without it, the next task takes every product for stale.
 func (m *Mount) Landed() {
+	m.KeepRemovals()
 	m.names.RLock()
 	defer m.names.RUnlock()
 	if m.saved && !m.undone {
@@ -128,7 +154,7 @@ func (s survey) appendUnseen(entries []layer.Entry, e layer.Entry) []layer.Entry
 
 // entry describes n, but for its name and its children. A pipe does not last, and nor does a file that may be half written.
 func (s survey) entry(n *node) (_ layer.Entry, lasts bool) {
-	e := layer.Entry{Ino: n.ino, Links: n.links, Mode: n.mode, Size: n.size, ModTime: n.mtime.UnixNano(), Content: n.lasting, Target: n.target, Trusted: n.trusted()}
+	e := layer.Entry{Ino: n.ino, Links: n.links, Mode: n.mode, Size: n.size, ModTime: n.mtime.UnixNano(), Content: n.lasting, Target: n.target, Trusted: n.trusted(), New: !n.earlier}
 	e.SetSources(n.sources)
 	if n.copied {
 		e.Content = filepath.Base(n.scratchPath())

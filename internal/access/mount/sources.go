@@ -101,9 +101,18 @@ func runsCommands(p, parent Process) bool {
 
 // hasScript reports whether p is a shell that takes its commands from a file.
 func hasScript(p Process) bool {
-	script := slices.IndexFunc(p.Args[1:], func(arg string) bool { return !strings.HasPrefix(arg, "-") })
-	return isShell(p) && script >= 0 &&
-		!slices.ContainsFunc(p.Args[1:1+script], func(flag string) bool { return !strings.HasPrefix(flag, "--") && strings.Contains(flag, "c") })
+	for i := 1; i < len(p.Args); i++ {
+		switch arg := p.Args[i]; {
+		case strings.HasPrefix(arg, "--"):
+		case !strings.HasPrefix(arg, "-") && !strings.HasPrefix(arg, "+"):
+			return isShell(p)
+		case strings.Contains(arg, "c"):
+			return false
+		default: // each -o or -O is followed by the name of an option
+			i += strings.Count(strings.ToLower(arg), "o")
+		}
+	}
+	return false
 }
 
 func hasOwnPipe(p, shell Process) bool {
