@@ -48,7 +48,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 
 ## Every bug
 
-266 are fixed, 17 partly, and 2 not at all. Each file has who found it, the cause, the fix and what that cost.
+269 are fixed, 19 partly, and 2 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -84,6 +84,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A job that has inherited its input, or logs through a child, is taken for a server](a-job-that-inherits-its-input-or-logs-through-a-child-is-cut-off.md) | fixed | `TestAQuietJobIsNotTakenForAServer` |
 | [A job with its own environment and directory is cut off unseen](a-job-with-its-own-environment-is-cut-off-unseen.md) | fixed | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A transaction's journal takes damage for a torn write, and the other way round](a-journal-takes-damage-for-a-torn-write.md) | fixed | `TestDamageToTheLastChangeIsNotTakenForATornWrite` |
+| [A kill during a start makes a sound store count as damaged](a-kill-during-a-start-makes-a-sound-store-count-as-damaged.md) | fixed | `TestACrashBetweenTheOldLogAndTheNewLosesNothing` |
 | [One missing empty file on one node deletes large files from every replica](a-missing-empty-file-deletes-large-files-everywhere.md) | fixed | `TestAStoreThatHasLostAFileIsNeverTakenForAWholeOne` |
 | [A mistaken `mews node confirm` is believed, and never noticed](a-mistaken-confirmation-is-believed-and-never-noticed.md) | fixed | `TestADiskIsNotConfirmedWhileItsSeedsAreSilent` |
 | [A mistyped flag leaves the shell outside any transaction](a-mistyped-flag-leaves-the-shell-outside-any-transaction.md) | fixed | `TestCommands/failed_begin` |
@@ -106,6 +107,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [After a long pause, a write covers another's new file](after-a-pause-a-write-covers-anothers-new-file.md) | fixed | `TestAnExpiredSnapshotIsAnOrdinaryRetry` |
 | [After an upgrade, a half-written file commits with no refusal](after-an-upgrade-a-half-written-file-commits.md) | fixed | `TestAMountOfAnOlderVersionIsHeeded` |
 | [What was appended to a large file cannot be got back once the snapshot has expired](an-append-to-a-large-file-is-lost-at-expiry.md) | fixed | `TestTasksThatOutlastTheirSnapshots` |
+| [An append under the old name passes for all the swaps](an-append-under-the-old-name-passes-for-all-swaps.md) | fixed | `TestARenameDoesNotLetOneSwapStandForTwo` |
 | [An import and an export delete what the import left out](an-export-deletes-what-the-import-left-out.md) | fixed | `TestAnExportKeepsWhatTheImportLeftOut` |
 | [An export from another cluster undoes the branch's commits](an-export-from-another-cluster-undoes-the-branchs-commits.md) | fixed | `TestAnExportFromAnotherClusterUndoesNothing` |
 | [An export replaces what the import left out](an-export-replaces-what-the-import-left-out.md) | fixed | `TestAnExportDoesNotReplaceWhatTheImportLeftOut` |
@@ -172,6 +174,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A watch from the beginning gives half of a commit](a-watch-from-the-beginning-gives-half-of-a-commit.md) | fixed | `TestAWatchFromTheBeginningGivesNoPartOfACommit` |
 | [`watch` and `log` give a commit without its message](a-watch-gives-a-commit-without-its-message.md) | fixed | `TestAWatchNeverGivesACommitWithoutItsMessage` |
 | [After `begin`, MCP lands half of the calls that come 30 ms apart](after-begin-mcp-lands-half-of-calls-that-come-30-ms-apart.md) | fixed | `TestAFailureIsNotAnsweredWhileCallsAreStillArriving` |
+| [An export after a put-back undoes a removal or a revert](an-export-after-a-put-back-undoes-a-removal-or-a-revert.md) | fixed | `TestAnExportAfterAPutBackUndoesNoRemovalOrRevert` |
 | [An export brings back a removed file that a stopped import left](an-export-brings-back-a-file-that-a-stopped-import-left.md) | fixed | `TestAFirstExportDoesNotBringBackWhatAStoppedImportLeft` |
 | [An export is wrong for good after a single node is put back to an old copy](an-export-is-wrong-for-good-after-a-node-is-put-back.md) | fixed | `TestAnExportNoticesAClusterThatWasPutBack` |
 | [An install that the end of a mount cuts off lasts, and later tasks take it for whole](an-install-that-a-mounts-end-cuts-off-lasts.md) | fixed | `TestAnInstallThatIsCutOffDoesNotLast` |
@@ -194,6 +197,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [`mews grep -o` misses what is late in a long line](grep-o-misses-what-is-late-in-a-long-line.md) | fixed | `TestCommands/ripgrep_flags` |
 | [`mews grep` with several `-g` misses a name that has a comma](grep-with-several-globs-misses-a-name-with-a-comma.md) | fixed | `TestCommands/ripgrep_flags` |
 | [Half the work lands when a model is halted](half-the-work-lands-when-a-model-is-halted.md) | fixed | `TestATaskThatIsCutShort` |
+| [MCP's conflicts show a name that is not UTF-8 as another](mcp-conflicts-show-a-name-that-is-not-utf-8-as-another.md) | fixed | `TestAConflictDoesNotShowANameAsAnother` |
 | [MCP does not watch a file that is read and moved together](mcp-does-not-watch-a-file-that-is-read-and-moved-together.md) | fixed | `TestAFileThatIsReadAndMovedTogetherIsWatchedUnderItsNewName` |
 | [MCP lands a change on a stale link, a stale absence, or a file that it has only sampled since](mcp-does-not-watch-a-link-an-absence-or-a-file-it-has-sampled.md) | fixed | `TestAChangeIsNamedHoweverThePathWasLookedAt` |
 | [MCP lands half of the calls that were sent together](mcp-lands-half-of-the-calls-that-were-sent-together.md) | fixed | `TestCallsThatWereSentTogetherDoNotLandInPart` |
@@ -215,6 +219,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | Bug | Status | Test |
 |---|---|---|
 | [A program's own `..` after a committed link climbs out of the mount](a-programs-dot-dot-after-a-link-climbs-out.md) | **partly fixed** | `TestTheTreeDoesNotLeadOutOfTheMount` |
+| [An export commits filtered files as plain text](an-export-commits-filtered-files-as-plain-text.md) | **partly fixed** | `TestAnExportCommitsNothingPastAFilter` |
 | [One token's outcomes fill the disks, and stay after it is revoked](outcomes-keep-their-space-after-a-revocation.md) | **partly fixed** | `TestOneTokensOutcomesCannotFillADisk` |
 | [A committed link reaches the host through a link in the layer](a-committed-link-reaches-the-host-through-the-layer.md) | fixed | `TestALinkOfTheTreeDoesNotLeadOutThroughTheLayer` |
 | [A node that is cut off honours a new token that has been revoked](a-cut-off-node-honours-a-new-token-that-was-revoked.md) | fixed | `TestANodeThatMissedARevocationRefusesEvenATokenJustMade` |
@@ -226,7 +231,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A revoked founding token gets the authority's key](a-revoked-founding-token-gets-the-key.md) | fixed | `TestAnIdleNodeThatRestartsAloneKnowsWhatWasRevoked` |
 | [A web page whose name points at 127.0.0.1 reaches an open node](a-web-page-reaches-an-open-node.md) | fixed | `TestAnOpenNodeRefusesAPageWhoseNamePointsAtIt` |
 | [A wrong clock undoes a revocation, or makes new tokens expired](a-wrong-clock-undoes-a-revocation.md) | fixed | `TestAClockThatIsYearsBehindNeitherUndoesARevocationNorEndsAToken` |
-| [An export commits filtered files as plain text](an-export-commits-filtered-files-as-plain-text.md) | fixed | `TestAnExportCommitsNothingPastAFilter` |
+| [An export misses filters that git sees](an-export-misses-filters-that-git-sees.md) | fixed | `TestEveryFilterThatGitSeesInTheWorkTreeCounts` |
 | [An ignored file lands because git once wrote it](an-ignored-file-lands-because-git-once-wrote-it.md) | fixed | `TestAnIgnoredFileThatGitNoLongerTracksStaysLocal` |
 | [A file with an unknown field stops backups, searches and sweeps](an-unknown-field-stops-backups-and-sweeps.md) | fixed | `TestAnUnknownFieldIsRefusedAtAnyDepth` |
 | [Another local user can have a node overwrite a file, or keep it from starting](another-user-can-aim-a-node-at-any-file.md) | fixed | `TestTheWitnessIsOnlyWhereNobodyElseCanWrite` |
@@ -294,6 +299,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 |---|---|---|
 | [A `begin` or a `commit` divides MCP calls that were sent together](a-begin-or-a-commit-divides-mcp-calls-that-were-sent-together.md) | **partly fixed** | `TestACallThatBeginsNothingDoesNotDivideABatch` |
 | [A commit of many long paths is refused](a-commit-of-many-long-paths-is-refused.md) | **open** | `TestACommitMayHaveManyEntriesWithLongPaths` |
+| [A task that reserves with `mews check --wait` never gets its turn at a hot file](a-task-that-listens-late-never-gets-its-turn.md) | **partly fixed** | `TestATaskThatHasLostBeforeItListensStillAsksForItsTurn` |
 | [A backup of a half-restored tree succeeds](a-backup-of-a-half-restored-tree-succeeds.md) | fixed | `TestAnInterruptedRestoreFinishes` |
 | [A bad sector is not taken for damage, and blocks the moves of its shard](a-bad-sector-blocks-a-shards-moves.md) | fixed | `TestALeaderWithABadSectorHandsOverAndIsReplaced` |
 | [A change of route is taken for the leader's death](a-change-of-route-is-taken-for-the-leaders-death.md) | fixed | `TestAChangeOfRouteIsNotTakenForADeath` |
@@ -325,7 +331,6 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A signal can reach another process with the same PID](a-signal-can-reach-another-process-with-the-same-pid.md) | fixed | `TestARefusalStopsTheHarnessAndNoOtherWithItsPID` |
 | [A node whose disk stays stalled is "up" for ever](a-stalled-disk-is-up-for-ever.md) | fixed | `TestTheReplicasOnAStalledDiskAreRebuilt` |
 | [A `stat` clears a conflict over a removal under a directory](a-stat-clears-a-conflict-over-a-removal-under-a-directory.md) | fixed | `TestAStatDoesNotShowWhatHasGoneFromUnderADirectory` |
-| [A task that reserves with `mews check --wait` never gets its turn at a hot file](a-task-that-listens-late-never-gets-its-turn.md) | fixed | `TestATaskThatHasLostBeforeItListensStillAsksForItsTurn` |
 | [A task that greps, globs, walks or renames a directory can lose for ever](a-task-that-searches-or-renames-loses-for-ever.md) | fixed | `TestATaskHoldsWhatItSearchesWalksOrRenamesAgainstOnlyThoseWhoWouldChangeIt` |
 | [After an outage, a second attempt holds others up for half the length of the outage](after-an-outage-writers-wait-for-half-its-length.md) | fixed | `TestATasksAgeIsToldByClusterTime` |
 | [An export with another identity undoes the branch after a node is put back](an-export-with-another-identity-undoes-the-branch-after-a-node-is-put-back.md) | fixed | `TestAnExportWithAnotherIdentityNoticesAClusterThatWasPutBack` |
