@@ -48,7 +48,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 
 ## Every bug
 
-269 are fixed, 19 partly, and 2 not at all. Each file has who found it, the cause, the fix and what that cost.
+271 are fixed, 20 partly, and 3 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -148,6 +148,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 
 | Bug | Status | Test |
 |---|---|---|
+| [A stamp that a landed task removed comes back, and the next task skips the step](a-removed-stamp-comes-back-after-a-landed-run.md) | **partly fixed** | `TestAStampThatLandedWorkRemovedStaysGone` |
 | [A shard with two of three replicas lost serves the past](a-shard-with-two-replicas-lost-serves-the-past.md) | **partly fixed** | `TestTwoLostReplicasOfThreeStopTheShard` |
 | [A snapshot export keeps a file that agents have removed](a-snapshot-export-keeps-a-file-that-agents-have-removed.md) | **partly fixed** | `TestASnapshotKnowsWhatEarlierExportsPutWhereTheImportLeftOut` |
 | [A stamp outlives the work that it stands for, so the next attempt lands without that work](a-stamp-outlives-work-that-did-not-land.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
@@ -300,6 +301,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A `begin` or a `commit` divides MCP calls that were sent together](a-begin-or-a-commit-divides-mcp-calls-that-were-sent-together.md) | **partly fixed** | `TestACallThatBeginsNothingDoesNotDivideABatch` |
 | [A commit of many long paths is refused](a-commit-of-many-long-paths-is-refused.md) | **open** | `TestACommitMayHaveManyEntriesWithLongPaths` |
 | [A task that reserves with `mews check --wait` never gets its turn at a hot file](a-task-that-listens-late-never-gets-its-turn.md) | **partly fixed** | `TestATaskThatHasLostBeforeItListensStillAsksForItsTurn` |
+| [`--verify` hides a product because of a name that its build never used](verify-hides-a-product-for-a-name-that-it-never-used.md) | **open** | `TestVerifyShowsAProductWhoseSourcesAreUnchanged` |
 | [A backup of a half-restored tree succeeds](a-backup-of-a-half-restored-tree-succeeds.md) | fixed | `TestAnInterruptedRestoreFinishes` |
 | [A bad sector is not taken for damage, and blocks the moves of its shard](a-bad-sector-blocks-a-shards-moves.md) | fixed | `TestALeaderWithABadSectorHandsOverAndIsReplaced` |
 | [A change of route is taken for the leader's death](a-change-of-route-is-taken-for-the-leaders-death.md) | fixed | `TestAChangeOfRouteIsNotTakenForADeath` |
@@ -333,6 +335,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A `stat` clears a conflict over a removal under a directory](a-stat-clears-a-conflict-over-a-removal-under-a-directory.md) | fixed | `TestAStatDoesNotShowWhatHasGoneFromUnderADirectory` |
 | [A task that greps, globs, walks or renames a directory can lose for ever](a-task-that-searches-or-renames-loses-for-ever.md) | fixed | `TestATaskHoldsWhatItSearchesWalksOrRenamesAgainstOnlyThoseWhoWouldChangeIt` |
 | [After an outage, a second attempt holds others up for half the length of the outage](after-an-outage-writers-wait-for-half-its-length.md) | fixed | `TestATasksAgeIsToldByClusterTime` |
+| [An empty log of a failed task deletes the clone and the settings beside it](an-empty-log-deletes-a-clone-and-settings-beside-it.md) | fixed | `TestProductsAreNoFresherThanTheTree` |
 | [An export with another identity undoes the branch after a node is put back](an-export-with-another-identity-undoes-the-branch-after-a-node-is-put-back.md) | fixed | `TestAnExportWithAnotherIdentityNoticesAClusterThatWasPutBack` |
 | [An imported history shows in an ignored directory, which then cannot be removed](an-imported-history-shows-in-an-ignored-directory.md) | fixed | `TestAnImportedHistoryIsHiddenInAnIgnoredDirectory` |
 | [An imported history shows in listings over HTTP, and keeps its directory from being removed](an-imported-history-shows-over-http-and-keeps-its-directory.md) | fixed | `TestOverHTTPAnImportedHistoryIsNotListedAndGoesWithItsDirectory` |
@@ -363,4 +366,5 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [`Transact` gives up when a doomed attempt was running a command](transact-gives-up-when-a-doomed-attempt-runs-a-command.md) | fixed | `TestADoomedAttemptIsRedoneHoweverItReportsItsCancellation` |
 | [Two versions that cannot mix accept each other](two-versions-that-cannot-mix-accept-each-other.md) | fixed | `TestAWireIsOnlyForMembersOfThisVersion` |
 | [Unread scrapes keep the metrics from everyone](unread-scrapes-keep-the-metrics-from-everyone.md) | fixed | `TestUnreadScrapesDoNotKeepTheMetricsFromOthers` |
+| [`--verify` refuses an honest task that is run with `bash -o pipefail`](verify-takes-a-shell-option-for-a-script.md) | fixed | `TestVerifyTakesNoShellOptionForAScript` |
 | [Without `begin`, MCP lands the calls ahead of a failed one](without-begin-mcp-lands-the-calls-ahead-of-a-failed-one.md) | fixed | `TestWithoutBeginCallsThatWereSentTogetherDoNotLandInPart` |
