@@ -272,6 +272,11 @@ var unlandedCases = map[string]layerCase{
 		{script: "mkdir -p c.o/.git; cp f c.o/w"}, {script: "mkdir build; mv c.o build; : > build/done; echo 2 > f; exit 3", code: 3},
 		{script: "holds build/c.o/w 1; test ! -e build/done"},
 	},
+	"a build directory's own files are no packages": {
+		{script: "mkdir -p build/.deps; tee build/.gitignore build/.deps/a build/depend.make build/a build/b < f"},
+		{script: "cp f build/b; echo 2 > f; : > build/done; exit 3", code: 3},
+		{script: "test ! -e build"},
+	},
 	"but a Python environment loses only that": {
 		{script: "mkdir -p build/lib; echo 1 | tee build/pyvenv.cfg build/lib/p; touch build/done; echo 2 > f; exit 3", code: 3},
 		{script: "test ! -e build/done; holds build/lib/p 1"},

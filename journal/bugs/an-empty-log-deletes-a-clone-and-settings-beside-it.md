@@ -11,5 +11,6 @@
 **Cause.** [The fix for half an install](dropping-stamps-leaves-half-an-install.md) dropped the whole directory, whoever had made the rest.
 
 **Fix.** A directory that holds packages, settings or a clone goes whole only if the work that did not land made all of it. Otherwise it loses its stamps, and the other products that this work added.
+A tester found that this at first took a build directory's own `.gitignore` or `depend.make` for packages, and so left half of that directory. Those no longer count.
 
 **Cost.** Packages that such work adds to an older directory last without their stamps.

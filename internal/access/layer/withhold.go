@@ -9,14 +9,14 @@ import (
 )
 
 // These are made from files of the tree as products are, but no build makes them again, so they are never withheld.
-var installed = []string{
-	"node_modules", "site-packages", "pyvenv.cfg", "vendor", "Pods", ".terraform", ".git", ".env",
-	".deps", "compiler_depend.make", "compiler_depend.ts", "depend.make", // what automake's and CMake's makefiles include, and then write anew
-}
+var (
+	installed = []string{"node_modules", "site-packages", "pyvenv.cfg", "vendor", "Pods", ".terraform", ".git", ".env"}
+	included  = []string{".deps", "compiler_depend.make", "compiler_depend.ts", "depend.make"} // by automake's and CMake's makefiles, which then write them anew
+)
 
 // Installed reports whether a local entry's name is that of packages or settings.
 func Installed(name string) bool {
-	return slices.Contains(installed, name) || strings.HasPrefix(name, ".env.")
+	return slices.Contains(installed, name) || slices.Contains(included, name) || strings.HasPrefix(name, ".env.")
 }
 
 // installedIn is the same for an entry that is known by what is in it, or beside it.
@@ -58,7 +58,6 @@ func Stamped(entries []Entry, kept func(workspace.Path) bool) map[workspace.Path
 	if len(paths) == 0 {
 		return paths
 	}
-	products := Withheld(entries, kept, func(workspace.Path, *Entry) bool { return true })
 	added := Withheld(entries, kept, func(_ workspace.Path, e *Entry) bool { return e.New })
 	var visit func(workspace.Path, []Entry)
 	visit = func(dir workspace.Path, entries []Entry) {
@@ -68,7 +67,7 @@ func Stamped(entries []Entry, kept func(workspace.Path) bool) map[workspace.Path
 				visit(p, e.Children)
 			} else if all := pathsAt(nil, p, e); slices.ContainsFunc(all, func(p workspace.Path) bool { return paths[p] }) &&
 				!slices.ContainsFunc(e.Children, func(e Entry) bool { return e.Name == "pyvenv.cfg" }) {
-				whole := products[p] || e.allNew()
+				whole := !e.holdsPackages(entries) && !slices.ContainsFunc(all, kept) || e.allNew()
 				for _, p := range all {
 					if whole || added[p] {
 						paths[p] = true
@@ -79,6 +78,12 @@ func Stamped(entries []Entry, kept func(workspace.Path) bool) map[workspace.Path
 	}
 	visit(workspace.Root, entries)
 	return paths
+}
+
+// holdsPackages goes by what no build makes. A build directory's own ignore file and included makefiles go with the rest of it.
+func (e *Entry) holdsPackages(dir []Entry) bool {
+	return e.installedIn(dir) && !slices.Contains(included, e.Name) ||
+		slices.ContainsFunc(e.Children, func(child Entry) bool { return child.holdsPackages(e.Children) })
 }
 
 func (e *Entry) allNew() bool {
