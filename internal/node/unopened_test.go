@@ -212,7 +212,11 @@ func TestAScrubFindsDamageToBlocksThatAreCached(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{})
 	var files [3][]byte
 	for i, name := range []string{"a", "b", "c"} {
-		files[i] = append(noise(), noise()...)
+		// If all three chunks were in one of the three shards, that would have no sound copy, and no node may then give up its store.
+		shard := func(data []byte) byte { return min(workspace.HashOf(data)[0]/0x55, 2) }
+		for files[i] == nil || i == 2 && shard(files[i]) == shard(files[0]) && shard(files[i]) == shard(files[1]) {
+			files[i] = append(noise(), noise()...)
+		}
 		commitFile(t, c.Client(), name, files[i])
 	}
 	intoFiles(t, c)

@@ -14,11 +14,21 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/internal/verify/agents"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
 // TestAConversationThatIsRewound goes back to before its second prompt, so that the model has only the text that it read at the first.
 func TestAConversationThatIsRewound(t *testing.T) {
-	each(t, agents.All, map[string]func(*world){"past-a-change": rewoundPastAChange, "past-nothing": rewoundPastNothing})
+	t.Parallel()
+	for _, cli := range agents.All {
+		for name, scenario := range map[string]func(*world){"past-a-change": rewoundPastAChange, "past-nothing": rewoundPastNothing} {
+			t.Run(cli.Name+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				// At a terminal Gemini CLI lists the top of the tree, where other tests would keep making their projects.
+				scenario(newWorldOn(t, cli, nodetest.Start(t, nodetest.Options{}).Addrs()))
+			})
+		}
+	}
 }
 
 func rewoundPastAChange(w *world) {
