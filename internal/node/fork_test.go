@@ -147,6 +147,7 @@ func TestAWronglyConfirmedFounderThatHasGainedVotersStopsWithThem(t *testing.T) 
 			expectSoon(t, c.Client(0), "past", "present")
 			status, err := c.Client(0).Status(t.Context())
 			must(t, err)
+			slices.SortFunc(status.Nodes, func(a, b *api.NodeStatus) int { return strings.Compare(a.Name, b.Name) }) // they join in any order
 			for i, n := range status.Nodes {
 				if n.Addr != c.Config(i).Addr {
 					t.Errorf("the cluster has taken in %s at %s", n.Name, n.Addr)
