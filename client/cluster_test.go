@@ -25,7 +25,19 @@ var cuts = []string{"a", "a/b", "a/sub", "b", "b/a", "b/sub", "c"}
 
 func start(t *testing.T) (*nodetest.Cluster, *client.Client) {
 	t.Helper()
-	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3, Cuts: cuts, Configure: func(_ int, c *node.Config) {
+	return startNodes(t, 3)
+}
+
+// startSingle is for a test that counts on a reservation at every moment. Among several nodes it is only a hint: a commit
+// goes on if the hub takes 250 ms to answer, and a busy hub is moved to another node, which knows nothing at first.
+func startSingle(t *testing.T) (*nodetest.Cluster, *client.Client) {
+	t.Helper()
+	return startNodes(t, 1)
+}
+
+func startNodes(t *testing.T, nodes int) (*nodetest.Cluster, *client.Client) {
+	t.Helper()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: nodes, Cuts: cuts, Configure: func(_ int, c *node.Config) {
 		c.World.Disk = vfs.NewMem() // these tests make thousands of commits, and none is about disks
 	}})
 	return cluster, dial(t, cluster.Addrs(), client.WithTimeout(5*time.Minute)) // nor about speed

@@ -16,10 +16,11 @@ import (
 )
 
 // An outcome record has room for 64 attempts, and each that is slow to lay its intents takes a place.
+// There is one node for the reason that [startSingle] gives.
 func TestACommitThatIsToldReservedAgainAndAgainStaysOpen(t *testing.T) {
 	t.Parallel()
 	var slow atomic.Bool
-	cluster := nodetest.Start(t, nodetest.Options{Configure: func(_ int, c *node.Config) {
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Configure: func(_ int, c *node.Config) {
 		c.World.Disk = vfs.NewMem()
 		c.World.Reached = func(step coordinator.Step, _ workspace.TxnID) {
 			if step == coordinator.PartPrepared && slow.Load() {

@@ -23,7 +23,7 @@ func patchOf(path, old, text string) *api.Change {
 // Patches do not conflict with what they themselves have landed, so a repeat gets as far as any refusal.
 func TestARepeatOfACommitThatLandedIsNeverRefused(t *testing.T) {
 	t.Parallel()
-	cluster, c := start(t)
+	cluster, c := startSingle(t)
 	node := api.NewMewsClient(connect(t, cluster.Addrs()[0]))
 	wantCommitted := func(what string, req *api.CommitRequest) {
 		t.Helper()

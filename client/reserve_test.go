@@ -25,6 +25,17 @@ func wouldWait(t *testing.T, node api.MewsClient, c *client.Client, patience tim
 	}
 }
 
+// holdsAlone asks until tx is the only holder, or a minute is up. The reservations of a task's earlier attempt linger for a moment.
+func holdsAlone(t *testing.T, c *client.Client, tx *client.Txn) bool {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		status, err := c.Status(t.Context())
+		if check(t, err); len(status.Holders) == 1 && status.Holders[0].Txn == tx.ID().String() {
+			return true
+		}
+	}
+	return false
+}
+
 func TestATaskHoldsWhatItSearchesWalksOrRenamesAgainstOnlyThoseWhoWouldChangeIt(t *testing.T) {
 	t.Parallel()
 	remove := func(path string) *api.Change { return &api.Change{Path: path, Op: &api.Change_Remove_{}} }
@@ -88,7 +99,7 @@ func TestATaskHoldsWhatItSearchesWalksOrRenamesAgainstOnlyThoseWhoWouldChangeIt(
 
 func TestATaskThatSearchesFromTheRootLandsBesideWritersOfWhatItFinds(t *testing.T) {
 	t.Parallel()
-	cluster, c := start(t)
+	cluster, c := startSingle(t)
 	node := api.NewMewsClient(connect(t, cluster.Addrs()[0]))
 	land(t, c, "a/use", "Open()")
 	attempt, rival := 0, make(chan error, 1)
@@ -97,7 +108,7 @@ func TestATaskThatSearchesFromTheRootLandsBesideWritersOfWhatItFinds(t *testing.
 		check(t, tx.Grep(".", client.Query{Pattern: "Open"}, func(client.Match) error { return nil }))
 		if attempt < 3 {
 			land(t, c, fmt.Sprint("b/", attempt), "Open()")
-		} else if attempt > 3 || !wouldWait(t, node, c, time.Minute, put("b/probe", "Open()")) {
+		} else if attempt > 3 || !holdsAlone(t, c, tx) || !wouldWait(t, node, c, time.Minute, put("b/probe", "Open()")) {
 			return errors.New("its third attempt is not protected")
 		} else {
 			waiting := make(chan error, 100)
