@@ -196,7 +196,7 @@ func (a *attempt) run(ctx context.Context) error {
 	a.shelve()
 	if err = a.end(ctx, finishes, err, unlanded); err != nil && a.landed.At != 0 {
 		a.notef("mews: committed %s at %d, but nothing after that", a.landed.Txn, a.landed.At)
-		m.KeepRemovals()
+		m.DropChanged()
 	} else if err == nil {
 		m.Landed()
 	}

@@ -377,23 +377,38 @@ func TestAStampThatLandedWorkRemovedStaysGone(t *testing.T) {
 
 func TestAStampThatLandedWorkChangedDoesNotComeBack(t *testing.T) {
 	cluster := startForRuns(t)
-	for name, c := range map[string]struct{ stamp, change string }{
-		"it was rewritten": {"done.o", "echo 2 >"}, "it was removed from among packages": {"build/vendor/done", "rm"},
+	afterUnsaved := func(t *testing.T, change, check string) ran {
+		s := cluster.newShell(t)
+		layerCase{{script: `mkdir -p build/vendor build/env/lib build/env/bin build/c/.git; ln -s f link.o
+			tee done.o build/vendor/done build/vendor/p build/env/pyvenv.cfg build/env/lib/p build/.env build/c/done < f`}}.check(t, s)
+		job := "mkfifo $T/begun; " + strings.Replace(pausing, ">h", ">half.o", 1) + "$PPID > /dev/null 2>&1 & cat $T/begun"
+		s.must(t, "cat done.o build/vendor/p build/env/lib/p; echo 2 > f; "+change, "--verify", job)
+		s.start(t, "sh", "-c", `for lock in $(find home/run -maxdepth 2 -name lock); do flock $lock true; done`)
+		return s.run(t, check)
+	}
+	for name, c := range map[string]struct{ change, check string }{
+		"it was rewritten":                   {"echo 2 > done.o", "test ! -e done.o; cat link.o build/vendor/p build/env/lib/p"},
+		"or replaced":                        {"sed -i s/1/2/ done.o; ln -sf g link.o", "test ! -e done.o -a ! -e link.o"},
+		"it was removed from among packages": {"rm build/vendor/done", "test ! -e build/vendor; cat done.o build/env/lib/p build/.env build/c/done"},
+		"or from a Python environment":       {"rm build/env/lib/p", "test ! -e build/env; cat build/vendor/p"},
+		"it was a clone or a setting":        {"rm -r build/c build/.env", "test ! -e build/c -a ! -e build/.env; cat build/vendor/p"},
+		"but one that was edited stays":      {"echo 2 | tee -a build/.env build/c/done", "cat build/.env build/c/done"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := cluster.newShell(t)
-			layerCase{{script: "mkdir -p build/vendor; cp f " + c.stamp}}.check(t, s)
-			job := "mkfifo $T/begun; " + strings.Replace(pausing, ">h", ">half.o", 1) + "$PPID > /dev/null 2>&1 & cat $T/begun"
-			s.must(t, "echo 2 > f; "+c.change+" "+c.stamp, "--verify", job)
-			s.start(t, "sh", "-c", `for lock in $(find home/run -maxdepth 2 -name lock); do flock $lock true; done`)
-			var breach error
-			if s.run(t, "grep -q 1 "+c.stamp).code == exitDone {
-				breach = errors.New("the old stamp is back")
+			if got := afterUnsaved(t, c.change, c.check); got.code != exitDone {
+				t.Error(got)
 			}
-			knownbug.Expect(t, "a-removed-stamp-comes-back-after-a-landed-run", breach, "is back")
 		})
 	}
+	t.Run("it was in a clone", func(t *testing.T) {
+		t.Parallel()
+		var breach error
+		if afterUnsaved(t, "rm build/c/done", "cat build/c/done").code == exitDone {
+			breach = errors.New("the old stamp is back")
+		}
+		knownbug.Expect(t, "a-removed-stamp-comes-back-after-a-landed-run", breach, "is back")
+	})
 }
 
 func TestVerifyTakesNoShellOptionForAScript(t *testing.T) {

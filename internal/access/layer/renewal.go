@@ -3,6 +3,7 @@ package layer
 import (
 	"math"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/kestrel-works/mews/workspace"
@@ -42,26 +43,45 @@ func (l *Layer) DropStamps() {
 	walk(l.Entries, func(e *Entry) { e.Stamp, e.New = false, false })
 }
 
-// Drop is for a mount that has not saved the layer, though its work has landed. What that removed from these paths
-// may say that something was done which it has undone, so it goes as a stamp does.
-func (l *Layer) Drop(removed map[workspace.Path]bool) error {
+// A Change is what a mount has done to an entry that it inherited.
+type Change int
+
+// The changes.
+const (
+	Rewritten Change = iota + 1
+	Removed
+)
+
+// Drop is for a mount that has not saved the layer, though its work has landed. What it changed
+// may say that something was done which it has undone, so that goes as a stamp does.
+func (l *Layer) Drop(changes map[workspace.Path]Change) error {
 	saved := &Layer{dir: l.dir, opened: time.Now()}
 	if err := saved.read(); err != nil {
 		return err
 	}
 	saved.linkSources()
 	saved.DropStamps()
-	markStamps(workspace.Root, saved.Entries, removed, false)
+	saved.Entries = markChanged(workspace.Root, saved.Entries, changes)
 	saved.dropStamped()
 	return saved.write()
 }
 
-func markStamps(dir workspace.Path, entries []Entry, paths map[workspace.Path]bool, all bool) {
-	for i := range entries {
-		e, p := &entries[i], dir.Join(entries[i].Name)
-		e.Stamp = all || paths[p]
-		markStamps(p, e.Children, paths, e.Stamp)
+// markChanged makes stamps of the entries that have changed. No stamp would take packages along, so it leaves those out
+// itself, and whole. A clone or a setting may be the only copy of what is in it, and goes only if it was removed.
+func markChanged(dir workspace.Path, entries []Entry, changes map[workspace.Path]Change) (left []Entry) {
+	changed := func(p workspace.Path) bool { return changes[p] != 0 }
+	for _, e := range entries {
+		p := dir.Join(e.Name)
+		e.Stamp = changed(p)
+		switch {
+		case e.InTree || (!e.installedIn(entries) || slices.Contains(included, e.Name)) && !has(e.Children, "pyvenv.cfg"):
+			e.Children = markChanged(p, e.Children, changes)
+		case changes[p] == Removed, len(e.Children) > 0 && !has(e.Children, ".git") && slices.ContainsFunc(pathsAt(nil, p, e), changed):
+			continue
+		}
+		left = append(left, e)
 	}
+	return left
 }
 
 func (l *Layer) dropStamped() {

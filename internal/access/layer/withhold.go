@@ -21,11 +21,12 @@ func Installed(name string) bool {
 
 // installedIn is the same for an entry that is known by what is in it, or beside it.
 func (e *Entry) installedIn(dir []Entry) bool {
-	has := func(entries []Entry, pattern string) bool {
-		return slices.ContainsFunc(entries, func(e Entry) bool { ok, _ := path.Match(pattern, e.Name); return ok })
-	}
 	return Installed(e.Name) || has(e.Children, ".git") || has(e.Children, "conda-meta") || has(e.Children, "*.dist-info") ||
 		slices.Contains([]string{"bin", "include", "lib", "lib64", "share"}, e.Name) && has(dir, "pyvenv.cfg")
+}
+
+func has(entries []Entry, pattern string) bool {
+	return slices.ContainsFunc(entries, func(e Entry) bool { ok, _ := path.Match(pattern, e.Name); return ok })
 }
 
 // Withheld returns the paths of the local entries that judge lets go. Nothing at or under a path that is kept does.
@@ -65,8 +66,7 @@ func Stamped(entries []Entry, kept func(workspace.Path) bool) map[workspace.Path
 			p := dir.Join(e.Name)
 			if e.InTree {
 				visit(p, e.Children)
-			} else if all := pathsAt(nil, p, e); slices.ContainsFunc(all, func(p workspace.Path) bool { return paths[p] }) &&
-				!slices.ContainsFunc(e.Children, func(e Entry) bool { return e.Name == "pyvenv.cfg" }) {
+			} else if all := pathsAt(nil, p, e); slices.ContainsFunc(all, func(p workspace.Path) bool { return paths[p] }) && !has(e.Children, "pyvenv.cfg") {
 				whole := !e.holdsPackages(entries) && !slices.ContainsFunc(all, kept) || e.allNew()
 				for _, p := range all {
 					if whole || added[p] {

@@ -124,10 +124,10 @@ type Mount struct {
 	serial      atomic.Uint64
 	touched     atomic.Bool
 	abandoned   atomic.Bool
-	removed     map[workspace.Path]bool // from the layer, if that was not saved
-	unannounced atomic.Uint64           // the Tick of the last change that did not come through the mount
-	takingIn    sync.Mutex              // so that a sync waits for a poll that got there first
-	released    chan struct{}           // signalled when one of writers goes
+	unsaved     map[workspace.Path]layer.Change // to the layer
+	unannounced atomic.Uint64                   // the Tick of the last change that did not come through the mount
+	takingIn    sync.Mutex                      // so that a sync waits for a poll that got there first
+	released    chan struct{}                   // signalled when one of writers goes
 
 	mu       sync.Mutex
 	unstaged map[*node]bool

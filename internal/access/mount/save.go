@@ -38,9 +38,8 @@ type survey struct {
 
 // saveLayer only warns if it fails: the next task will have more to build.
 func (m *Mount) saveLayer(unfinished []*node) {
-	if !m.saves() {
-		m.removed = map[workspace.Path]bool{}
-		m.root.findRemoved(m.layer.Entries, m.removed)
+	m.unsaved = map[workspace.Path]layer.Change{}
+	if m.root.findChanges(workspace.Root, m.layer.Entries, m.unsaved); !m.saves() {
 		return
 	}
 	s := survey{m, map[*node]bool{}, map[workspace.Path]layer.File{}}
@@ -58,37 +57,45 @@ func (m *Mount) saveLayer(unfinished []*node) {
 		m.Warn(fmt.Errorf("the ignored files could not be kept for the next task: %w", err))
 		return
 	}
-	if m.saved = true; len(m.tx.Changes()) == 0 && !m.undone {
+	if m.saved, m.unsaved = true, nil; len(m.tx.Changes()) == 0 && !m.undone {
 		m.layer.Landed()
 	}
 }
 
-// findRemoved adds the paths of those of the entries, which n has inherited, that it no longer has.
-func (n *node) findRemoved(entries []layer.Entry, removed map[workspace.Path]bool) {
+// findChanges adds those of the entries, which the directory n has inherited, that it has removed or rewritten. If n has gone, it is nil.
+func (n *node) findChanges(dir workspace.Path, entries []layer.Entry, changes map[workspace.Path]layer.Change) {
 	for _, e := range entries {
-		if child := n.children[e.Name]; child != nil {
-			child.findRemoved(e.Children, removed)
-		} else if n.saved[e.Name] == nil {
-			removed[n.path().Join(e.Name)] = true
+		var child *node
+		if n != nil {
+			if child = n.children[e.Name]; child == nil && n.saved[e.Name] != nil {
+				continue
+			}
+		}
+		p := dir.Join(e.Name)
+		if child.findChanges(p, e.Children, changes); child == nil {
+			changes[p] = layer.Removed
+		} else if f := child.file(); !e.InTree && (f.kind() != e.Mode&syscall.S_IFMT || f.lasting != e.Content || f.target != e.Target) {
+			changes[p] = layer.Rewritten
 		}
 	}
 }
 
-// KeepRemovals is for a mount that has closed, and some of whose work is in the tree. Even if it has not saved its layer, a stamp that it removed must not come back.
-func (m *Mount) KeepRemovals() {
+// DropChanged is for a mount that has closed, and some of whose work is in the tree. Even if it
+// has not saved its layer, a stamp that it removed or rewrote must not come back.
+func (m *Mount) DropChanged() {
 	m.names.RLock()
 	defer m.names.RUnlock()
-	if len(m.removed) == 0 {
+	if len(m.unsaved) == 0 {
 		return
 	}
-	if err := m.layer.Drop(m.removed); err != nil {
-		m.Warn(fmt.Errorf("the ignored files that this task removed may come back; start the next with --clean: %w", err))
+	if err := m.layer.Drop(m.unsaved); err != nil {
+		m.Warn(fmt.Errorf("the ignored files that this task changed may come back as they were; start the next with --clean: %w", err))
 	}
 }
 
 // Landed is for a mount that has closed, and whose work is now in the tree. Without it, the next task takes every product for stale.
 func (m *Mount) Landed() {
-	m.KeepRemovals()
+	m.DropChanged()
 	m.names.RLock()
 	defer m.names.RUnlock()
 	if m.saved && !m.undone {
