@@ -10,7 +10,6 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
-	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -176,24 +175,4 @@ func TestATaskThatHasLostBeforeItListensStillAsksForItsTurn(t *testing.T) {
 		n.wantFired(t)
 		<-n.fired
 	}
-}
-
-func TestATaskThatListensLateGetsATurnBeforeTheFileIsHot(t *testing.T) {
-	t.Parallel()
-	cluster, other := start(t)
-	tx, breach := begin(t, dial(t, cluster.Addrs())), errors.New("it has lost every attempt")
-	for range 6 {
-		_, _ = tx.ReadFile("warm")
-		rival := begin(t, other)
-		check(t, rival.Append("warm", []byte("x")))
-		_, err := rival.Commit("")
-		if check(t, err); rival.Waited() > 8*time.Second { // most of a turn, and not the moment for which the last attempt's reservation lingers
-			breach = nil
-			break
-		}
-		<-tx.Doomed()
-		tx, err = tx.Restart()
-		check(t, err)
-	}
-	knownbug.Expect(t, "a-task-that-listens-late-never-gets-its-turn", breach, "lost every attempt")
 }

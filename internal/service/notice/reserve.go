@@ -260,10 +260,7 @@ func (h *Hub) touchedBy(y *peerpb.Yield, paths *[]workspace.Path) iter.Seq2[topi
 // waitAt returns the holder that w must wait for at one topic, if any, and counts the wait.
 // The policy must want it to wait, and the limits must allow that.
 func (h *Hub) waitAt(t topic, p workspace.Path, w writer, now time.Time) *holder {
-	holders := h.reservations.byTopic[t]
-	if w := h.heat.windows[t]; w != nil && h.heat.hot(t) {
-		holders = w.holders
-	}
+	holders := h.holdersAt(t, now)
 	var refused *allowance // an identity's holders often come in a run, and one refusal does for all
 	i := slices.IndexFunc(holders, func(elder *holder) bool {
 		if elder.allowance() == refused && !elder.trusted || !h.holdsAgainst(elder, t, w, now) {

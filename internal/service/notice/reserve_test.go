@@ -152,3 +152,24 @@ func TestATasksAgeIsToldByClusterTime(t *testing.T) {
 		}
 	})
 }
+
+func TestATaskThatListensLateGetsATurnBeforeTheFileIsHot(t *testing.T) {
+	for _, c := range []struct{ losses, changes, want int }{{3, 3, 9}, {2, 3, 0}, {3, 2, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &scene{testHub: newTestHub()}
+			s.lose(ago(time.Hour), c.losses)
+			s.hold = s.holdOf("ann", ago(time.Hour), 1)
+			landings := slices.Repeat([]*peerpb.Landing{{Topics: s.hold.Topics}}, c.changes)
+			s.Serve(&peerpb.Request{Op: &peerpb.Request_Exchange{Exchange: &peerpb.Exchange{Landings: landings}}})
+			s.send(s.hold)
+			s.hold.Release = true // the file had changed already, so the attempt ends at once
+			seconds := 0
+			for s.addWriter(); s.pass() > 0; {
+				seconds++
+			}
+			if seconds != c.want {
+				t.Errorf("after %d losses and %d changes, a writer is still waiting after %d s, and not %d", c.losses, c.changes, seconds, c.want)
+			}
+		})
+	}
+}

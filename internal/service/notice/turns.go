@@ -8,6 +8,7 @@ import (
 // To hold a hot path for long would stop everyone. But a firm holder that has just read one gets a short turn at it,
 // which is enough for a task that reads it last. The path may well change between the read and the hold, so
 // a turn outlasts the transaction that was given it, and protects the task's next attempt too.
+// The same can happen at a busy path that is not yet hot, so a task that has lost in spite of a firm reservation gets a turn there too.
 const (
 	turnLength = 10 * time.Second
 	// Turns at one path begin only in a window of turnLength, which opens at most this often.
@@ -27,7 +28,7 @@ type window struct {
 
 // offerTurn gives a holder that has just taken t a turn at it, if it needs one and may have one.
 func (h *Hub) offerTurn(elder *holder, t topic, now time.Time) {
-	if elder.tentative || elder.unproven && !elder.trusted || !h.heat.hot(t) {
+	if elder.tentative || elder.unproven && !elder.trusted || !h.needsTurn(elder, t) {
 		return
 	}
 	w := h.heat.windows[t]
@@ -40,6 +41,26 @@ func (h *Hub) offerTurn(elder *holder, t topic, now time.Time) {
 	if w != nil && now.Sub(w.opened) < turnLength && len(w.holders) < mostInWindow {
 		w.holders, w.began = append(w.holders, elder), append(w.began, now)
 	}
+}
+
+// needsTurn reports whether t is hot, or has lately changed often enough to have cost the task its first firm attempt and those before.
+func (h *Hub) needsTurn(elder *holder, t topic) bool {
+	const firmAttempt = 3
+	task, _ := h.tasks.Get(elder.age)
+	return h.heat.hot(t) || task.losses >= firmAttempt && h.heat.count(t) >= firmAttempt
+}
+
+// holdersAt returns those for whom a writer may have to wait at t. One that has a turn may have ended already.
+func (h *Hub) holdersAt(t topic, now time.Time) []*holder {
+	w := h.heat.windows[t]
+	switch {
+	case w == nil:
+		return h.reservations.byTopic[t]
+	case h.heat.hot(t):
+		return w.holders
+	}
+	inTurn := slices.DeleteFunc(slices.Clone(w.holders), func(elder *holder) bool { return !h.hasTurn(elder, t, now) })
+	return append(inTurn, h.reservations.byTopic[t]...)
 }
 
 // hasTurn is false once the task has landed, or an admin has released it.
