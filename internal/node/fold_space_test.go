@@ -61,6 +61,9 @@ func TestTheFoldsOfOneCommitStopAtTheQuota(t *testing.T) {
 		if _, err = raw.Commit(ctx, commit); !errors.Is(api.FromStatus(err), workspace.NoSpace) { // its folds begin at once
 			must(t, err)
 		}
+		// A commit is answered before its intents have become versions, and only versions are folded. A read waits for that.
+		_, err = readFile(t, admin, "0")
+		must(t, err)
 		eventually(t, "the folds are over", func() bool { return c.Node(0).Folding() == 0 })
 		return chunks() - before
 	}
