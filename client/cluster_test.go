@@ -25,20 +25,21 @@ var cuts = []string{"a", "a/b", "a/sub", "b", "b/a", "b/sub", "c"}
 
 func start(t *testing.T) (*nodetest.Cluster, *client.Client) {
 	t.Helper()
-	return startNodes(t, 3)
+	return startNodes(t, 3, time.Minute)
 }
 
-// startSingle is for a test that counts on a reservation at every moment. Among several nodes it is only a hint: a commit
-// goes on if the hub takes 250 ms to answer, and a busy hub is moved to another node, which knows nothing at first.
+// startSingle is for a test that counts on a reservation at every moment.
+// In a larger cluster, a busy hub is moved to another node, which knows nothing at first.
 func startSingle(t *testing.T) (*nodetest.Cluster, *client.Client) {
 	t.Helper()
-	return startNodes(t, 1)
+	return startNodes(t, 1, time.Minute)
 }
 
-func startNodes(t *testing.T, nodes int) (*nodetest.Cluster, *client.Client) {
+func startNodes(t *testing.T, nodes int, hubPatience time.Duration) (*nodetest.Cluster, *client.Client) {
 	t.Helper()
 	cluster := nodetest.Start(t, nodetest.Options{Nodes: nodes, Cuts: cuts, Configure: func(_ int, c *node.Config) {
 		c.World.Disk = vfs.NewMem() // these tests make thousands of commits, and none is about disks
+		c.World.HubPatience = hubPatience
 	}})
 	return cluster, dial(t, cluster.Addrs(), client.WithTimeout(5*time.Minute)) // nor about speed
 }

@@ -106,8 +106,8 @@ func (c *faultyConn) Read(p []byte) (int, error) {
 
 func TestEveryNodeMayStop(t *testing.T) {
 	t.Parallel()
-	cluster, _ := start(t)
-	c := dial(t, cluster.Addrs()) // failing over must fit in the default timeout
+	cluster, _ := startNodes(t, 3, 0) // a commit must not wait long for a hub that has stopped
+	c := dial(t, cluster.Addrs())     // failing over must fit in the default timeout
 	plant(t, c, "a/x=1", "b/y=2")
 	for i, name := range numbered("c/%d", 3) {
 		var txs []*client.Txn // one at home on each node

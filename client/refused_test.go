@@ -21,7 +21,7 @@ func TestACommitThatIsToldReservedAgainAndAgainStaysOpen(t *testing.T) {
 	t.Parallel()
 	var slow atomic.Bool
 	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Configure: func(_ int, c *node.Config) {
-		c.World.Disk = vfs.NewMem()
+		c.World.Disk, c.World.HubPatience = vfs.NewMem(), time.Minute
 		c.World.Reached = func(step coordinator.Step, _ workspace.TxnID) {
 			if step == coordinator.PartPrepared && slow.Load() {
 				time.Sleep(150 * time.Millisecond)

@@ -90,6 +90,8 @@ type World struct {
 	// Wall is the time of day. Durations are measured on the monotonic clock instead.
 	Wall    func() time.Time
 	Reached func(commit.Step, workspace.TxnID)
+	// HubPatience is how long a commit waits to hear of reservations. A test that counts on them makes it longer than any stall of its machine.
+	HubPatience time.Duration
 }
 
 // A Node is a running node.
@@ -285,7 +287,7 @@ func (n *Node) wire() {
 	n.replicas.Hub().Doomed = n.meter.Doomed
 	n.replicas.Hub().Limited = n.meter.Limited
 	relay := notice.NewRelay(n.ctx, routes)
-	relay.Key = n.authority.TopicKey()
+	relay.Key, relay.Patience = n.authority.TopicKey(), cmp.Or(c.World.HubPatience, relay.Patience)
 	n.replicas.Hub().Key = relay.Key
 	n.guard = guard.New(n.ctx, n.authority, routes, clock, c.World.Wall)
 	n.guard.Founding = n.founding

@@ -29,6 +29,8 @@ const (
 type Relay struct {
 	// Key must be set before the first call, and be the same on every node.
 	Key Key
+	// Patience is how long a commit waits for the hub. It may be changed before the first call.
+	Patience time.Duration
 
 	ctx    context.Context
 	router *router.Router
@@ -48,7 +50,7 @@ type Relay struct {
 func NewRelay(ctx context.Context, r *router.Router) *Relay {
 	return &Relay{
 		ctx: ctx, router: r, audience: audience{listeners: map[*listener]bool{}, shares: map[string]*usage{}, effort: map[string]int{}},
-		hasty: map[*listener]bool{}, haste: make(chan struct{}, 1),
+		hasty: map[*listener]bool{}, haste: make(chan struct{}, 1), Patience: hubPatience,
 	}
 }
 
@@ -84,7 +86,7 @@ func (r *Relay) Yield(ctx context.Context, c Commit) error {
 	asked := false
 	ask := func(y *peerpb.Yield) *peerpb.Response {
 		y.Txn, y.Age, y.Now, y.Identity, y.Continues, asked = c.Txn[:], uint64(c.Age), uint64(c.Now), account.Of(ctx), asked, true
-		return r.ask(ctx, hubPatience, &peerpb.Request{Op: &peerpb.Request_Yield{Yield: y}})
+		return r.ask(ctx, r.Patience, &peerpb.Request{Op: &peerpb.Request_Yield{Yield: y}})
 	}
 	var searches []*peerpb.HeldSearch
 	for some := range slices.Chunk(c.Edits, mostYielded) {
@@ -132,7 +134,7 @@ func (r *Relay) Report(ctx context.Context, txn workspace.TxnID, age workspace.T
 	conflicts []workspace.Conflict, blameCrawls func([]workspace.Conflict) map[uint32]*api.Crawl,
 ) {
 	reported := conflicts[:min(len(conflicts), mostReported)]
-	response := r.ask(ctx, hubPatience, &peerpb.Request{Op: &peerpb.Request_Loss{Loss: &peerpb.Loss{
+	response := r.ask(ctx, r.Patience, &peerpb.Request{Op: &peerpb.Request_Loss{Loss: &peerpb.Loss{
 		Txn: txn[:], Age: uint64(age), OpenMs: uint64(max(open.Milliseconds(), 0)), Conflicts: api.FromConflicts(reported), Crawls: blameCrawls(reported),
 	}}})
 	for i, advised := range response.GetConflicts() {
@@ -206,7 +208,7 @@ func (r *Relay) rest(pause time.Duration) bool {
 		}
 		clear(r.hasty)
 		r.mu.Unlock()
-		r.ask(r.ctx, hubPatience, &peerpb.Request{Op: &peerpb.Request_Exchange{Exchange: e}})
+		r.ask(r.ctx, r.Patience, &peerpb.Request{Op: &peerpb.Request_Exchange{Exchange: e}})
 	}
 }
 

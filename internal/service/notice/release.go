@@ -31,7 +31,7 @@ func (r *Relay) Release(ctx context.Context, request *api.ReleaseRequest) (*api.
 
 // Holders returns the transactions with reservations that have held others up longest, or none if the hub does not answer soon.
 func (r *Relay) Holders(ctx context.Context) []*api.Holder {
-	return r.ask(ctx, hubPatience, &peerpb.Request{Op: &peerpb.Request_Holders{Holders: new(api.StatusRequest)}}).GetHolders()
+	return r.ask(ctx, r.Patience, &peerpb.Request{Op: &peerpb.Request_Holders{Holders: new(api.StatusRequest)}}).GetHolders()
 }
 
 // Fenced passes on that a transaction has been decided, so that its reservations end even if its client goes on listening.
