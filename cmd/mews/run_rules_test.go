@@ -9,6 +9,11 @@ import (
 const landed = `landed() { MEWS_TXN= mews stat "$D/$1" > /dev/null 2>&1; }; `
 
 var ruleCases = map[string]layerCase{
+	"what git moves lands, even under a rule that git does not see": {
+		{script: "echo old/ > .mewsignore"},
+		{flags: "--ignore *.bak", script: "git mv d old; git mv f f.bak; : > old/junk; git commit -qm Archive"},
+		{script: landed + "landed old/a; landed f.bak; refused landed d; refused landed old/junk"},
+	},
 	"what is ignored after it was made stays local": {
 		{script: "echo key > .env; echo 1 >> new.log; mkdir -p n/o; ln -s f n/l; ln f n/o/f; echo 2 > h; printf '%s\\n' .env '*.log' n/ >> .gitignore"},
 		{script: landed + "refused landed .env; refused landed new.log; refused landed n; landed h; holds .env key; holds new.log 1; holds n/o/f 1"},

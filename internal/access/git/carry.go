@@ -52,7 +52,7 @@ func (s *session) carryBack(m *miniature) error {
 	}
 	write := func() error { return s.write(m, edits, state.Index) }
 	if s.Name == "mv" {
-		write = func() error { return s.rename(m) }
+		write = func() error { return s.rename(m, state.Index) }
 	}
 	steps := []func() error{write, func() error { return repo.Save(s.Dir, state) }}
 	if len(state.Stashes) > len(m.slice.Stashes) { // work must never be in neither place
@@ -272,7 +272,7 @@ func writeFile(name string, f mini.File) error {
 }
 
 // rename does what "git mv" has, by renaming, so that a directory takes along what git does not see in it.
-func (s *session) rename(m *miniature) error {
+func (s *session) rename(m *miniature, index mini.Files) error {
 	var made []move
 	for _, mv := range s.moves() {
 		if slices.Contains(m.slice.Dirs, mv.to) {
@@ -285,6 +285,10 @@ func (s *session) rename(m *miniature) error {
 			return staysLocal(mv.to)
 		}
 		made = append(made, mv)
+	}
+	// The mount has rules that git does not see, as in a .mewsignore or above the top.
+	if err := repo.Track(s.Top, slices.Collect(maps.Keys(index.With()))); err != nil {
+		return err
 	}
 	for _, mv := range made {
 		if err := os.Rename(filepath.Join(s.Top, mv.from), filepath.Join(s.Top, mv.to)); err != nil {
