@@ -16,7 +16,7 @@ func abandon(t *testing.T, addrs []string, dir string, id workspace.TxnID) {
 	n := faulty(loseRequest, "abandoned", 100)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	c := dial(t, addrs, n.option(), client.WithTimeout(5*time.Minute))
+	c := dial(t, addrs[:1], n.option(), client.WithTimeout(5*time.Minute)) // with several, it could ask one that Close has yet to reach
 	tx, err := c.Resume(ctx, dir, id)
 	check(t, err)
 	defer tx.Close()

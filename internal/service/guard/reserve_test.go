@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/node"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -50,9 +51,11 @@ func (a agent) waits(tx *api.BeginResponse, path string) bool {
 	return must(a.Check(a.context(a.t), request))(a.t).Reserved
 }
 
-// awaitHolders returns once status lists that many, each with a path.
+func waitForTheHub(_ int, c *node.Config) { c.World.HubPatience = time.Minute }
+
+// awaitHolders returns once status lists that many, each with a path. It asks seldom, because a busy hub is moved, and then knows nothing at first.
 func (r *rig) awaitHolders(n int) []*api.Holder {
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		if holders := must(r.admin.Status(r.t.Context()))(r.t).Holders; len(holders) == n && (n == 0 || holders[n-1].Paths > 0) {
 			return holders
 		}
@@ -63,7 +66,7 @@ func (r *rig) awaitHolders(n int) []*api.Holder {
 
 func TestAnAgeCannotBeForged(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, nodetest.Options{})
+	r := newRig(t, nodetest.Options{Configure: waitForTheHub})
 	ann, mallory := r.agent(0, "ann"), r.agent(1, "mallory")
 	annsFirst, mallorysFirst := ann.begin(), mallory.begin()
 	holder := mallory.begin() // an identity's own commits wait for it without limit
@@ -117,7 +120,7 @@ func TestTheClientProvesItsTasksAge(t *testing.T) {
 
 func TestAHolderIsNamedAndCanBeReleased(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, nodetest.Options{})
+	r := newRig(t, nodetest.Options{Configure: waitForTheHub})
 	bob := r.agent(1, "bob")
 	for identity, end := range map[string]func(workspace.TxnID){
 		"by-txn": func(id workspace.TxnID) { must(r.admin.Release(t.Context(), &api.ReleaseRequest{Txn: id.String()}))(t) },

@@ -27,12 +27,6 @@ func TestRevokingATokenDropsItsUnreadReplies(t *testing.T) {
 	w := r.wire(0, token)
 	snapshot := must(api.NewMewsClient(w).Begin(w.context(t), &api.BeginRequest{}))(t).Snapshot
 
-	deaf := must(grpc.NewClient(r.Addrs()[0], grpc.WithTransportCredentials(credentials.NewTLS(r.Authority.Pin().TLS())), grpc.WithStaticStreamWindowSize(64<<10)))(t)
-	defer deaf.Close()
-	stream := must(deaf.NewStream(w.context(t), &grpc.StreamDesc{}, api.Mews_Search_FullMethodName))(t)
-	must(0, stream.SendMsg(&api.SearchRequest{Snapshot: snapshot, Path: "log", Query: &api.Query{Pattern: "x"}}))(t)
-	must(stream.Header())(t)
-
 	config := r.Authority.Pin().TLS()
 	config.NextProtos = nil
 	conn := must(tls.Dial("tcp", r.Addrs()[0], config))(t)
@@ -42,6 +36,13 @@ func TestRevokingATokenDropsItsUnreadReplies(t *testing.T) {
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	must(0, err)(t)
 	defer response.Body.Close()
+
+	// This comes second. It is dropped some seconds after it is queued, and by then the node has long noticed the revocation for HTTP too.
+	deaf := must(grpc.NewClient(r.Addrs()[0], grpc.WithTransportCredentials(credentials.NewTLS(r.Authority.Pin().TLS())), grpc.WithStaticStreamWindowSize(64<<10)))(t)
+	defer deaf.Close()
+	stream := must(deaf.NewStream(w.context(t), &grpc.StreamDesc{}, api.Mews_Search_FullMethodName))(t)
+	must(0, stream.SendMsg(&api.SearchRequest{Snapshot: snapshot, Path: "log", Query: &api.Query{Pattern: "x"}}))(t)
+	must(stream.Header())(t)
 
 	must(0, r.admin.RevokeToken(t.Context(), "mallory"))(t)
 	for end := time.Now().Add(time.Minute); deaf.GetState() == connectivity.Ready; time.Sleep(50 * time.Millisecond) {
