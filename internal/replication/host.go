@@ -189,7 +189,7 @@ func (h *Host) Start() error {
 		return err
 	}
 	own := h.incarnations.latestOf(h.self)
-	registrars, err := h.pinRegistrars(own.Restarts > 0)
+	registrars, known, err := h.pinRegistrars(own.Restarts > 0)
 	if err != nil {
 		return err
 	} else if len(registrars) > 0 {
@@ -208,8 +208,9 @@ func (h *Host) Start() error {
 	h.running.Go(h.writer.run)
 	h.running.Go(h.tickForever)
 	h.running.Go(h.searchForever)
+	h.running.Go(h.meetRegistrarsForever)
 	if h.registering() {
-		h.running.Go(func() { h.register(registrars, own) })
+		h.running.Go(func() { h.register(registrars, known, own) })
 	}
 	return nil
 }

@@ -41,35 +41,88 @@ func TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory(t *testing.T) {
 	})
 }
 
-// The two majorities of B's registrars share only its neighbour, which has forgotten too.
-func TestAMachinePutBackWithItsMemoryBesideARegistrarThatHasForgotten(t *testing.T) {
-	for _, emptied := range []bool{false, true} {
-		withRig(t, 6, oneShard, func(r *rig) {
-			r.registrarsInUse = true
-			a, b, c, _ := r.pastEverywhere()
-			time.Sleep(time.Second)
-			neighbour := func(m *machine) *machine { return r.nodes[m.id+3] }
-			for _, m := range []*machine{c, neighbour(c), b, neighbour(b)} {
-				m.stop()
-			}
-			revert, revertNeighbour := b.snapshot(), neighbour(b).snapshot()
-			b.start()
-			neighbour(b).start()
-			r.write("a", "present")
-			for _, m := range []*machine{a, neighbour(a), b} {
-				m.stop()
-			}
-			if emptied {
-				neighbour(b).rebootOn(vfs.NewCrashableMem())
-			} else {
-				revertNeighbour()
-			}
-			revert()
-			c.start()
-			neighbour(c).start()
-			knownbug.Expect(r.T, "a-machine-put-back-with-its-memory-vouches-for-itself", c.staleRead(), `read "past"`)
+// putBackBesideItsNeighbour leaves A's zone down. The two majorities of B's registrars share only its neighbour, which has forgotten too.
+func (r *rig) putBackBesideItsNeighbour(forget func(neighbour *machine, old *vfs.MemFS, revert func())) (a, b, c *machine) {
+	r.registrarsInUse = true
+	a, b, c, _ = r.pastEverywhere()
+	time.Sleep(time.Second)
+	neighbour := func(m *machine) *machine { return r.nodes[m.id+3] }
+	for _, m := range []*machine{c, neighbour(c), b, neighbour(b)} {
+		m.stop()
+	}
+	revert, old, revertNeighbour := b.snapshot(), neighbour(b).image(), neighbour(b).snapshot()
+	b.start()
+	neighbour(b).start()
+	r.write("a", "present")
+	for _, m := range []*machine{a, neighbour(a), b} {
+		m.stop()
+	}
+	forget(neighbour(b), old, revertNeighbour)
+	revert()
+	c.start()
+	neighbour(c).start()
+	return a, b, c
+}
+
+func TestARegistrarThatMayHaveForgottenDoesNotCount(t *testing.T) {
+	for name, forget := range map[string]func(m *machine, old *vfs.MemFS, _ func()){
+		"emptied":               func(m *machine, _ *vfs.MemFS, _ func()) { m.rebootOn(vfs.NewCrashableMem()) },
+		"emptied and restarted": func(m *machine, _ *vfs.MemFS, _ func()) { m.rebootOn(vfs.NewCrashableMem()); m.stop(); m.start() },
+		"put back and rebooted": func(m *machine, old *vfs.MemFS, _ func()) { m.rebootOn(old) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 6, oneShard, func(r *rig) {
+				a, b, c := r.putBackBesideItsNeighbour(forget)
+				c.must(c.staleRead())
+				b.stop()
+				b.start() // it has now heard of the neighbour's new epoch
+				c.must(c.staleRead())
+
+				a.start()
+				r.nodes[a.id+3].start()
+				b.expect("a", "present")
+			})
 		})
 	}
+}
+
+func TestAMachinePutBackWithItsMemoryBesideARegistrarThatHasForgotten(t *testing.T) {
+	withRig(t, 6, oneShard, func(r *rig) {
+		_, _, c := r.putBackBesideItsNeighbour(func(_ *machine, _ *vfs.MemFS, revert func()) { revert() })
+		knownbug.Expect(r.T, "a-machine-put-back-with-its-memory-vouches-for-itself", c.staleRead(), `read "past"`)
+	})
+}
+
+// B has run since its neighbour was emptied, so the neighbour knows of every later run.
+func TestARestartCountsARegistrarThatWasEmptiedBefore(t *testing.T) {
+	withRig(t, 6, oneShard, func(r *rig) {
+		r.registrarsInUse = true
+		a, b, _, _ := r.pastEverywhere()
+		time.Sleep(time.Second)
+		r.nodes[b.id+3].rebootOn(vfs.NewCrashableMem())
+		time.Sleep(time.Minute)
+		for _, m := range []*machine{a, r.nodes[a.id+3], b} {
+			m.stop()
+		}
+		b.start()
+		b.expect("a", "past")
+	})
+}
+
+func TestARestartGoesOnOnceEveryRebootedRegistrarHasAnswered(t *testing.T) {
+	withRig(t, 6, oneShard, func(r *rig) {
+		r.registrarsInUse = true
+		_, b, _, _ := r.pastEverywhere()
+		time.Sleep(time.Second)
+		b.stop()
+		for _, m := range r.nodes[1:] {
+			if m != b {
+				m.reboot()
+			}
+		}
+		b.start()
+		b.expect("a", "past")
+	})
 }
 
 func TestARestartDoesNotWaitForAZoneThatIsDown(t *testing.T) {

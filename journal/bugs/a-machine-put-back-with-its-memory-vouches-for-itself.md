@@ -3,9 +3,9 @@
 - **Class:** lost data
 - **Status:** partly fixed
 - **Found by:** the outside review of 6c829ff
-- **Test:** `TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory`, `TestAPeerCatchesAMachineThatWasPutBackWithItsMemory`, `TestRestartsDoNotHideThatAMachineWasPutBack` and `TestANodeThatAlwaysAsksSurvivesBeingPutBackWithItsMemory` in `internal/replication`, where `TestAMachinePutBackWithItsMemoryBesideAPeerThatSawNothing` and `TestAMachinePutBackWithItsMemoryBesideARegistrarThatHasForgotten` are expected to fail
-- **Format or protocol:** as for [a directory that has run elsewhere](a-directory-that-ran-elsewhere-is-trusted-at-home.md); peers gain the call `Register`, a store lists its node's last 256 runs, and `mews node` gains `--always-ask-peers`
-- **Known issue:** A machine that is put back to a snapshot of its disk and memory can lose commits that one of its peers missed, if `mews` was running in the snapshot, if the cluster lacks three zones of two nodes each, or if another node has been put back or emptied since the snapshot. Reboot it or empty its directory first; or stop `mews` before each snapshot, and use `--always-ask-peers`.
+- **Test:** `TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory`, `TestAPeerCatchesAMachineThatWasPutBackWithItsMemory`, `TestRestartsDoNotHideThatAMachineWasPutBack`, `TestARegistrarThatMayHaveForgottenDoesNotCount` and `TestANodeThatAlwaysAsksSurvivesBeingPutBackWithItsMemory` in `internal/replication`, where `TestAMachinePutBackWithItsMemoryBesideAPeerThatSawNothing` and `TestAMachinePutBackWithItsMemoryBesideARegistrarThatHasForgotten` are expected to fail
+- **Format or protocol:** as for [a directory that has run elsewhere](a-directory-that-ran-elsewhere-is-trusted-at-home.md); peers gain the call `Register`, whose answer names the registrar's own run, a store lists its node's last 256 runs, and `mews node` gains `--always-ask-peers`
+- **Known issue:** A machine that is put back to a snapshot of its disk and memory can lose commits that one of its peers missed, if `mews` was running in the snapshot, if the cluster lacks three zones of two nodes each, or if another machine is put back with its memory too. Reboot it or empty its directory first; or stop `mews` before each snapshot, and use `--always-ask-peers`.
 
 **How it showed.** B was stopped, and its directory and `/dev/shm` were saved. It ran again, and committed with A while C was down. With both put back, B and C served the old tree, and overwrote A.
 
@@ -18,6 +18,11 @@ That leaves a peer which has heard nothing since the snapshot. Two runs that sta
 A restarted node therefore stays silent until a majority of its *registrars* have the run on disk. They are the three longest-standing other members of each zone, and any two majorities share one.
 With two nodes or more in each of three zones, a majority is left when a zone is down, so this is the default there. Registrars that have been declared lost do not count, which is again an operator's word.
 
+A tester then emptied the one registrar that two majorities shared, on six nodes and on nine. A node now keeps its registrars' incarnations, and asks for them if no shard brings them.
+One whose epoch is not what the disk had at the start has been emptied, put back or rebooted since, and counts as silent until all have answered. If the node has run since, the registrar knows of every later run, and counts again.
+To have the emptied registrar fetch what it lost from the others was not needed, and would have made a node that joins wait for a zone.
+A registrar that the node had not yet reached when it stopped, as in the first second after a join, is taken to remember; the cluster was then as good as one node smaller.
+
 Three cases are left.
 
 - *A cluster in which one zone has half of a node's registrars.* Take three nodes. If B may go on with A alone, and from the same disk with C alone, the first run may take A and the second C, and the commit is lost. Two fixes were built and run.
@@ -25,12 +30,10 @@ Three cases are left.
   - One registrar, named on the disk, and changed for another whenever it falls silent. That caught the old snapshot in 30 runs of 30, and a restart worked in 30 of 30 if the zone had gone down first.
     But a node that was already down cannot choose again. When one node was stopped, a second was then lost, and the first came back, the shard stayed stopped in 3 of the 6 orders, with a majority of sound disks running and no machine rebooted.
     No choice does better, since a disk that is safe can go on with only one of its two peers. It also failed `TestARestartDoesNotWaitForAZoneThatIsDown`: the guide promises that `mews` may be started while a zone is down. It was taken out.
-- *A registrar that has forgotten too,* which a tester showed on six nodes and on nine. With first one zone down and then another, the two majorities share only B's neighbours.
-  - If those are put back with it, no fix is possible. The two zones that are up hold just what they would had B's been stopped and started while the third was down, and then they must serve.
-  - If the neighbour has been emptied, a fix is possible, and **has not been built**. A new or old store should not answer as a registrar until it has fetched the incarnations from the other registrars. That needs a new call, and a rule for nodes that join while a zone is down, or restarts would wait for that zone.
-    To refuse only a caller that the registrar has never heard of is not enough, since any peer may pass on the run from before the snapshot.
+- *A registrar that is put back with its memory too.* With first one zone down and then another, the two majorities share only B's neighbours.
+  No fix is possible. The two zones that are up hold just what they would had B's been stopped and started while the third was down, and then they must serve.
 - *A snapshot of a running process.* No fix is possible, as it has no start at which to ask. In one history C is down, B is paused, and A dies. In the other B runs on from that moment, commits with A, and is put back.
   B and C hold the same in both, memory included. To refuse both is never to go on with two nodes of three after one of them has been away, which is what replicas are for.
 
-**Cost.** Where a node has registrars, a restart takes two more rounds of calls and up to a tenth of a second, and waits while half of them are down: with six nodes, that is a zone and one node more. `mews status` names them.
+**Cost.** Where a node has registrars, a restart takes two more rounds of calls and up to a tenth of a second, and waits while half of them are down: with six nodes, that is a zone and one node more. While any is down, those that were rebooted or emptied while the node was stopped count as down too. `mews status` names the ones to bring back or declare lost.
 With the setting, every restart is like a reboot. Not measured.

@@ -157,7 +157,9 @@ type Incarnation struct {
 	Run        uint64 `protobuf:"fixed64,4,opt,name=run,proto3" json:"run,omitempty"`
 	Supersedes uint64 `protobuf:"fixed64,5,opt,name=supersedes,proto3" json:"supersedes,omitempty"`
 	// In a store's list of its earlier runs: how many of that run's syncs it has.
-	Syncs         uint64 `protobuf:"varint,6,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	Syncs uint64 `protobuf:"varint,6,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	// In an answer to Register: the incarnation of the node that answers.
+	Registrar     *Incarnation `protobuf:"bytes,7,opt,name=registrar,proto3" json:"registrar,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +234,13 @@ func (x *Incarnation) GetSyncs() uint64 {
 		return x.Syncs
 	}
 	return 0
+}
+
+func (x *Incarnation) GetRegistrar() *Incarnation {
+	if x != nil {
+		return x.Registrar
+	}
+	return nil
 }
 
 // Runs is some of one node's incarnations, in order.
@@ -1152,7 +1161,7 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\rR\x02to\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\x123\n" +
-	"\x05yours\x18\x06 \x01(\v2\x1d.mews.replication.IncarnationR\x05yours\"\x9b\x01\n" +
+	"\x05yours\x18\x06 \x01(\v2\x1d.mews.replication.IncarnationR\x05yours\"\xd8\x01\n" +
 	"\vIncarnation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1161,7 +1170,8 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"supersedes\x18\x05 \x01(\x06R\n" +
 	"supersedes\x12\x14\n" +
-	"\x05syncs\x18\x06 \x01(\x04R\x05syncs\"9\n" +
+	"\x05syncs\x18\x06 \x01(\x04R\x05syncs\x12;\n" +
+	"\tregistrar\x18\a \x01(\v2\x1d.mews.replication.IncarnationR\tregistrar\"9\n" +
 	"\x04Runs\x121\n" +
 	"\x04runs\x18\x01 \x03(\v2\x1d.mews.replication.IncarnationR\x04runs\"q\n" +
 	"\x0fRegisterRequest\x12-\n" +
@@ -1272,32 +1282,33 @@ var file_internal_replication_replpb_replication_proto_goTypes = []any{
 }
 var file_internal_replication_replpb_replication_proto_depIdxs = []int32{
 	2,  // 0: mews.replication.Hello.yours:type_name -> mews.replication.Incarnation
-	2,  // 1: mews.replication.Runs.runs:type_name -> mews.replication.Incarnation
-	1,  // 2: mews.replication.RegisterRequest.hello:type_name -> mews.replication.Hello
-	2,  // 3: mews.replication.RegisterRequest.own:type_name -> mews.replication.Incarnation
-	6,  // 4: mews.replication.Frame.messages:type_name -> mews.replication.Message
-	2,  // 5: mews.replication.Frame.incarnations:type_name -> mews.replication.Incarnation
-	7,  // 6: mews.replication.Message.question:type_name -> mews.replication.Testimony
-	7,  // 7: mews.replication.Message.answer:type_name -> mews.replication.Testimony
-	15, // 8: mews.replication.Testimony.shard:type_name -> mews.state.Descriptor
-	15, // 9: mews.replication.Testimony.mapped:type_name -> mews.state.Descriptor
-	1,  // 10: mews.replication.AdoptRequest.hello:type_name -> mews.replication.Hello
-	15, // 11: mews.replication.AdoptRequest.shard:type_name -> mews.state.Descriptor
-	1,  // 12: mews.replication.Piece.hello:type_name -> mews.replication.Hello
-	6,  // 13: mews.replication.Piece.message:type_name -> mews.replication.Message
-	15, // 14: mews.replication.Piece.shard:type_name -> mews.state.Descriptor
-	16, // 15: mews.replication.Bequest.span:type_name -> mews.state.Span
-	8,  // 16: mews.replication.Replication.Adopt:input_type -> mews.replication.AdoptRequest
-	9,  // 17: mews.replication.Replication.Install:input_type -> mews.replication.Piece
-	4,  // 18: mews.replication.Replication.Register:input_type -> mews.replication.RegisterRequest
-	0,  // 19: mews.replication.Replication.Adopt:output_type -> mews.replication.Done
-	0,  // 20: mews.replication.Replication.Install:output_type -> mews.replication.Done
-	2,  // 21: mews.replication.Replication.Register:output_type -> mews.replication.Incarnation
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 1: mews.replication.Incarnation.registrar:type_name -> mews.replication.Incarnation
+	2,  // 2: mews.replication.Runs.runs:type_name -> mews.replication.Incarnation
+	1,  // 3: mews.replication.RegisterRequest.hello:type_name -> mews.replication.Hello
+	2,  // 4: mews.replication.RegisterRequest.own:type_name -> mews.replication.Incarnation
+	6,  // 5: mews.replication.Frame.messages:type_name -> mews.replication.Message
+	2,  // 6: mews.replication.Frame.incarnations:type_name -> mews.replication.Incarnation
+	7,  // 7: mews.replication.Message.question:type_name -> mews.replication.Testimony
+	7,  // 8: mews.replication.Message.answer:type_name -> mews.replication.Testimony
+	15, // 9: mews.replication.Testimony.shard:type_name -> mews.state.Descriptor
+	15, // 10: mews.replication.Testimony.mapped:type_name -> mews.state.Descriptor
+	1,  // 11: mews.replication.AdoptRequest.hello:type_name -> mews.replication.Hello
+	15, // 12: mews.replication.AdoptRequest.shard:type_name -> mews.state.Descriptor
+	1,  // 13: mews.replication.Piece.hello:type_name -> mews.replication.Hello
+	6,  // 14: mews.replication.Piece.message:type_name -> mews.replication.Message
+	15, // 15: mews.replication.Piece.shard:type_name -> mews.state.Descriptor
+	16, // 16: mews.replication.Bequest.span:type_name -> mews.state.Span
+	8,  // 17: mews.replication.Replication.Adopt:input_type -> mews.replication.AdoptRequest
+	9,  // 18: mews.replication.Replication.Install:input_type -> mews.replication.Piece
+	4,  // 19: mews.replication.Replication.Register:input_type -> mews.replication.RegisterRequest
+	0,  // 20: mews.replication.Replication.Adopt:output_type -> mews.replication.Done
+	0,  // 21: mews.replication.Replication.Install:output_type -> mews.replication.Done
+	2,  // 22: mews.replication.Replication.Register:output_type -> mews.replication.Incarnation
+	20, // [20:23] is the sub-list for method output_type
+	17, // [17:20] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replpb_replication_proto_init() }
