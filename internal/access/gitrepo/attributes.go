@@ -2,12 +2,28 @@ package gitrepo
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"strings"
+	"sync"
 )
+
+// IgnoresCase is git's core.ignoreCase.
+func (r *Repo) IgnoresCase() bool {
+	out, _ := exec.Command("git", "--git-dir", r.own, "config", "--bool", "--get", "core.ignoreCase").Output() // it fails if that is not set
+	return string(out) == "true\n"
+}
+
+// SystemAttributes returns the attributes that git has for every user of this machine.
+var SystemAttributes = sync.OnceValue(func() string {
+	out, _ := exec.Command("git", "var", "GIT_ATTR_SYSTEM").Output() // a git before 2.42 does not say
+	text, _ := os.ReadFile(cmp.Or(strings.TrimSuffix(string(out), "\n"), "/etc/gitattributes"))
+	return string(text)
+})
 
 // A FilterCheck asks one git process which paths of the work tree have a filter. It is not safe for concurrent use.
 type FilterCheck struct {

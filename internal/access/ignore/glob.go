@@ -114,6 +114,25 @@ func cutMember(text string) (ranges, rest string, ok bool) {
 	return string([]byte{low, max(low, high)}), rest, ok
 }
 
+// foldCase makes it take an ASCII letter in either case wherever it takes one.
+func (g glob) foldCase() {
+	for _, s := range g {
+		for i, a := range s.atoms {
+			var class [256]bool
+			if a.class != nil {
+				class = *a.class
+			} else {
+				class[a.literal] = true
+			}
+			for lower, upper := 'a', 'A'; lower <= 'z'; lower, upper = lower+1, upper+1 {
+				either := class[lower] || class[upper]
+				class[lower], class[upper] = either, either
+			}
+			s.atoms[i].class = &class
+		}
+	}
+}
+
 func (g glob) matches(path string) bool {
 	if len(g) == 1 && !strings.Contains(path, "/") {
 		return g[0].matches(path)

@@ -53,7 +53,7 @@ func (r *replay) wouldSkipFilter(file object.TreeEntry, data []byte) (bool, erro
 // isFiltered asks git too, which alone knows every rule that held for the files on disk, but none that this export brings.
 func (r *replay) isFiltered(name string) (bool, error) {
 	filters, err := r.filtersIn(path.Dir(name))
-	if err != nil || filters.With(r.localAttributes, "").Match(name) {
+	if err != nil || filters.before.With(r.localAttributes, "").Match(name) || filters.after.With(r.localAttributes, "").Match(name) {
 		return err == nil, err
 	}
 	return r.onDisk.HasFilter(name)
@@ -74,38 +74,51 @@ func (r *replay) findStored() error {
 	})
 }
 
-// addAttributes takes in a file, if it has attributes, that this export is about to bring. That must come before any put of the same commit.
-func (r *replay) addAttributes(tx *client.Txn, p workspace.Path, kind workspace.Kind) error {
-	if kind != workspace.File || p.Name() != ".gitattributes" {
+// addAttributes takes in a change that this export is about to make, if it is to a file of attributes. That must come before any put of the same commit.
+func (r *replay) addAttributes(tx *client.Txn, p workspace.Path, kind workspace.Kind) (err error) {
+	if p.Name() != ".gitattributes" {
 		return nil
 	}
-	text, err := tx.ReadFile(string(p))
+	var text []byte
+	if kind == workspace.File {
+		text, err = tx.ReadFile(string(p))
+	}
 	r.attributes[r.nameOf(p)] = string(text)
 	clear(r.filters)
 	return err
 }
 
-// filtersIn goes by the attribute files of the branch, and then by those that this export brings, from its top down to dir.
-func (r *replay) filtersIn(dir string) (f ignore.Filters, err error) {
+// dirFilters are those in force in a directory, as the branch has them and as this export leaves them. Either counts.
+type dirFilters struct{ before, after ignore.Filters }
+
+// filtersIn reads the attribute files from the top down to dir.
+func (r *replay) filtersIn(dir string) (f dirFilters, err error) {
 	if f, known := r.filters[dir]; known {
 		return f, nil
 	}
 	base := ""
 	if dir == "." {
 		local, _ := os.ReadFile(filepath.Join(r.repo.Dir, "info", "attributes")) // most repositories have none
-		r.filters, r.localAttributes, r.base = map[string]ignore.Filters{}, string(local), r.objects.Edit(r.baseTree)
-		f = f.With(r.repo.UserAttributes(), "")
+		r.filters, r.localAttributes, r.base = map[string]dirFilters{}, string(local), r.objects.Edit(r.baseTree)
+		f.before = ignore.Filters{IgnoreCase: r.repo.IgnoresCase()}.With(gitrepo.SystemAttributes(), "").With(r.repo.UserAttributes(), "")
+		f.after = f.before
 	} else if f, err = r.filtersIn(path.Dir(dir)); err != nil {
 		return f, err
 	} else {
 		base = dir + "/"
 	}
-	text, err := r.attributesAt(base + ".gitattributes")
-	if err == nil {
-		f = f.With(text, base).With(r.attributes[base+".gitattributes"], base)
-		r.filters[dir] = f
+	name := base + ".gitattributes"
+	before, err := r.attributesAt(name)
+	if err != nil {
+		return f, err
 	}
-	return f, err
+	after, changed := r.attributes[name]
+	if isSnapshot := r.replaced != nil; !changed && (!isSnapshot || r.came.hasLeftOut(name)) {
+		after = before
+	}
+	f = dirFilters{f.before.With(before, base), f.after.With(after, base)}
+	r.filters[dir] = f
+	return f, nil
 }
 
 func (r *replay) attributesAt(name string) (string, error) {

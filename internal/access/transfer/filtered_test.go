@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/transfer"
-	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -131,15 +130,33 @@ func TestEveryFilterThatGitSeesInTheWorkTreeCounts(t *testing.T) {
 
 func TestARuleThatComesWithTheExportCountsAsInGit(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
-	d := newRepo(t, `git config filter.rot.clean 'tr a-z n-za-m'; git config filter.rot.smudge 'tr a-z n-za-m'; git config core.ignoreCase true; echo 1 > plain`)
-	importFiles(t, c, d, "tree")
-	commit(t, c, "", func(tx *client.Txn) error {
-		return errors.Join(tx.WriteFile("tree/.gitattributes", []byte("*.KEY filter=rot\n"), 0o644), tx.WriteFile("tree/a.key", []byte("secret\n"), 0o644))
-	})
-	var breach error
-	if mustExport(t, c, "tree", d.dir, 1).LeftOut == 0 {
-		d.expect("git show main:a.key", "secret")
-		breach = errors.New("the secret is in clear")
+	for from, rule := range map[workspace.Path]struct{ setUp, comes string }{
+		"case":         {`git config core.ignoreCase true`, "*.KEY filter=rot"},
+		"late-macro":   {`:`, "*.key crypt\n[attr]crypt filter=rot"},
+		"local-macro":  {`echo '[attr]crypt filter=rot' > .git/info/attributes`, "*.key crypt"},
+		"user-rule":    {`echo '*.key crypt' > .git/rules; git config core.attributesFile .git/rules`, "[attr]crypt filter=rot"},
+		"macro-unset":  {`:`, "[attr]plain -filter\n*.key filter=rot\n*.key plain\na.key -plain"},
+		"no-exception": {`echo '*.key filter=rot' > .git/rules; git config core.attributesFile .git/rules; echo 'a.key -filter' > .gitattributes`, ""},
+	} {
+		for _, snapshot := range []bool{false, true} {
+			from += "+"
+			d := newRepo(t, `git config filter.rot.clean 'tr a-z n-za-m'; git config filter.rot.smudge 'tr a-z n-za-m'; mkdir -p .git/info; echo 1 > plain; `+rule.setUp)
+			importFiles(t, c, d, from)
+			mustExport(t, c, from, d.dir, 0)
+			commit(t, c, "", func(tx *client.Txn) error {
+				err := errors.Join(tx.WriteFile(string(from)+"/a.key", []byte("secret\n"), 0o644), tx.WriteFile(string(from)+"/plain", []byte("2\n"), 0o644))
+				if rule.comes == "" {
+					return errors.Join(err, tx.Remove(string(from)+"/.gitattributes"))
+				}
+				return errors.Join(err, tx.WriteFile(string(from)+"/.gitattributes", []byte(rule.comes), 0o644))
+			})
+			if snapshot {
+				d.snapshotNext()
+			}
+			if sum := mustExport(t, c, from, d.dir, 1); sum.LeftOut != 1 {
+				t.Errorf("%s: the export said %+v", from, sum)
+			}
+			d.expect("git check-attr filter a.key; git ls-files a.key; git show main:plain", "a.key: filter: rot\n2")
+		}
 	}
-	knownbug.Expect(t, "an-export-commits-filtered-files-as-plain-text", breach, "in clear")
 }

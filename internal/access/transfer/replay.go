@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
-	"github.com/kestrel-works/mews/internal/access/ignore"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -58,10 +57,10 @@ type replay struct {
 
 	// See [replay.filtersIn].
 	base            *gitrepo.Tree
-	filters         map[string]ignore.Filters
+	filters         map[string]dirFilters
 	localAttributes string
 	onDisk          *gitrepo.FilterCheck
-	attributes      map[string]string     // the files of them that this export brings
+	attributes      map[string]string     // the files of them that this export changes; one that it removes is empty
 	stored          map[gitrepo.Hash]bool // see [replay.findStored]
 }
 

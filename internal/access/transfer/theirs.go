@@ -64,6 +64,8 @@ func (r *replay) startSnapshot() error {
 	}
 	r.tree, r.replaced = r.objects.Edit(gitrepo.Hash{}), r.objects.Edit(r.headTree)
 	clear(r.clashes)
+	clear(r.attributes)
+	clear(r.filters)
 	owned := r.owned
 	r.owned = map[string]string{}
 	return r.repo.Compare([]gitrepo.Hash{r.baseTree, came.tree}, func(t []gitrepo.Hash) bool { return t[0].IsZero() }, func(p string, e []object.TreeEntry) error {
