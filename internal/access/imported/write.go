@@ -53,6 +53,15 @@ func Write(ctx context.Context, w io.Writer, repo *gitrepo.Repo, tip gitrepo.Has
 // Deleted returns the paths that some commit has deleted, of those that lead to tip and not to since, which may be zero.
 // Of a shallow or partial clone, it takes what is there.
 func Deleted(ctx context.Context, repo *gitrepo.Repo, since, tip gitrepo.Hash) ([]string, error) {
+	return changedSince(ctx, repo, since, tip, "-m", "--diff-filter=D")
+}
+
+// Exported is like [Deleted], for the paths that a commit from an export has changed.
+func Exported(ctx context.Context, repo *gitrepo.Repo, since, tip gitrepo.Hash) ([]string, error) {
+	return changedSince(ctx, repo, since, tip, "--grep=^Mews-Transaction: ", "--grep=^Mews-Snapshot: ")
+}
+
+func changedSince(ctx context.Context, repo *gitrepo.Repo, since, tip gitrepo.Hash, which ...string) ([]string, error) {
 	shallow, err := repo.Shallow()
 	if err != nil {
 		return nil, err
@@ -62,7 +71,7 @@ func Deleted(ctx context.Context, repo *gitrepo.Repo, since, tip gitrepo.Hash) (
 		return nil, err
 	}
 	defer b.remove()
-	args := []string{"log", "-m", "--format=", "--name-only", "-z", "--no-renames", "--diff-filter=D", tip.String()}
+	args := slices.Concat([]string{"log", "--format=", "--name-only", "-z", "--no-renames"}, which, []string{tip.String()})
 	if repo.Has(since) {
 		args = append(args, "^"+since.String())
 	}

@@ -113,7 +113,8 @@ func (r *replay) spares(file object.TreeEntry, data []byte, isNew bool) (bool, e
 }
 
 // checkUndoes refuses a first export that would change a file which the branch does not have as it was imported,
-// or bring back one that only an earlier import had. After a put-back it refuses any change, since the branch may have
+// bring back one that only an earlier import had, or change one that some export has changed since: this cluster may
+// be from a backup that is older than that. After a put-back it refuses any change, since the branch may have
 // come back to what was imported by a commit that the cluster has lost. So it does if the branch's place is unconfirmed,
 // but for a file that the cluster shows to have had at that place.
 func (r *replay) checkUndoes(ctx context.Context) error {
@@ -127,11 +128,19 @@ func (r *replay) checkUndoes(ctx context.Context) error {
 	}
 	var undone []string
 	trustsImport := !r.putBack && !r.unconfirmed
+	excepted := came.removed
+	if trustsImport && r.saved.commit != came.commit {
+		exported, err := imported.Exported(ctx, r.repo, came.commit, r.saved.commit)
+		if err != nil {
+			return err
+		}
+		excepted = slices.Sorted(slices.Values(append(exported, came.removed...)))
+	}
 	settled := func(t []gitrepo.Hash) bool {
-		return t[0] == t[2] || trustsImport && t[0] == t[1] && len(came.removed) == 0
+		return t[0] == t[2] || trustsImport && t[0] == t[1] && len(excepted) == 0
 	}
 	err = r.repo.Compare([]gitrepo.Hash{r.baseTree, came.tree, next}, settled, func(p string, e []object.TreeEntry) error {
-		if _, removed := slices.BinarySearch(came.removed, p); e[0] == e[2] || trustsImport && e[0] == e[1] && !removed {
+		if _, isExcepted := slices.BinarySearch(excepted, p); e[0] == e[2] || trustsImport && e[0] == e[1] && !isExcepted {
 			return nil
 		}
 		had, err := r.hadAtPlace(ctx, p, e[0])

@@ -146,6 +146,30 @@ func TestAnExportFromAnotherClusterUndoesNothing(t *testing.T) {
 	}
 }
 
+// The second cluster stands for a backup of the first, from before a removal and a revert. The export's note may be lost too.
+func TestAnExportFromAnOlderBackupUndoesNoRemovalOrRevert(t *testing.T) {
+	first, restored := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client(), nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, "printf 1 > conf; printf 1 > other")
+	for _, c := range []*client.Client{first, restored} {
+		importFiles(t, c, d, "tree")
+		put(t, c, "tree/secret", "2")
+		put(t, c, "tree/conf", "2")
+	}
+	undo := func(tx *client.Txn) error {
+		return errors.Join(tx.Remove("tree/secret"), tx.WriteFile("tree/conf", []byte("1"), 0o644))
+	}
+	mustExport(t, first, "tree", d.dir, 1)
+	commit(t, first, "", undo)
+	mustExport(t, first, "tree", d.dir, 1)
+	mustRefuse(t, restored, "tree", d.dir, "", `["conf" "secret"]`)
+	d.sh("rm .git/mews/main/note")
+	mustRefuse(t, restored, "tree", d.dir, "", `["conf" "secret"]`)
+
+	commit(t, restored, "", undo)
+	put(t, restored, "tree/other", "2")
+	mustExport(t, restored, "tree", d.dir, 1)
+}
+
 // The client's calls go to each address in turn, so to it the cluster is replaced just after the export has begun.
 func TestAnExportDoesNotGoOnWithAnotherCluster(t *testing.T) {
 	first, second := nodetest.Start(t, nodetest.Options{Nodes: 1}), nodetest.Start(t, nodetest.Options{Nodes: 1})
