@@ -38,6 +38,8 @@ type Header struct {
 	LeftOut Paths
 	// Removed has the files of earlier imports that the commit lacks, sorted. An import removes nothing, so the tree may have them still.
 	Removed Paths
+	// Began is when an import last found no history in the directory. While it stays the same, nobody has removed the directory to start afresh.
+	Began workspace.Timestamp
 }
 
 // Paths is a list in one string, so that a forged one takes no more memory than its length in every mount that opens the history.

@@ -194,6 +194,7 @@ func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip 
 	shallow, _ := repo.Shallow() // Write reports a failure
 	var removed []string
 	var since gitrepo.Hash
+	began := tx.Snapshot()
 	if kept, err := imported.Open(tx, to); err == nil {
 		leftOut = neverImported(repo, kept.Header, tip, leftOut, func(p string) bool { _, err := tx.Lstat(string(to.Join(p))); return err == nil })
 		tree, _ := repo.TreeOf(tip) // Write reports a failure
@@ -201,7 +202,7 @@ func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip 
 		if kept.Tip == tip && imported.Lines(kept.Shallow) == imported.Lines(shallow) && kept.LeftOut == imported.JoinPaths(leftOut) {
 			return kept.Commits, nil
 		}
-		removed, since = removedSince(repo, kept.Header, tip), kept.Tip
+		removed, since, began = removedSince(repo, kept.Header, tip), kept.Tip, kept.Began
 	}
 	if !wasEmpty {
 		left, err := leftBehind(ctx, tx, repo, since, tip, to)
@@ -214,7 +215,7 @@ func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip 
 	defer r.Close()
 	written := make(chan imported.Header, 1)
 	go func() {
-		h, err := imported.Write(ctx, w, repo, tip, leftOut, removed)
+		h, err := imported.Write(ctx, w, repo, imported.Header{Tip: tip, LeftOut: imported.JoinPaths(leftOut), Removed: imported.JoinPaths(removed), Began: began})
 		written <- h
 		w.CloseWithError(err)
 	}()

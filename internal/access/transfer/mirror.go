@@ -9,7 +9,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/go-git/go-git/v5/plumbing"
@@ -58,6 +57,8 @@ type note struct {
 	// Imported and LeftOut are those of the last snapshot's origin, for when the imported history has gone.
 	Imported string   `json:"imported,omitempty"`
 	LeftOut  []string `json:"left_out,omitempty"`
+	// Began is that of the imported history, as far as the branch has come.
+	Began workspace.Timestamp `json:"began,omitempty"`
 }
 
 // A GitSummary says what one [Mirror.Export] did.
@@ -143,10 +144,10 @@ func (r *replay) resume(ctx context.Context) error {
 		return r.unlessAsked(fmt.Errorf("the note of the last export is damaged: %w", err))
 	}
 	if n.Path == api.Escape(r.from) {
-		r.came = origin{commit: plumbing.NewHash(n.Imported), leftOut: mapped(n.LeftOut, api.Unescape)}
+		r.came = origin{commit: plumbing.NewHash(n.Imported), leftOut: mapped(n.LeftOut, api.Unescape), began: n.Began}
 		if n.Cluster == r.cluster {
 			maps.Copy(r.owned, n.Owned)
-			r.savedOwned = n.Owned
+			r.savedOwned, r.lastExport = n.Owned, n.exported(tip)
 		}
 	}
 	switch through, known := n.Places[tip.String()]; {
@@ -204,6 +205,16 @@ func (r *replay) wasPutBack(ctx context.Context, marker string) (bool, error) {
 	return !decided && err == nil, err
 }
 
+// exported is the commit that an export last left the branch at, if the note can tell.
+func (n note) exported(tip gitrepo.Hash) (last lastExport) {
+	for commit, through := range n.Places {
+		if through != 0 && (len(n.Places) == 1 || commit == tip.String()) {
+			last = lastExport{plumbing.NewHash(commit), mapped(n.Clashes, api.Unescape)}
+		}
+	}
+	return last
+}
+
 // neverLanded reports whether the note is from a first export that stopped before it was done.
 func (n note) neverLanded() bool {
 	for _, through := range n.Places {
@@ -248,13 +259,8 @@ func (r *replay) save() error {
 }
 
 func (r *replay) writeNote(places ...place) error {
-	n := note{Cluster: r.cluster, Marker: r.marker, Path: api.Escape(r.from), Places: map[string]workspace.Timestamp{}, Withheld: r.withheld, Owned: maps.Clone(r.owned)}
-	for p, blobs := range r.savedOwned { // the branch may stay where it is
-		if !strings.Contains(blobs, n.Owned[p]) {
-			blobs += " " + n.Owned[p]
-		}
-		n.Owned[p] = blobs
-	}
+	n := note{Cluster: r.cluster, Marker: r.marker, Path: api.Escape(r.from), Places: map[string]workspace.Timestamp{}, Withheld: r.withheld, Began: r.came.began, Owned: maps.Clone(r.owned)}
+	n.Owned = mergeOwned(n.Owned, r.savedOwned)                                     // the branch may stay where it is
 	clashes := slices.AppendSeq(slices.Clone(r.savedClashes), maps.Keys(r.clashes)) // of both places, since a crash may leave the branch at either
 	slices.Sort(clashes)
 	if n.Clashes = mapped(slices.Compact(clashes), api.Escape); len(r.came.leftOut) > 0 {

@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
+	"github.com/kestrel-works/mews/internal/access/imported"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -39,6 +40,8 @@ type replay struct {
 	first    bool         // no export from this cluster has made what the branch holds
 	withheld bool         // the branch lacks something that was left out as a hazard
 	came     origin       // as of the last snapshot
+
+	lastExport lastExport // from this cluster
 
 	// unconfirmed says that the cluster may have been put back to before the branch's place, since this identity may not ask.
 	unconfirmed bool
@@ -124,7 +127,10 @@ func (r *replay) snapshot(outer context.Context) error {
 	}
 	meter := startMeter(r.opts.Progress, "exporting", total.Files, total.Bytes)
 	defer meter.stop()
+	earlier := r.came
 	if err := r.findImport(tx); err != nil {
+		return err
+	} else if err := r.ownEarlierExports(earlier); err != nil {
 		return err
 	} else if err := r.startSnapshot(); err != nil {
 		return err
@@ -195,6 +201,11 @@ func (r *replay) commit(ctx context.Context, commit client.Commit) error {
 	for _, c := range commit.Changes {
 		if _, err := nameUnder(r.from, c.Path); err != nil && c.Path != r.from {
 			return err
+		}
+		if c.Path == r.from.Join(workspace.HistoryName) && !isBlob(c.Was) {
+			if history, err := imported.Open(r.client.At(ctx, commit.At), r.from); err == nil { // or else a later snapshot keeps more
+				r.came.began = history.Began
+			}
 		}
 		if isBlob(c.Was) && !isBlob(c.Kind) {
 			if err := r.remove(r.nameOf(c.Path)); err != nil {

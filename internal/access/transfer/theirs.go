@@ -25,6 +25,13 @@ import (
 type origin struct {
 	commit, tree     gitrepo.Hash
 	leftOut, removed []string
+	began            workspace.Timestamp
+}
+
+// A lastExport is a commit whose files came from mews, but for the clashes and what the origin of that time had left out.
+type lastExport struct {
+	commit  gitrepo.Hash
+	clashes []string
 }
 
 // findImport takes the origin from the imported history, or else from the last snapshot.
@@ -38,7 +45,7 @@ func (r *replay) findImport(tx *client.Txn) (err error) {
 	case err != nil && !slices.ContainsFunc(none, func(kind workspace.ErrorKind) bool { return errors.Is(err, kind) }):
 		return err
 	case err == nil && r.repo.Has(history.Tip):
-		r.came = origin{commit: history.Tip, leftOut: history.LeftOut.List(), removed: history.Removed.List()}
+		r.came = origin{commit: history.Tip, leftOut: history.LeftOut.List(), removed: history.Removed.List(), began: history.Began}
 	case !r.repo.Has(r.came.commit):
 		r.came = origin{}
 	}
@@ -53,6 +60,42 @@ func (o origin) hasLeftOut(p string) bool {
 		}
 	}
 	return false
+}
+
+// ownEarlierExports finds the files that the last export had from mews, and a later import has left out.
+// Not if the directory was removed and imported afresh: then the branch keeps all that this import left out.
+func (r *replay) ownEarlierExports(earlier origin) error {
+	last := r.lastExport
+	if len(r.came.leftOut) == 0 || r.came.began != earlier.began || !r.repo.Has(last.commit) {
+		return nil
+	}
+	tree, err := r.repo.TreeOf(last.commit)
+	if err != nil {
+		return err
+	}
+	slices.Sort(last.clashes)
+	defer func() { r.savedOwned = mergeOwned(r.savedOwned, r.owned) }()
+	return r.repo.Compare([]gitrepo.Hash{tree}, func(t []gitrepo.Hash) bool { return t[0].IsZero() }, func(p string, e []object.TreeEntry) error {
+		if _, clashes := slices.BinarySearch(last.clashes, p); !clashes && e[0].Mode.IsFile() && r.came.hasLeftOut(p) && !earlier.hasLeftOut(p) {
+			r.owned = mergeOwned(r.owned, map[string]string{api.Escape(p): e[0].Hash.String()})
+		}
+		return nil
+	})
+}
+
+// mergeOwned adds to a map, which it makes if need be, the blobs of another.
+func mergeOwned(owned, more map[string]string) map[string]string {
+	if owned == nil {
+		owned = map[string]string{}
+	}
+	for p, blobs := range more {
+		for blob := range strings.FieldsSeq(blobs) {
+			if !strings.Contains(owned[p], blob) {
+				owned[p] = strings.TrimSpace(owned[p] + " " + blob)
+			}
+		}
+	}
+	return owned
 }
 
 // startSnapshot begins the tree with what the branch has and mews never had: submodules, and the files that the import left out.

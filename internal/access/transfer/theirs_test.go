@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
 	"github.com/kestrel-works/mews/internal/access/transfer"
-	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -271,19 +270,41 @@ func TestASnapshotRemovesAnExportedFileThatALaterImportLeftOut(t *testing.T) {
 
 func TestASnapshotRemovesAnExportedFileThatWentBeforeALaterImport(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
-	d := importSparse(t, c, "tree")
-	put(t, c, "tree/pkg/new", "ours")
-	mustExport(t, c, "tree", d.dir, 1)
-	commit(t, c, "", func(tx *client.Txn) error { return tx.Remove("tree/pkg/new") })
-	importFiles(t, c, d, "tree")
-	d.snapshotNext()
-	_, err := export(t, c, "tree", d.dir, "")
-	must(t, err)
-	var breach error
-	if d.sh("git ls-tree main pkg/new") != "" {
-		breach = errors.New("the branch has kept the file")
+	for _, from := range []workspace.Path{"plain", "afresh", "moved"} {
+		d := importSparse(t, c, from)
+		if from == "afresh" {
+			mustExport(t, c, from, d.dir, 0)
+			commit(t, c, "", func(tx *client.Txn) error { return tx.RemoveAll(string(from)) })
+			importFiles(t, c, d, from)
+		}
+		put(t, c, string(from)+"/pkg/new", "ours")
+		put(t, c, string(from)+"/pkg/edited", "ours")
+		_, err := export(t, c, from, d.dir, "")
+		must(t, err)
+		commit(t, c, "", func(tx *client.Txn) error { return tx.Remove(string(from) + "/pkg/new") })
+		put(t, c, string(from)+"/pkg/edited", "again")
+		importFiles(t, c, d, from)
+		if from == "moved" {
+			d.sh("git commit -q --allow-empty -m theirs")
+			mustOverwrite(t, c, from, d.dir)
+		} else {
+			d.snapshotNext()
+			mustExport(t, c, from, d.dir, 1)
+		}
+		d.expect("git ls-tree -r --name-only main; git show main:pkg/edited", "in/a\nout/b\npkg/edited\nvendor/sub\nagain")
 	}
-	knownbug.Expect(t, "a-snapshot-export-keeps-a-file-that-agents-have-removed", breach, "kept the file")
+}
+
+func TestASnapshotKeepsWhatAFreshImportLeftOut(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := importSparse(t, c, "tree")
+	mustExport(t, c, "tree", d.dir, 0)
+	commit(t, c, "", func(tx *client.Txn) error { return tx.RemoveAll("tree") })
+	d.sh("git sparse-checkout set out; git commit -q --allow-empty -m theirs")
+	importFiles(t, c, d, "tree")
+	put(t, c, "tree/new", "ours")
+	mustOverwrite(t, c, "tree", d.dir)
+	d.expect("git ls-tree -r --name-only main", "in/a\nnew\nout/b\nvendor/sub")
 }
 
 // Whoever made these files in mews never saw what the branch has there.
