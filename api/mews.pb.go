@@ -496,8 +496,11 @@ type BeginResponse struct {
 	Txn      string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
 	Snapshot uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// As in StatusResponse. A snapshot means nothing on any other.
-	Cluster       string  `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Issued        *Issued `protobuf:"bytes,4,opt,name=issued,proto3" json:"issued,omitempty"`
+	Cluster string  `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Issued  *Issued `protobuf:"bytes,4,opt,name=issued,proto3" json:"issued,omitempty"`
+	// It changes soon after a node is confirmed, removed or declared lost. If that was a mistake, some shards
+	// have lost commits, so whoever keeps a copy of the tree by following its commits should compare the two.
+	Recoveries    uint64 `protobuf:"varint,5,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +561,13 @@ func (x *BeginResponse) GetIssued() *Issued {
 		return x.Issued
 	}
 	return nil
+}
+
+func (x *BeginResponse) GetRecoveries() uint64 {
+	if x != nil {
+		return x.Recoveries
+	}
+	return 0
 }
 
 // Issued shows a node that a snapshot is not from the future, which it would otherwise have to ask.
@@ -4077,12 +4087,15 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x12\n" +
 	"\x04seal\x18\x03 \x01(\fR\x04seal\"\x0e\n" +
-	"\fBeginRequest\"\x80\x01\n" +
+	"\fBeginRequest\"\xa0\x01\n" +
 	"\rBeginResponse\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\tR\acluster\x12'\n" +
-	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\"\x8f\x01\n" +
+	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\x12\x1e\n" +
+	"\n" +
+	"recoveries\x18\x05 \x01(\x04R\n" +
+	"recoveries\"\x8f\x01\n" +
 	"\x06Issued\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12!\n" +

@@ -35,14 +35,16 @@ type Txn struct {
 
 // state is what the handles of [Txn.As] share.
 type state struct {
-	client   *Client
-	ctx      context.Context
-	id       workspace.TxnID
-	began    time.Time    // if it did in this process
-	cluster  string       // as in its task, to be read without the lock
-	home     atomic.Int32 // the node that last answered, and so has caught up with the snapshot
-	attached atomic.Bool  // a mount works through this handle
-	waited   atomic.Int64 // for reservations, as a time.Duration
+	client  *Client
+	ctx     context.Context
+	id      workspace.TxnID
+	began   time.Time // if it did in this process
+	cluster string    // as in its task, to be read without the lock
+	// recoveries is as in api.BeginResponse.
+	recoveries uint64
+	home       atomic.Int32 // the node that last answered, and so has caught up with the snapshot
+	attached   atomic.Bool  // a mount works through this handle
+	waited     atomic.Int64 // for reservations, as a time.Duration
 
 	mu       sync.Mutex // never held across a request
 	draft    *txn.Draft
@@ -97,7 +99,7 @@ func (c *Client) begin(ctx context.Context, task txn.Task) (*Txn, error) {
 	task.First, task.Cluster = cmp.Or(task.First, id), resp.Cluster
 	task.Retention = time.Duration(resp.Issued.GetRetentionMs()) * time.Millisecond
 	task.OutcomeRetention = time.Duration(resp.Issued.GetOutcomeRetentionMs()) * time.Millisecond
-	t.began, t.cluster = time.Now(), resp.Cluster
+	t.began, t.cluster, t.recoveries = time.Now(), resp.Cluster, resp.Recoveries
 	t.draft.Apply(txn.Edit{Task: &task, Renewed: t.began})
 	return t, nil
 }

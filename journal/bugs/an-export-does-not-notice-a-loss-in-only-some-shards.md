@@ -1,17 +1,20 @@
 # An export does not notice a loss in only some shards
 
 - **Class:** wrong answer
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the developer who was fixing exports after a node is put back
-- **Test:** `TestAnExportNoticesALossInOnlySomeShards` in `internal/access/transfer`, which is expected to fail
-- **Format or protocol:** unchanged
-- **Known issue:** If some shards lose commits because an old disk was confirmed, or a node was declared lost, by mistake, `mews export --git` may keep those commits' files on its branch without a word. Export to a new branch afterwards.
+- **Test:** `TestAnExportNoticesALossInOnlySomeShards` and `TestAnExportGoesOnAfterANodeIsRightlyDeclaredLost` in `internal/access/transfer`
+- **Format or protocol:** `Begin` answers with `recoveries`; a member's record, a store and an export's note each gain a field, which an older version ignores
 
-**How it showed.** A node was put back to an old copy, and given the outcome of the last export's marker again, as if that shard had lost nothing. The next export exited with 0, and kept a file that the cluster no longer had. It has not been tried on a real cluster of several nodes.
+**How it showed.** A node was put back to an old copy, and given the outcome of the last export's marker again, as if that shard had lost nothing. The next export exited with 0, and kept a file that the cluster no longer had.
 
-**Cause.** An export replays the commits since its last, and asks only one outcome shard whether the past still stands. To confirm a replica's old disk leaves no record that a client can read.
+**Cause.** An export replays the commits since its last, and asks only one outcome shard whether the past still stands. To confirm a replica's old disk left no record that a client could read.
 
-**Fix.** None yet. A snapshot after the commits of every export was tried, and mends the branch. It was not kept: an export promises to read only what has changed, and one that follows would read the whole tree each second.
-Not tried: a shard that resumes on an operator's word could expire all earlier snapshots before it serves. An export would then take a snapshot by itself, and watchers and open transactions would be told too.
+**Fix.** `Begin` returns a number that changes whenever a node is confirmed, removed or declared lost. An export that finds it changed replays its commits, and then compares the branch with the whole tree.
+If the two differ it stops, as after [a put-back](an-export-after-a-put-back-undoes-a-removal-or-a-revert.md), and names the files. If the commits have expired it takes a snapshot, as it always did.
+A confirmed node keeps the fact on its disk until the system shard can record it, so an export in the first seconds may miss it, and the next does not.
+A snapshot after the commits of every export was tried first, and not kept: an export promises to read only what has changed, and one that follows would read the whole tree each second.
 
-**Cost.** None.
+A loss that no node and no operator knows of is [another bug](a-shard-with-two-replicas-lost-serves-the-past.md).
+
+**Cost.** Each exported branch reads its whole tree once after each such event, and once after an upgrade if there has been one. Not measured.

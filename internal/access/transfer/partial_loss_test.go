@@ -1,58 +1,110 @@
 package transfer_test
 
 import (
+	"context"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"os"
-	"os/exec"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
-	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// One node stands in for a larger cluster. It is put back to an old copy, and then
-// given the outcome of the export's marker again, as if that shard had lost nothing.
+// The first two nodes commit while the third is down. The first dies, the second is put back, and an operator has the
+// cluster go on. It is then given the outcome of the export's marker again, as if that shard had lost nothing.
 func TestAnExportNoticesALossInOnlySomeShards(t *testing.T) {
-	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{Single: true}})
-	d, config, old := mirrored(t, cluster.Client(), "tree", "out"), cluster.Config(0), t.TempDir()
+	for _, how := range []string{"lost", "confirmed"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			cluster := nodetest.Start(t, nodetest.Options{})
+			d, old := mirrored(t, cluster.Client(), "tree", "out"), t.TempDir()
+			awaitShards(t, cluster.Client(), (*api.ShardStatus).GetUnderReplicated)
+			cluster.Stop(2)
+			cluster.Stop(1)
+			must(t, os.CopyFS(old, os.DirFS(cluster.Config(1).Dir)))
+			cluster.Restart(1)
+			put(t, cluster.Client(0, 1), "tree/lost", "2")
+			mustExport(t, cluster.Client(0, 1), "tree", d.dir, 1)
+			cluster.Stop(0)
+			cluster.Stop(1)
+			second := cluster.Config(1)
+			if second.Dir = old; how == "lost" { // nothing shows that it is old
+				second.World.Memory, second.World.SystemDisk = vfs.NewMem(), vfs.NewMem()
+			} else {
+				cluster.Config(0).Dir = t.TempDir()
+				cluster.Restart(0)
+			}
+			cluster.Restart(1)
+			cluster.Restart(2)
+
+			c, marker := cluster.Client(1), markerOf(t, d.dir)
+			until(t, func() bool {
+				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+				defer cancel()
+				if how == "lost" {
+					_ = c.DeclareLost(ctx, cluster.Config(0).Name) // it holds even if the call fails
+				} else {
+					_ = c.ConfirmDisk(ctx, second.Name) // it is refused while there is no need
+				}
+				now, err := c.Begin(ctx)
+				if err != nil || now.Proxy().Recoveries() == 0 || now.Snapshot() <= marker.Birth() {
+					return false
+				}
+				_, errRead := now.ReadDir("tree")
+				_, errOutcome := c.Outcome(ctx, marker)
+				return errRead == nil && errOutcome == nil
+			})
+			awaitShards(t, c, (*api.ShardStatus).GetUnavailable)
+			for range 2 {
+				if _, err := export(t, c, "tree", d.dir, ""); err == nil || !strings.Contains(err.Error(), `declared lost, in 1 files, such as ["lost"]`) {
+					t.Fatalf("the export said %v", err)
+				}
+			}
+			mustOverwrite(t, c, "tree", d.dir)
+			d.expect("git ls-files lost", "")
+		})
+	}
+}
+
+func TestAnExportGoesOnAfterANodeIsRightlyDeclaredLost(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{})
+	d, c := mirrored(t, cluster.Client(), "tree", "out"), cluster.Client(1)
+	awaitShards(t, c, (*api.ShardStatus).GetUnderReplicated)
 	cluster.Stop(0)
-	must(t, os.CopyFS(old, os.DirFS(config.Dir)))
-	cluster.Restart(0)
-	put(t, cluster.Client(), "tree/lost", "2")
-	mustExport(t, cluster.Client(), "tree", d.dir, 1)
-	cluster.Stop(0)
-	config.Dir, config.World.Memory = old, vfs.NewMem()
-	cluster.Restart(0)
-	c := cluster.Client()
-	marker := markerOf(t, d.dir)
-	for { // until the cluster's time has passed that of the last export, as it would have with the system shard whole
-		now, err := c.Begin(t.Context())
-		if must(t, err); now.Snapshot() > marker.Birth() {
-			break
+	until(t, func() bool { return c.DeclareLost(t.Context(), cluster.Config(0).Name) == nil })
+	for _, compares := range []bool{true, false} {
+		put(t, c, "tree/one", fmt.Sprint(compares))
+		put(t, c, "tree/two", fmt.Sprint(compares))
+		if sum := mustExport(t, c, "tree", d.dir, 2); (sum.Snapshot != "") != compares {
+			t.Errorf("the export said %+v", sum)
 		}
 	}
-	_, err := c.Outcome(t.Context(), marker)
-	must(t, err)
+}
 
-	hasLost := func(branch string) bool {
-		return exec.CommandContext(t.Context(), "git", "-C", d.dir, "cat-file", "-e", branch+":lost").Run() == nil
+func until(t *testing.T, done func() bool) {
+	t.Helper()
+	for began := time.Now(); !done(); time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > 5*time.Minute {
+			t.Fatal("it has not happened in five minutes")
+		}
 	}
-	var wrong error
-	if _, err := export(t, c, "tree", d.dir, ""); err == nil && hasLost("HEAD") {
-		wrong = errors.New("the branch keeps a file that the cluster has lost")
-	}
-	knownbug.Expect(t, "an-export-does-not-notice-a-loss-in-only-some-shards", wrong, "keeps a file")
+}
 
-	_, err = export(t, c, "tree", d.dir, "anew")
-	if must(t, err); hasLost("anew") {
-		t.Error("so does a new branch")
-	}
+func awaitShards(t *testing.T, c *client.Client, unfit func(*api.ShardStatus) bool) {
+	t.Helper()
+	until(t, func() bool {
+		status, err := c.Status(t.Context())
+		return err == nil && !slices.ContainsFunc(status.Shards, unfit)
+	})
 }
 
 func markerOf(t *testing.T, dir string) workspace.TxnID {

@@ -46,6 +46,9 @@ type replay struct {
 	// unconfirmed says that the cluster may have been put back to before the branch's place, since this identity may not ask.
 	unconfirmed bool
 	putBack     bool // it is known to have been
+	recovered   bool // it is unconfirmed because some shards may have lost commits
+
+	recoveries, savedRecoveries uint64 // see [note]
 
 	savedClashes []string          // the clashes where the branch is
 	savedOwned   map[string]string // and what is owned there
@@ -74,6 +77,12 @@ func (r *replay) run(ctx context.Context) (err error) {
 	if r.baseTree = r.headTree; r.summary.Snapshot == "" {
 		if err = r.commits(ctx); errors.Is(err, workspace.Expired) {
 			r.summary.Snapshot = "the cluster no longer keeps the commits since the last export"
+		} else if err == nil && r.recovered {
+			r.summary.Snapshot = "a node has been confirmed, removed or declared lost since the last export"
+			r.unconfirmed, r.baseTree, r.stored = true, r.headTree, nil
+			if err := r.save(); err != nil {
+				return err
+			}
 		} else if err == nil && r.withheld && !r.guarded() {
 			r.summary.Snapshot = "an earlier export left out unsafe links"
 		} else if err == nil && len(r.clashes) > 0 && r.opts.Overwrite {
@@ -161,6 +170,7 @@ func (r *replay) snapshot(outer context.Context) error {
 	} else if err := r.checkUndoes(outer); err != nil {
 		return err
 	}
+	r.recoveries = tx.Proxy().Recoveries()
 	return r.advance(tx.Snapshot(), gitrepo.Commit{
 		Message: fmt.Sprintf("Snapshot of %q from mews\n\nIt stands for all earlier commits: %s.", r.from, r.summary.Snapshot),
 		Trailer: fmt.Sprintf("Mews-Snapshot: %d", tx.Snapshot()),
@@ -176,6 +186,7 @@ func (r *replay) commits(ctx context.Context) error {
 	if err := r.mark(now); err != nil {
 		return err
 	}
+	r.recovered = now.Proxy().Recoveries() != r.recoveries
 	r.tree = r.objects.Edit(r.headTree)
 	lastSave := time.Now()
 	for commit, err := range r.client.Log(ctx, r.from.String(), r.head.through, now.Snapshot()) {

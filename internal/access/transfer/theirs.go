@@ -197,7 +197,9 @@ func (r *replay) checkUndoes(ctx context.Context) error {
 	}
 	const most = 10
 	files := fmt.Sprintf("%d files, such as %q", len(undone), undone[:min(len(undone), most)])
-	if r.unconfirmed {
+	if r.recovered && r.unconfirmed {
+		return r.refuse(fmt.Errorf("that may undo commits which the cluster lost when a node was confirmed or declared lost, in %s", files))
+	} else if r.unconfirmed {
 		return r.refuse(fmt.Errorf("that would change %s, and only the last export's identity or an admin can tell that the cluster has not been put back since", files))
 	} else if r.putBack {
 		return r.refuse(fmt.Errorf("that may undo commits which the cluster lost when it was put back, in %s", files))

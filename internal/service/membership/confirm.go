@@ -6,11 +6,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/replication"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/placement"
 	"github.com/kestrel-works/mews/internal/service/router"
+	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -179,12 +182,30 @@ func (s *Service) stranded(ctx context.Context) (bool, error) {
 	}), ctx.Err()
 }
 
+// confirmedKey has the node's Member.Confirmed, which the system shard may be in no state to take at the time.
+var confirmedKey = keys.Node("confirmed")
+
+func (s *Service) noteConfirmed() error {
+	_, id := s.Directory.Self()
+	at := max(uint64(s.Wall().UnixMilli()), s.confirmedAt()+1, s.Directory.Member(id).GetConfirmed()+1)
+	return s.DB.Set(confirmedKey, statepb.Encode(&statepb.Mark{At: at}), pebble.Sync)
+}
+
+func (s *Service) confirmedAt() uint64 {
+	mark := new(statepb.Mark)
+	_, _ = statepb.Load(s.DB, confirmedKey, mark) // the store reports its own damage
+	return mark.At
+}
+
 // confirm takes the operator's word, unless another node can show that it is mistaken.
 // The word holds only for this process, since the next may be given another disk.
 func (s *Service) confirm(ctx context.Context, force bool) error {
 	if stranded, err := s.stranded(ctx); err != nil {
 		return err
 	} else if stranded {
+		if err := s.noteConfirmed(); err != nil {
+			return err
+		}
 		s.Host.ConfirmNewest()
 		s.Log.Warn("an operator has confirmed that this disk is the newest, though the node has run on another since")
 		if !s.stillUnconfirmed() {

@@ -193,16 +193,16 @@ func (s *Service) enrol(ctx context.Context, m *statepb.Member) (*statepb.Member
 	return result.Member, s.Directory.Learn(&statepb.Map{Members: []*statepb.Member{result.Member}})
 }
 
-// checkSelf tells the cluster if the node has been started with a new address or zone.
+// checkSelf tells the cluster if the node has been started with a new address or zone, or its disk has been confirmed.
 func (s *Service) checkSelf(ctx context.Context) error {
 	_, id := s.Directory.Self()
 	known := s.Directory.Member(id)
-	if known.Addr != s.Self.Addr || known.Zone != s.Self.Zone {
+	if confirmed := s.confirmedAt(); known.Addr != s.Self.Addr || known.Zone != s.Self.Zone || known.Confirmed < confirmed {
 		s.describeAll(ctx, s.Directory.Members(), &peerpb.DescribeRequest{}) // the system shard may be waiting to hear from this node (confirm.go)
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		moved := known.Edit()
-		moved.Zone, moved.Addr = s.Self.Zone, s.Self.Addr
+		moved.Zone, moved.Addr, moved.Confirmed = s.Self.Zone, s.Self.Addr, confirmed
 		_, _ = s.enrol(ctx, moved) // or next time
 	}
 	if known.Lost {

@@ -84,7 +84,7 @@ func (s *step) enrol(asked *statepb.Member) (*statepb.Result, error) {
 			if err := old.Admits(asked); err != nil {
 				return nil, err
 			}
-			m.Id, m.Lost = old.Id, m.Lost || old.Lost // the caller may not have heard
+			m.Id, m.Lost, m.Confirmed = old.Id, m.Lost || old.Lost, max(m.Confirmed, old.Confirmed) // the caller may not have heard
 		}
 	}
 	m.Version = s.index

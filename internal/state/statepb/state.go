@@ -59,7 +59,7 @@ func (d *Descriptor) Edit() *Descriptor {
 
 // Edit returns a copy of m, which is otherwise immutable.
 func (m *Member) Edit() *Member {
-	return &Member{Id: m.Id, Name: m.Name, Zone: m.Zone, Addr: m.Addr, Lost: m.Lost, Draining: m.Draining}
+	return &Member{Id: m.Id, Name: m.Name, Zone: m.Zone, Addr: m.Addr, Lost: m.Lost, Draining: m.Draining, Confirmed: m.Confirmed}
 }
 
 // TxnID decodes a stored transaction ID.

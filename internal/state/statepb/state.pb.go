@@ -2024,7 +2024,9 @@ type Member struct {
 	// The index in the system shard's log at which this last changed.
 	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	// It is to hold no replica.
-	Draining      bool `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	// It rises whenever an operator confirms a disk that the node took for an old copy.
+	Confirmed     uint64 `protobuf:"varint,8,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2106,6 +2108,13 @@ func (x *Member) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *Member) GetConfirmed() uint64 {
+	if x != nil {
+		return x.Confirmed
+	}
+	return 0
 }
 
 // A Revocation ends one token, or all that were issued to an identity up to a timestamp.
@@ -2687,7 +2696,7 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\atouched\x18\x02 \x01(\x04R\atouched\"2\n" +
 	"\fRaiseCeiling\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\"\x9e\x01\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"\xbc\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2695,7 +2704,8 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x04addr\x18\x04 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bdraining\x18\a \x01(\bR\bdraining\"z\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\x12\x1c\n" +
+	"\tconfirmed\x18\b \x01(\x04R\tconfirmed\"z\n" +
 	"\n" +
 	"Revocation\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x1a\n" +
