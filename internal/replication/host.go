@@ -208,7 +208,7 @@ func (h *Host) Start() error {
 	h.running.Go(h.writer.run)
 	h.running.Go(h.tickForever)
 	h.running.Go(h.searchForever)
-	h.running.Go(h.meetRegistrarsForever)
+	h.running.Go(func() { h.meetRegistrarsForever(own.Restarts == 0) })
 	if h.registering() {
 		h.running.Go(func() { h.register(registrars, known, own) })
 	}

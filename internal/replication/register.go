@@ -26,9 +26,11 @@ import (
 // A restart must not have to wait for a zone that is down. Where one zone would have half of
 // the registrars, as in a cluster of three, there are none, and the witness is believed.
 
+const mostPerZone = 3
+
 // registrars is the longest-standing other members of each zone: three, or two if that keeps a large zone from having half.
 func (h *Host) registrars() []statepb.NodeID {
-	for _, perZone := range []int{3, 2} {
+	for _, perZone := range []int{mostPerZone, 2} {
 		var nodes []statepb.NodeID
 		inZone := map[string]int{}
 		for _, m := range h.Members() {
@@ -105,21 +107,32 @@ func (h *Host) pinRegistrars(vouched bool) (registrars []statepb.NodeID, known *
 	return registrars, known, batch.Commit(pebble.Sync)
 }
 
-// meetRegistrarsForever learns the incarnations of those that share no shard with this node, for its next start.
-func (h *Host) meetRegistrarsForever() {
-	const period, refreshEvery = 5 * tickInterval, 60
-	for round := 1; ; round++ {
+// meetRegistrarsForever opens a link, which closes by itself, where no shard brings an incarnation that the next start needs.
+// A node with replicas must know its registrars'. One without any, which may be a registrar itself, must make a new epoch known.
+func (h *Host) meetRegistrarsForever(newEpoch bool) {
+	for tell := newEpoch && h.mayBeRegistrar(); ; tell = false {
+		hasReplicas := len(h.Groups()) > 0
+		for _, node := range h.registrars() {
+			if hasReplicas && h.incarnations.latestOf(node) == nil || !hasReplicas && tell {
+				h.transport.use(node)
+			}
+		}
 		select {
-		case <-time.After(period):
+		case <-time.After(5 * tickInterval):
 		case <-h.ctx.Done():
 			return
 		}
-		for _, node := range h.registrars() {
-			if known := h.incarnations.latestOf(node); known == nil || round%refreshEvery == 0 && h.transport.find(node) == nil {
-				h.callRegistrar(h.ctx, node, known, nil)
-			}
+	}
+}
+
+func (h *Host) mayBeRegistrar() bool {
+	older := 0
+	for _, m := range h.Members() {
+		if m.Id < h.self && !m.Lost && m.Zone == h.Peers.Zone(h.self) {
+			older++
 		}
 	}
+	return older <= mostPerZone
 }
 
 // register asks before it tells, or this run might take an earlier one's place with the only registrar that knew of that.

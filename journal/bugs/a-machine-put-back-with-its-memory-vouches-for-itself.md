@@ -18,7 +18,7 @@ That leaves a peer which has heard nothing since the snapshot. Two runs that sta
 A restarted node therefore stays silent until a majority of its *registrars* have the run on disk. They are the three longest-standing other members of each zone, and any two majorities share one.
 With two nodes or more in each of three zones, a majority is left when a zone is down, so this is the default there. Registrars that have been declared lost do not count, which is again an operator's word.
 
-A tester then emptied the one registrar that two majorities shared, on six nodes and on nine. A node now keeps its registrars' incarnations, and asks for them if no shard brings them.
+A tester then emptied the one registrar that two majorities shared, on six nodes and on nine. A node now keeps its registrars' incarnations, and opens a link for a while if no shard brings them. To ask by a call was tried first, and left every idle node with more connections than `TestAnIdleNodeDoesNotCollectConnections` allows.
 One whose epoch is not what the disk had at the start has been emptied, put back or rebooted since, and counts as silent until all have answered. If the node has run since, the registrar knows of every later run, and counts again.
 To have the emptied registrar fetch what it lost from the others was not needed, and would have made a node that joins wait for a zone.
 A registrar that the node had not yet reached when it stopped, as in the first second after a join, is taken to remember; the cluster was then as good as one node smaller.
