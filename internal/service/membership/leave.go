@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/placement"
+	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -77,8 +78,13 @@ func (s *Service) DeclareLost(ctx context.Context, r *api.DeclareLostRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.describe(ctx, m, &peerpb.DescribeRequest{}); err == nil && !m.Lost {
+	cutOff := make(chan error, 1)
+	go func() { cutOff <- s.checkNotCutOff(ctx, m) }() // each may wait for a silent node, and the client is timing the call
+	_, silence := s.describe(ctx, m, &peerpb.DescribeRequest{})
+	if err := <-cutOff; silence == nil && !m.Lost {
 		return nil, workspace.Errorf(workspace.Invalid, "node %[1]s is up, so it is not lost; to take it out, run: mews node remove %[1]s", m.Name)
+	} else if err != nil {
+		return nil, err
 	}
 	s.describeAll(ctx, s.Directory.Members(), &peerpb.DescribeRequest{Lost: m.Id})
 	latest, err := s.enrol(ctx, lost(m))
@@ -86,6 +92,30 @@ func (s *Service) DeclareLost(ctx context.Context, r *api.DeclareLostRequest) (*
 		return s.DeclareLost(ctx, r)
 	}
 	return &api.DeclareLostResponse{}, err
+}
+
+// checkNotCutOff refuses unless most of the system shard's voters answer, though they need not be serving. Otherwise it may be
+// this node that is cut off, and the declaration, which nothing takes back, would spread although the command had failed.
+func (s *Service) checkNotCutOff(ctx context.Context, m *statepb.Member) error {
+	if m.Lost {
+		return nil
+	}
+	silent, err := s.AskEveryone(ctx)
+	if err != nil {
+		return err
+	}
+	mostAnswer := func(voters []statepb.ReplicaID) bool {
+		answering := slices.DeleteFunc(slices.Clone(voters), func(id statepb.ReplicaID) bool {
+			node := statepb.NodeOf(id)
+			return node == m.Id || s.Directory.Lost(node) || slices.Contains(silent, node)
+		})
+		return 2*len(answering) > len(voters)
+	}
+	if system := s.Directory.Newest(keys.System.Start); mostAnswer(system.GetVoters()) || mostAnswer(system.GetOutgoing()) {
+		return ctx.Err()
+	}
+	return workspace.Errorf(workspace.Unavailable, "node %s reaches too few others to tell whether %s is down, and has not declared it lost; "+
+		"ask another node, or first bring back those that are not lost", s.Self.Name, m.Name)
 }
 
 func lost(m *statepb.Member) *statepb.Member {
