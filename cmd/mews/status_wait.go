@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
@@ -60,5 +61,23 @@ func unsound(status *api.StatusResponse) error {
 			return fmt.Errorf("shard %d has two replicas, and stops if either does; add a node, or stop one anyway and accept the pause", s.Id)
 		}
 	}
+	for _, l := range status.CutLinks {
+		if l.Via != "" && relays(status, l) < 2 {
+			return fmt.Errorf("node %s reaches %s only through %s; mend the link, or stop a node anyway and accept the pause", l.From, l.To, l.Via)
+		}
+	}
 	return nil
+}
+
+// relays counts the other nodes that have a direct link to both ends of a cut one.
+func relays(status *api.StatusResponse, cut *api.CutLink) (count int) {
+	joins := func(l *api.CutLink, a, b string) bool {
+		return l.Via != "" && (l.From == a && l.To == b || l.From == b && l.To == a)
+	}
+	for _, n := range status.Nodes {
+		if n.Up && !slices.ContainsFunc(status.CutLinks, func(l *api.CutLink) bool { return joins(l, n.Name, cut.From) || joins(l, n.Name, cut.To) }) {
+			count++
+		}
+	}
+	return count
 }

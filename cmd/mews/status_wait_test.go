@@ -18,3 +18,13 @@ func TestItIsNotSafeToStopOneOfTwoReplicas(t *testing.T) {
 		}
 	}
 }
+
+func TestItIsNotSafeToStopTheOnlyWayRoundACutLink(t *testing.T) {
+	status := &api.StatusResponse{CutLinks: []*api.CutLink{{From: "a", To: "b", Via: "c"}}}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		status.Nodes = append(status.Nodes, &api.NodeStatus{Name: name, Up: true, Ready: true})
+		if err := unsound(status); (err == nil) != (name == "d") {
+			t.Errorf("with %d nodes: %v", len(status.Nodes), err)
+		}
+	}
+}
