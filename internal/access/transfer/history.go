@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -199,10 +200,10 @@ func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip 
 		leftOut = neverImported(repo, kept.Header, tip, leftOut, func(p string) bool { _, err := tx.Lstat(string(to.Join(p))); return err == nil })
 		tree, _ := repo.TreeOf(tip) // Write reports a failure
 		leftOut = lacking(tx, repo, tree, to, leftOut)
-		if kept.Tip == tip && imported.Lines(kept.Shallow) == imported.Lines(shallow) && kept.LeftOut == imported.JoinPaths(leftOut) {
+		if kept.Began != 0 && kept.Tip == tip && imported.Lines(kept.Shallow) == imported.Lines(shallow) && kept.LeftOut == imported.JoinPaths(leftOut) {
 			return kept.Commits, nil
 		}
-		removed, since, began = removedSince(repo, kept.Header, tip), kept.Tip, kept.Began
+		removed, since, began = removedSince(repo, kept.Header, tip), kept.Tip, cmp.Or(kept.Began, began)
 	}
 	if !wasEmpty {
 		left, err := leftBehind(ctx, tx, repo, since, tip, to)

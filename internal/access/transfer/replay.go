@@ -167,6 +167,8 @@ func (r *replay) snapshot(outer context.Context) error {
 	})
 	if err := group.Wait(); err != nil {
 		return err
+	} else if err := r.checkOldImport(); err != nil {
+		return err
 	} else if err := r.checkUndoes(outer); err != nil {
 		return err
 	}

@@ -155,6 +155,25 @@ func (r *replay) spares(file object.TreeEntry, data []byte, isNew bool) (bool, e
 	return true, nil
 }
 
+// checkOldImport refuses a first export that would remove an imported file, if the history is from a version that may not have said what it left out.
+func (r *replay) checkOldImport() error {
+	came := r.came
+	if !r.first || r.opts.Overwrite || came.commit.IsZero() || came.began != 0 || len(came.leftOut) > 0 {
+		return nil
+	}
+	next, err := r.tree.Write()
+	if err = errors.Join(err, r.objects.Flush()); err != nil {
+		return err
+	}
+	return r.repo.Compare([]gitrepo.Hash{r.baseTree, came.tree, next}, func(t []gitrepo.Hash) bool { return t[0].IsZero() || t[0] == t[2] }, func(p string, e []object.TreeEntry) error {
+		if !e[0].Mode.IsFile() || !e[1].Mode.IsFile() || e[2].Mode.IsFile() {
+			return nil
+		}
+		return fmt.Errorf("export to branch %s: it would remove files such as %q, and the older mews that imported the tree did not record whether it had left them out, "+
+			"as it would outside a sparse checkout; if it left out nothing, give --overwrite, and otherwise copy those files into the tree first", r.branch.Name, p)
+	})
+}
+
 // checkUndoes refuses a first export that would change a file which the branch does not have as it was imported,
 // bring back one that only an earlier import had, or change one that some export has changed since: this cluster may
 // be from a backup that is older than that. After a put-back it refuses any change, since the branch may have

@@ -1,6 +1,7 @@
 package transfer_test
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
+	"github.com/kestrel-works/mews/internal/access/imported"
 	"github.com/kestrel-works/mews/internal/access/transfer"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
@@ -293,6 +295,25 @@ func TestASnapshotRemovesAnExportedFileThatWentBeforeALaterImport(t *testing.T) 
 		}
 		d.expect("git ls-tree -r --name-only main; git show main:pkg/edited", "in/a\nout/b\npkg/edited\nvendor/sub\nagain")
 	}
+}
+
+func TestAFirstExportRemovesNothingThatAnOlderVersionMayHaveLeftOut(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := importSparse(t, c, "tree")
+	repo, err := gitrepo.Open(d.dir)
+	must(t, err)
+	tip, err := repo.Resolve("HEAD")
+	must(t, err)
+	var history bytes.Buffer
+	_, err = imported.Write(t.Context(), &history, repo, imported.Header{Tip: tip})
+	must(t, err)
+	put(t, c, "tree/"+workspace.HistoryName, history.String())
+	put(t, c, "tree/in/a", "edited")
+	for _, branch := range []string{"", "new"} {
+		mustRefuse(t, c, "tree", d.dir, branch, `remove files such as "out/b"`)
+	}
+	put(t, c, "tree/out/b", "1\n")
+	mustExport(t, c, "tree", d.dir, 1)
 }
 
 func TestASnapshotKeepsWhatAFreshImportLeftOut(t *testing.T) {
