@@ -54,7 +54,7 @@ type sandbox struct {
 }
 
 func newSandbox(t *testing.T, document string) *sandbox {
-	s := &sandbox{t, document, t.TempDir(), freePorts(t), map[string]exchange{}}
+	s := &sandbox{t, document, t.TempDir(), freePorts(t.Cleanup), map[string]exchange{}}
 	check(t, os.Mkdir(s.path("tmp"), 0o777))
 	check(t, fs.WalkDir(os.DirFS("../.."), ".", func(name string, d fs.DirEntry, err error) error {
 		switch {
@@ -73,15 +73,15 @@ func newSandbox(t *testing.T, document string) *sandbox {
 }
 
 // freePorts returns the first of a few free ports in a row, below those that the kernel and other local clusters take.
-// A recipe may use them only much later, so the last one stays open until the test ends, and no other sandbox gets the same.
-func freePorts(t *testing.T) int {
+// A script may use them only much later, so the last one stays open until the test ends, and no other script gets the same.
+func freePorts(atEnd func(func())) int {
 	for {
 		first := 7500 + 10*rand.IntN(250)
 		held, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", first+9))
 		if err != nil {
 			continue
 		}
-		t.Cleanup(func() { held.Close() })
+		atEnd(func() { held.Close() })
 		free := true
 		for port := first; free && port < first+9; port++ {
 			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))

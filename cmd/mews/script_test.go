@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -154,10 +153,8 @@ func sendSignal(ts *testscript.TestScript, _ bool, args []string) {
 
 // free-addrs VAR... sets each variable to an address that nothing listens on.
 func freeAddrs(ts *testscript.TestScript, _ bool, args []string) {
-	for _, name := range args {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		ts.Check(err)
-		defer listener.Close()
-		ts.Setenv(name, listener.Addr().String())
+	first := freePorts(ts.Defer)
+	for i, name := range args {
+		ts.Setenv(name, fmt.Sprint("127.0.0.1:", first+i))
 	}
 }

@@ -294,7 +294,9 @@ func (c *Cluster) Close() error {
 			stopping.Go(func() { errs[i] = p.stop(grace) })
 		}
 	}
-	stopping.Wait()
+	if stopping.Wait(); c.plan != nil {
+		c.plan.release()
+	}
 	return errors.Join(append(errs, c.lock.Close())...)
 }
 

@@ -29,6 +29,8 @@ type layout struct {
 	Nodes   int  `json:"nodes"`
 	Port    int  `json:"port"`
 	Founded bool `json:"founded"`
+
+	reserved []net.PacketConn
 }
 
 func layoutFile(dir string) string { return filepath.Join(dir, "layout.json") }
@@ -70,11 +72,32 @@ func planLayout(nodes, port int) (*layout, error) {
 	var err error
 	for range tries {
 		l.Port = lowest + rand.IntN(highest-lowest-nodes)
-		if err = l.checkPorts(); err == nil {
+		if err = cmp.Or(l.reserve(), l.checkPorts()); err == nil {
 			return l, nil
 		}
+		l.release()
 	}
 	return nil, fmt.Errorf("found no %d free ports in a row: %w", nodes, err)
+}
+
+// reserve keeps another cluster from choosing these ports while a node has yet to listen, or is down.
+// It holds the UDP ports of the same numbers, for which the nodes have no use.
+func (l *layout) reserve() error {
+	for _, addr := range l.addrs() {
+		held, err := net.ListenPacket("udp", addr)
+		if err != nil {
+			return err
+		}
+		l.reserved = append(l.reserved, held)
+	}
+	return nil
+}
+
+func (l *layout) release() {
+	for _, held := range l.reserved {
+		held.Close()
+	}
+	l.reserved = nil
 }
 
 // checkPorts keeps us from mistaking somebody else's node for our own.

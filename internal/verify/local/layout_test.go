@@ -14,3 +14,16 @@ func TestALocalClusterKeepsLittleOfALargeDisk(t *testing.T) {
 		t.Errorf("a small disk would always be full with %v", flags)
 	}
 }
+
+func TestAClusterKeepsItsPortsWhileNoNodeListens(t *testing.T) {
+	first, err := planLayout(3, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer first.release()
+	second := &layout{Nodes: 1, Port: first.Port + 2}
+	defer second.release()
+	if second.reserve() == nil {
+		t.Error("another could choose one of them")
+	}
+}
