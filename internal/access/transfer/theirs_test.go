@@ -484,7 +484,7 @@ func TestAnExportMendsWhatACrashLeft(t *testing.T) {
 			put(t, c, string(from)+"/"+name, "new")
 		}
 		mustExport(t, c, from, d.dir, 3)
-		d.sh("echo $(git rev-parse HEAD~3 HEAD) > .git/mews/main/checkout; " + crash)
+		d.sh("echo $(git rev-parse HEAD~3 HEAD) > .git/mews/main/checkout; " + crash + "; touch .git/mews/main/checkout")
 		put(t, c, string(from)+"/later", "later")
 		d.sh(": > .git/index.lock")
 		mustRefuse(t, c, from, d.dir, "", "git has locked its index")
