@@ -32,19 +32,41 @@ func (w *world) waitFor(what string, done func() bool) {
 func (w *world) awaitEnd(s *session) {
 	for s.Next() != nil {
 	}
+	w.awaitPrograms()
+}
+
+// awaitPrograms is that for runs which have exited.
+func (w *world) awaitPrograms() {
 	w.waitFor("the run's programs to end", func() bool {
-		for pid := range mount.Processes {
-			if strings.HasPrefix((mount.Process{PID: pid}).Getenv("MEWS_ROOT"), w.tmp+"/") {
-				return false
-			}
-		}
 		locks, _ := filepath.Glob(w.tmp + "/home/run/*/lock")
-		return !slices.ContainsFunc(locks, func(name string) bool {
+		return len(w.processesWith("MEWS_ROOT")) == 0 && !slices.ContainsFunc(locks, func(name string) bool {
 			lock, err := os.Open(name)
 			check(w.T, err)
 			defer lock.Close()
+			defer syscall.Flock(int(lock.Fd()), syscall.LOCK_UN) //nolint:errcheck // a child that another test is starting may have the descriptor too
 			return syscall.Flock(int(lock.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) != nil
 		})
+	})
+}
+
+// processesWith returns those in whose environment a variable leads into this world.
+func (w *world) processesWith(variable string) (found []mount.Process) {
+	for pid := range mount.Processes {
+		if strings.HasPrefix((mount.Process{PID: pid}).Getenv(variable), w.tmp+"/") {
+			found = append(found, mount.ProcessOf(pid))
+		}
+	}
+	return found
+}
+
+// endPrograms is for the end of a test. An agent at a terminal, and a job, are not in the session's
+// process group, and one that is still writing to its home would keep that from being removed.
+func (w *world) endPrograms() {
+	w.waitFor("all programs to end", func() bool {
+		for _, p := range w.processesWith("MEWS_ROOT") {
+			_ = p.Signal(syscall.SIGKILL) // it may have ended
+		}
+		return len(w.processesWith("MEWS_HOME")) == 0
 	})
 }
 
@@ -302,6 +324,7 @@ func TestEachConversationOfARunKeepsItsOwnReads(t *testing.T) {
 
 	other := w.change("src/caller.txt", "%s\n")
 	for _, c := range [][2]string{{"--continue", other}, {"--resume=" + first, word}} {
+		w.awaitEnd(s)
 		s = w.runWith(agents.Options{Home: home, Args: c[:1]})
 		if !s.Sent("+" + c[1]) {
 			t.Errorf("with %s, the model was not told of a change to what it had read", c[0])

@@ -17,8 +17,9 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// resuming is the options that go on with the last conversation in a home.
+// resuming is the options that go on with the last conversation in a home. It returns once the mount point of that is free.
 func (w *world) resuming(home string) agents.Options {
+	w.awaitPrograms()
 	args := map[*agents.CLI]string{
 		agents.Claude:   "--continue --permission-mode acceptEdits -p Again.",
 		agents.Codex:    "exec resume --last Again.",

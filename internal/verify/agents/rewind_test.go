@@ -56,6 +56,7 @@ func rewoundPastAChange(w *world) {
 		w.Fatal("the model was not warned")
 	}
 	s.finish()
+	w.awaitEnd(s)
 	s = w.runWith(opts) // the user need insist only once
 	s.do(agents.Write("out.txt", "mine\n"))
 	s.finish()

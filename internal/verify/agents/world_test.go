@@ -56,6 +56,8 @@ func newWorldOn(t *testing.T, cli *agents.CLI, addrs []string) *world {
 	// Some CLIs take seconds to say their version, so the worlds share what mews remembers of that.
 	check(t, errors.Join(os.Mkdir(filepath.Join(w.tmp, "home"), 0o700), os.MkdirAll(filepath.Join(work, "versions"), 0o700),
 		os.Symlink(filepath.Join(work, "versions"), filepath.Join(w.tmp, "home/versions"))))
+	t.TempDir() // so that all such directories are removed only after what follows
+	t.Cleanup(w.endPrograms)
 	w.commit(project)
 	return w
 }
