@@ -28,7 +28,7 @@ func start(t *testing.T) (*nodetest.Cluster, *client.Client) {
 	return startNodes(t, 3, time.Minute)
 }
 
-// startSingle is for a test that counts on a reservation at every moment.
+// startSingle is for a test that keeps the hub busy, and counts on what it remembers.
 // In a larger cluster, a busy hub is moved to another node, which knows nothing at first.
 func startSingle(t *testing.T) (*nodetest.Cluster, *client.Client) {
 	t.Helper()

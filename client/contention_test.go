@@ -208,7 +208,7 @@ func TestTransactIsCutShortWhenDoomed(t *testing.T) {
 
 func TestARepairCostsOnlyTheTimeSinceItsSnapshot(t *testing.T) {
 	t.Parallel()
-	_, c := start(t)
+	_, c := startSingle(t)
 	land(t, c, "a/x", "old")
 	tx, err := c.Begin(t.Context(), client.Repairing())
 	check(t, err)
@@ -238,6 +238,7 @@ func hold(t *testing.T, cluster *nodetest.Cluster, c *client.Client) *client.Txn
 	_, err = holder.ReadFile("a/x")
 	check(t, err)
 	for !reserved(t, cluster, c) {
+		time.Sleep(20 * time.Millisecond) // a hub that is kept busy is moved
 	}
 	return holder
 }
@@ -298,7 +299,7 @@ func TestAReservationEndsWithItsHolder(t *testing.T) {
 
 func TestOneTaskCannotFreezeEveryWriterOfAFile(t *testing.T) {
 	t.Parallel()
-	cluster, c := start(t)
+	cluster, c := startSingle(t)
 	land(t, c, "a/x", "0")
 	holder := hold(t, cluster, c)
 	var writers sync.WaitGroup
