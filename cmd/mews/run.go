@@ -219,6 +219,8 @@ func (a *attempt) end(ctx context.Context, finished bool, err, unlanded error) e
 		return err
 	case err != nil && a.session != nil && len(tx.Changes()) > 0: // a rate limit or Ctrl-C is no verdict on an agent's work
 		return err
+	case err != nil && ctx.Err() != nil && len(tx.Changes()) > 0: // nor is a signal to mews, which the command might have survived
+		return err
 	case err != nil:
 		return cmp.Or(tx.Discard(), err)
 	case unlanded != nil:

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -45,11 +46,23 @@ func (r *runner) environment(tx *client.Txn, b *berth) []string {
 func (a *attempt) program(ctx context.Context, args ...string) *exec.Cmd {
 	// The shell changes directory for us. If Go did, it would be suspended
 	// meanwhile, and could not answer the kernel's questions about the mount.
-	dir := filepath.Join(a.berth.tree(), a.dir)
-	cmd := exec.CommandContext(ctx, "/bin/sh", append([]string{"-c", `cd "$1" && shift && exec "$@"`, "mews run", dir}, args...)...)
+	shell, dir := shellFor(a.env), filepath.Join(a.berth.tree(), a.dir)
+	cmd := exec.CommandContext(ctx, shell[0], slices.Concat(shell[1:], []string{"-c", `cd "$1" && shift && exec "$@"`, "mews run", dir}, args)...)
 	cmd.Env = a.env
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, 10*time.Second
 	return cmd
+}
+
+var shellVariable = regexp.MustCompile(`^[A-Za-z_]\w*=`)
+
+// shellFor is a shell that passes all of env on. Dash, which /bin/sh often is, drops a variable such as app.profile.
+func shellFor(env []string) []string {
+	if slices.ContainsFunc(env, func(v string) bool { return !shellVariable.MatchString(v) }) {
+		if _, err := exec.LookPath("/bin/bash"); err == nil {
+			return []string{"/bin/bash", "--posix", "--norc"}
+		}
+	}
+	return []string{"/bin/sh"}
 }
 
 func (a *attempt) execute(ctx context.Context, stdin io.Reader) error {

@@ -1,6 +1,11 @@
 package main
 
-import "testing"
+import (
+	"errors"
+	"testing"
+
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
+)
 
 func TestGitInAMountGoesBackThroughAnImportedHistory(t *testing.T) {
 	t.Parallel()
@@ -22,4 +27,45 @@ func TestGitInAMountGoesBackThroughAnImportedHistory(t *testing.T) {
 		git diff v1 | grep '^+[0-9]' >$T/out; holds $T/out +2 +3 +4 +5
 		git show $(git rev-parse --short HEAD~2):./a >$T/out; holds $T/out 1 2
 		test $(git rev-parse HEAD~1) = $(git log -1 --format=%H --grep third)`)
+}
+
+// In each case only f differs from HEAD~1, until a rival changes or adds a file in d.
+func TestWhatGitSaysHasNotChangedSinceARevisionIsReliedOn(t *testing.T) {
+	t.Parallel()
+	cluster := startForGit(t)
+	ask := func(t *testing.T, question, rival string) ran {
+		s := cluster.newShell(t)
+		s.must(t, "echo 2 > f")
+		return s.run(t, "git "+question+" || test $? = 1; echo answer > notes; meanwhile 'echo 2 > "+rival+"'")
+	}
+	for _, c := range []struct {
+		question, rival string
+		code            int
+	}{
+		{"diff --quiet HEAD~1 -- d", "d/sub/c", exitConflict},
+		{"diff --quiet HEAD~1 HEAD -- d", "d/new", exitConflict},
+		{"diff --exit-code HEAD~1 -- 'd/*'", "d/a", exitConflict},
+		{"diff --name-only HEAD~1 -- d f", "d/a", exitConflict},
+		{"diff --name-only HEAD~1 -- g", "g", exitConflict},
+		{"diff HEAD~1 -- d", "d/a", exitConflict},
+		{"diff --quiet HEAD~1 -- d", "g", exitDone},
+		{"diff --quiet HEAD~1 -- .", "d/a", exitDone}, // f differs, whatever else does
+		{"diff --quiet HEAD -- d", "d/a", exitDone},
+		{"diff --quiet origin/main -- d", "d/a", exitDone},
+		{"diff HEAD~1 -- d f", "d/a", exitDone},
+	} {
+		t.Run(c.question+" beside "+c.rival, func(t *testing.T) {
+			t.Parallel()
+			if got := ask(t, c.question, c.rival); got.code != c.code {
+				t.Errorf("want exit code %d, got %s", c.code, got)
+			}
+		})
+	}
+	var breach error
+	if got := ask(t, "diff --name-only HEAD~1", "d/a"); got.code == exitDone {
+		breach = errors.New("it landed on a list that lacks d/a")
+	} else if got.code != exitConflict {
+		t.Fatal(got)
+	}
+	knownbug.Expect(t, "git-diff-of-a-revision-relies-on-no-unchanged-file", breach, "lacks d/a")
 }

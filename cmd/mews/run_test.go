@@ -26,9 +26,12 @@ var runCases = map[string]runCase{
 	"so is to see to its mode": {
 		script: "chmod -x f; meanwhile 'chmod +x f'", code: exitConflict,
 	},
-	"a failure discards the work":                              {script: "echo 2 > f; exit 3", code: 3, then: "holds f 1"},
-	"so does a signal to the command":                          {script: "echo 2 > f; kill -9 $$", code: 137, then: "holds f 1"},
-	"and one to mews, however it ends":                         {script: "trap 'exit 0' TERM; echo 2 > f; kill $PPID; while :; do cat g > /dev/null; done", code: exitError, then: "holds f 1"},
+	"a failure discards the work":      {script: "echo 2 > f; exit 3", code: 3, then: "holds f 1"},
+	"so does a signal to the command":  {script: "echo 2 > f; kill -9 $$", code: 137, then: "holds f 1"},
+	"and one to mews, however it ends": {script: "trap 'exit 0' TERM; echo 2 > f; kill $PPID; while :; do cat g > /dev/null; done", code: exitError, then: "holds f 1"},
+	"but what mews itself cuts short is kept": {
+		script: "trap : INT; echo 2 > f; kill -INT $PPID; while :; do cat g > /dev/null; done", code: 143, says: "the work is kept", then: "holds f 1",
+	},
 	"a reader cannot abort":                                    {script: "cat f; meanwhile 'echo 2 > f; echo 2 > g'; holds g 1", says: "unchanged"},
 	"no net change is no commit":                               {script: ": > h; rm h; mkdir n; rmdir n", says: "unchanged"},
 	"a file that is written as it was is checked all the same": {script: "echo 1 > f; meanwhile 'echo 2 > f'", code: exitConflict, then: "holds f 2"},
@@ -206,6 +209,15 @@ func TestRun(t *testing.T) {
 		shell.must(t, "mkfifo $T/go $T/done; (read _ < $T/go; echo stale > $PWD/h || true; echo > $T/done) > /dev/null 2>&1 &", "--server", "sh")
 		shell.must(t, "echo > $T/go; read _ < $T/done; test ! -e h")
 	})
+}
+
+func TestARunPassesOnVariablesThatAShellCannotName(t *testing.T) {
+	t.Parallel()
+	s := startForRuns(t).newShell(t)
+	got := s.start(t, "env", "app.profile=test", "INPUT_DRY-RUN=true", "mews", "run", "-C", s.dir, "--", "printenv", "app.profile", "INPUT_DRY-RUN", "PWD")
+	if got.code != exitDone || !strings.HasPrefix(got.stdout, "test\ntrue\n") || !strings.HasSuffix(got.stdout, "/"+s.dir+"\n") {
+		t.Fatalf("got %s", got)
+	}
 }
 
 // To "test -e", a request that failed is a file that is missing. The script goes on, and exits with 0.

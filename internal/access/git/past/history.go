@@ -103,7 +103,7 @@ func (h *History) answer(ctx context.Context, from control.Caller, encoded []byt
 			answer, err = miniature{Renewed: true}, nil
 		}
 	case r.Rely != nil:
-		answer, err = h.rely(ctx, tx, r.Rely)
+		answer, err = h.rely(ctx, tx, r.Rely, r.Below)
 	default:
 		resolve := func() (resolution, error) { return h.resolve(ctx, tx.Proxy().Unrelied(), r.Names) }
 		snapshot := tx.Snapshot()
@@ -117,14 +117,16 @@ func (h *History) answer(ctx context.Context, from control.Caller, encoded []byt
 	return gob.NewEncoder(reply).Encode(answer)
 }
 
-func (h *History) rely(ctx context.Context, tx *client.Txn, names []string) (workspace.Timestamp, error) {
+func (h *History) rely(ctx context.Context, tx *client.Txn, names []string, below bool) (workspace.Timestamp, error) {
 	err := inParallel(ctx, names, func(name string) error {
 		p, err := h.pathOf(name)
 		if err != nil {
 			return err
 		}
 		e, _, err := tx.Content(p.String())
-		if e.GetKind() == api.Kind_DIR || errors.Is(err, workspace.IsDir) {
+		if isDir := e.GetKind() == api.Kind_DIR || errors.Is(err, workspace.IsDir); isDir && below {
+			err = tx.Scan(p.String(), false, func(string, *api.Entry, *api.Content) error { return nil })
+		} else if isDir {
 			_, err = tx.ReadDir(p.String())
 		}
 		if isAbsent(err) {

@@ -117,5 +117,6 @@ type request struct {
 	Query *query   // with a miniature
 	Rely  []string // files that are about to be shown at HEAD; with the snapshot, which reading them may have advanced
 
+	Below bool // of a directory in Rely, every file is relied on, and not only its names
 	Fresh bool // git has printed nothing, and so can start again at a newer snapshot
 }

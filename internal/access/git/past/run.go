@@ -53,7 +53,7 @@ func run(c mini.Command, send func(request []byte, reply io.Writer) error) error
 	if err != nil {
 		return err
 	}
-	r := runner{ask: ask, relied: map[string]bool{}, warned: map[string]bool{}}
+	r := runner{ask: ask, relied: map[reliance]bool{}, warned: map[string]bool{}}
 	const attempts = 10
 	for range attempts {
 		if r.plan, err = in.resolve(ask); err == nil {
@@ -73,7 +73,7 @@ var errAdvanced = errors.New("the files to be shown keep changing; name a path, 
 type runner struct {
 	*plan
 	ask    asker
-	relied map[string]bool // and so the same in every later snapshot
+	relied map[reliance]bool // and so the same in every later snapshot
 	warned map[string]bool
 	ran    bool // git has, and may have printed
 
@@ -82,8 +82,13 @@ type runner struct {
 	stopAt    []string  // excludes its boundary, if git is to walk that far
 }
 
+type reliance struct {
+	name  string
+	below bool
+}
+
 func (r *runner) run() error {
-	if err := r.rely(r.shown); err != nil {
+	if err := r.rely(r.shown, false); err != nil {
 		return err
 	} else if r.walks() {
 		return r.deepen()
@@ -97,17 +102,18 @@ func (r *runner) run() error {
 }
 
 // rely records that files are shown as the transaction has them. It must come before any of them is.
-func (r *runner) rely(files []string) error {
-	files = slices.DeleteFunc(slices.Clone(files), func(f string) bool { return r.relied[f] })
+// With below, so are all the files in those that are directories.
+func (r *runner) rely(files []string, below bool) error {
+	files = slices.DeleteFunc(slices.Clone(files), func(f string) bool { return r.relied[reliance{f, below}] })
 	if len(files) == 0 {
 		return nil
 	}
 	snapshot := r.query.Snapshot
-	if err := r.ask(request{Rely: files}, &snapshot); err != nil {
+	if err := r.ask(request{Rely: files, Below: below}, &snapshot); err != nil {
 		return err
 	}
 	for _, f := range files {
-		r.relied[f] = true
+		r.relied[reliance{f, below}] = true
 	}
 	if snapshot != r.query.Snapshot {
 		return errAdvanced
@@ -116,8 +122,14 @@ func (r *runner) rely(files []string) error {
 }
 
 // relyOnDiff relies on the files whose present lines are about to be printed by a diff with HEAD, the index or the work tree.
+// If it is asked whether, or which, files have changed since an older commit, it also relies on those that have not.
 func (r *runner) relyOnDiff() error {
-	if r.Name != "diff" || r.commits == 0 || r.query.Head == "" || r.has(summary) && !r.has(patch) {
+	if r.Name != "diff" || r.commits == 0 || r.query.Head == "" {
+		return nil
+	}
+	showsLines := !r.has(summary) || r.has(patch)
+	asks := (len(r.paths) > 0 || r.hasAny("--quiet", "--exit-code")) && slices.ContainsFunc(r.query.Points, func(p point) bool { return !p.Current })
+	if !showsLines && !asks {
 		return nil
 	}
 	var names strings.Builder
@@ -126,7 +138,16 @@ func (r *runner) relyOnDiff() error {
 	if err := mini.Run(cmd); err != nil {
 		return err
 	}
-	return r.rely(strings.FieldsFunc(names.String(), func(r rune) bool { return r == 0 }))
+	differ := strings.FieldsFunc(names.String(), func(r rune) bool { return r == 0 })
+	switch {
+	case !asks || len(differ) > 0 && showsLines:
+		return r.rely(differ, false)
+	case len(differ) > 0 && r.hasAny("--quiet"): // one that still differs is enough
+		return r.rely(differ[:1], false)
+	case len(r.query.Scope) == 0:
+		return r.rely([]string{"."}, true)
+	}
+	return r.rely(r.query.Scope, true)
 }
 
 // deepen runs git on ever deeper miniatures until it has had enough. What it prints on one is the start of what
