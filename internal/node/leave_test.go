@@ -155,8 +155,9 @@ func TestStatusSaysHowToGoOnFromTheThirdOfTwoOldDisks(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{})
 	put(t, c.Client(), "past")
 	restores := []func(){copyDisk(t, c, 0), copyDisk(t, c, 1)}
-	put(t, c.Client(), "present")
-	expect(t, c.Client(2), "present")
+	c.Stop(1) // so that n3 must have the commit; a read through it could be answered by another replica
+	put(t, c.Client(0, 2), "present")
+	c.Restart(1)
 	c.Stop(2)
 	put(t, c.Client(0, 1), "given up")
 	c.Stop(0)
