@@ -36,8 +36,9 @@ type FilterCheck struct {
 // NewFilterCheck returns a check that must be closed.
 func (r *Repo) NewFilterCheck() *FilterCheck { return &FilterCheck{repo: r} }
 
-// HasFilter is false of every path if there is no work tree, or git is not installed.
-func (c *FilterCheck) HasFilter(name string) (bool, error) {
+// Has reports whether a path has a value for an attribute: filter, or working-tree-encoding.
+// That is false of every path if there is no work tree, or git is not installed.
+func (c *FilterCheck) Has(name, attribute string) (bool, error) {
 	if !c.repo.HasWorkTree() {
 		return false, nil
 	} else if c.git == nil {
@@ -49,9 +50,13 @@ func (c *FilterCheck) HasFilter(name string) (bool, error) {
 		return false, nil
 	}
 	_, err := io.WriteString(c.paths, "./"+name+"\x00")
-	var value string
-	for i := 0; i < 3 && err == nil; i++ { // the path, the attribute and its value
-		value, err = c.answers.ReadString(0)
+	var answer [6]string // the path, the attribute and its value, for each of the two
+	for i := 0; i < len(answer) && err == nil; i++ {
+		answer[i], err = c.answers.ReadString(0)
+	}
+	value := answer[2]
+	if answer[4] == attribute+"\x00" {
+		value = answer[5]
 	}
 	if err != nil {
 		return false, fmt.Errorf("git check-attr did not say whether %q has a filter; see that git works in %s (%w)", name, c.repo.workTree, err)
@@ -61,7 +66,7 @@ func (c *FilterCheck) HasFilter(name string) (bool, error) {
 
 func (c *FilterCheck) start() (err error) {
 	git := exec.Command("git", "-C", c.repo.workTree, "--git-dir", c.repo.own, "--work-tree", c.repo.workTree,
-		"-c", "core.fsmonitor=", "check-attr", "--stdin", "-z", "filter")
+		"-c", "core.fsmonitor=", "check-attr", "--stdin", "-z", "filter", "working-tree-encoding")
 	git.Env = append(os.Environ(), "GIT_FLUSH=1", "GIT_INDEX_FILE="+c.repo.own+"/index")
 	if c.paths, err = git.StdinPipe(); err != nil {
 		return err

@@ -30,7 +30,7 @@ func (f Filters) With(text, base string) Filters {
 	}
 	macros := map[string][]string{}
 	maps.Copy(macros, f.macros)
-	f.rules, f.macros, f.anyFilters = slices.Clip(f.rules), macros, f.anyFilters || strings.Contains(text, "filter=")
+	f.rules, f.macros, f.anyFilters = slices.Clip(f.rules), macros, f.anyFilters || strings.Contains(text, "filter=") || strings.Contains(text, "encoding=")
 	for line := range strings.Lines(strings.TrimPrefix(text, "\uFEFF")) {
 		fields := strings.Fields(line)
 		if quoted, err := strconv.QuotedPrefix(strings.TrimSpace(line)); err == nil && quoted[0] == '"' {
@@ -53,8 +53,8 @@ func (f Filters) With(text, base string) Filters {
 	return f
 }
 
-// Match reports whether a file has a filter. It must lie under every base.
-func (f Filters) Match(name string) bool {
+// Match reports whether a file has a value for an attribute: filter, or working-tree-encoding. It must lie under every base.
+func (f Filters) Match(name, attribute string) bool {
 	if !f.anyFilters {
 		return false
 	}
@@ -62,25 +62,25 @@ func (f Filters) Match(name string) bool {
 	for _, r := range slices.Backward(f.rules) {
 		if !r.matches(name, false) {
 			continue
-		} else if on, said := f.setsFilter(r.attributes, decided); said {
+		} else if on, said := f.sets(attribute, r.attributes, decided); said {
 			return on
 		}
 	}
 	return false
 }
 
-// setsFilter returns the last word of some attributes on the filter, if they have one. A macro counts
+// sets returns the last word of some attributes on the wanted one, if they have one. A macro counts
 // wherever it was defined, but only if the last word on the macro itself sets it.
-func (f Filters) setsFilter(attributes []string, decided map[string]bool) (on, said bool) {
+func (f Filters) sets(wanted string, attributes []string, decided map[string]bool) (on, said bool) {
 	for _, a := range slices.Backward(attributes) {
 		name, value, _ := strings.Cut(strings.TrimLeft(a, "-!"), "=")
-		if name == "filter" {
+		if name == wanted {
 			return value != "", true
 		} else if decided[name] {
 			continue
 		}
 		decided[name] = true
-		if on, said = f.setsFilter(f.macros[a], decided); said {
+		if on, said = f.sets(wanted, f.macros[a], decided); said {
 			return on, true
 		}
 	}

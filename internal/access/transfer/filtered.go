@@ -8,7 +8,9 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"unicode/utf8"
 
+	"github.com/go-git/go-git/v5/plumbing"
 	"github.com/go-git/go-git/v5/plumbing/filemode"
 	"github.com/go-git/go-git/v5/plumbing/object"
 
@@ -22,12 +24,21 @@ import (
 // bytes would put a secret in git unencrypted, or a large file in place of its pointer.
 // Overwrite does not lift that, since it is given for other reasons, such as a branch that has moved.
 
-var errFiltered = errors.New("its .gitattributes gives it a filter, such as LFS or git-crypt, and mews runs none; " +
-	"commit it with git, or to export it as it is, give it -filter in git's info/attributes, and then give --overwrite")
+var errFiltered = errors.New("its .gitattributes gives it a filter, such as LFS or git-crypt, or a working-tree-encoding, and mews converts nothing; " +
+	"commit it with git, or to export it as it is, give it -filter -working-tree-encoding in git's info/attributes, and then give --overwrite")
 
 // isFilterOutput knows what LFS and git-crypt store by how it starts.
 func isFilterOutput(data []byte) bool {
 	return bytes.HasPrefix(data, []byte("version https://git-lfs.github.com/spec/")) || bytes.HasPrefix(data, []byte("\x00GITCRYPT\x00"))
+}
+
+// isPlainUTF8 reports whether data is in the form in which git stores a file that has another encoding in the work tree.
+// UTF-16 has zero bytes, and ISO 2022 has escapes.
+func isPlainUTF8(file object.TreeEntry, data []byte) bool {
+	if len(data) == 0 { // the data of a large file is not at hand
+		return file.Hash == plumbing.ComputeHash(plumbing.BlobObject, nil)
+	}
+	return utf8.Valid(data) && !bytes.ContainsAny(data, "\x00\x1b")
 }
 
 // wouldSkipFilter reports whether a file needs a filter, and may not be in the form that git stores. It is in that form
@@ -35,7 +46,12 @@ func isFilterOutput(data []byte) bool {
 func (r *replay) wouldSkipFilter(file object.TreeEntry, data []byte) (bool, error) {
 	if file.Mode == filemode.Symlink || isFilterOutput(data) {
 		return false, nil
-	} else if filtered, err := r.isFiltered(file.Name); err != nil || !filtered {
+	}
+	filtered, err := r.has(file.Name, "filter")
+	if err == nil && !filtered && !isPlainUTF8(file, data) {
+		filtered, err = r.has(file.Name, "working-tree-encoding")
+	}
+	if err != nil || !filtered {
 		return false, err
 	}
 	own, err := cmp.Or(r.replaced, r.tree).InTheWay(file.Name)
@@ -50,13 +66,13 @@ func (r *replay) wouldSkipFilter(file object.TreeEntry, data []byte) (bool, erro
 	return true, nil
 }
 
-// isFiltered asks git too, which alone knows every rule that held for the files on disk, but none that this export brings.
-func (r *replay) isFiltered(name string) (bool, error) {
+// has reports whether a file has an attribute. It asks git too, which alone knows every rule that held for the files on disk, but none that this export brings.
+func (r *replay) has(name, attribute string) (bool, error) {
 	filters, err := r.filtersIn(path.Dir(name))
-	if err != nil || filters.before.With(r.localAttributes, "").Match(name) || filters.after.With(r.localAttributes, "").Match(name) {
+	if err != nil || filters.before.With(r.localAttributes, "").Match(name, attribute) || filters.after.With(r.localAttributes, "").Match(name, attribute) {
 		return err == nil, err
 	}
-	return r.onDisk.HasFilter(name)
+	return r.onDisk.Has(name, attribute)
 }
 
 // findStored lists, once, the blobs of the branch's filtered files.
@@ -66,7 +82,7 @@ func (r *replay) findStored() error {
 	}
 	r.stored = map[gitrepo.Hash]bool{}
 	return r.repo.Compare([]gitrepo.Hash{r.baseTree}, func(t []gitrepo.Hash) bool { return t[0].IsZero() }, func(p string, e []object.TreeEntry) error {
-		filtered, err := r.isFiltered(p)
+		filtered, err := r.has(p, "filter")
 		if filtered {
 			r.stored[e[0].Hash] = true
 		}

@@ -160,3 +160,18 @@ func TestARuleThatComesWithTheExportCountsAsInGit(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportDoesNotEncodeAFileTwice(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, `printf '%s\n' '*.rc working-tree-encoding=UTF-16LE' '*.txt working-tree-encoding=ISO-8859-1' > .gitattributes
+		printf 'h\0i\0' > a.rc; printf 'caf\351' > a.txt; printf 'caf\351' > plain; seq 500000 | iconv -t UTF-16LE > large.rc`)
+	importFiles(t, c, d, "tree")
+	if sum := mustExport(t, c, "tree", d.dir, 0); sum.LeftOut != 3 {
+		t.Errorf("the export said %+v", sum)
+	}
+	_, err := transfer.ImportRevision(t.Context(), c, d.dir, "HEAD", "tree", transfer.Options{}) // as git stores them
+	must(t, err)
+	put(t, c, "tree/a.rc", "ho")
+	mustExport(t, c, "tree", d.dir, 1)
+	d.expect("git show main:a.rc; iconv -f UTF-16LE a.rc; git status --short", "hoho")
+}
