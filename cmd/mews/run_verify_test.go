@@ -235,6 +235,16 @@ func TestVerifyPassesOnASoundTree(t *testing.T) {
 
 const stamped = `echo 1 > gen; printf 'stamp.o: f\n\tcp f gen; touch $@\n' > Makefile; echo 2 > f`
 
+// generated has the runs follow a build of a project in which gen/all is committed, and is made from a and b.
+func generated(runs ...runCase) layerCase {
+	const files = `mkdir -p m/gen; cd m; echo 1 | tee a b gen/old; cat a b > gen/all; printf 'all.o: gen/all\n\tcp $< $@\ngen/all: a b\n\tcat a b > $@\n' > Makefile`
+	return append(layerCase{{script: files}, {flags: "--clean", script: "cd m; make; ls gen"}}, runs...)
+}
+
+const regenerates = "theirs 'echo 3 > m/b; cat m/a m/b > m/gen/all'; "
+
+const buildsOutside = `printf '$(T)/out: f\n\tcp f $@\n' > Makefile`
+
 const once = "test -e done.o || { echo 2 > f; : > done.o; }"
 
 var unlandedCases = map[string]layerCase{
@@ -304,6 +314,21 @@ var unlandedCases = map[string]layerCase{
 		{script: copies + "make"}, {script: "echo 2 > $T/f; touch -d 2001-01-01 $T/f; cp -p $T/f f"}, {script: "make; holds f.o 2"},
 		{script: "echo 3 > h; touch f.o; mv h f"}, {script: "make; holds f.o 3"},
 	},
+	"what another has generated is older than this task's edit": generated(runCase{script: regenerates}, runCase{script: "cd m; echo 2 > a; make; holds gen/all 2 3"}),
+	"even if the snapshot moves on to it":                       generated(runCase{flags: "--follow", script: "echo 2 > m/a; " + regenerates + "cd m; make; holds gen/all 2 3"}),
+	"or its directory has lost a name":                          generated(runCase{script: "theirs 'rm m/gen/old'"}, runCase{script: "cd m; echo 2 > a; make; holds gen/all 2 1"}),
+	"or has been renamed": generated(
+		runCase{script: "echo 2 > m/a; mv m n; cd n; make; holds gen/all 2 1"}, runCase{script: "echo 3 | mews put $D/n/a; mv n m; cd m; make; holds gen/all 3 1"},
+	),
+	"or it is a directory": {{script: `printf 'd: f\n\tcp f d/new\n' > Makefile`}, {script: "echo 2 > f; make; holds d/new 2"}},
+	"a product outside the mount is older than a file whose edit was discarded": {
+		{script: buildsOutside}, {script: "echo 2 > f; make; exit 3", code: 3}, {script: "make; holds $T/out 1"},
+	},
+	"or was cut short": {{script: buildsOutside}, {script: "echo 2 > f; make; kill -9 $$", code: 137}, {script: "make; holds $T/out 1"}},
+	"even if the layer is emptied": {
+		{script: buildsOutside}, {script: "echo 2 > f; make; exit 3", code: 3}, {flags: "--clean", script: "make; holds $T/out 1"},
+	},
+	"and than another's commit from before the build": {{script: buildsOutside}, {script: "theirs 'echo 2 > f'; make"}, {script: "make; holds $T/out 2"}},
 	"a directory that has been listed keeps its time": {
 		{script: "ls d > x.o"}, {script: "stat -c %y d > $T/time"}, {script: "stat -c %y d | cmp - $T/time"},
 	},

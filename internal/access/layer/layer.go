@@ -4,6 +4,7 @@
 //
 //	index        every entry, with its attributes and the name of its content
 //	unlanded     if the work of the mount that saved it has not landed
+//	unsaved      if a mount has had it since, or it has been emptied
 //	1207/...     the files that one mount wrote: its scratch directory, renamed
 //	4410/...
 //
@@ -12,6 +13,7 @@
 // layer is as the last good one left it. Nothing is synced, so a layer does not outlast a restart of the machine.
 //
 // Products are only as good as the times of their sources, so a layer also decides those: see [Times].
+// It does so even with no entries, since products may be outside the mount.
 package layer
 
 import (
@@ -75,13 +77,18 @@ type index struct {
 // With no dir, it is empty and must not be saved.
 func Open(dir string, snapshot workspace.Timestamp) *Layer {
 	l := &Layer{dir: dir, opened: time.Now()}
-	if dir == "" || l.read() != nil || l.Boot != bootID() {
+	known := dir != "" && l.read() == nil && l.Boot == bootID()
+	if !known {
 		l.index = index{Boot: bootID(), Times: &Times{}}
 	}
 	l.linkSources()
-	if l.Times.open(snapshot); len(l.Entries) > 0 && l.unlanded() {
+	l.Times.open(snapshot)
+	if dir == "" {
+		return l
+	} else if l.has(unsavedFile) || l.unlanded() || !known && l.has("index") {
 		l.Times.renew(snapshot)
 	}
+	_ = markUnsaved(dir) // or nor can it be saved
 	return l
 }
 
@@ -107,9 +114,6 @@ func (l *Layer) Path(content string) string { return filepath.Join(l.dir, conten
 
 // Save makes the layer hold just these entries, and takes over the scratch directory. See [Layer.Landed] for what must follow.
 func (l *Layer) Save(entries []Entry, serial uint64, scratch string) error {
-	if len(entries) == 0 {
-		return Remove(l.dir)
-	}
 	before, batch := l.Batches, strconv.FormatUint(serial, 10)
 	l.Entries, l.Serial = entries, serial
 	now := time.Now()
@@ -132,6 +136,7 @@ func (l *Layer) Save(entries []Entry, serial uint64, scratch string) error {
 	if err != nil {
 		return err
 	}
+	_ = os.Remove(l.Path(unsavedFile)) // or the next task has more to build
 	return l.sweep(before)
 }
 
@@ -207,12 +212,14 @@ func (l *Layer) sweep(before map[string]int) error {
 	return err
 }
 
-// Remove deletes a layer that is not in use. The index goes first, so that no part is taken for the whole.
+// Remove empties a layer that is not in use. The index goes first, so that no part is taken for the whole.
 func Remove(dir string) error {
-	if err := os.Remove(filepath.Join(dir, "index")); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err := os.Remove(filepath.Join(dir, "index")); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return os.RemoveAll(dir)
+	return cmp.Or(os.RemoveAll(dir), markUnsaved(dir))
 }
 
 // Usage says how much disk the layer in dir takes, and when it was last saved.

@@ -1,8 +1,10 @@
 package layer
 
 import (
+	"cmp"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -30,8 +32,17 @@ func (r Renewal) Of(at time.Time) time.Time {
 // does not land, no source is newer for it. So the next mount renews the times of all, unless it is told that the work did land.
 const unlandedFile = "unlanded"
 
-func (l *Layer) unlanded() bool {
-	_, err := os.Lstat(l.Path(unlandedFile))
+func (l *Layer) unlanded() bool { return l.has(unlandedFile) }
+
+// A mount that does not save the layer leaves no record of what it has shown, and may have left products outside. So that renews the times too.
+const unsavedFile = "unsaved"
+
+func markUnsaved(dir string) error {
+	return cmp.Or(os.MkdirAll(dir, 0o700), os.WriteFile(filepath.Join(dir, unsavedFile), nil, 0o600))
+}
+
+func (l *Layer) has(name string) bool {
+	_, err := os.Lstat(l.Path(name))
 	return err == nil
 }
 

@@ -2,6 +2,7 @@ package layer
 
 import (
 	"bytes"
+	"path"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,8 @@ import (
 // from her snapshot at 10:02. To her next task, a.o would look newer than Bob's a.c. So it would after an edit that she abandoned.
 //
 // So a file's time is when its content came to this layer, as in a git work tree that is kept up to date.
+// What has come since the last mount came when this one began, however late a program looks at it, or it would seem newer than the
+// task's own edits. So did what the snapshot moves past: the task has not read that, so it might have been there all along.
 // That takes no record for each file: one for each move to a later snapshot, and one for each path that was edited here.
 type Times struct {
 	// Files that were committed up to Base keep the time of their commit, since every product came later.
@@ -24,12 +27,12 @@ type Times struct {
 	Edits     map[workspace.Path]Edit
 	Listings  map[workspace.Path]Listing
 	Snapshot  workspace.Timestamp // the last mount's, at its end
-	Latest    time.Time           // that any file has shown
+	Latest    time.Time           // that any Python module has shown
 
-	mu        sync.Mutex
-	notBefore time.Time
-	touched   map[workspace.Path]bool
-	compared  map[workspace.Path]bool
+	mu       sync.Mutex
+	began    time.Time
+	touched  map[workspace.Path]bool
+	compared map[workspace.Path]bool
 }
 
 // A Checkout gives its time to the files that were committed after the one before it, and up to its snapshot.
@@ -39,7 +42,7 @@ type Checkout struct {
 }
 
 // An Edit is a path at which the layer's users saw something other than the snapshot.
-// With no Hash, nothing at or under the path is older than Time, which is set when it is first needed.
+// With no Hash, nothing at or under the path is older than Time, which if unset is when the next mount to need it began.
 type Edit struct {
 	Time time.Time
 	// A file with this hash keeps that time, so that a task's own commit leaves its products fresh.
@@ -51,6 +54,7 @@ type Edit struct {
 // Past these, the records are dropped, which costs one full build.
 const mostCheckouts, mostEdits, mostListings = 4096, 50_000, 100_000
 
+// open may wait for up to a second. A time in the future would instead make products look stale.
 func (t *Times) open(snapshot workspace.Timestamp) {
 	switch {
 	case t.Base == 0:
@@ -71,22 +75,17 @@ func (t *Times) open(snapshot workspace.Timestamp) {
 		}
 	}
 	// Python tells that a source has changed by its size, and its time in whole seconds.
-	t.notBefore, t.touched = t.Latest.Truncate(time.Second).Add(time.Second), map[workspace.Path]bool{}
+	time.Sleep(min(time.Until(t.Latest.Truncate(time.Second).Add(time.Second)), time.Second))
+	t.began, t.touched = time.Now(), map[workspace.Path]bool{}
 }
 
 // renew follows open, and has the tree look as if it had just been checked out.
 func (t *Times) renew(snapshot workspace.Timestamp) {
-	t.Base, t.Renewal, t.Checkouts = snapshot, Renewal{t.now()}, nil
+	t.Base, t.Renewal, t.Checkouts = snapshot, Renewal{t.began}, nil
+	t.began = t.Renewal.End()
 	clear(t.Edits)
 	clear(t.Listings)
 	time.Sleep(time.Until(t.Renewal.End()))
-}
-
-// now may wait for up to a second after the layer is opened. A time in the future would instead make products look stale.
-func (t *Times) now() time.Time {
-	time.Sleep(min(time.Until(t.notBefore), time.Second))
-	t.notBefore = time.Time{}
-	return time.Now()
 }
 
 // Of returns the time for a file that the mount has read at a snapshot. The version of a staged one is zero.
@@ -99,13 +98,13 @@ func (t *Times) Of(p workspace.Path, hash []byte, version, snapshot workspace.Ti
 	} else if version != 0 {
 		at = later(t.checkedOut(version, snapshot), t.replaced(p))
 	} else if at = t.replaced(p); at.IsZero() {
-		at = t.now()
+		at = t.began
 	}
-	for p != workspace.Root {
-		p = p.Parent()
-		at = later(at, t.replaced(p))
+	for dir := p; dir != workspace.Root; {
+		dir = dir.Parent()
+		at = later(at, t.replaced(dir))
 	}
-	t.shown(at)
+	t.shownAt(p, at)
 	return at
 }
 
@@ -117,7 +116,7 @@ func (t *Times) checkedOut(version, snapshot workspace.Timestamp) time.Time {
 	}
 	i := slices.IndexFunc(t.Checkouts, func(c Checkout) bool { return c.Snapshot >= version })
 	if i < 0 {
-		i, t.Checkouts = len(t.Checkouts), append(t.Checkouts, Checkout{max(version, snapshot), t.now()})
+		i, t.Checkouts = len(t.Checkouts), append(t.Checkouts, Checkout{max(version, snapshot), t.began})
 	}
 	return t.Checkouts[i].Time
 }
@@ -126,17 +125,23 @@ func (t *Times) checkedOut(version, snapshot workspace.Timestamp) time.Time {
 func (t *Times) replaced(p workspace.Path) time.Time {
 	e, edited := t.Edits[p]
 	if edited && (e.Hash != nil || e.Time.IsZero()) {
-		e = Edit{Time: t.now()}
+		e = Edit{Time: t.began}
 		t.Edits[p] = e
 	}
 	return e.Time
 }
 
-// Shown is told of a time that the mount has given a file by itself.
+// Shown is told of a time that the mount has given a Python module by itself.
 func (t *Times) Shown(at time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.shown(at)
+}
+
+func (t *Times) shownAt(p workspace.Path, at time.Time) {
+	if path.Ext(p.Name()) == ".py" {
+		t.shown(at)
+	}
 }
 
 func (t *Times) shown(at time.Time) {
@@ -157,7 +162,25 @@ func later(a, b time.Time) time.Time {
 func (t *Times) Changed(p workspace.Path) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.Edits[p], t.touched[p] = Edit{}, true
+	t.Edits[p], t.touched[p] = Edit{Time: time.Now()}, true
+}
+
+// Moved says that a program has renamed a directory. That makes its files no newer than anything else that has happened in this mount.
+func (t *Times) Moved(from, to workspace.Path) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	moved := map[workspace.Path]time.Time{to: t.began}
+	for p := range t.touched {
+		if from.Contains(p) {
+			p, at := p.Rebase(from, to), t.Edits[p].Time
+			moved[p] = later(moved[p], at)
+		} else if p.Contains(from) {
+			moved[to] = later(moved[to], t.Edits[p].Time)
+		}
+	}
+	for p, at := range moved {
+		t.Edits[p], t.touched[p] = Edit{Time: at}, true
+	}
 }
 
 // Staged says that a mount begins with a file staged at p, which may be the very edit that the last one left.
@@ -184,7 +207,7 @@ func (t *Times) Close(files map[workspace.Path]File, snapshot workspace.Timestam
 		t.Edits[p] = Edit{}
 	}
 	for p, f := range files {
-		if t.shown(f.ModTime); f.Hash != nil && (f.Edited || t.touched[p]) {
+		if t.shownAt(p, f.ModTime); f.Hash != nil && (f.Edited || t.touched[p]) {
 			t.Edits[p] = Edit{Time: f.ModTime, Hash: f.Hash}
 		} else if f.Edited {
 			t.Edits[p] = Edit{}

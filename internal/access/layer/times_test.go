@@ -41,11 +41,11 @@ func (h *history) commit(p workspace.Path, text string) {
 
 // Tasks take turns at one layer, at any snapshot, while others commit. Each looks at some sources, edits some, and builds.
 func TestNoStaleProductPassesForFresh(t *testing.T) {
-	paths, texts := rapid.SampledFrom([]workspace.Path{"a", "d/a", "d/b"}), rapid.SampledFrom([]string{"1", "2", "3"})
+	paths, texts := rapid.SampledFrom([]workspace.Path{"a.py", "d/a.py", "d/b.py"}), rapid.SampledFrom([]string{"1", "2", "3"})
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			h, times, products := history{{}}, &Times{}, map[workspace.Path]product{}
-			for _, p := range []workspace.Path{"a", "d/a", "d/b"} {
+			for _, p := range []workspace.Path{"a.py", "d/a.py", "d/b.py"} {
 				h.commit(p, "1")
 			}
 			for range rapid.IntRange(2, 8).Draw(t, "tasks") {
@@ -74,7 +74,7 @@ func TestNoStaleProductPassesForFresh(t *testing.T) {
 					files[p], products[p] = f, product{string(f.Hash), time.Now(), f.ModTime}
 				}
 				times.Close(files, snapshot.at)
-				for _, p := range []workspace.Path{"a", "d/a", "d/b"} {
+				for _, p := range []workspace.Path{"a.py", "d/a.py", "d/b.py"} {
 					if edits[p] != "" && rapid.Bool().Draw(t, "lands") {
 						h.commit(p, edits[p])
 					}

@@ -40,7 +40,6 @@ func (m *Mount) Rebuilding(reader string, build func(without []workspace.Path)) 
 	}
 	m.tellKernel(hidden)
 	time.Sleep(time.Until(r.End()))
-	m.layer.Times.Shown(r.End())
 	m.tellTimes()
 	build(slices.DeleteFunc(slices.Sorted(maps.Keys(r.withheld)), func(p workspace.Path) bool { return r.withheld[p.Parent()] }))
 	shown := m.endRebuild()
@@ -146,6 +145,9 @@ func (m *Mount) endRebuild() (stale []outdated) {
 	m.names.Lock()
 	defer m.names.Unlock()
 	r, madeAgain := m.rebuild, map[*node]*node{}
+	if !m.builders.compiled.IsZero() {
+		m.layer.Times.Shown(r.End())
+	}
 	for _, n := range slices.Backward(r.hidden) {
 		dir := cmp.Or(madeAgain[n.parent], n.parent)
 		if now := dir.children[n.name]; now == nil && !dir.gone {

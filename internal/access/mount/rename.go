@@ -232,6 +232,7 @@ func (n *node) finishMove(local bool) (err error) {
 }
 
 func (n *node) reparent(dir *node, name string) {
+	from := n.path()
 	n.leave()
 	if n.kind() == syscall.S_IFDIR {
 		n.m.ignores.forget()
@@ -243,7 +244,7 @@ func (n *node) reparent(dir *node, name string) {
 	n.noteRules()
 	n.file().moved = time.Now()
 	if delete(dir.saved, name); n.kind() == syscall.S_IFDIR && n.tracked() {
-		n.m.layer.Times.Changed(n.path()) // its files have no record of their times at this path
+		n.m.layer.Times.Moved(from, n.path()) // its files have no record of their times at this path
 	}
 	dir.changed()
 }
