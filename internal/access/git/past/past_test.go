@@ -60,6 +60,20 @@ func TestThePastIsNotAReadButWhatIsShownAtHeadIs(t *testing.T) {
 	}
 }
 
+func TestADiffOfACommitWithItsParentsIsNotOneWithTheWorkTree(t *testing.T) {
+	t.Parallel()
+	_, c, _ := start(t, nodetest.Options{})
+	land(t, c, "repo", "third", text("lib/a", "3\n"))
+	land(t, c, "repo", "fourth", text("lib/b", "4\n"))
+	k := newTask(t, c, "repo")
+	for _, rev := range []string{"HEAD", "HEAD~1", "HEAD~2"} {
+		want := k.git("diff " + rev + "^ " + rev)
+		k.expect("diff "+rev+"^!", want)
+		k.expect("diff "+rev+"^-", want)
+	}
+	k.refuses("diff HEAD~3^!", "unknown revision")
+}
+
 func TestATaskThatFollowsIsShownTheVersionThatItReliesOn(t *testing.T) {
 	t.Parallel()
 	_, c, _ := start(t, nodetest.Options{})

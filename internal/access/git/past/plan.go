@@ -18,6 +18,7 @@ type plan struct {
 	revisions []string // only those
 	paths     []string // the pathspecs
 	objects   []string // those of the revisions that name files
+	parents   []string // revisions that a diff is to be made with, and without which git would take the miniature's work tree
 	warnings  []string
 
 	commits  int      // how many operands name commits, and not files
@@ -126,6 +127,9 @@ func (p *plan) addOperand(operand string, points []point, exists, mayBePath, exc
 		p.commits, p.bounded = p.commits+1, true
 	case len(pieces) == 3:
 		p.commits, p.bounded, p.positive = p.commits+2, true, true
+	case p.Name == "diff" && len(pieces) == 2 && pieces[1].text != "^@": // A^! and A^- are a commit and its parents
+		p.commits, p.positive, p.query.Parents = p.commits+2, true, true
+		p.parents = append(p.parents, strings.TrimSuffix(text.String(), pieces[1].text)+"^")
 	default:
 		p.commits, p.positive, p.query.Parents = p.commits+1, true, p.query.Parents || len(pieces) > 1
 	}

@@ -94,6 +94,11 @@ func (r *runner) run() error {
 		return r.deepen()
 	}
 	return r.within(func() error {
+		for _, parent := range r.parents {
+			if r.repo.Git(r.Command, "merge-base", "--is-ancestor", parent, parent).Run() != nil {
+				return r.unknown(parent)
+			}
+		}
 		if err := r.relyOnDiff(); err != nil {
 			return err
 		}
