@@ -49,6 +49,9 @@ func (x Proxy) Attach() (*Attachment, error) {
 	return a, nil
 }
 
+// Mounted reports whether the transaction is mounted just now.
+func (x Proxy) Mounted() bool { return x.tx.journal != nil && x.tx.mountPlace().Claimed() }
+
 // HasAgent reports whether the transaction is mounted for an agent just now. What is printed may then never reach the model, and must clear no conflict.
 func (x Proxy) HasAgent() bool { return x.tx.journal != nil && x.tx.mountPlace().HasAgent() }
 

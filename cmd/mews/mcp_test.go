@@ -26,3 +26,28 @@ func TestTheOfficialMCPClient(t *testing.T) {
 		}
 	}
 }
+
+// servesMCP starts a server in the run. Then "tool NAME ARGUMENTS" calls it, and fails if the call does.
+const servesMCP = `mkfifo $T/in $T/out; mews mcp --root /top < $T/in > $T/out & exec 3> $T/in 4< $T/out; trap 'exec 3>&-; wait' EXIT
+	ask() { id=$((id + 1)); echo "{\"jsonrpc\":\"2.0\",\"id\":$id,\"method\":\"$1\",\"params\":$2}" >&3; read -r reply <&4; echo "$reply" >&2; }
+	tool() { ask tools/call "{\"name\":\"$1\",\"arguments\":$2}"; case $reply in *isError*) return 1; esac; }
+	write() { tool write_file "{\"path\":\"/top/$D/$1\",\"content\":\"new\"}"; }
+	id=0; ask initialize '{"protocolVersion":"2025-06-18","capabilities":{},"clientInfo":{"name":"sh","version":"1"}}'
+	`
+
+func TestAnMCPServerStaysInTheTransactionOfItsRun(t *testing.T) {
+	cluster := startForRuns(t)
+	t.Run("after each retry", func(t *testing.T) {
+		s := cluster.newShell(t)
+		s.must(t, servesMCP+`for n in 2 3; do cat f; meanwhile "echo $n > f"; mews retry --show; write new$n; done
+			tool begin {}; refused tool commit {}; meanwhile 'test ! -e new2'`, "--verify", "cat new2 new3")
+		s.must(t, "cat new2 new3")
+	})
+	t.Run("and after its end", func(t *testing.T) {
+		s := cluster.newShell(t)
+		if got := s.run(t, servesMCP+"write early; cd /; tool abort {}; refused write late; refused tool begin {}; exit 3"); got.code != 3 {
+			t.Error(got)
+		}
+		s.must(t, "test ! -e early -a ! -e late")
+	})
+}

@@ -39,9 +39,10 @@ func Serve(ctx context.Context, c *client.Client, config Config, transport sdk.T
 		if err := s.join(config.Join); err != nil {
 			return err
 		}
+		s.inMount = s.txn.Proxy().Mounted()
 	}
 	defer func() {
-		if s.txn != nil && !s.txn.Ended() && s.txn.ID() != config.Join {
+		if s.txn != nil && !s.txn.Ended() && !s.txn.Proxy().Answers(config.Join) {
 			fmt.Fprintf(config.Log, "transaction %[1]s is kept; to carry on with it, set MEWS_TXN=%[1]s\n", s.txn.ID())
 		}
 		s.leave()
@@ -87,6 +88,9 @@ type session struct {
 	batch  *batch          // nil unless several calls are sharing one
 	landed workspace.TxnID // the last transaction, if it committed
 	wanted bool            // begin has failed, and what follows it must not land singly
+	// inMount says that the server was started in a mount's transaction. It never leaves that, since
+	// whatever it landed by itself would be a part of the task, and would go round the run's checks.
+	inMount bool
 
 	known   map[workspace.Path]known
 	unheard [][]sighting // those of each reply that has been sent and not yet settled, oldest first

@@ -27,7 +27,7 @@ func (s *session) together(next sdk.MethodHandler) sdk.MethodHandler {
 			return next(ctx, method, req)
 		}
 		call.Params.Arguments = withoutNulls(call.Params.Arguments)
-		if call.Params.Name == "begin" && s.txn == nil {
+		if s.followMount(); call.Params.Name == "begin" && s.txn == nil {
 			s.wanted = true
 		}
 		result, err := s.answer(ctx, call.Params, func(params *sdk.CallToolParamsRaw) (sdk.Result, error) {

@@ -15,6 +15,29 @@ import (
 
 const alone = "Until you call begin, each change lands at once."
 
+const overInMount = "This server works only in the transaction of the task that started it, so it can do no more."
+
+// finish follows the end of the transaction, and says what further calls will do.
+func (s *session) finish() string {
+	if s.inMount {
+		return overInMount
+	}
+	s.leave()
+	return alone
+}
+
+// followMount goes on in the transaction that has taken the open one's place in a mount, after a retry or a commit there.
+func (s *session) followMount() {
+	if s.txn == nil || !s.txn.Ended() {
+		return
+	}
+	if next, err := s.client.Resume(s.ctx, s.stateDir, s.txn.ID()); err == nil && next.ID() != s.txn.ID() {
+		s.enter(next)
+	} else if err == nil {
+		next.Close()
+	}
+}
+
 func (s *session) enter(tx *client.Txn) {
 	s.leave()
 	s.txn = &txn{Txn: tx.As(byTool), task: tx.Proxy().Task(), doomed: tx.Doomed(), checking: make(chan struct{}, 1)}
@@ -46,6 +69,8 @@ func (s *session) open() (*txn, error) {
 	case s.txn == nil:
 		return nil, workspace.Errorf(workspace.Invalid,
 			"no transaction is open. %s If you began one before this server restarted, it is kept: call begin with its ID as txn.", alone)
+	case s.txn.Ended() && s.inMount:
+		return nil, workspace.Errorf(workspace.Invalid, "transaction %s has ended; call outcome to learn if it landed. %s", s.txn.ID(), overInMount)
 	case s.txn.Ended():
 		return nil, workspace.Errorf(workspace.Invalid,
 			"another process has committed, retried or aborted transaction %s. Call outcome to learn if it landed, and begin to go on.", s.txn.ID())
@@ -62,6 +87,8 @@ func (s *session) begin(_ context.Context, args beginArgs) (*reply, error) {
 		r := say("Transaction %s is already open, and has %d paths staged. Carry on in it, or commit or abort it first.", t.ID(), len(t.Changes()))
 		r.failed = args.Txn != "" && args.Txn != t.ID().String()
 		return r, nil
+	} else if s.inMount {
+		return nil, err
 	}
 	s.wanted = true
 	if args.Txn != "" {
@@ -118,7 +145,7 @@ func (s *session) commit(ctx context.Context, args commitArgs) (*reply, error) {
 	abort, aborted := errors.AsType[*workspace.AbortError](err)
 	switch {
 	case err == nil:
-		r := say("Committed transaction %s. %s", s.land(), alone)
+		r := say("Committed transaction %s. %s", t.ID(), s.land())
 		s.landedOwn(changes)
 		for _, c := range changes {
 			r.sightings = append(r.sightings, s.patched(ctx, t.ID(), c)...)
@@ -140,11 +167,10 @@ func (s *session) commit(ctx context.Context, args commitArgs) (*reply, error) {
 	return failure("NOT COMMITTED: %v\nThe transaction is still open, and you can call commit again.", err), nil
 }
 
-// land leaves a transaction that has committed.
-func (s *session) land() workspace.TxnID {
+// land is finish, for a transaction that has committed.
+func (s *session) land() string {
 	s.landed = s.txn.ID()
-	s.leave()
-	return s.landed
+	return s.finish()
 }
 
 type retryArgs struct {
@@ -208,12 +234,11 @@ func (s *session) abort(ctx context.Context, _ struct{}) (*reply, error) {
 		}
 	}
 	if err := t.Discard(); outcome.Committed {
-		return failure("Too late: transaction %s has committed. %s", s.land(), alone), nil
+		return failure("Too late: transaction %s has committed. %s", t.ID(), s.land()), nil
 	} else if err != nil {
 		return nil, err
 	}
-	s.leave()
-	r := say("Aborted transaction %s, and threw its changes away. %s", t.ID(), alone)
+	r := say("Aborted transaction %s, and threw its changes away. %s", t.ID(), s.finish())
 	r.sightings = s.deducedAt(ctx, t.Snapshot(), undone) // the client knows that its own changes are gone
 	return r, nil
 }
