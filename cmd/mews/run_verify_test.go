@@ -209,6 +209,13 @@ var soundTrees = map[string]struct {
 			"echo 2 > g; ls build/sub", "test ! -e build && mkdir -p build/sub && echo new > build/sub/g",
 		}, "holds build/f 1; holds build/sub/g new",
 	},
+	"and in the place of a file that was only opened or added to": {
+		verifyCase{
+			layerCase{{script: `echo 'mkdir -p build/sub; tee a.o b.o c.o gone.o new.o build/sub/x build/y < f' > gen; sh gen`}},
+			"echo 2 > f; cat b.o build/y",
+			"mkdir -p build/sub && echo 2 | tee -a a.o b.o gone.o build/sub/x build/y && : <> c.o && rm gone.o && cp f new.o",
+		}, "for name in a.o b.o c.o gone.o build/sub/x build/y; do holds $name 1; done; holds new.o 2",
+	},
 	"a build directory stays configured": {
 		verifyCase{
 			layerCase{{script: `echo 'mkdir build; : > build/depend.make; printf "include depend.make\napp:\n\tcp ../f app; echo app: ../f > depend.make\n" > build/Makefile' > configure`}},

@@ -254,6 +254,7 @@ func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out 
 	n.m.names.RLock()
 	defer n.m.names.RUnlock()
 	h, number, marker := &handle{flags: flags, opener: callerOf(ctx), author: by}, n.m.serial.Add(1), workspace.Root
+	made := n.watchStandIn(name, flags)
 	child, err := n.add(ctx, fenced, name, syscall.S_IFREG|mode&0o7777, func(p workspace.Path) error {
 		if err := n.m.tx.Proxy().Writing(number, p); err != nil { // before the empty file is staged
 			return err
@@ -270,6 +271,7 @@ func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out 
 	if err != nil {
 		return nil, nil, 0, n.m.errno(n.path().Join(name), err)
 	}
+	made(child)
 	child.mu.Lock()
 	defer child.mu.Unlock()
 	child.markedAs, child.marker, child.unfinished = number, marker, true

@@ -26,9 +26,49 @@ type rebuild struct {
 	layer.Renewal
 	snapshot workspace.Timestamp
 	withheld map[workspace.Path]bool
-	hidden   []*node // those of them that were nodes
+	hidden   []*node                 // those of them that were nodes
+	filled   map[workspace.Path]bool // those that have some content
 	// The lock of Mount.builders guards these.
 	fresh, used map[*layer.Sources]bool
+	standIns    map[workspace.Path]standIn
+}
+
+// A standIn is a file that the build has made in the place of a withheld one, by an open that would have
+// kept what that held, as a log's or a database's does. It is no new version of that, and does not outlast the build.
+type standIn struct {
+	*node
+	saved *layer.Entry // the withheld one, if it was not a node
+}
+
+// watchStandIn comes before a file is made in the directory n, and what it returns comes after. It needs Mount.names.
+func (n *node) watchStandIn(name string, flags uint32) (made func(*node)) {
+	r := n.m.rebuild
+	if r == nil || !r.filled[n.path().Join(name)] || flags&(syscall.O_TRUNC|syscall.O_EXCL) != 0 {
+		return func(*node) {}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	p, saved := n.path().Join(name), n.saved[name]
+	return func(child *node) {
+		n.m.builders.mu.Lock()
+		defer n.m.builders.mu.Unlock()
+		r.standIns[p] = standIn{child, cmp.Or(saved, r.standIns[p].saved)}
+	}
+}
+
+// removeStandIns needs Mount.names for writing.
+func (m *Mount) removeStandIns() (stale []outdated) {
+	for p, s := range m.rebuild.standIns {
+		dir, n := m.nodeAt(p)
+		if n == s.node && n.local {
+			n.orphan()
+			stale = append(stale, outdated{dir: dir, name: p.Name()})
+		}
+		if dir != nil && dir.children[p.Name()] == nil && s.saved != nil {
+			dir.inheritToo(s.saved)
+		}
+	}
+	return stale
 }
 
 // Rebuilding calls build with the mount in that state, and tells it which entries it goes without. It reports whether that state held
@@ -52,6 +92,7 @@ func (m *Mount) beginRebuild() (r *rebuild, stale []outdated, err error) {
 	m.names.Lock()
 	defer m.names.Unlock()
 	r = &rebuild{snapshot: m.tx.Snapshot(), fresh: map[*layer.Sources]bool{}, used: map[*layer.Sources]bool{}}
+	r.filled, r.standIns = map[workspace.Path]bool{}, map[workspace.Path]standIn{}
 	if r.withheld, err = m.staleProducts(r); err != nil {
 		return nil, nil, err
 	}
@@ -110,7 +151,11 @@ func (m *Mount) staleProducts(r *rebuild) (map[workspace.Path]bool, error) {
 	entries := m.root.localEntries()
 	stamped := layer.Stamped(entries, m.verifiesWith)
 	stale := layer.Withheld(entries, m.verifiesWith, func(p workspace.Path, e *layer.Entry) bool {
-		return m.undone && stamped[p] || !e.Sources().Hold(r.fresh, tree.has)
+		stale := m.undone && stamped[p] || !e.Sources().Hold(r.fresh, tree.has)
+		if stale && e.Size > 0 {
+			r.filled[p] = true
+		}
+		return stale
 	})
 	return stale, tree.err
 }
@@ -129,7 +174,7 @@ func (n *node) localEntries() (entries []layer.Entry) {
 		entries = append(entries, *e)
 	}
 	for name, child := range n.children {
-		e := layer.Entry{Name: name, InTree: child.file().tracked(), Stamp: child.mayBeStamp(), New: !child.file().earlier}
+		e := layer.Entry{Name: name, InTree: child.file().tracked(), Size: child.file().size, Stamp: child.mayBeStamp(), New: !child.file().earlier}
 		if e.SetSources(child.file().sources); e.InTree || !layer.Installed(name) {
 			e.Children = child.localEntries()
 		}
@@ -148,6 +193,7 @@ func (m *Mount) endRebuild() (stale []outdated) {
 	if !m.builders.compiled.IsZero() {
 		m.layer.Times.Shown(r.End())
 	}
+	stale = m.removeStandIns()
 	for _, n := range slices.Backward(r.hidden) {
 		dir := cmp.Or(madeAgain[n.parent], n.parent)
 		if now := dir.children[n.name]; now == nil && !dir.gone {
