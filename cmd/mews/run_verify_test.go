@@ -62,6 +62,10 @@ var brokenTrees = map[string]verifyCase{
 	"a product is made from a stale one": {builtByName, "echo bad > d/x.c; cp all.o copy.o; mv copy.o moved.o", "grep -q good moved.o"},
 	"or is only added to":                {builtByName, "echo bad > d/x.c; echo more >> all.o", "grep -q good all.o"},
 	"it came through a pipeline":         {layerCase{{script: "cat f | tr 1 2 | sort > x.o"}}, "rm f", "test -e x.o"},
+	"or a process substitution":          {nil, "bash -c 'sort <(cat f) > x.o; rm f'", "test -e x.o"},
+	"or a hard link":                     {layerCase{{script: "ln f x.o"}}, "echo 2 > f", "test -e x.o"},
+	"whose other name has been replaced": {nil, "ln f x.o; sed -i s/1/2/ f", "test -e x.o"},
+	"or was rewritten before":            {layerCase{{script: "ln f x.o; echo 2 > f"}}, "echo 3 > f", "test -e x.o"},
 	"or a redirection":                   {layerCase{{script: "tr 1 2 < f > x.o"}}, "rm f", "test -e x.o"},
 	"or a variable":                      {layerCase{{script: "v=$(cat f); echo $v > x.o"}}, "rm f", "test -e x.o"},
 	"or a script's temporary file":       {layerCase{{script: "echo 'cat f > $T/x; cp $T/x x.o' > gen; sh gen"}}, "rm f", "test -e x.o"},
@@ -216,6 +220,7 @@ var soundTrees = map[string]struct {
 			"mkdir -p build/sub && echo 2 | tee -a a.o b.o gone.o build/sub/x build/y && : <> c.o && rm gone.o && cp f new.o",
 		}, "for name in a.o b.o c.o gone.o build/sub/x build/y; do holds $name 1; done; holds new.o 2",
 	},
+	"a hard link stays while its file does": {verifyCase{layerCase{{script: "ln f x.o; ln g y.o; echo 2 > g"}}, "echo 2 > d/a", "cat x.o y.o"}, ""},
 	"a build directory stays configured": {
 		verifyCase{
 			layerCase{{script: `echo 'mkdir build; : > build/depend.make; printf "include depend.make\napp:\n\tcp ../f app; echo app: ../f > depend.make\n" > build/Makefile' > configure`}},

@@ -51,6 +51,8 @@ func (n *node) Link(ctx context.Context, target fs.InodeEmbedder, name string, o
 	} else if n.children[name].tracked() {
 		n.m.noteCame(n.path().Join(name), by)
 		n.m.noteChange(by)
+	} else if !n.children[name].isInstalled() {
+		file.sources = file.withOwnContent()
 	}
 	return file.entry(out, true), 0
 }

@@ -163,6 +163,9 @@ func (s survey) appendUnseen(entries []layer.Entry, e layer.Entry) []layer.Entry
 func (s survey) entry(n *node) (_ layer.Entry, lasts bool) {
 	e := layer.Entry{Ino: n.ino, Links: n.links, Mode: n.mode, Size: n.size, ModTime: n.mtime.UnixNano(), Content: n.lasting, Target: n.target, Trusted: n.trusted(), New: !n.earlier}
 	e.SetSources(n.sources)
+	if n.links > 0 {
+		e.SetSources(n.withOwnContent())
+	}
 	if n.copied {
 		e.Content = filepath.Base(n.scratchPath())
 	}

@@ -115,8 +115,10 @@ func hasScript(p Process) bool {
 	return false
 }
 
+// hasOwnPipe counts the descriptor that bash gives to a command for its first "<(...)", which the shell has too.
 func hasOwnPipe(p, shell Process) bool {
-	return slices.ContainsFunc([]string{"fd/0", "fd/1"}, func(fd string) bool {
+	substituted, _ := os.Readlink(process(p.PID).file("fd/63"))
+	return strings.HasPrefix(substituted, "pipe:") || slices.ContainsFunc([]string{"fd/0", "fd/1"}, func(fd string) bool {
 		own, _ := os.Readlink(process(p.PID).file(fd))
 		shells, _ := os.Readlink(process(shell.PID).file(fd))
 		return strings.HasPrefix(own, "pipe:") && own != shells
@@ -189,14 +191,7 @@ func (n *node) noteRead(by author) {
 		by.add(n.sources)
 		return
 	}
-	r := layer.Read{Path: n.path(), Kind: workspace.File}
-	if n.kind() == syscall.S_IFLNK {
-		r.Kind, r.Hash = workspace.Symlink, []byte(n.target)
-	} else if empty := new(api.Content).Hash(); n.known && n.size == 0 { // a file that was only made has none yet
-		r.Hash = empty[:]
-	} else if !n.dirty {
-		r.Hash = n.hash
-	}
+	r := n.asRead()
 	if bs := &n.m.builders; path.Ext(n.name) == ".py" && n.mtime.After(bs.compiled) && !n.mtime.After(time.Now()) {
 		bs.compiled = n.mtime
 	}
@@ -207,6 +202,27 @@ func (n *node) noteRead(by author) {
 			n.readBack = append(n.readBack, s)
 		}
 	}
+}
+
+// asRead describes a file or a link of the tree as it is now. It needs n locked.
+func (n *node) asRead() layer.Read {
+	r := layer.Read{Path: n.path(), Kind: workspace.File}
+	if n.kind() == syscall.S_IFLNK {
+		r.Kind, r.Hash = workspace.Symlink, []byte(n.target)
+	} else if empty := new(api.Content).Hash(); n.known && n.size == 0 { // a file that was only made has none yet
+		r.Hash = empty[:]
+	} else if !n.dirty {
+		r.Hash = n.hash
+	}
+	return r
+}
+
+// withOwnContent returns what a local name of n was made from. If n is in the tree too, that includes what it holds there. It needs n locked.
+func (n *node) withOwnContent() *layer.Sources {
+	if !n.tracked() {
+		return n.sources
+	}
+	return &layer.Sources{Read: n.asRead(), Before: n.sources}
 }
 
 // Listener is for what is asked of the transaction on behalf of a thread that has made a call. The caller holds no lock.
