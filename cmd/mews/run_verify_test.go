@@ -332,7 +332,10 @@ var unlandedCases = map[string]layerCase{
 	"or has been renamed": generated(
 		runCase{script: "echo 2 > m/a; mv m n; cd n; make; holds gen/all 2 1"}, runCase{script: "echo 3 | mews put $D/n/a; mv n m; cd m; make; holds gen/all 3 1"},
 	),
-	"or it is a directory": {{script: `printf 'd: f\n\tcp f d/new\n' > Makefile`}, {script: "echo 2 > f; make; holds d/new 2"}},
+	"what has come together keeps the order of its commits": generated(
+		runCase{script: regenerates + "theirs 'echo 2 > m/a'"}, runCase{script: "cd m; make; holds gen/all 2 3"},
+	),
+	"a target that is a directory is older than this task's edit": {{script: `printf 'd: f\n\tcp f d/new\n' > Makefile`}, {script: "echo 2 > f; make; holds d/new 2"}},
 	"a product outside the mount is older than a file whose edit was discarded": {
 		{script: buildsOutside}, {script: "echo 2 > f; make; exit 3", code: 3}, {script: "make; holds $T/out 1"},
 	},

@@ -11,7 +11,7 @@ with `--verify make`. The same happened if the file's directory had lost a name,
 
 **Cause.** A file that was new to the layer was given its time when a program first looked at it, which could be after the task's edit.
 
-**Fix.** All such files have one time, that at which the mount began. So do those that a following snapshot moves past: the task has not read them, so they might have been there all along.
+**Fix.** All such files date from the millisecond in which the mount began, in the order of their commits. So do those that a following snapshot moves past: the task has not read them, so they might have been there all along.
 What a retry or a command changes has the time of that change.
 
 **Cost.** The wait for a new second, which Python needs, now comes before the mount: up to a second, if the last mount at that place showed a `.py` file with a time in this second.

@@ -67,7 +67,7 @@ func (t *Times) Compare(dir workspace.Path, names []string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if was, listed := t.Listings[dir]; listed && !slices.Equal(was.Names, present) {
-		t.Listings[dir] = Listing{present, t.began}
+		t.Listings[dir] = Listing{present, t.ready()}
 		if lost := len(union(was.Names, present)) > len(present); lost {
 			t.Edits[dir] = Edit{}
 		}
@@ -81,7 +81,7 @@ func (t *Times) OfDir(dir workspace.Path) time.Time {
 	defer t.mu.Unlock()
 	l, listed := t.Listings[dir]
 	if !listed || !t.compared[dir] || l.Time.IsZero() {
-		return later(t.began, t.Edits[dir].Time)
+		return later(t.ready(), t.Edits[dir].Time)
 	}
 	return l.Time
 }

@@ -35,10 +35,19 @@ type Times struct {
 	compared map[workspace.Path]bool
 }
 
-// A Checkout gives its time to the files that were committed after the one before it, and up to its snapshot.
+// A Checkout gives times to the files that were committed after the one before it, and up to its snapshot.
 type Checkout struct {
 	Snapshot workspace.Timestamp
 	Time     time.Time
+}
+
+// checkoutSpan is how long one lasts. Nothing may be built or edited until it is over.
+const checkoutSpan = time.Millisecond
+
+// of keeps the order of the commits, as a [Renewal] does.
+func (c Checkout) of(version workspace.Timestamp) time.Time {
+	r := Renewal{c.Time}
+	return c.Time.Add(r.Of(version.Time()).Sub(c.Time) / (2 * renewalSpan / checkoutSpan))
 }
 
 // An Edit is a path at which the layer's users saw something other than the snapshot.
@@ -77,7 +86,11 @@ func (t *Times) open(snapshot workspace.Timestamp) {
 	// Python tells that a source has changed by its size, and its time in whole seconds.
 	time.Sleep(min(time.Until(t.Latest.Truncate(time.Second).Add(time.Second)), time.Second))
 	t.began, t.touched = time.Now(), map[workspace.Path]bool{}
+	time.Sleep(checkoutSpan)
 }
+
+// ready is later than any time that a file has come with, and earlier than all that the mount's programs do.
+func (t *Times) ready() time.Time { return t.began.Add(checkoutSpan) }
 
 // renew follows open, and has the tree look as if it had just been checked out.
 func (t *Times) renew(snapshot workspace.Timestamp) {
@@ -85,7 +98,7 @@ func (t *Times) renew(snapshot workspace.Timestamp) {
 	t.began = t.Renewal.End()
 	clear(t.Edits)
 	clear(t.Listings)
-	time.Sleep(time.Until(t.Renewal.End()))
+	time.Sleep(time.Until(t.ready()))
 }
 
 // Of returns the time for a file that the mount has read at a snapshot. The version of a staged one is zero.
@@ -97,8 +110,8 @@ func (t *Times) Of(p workspace.Path, hash []byte, version, snapshot workspace.Ti
 		at = e.Time
 	} else if version != 0 {
 		at = later(t.checkedOut(version, snapshot), t.replaced(p))
-	} else if at = t.replaced(p); at.IsZero() {
-		at = t.began
+	} else {
+		at = later(t.replaced(p), t.ready())
 	}
 	for dir := p; dir != workspace.Root; {
 		dir = dir.Parent()
@@ -118,7 +131,7 @@ func (t *Times) checkedOut(version, snapshot workspace.Timestamp) time.Time {
 	if i < 0 {
 		i, t.Checkouts = len(t.Checkouts), append(t.Checkouts, Checkout{max(version, snapshot), t.began})
 	}
-	return t.Checkouts[i].Time
+	return t.Checkouts[i].of(version)
 }
 
 // replaced is when the layer found that p no longer held what was left there, or zero if nothing was.
