@@ -10,7 +10,7 @@
 
 **Cause.** A link opens nothing, so its new name had no sources. And only a pipe at a command's input or output joined it to the others of its shell.
 
-**Fix.** An ignored name for a file of the tree rests on that file's content. A command that has a pipe at descriptor 63, where bash puts it, counts as piped.
+**Fix.** An ignored name for a file of the tree rests on that file's content. A command that has a pipe at descriptor 62 or 63, where bash puts it, counts as piped.
 Other shells use other numbers. What comes through those has left the mount, as [what goes through a file outside it](verify-passes-on-stale-products.md) has.
 
 **Cost.** None.

@@ -115,13 +115,15 @@ func hasScript(p Process) bool {
 	return false
 }
 
-// hasOwnPipe counts the descriptor that bash gives to a command for its first "<(...)", which the shell has too.
+// hasOwnPipe counts a "<(...)", which the shell has too. Bash puts the first at descriptor 63, or at 62 if a run's lock is there.
 func hasOwnPipe(p, shell Process) bool {
-	substituted, _ := os.Readlink(process(p.PID).file("fd/63"))
-	return strings.HasPrefix(substituted, "pipe:") || slices.ContainsFunc([]string{"fd/0", "fd/1"}, func(fd string) bool {
+	return slices.ContainsFunc([]string{"fd/0", "fd/1", "fd/62", "fd/63"}, func(fd string) bool {
 		own, _ := os.Readlink(process(p.PID).file(fd))
+		if !strings.HasPrefix(own, "pipe:") {
+			return false
+		}
 		shells, _ := os.Readlink(process(shell.PID).file(fd))
-		return strings.HasPrefix(own, "pipe:") && own != shells
+		return own != shells || strings.HasPrefix(fd, "fd/6")
 	})
 }
 
