@@ -26,7 +26,7 @@ var team = &api.Grant{Identity: "team", Write: []string{"apps/team", "file/below
 
 func TestNothingHiddenLeaks(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, nodetest.Options{Cuts: []string{"apps/team/x"}})
+	r := newRig(t, nodetest.Options{Configure: waitForTheHub, Cuts: []string{"apps/team/x"}})
 	token, big := r.token(team), strings.Repeat(secret, 50_000)
 	w, old := r.wire(0, token), must(r.as(token).Begin(t.Context()))(t)
 	doomed := must(r.admin.Begin(t.Context()))(t)
