@@ -15,8 +15,11 @@ import (
 	"time"
 	"weak"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/node"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -216,9 +219,6 @@ func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
 				check(t, tx.Discard())
 			}
 		},
-		"a commit waits for a reservation, and says for whom": func(name string) func(*testing.T) {
-			return waitForAReservation(t, c, name)
-		},
 	}
 	finishes := map[string]func(*testing.T){}
 	for name, setUp := range cases {
@@ -263,30 +263,35 @@ func dropLastEdit(t *testing.T, journal string) {
 	check(t, os.Truncate(journal, info.Size()-sealBytes-1))
 }
 
-func waitForAReservation(t *testing.T, c *client.Client, name string) func(*testing.T) {
-	status, err := c.Status(t.Context())
-	check(t, err)
-	addrs, told := []string{status.Nodes[0].Addr}, make(chan error, 1)
-	holder, err := dial(t, addrs, client.WithAuthor("Ann")).Begin(t.Context(), client.Follow(), client.Reserving(1))
+// It has a quiet node to itself, because a commit that has once gone unanswered may no longer renew its snapshot.
+func TestACommitWaitsForAReservationPastTheRetentionTimeAndSaysForWhom(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: 2000}, Configure: func(_ int, c *node.Config) {
+		c.World.Disk, c.World.HubPatience = vfs.NewMem(), time.Minute
+	}})
+	c, told := dial(t, cluster.Addrs(), client.WithTimeout(5*time.Minute)), make(chan error, 1)
+	land(t, c, "x", "1")
+	holder, err := dial(t, cluster.Addrs(), client.WithAuthor("Ann")).Begin(t.Context(), client.Follow(), client.Reserving(1))
 	check(t, err)
 	holder.Doomed()
-	take(holder, "stat "+name+"/x")
-	for len(status.Holders) == 0 {
-		status, err = c.Status(t.Context())
-		check(t, err)
+	take(holder, "stat x")
+	if !holdsAlone(t, c, holder) {
+		t.Fatal("it has reserved nothing")
 	}
-	waiter, err := dial(t, addrs, client.WithTimeout(5*time.Minute), client.WithWaiting(func(err error) {
+	waiter, err := dial(t, cluster.Addrs(), client.WithTimeout(5*time.Minute), client.WithWaiting(func(err error) {
 		select {
 		case told <- err:
 		default:
 		}
 	})).Begin(t.Context(), client.Follow())
 	check(t, err)
-	take(waiter, "put "+name+"/x 2")
+	take(waiter, "put x 2")
 	landed := make(chan error)
 	go func() { _, err := waiter.Commit(""); landed <- err }()
 	wantError(t, <-told, workspace.Reserved, holder.ID().String(), "Ann")
-	return func(t *testing.T) { check(t, errors.Join(holder.Discard(), <-landed)) }
+	outlast(t, c)
+	wantFile(t, begin(t, c), "x", "1")
+	check(t, errors.Join(holder.Discard(), <-landed))
 }
 
 func TestAnIDThatIsTooOldIsRetried(t *testing.T) {
