@@ -179,7 +179,7 @@ func (s *Service) reserved() bool {
 
 func (s *Service) errFounded() error {
 	cluster, _ := s.Directory.Self()
-	return workspace.Errorf(workspace.Exist, "node %s is already in cluster %016x, which needs no init; new nodes start with --join", s.Self.Name, cluster)
+	return workspace.Errorf(workspace.Exist, "node %s is already in cluster %016x, which needs no init; new nodes start with --join, and if it does not serve, see mews status", s.Self.Name, cluster)
 }
 
 // Reserve implements peerpb.MembersServer. The latest founding wins.

@@ -37,6 +37,7 @@ type Node struct {
 	// Dead is for the caller to set, on a node that has been down for too long to wait for. One that keeps crashing may be Up too.
 	Dead   bool
 	Shards []*Shard
+	spans  []keys.Span // of the replicas that it says it has
 
 	held, led usage
 	duty      float64 // its load as the oracle or the hub
@@ -136,6 +137,7 @@ func (n *Node) bear(duty float64, replicas int) {
 func (c *Cluster) shardLoad(n *Node) float64 { return n.held.load - n.duty*float64(c.replicas) }
 
 func (n *Node) hear(r *peerpb.ReplicaStatus, s *Shard) {
+	n.spans = append(n.spans, r.Shard.Span.Keys())
 	n.Status.Replicas++
 	n.Status.Bytes += r.Bytes
 	n.Status.Load += float64(r.Load)
@@ -298,12 +300,45 @@ func (c *Cluster) Advice() (advice []string) {
 				"%s is down, and its replicas cannot be rebuilt, because no node in zone %s is up. Bring it back, or start another there.", n.Name, n.Zone))
 		}
 	}
+	if len(advice) == 0 {
+		advice = c.adviseOnMajorities()
+	}
 	if len(c.zones) < 3 && !c.single {
 		advice = append(advice, fmt.Sprintf("The nodes are in %d zones, so the loss of one can stop the cluster. Start nodes in three.", len(c.zones)))
 	} else if replicas, _ := c.wanted(keys.Tree); c.replicas == 5 && replicas < 5 && !c.single {
 		advice = append(advice, "There is room for three replicas of a shard, not five, since a zone may have only two. Add nodes to the smaller zones.")
 	}
 	return advice
+}
+
+// adviseOnMajorities is for shards that have no leader, and too few replicas on the nodes that are up to elect one.
+func (c *Cluster) adviseOnMajorities() []string {
+	stopped := 0
+	for _, s := range c.Shards {
+		if s.Leader != nil {
+			continue
+		}
+		holders := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { // one that has yet to split holds its parts
+			return !n.Up || !slices.ContainsFunc(n.spans, func(span keys.Span) bool { return span.Contains(s.Span.Start) })
+		})
+		if 2*len(holders) <= len(s.Nodes) {
+			stopped++
+		}
+	}
+	var away []string
+	for _, n := range c.Nodes {
+		if n.away() {
+			away = append(away, n.Name)
+		}
+	}
+	switch {
+	case stopped == 0:
+		return nil
+	case len(away) > 0:
+		return []string{fmt.Sprintf("Some shards (%d) have no majority of their replicas up. Bring back %s; to declare a node lost restores no majority.", stopped, strings.Join(away, ", "))}
+	}
+	return []string{fmt.Sprintf("Some shards (%d) have lost most of their replicas, and will not come back by themselves. Start any emptied node on its former data, "+
+		"or restore a backup into a new cluster. If the cluster has never served, as when mews init was cut short, empty every node's directory and run that again.", stopped)}
 }
 
 // adviseStranded is the same for all the nodes whose old disks stop the same shards.
