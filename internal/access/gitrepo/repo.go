@@ -143,6 +143,16 @@ func (r *Repo) IsSparse() bool {
 // HasWorkTree reports whether the repository was opened by way of a work tree.
 func (r *Repo) HasWorkTree() bool { return r.workTree != "" }
 
+// IsBare reports whether it has no work tree at all, whichever way it was opened.
+func (r *Repo) IsBare() bool {
+	if r.HasWorkTree() {
+		return false
+	}
+	config, err := r.newStore().Config()
+	linked, _ := os.ReadDir(filepath.Join(r.Dir, "worktrees")) // most repositories have none
+	return err == nil && config.Core.IsBare && len(linked) == 0
+}
+
 // checkFormat refuses a repository whose objects or branches are kept in a way that go-git does not know.
 func (r *Repo) checkFormat() error {
 	config, err := r.newStore().Config()

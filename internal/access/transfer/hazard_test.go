@@ -90,6 +90,20 @@ func TestHazardsStayOffTheDisk(t *testing.T) {
 	bare.expect("git show HEAD:absolute", "/etc")
 }
 
+func TestAWorkTreeIsGuardedHoweverItsRepositoryIsNamed(t *testing.T) {
+	c := dial(t)
+	importScript(t, c, "echo 1 > f; ln -s /etc absolute")
+	d := newRepo(t, "echo 1 > f")
+	d.sh("git clone -q --bare . linked.git; git -C linked.git worktree add -q ../work main")
+	for _, dir := range []string{".git", "linked.git"} {
+		m, err := transfer.OpenMirror(c, "tree", filepath.Join(d.dir, dir), "other", transfer.Options{LeftOut: func(workspace.Path, error) {}})
+		must(t, err)
+		_, err = m.Export(t.Context())
+		must(t, errors.Join(err, m.Close()))
+		d.expect("git -C "+dir+" ls-tree --name-only other", "f")
+	}
+}
+
 func TestAMirrorJudgesALinkWheneverItChanges(t *testing.T) {
 	c := dial(t)
 	importScript(t, c, "mkdir d; ln -s /etc d/own; ln -s ../f d/moves; ln -s f turns")

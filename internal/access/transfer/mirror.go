@@ -97,7 +97,7 @@ func (m *Mirror) Export(ctx context.Context) (GitSummary, error) {
 	if err != nil {
 		return GitSummary{}, err
 	}
-	r := &replay{Mirror: m, cluster: cluster, objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}, submodules: map[string]bool{}, clashes: map[string]bool{}, owned: map[string]string{}}
+	r := &replay{Mirror: m, cluster: cluster, bare: m.repo.IsBare(), objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}, submodules: map[string]bool{}, clashes: map[string]bool{}, owned: map[string]string{}}
 	r.attributes, r.onDisk = map[string]string{}, m.repo.NewFilterCheck()
 	defer r.onDisk.Close()
 	defer r.objects.Flush() // only to wait for what a failure left under way

@@ -27,6 +27,7 @@ const saveEvery = 5 * time.Second
 type replay struct {
 	*Mirror
 	cluster string
+	bare    bool
 	marker  string // see [note]
 	objects *gitrepo.Writer
 	summary GitSummary
@@ -104,7 +105,7 @@ func (r *replay) run(ctx context.Context) (err error) {
 
 // guarded reports whether hazards are kept out of the commits. Git puts on
 // disk whatever a commit has, now or when its branch is next checked out.
-func (m *Mirror) guarded() bool { return !m.opts.UnsafeLinks && m.repo.HasWorkTree() }
+func (r *replay) guarded() bool { return !r.opts.UnsafeLinks && !r.bare }
 
 // begin refuses any cluster but the one that the export began with, and takes the branch's place to be in.
 func (r *replay) begin(ctx context.Context) (*client.Txn, error) {
@@ -310,7 +311,7 @@ func (r *replay) put(ctx context.Context, name string, isNew bool, e *api.Entry,
 		return err
 	}
 	r.own(name, blob)
-	if why := tooLongToCheckOut(name, e.Kind, content); why != nil && r.repo.HasWorkTree() {
+	if why := tooLongToCheckOut(name, e.Kind, content); why != nil && !r.bare {
 		return r.edit(func() error {
 			r.leaveOut(name, why)
 			return r.tree.Remove(name)
