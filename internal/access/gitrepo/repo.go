@@ -143,6 +143,20 @@ func (r *Repo) IsSparse() bool {
 // HasWorkTree reports whether the repository was opened by way of a work tree.
 func (r *Repo) HasWorkTree() bool { return r.workTree != "" }
 
+// FormerHeads returns the commits that this work tree's HEAD has lately been at, and the repository still has.
+func (r *Repo) FormerHeads() (commits []Hash) {
+	const most = 1000
+	text, _ := os.ReadFile(filepath.Join(r.own, "logs", "HEAD")) // git may keep no such log
+	lines := slices.Collect(strings.Lines(string(text)))
+	for _, line := range lines[max(len(lines)-most, 0):] {
+		was, _, _ := strings.Cut(line, " ")
+		if commit := plumbing.NewHash(was); !slices.Contains(commits, commit) && r.Has(commit) {
+			commits = append(commits, commit)
+		}
+	}
+	return commits
+}
+
 // IsBare reports whether it has no work tree at all, whichever way it was opened.
 func (r *Repo) IsBare() bool {
 	if r.HasWorkTree() {

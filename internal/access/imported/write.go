@@ -52,17 +52,25 @@ func Write(ctx context.Context, w io.Writer, repo *gitrepo.Repo, h Header) (_ He
 }
 
 // Deleted returns the paths that some commit has deleted, of those that lead to tip and not to since, which may be zero.
-// Of a shallow or partial clone, it takes what is there.
+// It adds those of commits that HEAD has left behind, as by an amend. Of a shallow or partial clone, it takes what is there.
 func Deleted(ctx context.Context, repo *gitrepo.Repo, since, tip gitrepo.Hash) ([]string, error) {
-	return changedSince(ctx, repo, since, tip, "-m", "--diff-filter=D")
+	deleted, err := changedSince(ctx, repo, since, []gitrepo.Hash{tip}, "-m", "--diff-filter=D")
+	if former := repo.FormerHeads(); err == nil && len(former) > 0 {
+		var added []string
+		added, err = changedSince(ctx, repo, tip, former, append([]string{"--diff-filter=A", "--invert-grep"}, byAnExport...)...)
+		deleted = slices.Compact(slices.Sorted(slices.Values(append(deleted, added...))))
+	}
+	return deleted, err
 }
 
-// Exported is like [Deleted], for the paths that a commit from an export has changed.
+var byAnExport = []string{"--grep=^Mews-Transaction: ", "--grep=^Mews-Snapshot: "}
+
+// Exported returns the paths that a commit from an export has changed, of those that lead to tip and not to since.
 func Exported(ctx context.Context, repo *gitrepo.Repo, since, tip gitrepo.Hash) ([]string, error) {
-	return changedSince(ctx, repo, since, tip, "--grep=^Mews-Transaction: ", "--grep=^Mews-Snapshot: ")
+	return changedSince(ctx, repo, since, []gitrepo.Hash{tip}, byAnExport...)
 }
 
-func changedSince(ctx context.Context, repo *gitrepo.Repo, since, tip gitrepo.Hash, which ...string) ([]string, error) {
+func changedSince(ctx context.Context, repo *gitrepo.Repo, since gitrepo.Hash, tips []gitrepo.Hash, which ...string) ([]string, error) {
 	shallow, err := repo.Shallow()
 	if err != nil {
 		return nil, err
@@ -72,11 +80,11 @@ func changedSince(ctx context.Context, repo *gitrepo.Repo, since, tip gitrepo.Ha
 		return nil, err
 	}
 	defer b.remove()
-	args := slices.Concat([]string{"log", "--format=", "--name-only", "-z", "--no-renames"}, which, []string{tip.String()})
+	args := slices.Concat([]string{"log", "--format=", "--name-only", "-z", "--no-renames"}, which, []string{"--stdin"})
 	if repo.Has(since) {
 		args = append(args, "^"+since.String())
 	}
-	paths, _ := b.output("", args...) // it stops at a tree that a partial clone lacks
+	paths, _ := b.output(Lines(tips), args...) // it stops at a tree that a partial clone lacks
 	return slices.Compact(slices.Sorted(slices.Values(Paths(paths).List()))), ctx.Err()
 }
 

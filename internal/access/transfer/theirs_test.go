@@ -129,6 +129,25 @@ func TestAFirstExportDoesNotBringBackWhatAStoppedImportLeft(t *testing.T) {
 	}
 }
 
+func TestAFirstExportDoesNotBringBackWhatWasAmendedAwayAfterAStoppedImport(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, "echo 1 > a; echo 1 > secret")
+	_, err := transfer.Import(t.Context(), c, d.dir, "tree", transfer.Options{NoHistory: true})
+	must(t, err)
+	put(t, c, "tree/new", "ours")
+	d.sh("git rm -q secret; git commit -q --amend -m theirs")
+	importFiles(t, c, d, "tree")
+	mustRefuse(t, c, "tree", d.dir, "", `["secret"]`)
+
+	commit(t, c, "", func(tx *client.Txn) error { return tx.Remove("tree/secret") })
+	_, err = export(t, c, "tree", d.dir, "agents")
+	must(t, err)
+	d.sh("git checkout -q agents; git checkout -q main; git commit -q --allow-empty -m theirs")
+	importFiles(t, c, d, "tree")
+	mustExport(t, c, "tree", d.dir, 1)
+	d.expect("git ls-files", "a\nnew")
+}
+
 // The other cluster may have been restored from an older backup, or be the wrong one.
 func TestAnExportFromAnotherClusterUndoesNothing(t *testing.T) {
 	first, c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client(), nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
