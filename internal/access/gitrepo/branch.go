@@ -125,6 +125,10 @@ func (b *Branch) Move(from, to Hash) error {
 	case checkedOut:
 		return b.fastForward(from, to)
 	}
+	return b.moveRef(from, to)
+}
+
+func (b *Branch) moveRef(from, to Hash) error {
 	// Git's lock on a branch is a file beside it, which then takes its place.
 	// Ours is a hard link to a file of our own, so that after a crash we know it.
 	ours, file := b.files()

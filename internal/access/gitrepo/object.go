@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -80,12 +81,19 @@ func (w *Writer) store(kind plumbing.ObjectType, size int64, fill func(io.Writer
 	}
 	hex := h.String()
 	dir := filepath.Join(objects, hex[:2])
-	if err := errors.Join(f.Chmod(0o444), f.Sync(), os.MkdirAll(dir, 0o777)); err != nil {
+	if err := errors.Join(f.Chmod(0o444), f.Sync()); err != nil {
 		return Hash{}, err
 	}
 	w.named.Store(objects, nil)
 	w.named.Store(dir, nil)
-	return h, os.Rename(f.Name(), filepath.Join(dir, hex[2:]))
+	for range 10 { // git gc removes a directory that it finds empty
+		if err = os.MkdirAll(dir, 0o777); err != nil {
+			continue
+		} else if err = os.Rename(f.Name(), filepath.Join(dir, hex[2:])); err == nil {
+			break
+		}
+	}
+	return h, err
 }
 
 // Loose objects get the least compression, as they do from git: packing does it again.
@@ -110,7 +118,12 @@ func (w *Writer) Flush() error {
 		return err
 	}
 	for dir := range w.named.Range {
-		w.pending.Go(func() error { return syncDir(dir.(string)) })
+		w.pending.Go(func() error {
+			if err := syncDir(dir.(string)); !errors.Is(err, fs.ErrNotExist) { // or else git gc has put its objects in a pack
+				return err
+			}
+			return nil
+		})
 	}
 	w.named.Clear()
 	return w.pending.Wait()

@@ -62,13 +62,30 @@ func (b *Branch) fastForward(from, to Hash) error {
 	failed := c.merge()
 	if c.cutShort { // the record stays, as after a crash
 		return fmt.Errorf("git stopped while it wrote %s; export again, which mends that (%w)", b.repo.workTree, failed)
-	} else if err := c.end(); err != nil {
+	}
+	switched, err := c.undoIfSwitched()
+	if err := cmp.Or(c.end(), err); err != nil {
 		return err
+	} else if switched {
+		return b.moveRef(from, to)
 	} else if failed != nil {
 		return fmt.Errorf("branch %s is checked out in %s, and git could not bring that up to date; clear the way, or export to another branch (%w)",
 			b.Name, b.repo.workTree, failed)
 	}
 	return b.expect(to)
+}
+
+// undoIfSwitched reports whether a person left the branch before the merge. Git then merged into whatever HEAD named, which is put back.
+func (c *checkout) undoIfSwitched() (bool, error) {
+	tip, tipErr := c.Tip()
+	head, headErr := c.repo.Head()
+	here, err := c.checkedOut()
+	if err = cmp.Or(tipErr, headErr, err); err != nil || here || tip != c.from {
+		return false, err
+	} else if head != c.to || c.from.IsZero() {
+		return true, nil
+	}
+	return true, c.write(nil, "reset", "--quiet", "--keep", "ORIG_HEAD")
 }
 
 // UserAttributes is the text of the attribute file that git's settings name, or else of the user's own. Most have neither.
