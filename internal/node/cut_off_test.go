@@ -2,9 +2,11 @@ package node_test
 
 import (
 	"errors"
+	"net"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -29,4 +31,17 @@ func TestANodeThatMayBeCutOffDeclaresNoOtherLost(t *testing.T) {
 	}
 	c.Restart(1)
 	expectSoon(t, c.Client(0, 1), "f")
+}
+
+func TestAMovedFounderDoesNotCallItselfDown(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1})
+	put(t, c.Client(), "f")
+	c.Stop(0)
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	must(t, err)
+	config := c.Config(0)
+	config.Addr, config.Join, config.World.Listener, config.World.Memory = listener.Addr().String(), nil, listener, vfs.NewMem()
+	c.Restart(0)
+	untilStatus(t, c.Client(), "it asks to be confirmed", func(s *api.StatusResponse) bool { return saysInAdvice(s, "mews node confirm n1") })
 }

@@ -92,6 +92,9 @@ func (s *Service) describe(ctx context.Context, m *statepb.Member, r *peerpb.Des
 	ctx, cancel := context.WithTimeout(ctx, s.scaled(callTimeout/2, 4*time.Millisecond))
 	defer cancel()
 	addr := s.Directory.Addr(m)
+	if _, self := s.Directory.Self(); m.Id == self { // the map may not have its new address yet
+		addr = s.Self.Addr
+	}
 	peer, err := s.call(addr)
 	if err != nil {
 		return nil, err
