@@ -26,6 +26,11 @@ A damaged log has no fix. Let A and B each have one record that cannot be read, 
 acknowledged while C was behind. What can be read is the same in both, and to serve is right in the first and loses a commit in the second. Nothing readable says which shards the record was for, so that holds for
 all of them. A replica's vote and log in a table are the same case, for that replica. Only a second copy of every write could tell the two apart, which is what the other replicas are for; so the shards stop.
 
-Not tried: to go on with the other replicas when one cannot read its own records. Those of all a node's replicas are stored side by side, mostly in one block, so few would be left.
+Nor has the loss of both manifests. Only they say which tables there should be, and gaps in the numbers are usual. So a store that has lost only those holds the same files as one that had
+a further table and has lost that too, and to open the second would serve a tree with holes in it.
+
+To go on without just the replicas whose own records cannot be read was built and run. One bit was flipped at each of 22 places in the tables of a small node, one place at a time. As it is, the node gave up its store for 7 of them; with the change, still for 5.
+Even that needed the list of its replicas handed to it, since that too is in the damaged block. And a node cannot tell which keys such a replica held, nor safely mark it as doubted, so if the disk read again it could
+come back beside a new replica of the same keys. It was not kept. A second copy of the node's records, in another file, would cost a second sync for every write.
 
 **Cost.** One more small write and sync for each flush or compaction, and none for a commit. Not measured.
