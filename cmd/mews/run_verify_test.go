@@ -578,3 +578,31 @@ func TestWhatLeavesNoTraceIsNotTakenForFresh(t *testing.T) {
 		knownbug.Expect(t, "a-stamp-outlives-work-that-did-not-land", breach, "not done again")
 	})
 }
+
+func TestVerifyDoesNotCountOnPackagesOfAnotherLockFile(t *testing.T) {
+	const uses, stale = "--verify=cat<node_modules/p", "package-lock.json has changed since they were installed"
+	installed := runCase{script: `echo node_modules >> .gitignore; echo 1 > package-lock.json
+		echo 'mkdir -p node_modules; cmp -s package-lock.json node_modules/p || cp package-lock.json node_modules/p' > install
+		echo 'echo 2 > node_modules/p; echo 2 > $1' > add; sh install`}
+	bumped := runCase{script: "theirs 'echo 2 > package-lock.json'"}
+	cluster := startForRuns(t)
+	for name, runs := range map[string]layerCase{
+		"another has changed it": {
+			bumped, {flags: uses, script: ": > h", code: exitError, says: stale}, {flags: uses, script: "sh install; : > h"}, {flags: uses, script: ": > i"},
+		},
+		"or does so meanwhile":             {{flags: uses, script: ": > h; " + bumped.script, code: exitError, says: stale}},
+		"or the task has, with no install": {{flags: uses, script: "echo 2 > package-lock.json", code: exitError, says: stale}},
+		"an install that did not land":     {{script: "sh add package-lock.json; exit 3", code: 3}, {flags: uses, script: ": > h", code: exitError, says: stale}},
+		"but the installer may write it":   {{flags: uses, script: "sh add package-lock.json"}, {flags: uses, script: ": > h"}},
+		"or rename it into place":          {{flags: uses, script: "cp add $T; echo 'mv new package-lock.json' >> $T/add; sh $T/add new"}},
+		"which the task may take back":     {{flags: uses, script: "cat install add > $T/add; sh $T/add package-lock.json; git checkout package-lock.json; : > h"}},
+		"or be the verification":           {bumped, {script: "echo 'sh install' > check"}, {flags: "--verify=sh<check", script: ": > h"}},
+		"and they may be unused, or named": {bumped, {flags: "--verify=true", script: ": > h"}, {flags: uses + " --verify-with node_modules", script: ": > i"}},
+		"or it may have gone":              {{flags: uses, script: "rm package-lock.json"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			append(layerCase{installed}, runs...).check(t, cluster.newShell(t))
+		})
+	}
+}

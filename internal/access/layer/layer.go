@@ -50,8 +50,14 @@ type Entry struct {
 	Stamp    bool // it may say that the work of the mount which wrote it was done
 	New      bool // that mount made it, and did not inherit it
 
+	InstalledFrom Lock // of a directory that holds packages, if that is known
+
 	Children []Entry
 }
+
+// A Lock is a package manager's lock file, with the hashes of what an installer found there and left there.
+// Either will do, since installers reword these files, and tasks often take that back.
+type Lock struct{ Name, First, Last string }
 
 // A Layer is in use by one mount, which the caller must see to.
 type Layer struct {

@@ -367,6 +367,7 @@ func (n *node) stage() (err error) {
 			n.noteRules()
 		}
 		n.dirty, n.pending = false, nil
+		n.noteStaged()
 		n.m.markUnstaged(n, false)
 		for _, name := range n.trackedNames() {
 			name.noteRules()

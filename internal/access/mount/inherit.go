@@ -114,7 +114,7 @@ func (m *Mount) nodeOf(ctx context.Context, e *layer.Entry) *node {
 	n := &node{
 		m: m, name: e.Name, ino: e.Ino, local: true, inherited: true, known: true, mode: e.Mode, size: e.Size,
 		mtime: time.Unix(0, e.ModTime), lasting: e.Content, target: e.Target, madeHere: e.Trusted,
-		sources: e.Sources(), stamp: stamp{inherited: e.Stamp}, earlier: !e.New,
+		sources: e.Sources(), stamp: stamp{inherited: e.Stamp}, earlier: !e.New, installedFrom: e.InstalledFrom,
 	}
 	if e.Links < 2 {
 		return n

@@ -68,8 +68,9 @@ type node struct {
 	sources, joined, joinedLookups *layer.Sources
 	stamp                          stamp
 	// The lock of Mount.builders guards these.
-	madeBy   *builder         // if that is a script
-	readBack []*layer.Sources // by that builder
+	madeBy        *builder         // if that is a script
+	readBack      []*layer.Sources // by that builder
+	installedFrom layer.Lock       // see packages.go
 
 	// Of a link.
 	target       string        // once read

@@ -31,6 +31,7 @@ type rebuild struct {
 	// The lock of Mount.builders guards these.
 	fresh, used map[*layer.Sources]bool
 	standIns    map[workspace.Path]standIn
+	packages    map[*node]bool // that have been used
 }
 
 // A standIn is a file that the build has made in the place of a withheld one, by an open that would have
@@ -92,7 +93,7 @@ func (m *Mount) beginRebuild() (r *rebuild, stale []outdated, err error) {
 	m.names.Lock()
 	defer m.names.Unlock()
 	r = &rebuild{snapshot: m.tx.Snapshot(), fresh: map[*layer.Sources]bool{}, used: map[*layer.Sources]bool{}}
-	r.filled, r.standIns = map[workspace.Path]bool{}, map[workspace.Path]standIn{}
+	r.filled, r.standIns, r.packages = map[workspace.Path]bool{}, map[workspace.Path]standIn{}, map[*node]bool{}
 	if r.withheld, err = m.staleProducts(r); err != nil {
 		return nil, nil, err
 	}
@@ -247,7 +248,7 @@ func (m *Mount) sourcesStayed(r *rebuild, reader string) (bool, error) {
 			return true
 		})
 	}
-	return same || m.tx.Snapshot() == r.snapshot, tree.err
+	return same || m.tx.Snapshot() == r.snapshot, cmp.Or(tree.err, m.checkPackages(r, reader))
 }
 
 // A presentTree compares reads with what a transaction has now. After an error, none holds.

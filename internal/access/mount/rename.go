@@ -134,6 +134,7 @@ func (n *node) Rename(ctx context.Context, name string, newParent fs.InodeEmbedd
 			n.m.noteCame(child.path(), by)
 		}
 		child.file().noteWritten(by, false)
+		child.file().noteStaged()
 	}
 	if child != nil && child.tracked() { // the kernel knows all that it did, under the name that it has now
 		child.eachNode(func(n *node) { n.file().noteShown() })

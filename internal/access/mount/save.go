@@ -162,6 +162,7 @@ func (s survey) appendUnseen(entries []layer.Entry, e layer.Entry) []layer.Entry
 // entry describes n, but for its name and its children. A pipe does not last, and nor does a file that may be half written.
 func (s survey) entry(n *node) (_ layer.Entry, lasts bool) {
 	e := layer.Entry{Ino: n.ino, Links: n.links, Mode: n.mode, Size: n.size, ModTime: n.mtime.UnixNano(), Content: n.lasting, Target: n.target, Trusted: n.trusted(), New: !n.earlier}
+	e.InstalledFrom = n.installedFrom
 	e.SetSources(n.sources)
 	if n.links > 0 {
 		e.SetSources(n.withOwnContent())

@@ -33,6 +33,8 @@ type builder struct {
 	pipes  *builder // of a shell: its commands that have a pipe, since nothing says which of them feeds which
 	piped  bool     // it is those
 
+	installs map[install]installer
+
 	changedTree, readChange bool // it has changed the tree; it has read a file that the task has changed
 	wroteLocal              bool
 }
@@ -184,8 +186,9 @@ func (n *node) isSource() bool {
 func (n *node) noteRead(by author) {
 	n.m.builders.mu.Lock()
 	defer n.m.builders.mu.Unlock()
-	if !n.tracked() {
+	if n.noteLock(by.builder); !n.tracked() {
 		n.m.rebuild.noteUsed(n.sources)
+		n.notePackage(by)
 	}
 	if by.builder == nil {
 		return
@@ -313,7 +316,7 @@ func (n *node) noteWritten(by author, afresh bool) {
 	} else if by.builder != nil && !by.isShell {
 		by.wroteLocal = true
 	}
-	if by.builder == nil || n.isInstalled() {
+	if n.notePackage(by); by.builder == nil || n.isInstalled() {
 		return
 	}
 	read := by.read
