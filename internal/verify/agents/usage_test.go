@@ -83,16 +83,11 @@ func modelFails(w *world) {
 // pipedAndResumed runs the CLI as a script would: behind another program, with the prompt on its standard input, printing JSON.
 // A second run then goes on with that conversation.
 func pipedAndResumed(w *world) {
-	first, second := map[*agents.CLI]string{
+	first := map[*agents.CLI]string{
 		agents.Claude:   "-p --output-format stream-json --verbose --permission-mode acceptEdits",
 		agents.Codex:    "-c hide_agent_reasoning=true exec --json -c model_verbosity=low -",
 		agents.Gemini:   "--yolo -m gemini-2.5-pro --output-format stream-json",
 		agents.Opencode: "run -m anthropic/scripted --format json",
-	}[w.cli], map[*agents.CLI]string{
-		agents.Claude:   "--continue --permission-mode acceptEdits -p Again.",
-		agents.Codex:    "exec resume --last Again.",
-		agents.Gemini:   "--yolo -m gemini-2.5-pro --resume latest -p Again.",
-		agents.Opencode: "run -m anthropic/scripted --continue Again.",
 	}[w.cli]
 	opts := agents.Options{Home: w.TempDir(), Stdin: token()}
 	repaired := func(s *session, name string) {
@@ -116,7 +111,7 @@ func pipedAndResumed(w *world) {
 		w.Error("no JSON was printed")
 	}
 
-	s = w.runWith(agents.Options{Home: opts.Home, Command: func(usual []string) []string { return append(usual[:1], strings.Fields(second)...) }})
+	s = w.runWith(w.resuming(opts.Home))
 	if repaired(s, "second.txt"); !s.Sent(opts.Stdin) {
 		w.Error("the conversation was not resumed")
 	}
