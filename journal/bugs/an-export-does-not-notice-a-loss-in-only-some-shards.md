@@ -12,6 +12,7 @@
 
 **Fix.** `Begin` returns a number that changes whenever a node is confirmed, removed or declared lost. An export that finds it changed replays its commits, and then compares the branch with the whole tree.
 If the two differ it stops, as after [a put-back](an-export-after-a-put-back-undoes-a-removal-or-a-revert.md), and names the files. If the commits have expired it takes a snapshot, as it always did.
+The first version counted every file that the branch rightly keeps, such as a filtered one that agents have removed, as a loss. Those are now passed over, and the comparison changes nothing.
 A confirmed node keeps the fact on its disk until the system shard can record it, so an export in the first seconds may miss it, and the next does not.
 A snapshot after the commits of every export was tried first, and not kept: an export promises to read only what has changed, and one that follows would read the whole tree each second.
 

@@ -59,6 +59,8 @@ type note struct {
 	// Imported and LeftOut are those of the last snapshot's origin, for when the imported history has gone.
 	Imported string   `json:"imported,omitempty"`
 	LeftOut  []string `json:"left_out,omitempty"`
+	// Listed says that LeftOut is complete. An older version kept such files without listing them.
+	Listed bool `json:"listed,omitempty"`
 	// Began is that of the imported history, as far as the branch has come.
 	Began workspace.Timestamp `json:"began,omitempty"`
 }
@@ -97,8 +99,7 @@ func (m *Mirror) Export(ctx context.Context) (GitSummary, error) {
 	if err != nil {
 		return GitSummary{}, err
 	}
-	r := &replay{Mirror: m, cluster: cluster, bare: m.repo.IsBare(), objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}, submodules: map[string]bool{}, clashes: map[string]bool{}, owned: map[string]string{}}
-	r.attributes, r.onDisk = map[string]string{}, m.repo.NewFilterCheck()
+	r := m.newReplay(cluster)
 	defer r.onDisk.Close()
 	defer r.objects.Flush() // only to wait for what a failure left under way
 	if err = r.resume(ctx); err == nil {
@@ -106,6 +107,13 @@ func (m *Mirror) Export(ctx context.Context) (GitSummary, error) {
 	}
 	m.opts.Overwrite = m.opts.Overwrite && err != nil // it is for what the branch held then, and not for what is committed there later
 	return r.summary, err
+}
+
+func (m *Mirror) newReplay(cluster string) *replay {
+	return &replay{
+		Mirror: m, cluster: cluster, bare: m.repo.IsBare(), objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}, onDisk: m.repo.NewFilterCheck(),
+		submodules: map[string]bool{}, clashes: map[string]bool{}, owned: map[string]string{}, attributes: map[string]string{},
+	}
 }
 
 // Await returns once there may be something to export after a snapshot. It returns now and then
@@ -146,7 +154,7 @@ func (r *replay) resume(ctx context.Context) error {
 		return r.unlessAsked(fmt.Errorf("the note of the last export is damaged: %w", err))
 	}
 	if n.Path == api.Escape(r.from) {
-		r.came = origin{commit: plumbing.NewHash(n.Imported), leftOut: mapped(n.LeftOut, api.Unescape), began: n.Began}
+		r.came = origin{commit: plumbing.NewHash(n.Imported), leftOut: mapped(n.LeftOut, api.Unescape), began: n.Began, listed: n.Listed}
 		if n.Cluster == r.cluster {
 			maps.Copy(r.owned, n.Owned)
 			r.savedOwned, r.lastExport = n.Owned, n.exported(tip)
@@ -261,7 +269,7 @@ func (r *replay) save() error {
 }
 
 func (r *replay) writeNote(places ...place) error {
-	n := note{Cluster: r.cluster, Marker: r.marker, Recoveries: r.savedRecoveries, Path: api.Escape(r.from), Places: map[string]workspace.Timestamp{}, Withheld: r.withheld, Began: r.came.began, Owned: maps.Clone(r.owned)}
+	n := note{Cluster: r.cluster, Marker: r.marker, Recoveries: r.savedRecoveries, Path: api.Escape(r.from), Places: map[string]workspace.Timestamp{}, Withheld: r.withheld, Began: r.came.began, Listed: r.came.listed, Owned: maps.Clone(r.owned)}
 	n.Owned = mergeOwned(n.Owned, r.savedOwned)                                     // the branch may stay where it is
 	clashes := slices.AppendSeq(slices.Clone(r.savedClashes), maps.Keys(r.clashes)) // of both places, since a crash may leave the branch at either
 	slices.Sort(clashes)

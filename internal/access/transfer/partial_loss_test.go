@@ -75,19 +75,35 @@ func TestAnExportNoticesALossInOnlySomeShards(t *testing.T) {
 	}
 }
 
+// The branches rightly have files that mews lacks: a filtered one that agents removed, and one that no import brought in.
 func TestAnExportGoesOnAfterANodeIsRightlyDeclaredLost(t *testing.T) {
 	cluster := nodetest.Start(t, nodetest.Options{})
-	d, c := mirrored(t, cluster.Client(), "tree", "out"), cluster.Client(1)
+	c := cluster.Client(1)
+	filtered, sparse := newEncrypted(t), importSparse(t, c, "sparse")
+	importFiles(t, c, filtered, "filtered")
+	exportBoth := func(commits int64) {
+		t.Helper()
+		for from, d := range map[workspace.Path]disk{"filtered": filtered, "sparse": sparse} {
+			for i := range commits {
+				put(t, c, fmt.Sprint(from, "/new", i), fmt.Sprint(commits))
+			}
+			if sum, err := export(t, c, from, d.dir, "agents"); err != nil || sum.Commits != commits {
+				t.Fatalf("%s: the export said %+v, %v", from, sum, err)
+			}
+		}
+	}
+	exportBoth(1)
+	commit(t, c, "", func(tx *client.Txn) error { return tx.Remove("filtered/a.key") })
+	sparse.sh("git rm -q --sparse out/b; git commit -qm theirs")
+	importFiles(t, c, sparse, "sparse")
+	exportBoth(2)
+
 	awaitShards(t, c, (*api.ShardStatus).GetUnderReplicated)
 	cluster.Stop(0)
 	until(t, func() bool { return c.DeclareLost(t.Context(), cluster.Config(0).Name) == nil })
-	for _, compares := range []bool{true, false} {
-		put(t, c, "tree/one", fmt.Sprint(compares))
-		put(t, c, "tree/two", fmt.Sprint(compares))
-		if sum := mustExport(t, c, "tree", d.dir, 2); (sum.Snapshot != "") != compares {
-			t.Errorf("the export said %+v", sum)
-		}
-	}
+	exportBoth(3)
+	filtered.expect("git show agents:a.key", "frperg")
+	sparse.expect("git show agents:out/b; grep -c recoveries .git/mews/agents/note", "1\n1")
 }
 
 func until(t *testing.T, done func() bool) {

@@ -47,7 +47,9 @@ type replay struct {
 	// unconfirmed says that the cluster may have been put back to before the branch's place, since this identity may not ask.
 	unconfirmed bool
 	putBack     bool // it is known to have been
-	recovered   bool // it is unconfirmed because some shards may have lost commits
+	recovered   bool // some shards may have lost commits
+	// mayDiffer is set for [replay.checkNothingLost], and is true of the paths at which the branch is known to keep its own.
+	mayDiffer func(name string) bool
 
 	recoveries, savedRecoveries uint64 // see [note]
 
@@ -78,16 +80,16 @@ func (r *replay) run(ctx context.Context) (err error) {
 	if r.baseTree = r.headTree; r.summary.Snapshot == "" {
 		if err = r.commits(ctx); errors.Is(err, workspace.Expired) {
 			r.summary.Snapshot = "the cluster no longer keeps the commits since the last export"
-		} else if err == nil && r.recovered {
-			r.summary.Snapshot = "a node has been confirmed, removed or declared lost since the last export"
-			r.unconfirmed, r.baseTree, r.stored = true, r.headTree, nil
-			if err := r.save(); err != nil {
-				return err
-			}
 		} else if err == nil && r.withheld && !r.guarded() {
 			r.summary.Snapshot = "an earlier export left out unsafe links"
 		} else if err == nil && len(r.clashes) > 0 && r.opts.Overwrite {
 			r.summary.Snapshot = "an earlier export left out files that would have replaced the branch's own, or needed a filter"
+		} else if err == nil && r.recovered && r.opts.Overwrite {
+			r.summary.Snapshot = "a node has been confirmed, removed or declared lost since the last export"
+		} else if err == nil && r.recovered {
+			if err = r.save(); err == nil {
+				err = r.checkNothingLost(ctx)
+			}
 		}
 	}
 	if r.summary.Snapshot != "" {
@@ -173,7 +175,7 @@ func (r *replay) snapshot(outer context.Context) error {
 	} else if err := r.checkUndoes(outer); err != nil {
 		return err
 	}
-	r.recoveries = tx.Proxy().Recoveries()
+	r.recoveries, r.came.listed = tx.Proxy().Recoveries(), true
 	return r.advance(tx.Snapshot(), gitrepo.Commit{
 		Message: fmt.Sprintf("Snapshot of %q from mews\n\nIt stands for all earlier commits: %s.", r.from, r.summary.Snapshot),
 		Trailer: fmt.Sprintf("Mews-Snapshot: %d", tx.Snapshot()),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -26,6 +27,7 @@ type origin struct {
 	commit, tree     gitrepo.Hash
 	leftOut, removed []string
 	began            workspace.Timestamp
+	listed           bool // see [note]
 }
 
 // A lastExport is a commit whose files came from mews, but for the clashes and what the origin of that time had left out.
@@ -66,7 +68,7 @@ func (o origin) hasLeftOut(p string) bool {
 // Not if the directory was removed and imported afresh: then the branch keeps all that this import left out.
 func (r *replay) ownEarlierExports(earlier origin) error {
 	last := r.lastExport
-	if len(r.came.leftOut) == 0 || r.came.began != earlier.began || !r.repo.Has(last.commit) {
+	if len(r.came.leftOut) == 0 || !earlier.listed || r.came.began != earlier.began || !r.repo.Has(last.commit) {
 		return nil
 	}
 	tree, err := r.repo.TreeOf(last.commit)
@@ -205,6 +207,9 @@ func (r *replay) checkUndoes(ctx context.Context) error {
 		if _, isExcepted := slices.BinarySearch(excepted, p); e[0] == e[2] || trustsImport && e[0] == e[1] && !isExcepted {
 			return nil
 		}
+		if r.mayDiffer != nil && r.mayDiffer(p) {
+			return nil
+		}
 		had, err := r.hadAtPlace(ctx, p, e[0])
 		if !had {
 			undone = append(undone, p)
@@ -216,7 +221,7 @@ func (r *replay) checkUndoes(ctx context.Context) error {
 	}
 	const most = 10
 	files := fmt.Sprintf("%d files, such as %q", len(undone), undone[:min(len(undone), most)])
-	if r.recovered && r.unconfirmed {
+	if r.mayDiffer != nil {
 		return r.refuse(fmt.Errorf("that may undo commits which the cluster lost when a node was confirmed or declared lost, in %s", files))
 	} else if r.unconfirmed {
 		return r.refuse(fmt.Errorf("that would change %s, and only the last export's identity or an admin can tell that the cluster has not been put back since", files))
@@ -224,6 +229,25 @@ func (r *replay) checkUndoes(ctx context.Context) error {
 		return r.refuse(fmt.Errorf("that may undo commits which the cluster lost when it was put back, in %s", files))
 	}
 	return r.refuse(fmt.Errorf("that would undo what it holds, and mews did not import, in %s", files))
+}
+
+// checkNothingLost compares the branch with the whole tree, by a snapshot that it throws away.
+func (r *replay) checkNothingLost(ctx context.Context) error {
+	quiet := *r.Mirror
+	quiet.opts.LeftOut = func(workspace.Path, error) {}
+	trial := quiet.newReplay(r.cluster)
+	defer trial.onDisk.Close()
+	defer trial.objects.Flush() // only to wait for what is under way
+	trial.saved, trial.head, trial.headTree, trial.baseTree = r.head, r.head, r.headTree, r.headTree
+	trial.came, trial.owned, trial.unconfirmed = r.came, maps.Clone(r.owned), true
+	trial.mayDiffer = func(name string) bool {
+		return r.clashes[name] || r.came.hasLeftOut(name) && r.owned[api.Escape(name)] == ""
+	}
+	if err := trial.snapshot(ctx); err != nil {
+		return err
+	}
+	r.recoveries = trial.recoveries
+	return nil
 }
 
 // hadAtPlace reports whether the snapshot of an unconfirmed place is still kept, and has what the branch has at a name.

@@ -335,6 +335,17 @@ func TestAFirstExportRemovesNothingThatAnOlderVersionMayHaveLeftOut(t *testing.T
 	mustExport(t, c, "tree", d.dir, 1)
 }
 
+func TestASnapshotKeepsWhatTheNoteOfAnOlderVersionDoesNotList(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := importSparse(t, c, "tree")
+	mustExport(t, c, "tree", d.dir, 0)
+	d.sh(`sed -E 's/,"(left_out":[^]]*]|listed":true)//g' .git/mews/main/note > .git/note; mv .git/note .git/mews/main/note`)
+	put(t, c, "tree/new", "ours")
+	d.snapshotNext()
+	mustExport(t, c, "tree", d.dir, 1)
+	d.expect("git show main:out/b", "1")
+}
+
 func TestASnapshotKeepsWhatAFreshImportLeftOut(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
 	d := importSparse(t, c, "tree")
