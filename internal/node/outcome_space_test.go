@@ -208,11 +208,12 @@ func TestOneTokensOutcomesCannotFillADisk(t *testing.T) {
 	flood := c.Client()
 	landed, err := commitNothing(t, flood, "")
 	must(t, err)
+	// It takes some hundreds of records to reach the limit, however slow the machine, and a few seconds for the leaders to hear of it.
 	untilRefused := func(what string, store func() error) {
-		for end := time.Now().Add(time.Minute); ; {
+		for stored, end := 0, time.Now().Add(time.Minute); ; stored++ {
 			if err := store(); errors.Is(err, workspace.NoSpace) {
 				return
-			} else if must(t, err); time.Now().After(end) {
+			} else if must(t, err); stored >= 1500 && time.Now().After(end) {
 				t.Fatalf("%s have stored %d bytes, and are not refused", what, outcomeBytes(t, c.Node(2)))
 			}
 		}
