@@ -360,7 +360,7 @@ func TestGitAnswersAfterALongPause(t *testing.T) {
 	s := cluster.newShell(t)
 	s.must(t, longPrelude+`git status -s; mkfifo $T/gate; (cd /; kill -STOP $PPID; outlast; echo > $T/gate; sleep 0.5; kill -CONT $PPID) &
 		read _ < $T/gate; git show HEAD:d/a | cat > h; wait`, "--follow")
-	s.must(t, "holds h 1")
+	s.must(t, "holds h 1", "--follow")
 
 	got := s.run(t, longPrelude+"git status -s; exec 3> h; outlast; git log -1 --format=%s | cat >&3", "--verify", "true")
 	if got.code != exitError || !strings.Contains(got.stderr, "got no answer") {

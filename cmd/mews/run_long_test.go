@@ -10,7 +10,9 @@ import (
 
 // "outlast" returns once the cluster has let go of the present, which takes over three of these retention times.
 // "paused SCRIPT" stops "mews run" for as long, and meanwhile commits another run.
-const longPrelude = `outlast() ( cd /; unset MEWS_TXN; old=$(mews begin); while mews --txn $old stat $D/g > /dev/null 2>&1; do sleep 0.2; done
+// That run follows, as does each that checks the tree, or it would have to end within the retention time.
+const longPrelude = `meanwhile() { (cd /; unset MEWS_TXN; mews run --follow -C "$D" -- sh -c "$PRELUDE$1" >&2); }
+outlast() ( cd /; unset MEWS_TXN; old=$(mews begin); while mews --txn $old stat $D/g > /dev/null 2>&1; do sleep 0.2; done
 	mews --txn $old stat $D/g 2>&1 | grep -q 'older than' )
 paused() ( cd /; kill -STOP $PPID; trap 'kill -CONT $PPID' EXIT; meanwhile "$1"; outlast )
 `
@@ -69,7 +71,7 @@ func TestLongRuns(t *testing.T) {
 				if got := shell.run(t, longPrelude+c.script, strings.Fields(c.flags)...); got.code != c.code || !strings.Contains(got.stdout+got.stderr, c.says) {
 					t.Fatalf("want exit code %d and %q, got %s", c.code, c.says, got)
 				}
-				shell.must(t, c.then)
+				shell.must(t, c.then, "--follow")
 			})
 		})
 	}
