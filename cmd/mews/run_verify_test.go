@@ -213,12 +213,16 @@ var soundTrees = map[string]struct {
 			"echo 2 > g; ls build/sub", "test ! -e build && mkdir -p build/sub && echo new > build/sub/g",
 		}, "holds build/f 1; holds build/sub/g new",
 	},
-	"and in the place of a file that was only opened or added to": {
+	"and in the place of a file that was only opened": {
 		verifyCase{
-			layerCase{{script: `echo 'mkdir -p build/sub; tee a.o b.o c.o gone.o new.o build/sub/x build/y < f' > gen; sh gen`}},
-			"echo 2 > f; cat b.o build/y",
-			"mkdir -p build/sub && echo 2 | tee -a a.o b.o gone.o build/sub/x build/y && : <> c.o && rm gone.o && cp f new.o",
-		}, "for name in a.o b.o c.o gone.o build/sub/x build/y; do holds $name 1; done; holds new.o 2",
+			layerCase{{script: `echo 'mkdir -p build/sub; tee a.o b.o gone.o build/sub/x build/y < f' > gen; sh gen`}},
+			"echo 2 > f; cat b.o build/y", "mkdir -p build/sub && : <> a.o <> b.o <> gone.o <> build/sub/x <> build/y && rm gone.o",
+		}, "for name in a.o b.o gone.o build/sub/x build/y; do holds $name 1; done",
+	},
+	"but not of one that was made again, in whatever way": {
+		verifyCase{
+			layerCase{{script: "tee a.o b.o c.o < f"}}, "echo 2 > f", "rm -f a.o b.o c.o; cat f >> a.o; cat f 1<> b.o; : >> c.o",
+		}, "holds a.o 2; holds b.o 2; test ! -s c.o",
 	},
 	"a hard link stays while its file does": {verifyCase{layerCase{{script: "ln f x.o; ln g y.o; echo 2 > g"}}, "echo 2 > d/a", "cat x.o y.o"}, ""},
 	"a build directory stays configured": {
@@ -485,6 +489,16 @@ func TestVerifyShowsAProductWhoseSourcesAreUnchanged(t *testing.T) {
 	}
 }
 
+func TestVerifyAddsToAHiddenLog(t *testing.T) {
+	s := startForRuns(t).newShell(t)
+	layerCase{{script: "cat f >> log.o"}, {flags: "--verify=cat<f>>log.o", script: "echo 2 > f"}}.check(t, s)
+	var breach error
+	if s.run(t, "grep 1 log.o").code != exitDone {
+		breach = errors.New("its earlier lines have gone")
+	}
+	knownbug.Expect(t, "verify-destroys-an-ignored-database-that-it-hides", breach, "have gone")
+}
+
 func TestAStampLastsAsLongAsItsWork(t *testing.T) {
 	s := startForRuns(t).newShell(t)
 	layerCase{{script: "echo $MEWS_TXN > $T/txn; cat g; " + once + "; theirs 'echo 2 > g'", code: exitConflict}}.check(t, s)
@@ -523,6 +537,20 @@ func TestWhatLeavesNoTraceIsNotTakenForFresh(t *testing.T) {
 		layerCase{{script: "echo node_modules >> .gitignore; mkdir node_modules; cp f node_modules/p"}}.check(t, s)
 		var breach error
 		if s.run(t, "rm f", "--verify", "cat node_modules/p").code == exitDone {
+			breach = errors.New("a tree that does not pass has landed")
+		}
+		knownbug.Expect(t, "verify-passes-on-stale-products", breach, "has landed")
+	})
+	t.Run("a product of mews cat, outside a run", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		layerCase{}.check(t, s)
+		if got := s.start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews begin); mkfifo ready
+			mews mount --layer l m > ready & read _ < ready; mews cat $D/f > m/$D/x.o; mews abort; wait`); got.code != exitDone {
+			t.Fatal(got)
+		}
+		var breach error
+		if s.run(t, "rm f", "--layer", "l", "--verify", "cat x.o").code == exitDone {
 			breach = errors.New("a tree that does not pass has landed")
 		}
 		knownbug.Expect(t, "verify-passes-on-stale-products", breach, "has landed")

@@ -14,7 +14,7 @@
 **Fix.** Outside a transaction, only `begin` ends a batch. The other such calls see nothing of it, and keep their turns.
 
 What remains is two transactions that the client has asked for, each of which lands whole or not at all. Calls run in order, so the first is decided before the second can fail.
-To keep the promise, the server would have to merge them, or to refuse every commit that has a change waiting behind it. That would stop any client that
-sends a script of several transactions without waiting, so it has not been tried.
+To keep the promise, the server would have to merge them, or to refuse every commit that has a change waiting behind it. The refusal was tried, and makes the test pass. But the calls behind a refused commit still run,
+in the transaction that stays open. So a script of several transactions that is sent without waiting lands as one, or not at all, and an `abort` that was meant for the second throws away the first. That is worse, and was undone.
 
 **Cost.** None.

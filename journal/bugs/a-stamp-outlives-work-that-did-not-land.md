@@ -20,6 +20,8 @@ ignored directory. A verification that follows undone work goes without those to
 
 What is left cannot be told. `echo 2 >f; echo text >deps/lib` makes the same requests whether the next task will use `deps/lib`, or take it to mean
 that `f` is done. To drop it is to drop all that a task fetches, builds or installs after its first edit, which a second attempt is promised.
+Nor does the order help. `test -e deps/lib || { fetch; generate; }` and `test -e deps/lib || fetch; generate` make the same requests in the same order. After a failure
+the first needs `deps/lib` gone, and the second is promised that it stays. So no rule closes this while ignored files outlast work that did not land.
 
 **Cost.** After a task whose changes did not land, tools that go by times build in full once. A command that changed the tree, as `cargo` does when
 it writes its lock file, loses its products, but for packages. Not measured.

@@ -15,6 +15,9 @@ skipped the fetch, and landed an empty manifest. An `__init__.py` that `touch` h
 **Fix.** The outermost ignored directory that has a stamp goes whole, from the layer, and from a verification that follows undone work. A Python environment loses only its stamps.
 
 Nothing says which files belong together if they share no ignored directory. To hide a whole directory for one stale product would have every edit cost a
-verification its configured build directory. Neither was tried.
+verification its configured build directory.
+
+The mount cannot tell either case from its honest twin. `echo 1 > a.o; touch b.o` may be one install, or a download that is promised to last and a stamp that must go.
+And a verification looks a directory up in the same way for `test -d build || ...`, which needs it gone, as for `cd build && cmake ..`, which needs it there. So the code was left alone.
 
 **Cost.** After a task that did not land, one stamp costs all of `build` or `target`, even what earlier tasks left there, [unless it holds packages, settings or clones](an-empty-log-deletes-a-clone-and-settings-beside-it.md). Not measured.

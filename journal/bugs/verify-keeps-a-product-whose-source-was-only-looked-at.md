@@ -15,5 +15,8 @@
 **Fix.** A product rests on all that the kernel had been told of the tree's names, whoever asked: their kinds, and whether a file is executable or empty. A miss
 is forgotten only if the same process of a script makes the name. Sizes and times are left out, since any edit of a file that `ls -l` had shown would withhold every product.
 
+Sizes were then tried. After `cmake -B build` and an edit to a source, `--verify 'make -C build'` was refused, since CMake looks at each source without opening it. So was `make` after a `configure` that
+tests for one. The kernel asks a mount the same for `test -e` as for `stat -c %s`, and gets the size and the time either way, so nothing tells the two apart. That was undone.
+
 **Cost.** To remove or rename a file withholds the products that were written after any program had looked at it in that mount, so a build directory may have to be
 configured again. Each such name is looked up before a verification, and if the product is used, the commit relies on it, so more verifications are run again. Not measured.

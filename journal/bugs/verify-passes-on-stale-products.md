@@ -5,7 +5,7 @@
 - **Found by:** the outside review of 6c829ff
 - **Test:** `TestVerifyNeverPassesOnAStaleProduct`, `TestVerifyPassesOnASoundTree`, `TestVerifyHasTheStaleFilesThatItIsToldTo`, `TestVerifyDoesNotCountOnPackagesOfAnotherLockFile` and `TestWhatPassedVerifyPassesOnACleanExport` in `cmd/mews`; `TestWhatLeavesNoTraceIsNotTakenForFresh` is expected to fail
 - **Format or protocol:** a layer's index has more fields. An older one is still read, but `--verify` goes without its files, other than packages and settings, until they are made again. Its packages are not checked until they are next installed.
-- **Known issue:** `--verify` takes installed packages as they are, unless the lock file of npm, Yarn, pnpm, uv or Poetry has changed and no command has opened both since. So it does an ignored file that one command made outside the mount and another copied in. It also keeps a product when a directory that its build listed gains a kind of file that the build had not read there. Have the command build or install what it tests.
+- **Known issue:** `--verify` takes installed packages as they are, unless the lock file of npm, Yarn, pnpm, uv or Poetry has changed and no command has opened both since. So it does an ignored file that one command made outside the mount and another copied in, or that `mews cat` filled under `mews mount`. It also keeps a product when a directory that its build listed gains a kind of file that the build had not read there. Have the command build or install what it tests.
 
 **How it showed.** `make && ./app` passed, the work landed, and the same command failed on a clean mount. It took a source that was removed, or
 replaced by `cp -p`, a link that was pointed elsewhere, a product outside the mount, a new flag in the Makefile, a rule that was taken out of it, or a
@@ -28,6 +28,8 @@ write `x.o`. Once `f` is edited, the first is stale and the second is needed. To
 read a file that it goes on to edit, which is nearly every task. Nor does anything show whether `npm install` would still give the same `node_modules`.
 A lock file catches a part of that. A manifest such as `package.json` or `requirements.txt` is left out: it is edited by hand for much else, as after `pip install`, and each such task would be refused.
 And a command that reads the lock file without installing, as a search of the whole directory does, looks like an install that had nothing to do.
+
+Under `mews mount`, a command such as `mews cat` reads the transaction by itself, so the mount does not see that either. It matters only to a run that shares the layer by name.
 
 And a listing does not say what it is for. `cat d/*.c` and `cat d/*.c d/*.h` make the same requests while there is no `.h`. To count every new name is to
 withhold what `./configure` or any Python script has made as soon as the task adds its notes beside them.

@@ -34,8 +34,8 @@ type rebuild struct {
 	packages    map[*node]bool // that have been used
 }
 
-// A standIn is a file that the build has made in the place of a withheld one, by an open that would have
-// kept what that held, as a log's or a database's does. It is no new version of that, and does not outlast the build.
+// A standIn is a file that the build has made in the place of a withheld one, by an open that would have read what that held, as a database's does.
+// If it stays empty, it does not outlast the build. Otherwise it must, since other products may say that it is up to date.
 type standIn struct {
 	*node
 	saved *layer.Entry // the withheld one, if it was not a node
@@ -44,7 +44,7 @@ type standIn struct {
 // watchStandIn comes before a file is made in the directory n, and what it returns comes after. It needs Mount.names.
 func (n *node) watchStandIn(name string, flags uint32) (made func(*node)) {
 	r := n.m.rebuild
-	if r == nil || !r.filled[n.path().Join(name)] || flags&(syscall.O_TRUNC|syscall.O_EXCL) != 0 {
+	if r == nil || !r.filled[n.path().Join(name)] || flags&(syscall.O_ACCMODE|syscall.O_TRUNC|syscall.O_EXCL) != syscall.O_RDWR {
 		return func(*node) {}
 	}
 	n.mu.Lock()
@@ -61,7 +61,7 @@ func (n *node) watchStandIn(name string, flags uint32) (made func(*node)) {
 func (m *Mount) removeStandIns() (stale []outdated) {
 	for p, s := range m.rebuild.standIns {
 		dir, n := m.nodeAt(p)
-		if n == s.node && n.local {
+		if n == s.node && n.local && n.size == 0 {
 			n.orphan()
 			stale = append(stale, outdated{dir: dir, name: p.Name()})
 		}
