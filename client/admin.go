@@ -56,7 +56,9 @@ func (c *Client) Cut(ctx context.Context, dirs ...string) error {
 
 // DeclareLost tells the cluster that the named node's disk is gone for good.
 func (c *Client) DeclareLost(ctx context.Context, name string) error {
-	return c.administer(ctx, "declare lost", survey, func(ctx context.Context, n *node) error {
+	p := survey
+	p.patience *= 2 // the node may wait several times for a silent one, and another might refuse what this one has done
+	return c.administer(ctx, "declare lost", p, func(ctx context.Context, n *node) error {
 		_, err := n.admin.DeclareLost(ctx, &api.DeclareLostRequest{Node: name})
 		return err
 	})

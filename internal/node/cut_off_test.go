@@ -3,6 +3,7 @@ package node_test
 import (
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 
@@ -44,4 +45,32 @@ func TestAMovedFounderDoesNotCallItselfDown(t *testing.T) {
 	config.Addr, config.Join, config.World.Listener, config.World.Memory = listener.Addr().String(), nil, listener, vfs.NewMem()
 	c.Restart(0)
 	untilStatus(t, c.Client(), "it asks to be confirmed", func(s *api.StatusResponse) bool { return saysInAdvice(s, "mews node confirm n1") })
+}
+
+// The system shard waits for both nodes of the zone, so it cannot record the first declaration.
+func TestNodesAreDeclaredLostWhileTheSystemShardWaitsForThem(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 4})
+	put(t, c.Client(), "f")
+	awaitStatus(t, c.Client(), "every zone has its replicas", whole)
+	for i := range 4 {
+		c.Stop(i)
+		c.Config(i).World.Memory = vfs.NewMem()
+	}
+	c.Restart(1)
+	c.Restart(2)
+	admin := c.Client(1, 2)
+	must(t, admin.DeclareLost(t.Context(), "n1"))
+	c.Stop(1) // so that only the marks are left, and nobody is still trying to record them
+	c.Stop(2)
+	c.Restart(1)
+	c.Restart(2)
+	must(t, admin.DeclareLost(t.Context(), "n4"))
+	expectSoon(t, admin, "f")
+
+	c.Config(0).Dir = t.TempDir()
+	c.Restart(0) // a new member, under the old name
+	untilStatus(t, admin, "n1 has joined again", func(s *api.StatusResponse) bool {
+		return slices.ContainsFunc(s.Nodes, func(n *api.NodeStatus) bool { return n.Name == "n1" && n.Up && !n.Lost })
+	})
 }

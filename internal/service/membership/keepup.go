@@ -21,6 +21,7 @@ func (s *Service) keepUp(ctx context.Context) error {
 	for steps := 1; ; {
 		if wanted := !time.Now().Before(due) || s.Replicas.LeadsSystem(); wanted && s.refresh(ctx) {
 			due = time.Now().Add(s.scaled(interval, 50*time.Millisecond+rand.N(100*time.Millisecond))) // or all would ask at once
+			s.recordMarks(ctx)
 		}
 		if err := s.checkSelf(ctx); err != nil {
 			return err

@@ -81,25 +81,50 @@ func (s *Service) DeclareLost(ctx context.Context, r *api.DeclareLostRequest) (*
 	cutOff := make(chan error, 1)
 	go func() { cutOff <- s.checkNotCutOff(ctx, m) }() // each may wait for a silent node, and the client is timing the call
 	_, silence := s.describe(ctx, m, &peerpb.DescribeRequest{})
-	if err := <-cutOff; silence == nil && !m.Lost {
+	isolated := <-cutOff
+	if s.Directory.Named(r.Node).Id != m.Id { // the others know of a later member of that name
+		return s.DeclareLost(ctx, r)
+	} else if silence == nil && !m.Lost {
 		return nil, workspace.Errorf(workspace.Invalid, "node %[1]s is up, so it is not lost; to take it out, run: mews node remove %[1]s", m.Name)
-	} else if err != nil {
+	} else if isolated != nil && !m.Lost {
+		return nil, isolated
+	}
+	if err := s.Directory.Learn(&statepb.Map{Members: []*statepb.Member{lost(m)}}); err != nil {
 		return nil, err
 	}
+	// Nothing takes the mark back, so the command has now succeeded, even if the system shard is still waiting for some other node.
+	s.unrecorded.Store(m.Id, true)
 	s.describeAll(ctx, s.Directory.Members(), &peerpb.DescribeRequest{Lost: m.Id})
-	latest, err := s.enrol(ctx, lost(m))
-	if err == nil && latest.Id != m.Id { // the map was out of date after all
+	if latest, err := s.recordLost(ctx, m); err != nil && isolated != nil { // an earlier mark, but a new member may have the name by now
+		return nil, workspace.Errorf(workspace.Unavailable, "a node named %s has been declared lost already, and node %s reaches too few others "+
+			"to tell whether a new one has taken that name; see mews status", m.Name, s.Self.Name)
+	} else if err == nil && latest.Id != m.Id { // the map was out of date after all
 		return s.DeclareLost(ctx, r)
 	}
-	return &api.DeclareLostResponse{}, err
+	return &api.DeclareLostResponse{}, nil
+}
+
+// recordLost tells the system shard of a mark, and returns the latest member of that name. It does not wait for the shard to serve.
+func (s *Service) recordLost(ctx context.Context, m *statepb.Member) (*statepb.Member, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	latest, err := s.enrol(ctx, lost(m))
+	if err == nil {
+		s.unrecorded.Delete(m.Id)
+	}
+	return latest, err
+}
+
+// recordMarks makes up for declarations that the system shard missed, so that nodes that were down hear of them with the map.
+func (s *Service) recordMarks(ctx context.Context) {
+	for id := range s.unrecorded.Range {
+		_, _ = s.recordLost(ctx, s.Directory.Member(id.(statepb.NodeID))) // or next time
+	}
 }
 
 // checkNotCutOff refuses unless most of the system shard's voters answer, though they need not be serving. Otherwise it may be
 // this node that is cut off, and the declaration, which nothing takes back, would spread although the command had failed.
 func (s *Service) checkNotCutOff(ctx context.Context, m *statepb.Member) error {
-	if m.Lost {
-		return nil
-	}
 	silent, err := s.AskEveryone(ctx)
 	if err != nil {
 		return err

@@ -64,6 +64,8 @@ type Service struct {
 	calledByStranger atomic.Bool
 	// unanswered is set while the system shard does not answer for the map.
 	unanswered atomic.Bool
+	// unrecorded has the IDs of the members that this node has declared lost, until the system shard knows of it too.
+	unrecorded sync.Map
 	// unconfirmed is described in confirm.go. reviewing orders those who set it.
 	unconfirmed atomic.Bool
 	reviewing   sync.Mutex
@@ -176,6 +178,11 @@ func (s *Service) Join(ctx context.Context, r *peerpb.JoinRequest) (*peerpb.Iden
 		s.refresh(ctx) // it may have been removed by now
 	}
 	member := s.Directory.Named(r.Member.Name)
+	if member.GetLost() { // the system shard may have missed that, and would hand out the lost member's ID
+		if _, err := s.recordLost(ctx, member); err != nil {
+			return nil, err
+		}
+	}
 	if member == nil || member.Lost || member.Admits(r.Member) != nil { // a refusal is final, so it must not rest on this node's map
 		var err error
 		if member, err = s.enrol(ctx, &statepb.Member{Name: r.Member.Name, Zone: r.Member.Zone, Addr: r.Member.Addr}); err != nil {
