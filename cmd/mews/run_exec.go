@@ -47,6 +47,11 @@ func (a *attempt) program(ctx context.Context, args ...string) *exec.Cmd {
 	// The shell changes directory for us. If Go did, it would be suspended
 	// meanwhile, and could not answer the kernel's questions about the mount.
 	shell, dir := shellFor(a.env), filepath.Join(a.berth.tree(), a.dir)
+	for _, v := range a.env {
+		if len(shell) > 1 && (strings.HasPrefix(v, "SHELLOPTS=") || strings.HasPrefix(v, "BASHOPTS=")) { // which bash replaces with its own
+			args = append([]string{"/usr/bin/env", v}, args...)
+		}
+	}
 	cmd := exec.CommandContext(ctx, shell[0], slices.Concat(shell[1:], []string{"-c", `cd "$1" && shift && exec "$@"`, "mews run", dir}, args)...)
 	cmd.Env = a.env
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, 10*time.Second
@@ -59,7 +64,7 @@ var shellVariable = regexp.MustCompile(`^[A-Za-z_]\w*=`)
 func shellFor(env []string) []string {
 	if slices.ContainsFunc(env, func(v string) bool { return !shellVariable.MatchString(v) }) {
 		if _, err := exec.LookPath("/bin/bash"); err == nil {
-			return []string{"/bin/bash", "--posix", "--norc"}
+			return []string{"/bin/bash", "--norc", "-p"} // which takes no functions, options or start-up file from env
 		}
 	}
 	return []string{"/bin/sh"}

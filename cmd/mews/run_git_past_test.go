@@ -48,6 +48,11 @@ func TestWhatGitSaysHasNotChangedSinceARevisionIsReliedOn(t *testing.T) {
 		{"diff --name-only HEAD~1 -- d f", "d/a", exitConflict},
 		{"diff --name-only HEAD~1 -- g", "g", exitConflict},
 		{"diff HEAD~1 -- d", "d/a", exitConflict},
+		{"diff --name-only HEAD~1 -- '*.md'", "d/.new.md", exitConflict},
+		{"diff --stat HEAD~1 -- g 'd/*c'", "d/sub/c", exitConflict},
+		{"diff --stat HEAD~1 -- g 'd/*c'", "g", exitConflict},
+		{"diff --stat HEAD~1 -- g 'd/*c'", "d/a", exitDone},
+		{"diff --name-only HEAD~1 -- '*.md'", "d/a", exitDone},
 		{"diff --quiet HEAD~1 -- d", "g", exitDone},
 		{"diff --quiet HEAD~1 -- .", "d/a", exitDone}, // f differs, whatever else does
 		{"diff --quiet HEAD -- d", "d/a", exitDone},

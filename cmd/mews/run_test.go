@@ -220,6 +220,16 @@ func TestARunPassesOnVariablesThatAShellCannotName(t *testing.T) {
 	}
 }
 
+func TestARunIsNotRuledByTheCallersBash(t *testing.T) {
+	t.Parallel()
+	s := startForRuns(t).newShell(t)
+	got := s.start(t, "env", "BASH_FUNC_cd%%=() { false; }", "BASH_FUNC_my-fn%%=() { :; }", "SHELLOPTS=pipefail",
+		"mews", "run", "-C", s.dir, "--", "printenv", "SHELLOPTS", "BASH_FUNC_my-fn%%")
+	if got.code != exitDone || !strings.HasPrefix(got.stdout, "pipefail\n() { :; }\n") || strings.Contains(got.stderr, "bash") {
+		t.Fatalf("got %s", got)
+	}
+}
+
 // To "test -e", a request that failed is a file that is missing. The script goes on, and exits with 0.
 func TestARunThatWasRefusedAnAnswerDoesNotCommit(t *testing.T) {
 	cluster := startForRuns(t)

@@ -17,3 +17,4 @@ If `--quiet` finds a difference, it relies on one file that differs.
 **What remains.** Models run `git diff HEAD~1 --stat` just to look around. To rely on the whole tree for that would make each such task conflict with every commit, so it could never land on a busy tree.
 
 **Cost.** Such a question lists all that is under its paths, and conflicts with any change there.
+At first `*.md` relied on the whole tree; now it relies on the files whose names end so. Exclusions and other patterns still narrow nothing.

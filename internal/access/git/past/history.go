@@ -6,6 +6,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"io"
+	"strings"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -103,7 +104,7 @@ func (h *History) answer(ctx context.Context, from control.Caller, encoded []byt
 			answer, err = miniature{Renewed: true}, nil
 		}
 	case r.Rely != nil:
-		answer, err = h.rely(ctx, tx, r.Rely, r.Below)
+		answer, err = h.rely(ctx, tx, r.Rely, r.Below, r.Suffix)
 	default:
 		resolve := func() (resolution, error) { return h.resolve(ctx, tx.Proxy().Unrelied(), r.Names) }
 		snapshot := tx.Snapshot()
@@ -117,7 +118,7 @@ func (h *History) answer(ctx context.Context, from control.Caller, encoded []byt
 	return gob.NewEncoder(reply).Encode(answer)
 }
 
-func (h *History) rely(ctx context.Context, tx *client.Txn, names []string, below bool) (workspace.Timestamp, error) {
+func (h *History) rely(ctx context.Context, tx *client.Txn, names []string, below bool, suffix string) (workspace.Timestamp, error) {
 	err := inParallel(ctx, names, func(name string) error {
 		p, err := h.pathOf(name)
 		if err != nil {
@@ -125,7 +126,7 @@ func (h *History) rely(ctx context.Context, tx *client.Txn, names []string, belo
 		}
 		e, _, err := tx.Content(p.String())
 		if isDir := e.GetKind() == api.Kind_DIR || errors.Is(err, workspace.IsDir); isDir && below {
-			err = tx.Scan(p.String(), false, func(string, *api.Entry, *api.Content) error { return nil })
+			err = relyBelow(ctx, tx, p, suffix)
 		} else if isDir {
 			_, err = tx.ReadDir(p.String())
 		}
@@ -135,6 +136,24 @@ func (h *History) rely(ctx context.Context, tx *client.Txn, names []string, belo
 		return err
 	})
 	return tx.Snapshot(), err
+}
+
+func relyBelow(ctx context.Context, tx *client.Txn, dir workspace.Path, suffix string) error {
+	if suffix == "" || strings.ContainsAny(string(dir), `*?[\{`) {
+		return tx.Scan(dir.String(), false, func(string, *api.Entry, *api.Content) error { return nil })
+	}
+	var names []string
+	err := tx.Glob(string(dir.Join("**/*"+suffix)), func(name string, _ workspace.Kind) error {
+		names = append(names, name)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, names, func(name string) error {
+		_, err := tx.Lstat(name)
+		return err
+	})
 }
 
 // pathOf is where a path from the top is in the tree. It cannot lead out of the top.

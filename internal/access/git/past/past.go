@@ -117,6 +117,7 @@ type request struct {
 	Query *query   // with a miniature
 	Rely  []string // files that are about to be shown at HEAD; with the snapshot, which reading them may have advanced
 
-	Below bool // of a directory in Rely, every file is relied on, and not only its names
-	Fresh bool // git has printed nothing, and so can start again at a newer snapshot
+	Below  bool   // of a directory in Rely, every file is relied on, and not only its names
+	Suffix string // but only those whose names end in this
+	Fresh  bool   // git has printed nothing, and so can start again at a newer snapshot
 }

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -83,8 +84,9 @@ type runner struct {
 }
 
 type reliance struct {
-	name  string
-	below bool
+	name   string
+	below  bool
+	suffix string
 }
 
 func (r *runner) run() error {
@@ -108,17 +110,20 @@ func (r *runner) run() error {
 
 // rely records that files are shown as the transaction has them. It must come before any of them is.
 // With below, so are all the files in those that are directories.
-func (r *runner) rely(files []string, below bool) error {
-	files = slices.DeleteFunc(slices.Clone(files), func(f string) bool { return r.relied[reliance{f, below}] })
+func (r *runner) rely(files []string, below bool) error { return r.relyOnKind(files, below, "") }
+
+// relyOnKind narrows what is below to the names with a suffix.
+func (r *runner) relyOnKind(files []string, below bool, suffix string) error {
+	files = slices.DeleteFunc(slices.Clone(files), func(f string) bool { return r.relied[reliance{f, below, suffix}] })
 	if len(files) == 0 {
 		return nil
 	}
 	snapshot := r.query.Snapshot
-	if err := r.ask(request{Rely: files, Below: below}, &snapshot); err != nil {
+	if err := r.ask(request{Rely: files, Below: below, Suffix: suffix}, &snapshot); err != nil {
 		return err
 	}
 	for _, f := range files {
-		r.relied[reliance{f, below}] = true
+		r.relied[reliance{f, below, suffix}] = true
 	}
 	if snapshot != r.query.Snapshot {
 		return errAdvanced
@@ -152,8 +157,20 @@ func (r *runner) relyOnDiff() error {
 	case len(r.query.Scope) == 0:
 		return r.rely([]string{"."}, true)
 	}
-	return r.rely(r.query.Scope, true)
+	for _, spec := range r.paths {
+		var suffix string
+		if m := bySuffix.FindStringSubmatch(spec); m != nil {
+			suffix = m[1]
+		}
+		if err := r.relyOnKind(r.scope([]string{spec}), true, suffix); err != nil {
+			return err
+		}
+	}
+	return nil
 }
+
+// bySuffix matches a pathspec such as "*.md", all of whose files have names that end in some plain text.
+var bySuffix = regexp.MustCompile(`^[^:\\]*\*([\w.-]+)$`)
 
 // deepen runs git on ever deeper miniatures until it has had enough. What it prints on one is the start of what
 // it prints on the next, so the newest commits are shown at once, and "git log | head" never waits for the rest.
