@@ -12,4 +12,4 @@
 
 **Fix.** That no longer holds for a file that a commit from an export has changed since the import. The branch's own history says which those are, so it works in another clone too, and a cluster that has imported the branch afresh is not hindered.
 
-**Cost.** One `git log` in a first export to a branch that is not at the imported commit. It finds nothing where git is not installed, or if the exports' commits were squashed.
+**Cost.** One `git log` in a first export to a branch that is not at the imported commit. Where that fails, as in a treeless clone or without git, the export needs `--overwrite` to change anything; at first it trusted the import. It finds nothing if the exports' commits were squashed.

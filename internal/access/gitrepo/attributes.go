@@ -61,7 +61,12 @@ func (c *FilterCheck) Has(name, attribute string) (bool, error) {
 	if err != nil {
 		return false, fmt.Errorf("git check-attr did not say whether %q has a filter; see that git works in %s (%w)", name, c.repo.workTree, err)
 	}
-	return value != "unspecified\x00" && value != "unset\x00" && value != "set\x00" && value != "\x00", nil
+	return value != "unspecified\x00" && value != "unset\x00" && value != "set\x00" && Converts(attribute, strings.TrimSuffix(value, "\x00")), nil
+}
+
+// Converts reports whether an attribute's value has git change a file. UTF-8 is what it stores anyway.
+func Converts(attribute, value string) bool {
+	return value != "" && (attribute == "filter" || !strings.EqualFold(value, "utf-8") && !strings.EqualFold(value, "utf8"))
 }
 
 func (c *FilterCheck) start() (err error) {

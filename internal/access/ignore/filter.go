@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/kestrel-works/mews/internal/access/gitrepo"
 )
 
 // Filters says which files git passes through a filter, such as LFS or git-crypt. Attribute files share their patterns with ignore files.
@@ -75,7 +77,7 @@ func (f Filters) sets(wanted string, attributes []string, decided map[string]boo
 	for _, a := range slices.Backward(attributes) {
 		name, value, _ := strings.Cut(strings.TrimLeft(a, "-!"), "=")
 		if name == wanted {
-			return value != "", true
+			return gitrepo.Converts(name, value), true
 		} else if decided[name] {
 			continue
 		}

@@ -54,10 +54,10 @@ func Write(ctx context.Context, w io.Writer, repo *gitrepo.Repo, h Header) (_ He
 // Deleted returns the paths that some commit has deleted, of those that lead to tip and not to since, which may be zero.
 // It adds those of commits that HEAD has left behind, as by an amend. Of a shallow or partial clone, it takes what is there.
 func Deleted(ctx context.Context, repo *gitrepo.Repo, since, tip gitrepo.Hash) ([]string, error) {
-	deleted, err := changedSince(ctx, repo, since, []gitrepo.Hash{tip}, "-m", "--diff-filter=D")
+	deleted, _, err := changedSince(ctx, repo, since, []gitrepo.Hash{tip}, "-m", "--diff-filter=D")
 	if former := repo.FormerHeads(); err == nil && len(former) > 0 {
 		var added []string
-		added, err = changedSince(ctx, repo, tip, former, append([]string{"--diff-filter=A", "--invert-grep"}, byAnExport...)...)
+		added, _, err = changedSince(ctx, repo, tip, former, append([]string{"--diff-filter=A", "--invert-grep"}, byAnExport...)...)
 		deleted = slices.Compact(slices.Sorted(slices.Values(append(deleted, added...))))
 	}
 	return deleted, err
@@ -66,26 +66,27 @@ func Deleted(ctx context.Context, repo *gitrepo.Repo, since, tip gitrepo.Hash) (
 var byAnExport = []string{"--grep=^Mews-Transaction: ", "--grep=^Mews-Snapshot: "}
 
 // Exported returns the paths that a commit from an export has changed, of those that lead to tip and not to since.
-func Exported(ctx context.Context, repo *gitrepo.Repo, since, tip gitrepo.Hash) ([]string, error) {
+// It is not whole if git could not read them all, as in a partial clone.
+func Exported(ctx context.Context, repo *gitrepo.Repo, since, tip gitrepo.Hash) (paths []string, whole bool, _ error) {
 	return changedSince(ctx, repo, since, []gitrepo.Hash{tip}, byAnExport...)
 }
 
-func changedSince(ctx context.Context, repo *gitrepo.Repo, since gitrepo.Hash, tips []gitrepo.Hash, which ...string) ([]string, error) {
+func changedSince(ctx context.Context, repo *gitrepo.Repo, since gitrepo.Hash, tips []gitrepo.Hash, which ...string) (_ []string, whole bool, _ error) {
 	shallow, err := repo.Shallow()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	b, err := borrow(ctx, filepath.Join(repo.Dir, "objects"), shallow)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer b.remove()
 	args := slices.Concat([]string{"log", "--format=", "--name-only", "-z", "--no-renames"}, which, []string{"--stdin"})
 	if repo.Has(since) {
 		args = append(args, "^"+since.String())
 	}
-	paths, _ := b.output(Lines(tips), args...) // it stops at a tree that a partial clone lacks
-	return slices.Compact(slices.Sorted(slices.Values(Paths(paths).List()))), ctx.Err()
+	paths, err := b.output(Lines(tips), args...) // it stops at a tree that a partial clone lacks
+	return slices.Compact(slices.Sorted(slices.Values(Paths(paths).List()))), err == nil, ctx.Err()
 }
 
 // tagsOf returns the tags of tip and its ancestors.

@@ -175,3 +175,13 @@ func TestAnExportDoesNotEncodeAFileTwice(t *testing.T) {
 	mustExport(t, c, "tree", d.dir, 1)
 	d.expect("git show main:a.rc; iconv -f UTF-16LE a.rc; git status --short", "hoho")
 }
+
+func TestAnEncodingOfUTF8KeepsNoFileOut(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, `echo '* text=auto working-tree-encoding=UTF-8' > .gitattributes`)
+	importFiles(t, c, d, "tree")
+	put(t, c, "tree/picture", "\x00\xff")
+	if sum := mustExport(t, c, "tree", d.dir, 1); sum.LeftOut != 0 {
+		t.Errorf("the export said %+v", sum)
+	}
+}

@@ -194,11 +194,11 @@ func (r *replay) checkUndoes(ctx context.Context) error {
 	trustsImport := !r.putBack && !r.unconfirmed
 	excepted := came.removed
 	if trustsImport && r.saved.commit != came.commit {
-		exported, err := imported.Exported(ctx, r.repo, came.commit, r.saved.commit)
+		exported, whole, err := imported.Exported(ctx, r.repo, came.commit, r.saved.commit)
 		if err != nil {
 			return err
 		}
-		excepted = slices.Sorted(slices.Values(append(exported, came.removed...)))
+		excepted, trustsImport = slices.Sorted(slices.Values(append(exported, came.removed...))), whole
 	}
 	settled := func(t []gitrepo.Hash) bool {
 		return t[0] == t[2] || trustsImport && t[0] == t[1] && len(excepted) == 0

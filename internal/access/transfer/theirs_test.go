@@ -184,6 +184,9 @@ func TestAnExportFromAnOlderBackupUndoesNoRemovalOrRevert(t *testing.T) {
 	mustRefuse(t, restored, "tree", d.dir, "", `["conf" "secret"]`)
 	d.sh("rm .git/mews/main/note")
 	mustRefuse(t, restored, "tree", d.dir, "", `["conf" "secret"]`)
+	treeless := newDisk(t)
+	treeless.sh("git -C " + d.dir + " config uploadpack.allowFilter true; git clone -q --filter=tree:0 file://" + d.dir + " .")
+	mustRefuse(t, restored, "tree", treeless.dir, "", `["conf" "secret"]`)
 
 	commit(t, restored, "", undo)
 	put(t, restored, "tree/other", "2")
