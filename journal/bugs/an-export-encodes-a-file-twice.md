@@ -11,6 +11,6 @@
 **Cause.** The import took the converted bytes, the export stored them as the blob, and git converted them again. The guard for [filtered files](an-export-commits-filtered-files-as-plain-text.md) knew only `filter=`.
 
 **Fix.** That guard also names and leaves out a file with such an attribute, unless it is plain UTF-8, as git stores it.
-At first that also kept out binary files whose encoding is given as UTF-8, which git does not convert (`TestAnEncodingOfUTF8KeepsNoFileOut`).
+At first that also kept out binary files whose encoding is given as UTF-8, which git does not convert (`TestAnEncodingOfUTF8KeepsNoFileOut`), and dropped a large one that was only renamed (`TestALargeEncodedFileThatCameAsGitStoresItMayBeRenamed`).
 
 **Cost.** An agent's change to such a file must be committed with git, unless the tree was imported with `--rev` and the file is small enough to be stored without chunks.

@@ -47,9 +47,11 @@ func (r *replay) wouldSkipFilter(file object.TreeEntry, data []byte) (bool, erro
 	if file.Mode == filemode.Symlink || isFilterOutput(data) {
 		return false, nil
 	}
-	filtered, err := r.has(file.Name, "filter")
+	attribute := "filter"
+	filtered, err := r.has(file.Name, attribute)
 	if err == nil && !filtered && !isPlainUTF8(file, data) {
-		filtered, err = r.has(file.Name, "working-tree-encoding")
+		attribute = "working-tree-encoding"
+		filtered, err = r.has(file.Name, attribute)
 	}
 	if err != nil || !filtered {
 		return false, err
@@ -58,7 +60,7 @@ func (r *replay) wouldSkipFilter(file object.TreeEntry, data []byte) (bool, erro
 	isThere := own.Name == file.Name && own.Mode.IsFile()
 	if err != nil || isThere && own.Hash == file.Hash {
 		return false, err
-	} else if err := r.findStored(); err != nil || r.stored[file.Hash] {
+	} else if err := r.findStored(attribute); err != nil || r.stored[attribute][file.Hash] {
 		return false, err
 	} else if isThere {
 		return true, r.tree.Set(own.Name, own.Mode, own.Hash)
@@ -75,16 +77,16 @@ func (r *replay) has(name, attribute string) (bool, error) {
 	return r.onDisk.Has(name, attribute)
 }
 
-// findStored lists, once, the blobs of the branch's filtered files.
-func (r *replay) findStored() error {
-	if r.stored != nil {
+// findStored lists, once, the blobs of the branch's files that have an attribute.
+func (r *replay) findStored(attribute string) error {
+	if r.stored[attribute] != nil {
 		return nil
 	}
-	r.stored = map[gitrepo.Hash]bool{}
+	r.stored[attribute] = map[gitrepo.Hash]bool{}
 	return r.repo.Compare([]gitrepo.Hash{r.baseTree}, func(t []gitrepo.Hash) bool { return t[0].IsZero() }, func(p string, e []object.TreeEntry) error {
-		filtered, err := r.has(p, "filter")
+		filtered, err := r.has(p, attribute)
 		if filtered {
-			r.stored[e[0].Hash] = true
+			r.stored[attribute][e[0].Hash] = true
 		}
 		return err
 	})

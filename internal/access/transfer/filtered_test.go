@@ -185,3 +185,14 @@ func TestAnEncodingOfUTF8KeepsNoFileOut(t *testing.T) {
 		t.Errorf("the export said %+v", sum)
 	}
 }
+
+func TestALargeEncodedFileThatCameAsGitStoresItMayBeRenamed(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, `echo '*.rc working-tree-encoding=UTF-16LE' > .gitattributes; seq 50000 | iconv -t UTF-16LE > a.rc`)
+	_, err := transfer.ImportRevision(t.Context(), c, d.dir, "HEAD", "tree", transfer.Options{})
+	must(t, err)
+	mustExport(t, c, "tree", d.dir, 0)
+	commit(t, c, "", func(tx *client.Txn) error { return tx.Rename("tree/a.rc", "tree/b.rc") })
+	mustExport(t, c, "tree", d.dir, 1)
+	d.expect("git ls-files '*.rc'", "b.rc")
+}

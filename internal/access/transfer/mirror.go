@@ -113,6 +113,7 @@ func (m *Mirror) newReplay(cluster string) *replay {
 	return &replay{
 		Mirror: m, cluster: cluster, bare: m.repo.IsBare(), objects: m.repo.NewWriter(), summary: GitSummary{Branch: m.branch.Name}, onDisk: m.repo.NewFilterCheck(),
 		submodules: map[string]bool{}, clashes: map[string]bool{}, owned: map[string]string{}, attributes: map[string]string{},
+		stored: map[string]map[gitrepo.Hash]bool{},
 	}
 }
 

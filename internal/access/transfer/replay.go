@@ -69,8 +69,8 @@ type replay struct {
 	filters         map[string]dirFilters
 	localAttributes string
 	onDisk          *gitrepo.FilterCheck
-	attributes      map[string]string     // the files of them that this export changes; one that it removes is empty
-	stored          map[gitrepo.Hash]bool // see [replay.findStored]
+	attributes      map[string]string                // the files of them that this export changes; one that it removes is empty
+	stored          map[string]map[gitrepo.Hash]bool // see [replay.findStored]
 }
 
 func (r *replay) run(ctx context.Context) (err error) {
