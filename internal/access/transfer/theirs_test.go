@@ -186,6 +186,7 @@ func TestAnExportFromAnOlderBackupUndoesNoRemovalOrRevert(t *testing.T) {
 	mustRefuse(t, restored, "tree", d.dir, "", `["conf" "secret"]`)
 	treeless := newDisk(t)
 	treeless.sh("git -C " + d.dir + " config uploadpack.allowFilter true; git clone -q --filter=tree:0 file://" + d.dir + " .")
+	put(t, restored, "tree/secret", "3") // or the export would itself write the tree that the clone lacks
 	mustRefuse(t, restored, "tree", treeless.dir, "", `["conf" "secret"]`)
 
 	commit(t, restored, "", undo)
