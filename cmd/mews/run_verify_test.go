@@ -423,20 +423,18 @@ func TestAStampThatLandedWorkChangedDoesNotComeBack(t *testing.T) {
 	cluster := startForRuns(t)
 	afterUnsaved := func(t *testing.T, change, check string) ran {
 		s := cluster.newShell(t)
-		layerCase{{script: `mkdir -p build/vendor build/env/lib build/env/bin build/c/.git; ln -s f link.o
-			tee done.o build/vendor/done build/vendor/p build/env/pyvenv.cfg build/env/lib/p build/.env build/c/done < f`}}.check(t, s)
+		layerCase{{script: `mkdir -p build/vendor build/env/lib build/env/bin build/c/.git
+			tee done.o build/vendor/done build/vendor/p build/env/pyvenv.cfg build/env/lib/p build/.env build/c/done build/log < f`}}.check(t, s)
 		job := "mkfifo $T/begun; " + strings.Replace(pausing, ">h", ">half.o", 1) + "$PPID > /dev/null 2>&1 & cat $T/begun"
 		s.must(t, "cat done.o build/vendor/p build/env/lib/p; echo 2 > f; "+change, "--verify", job)
 		s.start(t, "sh", "-c", `for lock in $(find home/run -maxdepth 2 -name lock); do flock $lock true; done`)
 		return s.run(t, check)
 	}
 	for name, c := range map[string]struct{ change, check string }{
-		"it was rewritten":                   {"echo 2 > done.o", "test ! -e done.o; cat link.o build/vendor/p build/env/lib/p"},
-		"or replaced":                        {"sed -i s/1/2/ done.o; ln -sf g link.o", "test ! -e done.o -a ! -e link.o"},
 		"it was removed from among packages": {"rm build/vendor/done", "test ! -e build/vendor; cat done.o build/env/lib/p build/.env build/c/done"},
 		"or from a Python environment":       {"rm build/env/lib/p", "test ! -e build/env; cat build/vendor/p"},
 		"it was a clone or a setting":        {"rm -r build/c build/.env", "test ! -e build/c -a ! -e build/.env; cat build/vendor/p"},
-		"but one that was edited stays":      {"echo 2 | tee -a build/.env build/c/done", "cat build/.env build/c/done"},
+		"but one that was edited stays":      {"echo 2 | tee -a build/.env build/c/done build/log done.o", "cat build/.env build/c/done build/log done.o"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -445,14 +443,16 @@ func TestAStampThatLandedWorkChangedDoesNotComeBack(t *testing.T) {
 			}
 		})
 	}
-	t.Run("it was in a clone", func(t *testing.T) {
-		t.Parallel()
-		var breach error
-		if afterUnsaved(t, "rm build/c/done", "cat build/c/done").code == exitDone {
-			breach = errors.New("the old stamp is back")
-		}
-		knownbug.Expect(t, "a-removed-stamp-comes-back-after-a-landed-run", breach, "is back")
-	})
+	for name, c := range map[string]struct{ stamp, change string }{"it was rewritten": {"done.o", "echo 2 > "}, "it was in a clone": {"build/c/done", "rm "}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var breach error
+			if afterUnsaved(t, c.change+c.stamp, "grep -q 1 "+c.stamp).code == exitDone {
+				breach = errors.New("the old stamp is back")
+			}
+			knownbug.Expect(t, "a-removed-stamp-comes-back-after-a-landed-run", breach, "is back")
+		})
+	}
 }
 
 func TestVerifyTakesNoShellOptionForAScript(t *testing.T) {
@@ -624,6 +624,10 @@ func TestVerifyDoesNotCountOnPackagesOfAnotherLockFile(t *testing.T) {
 		"but the installer may write it":   {{flags: uses, script: "sh add package-lock.json"}, {flags: uses, script: ": > h"}},
 		"or rename it into place":          {{flags: uses, script: "cp add $T; echo 'mv new package-lock.json' >> $T/add; sh $T/add new"}},
 		"which the task may take back":     {{flags: uses, script: "cat install add > $T/add; sh $T/add package-lock.json; git checkout package-lock.json; : > h"}},
+		"but not with an upgrade": {
+			{script: "cat install add > $T/add; echo 'echo 2 > package.json' >> $T/add; sh $T/add package-lock.json; exit 3", code: 3},
+			{flags: uses, script: ": > h", code: exitError, says: stale},
+		},
 		"or be the verification":           {bumped, {script: "echo 'sh install' > check"}, {flags: "--verify=sh<check", script: ": > h"}},
 		"and they may be unused, or named": {bumped, {flags: "--verify=true", script: ": > h"}, {flags: uses + " --verify-with node_modules", script: ": > i"}},
 		"or it may have gone":              {{flags: uses, script: "rm package-lock.json"}},

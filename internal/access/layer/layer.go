@@ -56,7 +56,7 @@ type Entry struct {
 }
 
 // A Lock is a package manager's lock file, with the hashes of what an installer found there and left there.
-// Either will do, since installers reword these files, and tasks often take that back.
+// Unless it has changed the manifest, either will do, since installers reword these files, and tasks often take that back.
 type Lock struct{ Name, First, Last string }
 
 // A Layer is in use by one mount, which the caller must see to.

@@ -63,7 +63,7 @@ const (
 	Removed
 )
 
-// Drop is for a mount that has not saved the layer, though its work has landed. What it changed
+// Drop is for a mount that has not saved the layer, though its work has landed. What it removed
 // may say that something was done which it has undone, so that goes as a stamp does.
 func (l *Layer) Drop(changes map[workspace.Path]Change) error {
 	saved := &Layer{dir: l.dir, opened: time.Now()}
@@ -77,13 +77,13 @@ func (l *Layer) Drop(changes map[workspace.Path]Change) error {
 	return saved.write()
 }
 
-// markChanged makes stamps of the entries that have changed. No stamp would take packages along, so it leaves those out
-// itself, and whole. A clone or a setting may be the only copy of what is in it, and goes only if it was removed.
+// markChanged makes stamps of the entries that were removed, and leaves out, whole, the packages that have changed in any way.
+// Whatever else was only edited may be the only copy of what is in it, as a database or a clone may, and stays as it was.
 func markChanged(dir workspace.Path, entries []Entry, changes map[workspace.Path]Change) (left []Entry) {
 	changed := func(p workspace.Path) bool { return changes[p] != 0 }
 	for _, e := range entries {
 		p := dir.Join(e.Name)
-		e.Stamp = changed(p)
+		e.Stamp = changes[p] == Removed
 		switch {
 		case e.InTree || (!e.installedIn(entries) || slices.Contains(included, e.Name)) && !has(e.Children, "pyvenv.cfg"):
 			e.Children = markChanged(p, e.Children, changes)

@@ -18,6 +18,9 @@ var lockFiles = map[string]string{
 	"uv.lock": "site-packages", "poetry.lock": "site-packages",
 }
 
+// manifests is the same for the files that an installer writes only to change which packages are wanted.
+var manifests = map[string]string{"package.json": "node_modules", "pyproject.toml": "site-packages"}
+
 // An install is a kind of packages, for one directory of the tree.
 type install struct {
 	dir  *node
@@ -28,13 +31,16 @@ type install struct {
 type installer struct {
 	packages *node // their outermost local directory
 	lock     layer.Lock
+	upgrades bool // it has written the manifest, so the lock file that it found will not do
 }
 
 // noteInstall is told what more a builder has had to do with one. It needs the lock of Mount.builders.
 func (b *builder) noteInstall(i install, more installer) {
 	was := b.installs[i]
-	now := installer{cmp.Or(more.packages, was.packages), cmp.Or(more.lock, was.lock)}
-	if now.lock.Name == was.lock.Name {
+	now := installer{cmp.Or(more.packages, was.packages), cmp.Or(more.lock, was.lock), more.upgrades || was.upgrades}
+	if now.upgrades {
+		now.lock.First = now.lock.Last
+	} else if now.lock.Name == was.lock.Name {
 		now.lock.First = was.lock.First
 	}
 	if b.installs == nil {
@@ -72,10 +78,13 @@ func (n *node) noteLock(b *builder) {
 
 // noteStaged needs n locked.
 func (n *node) noteStaged() {
-	if lockFiles[n.name] != "" {
-		n.m.builders.mu.Lock()
-		defer n.m.builders.mu.Unlock()
-		n.noteLock(n.stamp.by)
+	if lockFiles[n.name] == "" && manifests[n.name] == "" {
+		return
+	}
+	n.m.builders.mu.Lock()
+	defer n.m.builders.mu.Unlock()
+	if n.noteLock(n.stamp.by); manifests[n.name] != "" && n.stamp.by != nil && n.tracked() {
+		n.stamp.by.noteInstall(install{n.parent, manifests[n.name]}, installer{upgrades: true})
 	}
 }
 

@@ -81,7 +81,7 @@ func (n *node) findChanges(dir workspace.Path, entries []layer.Entry, changes ma
 }
 
 // DropChanged is for a mount that has closed, and some of whose work is in the tree. Even if it
-// has not saved its layer, a stamp that it removed or rewrote must not come back.
+// has not saved its layer, a stamp that it removed must not come back.
 func (m *Mount) DropChanged() {
 	m.names.RLock()
 	defer m.names.RUnlock()
