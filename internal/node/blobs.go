@@ -71,6 +71,7 @@ func readFooter(f vfs.File) (*blob.FileReader, error) {
 
 // findFiles is for the tables and files of contents that are missing when the store is opened, and reports whether it has looked.
 // It opens the store only to read: otherwise a compaction could start at once, and miss one first.
+// On a disk that is nearly full, it also removes the files of contents that are not in use.
 func findFiles(c Config, dir string, fail func(error)) (looked bool, _ error) {
 	options := storeOptions(c, fail)
 	options.FS, options.ReadOnly, options.DisableConsistencyCheck = withoutLogs{options.FS}, true, true
@@ -95,7 +96,32 @@ func findFiles(c Config, dir string, fail func(error)) (looked bool, _ error) {
 			return false, err
 		}
 	}
+	if c.lowOnSpace != nil && c.lowOnSpace() {
+		if err := removeUnusedBlobs(c.World.Disk, dir, sizes); err != nil {
+			c.Log.Warn("files that the store no longer uses could not be removed before it is opened", "err", err)
+		}
+	}
 	return true, nil
+}
+
+// removeUnusedBlobs gives back the room of flushes and rewrites that a crash interrupted. Pebble does that too, but only after
+// it has flushed its logs, which may need that very room. Tables are left to it, since a log can name one that the manifest does not.
+func removeUnusedBlobs(disk vfs.FS, dir string, inUse map[string]uint64) error {
+	store, err := pebble.Peek(dir, disk)
+	if err != nil {
+		return err
+	}
+	// Otherwise a power cut could take back the record by which a file fell out of use.
+	if err := errors.Join(syncFile(disk, store.ManifestFilename), syncDir(disk, dir)); err != nil {
+		return err
+	}
+	names, err := disk.List(dir)
+	for _, name := range names {
+		if _, used := inUse[name]; !used && strings.HasSuffix(name, ".blob") {
+			err = errors.Join(err, disk.Remove(disk.PathJoin(dir, name)))
+		}
+	}
+	return err
 }
 
 func findFile(c Config, name string, size uint64, fail func(error)) error {
