@@ -50,6 +50,7 @@ func TestWhatGitSaysHasNotChangedSinceARevisionIsReliedOn(t *testing.T) {
 		{"diff HEAD~1 -- d", "d/a", exitConflict},
 		{"diff --name-only HEAD~1 -- '*.md'", "d/.new.md", exitConflict},
 		{"diff --stat HEAD~1 -- g 'd/*c'", "d/sub/c", exitConflict},
+		{"status; GIT_ICASE_PATHSPECS=1 git diff --quiet HEAD~1 -- '*.md'", "d/U.MD", exitConflict},
 		{"diff --stat HEAD~1 -- g 'd/*c'", "g", exitConflict},
 		{"diff --stat HEAD~1 -- g 'd/*c'", "d/a", exitDone},
 		{"diff --name-only HEAD~1 -- '*.md'", "d/a", exitDone},

@@ -3,6 +3,7 @@ package past
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"path"
 	"regexp"
 	"slices"
@@ -198,7 +199,7 @@ func (in *invocation) scope(pathspecs []string) (scope []string) {
 		switch {
 		case strings.Contains(words, "exclude") || strings.ContainsAny(signs, "!^"):
 			continue
-		case strings.Contains(words, "icase") || slices.Contains(in.Globals, "--icase-pathspecs"):
+		case strings.Contains(words, "icase") || slices.Contains(in.Globals, "--icase-pathspecs") || os.Getenv("GIT_ICASE_PATHSPECS") != "":
 			return nil
 		case strings.Contains(words, "top") || strings.Contains(signs, "/"):
 			spec = path.Join(in.Top, spec)
