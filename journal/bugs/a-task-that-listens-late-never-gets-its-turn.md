@@ -15,4 +15,4 @@ That alone held only once the file counted as hot. Beside a writer that had just
 So a task that has lost three times now also gets a turn at a file that has changed three times in about a minute, and its fifth attempt is protected.
 
 **Cost.** That notice comes a fraction of a second later, and at worst after a tenth of the timeout. A writer of such a file may wait for up to 10 s in a minute for a task that has
-since gone away, as at a hot file. Those turns count among the task's three.
+since gone away, as at a hot file. Those turns [are counted apart](busy-files-use-up-a-tasks-turns.md).

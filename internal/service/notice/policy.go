@@ -43,9 +43,11 @@ type tasks struct{ *simplelru.LRU[uint64, task] }
 type task struct {
 	losses int
 	landed bool
-	// turns counts the times that it has opened windows on hot paths, of which the last began at turned.
-	turns  int
-	turned time.Time
+	// These count the times that it has opened windows on hot paths, and on those that were only busy.
+	hotTurns, busyTurns struct {
+		count int
+		last  time.Time
+	}
 }
 
 func newTasks() tasks {

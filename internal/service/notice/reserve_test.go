@@ -173,3 +173,25 @@ func TestATaskThatListensLateGetsATurnBeforeTheFileIsHot(t *testing.T) {
 		})
 	}
 }
+
+func TestTurnsAtABusyFileCostNoneOnceItIsHot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, age := &scene{testHub: newTestHub()}, ago(time.Hour)
+		s.lose(age, 3)
+		attempt := func(changes int) {
+			s.hold = s.holdOf("ann", age, 1)
+			landings := slices.Repeat([]*peerpb.Landing{{Topics: s.hold.Topics}}, changes)
+			s.Serve(&peerpb.Request{Op: &peerpb.Request_Exchange{Exchange: &peerpb.Exchange{Landings: landings}}})
+			s.send(s.hold)
+		}
+		for range mostTurns {
+			time.Sleep(windowEvery)
+			attempt(3)
+		}
+		time.Sleep(2 * turnLength)
+		attempt(hotRate)
+		if s.addWriter(); s.pass() != 1 {
+			t.Error("the task has no turn at the hot file")
+		}
+	})
+}

@@ -22,6 +22,7 @@ const (
 // A window is the turns at one topic.
 type window struct {
 	opened  time.Time
+	hot     bool // as the topic was then
 	holders []*holder
 	began   []time.Time // each one's turn
 }
@@ -31,9 +32,9 @@ func (h *Hub) offerTurn(elder *holder, t topic, now time.Time) {
 	if elder.tentative || elder.unproven && !elder.trusted || !h.needsTurn(elder, t) {
 		return
 	}
-	w := h.heat.windows[t]
-	if (w == nil && len(h.heat.windows) < mostWindows || w != nil && now.Sub(w.opened) >= windowEvery) && h.tasks.spendTurn(elder.age, now) {
-		if w = (&window{opened: now}); h.heat.windows == nil {
+	w, hot := h.heat.windows[t], h.heat.hot(t)
+	if h.heat.mayOpen(w, hot, now) && h.tasks.spendTurn(elder.age, hot, now) {
+		if w = (&window{opened: now, hot: hot}); h.heat.windows == nil {
 			h.heat.windows = map[topic]*window{}
 		}
 		h.heat.windows[t] = w
@@ -41,6 +42,15 @@ func (h *Hub) offerTurn(elder *holder, t topic, now time.Time) {
 	if w != nil && now.Sub(w.opened) < turnLength && len(w.holders) < mostInWindow {
 		w.holders, w.began = append(w.holders, elder), append(w.began, now)
 	}
+}
+
+// mayOpen reports whether a topic, whose last window was w, may have a new one. Those at busy topics never stand in the way of those at hot ones.
+func (h *heat) mayOpen(w *window, hot bool, now time.Time) bool {
+	if w == nil {
+		return len(h.windows) < mostWindows/2 || hot && len(h.windows) < mostWindows
+	}
+	since := now.Sub(w.opened)
+	return since >= windowEvery || hot && !w.hot && since >= turnLength
 }
 
 // needsTurn reports whether t is hot, or has lately changed often enough to have cost the task its first firm attempt and those before.
@@ -75,11 +85,15 @@ func (h *Hub) hasTurn(elder *holder, t topic, now time.Time) bool {
 }
 
 // spendTurn reports whether a task may open a window. Those that it opens close together count as one.
-func (ts tasks) spendTurn(age uint64, now time.Time) bool {
+func (ts tasks) spendTurn(age uint64, hot bool, now time.Time) bool {
 	t, _ := ts.Get(age)
-	if now.Sub(t.turned) >= turnLength {
-		t.turns, t.turned = t.turns+1, now
+	spent := &t.busyTurns
+	if hot {
+		spent = &t.hotTurns
+	}
+	if now.Sub(spent.last) >= turnLength {
+		spent.count, spent.last = spent.count+1, now
 		ts.Add(age, t)
 	}
-	return t.turns <= mostTurns
+	return spent.count <= mostTurns
 }
