@@ -1,7 +1,10 @@
 package replication
 
 import (
+	"bytes"
 	"errors"
+	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -94,4 +97,53 @@ func TestASnapshotThatMeetsDamageCostsNoOtherReplica(t *testing.T) {
 		r.write("d", "after")
 		damaged.expect("d", "after")
 	})
+}
+
+// Neither of the others can send a snapshot, and the sound one cannot be elected until it has their last entry.
+func TestASoundReplicaCatchesUpFromLogsThatAreDamagedFurtherBack(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		noise := make([]byte, 32<<10)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // it never fails
+		r.write("a1", string(noise[:16<<10]))          // so that the next value has its blocks to itself
+		r.write("a2", string(noise[16<<10:]))
+		sound, _ := r.write("a", "early").others()
+		sound.expect("a", "early")
+		sound.stop()
+		r.write("a", "late")
+		a, b := sound.others()
+		for _, m := range []*machine{a, b} {
+			m.expect("a", "late")
+		}
+		for _, m := range []*machine{a, b} {
+			m.must(m.DB.Flush())
+			m.stop()
+			m.keepsTables = true
+			m.damageTables(noise[24<<10:][:32])
+		}
+		for _, m := range r.nodes[1:] {
+			m.start()
+		}
+		sound.expect("a", "late")
+	})
+}
+
+// damageTables flips a bit in each copy of part. The node must be stopped.
+func (m *machine) damageTables(part []byte) {
+	names, err := m.disk.List("")
+	m.must(err)
+	copies := 0
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") }) {
+		table, err := m.disk.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+		m.must(err)
+		data, err := io.ReadAll(table)
+		m.must(err)
+		for i := bytes.Index(data, part); i >= 0; i = bytes.Index(data, part) {
+			data[i], copies = data[i]^1, copies+1
+		}
+		_, err = table.WriteAt(data, 0)
+		m.must(errors.Join(err, table.Sync(), table.Close()))
+	}
+	if copies != 2 {
+		m.Fatalf("there are %d copies, and should be one in the log and one in the state", copies)
+	}
 }

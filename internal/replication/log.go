@@ -77,6 +77,21 @@ func loadLog(db *pebble.DB, d *statepb.Descriptor, p *replpb.Progress) (*raftLog
 	return l, err
 }
 
+// pastDamage is where to truncate a log that has damage among its applied entries. It keeps those that follow
+// the damage, since a replica that lacks them may have the only sound copy, and nobody could send it a snapshot.
+func pastDamage(db *pebble.DB, id keys.ShardID, p *replpb.Progress) (index, term uint64) {
+	index, term = p.Applied, p.AppliedTerm
+	for i := p.Applied; i > p.Truncated; i-- {
+		e := new(raftpb.Entry)
+		found, err := statepb.Get(db, keys.Group(id, keys.Log, i), func(value []byte) error { return proto.Unmarshal(value, e) })
+		if !found || err != nil || e.GetIndex() != i {
+			break
+		}
+		index, term = i, e.GetTerm()
+	}
+	return index, term
+}
+
 func (l *raftLog) reset(d *statepb.Descriptor, p *replpb.Progress) {
 	l.conf, l.applied = confState(d), p.Applied
 	l.truncated, l.truncatedTerm, l.slots, l.bytes = p.Truncated, p.TruncatedTerm, nil, 0

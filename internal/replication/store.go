@@ -64,9 +64,9 @@ func (h *Host) loadGroup(id keys.ShardID) (*Group, error) {
 		return nil, err
 	}
 	log, err := loadLog(h.DB, d, progress)
-	if unreadable(err) { // the entries that have been applied are not needed
+	if unreadable(err) { // this replica does not need the entries that it has applied
 		h.Damaged(err)
-		progress.Truncated, progress.TruncatedTerm = progress.Applied, progress.AppliedTerm
+		progress.Truncated, progress.TruncatedTerm = pastDamage(h.DB, id, progress)
 		log, err = loadLog(h.DB, d, progress)
 	}
 	if err != nil {
