@@ -48,7 +48,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 
 ## Every bug
 
-271 are fixed, 20 partly, and 3 not at all. Each file has who found it, the cause, the fix and what that cost.
+296 are fixed, 20 partly, and 2 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -61,6 +61,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestADamagedManifestCostsNoGoodCopy` |
 | [One old disk loses a commit after a former voter is erased](one-old-disk-loses-a-commit-after-a-former-voter-is-erased.md) | **partly fixed** | `TestNoVoterIsAddedBehindTheBackOfOneThatStays` |
+| [`--verify` destroys an ignored database or log that it hides](verify-destroys-an-ignored-database-that-it-hides.md) | **partly fixed** | `TestVerifyPassesOnASoundTree` |
 | [A background job is cut off, and part of its work lands with exit 0](a-background-job-is-cut-off-and-half-lands.md) | fixed | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A backup that holds a file over the limit restores nothing](a-backup-with-a-file-over-the-limit-restores-nothing.md) | fixed | `TestAFileOverTheLimitIsNamedAndAllElseIsRestored` |
 | [A bare rename passes for an edit that was set aside](a-bare-rename-passes-for-an-edit-that-was-set-aside.md) | fixed | `TestScripts/set-aside` |
@@ -117,10 +118,12 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [An interrupted `put` or `append` stages half of its input](an-interrupted-put-stages-half-of-its-input.md) | fixed | `TestInputThatASignalCutsShortIsNotWritten` |
 | [An old disk that is brought back to its first machine serves the past](an-old-disk-that-is-brought-home-serves-the-past.md) | fixed | `TestALogsEndIsNotBelievedIfTheStoreHasRunSince` |
 | [As a container's first process, `mews run` cuts off a background job, and lands half](as-a-containers-first-process-a-run-cuts-off-its-jobs.md) | fixed | `TestAJobThatMewsHasAdoptedIsStillAJob` |
+| [Ctrl-C in an interactive program discards its work](ctrl-c-in-an-interactive-program-discards-its-work.md) | fixed | `TestRun` |
 | [Dropping one path throws away an edit to another](dropping-one-path-throws-away-an-edit-to-another.md) | fixed | `TestScripts/drop` |
 | [Files that are no longer ignored vanish, and the rest lands](files-that-are-no-longer-ignored-vanish.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
 | [`git checkout REV -- path` undoes another's revert](git-checkout-undoes-anothers-revert.md) | fixed | `TestGitDoesNotUndoAnothersRevert` |
 | [git in an inherited clone acts on the task's own tree](git-in-an-inherited-clone-acts-on-the-tasks-tree.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
+| [`git mv` to a name that only the mount ignores deletes the files](git-mv-to-an-ignored-name-deletes-the-files.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
 | [Git puts the task's new file in the place of another's](git-puts-a-new-file-in-the-place-of-anothers.md) | fixed | `TestGitPutsNoNewFileInThePlaceOfAnothers` |
 | [`git reset` or `git stash` after a move deletes an imported history](git-reset-after-a-move-deletes-an-imported-history.md) | fixed | `TestAnImportedHistoryComesBackWithItsDirectory` |
 | [`git stash pop` drops a tracked file that an ignore rule matches](git-stash-pop-drops-a-tracked-file-that-a-rule-ignores.md) | fixed | `TestATrackedFileLandsWhateverTheIgnoreRulesSay` |
@@ -137,6 +140,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [opencode loses a notice when the user turns back to a session](opencode-loses-a-notice-when-the-user-turns-back-to-a-session.md) | fixed | `TestEachSessionKeepsAllItsNoticesAndNoOthers` |
 | [Output that never reached the model clears a conflict](output-that-was-cut-clears-a-conflict.md) | fixed | `TestOnlyWhatReachesTheModelClearsAConflict` |
 | [The archive of stashes does not survive a power cut](the-archive-of-stashes-is-not-synced.md) | fixed | `TestTheArchiveIsOnDiskBeforeTheStateIsSaved` |
+| [The first export after an upgrade deletes what the old import left out](the-first-export-after-an-upgrade-deletes-what-was-left-out.md) | fixed | `TestAFirstExportRemovesNothingThatAnOlderVersionMayHaveLeftOut` |
 | [The first export to a branch undoes what people have committed since the import](the-first-export-undoes-what-was-committed-since-the-import.md) | fixed | `TestAFirstExportUndoesNothingThatWasCommittedSinceTheImport` |
 | [The task's commit forgets a change that no conflict will bring back](the-tasks-commit-forgets-a-change-that-no-conflict-brings-back.md) | fixed | `TestTheTasksCommitsKeepWhatMeetsNoConflict` |
 | [Two flipped bits, in different shards on different nodes, stop a shard for good](two-flipped-bits-stop-a-shard-for-good.md) | fixed | `TestDamageOnTwoNodesCostsNoGoodCopy` |
@@ -150,15 +154,15 @@ Two of three nodes that are both put back from copies may now [stop their shards
 |---|---|---|
 | [A stamp that a landed task removed comes back, and the next task skips the step](a-removed-stamp-comes-back-after-a-landed-run.md) | **partly fixed** | `TestAStampThatLandedWorkRemovedStaysGone` |
 | [A shard with two of three replicas lost serves the past](a-shard-with-two-replicas-lost-serves-the-past.md) | **partly fixed** | `TestTwoLostReplicasOfThreeStopTheShard` |
-| [A snapshot export keeps a file that agents have removed](a-snapshot-export-keeps-a-file-that-agents-have-removed.md) | **partly fixed** | `TestASnapshotKnowsWhatEarlierExportsPutWhereTheImportLeftOut` |
 | [A stamp outlives the work that it stands for, so the next attempt lands without that work](a-stamp-outlives-work-that-did-not-land.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
-| [An export does not notice a loss in only some shards](an-export-does-not-notice-a-loss-in-only-some-shards.md) | **open** | `TestAnExportNoticesALossInOnlySomeShards` |
 | [Dropping stamps leaves half of an install, and the next task takes it for whole](dropping-stamps-leaves-half-an-install.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
+| [`git diff REV` relies on no file that it found unchanged](git-diff-of-a-revision-relies-on-no-unchanged-file.md) | **partly fixed** | `TestWhatGitSaysHasNotChangedSinceARevisionIsReliedOn` |
 | [`--verify` keeps a product whose source was only looked at](verify-keeps-a-product-whose-source-was-only-looked-at.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
 | [`--verify` passes on stale products, and a broken tree lands](verify-passes-on-stale-products.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
 | [A backup goes on with a new cluster, and saves its empty tree](a-backup-goes-on-with-a-new-cluster.md) | fixed | `TestABackupDoesNotGoOnWithAnotherCluster` |
 | [A build daemon misses a retry](a-build-daemon-misses-a-retry.md) | fixed | `TestAProgramThatWatchesTheTreeIsNamedAfterARetry` |
 | [A build daemon passes a verification on a file as it was before `mews append`](a-build-daemon-misses-an-append.md) | fixed | `TestAWatcherMissesAnAppend` |
+| [A build directory outside the mount keeps an abandoned edit, and the next task uses it](a-build-outside-the-mount-keeps-abandoned-work.md) | fixed | `TestProductsAreNoFresherThanTheTree` |
 | [A `mews` or git command that gets no answer does not stop a run from landing](a-command-that-gets-no-answer-lets-half-land.md) | fixed | `TestACommandThatGetsNoAnswerRefusesTheCommit` |
 | [A rename that is dropped leaves an empty directory, which lands](a-dropped-rename-leaves-an-empty-directory.md) | fixed | `TestScripts/drop` |
 | [A `retry` that is killed leaves the work in two transactions](a-killed-retry-leaves-the-work-in-two-transactions.md) | fixed | `TestARetryThatDiesAfterItsLinkLeavesTheWorkInOnePlace` |
@@ -169,6 +173,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A product from before the clock went back passes for fresh](a-product-from-before-the-clock-went-back-passes-for-fresh.md) | fixed | `TestALayerIsNotTrustedOnceTheClockHasGoneBack` |
 | [A commit that has landed is refused when it is sent again](a-repeat-of-a-landed-commit-is-refused.md) | fixed | `TestARepeatOfACommitThatLandedIsNeverRefused` |
 | [A conversation that is resumed by its ID inherits another task's stamp, and makes it last](a-resumed-conversation-inherits-another-tasks-stamp.md) | fixed | `TestAResumedConversationHasOnlyItsOwnStamps` |
+| [A snapshot export keeps a file that agents have removed](a-snapshot-export-keeps-a-file-that-agents-have-removed.md) | fixed | `TestASnapshotKnowsWhatEarlierExportsPutWhereTheImportLeftOut` |
 | [A stamp outlasts work that did not land, if that was done by `mews put`, `chmod`, `truncate` or `ln`](a-stamp-outlasts-mews-put-chmod-truncate-and-ln.md) | fixed | `TestAStampGoesHoweverTheTreeWasChanged` |
 | [A stop commits in the middle of a job](a-stop-commits-in-the-middle-of-a-job.md) | fixed | `TestProgramsLeftRunning` |
 | [A stopping node answers `internal`, even to the repeat of a commit that has landed](a-stopping-node-answers-with-why-it-stopped.md) | fixed | `TestACallIsToldUnavailableWhateverStopsTheNode` |
@@ -177,6 +182,9 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [After `begin`, MCP lands half of the calls that come 30 ms apart](after-begin-mcp-lands-half-of-calls-that-come-30-ms-apart.md) | fixed | `TestAFailureIsNotAnsweredWhileCallsAreStillArriving` |
 | [An export after a put-back undoes a removal or a revert](an-export-after-a-put-back-undoes-a-removal-or-a-revert.md) | fixed | `TestAnExportAfterAPutBackUndoesNoRemovalOrRevert` |
 | [An export brings back a removed file that a stopped import left](an-export-brings-back-a-file-that-a-stopped-import-left.md) | fixed | `TestAFirstExportDoesNotBringBackWhatAStoppedImportLeft` |
+| [An export does not notice a loss in only some shards](an-export-does-not-notice-a-loss-in-only-some-shards.md) | fixed | `TestAnExportNoticesALossInOnlySomeShards` |
+| [An export encodes a file twice](an-export-encodes-a-file-twice.md) | fixed | `TestAnExportDoesNotEncodeAFileTwice` |
+| [An export from a restored backup undoes a removal or a revert](an-export-from-a-restored-backup-undoes-a-removal-or-a-revert.md) | fixed | `TestAnExportFromAnOlderBackupUndoesNoRemovalOrRevert` |
 | [An export is wrong for good after a single node is put back to an old copy](an-export-is-wrong-for-good-after-a-node-is-put-back.md) | fixed | `TestAnExportNoticesAClusterThatWasPutBack` |
 | [An install that the end of a mount cuts off lasts, and later tasks take it for whole](an-install-that-a-mounts-end-cuts-off-lasts.md) | fixed | `TestAnInstallThatIsCutOffDoesNotLast` |
 | [An install that is cut off still lasts, if it waits for a child that takes input or the run's command succeeds](an-install-that-is-cut-off-lasts-if-it-takes-input-or-the-run-succeeds.md) | fixed | `TestAnInstallThatIsCutOffDoesNotLast` |
@@ -189,6 +197,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [`drop` leaves a swap staged, and it lands](drop-leaves-a-swap-staged.md) | fixed | `TestScripts/drop` |
 | [`fallocate` or a mapping changes a file while `--verify` runs](fallocate-passes-the-fence.md) | fixed | `TestNoWayOfWritingPassesAVerification` |
 | [`git checkout` keeps an edit to a file that only resembles another](git-checkout-keeps-an-edit-to-a-file-that-resembles-another.md) | fixed | `TestGitCheckoutTakesBackAnEditToAFileThatResemblesAnother` |
+| [`git diff REV^!` prints nothing](git-diff-of-a-commit-and-its-parents-prints-nothing.md) | fixed | `TestADiffOfACommitWithItsParentsIsNotOneWithTheWorkTree` |
 | [`git grep` and `git ls-files` miss files under a directory with `[` in its path](git-grep-misses-files-under-a-directory-with-brackets.md) | fixed | `TestGitTakesADirectoryWithBracketsAsItIsSpelled` |
 | [Git prints the stand-in for a file of over 16 MiB as its content](git-prints-the-stand-in-for-a-large-file.md) | fixed | `TestGitNeverPrintsAStandIn` |
 | [Some operands make git answer from a miniature that lacks the files](git-runs-on-a-miniature-that-lacks-the-files.md) | fixed | `TestGitRefusesWhatAMiniatureWouldGetWrong` |
@@ -198,9 +207,11 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [`mews grep -o` misses what is late in a long line](grep-o-misses-what-is-late-in-a-long-line.md) | fixed | `TestCommands/ripgrep_flags` |
 | [`mews grep` with several `-g` misses a name that has a comma](grep-with-several-globs-misses-a-name-with-a-comma.md) | fixed | `TestCommands/ripgrep_flags` |
 | [Half the work lands when a model is halted](half-the-work-lands-when-a-model-is-halted.md) | fixed | `TestATaskThatIsCutShort` |
+| [`make` skips a committed generated file whose source the task has edited](make-skips-a-committed-generated-file.md) | fixed | `TestProductsAreNoFresherThanTheTree` |
 | [MCP's conflicts show a name that is not UTF-8 as another](mcp-conflicts-show-a-name-that-is-not-utf-8-as-another.md) | fixed | `TestAConflictDoesNotShowANameAsAnother` |
 | [MCP does not watch a file that is read and moved together](mcp-does-not-watch-a-file-that-is-read-and-moved-together.md) | fixed | `TestAFileThatIsReadAndMovedTogetherIsWatchedUnderItsNewName` |
 | [MCP lands a change on a stale link, a stale absence, or a file that it has only sampled since](mcp-does-not-watch-a-link-an-absence-or-a-file-it-has-sampled.md) | fixed | `TestAChangeIsNamedHoweverThePathWasLookedAt` |
+| [`mews mcp` in a run leaves the run at a retry, and lands half of the task](mcp-in-a-run-leaves-the-run-at-a-retry.md) | fixed | `TestAnMCPServerStaysInTheTransactionOfItsRun` |
 | [MCP lands half of the calls that were sent together](mcp-lands-half-of-the-calls-that-were-sent-together.md) | fixed | `TestCallsThatWereSentTogetherDoNotLandInPart` |
 | [MCP shows a name that is not UTF-8 as another](mcp-shows-a-name-that-is-not-utf-8-as-another.md) | fixed | `TestANameThatIsNotUTF8IsNotShownAsAnother` |
 | [MCP takes a later diff for news of an earlier change](mcp-takes-a-later-diff-for-news-of-an-earlier-change.md) | fixed | `TestADiffTellsOfAChangeOnlyIfItStartsFromWhatWasRead` |
@@ -210,6 +221,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [One flipped bit turns "committed" into "aborted"](one-flipped-bit-turns-committed-into-aborted.md) | fixed | `TestARecordThatCannotBeReadIsNotTakenForAnEmptyOne` |
 | [Claude Code's `grep` misses matches that span lines](ugrep-misses-matches-that-span-lines.md) | fixed | `TestWhatUgrepMatchesAcrossLinesIsRefused` |
 | [`--verify` does not rely on the sources of a product that it only looks at](verify-does-not-rely-on-a-product-that-it-only-looks-at.md) | fixed | `TestVerifyNeverPassesOnAStaleProduct` |
+| [`--verify` keeps a stale file that was made by a hard link or through `<(...)`](verify-keeps-a-product-of-a-hard-link-or-a-process-substitution.md) | fixed | `TestVerifyNeverPassesOnAStaleProduct` |
 | [`--verify` keeps a product whose sources were searched for, came through git, or were missed](verify-keeps-a-product-whose-sources-were-searched-for.md) | fixed | `TestAProductRestsOnWhatWasSearchedForOrMissed` |
 | [What `--verify` wrote lands after a kill](what-verify-wrote-lands-after-a-kill.md) | fixed | `TestToolsInAMount/crash` |
 | [Work lands that the user's stop hook refuses](work-lands-that-a-stop-hook-refuses.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
@@ -220,7 +232,6 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | Bug | Status | Test |
 |---|---|---|
 | [A program's own `..` after a committed link climbs out of the mount](a-programs-dot-dot-after-a-link-climbs-out.md) | **partly fixed** | `TestTheTreeDoesNotLeadOutOfTheMount` |
-| [An export commits filtered files as plain text](an-export-commits-filtered-files-as-plain-text.md) | **partly fixed** | `TestAnExportCommitsNothingPastAFilter` |
 | [One token's outcomes fill the disks, and stay after it is revoked](outcomes-keep-their-space-after-a-revocation.md) | **partly fixed** | `TestOneTokensOutcomesCannotFillADisk` |
 | [A committed link reaches the host through a link in the layer](a-committed-link-reaches-the-host-through-the-layer.md) | fixed | `TestALinkOfTheTreeDoesNotLeadOutThroughTheLayer` |
 | [A node that is cut off honours a new token that has been revoked](a-cut-off-node-honours-a-new-token-that-was-revoked.md) | fixed | `TestANodeThatMissedARevocationRefusesEvenATokenJustMade` |
@@ -232,7 +243,9 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A revoked founding token gets the authority's key](a-revoked-founding-token-gets-the-key.md) | fixed | `TestAnIdleNodeThatRestartsAloneKnowsWhatWasRevoked` |
 | [A web page whose name points at 127.0.0.1 reaches an open node](a-web-page-reaches-an-open-node.md) | fixed | `TestAnOpenNodeRefusesAPageWhoseNamePointsAtIt` |
 | [A wrong clock undoes a revocation, or makes new tokens expired](a-wrong-clock-undoes-a-revocation.md) | fixed | `TestAClockThatIsYearsBehindNeitherUndoesARevocationNorEndsAToken` |
+| [An export commits filtered files as plain text](an-export-commits-filtered-files-as-plain-text.md) | fixed | `TestAnExportCommitsNothingPastAFilter` |
 | [An export misses filters that git sees](an-export-misses-filters-that-git-sees.md) | fixed | `TestEveryFilterThatGitSeesInTheWorkTreeCounts` |
+| [An export to `.git` commits unsafe links](an-export-to-dot-git-commits-unsafe-links.md) | fixed | `TestAWorkTreeIsGuardedHoweverItsRepositoryIsNamed` |
 | [An ignored file lands because git once wrote it](an-ignored-file-lands-because-git-once-wrote-it.md) | fixed | `TestAnIgnoredFileThatGitNoLongerTracksStaysLocal` |
 | [A file with an unknown field stops backups, searches and sweeps](an-unknown-field-stops-backups-and-sweeps.md) | fixed | `TestAnUnknownFieldIsRefusedAtAnyDepth` |
 | [Another local user can have a node overwrite a file, or keep it from starting](another-user-can-aim-a-node-at-any-file.md) | fixed | `TestTheWitnessIsOnlyWhereNobodyElseCanWrite` |
@@ -253,6 +266,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 
 | Bug | Status | Test |
 |---|---|---|
+| [A node that catches up fills its own disk, and then cannot start](a-node-that-catches-up-fills-its-disk-and-cannot-start.md) | **partly fixed** | `TestANodeKilledInAFlushStartsInTheRoomThatTheFlushHad` |
 | [Two old disks stop a shard, though the third has every commit](two-old-disks-stop-a-shard-beside-a-sound-third.md) | **partly fixed** | `TestTwoOldDisksCatchUpWithTheThird` |
 | [On a busy machine a command misses its turn in a mount, and the commit is refused](a-busy-machine-loses-a-commands-turn.md) | fixed | `TestATurnIsGivenWhileASignOfLifeIsHeldUp` |
 | [Every command in a transaction waits for ever for a mount that is stopped](a-command-waits-for-ever-for-a-stopped-mount.md) | fixed | `TestACommandGivesUpOnAProcessThatIsStopped` |
@@ -270,6 +284,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A node keeps in memory every large commit that it has waited for](a-node-keeps-every-large-commit-that-it-waited-for.md) | fixed | `TestAnAttemptThatIsRememberedDoesNotKeepItsWritesInMemory` |
 | [A node with a stalled disk cannot be removed](a-node-with-a-stalled-disk-cannot-be-removed.md) | fixed | `TestANodeWhoseDiskHasStalledIsRemoved` |
 | [A panic in a goroutine that works for a call ends the node](a-panic-beside-a-call-ends-the-node.md) | fixed | `TestAPanicWhileWorkingForACallEndsOnlyThatCall` |
+| [A `mews node lost` that is refused takes effect](a-refused-node-lost-takes-effect.md) | fixed | `TestANodeThatMayBeCutOffDeclaresNoOtherLost` |
 | [A restart waits for a zone that is down, once another node has been declared lost](a-restart-waits-for-a-zone-once-a-registrar-is-lost.md) | fixed | `TestARestartDoesNotWaitForAZoneOnceARegistrarIsLost` |
 | [A task that has searched a tree with a busy task board can neither commit nor retry](a-search-beside-a-busy-board-cannot-commit.md) | fixed | `TestSearchesOfABusyBoardDoNotEachGoThroughEveryVersionOfIt` |
 | [A short pattern takes seconds to compile, and holds up others' commits](a-short-pattern-takes-seconds-to-compile.md) | fixed | `TestAPatternThatWouldTakeSecondsToCompileIsRefused` |
@@ -279,8 +294,10 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [An export whose git fails half way cannot be run again](an-export-whose-git-fails-half-way-cannot-be-run-again.md) | fixed | `TestAnExportWhoseGitFailsHalfWayCanBeRunAgain` |
 | [`mews check --wait` is silent for ever after a commit is killed](check-wait-is-silent-for-ever-after-a-commit-is-killed.md) | fixed | `TestAWaitingCheckGivesUpOnACommitThatNeverEnds` |
 | [Commits of long paths stop the log for everyone, after their token is revoked](commits-of-long-paths-stop-the-log-for-everyone.md) | fixed | `TestAPageOfHistoryIsBoundedHoweverManyShardsHaveLargeCommits` |
+| [`git gc` stops an export](git-gc-stops-an-export.md) | fixed | `TestGitMayPackObjectsBeforeTheyAreFlushed` |
 | [A mews that is killed as it mounts never ends](mews-killed-as-it-mounts-never-ends.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
 | [A mount's memory grows with the square of the names that are missed and then made](names-that-are-missed-and-then-made-take-gigabytes.md) | fixed | `TestProductsShareTheNamesThatWereMissed` |
+| [After a power cut, `mews node lost` fails but takes effect](node-lost-fails-but-takes-effect-after-a-power-cut.md) | fixed | `TestNodesAreDeclaredLostWhileTheSystemShardWaitsForThem` |
 | [`mews node remove` never returns beside a dead member, and nothing says why](node-remove-never-returns-beside-a-dead-member.md) | fixed | `TestANodeIsNotRemovedWhileAnotherIsAway` |
 | [Nodes that know only old addresses never recover](nodes-that-know-only-old-addresses-never-recover.md) | fixed | `TestMostOfAClusterMovesToNewAddresses` |
 | [One listener stops `Outcome` and `Watch` for everyone](one-listener-stops-outcome-and-watch.md) | fixed | `TestComparingSwapsWithLandingsTakesBoundedEffort` |
@@ -291,6 +308,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [Searches with many matches kill the replicas, or always fail](searches-with-many-matches-kill-the-replicas.md) | fixed | `TestAPageOfASearchHasOneLargeResultAtMost` |
 | [Stored versions make the sweep kill every node, again after each restart](stored-versions-make-the-sweep-kill-every-node.md) | fixed | `TestAPageOfTheCensusMayEndAmongTheVersionsOfOneFile` |
 | [The count on the system's disk stops nodes whose data is sound](the-count-on-the-systems-disk-stops-sound-nodes.md) | fixed | `TestARecordOfAnEarlierRunCastsNoDoubt` |
+| [The only sound copy of a shard cannot catch up from two damaged logs](the-only-sound-copy-cannot-catch-up-from-damaged-logs.md) | fixed | `TestASoundReplicaCatchesUpFromLogsThatAreDamagedFurtherBack` |
 | [The system shard has a leader that nobody can find](the-system-shard-has-a-leader-that-nobody-can-find.md) | fixed | `TestALoneFounderThatHasGrownAtHomeStopsWhenItMeetsItsCluster` |
 | [Watchers of one large commit take nodes far past their memory](watchers-of-a-large-commit-fill-the-nodes.md) | fixed | `TestOnlyALargePageOfHistoryWaitsForATurn` |
 
@@ -300,7 +318,6 @@ Two of three nodes that are both put back from copies may now [stop their shards
 |---|---|---|
 | [A `begin` or a `commit` divides MCP calls that were sent together](a-begin-or-a-commit-divides-mcp-calls-that-were-sent-together.md) | **partly fixed** | `TestACallThatBeginsNothingDoesNotDivideABatch` |
 | [A commit of many long paths is refused](a-commit-of-many-long-paths-is-refused.md) | **open** | `TestACommitMayHaveManyEntriesWithLongPaths` |
-| [A task that reserves with `mews check --wait` never gets its turn at a hot file](a-task-that-listens-late-never-gets-its-turn.md) | **partly fixed** | `TestATaskThatHasLostBeforeItListensStillAsksForItsTurn` |
 | [`--verify` hides a product because of a name that its build never used](verify-hides-a-product-for-a-name-that-it-never-used.md) | **open** | `TestVerifyShowsAProductWhoseSourcesAreUnchanged` |
 | [A backup of a half-restored tree succeeds](a-backup-of-a-half-restored-tree-succeeds.md) | fixed | `TestAnInterruptedRestoreFinishes` |
 | [A bad sector is not taken for damage, and blocks the moves of its shard](a-bad-sector-blocks-a-shards-moves.md) | fixed | `TestALeaderWithABadSectorHandsOverAndIsReplaced` |
@@ -319,6 +336,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A commit of more than 5,000 paths can go past a reservation](a-large-commit-goes-past-a-reservation.md) | fixed | `TestEveryPathOfALargeCommitWaitsForAReservation` |
 | [After a lost election a shard waits one to two seconds more](a-lost-election-costs-two-more-seconds.md) | fixed | `TestALostElectionIsSoonHeldAgain` |
 | [One commit message that is not UTF-8 breaks `log` and `watch` over HTTP](a-message-that-is-not-text-breaks-the-log.md) | fixed | `TestAMessageMustBeText` |
+| [A founder that has been moved calls itself down](a-moved-founder-calls-itself-down.md) | fixed | `TestAMovedFounderDoesNotCallItselfDown` |
 | [A node in a crash loop is never repaired](a-node-in-a-crash-loop-is-never-repaired.md) | fixed | `TestOutagesAddUpUntilANodeHasStayedUp` |
 | [A node that has missed a revocation calls a good token revoked](a-node-that-was-cut-off-calls-a-good-token-revoked.md) | fixed | `TestANodeThatHasMissedARevocationAsksBeforeItRefuses` |
 | [A node without a majority is taken for a wrong address](a-node-without-a-majority-is-taken-for-a-wrong-address.md) | fixed | `TestANodeWithoutAMajorityIsNotTakenForAWrongAddress` |
@@ -333,15 +351,18 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A signal can reach another process with the same PID](a-signal-can-reach-another-process-with-the-same-pid.md) | fixed | `TestARefusalStopsTheHarnessAndNoOtherWithItsPID` |
 | [A node whose disk stays stalled is "up" for ever](a-stalled-disk-is-up-for-ever.md) | fixed | `TestTheReplicasOnAStalledDiskAreRebuilt` |
 | [A `stat` clears a conflict over a removal under a directory](a-stat-clears-a-conflict-over-a-removal-under-a-directory.md) | fixed | `TestAStatDoesNotShowWhatHasGoneFromUnderADirectory` |
+| [A task that reserves with `mews check --wait` never gets its turn at a hot file](a-task-that-listens-late-never-gets-its-turn.md) | fixed | `TestATaskThatHasLostBeforeItListensStillAsksForItsTurn` |
 | [A task that greps, globs, walks or renames a directory can lose for ever](a-task-that-searches-or-renames-loses-for-ever.md) | fixed | `TestATaskHoldsWhatItSearchesWalksOrRenamesAgainstOnlyThoseWhoWouldChangeIt` |
 | [After an outage, a second attempt holds others up for half the length of the outage](after-an-outage-writers-wait-for-half-its-length.md) | fixed | `TestATasksAgeIsToldByClusterTime` |
 | [An empty log of a failed task deletes the clone and the settings beside it](an-empty-log-deletes-a-clone-and-settings-beside-it.md) | fixed | `TestProductsAreNoFresherThanTheTree` |
+| [An export moves the branch that a person switches to](an-export-moves-the-branch-that-a-person-switches-to.md) | fixed | `TestAMoveLeavesAloneABranchThatAPersonHasJustSwitchedTo` |
 | [An export with another identity undoes the branch after a node is put back](an-export-with-another-identity-undoes-the-branch-after-a-node-is-put-back.md) | fixed | `TestAnExportWithAnotherIdentityNoticesAClusterThatWasPutBack` |
 | [An imported history shows in an ignored directory, which then cannot be removed](an-imported-history-shows-in-an-ignored-directory.md) | fixed | `TestAnImportedHistoryIsHiddenInAnIgnoredDirectory` |
 | [An imported history shows in listings over HTTP, and keeps its directory from being removed](an-imported-history-shows-over-http-and-keeps-its-directory.md) | fixed | `TestOverHTTPAnImportedHistoryIsNotListedAndGoesWithItsDirectory` |
 | [After Ctrl-C, `--continue` finds no conversation, and nothing says why](an-interrupted-conversation-is-not-found-again.md) | fixed | `TestAProgramThatOutlivesAnInterruptedAgentIsNamed` |
 | [An old `mews mount` unmounts its successor](an-old-mount-unmounts-its-successor.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
 | [`mews append` fails in Codex's sandbox](append-fails-in-codexs-sandbox.md) | fixed | `TestCodexLandsOnlyWholeWork` |
+| [Busy files use up a task's turns](busy-files-use-up-a-tasks-turns.md) | fixed | `TestTurnsAtABusyFileCostNoneOnceItIsHot` |
 | [`mews chaos --secure` cannot declare a node lost, and reports a stall](chaos-cannot-declare-a-node-of-a-secured-cluster-lost.md) | fixed | `TestANodeOfASecuredClusterIsDeclaredLostWithoutAMajority` |
 | [`chmod u-x` in a mount is dropped](chmod-u-x-is-dropped.md) | fixed | `TestTheOwnersBitSaysWhetherAFileIsExecutable` |
 | [Copying old content spends the disk quota many times over](copying-old-content-spends-the-disk-quota.md) | fixed | `TestNamingAnOldChunkCostsNoMoreThanStoringIt` |
@@ -359,7 +380,10 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [With `--json-schema`, nothing is repaired at the stop](nothing-is-repaired-with-json-schema.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
 | [`mews put` fails if its input outlasts the retention time](put-fails-if-its-input-outlasts-the-retention-time.md) | fixed | `TestAnUploadMayOutlastTheRetentionTime` |
 | [Revoking your own name exits with 1](revoking-your-own-name-exits-with-1.md) | fixed | `TestAnAdminCanRevokeItsOwnName` |
+| [`mews run` drops some environment variables](run-drops-some-environment-variables.md) | fixed | `TestARunPassesOnVariablesThatAShellCannotName` |
 | [`status --wait` calls it safe to stop one of two nodes](status-calls-it-safe-to-stop-one-of-two-nodes.md) | fixed | `TestItIsNotSafeToStopOneOfTwoReplicas` |
+| [`mews status --wait` calls it safe to stop the only way round a cut link](status-calls-it-safe-to-stop-the-only-relay.md) | fixed | `TestItIsNotSafeToStopTheOnlyWayRoundACutLink` |
+| [`mews status` has no advice for a shard without a majority](status-has-no-advice-for-a-shard-without-a-majority.md) | fixed | `TestStatusAdvisesOnAShardWithoutAMajority` |
 | [`tar` fails, saying that a file changed as it was read](tar-says-that-a-file-changed-as-it-was-read.md) | fixed | `TestScripts/a-read-does-not-change-the-time-of-an-append-that-has-landed` |
 | [The last watchers of a large commit time out](the-last-watchers-of-a-large-commit-time-out.md) | fixed | `TestAWatcherOutlastsItsTimeoutInAQueueThatMoves` |
 | [A long task starves on a file that changes once a minute](the-seventeenth-writer-breaks-a-firm-reservation.md) | fixed | `TestAFirmHolderKeepsAFileThatManyWantOnlyNowAndThen` |
