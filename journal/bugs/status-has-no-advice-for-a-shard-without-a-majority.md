@@ -10,6 +10,6 @@
 
 **Cause.** The advice went node by node.
 
-**Fix.** If it has nothing to say of any node, it looks for shards with too few replicas up. It names the nodes to bring back, or if none is away, says to restore a backup, or to found again a cluster that has never served. `mews init` points to it.
+**Fix.** If it has nothing to say of any node, it looks for shards with too few replicas up. It names the nodes to bring back, or if none is away, says to restore a backup, or to found again a cluster that has never served. `mews init` points to it. With two of three nodes down it no longer offers a new node, which could not join.
 
 **Cost.** None.

@@ -265,6 +265,7 @@ func adviseAway(leaving, away *Node) string {
 
 // Advice is what needs a person.
 func (c *Cluster) Advice() (advice []string) {
+	majorities := c.adviseOnMajorities()
 	for _, n := range c.Nodes {
 		advice = append(advice, c.adviseOnDisk(n)...)
 		if why := n.Status.GetSweepFailure(); why != "" {
@@ -295,13 +296,14 @@ func (c *Cluster) Advice() (advice []string) {
 				"or if its disk is gone for good, and no other node has been put back from a copy: mews node lost %[2]s", n.awaited, n.Name))
 		case leaving >= 0:
 			advice = append(advice, adviseAway(c.Nodes[leaving], n))
+		case len(majorities) > 0: // a new node would be no help
 		case !n.Up && len(n.Shards) > 0 && !slices.ContainsFunc(c.Nodes, func(m *Node) bool { return m.open() && m.Zone == n.Zone }) && len(c.zones) <= c.replicas:
 			advice = append(advice, fmt.Sprintf(
 				"%s is down, and its replicas cannot be rebuilt, because no node in zone %s is up. Bring it back, or start another there.", n.Name, n.Zone))
 		}
 	}
 	if len(advice) == 0 {
-		advice = c.adviseOnMajorities()
+		advice = majorities
 	}
 	if len(c.zones) < 3 && !c.single {
 		advice = append(advice, fmt.Sprintf("The nodes are in %d zones, so the loss of one can stop the cluster. Start nodes in three.", len(c.zones)))

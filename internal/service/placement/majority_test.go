@@ -12,9 +12,9 @@ import (
 	"github.com/kestrel-works/mews/internal/state/statepb"
 )
 
-// Each letter is one of six nodes, of which the first three are the shard's: it has its replica, is empty, is down or is lost.
+// Each letter is a node, of which the first three are the shard's: it has its replica, is empty, is down or is lost.
 func TestStatusAdvisesOnAShardWithoutAMajority(t *testing.T) {
-	for nodes, want := range map[string]string{"rrreee": "", "rreeee": "", "rrdeee": "", "rddeee": "Bring back n2, n3", "reeeee": "restore a backup", "rlleee": "restore a backup"} {
+	for nodes, want := range map[string]string{"rrreee": "", "rreeee": "", "rrdeee": "", "rddeee": "Bring back n2, n3", "reeeee": "restore a backup", "rlleee": "restore a backup", "rdd": "Bring back n2, n3"} {
 		shard := &statepb.Descriptor{Id: 1, Span: statepb.FromSpan(keys.Tree)}
 		var members []*statepb.Member
 		said := make([]*peerpb.Description, len(nodes))
