@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 )
 
 // A failing register cannot read what a command needs, until it is mended.
@@ -118,7 +120,7 @@ func TestASoundReplicaCatchesUpFromLogsThatAreDamagedFurtherBack(t *testing.T) {
 			m.must(m.DB.Flush())
 			m.stop()
 			m.keepsTables = true
-			m.damageTables(noise[24<<10:][:32])
+			m.damageTables(noise[24<<10:][:32], 2) // in the log and in the state
 		}
 		for _, m := range r.nodes[1:] {
 			m.start()
@@ -128,7 +130,7 @@ func TestASoundReplicaCatchesUpFromLogsThatAreDamagedFurtherBack(t *testing.T) {
 }
 
 // damageTables flips a bit in each copy of part. The node must be stopped.
-func (m *machine) damageTables(part []byte) {
+func (m *machine) damageTables(part []byte, want int) {
 	names, err := m.disk.List("")
 	m.must(err)
 	copies := 0
@@ -143,7 +145,37 @@ func (m *machine) damageTables(part []byte) {
 		_, err = table.WriteAt(data, 0)
 		m.must(errors.Join(err, table.Sync(), table.Close()))
 	}
-	if copies != 2 {
-		m.Fatalf("there are %d copies, and should be one in the log and one in the state", copies)
+	if copies != want {
+		m.Fatalf("there are %d copies, and should be %d", copies, want)
 	}
+}
+
+// A read of one entry stops at its newest copy, but a scan of the log also passes over those that it replaced.
+func TestDamageToAnOverwrittenEntryCostsNoStore(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		for _, m := range r.nodes[1:] {
+			m.keepsTables = true
+			m.reboot()
+		}
+		noise := make([]byte, 64<<10)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // it never fails
+		deposed := r.write("a", "early")
+		deposed.isolated.Store(true)
+		for value := range slices.Chunk(noise, 16<<10) { // each has its blocks to itself
+			ctx, cancel := context.WithTimeout(context.Background(), tickInterval)
+			_, _ = deposed.group("a").Propose(ctx, &statepb.PutChunk{Hash: []byte("a"), Pieces: [][]byte{value}}) // it cannot commit
+			cancel()
+		}
+		deposed.must(deposed.DB.Flush())
+		for range 8 {
+			r.write("a", "late")
+		}
+		deposed.isolated.Store(false)
+		deposed.expect("a", "late")
+		deposed.must(deposed.DB.Flush())
+		deposed.stop()
+		deposed.damageTables(noise[24<<10:][:32], 1)
+		deposed.start()
+		deposed.expect("a", "late")
+	})
 }

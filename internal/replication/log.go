@@ -83,8 +83,10 @@ func pastDamage(db *pebble.DB, id keys.ShardID, p *replpb.Progress) (index, term
 	index, term = p.Applied, p.AppliedTerm
 	for i := p.Applied; i > p.Truncated; i-- {
 		e := new(raftpb.Entry)
-		found, err := statepb.Get(db, keys.Group(id, keys.Log, i), func(value []byte) error { return proto.Unmarshal(value, e) })
-		if !found || err != nil || e.GetIndex() != i {
+		// It scans, as loadLog will. A lookup would not meet damage to an older entry that this one has replaced.
+		only := keys.Extent{Start: keys.Group(id, keys.Log, i), End: keys.Group(id, keys.Log, i+1)}
+		err := statepb.Each(db, only, func(_, value []byte) error { return proto.Unmarshal(value, e) })
+		if err != nil || e.GetIndex() != i {
 			break
 		}
 		index, term = i, e.GetTerm()
