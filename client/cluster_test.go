@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -33,6 +34,17 @@ func start(t *testing.T) (*nodetest.Cluster, *client.Client) {
 func startSingle(t *testing.T) (*nodetest.Cluster, *client.Client) {
 	t.Helper()
 	return startNodes(t, 1, time.Minute)
+}
+
+// onOneAndThree runs a test both ways. Only on one node may it count on what the hub remembers.
+func onOneAndThree(t *testing.T, test func(t *testing.T, cluster *nodetest.Cluster, c *client.Client, single bool)) {
+	for _, nodes := range []int{1, 3} {
+		t.Run(strconv.Itoa(nodes), func(t *testing.T) {
+			t.Parallel()
+			cluster, c := startNodes(t, nodes, time.Minute)
+			test(t, cluster, c, nodes == 1)
+		})
+	}
 }
 
 func startNodes(t *testing.T, nodes int, hubPatience time.Duration) (*nodetest.Cluster, *client.Client) {

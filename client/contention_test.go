@@ -299,7 +299,10 @@ func TestAReservationEndsWithItsHolder(t *testing.T) {
 
 func TestOneTaskCannotFreezeEveryWriterOfAFile(t *testing.T) {
 	t.Parallel()
-	cluster, c := startSingle(t)
+	onOneAndThree(t, writeBesideAHolder)
+}
+
+func writeBesideAHolder(t *testing.T, cluster *nodetest.Cluster, c *client.Client, single bool) {
 	land(t, c, "a/x", "0")
 	holder := hold(t, cluster, c)
 	var writers sync.WaitGroup
@@ -312,7 +315,7 @@ func TestOneTaskCannotFreezeEveryWriterOfAFile(t *testing.T) {
 	}
 	writers.Wait()
 	<-holder.Doomed()
-	if conflicts, err := holder.Check(); err != nil || !strings.Contains(conflicts[0].Advice, "append or swap") {
+	if conflicts, err := holder.Check(); err != nil || len(conflicts) == 0 || single && !strings.Contains(conflicts[0].Advice, "append or swap") {
 		t.Errorf("the holder is told %v, %v", conflicts, err)
 	}
 }

@@ -3,11 +3,13 @@ package client_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -23,7 +25,10 @@ func patchOf(path, old, text string) *api.Change {
 // Patches do not conflict with what they themselves have landed, so a repeat gets as far as any refusal.
 func TestARepeatOfACommitThatLandedIsNeverRefused(t *testing.T) {
 	t.Parallel()
-	cluster, c := startSingle(t)
+	onOneAndThree(t, repeatLandedCommits)
+}
+
+func repeatLandedCommits(t *testing.T, cluster *nodetest.Cluster, c *client.Client, single bool) {
 	node := api.NewMewsClient(connect(t, cluster.Addrs()[0]))
 	wantCommitted := func(what string, req *api.CommitRequest) {
 		t.Helper()
@@ -42,10 +47,13 @@ func TestARepeatOfACommitThatLandedIsNeverRefused(t *testing.T) {
 	holder.Doomed()
 	wantFile(t, holder, "a/x", "01")
 	for !reserved(t, cluster, c) {
+		time.Sleep(20 * time.Millisecond) // a hub that is kept busy is moved
 	}
 	wantCommitted("the append again, once the file is reserved", appended)
-	_, err = node.Commit(t.Context(), requestOf(t, c, patchOf("a/x", "", "2")))
-	wantError(t, api.FromStatus(err), workspace.Reserved)
+	if single {
+		_, err = node.Commit(t.Context(), requestOf(t, c, patchOf("a/x", "", "2")))
+		wantError(t, api.FromStatus(err), workspace.Reserved)
+	}
 
 	land(t, c, "b/full", "old"+strings.Repeat(".", workspace.MaxSwapFileBytes-3))
 	swapped := requestOf(t, c, patchOf("b/full", "old", "longer"))

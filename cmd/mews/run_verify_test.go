@@ -331,7 +331,7 @@ var unlandedCases = map[string]layerCase{
 		{script: "echo 3 > h; touch f.o; mv h f"}, {script: "make; holds f.o 3"},
 	},
 	"what another has generated is older than this task's edit": generated(runCase{script: regenerates}, runCase{script: "cd m; echo 2 > a; make; holds gen/all 2 3"}),
-	"even if the snapshot moves on to it":                       generated(runCase{flags: "--follow", script: "echo 2 > m/a; " + regenerates + "cd m; make; holds gen/all 2 3"}),
+	"even if the snapshot moves on to it":                       generated(runCase{flags: "--follow", script: "echo 2 > m/a; " + regenerates + "mews advance; cd m; make; holds gen/all 2 3"}),
 	"or its directory has lost a name":                          generated(runCase{script: "theirs 'rm m/gen/old'"}, runCase{script: "cd m; echo 2 > a; make; holds gen/all 2 1"}),
 	"or has been renamed": generated(
 		runCase{script: "echo 2 > m/a; mv m n; cd n; make; holds gen/all 2 1"}, runCase{script: "echo 3 | mews put $D/n/a; mv n m; cd m; make; holds gen/all 3 1"},

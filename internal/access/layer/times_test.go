@@ -41,11 +41,16 @@ func (h *history) commit(p workspace.Path, text string) {
 
 // Tasks take turns at one layer, at any snapshot, while others commit. Each looks at some sources, edits some, and builds.
 func TestNoStaleProductPassesForFresh(t *testing.T) {
-	paths, texts := rapid.SampledFrom([]workspace.Path{"a.py", "d/a.py", "d/b.py"}), rapid.SampledFrom([]string{"1", "2", "3"})
+	t.Run("make", func(t *testing.T) { takeTurnsAtALayer(t, false, "a", "d/a", "d/b") })
+	t.Run("Python", func(t *testing.T) { takeTurnsAtALayer(t, true, "a.py", "d/a.py", "d/b.py") })
+}
+
+func takeTurnsAtALayer(t *testing.T, wholeSeconds bool, sources ...workspace.Path) {
+	paths, texts := rapid.SampledFrom(sources), rapid.SampledFrom([]string{"1", "2", "3"})
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			h, times, products := history{{}}, &Times{}, map[workspace.Path]product{}
-			for _, p := range []workspace.Path{"a.py", "d/a.py", "d/b.py"} {
+			for _, p := range sources {
 				h.commit(p, "1")
 			}
 			for range rapid.IntRange(2, 8).Draw(t, "tasks") {
@@ -58,7 +63,7 @@ func TestNoStaleProductPassesForFresh(t *testing.T) {
 					f, seen := files[p]
 					if v := snapshot.files[p]; !seen {
 						f = File{Hash: []byte(v.text), ModTime: times.Of(p, []byte(v.text), v.at, snapshot.at)}
-						if last, ok := products[p]; ok && last.from != v.text && (!f.ModTime.After(last.built) || f.ModTime.Unix() == last.sourceTime.Unix()) {
+						if last, ok := products[p]; ok && last.from != v.text && (!f.ModTime.After(last.built) || wholeSeconds && f.ModTime.Unix() == last.sourceTime.Unix()) {
 							t.Fatalf("%s holds %s from %v, and passes for the source of %+v", p, v.text, f.ModTime, last)
 						}
 					}
@@ -74,7 +79,7 @@ func TestNoStaleProductPassesForFresh(t *testing.T) {
 					files[p], products[p] = f, product{string(f.Hash), time.Now(), f.ModTime}
 				}
 				times.Close(files, snapshot.at)
-				for _, p := range []workspace.Path{"a.py", "d/a.py", "d/b.py"} {
+				for _, p := range sources {
 					if edits[p] != "" && rapid.Bool().Draw(t, "lands") {
 						h.commit(p, edits[p])
 					}

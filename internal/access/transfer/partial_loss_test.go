@@ -70,7 +70,9 @@ func TestAnExportNoticesALossInOnlySomeShards(t *testing.T) {
 				}
 			}
 			mustOverwrite(t, c, "tree", d.dir)
-			d.expect("git ls-files lost", "")
+			_, err := export(t, c, "tree", d.dir, "anew")
+			must(t, err)
+			d.expect("git ls-files lost; git ls-tree anew lost", "")
 		})
 	}
 }

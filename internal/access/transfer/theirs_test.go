@@ -518,12 +518,16 @@ func TestAnExportMendsWhatACrashLeft(t *testing.T) {
 			put(t, c, string(from)+"/"+name, "new")
 		}
 		mustExport(t, c, from, d.dir, 3)
-		d.sh("echo $(git rev-parse HEAD~3 HEAD) > .git/mews/main/checkout; " + crash + "; touch .git/mews/main/checkout")
+		d.sh("echo $(git rev-parse HEAD~3 HEAD) > .git/mews/main/checkout; " + crash)
+		last, err := os.Stat(filepath.Join(d.dir, "d/new"))
+		must(t, err)
+		// The record is touched once a second, so git may tear files for that long after it.
+		must(t, os.Chtimes(filepath.Join(d.dir, ".git/mews/main/checkout"), time.Time{}, last.ModTime().Add(-time.Second)))
 		put(t, c, string(from)+"/later", "later")
 		d.sh(": > .git/index.lock")
 		mustRefuse(t, c, from, d.dir, "", "git has locked its index")
 		d.sh("test -e d/new; rm .git/index.lock")
-		_, err := export(t, c, from, d.dir, "")
+		_, err = export(t, c, from, d.dir, "")
 		must(t, err)
 		want := map[bool]string{true: "newnewlater M edited", false: "newnewlater"}
 		d.expect("cat a d/new later; git status --short", want[from == "after"])
