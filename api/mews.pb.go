@@ -496,11 +496,8 @@ type BeginResponse struct {
 	Txn      string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
 	Snapshot uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// As in StatusResponse. A snapshot means nothing on any other.
-	Cluster string  `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Issued  *Issued `protobuf:"bytes,4,opt,name=issued,proto3" json:"issued,omitempty"`
-	// It changes soon after a node is confirmed, removed or declared lost. If that was a mistake, some shards
-	// have lost commits, so whoever keeps a copy of the tree by following its commits should compare the two.
-	Recoveries    uint64 `protobuf:"varint,5,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
+	Cluster       string  `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Issued        *Issued `protobuf:"bytes,4,opt,name=issued,proto3" json:"issued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,13 +560,6 @@ func (x *BeginResponse) GetIssued() *Issued {
 	return nil
 }
 
-func (x *BeginResponse) GetRecoveries() uint64 {
-	if x != nil {
-		return x.Recoveries
-	}
-	return 0
-}
-
 // Issued shows a node that a snapshot is not from the future, which it would otherwise have to ask.
 type Issued struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -578,8 +568,11 @@ type Issued struct {
 	// From Begin: how long the snapshot is good for, and how long the ID that came with it can still commit.
 	RetentionMs        uint64 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	OutcomeRetentionMs uint64 `protobuf:"varint,4,opt,name=outcome_retention_ms,json=outcomeRetentionMs,proto3" json:"outcome_retention_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From Begin: it changes soon after a node is confirmed, removed or declared lost. If that was a mistake, some shards
+	// have lost commits, so whoever keeps a copy of the tree by following its commits should compare the two.
+	Recoveries    uint64 `protobuf:"varint,5,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Issued) Reset() {
@@ -636,6 +629,13 @@ func (x *Issued) GetRetentionMs() uint64 {
 func (x *Issued) GetOutcomeRetentionMs() uint64 {
 	if x != nil {
 		return x.OutcomeRetentionMs
+	}
+	return 0
+}
+
+func (x *Issued) GetRecoveries() uint64 {
+	if x != nil {
+		return x.Recoveries
 	}
 	return 0
 }
@@ -4087,20 +4087,20 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x12\n" +
 	"\x04seal\x18\x03 \x01(\fR\x04seal\"\x0e\n" +
-	"\fBeginRequest\"\xa0\x01\n" +
+	"\fBeginRequest\"\x80\x01\n" +
 	"\rBeginResponse\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\tR\acluster\x12'\n" +
-	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\x12\x1e\n" +
-	"\n" +
-	"recoveries\x18\x05 \x01(\x04R\n" +
-	"recoveries\"\x8f\x01\n" +
+	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\"\xaf\x01\n" +
 	"\x06Issued\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12!\n" +
 	"\fretention_ms\x18\x03 \x01(\x04R\vretentionMs\x120\n" +
-	"\x14outcome_retention_ms\x18\x04 \x01(\x04R\x12outcomeRetentionMs\"\xa9\x01\n" +
+	"\x14outcome_retention_ms\x18\x04 \x01(\x04R\x12outcomeRetentionMs\x12\x1e\n" +
+	"\n" +
+	"recoveries\x18\x05 \x01(\x04R\n" +
+	"recoveries\"\xa9\x01\n" +
 	"\vReadRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1b\n" +

@@ -258,11 +258,6 @@ func (m *BeginResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Recoveries != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recoveries))
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.Issued != nil {
 		size, err := m.Issued.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -324,6 +319,11 @@ func (m *Issued) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Recoveries != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recoveries))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.OutcomeRetentionMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeRetentionMs))
@@ -3597,9 +3597,6 @@ func (m *BeginResponse) SizeVT() (n int) {
 		l = m.Issued.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Recoveries != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Recoveries))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3622,6 +3619,9 @@ func (m *Issued) SizeVT() (n int) {
 	}
 	if m.OutcomeRetentionMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutcomeRetentionMs))
+	}
+	if m.Recoveries != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Recoveries))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5557,25 +5557,6 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Recoveries", wireType)
-			}
-			m.Recoveries = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Recoveries |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5714,6 +5695,25 @@ func (m *Issued) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OutcomeRetentionMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recoveries", wireType)
+			}
+			m.Recoveries = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Recoveries |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14214,25 +14214,6 @@ func (m *BeginResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Recoveries", wireType)
-			}
-			m.Recoveries = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Recoveries |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14368,6 +14349,25 @@ func (m *Issued) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OutcomeRetentionMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recoveries", wireType)
+			}
+			m.Recoveries = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Recoveries |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -32,7 +32,7 @@ func (x Proxy) Cluster() (string, error) {
 	return x.tx.client.Cluster(x.tx.ctx)
 }
 
-// Recoveries is that of [api.BeginResponse], or zero if this process did not begin the transaction.
+// Recoveries is that of [api.Issued], or zero if this process did not begin the transaction.
 func (x Proxy) Recoveries() uint64 { return x.tx.recoveries }
 
 // Lookup is [Txn.Lstat] for a caller that cannot yet tell what will be made of the answer. It counts as

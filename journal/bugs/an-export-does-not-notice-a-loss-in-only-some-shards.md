@@ -4,7 +4,7 @@
 - **Status:** fixed
 - **Found by:** the developer who was fixing exports after a node is put back
 - **Test:** `TestAnExportNoticesALossInOnlySomeShards` and `TestAnExportGoesOnAfterANodeIsRightlyDeclaredLost` in `internal/access/transfer`
-- **Format or protocol:** `Begin` answers with `recoveries`; a member's record, a store and an export's note each gain a field, which an older version ignores
+- **Format or protocol:** `Begin` answers with `issued.recoveries`; a member's record, a store and an export's note each gain a field, which an older version ignores
 
 **How it showed.** A node was put back to an old copy, and given the outcome of the last export's marker again, as if that shard had lost nothing. The next export exited with 0, and kept a file that the cluster no longer had.
 

@@ -112,7 +112,7 @@ func (d *Directory) History() (cluster uint64, node statepb.NodeID) {
 // Confirmation is the latest that the node has accepted, or nil.
 func (d *Directory) Confirmation() *peerpb.Confirmation { return d.known.Load().confirmation }
 
-// Recoveries is as in api.BeginResponse. A lone node's confirmation is left out: it loses all its shards' commits alike.
+// Recoveries is as in api.Issued. A lone node's confirmation is left out: it loses all its shards' commits alike.
 func (d *Directory) Recoveries() (sum uint64) {
 	k := d.known.Load()
 	if len(k.joined) > 1 {
