@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 )
 
 // A failing register cannot read what a command needs, until it is mended.
@@ -127,6 +129,67 @@ func TestASoundReplicaCatchesUpFromLogsThatAreDamagedFurtherBack(t *testing.T) {
 		}
 		sound.expect("a", "late")
 	})
+}
+
+// The leader must name the term of the damaged entry, to send the one after it.
+func TestASoundReplicaCatchesUpFromTheEntryAfterTheDamage(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		for range 24 { // so that the logs are truncated once in this term, and not again
+			r.write("a", "early")
+			time.Sleep(tickInterval) // for both followers to have it
+		}
+		r.write("a1", string(ownBlock(1)))
+		sound, _ := r.write("a2", string(ownBlock(2))).others()
+		sound.expect("a2", string(ownBlock(2)))
+		sound.stop()
+		r.write("a", "late")
+		sound.restartBesideDamage(ownBlock(2), ownBlock(2))
+		sound.expect("a", "late")
+	})
+}
+
+// Each entry that the sound replica lacks has a good copy, but neither of the others has them all.
+func TestASoundReplicaCatchesUpFromLogsThatAreDamagedInDifferentPlaces(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		sound, _ := r.write("a1", string(ownBlock(1))).others()
+		sound.expect("a1", string(ownBlock(1)))
+		sound.stop()
+		r.write("a2", string(ownBlock(2)))
+		r.write("a3", string(ownBlock(3)))
+		r.write("a", "late")
+		sound.restartBesideDamage(ownBlock(2), ownBlock(3))
+		time.Sleep(5 * time.Second)
+		got, err := sound.read("a")
+		if err != nil {
+			err = fmt.Errorf("the sound replica is still behind: %w", err)
+		} else if got != "late" {
+			r.Errorf("the sound replica read %q", got)
+		}
+		knownbug.Expect(r.T, "the-only-sound-copy-cannot-catch-up-from-damaged-logs", err, "still behind")
+	})
+}
+
+// ownBlock is a value that does not compress, and is large enough to end its block of a table.
+func ownBlock(seed byte) []byte {
+	noise := make([]byte, 16<<10)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(noise) // it never fails
+	return noise
+}
+
+// restartBesideDamage starts m, after damage to one value on each of the other two nodes.
+func (m *machine) restartBesideDamage(first, second []byte) {
+	a, b := m.others()
+	a.expect("a", "late")
+	b.expect("a", "late")
+	for i, damaged := range []*machine{a, b} {
+		damaged.must(damaged.DB.Flush())
+		damaged.stop()
+		damaged.keepsTables = true
+		damaged.damageTables([][]byte{first, second}[i][:32], 2) // in the log and in the state
+	}
+	for _, each := range m.nodes[1:] {
+		each.start()
+	}
 }
 
 // damageTables flips a bit in each copy of part. The node must be stopped.

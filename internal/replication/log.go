@@ -90,6 +90,9 @@ func pastDamage(db *pebble.DB, id keys.ShardID, p *replpb.Progress) (index, term
 			break
 		}
 		index, term = i, e.GetTerm()
+		if term == p.TruncatedTerm { // terms never fall, so that of the entry before is known without reading it
+			index--
+		}
 	}
 	return index, term
 }
