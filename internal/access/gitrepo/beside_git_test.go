@@ -37,6 +37,7 @@ func TestGitMayPackObjectsBeforeTheyAreFlushed(t *testing.T) {
 func TestAMoveLeavesAloneABranchThatAPersonHasJustSwitchedTo(t *testing.T) {
 	dir, bin := t.TempDir(), t.TempDir()
 	shell(t, dir, "git init -qb main; echo 1 > f; git add f; git commit -qm one; git checkout -qb next; echo 2 > f; git commit -qam two; git checkout -q main")
+	shell(t, dir, "echo staged > g; git add g; echo later > g")
 	repo, err := Open(dir)
 	must(t, err)
 	from, err := repo.Head()
@@ -52,7 +53,7 @@ func TestAMoveLeavesAloneABranchThatAPersonHasJustSwitchedTo(t *testing.T) {
 	must(t, err)
 	defer branch.Close()
 	must(t, branch.Move(from, to))
-	if got := shell(t, dir, "git show main:f feature:f; cat f; git status --short"); got != "2\n1\n1" {
-		t.Errorf("main, feature and the work tree have %q", got)
+	if got := shell(t, dir, "git show main:f feature:f; cat f; git status --short; git show :g || true"); got != "2\n1\n1\nAM g\nstaged" {
+		t.Errorf("main, feature, the work tree and the index have %q", got)
 	}
 }

@@ -85,7 +85,12 @@ func (c *checkout) undoIfSwitched() (bool, error) {
 	} else if head != c.to || c.from.IsZero() {
 		return true, nil
 	}
-	return true, c.write(nil, "reset", "--quiet", "--keep", "ORIG_HEAD")
+	// Every kind of git reset would unstage the person's own work too.
+	if err := c.write(nil, "read-tree", "-m", "-u", c.to.String(), "ORIG_HEAD"); err != nil {
+		return true, err
+	}
+	_, err = c.git(nil, "update-ref", "-m", "mews export: undo a merge into the wrong branch", "HEAD", "ORIG_HEAD", c.to.String())
+	return true, err
 }
 
 // UserAttributes is the text of the attribute file that git's settings name, or else of the user's own. Most have neither.
