@@ -66,6 +66,9 @@ var brokenTrees = map[string]verifyCase{
 	"or a hard link":                     {layerCase{{script: "ln f x.o"}}, "echo 2 > f", "test -e x.o"},
 	"whose other name has been replaced": {nil, "ln f x.o; sed -i s/1/2/ f", "test -e x.o"},
 	"or was rewritten before":            {layerCase{{script: "ln f x.o; echo 2 > f"}}, "echo 3 > f", "test -e x.o"},
+	"or has gone":                        {nil, "ln f x.o; rm f", "test -e x.o"},
+	"even if the task made it":           {nil, "cp f new; ln new x.o; ln g y.o; rm new", "test -e x.o"},
+	"or was a copy of what has changed":  {layerCase{{script: "cp f t; ln t x.o; rm t"}}, "echo 2 > f", "test -e x.o"},
 	"or a redirection":                   {layerCase{{script: "tr 1 2 < f > x.o"}}, "rm f", "test -e x.o"},
 	"or a variable":                      {layerCase{{script: "v=$(cat f); echo $v > x.o"}}, "rm f", "test -e x.o"},
 	"or a script's temporary file":       {layerCase{{script: "echo 'cat f > $T/x; cp $T/x x.o' > gen; sh gen"}}, "rm f", "test -e x.o"},
@@ -225,6 +228,12 @@ var soundTrees = map[string]struct {
 		}, "holds a.o 2; holds b.o 2; test ! -s c.o",
 	},
 	"a hard link stays while its file does": {verifyCase{layerCase{{script: "ln f x.o; ln g y.o; echo 2 > g"}}, "echo 2 > d/a", "cat x.o y.o"}, ""},
+	"or if it took the place of a temporary file": {
+		verifyCase{
+			layerCase{{script: `cp f t; ln t x.o; rm t; echo 'cp f a; cp f b; ln a a.o; ln b b.o; rm a b' > gen; sh gen`}},
+			"echo 2 > g; echo 1 > u; ln u y.o; rm u", "cat x.o y.o a.o b.o",
+		}, "",
+	},
 	"a build directory stays configured": {
 		verifyCase{
 			layerCase{{script: `echo 'mkdir build; : > build/depend.make; printf "include depend.make\napp:\n\tcp ../f app; echo app: ../f > depend.make\n" > build/Makefile' > configure`}},

@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/kestrel-works/mews/internal/access/layer"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -52,12 +53,33 @@ func (n *node) Link(ctx context.Context, target fs.InodeEmbedder, name string, o
 		n.m.noteCame(n.path().Join(name), by)
 		n.m.noteChange(by)
 	} else if !n.children[name].isInstalled() {
-		file.sources = file.withOwnContent()
+		file.noteLinked()
 	}
 	return file.entry(out, true), 0
 }
 
 // From here on, each function needs Mount.names for writing.
+
+// noteLinked is told that n has been given a local name, which rests on what the tree has of n.
+func (n *node) noteLinked() {
+	n.m.builders.mu.Lock()
+	defer n.m.builders.mu.Unlock()
+	if n.m.builders.lastLink = nil; !n.tracked() {
+		return
+	}
+	if n.sources = n.withOwnContent(); n.madeHere {
+		n.readBack, n.m.builders.lastLink = append(n.readBack, n.sources), n.sources
+	}
+}
+
+// noteUnlinking comes before a name of the tree is removed. To make a file, link it and remove the first name is to move it, so that name was no source.
+func (n *node) noteUnlinking() {
+	n.m.builders.mu.Lock()
+	defer n.m.builders.mu.Unlock()
+	if last := n.m.builders.lastLink; last != nil && last == n.file().sources && last.Path == n.path() {
+		last.Read = layer.Read{}
+	}
+}
 
 // share parts a file from its only name.
 func (n *node) share(ctx context.Context) error {

@@ -33,6 +33,7 @@ func (n *node) Unlink(ctx context.Context, name string) syscall.Errno {
 	} else if child != nil && child.tracked() {
 		n.m.noteWriter(ctx)
 		child.noteLeaving(by)
+		child.noteUnlinking()
 	}
 	tracked := n.children[name] != nil && n.children[name].tracked()
 	err := n.children[name].remove()

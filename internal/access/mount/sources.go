@@ -46,7 +46,8 @@ type builders struct {
 	byPID     map[int]*builder // the latest
 	pruneAt   int
 	lookups   lookups
-	compiled  time.Time // the latest time of a Python module that has been read
+	compiled  time.Time      // the latest time of a Python module that has been read
+	lastLink  *layer.Sources // what the latest hard link rests on, if that is a file which this mount has made
 	// changedTree says that something has since the mount began.
 	changedTree atomic.Bool
 }
@@ -295,8 +296,8 @@ func (n *node) noteLeaving(by author) {
 	}
 	n.m.builders.mu.Lock()
 	defer n.m.builders.mu.Unlock()
-	if n.m.builders.noteChange(by); n.isTemporaryOf(by) {
-		for _, s := range n.readBack {
+	if n.m.builders.noteChange(by); n.file().isTemporaryOf(by) {
+		for _, s := range n.file().readBack {
 			s.Read = layer.Read{}
 		}
 	}
