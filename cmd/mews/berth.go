@@ -35,6 +35,9 @@ func (b *berth) tree() string    { return filepath.Join(b.dir, "tree") }
 func (b *berth) scratch() string { return filepath.Join(b.dir, "scratch") }
 func (b *berth) layer() string   { return filepath.Join(b.dir, "layer") }
 
+// replaced has a directory for each verification that replaced some ignored files, named for its time, with the old ones.
+func (b *berth) replaced() string { return filepath.Join(b.dir, "replaced") }
+
 // bin comes first on the PATH of a run's programs.
 func (b *berth) bin() string { return filepath.Join(b.dir, "bin") }
 
@@ -223,6 +226,27 @@ func (b *berth) release(room int64) {
 			b.ifFree(layer.Remove, b.layer())
 		} else {
 			room -= sizes[b]
+		}
+	}
+	trimReplaced(berths, room)
+}
+
+// trimReplaced removes the oldest copies of replaced files, until the rest fit in the room that the layers leave.
+// Those of the last hour stay in any case, since their owner may only just have been told of them.
+func trimReplaced(berths []*berth, room int64) {
+	var dirs []string
+	for _, b := range berths {
+		entries, _ := os.ReadDir(b.replaced())
+		for _, e := range entries {
+			dirs = append(dirs, filepath.Join(b.replaced(), e.Name()))
+		}
+	}
+	slices.SortFunc(dirs, func(a, b string) int { return strings.Compare(filepath.Base(b), filepath.Base(a)) })
+	for _, dir := range dirs {
+		size, _ := layer.Usage(dir)
+		room -= size
+		if info, err := os.Stat(dir); err == nil && room < 0 && time.Since(info.ModTime()) > time.Hour {
+			_ = os.RemoveAll(dir) // the next mount to end will try again
 		}
 	}
 }

@@ -70,9 +70,9 @@ func (f *mountFlags) add(cmd *cobra.Command) {
 const noLayer = "none"
 
 func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f mountFlags) (*mount.Mount, error) {
-	lasting := b.layer()
+	lasting, replaced := b.layer(), b.replaced()
 	if f.layer == noLayer {
-		lasting = ""
+		lasting, replaced = "", ""
 	}
 	if closed, err := b.admit(f.allowOther && dir == b.tree()); err != nil {
 		return nil, err
@@ -86,7 +86,7 @@ func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f
 	warn := a.warner()
 	searches := search.Views(resolved, warn)
 	m, err := mount.New(ctx, a.conn, tx, dir, mount.Options{
-		Scratch: b.scratch(), Layer: lasting, Ignore: f.ignore, UnsafeLinks: f.unsafeLinks, AllowOther: f.allowOther,
+		Scratch: b.scratch(), Layer: lasting, Replaced: replaced, Ignore: f.ignore, UnsafeLinks: f.unsafeLinks, AllowOther: f.allowOther,
 		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache}, Warn: warn,
 		VerifyWith: f.verifyWith, Resumes: f.resumes,
 		Exclusive: dir == b.tree(), Killed: f.killed, IsServer: f.isServer,

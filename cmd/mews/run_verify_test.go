@@ -498,14 +498,45 @@ func TestVerifyShowsAProductWhoseSourcesAreUnchanged(t *testing.T) {
 	}
 }
 
-func TestVerifyAddsToAHiddenLog(t *testing.T) {
-	s := startForRuns(t).newShell(t)
-	layerCase{{script: "cat f >> log.o"}, {flags: "--verify=cat<f>>log.o", script: "echo 2 > f"}}.check(t, s)
-	var breach error
-	if s.run(t, "grep 1 log.o").code != exitDone {
-		breach = errors.New("its earlier lines have gone")
+func TestVerifyDestroysNoFileThatItHides(t *testing.T) {
+	const (
+		fill = "mkdir -p build/sub; tee log.o db.o build/sub/x build/db build/db-wal left.o < f; "
+		// The log and the databases are added to, and the other is made only because it seems to be missing.
+		command = "mkdir -p build/sub; cat f >> log.o; cat f 1<> db.o; cat f 1<> build/db; test -e build/sub/x || cp f build/sub/x"
+		check   = `for name in log.o db.o build/db build/sub/x; do holds $name 2; done; holds left.o 1
+			cd $MEWS_ROOT/../replaced/*/files/$D; for name in log.o db.o build/db build/db-wal build/sub/x; do holds $name 1; done; test ! -e left.o`
+	)
+	cluster := startForRuns(t)
+	for name, c := range map[string]verifyCase{
+		"an earlier task's":      {layerCase{{script: fill}}, "echo 2 > f", command},
+		"that has been read":     {layerCase{{script: fill}}, "echo 2 > f; cat *.o build/db* build/sub/x", command},
+		"this task's":            {nil, fill + "echo 2 > f", command},
+		"by one that has failed": {layerCase{{script: fill}}, "echo 2 > f", command + "; false"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			c.before.check(t, s)
+			if got := s.run(t, c.script, "--verify", c.command); !strings.Contains(got.stderr, "What it replaced is under") {
+				t.Errorf("it does not say where the old files are: %v", got)
+			} else if got.code == exitDone {
+				s.must(t, check)
+			} else {
+				s.must(t, "holds $MEWS_ROOT/../replaced/*/files/$D/log.o 1")
+			}
+		})
 	}
-	knownbug.Expect(t, "verify-destroys-an-ignored-database-that-it-hides", breach, "have gone")
+}
+
+func TestReplacedFilesMakeRoomOldestFirst(t *testing.T) {
+	layerCase{
+		{script: "cat f >> log.o"},
+		{flags: "--verify=cat<f>>log.o", script: "echo 2 > f"},
+		{flags: "--verify=cat<f>>log.o", script: "echo 3 > f"},
+		{flags: "--layer-space 8KiB", script: ":"},
+		{flags: "--layer-space 8KiB", script: "cd $MEWS_ROOT/../replaced; cat */files/$D/log.o > $T/kept; holds $T/kept 1 2; touch -d yesterday *"},
+		{script: "holds log.o 3; cd $MEWS_ROOT/../replaced; cat */files/$D/log.o > $T/kept; holds $T/kept 2"},
+	}.check(t, startForRuns(t).newShell(t))
 }
 
 func TestAStampLastsAsLongAsItsWork(t *testing.T) {

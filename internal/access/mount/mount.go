@@ -48,7 +48,9 @@ type Options struct {
 	Scratch string
 	// Layer, if set, is a directory beside it in which local entries last from one mount to the next.
 	Layer string
-	Cache *Cache
+	// Replaced, if set, is a directory for the local files that a verification has gone without, and then replaced.
+	Replaced string
+	Cache    *Cache
 	// Ignore is patterns besides those of the tree's ignore files.
 	Ignore []string
 	// VerifyWith is patterns for the names or paths of local entries that a verification has as they are, however stale.

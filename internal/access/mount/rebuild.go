@@ -26,12 +26,13 @@ type rebuild struct {
 	layer.Renewal
 	snapshot workspace.Timestamp
 	withheld map[workspace.Path]bool
-	hidden   []*node                 // those of them that were nodes
-	filled   map[workspace.Path]bool // those that have some content
+	hidden   []*node                   // those of them that were nodes
+	contents map[workspace.Path]string // where the content is of those that have some
 	// The lock of Mount.builders guards these.
 	fresh, used map[*layer.Sources]bool
 	standIns    map[workspace.Path]standIn
-	packages    map[*node]bool // that have been used
+	addedTo     map[workspace.Path]bool // it was made again by an open that would have kept the old content
+	packages    map[*node]bool          // that have been used
 }
 
 // A standIn is a file that the build has made in the place of a withheld one, by an open that would have read what that held, as a database's does.
@@ -44,7 +45,7 @@ type standIn struct {
 // watchStandIn comes before a file is made in the directory n, and what it returns comes after. It needs Mount.names.
 func (n *node) watchStandIn(name string, flags uint32) (made func(*node)) {
 	r := n.m.rebuild
-	if r == nil || !r.filled[n.path().Join(name)] || flags&(syscall.O_ACCMODE|syscall.O_TRUNC|syscall.O_EXCL) != syscall.O_RDWR {
+	if r == nil || r.contents[n.path().Join(name)] == "" || flags&(syscall.O_TRUNC|syscall.O_EXCL) != 0 {
 		return func(*node) {}
 	}
 	n.mu.Lock()
@@ -53,7 +54,9 @@ func (n *node) watchStandIn(name string, flags uint32) (made func(*node)) {
 	return func(child *node) {
 		n.m.builders.mu.Lock()
 		defer n.m.builders.mu.Unlock()
-		r.standIns[p] = standIn{child, cmp.Or(saved, r.standIns[p].saved)}
+		if r.addedTo[p] = true; flags&syscall.O_ACCMODE == syscall.O_RDWR {
+			r.standIns[p] = standIn{child, cmp.Or(saved, r.standIns[p].saved)}
+		}
 	}
 }
 
@@ -93,10 +96,12 @@ func (m *Mount) beginRebuild() (r *rebuild, stale []outdated, err error) {
 	m.names.Lock()
 	defer m.names.Unlock()
 	r = &rebuild{snapshot: m.tx.Snapshot(), fresh: map[*layer.Sources]bool{}, used: map[*layer.Sources]bool{}}
-	r.filled, r.standIns, r.packages = map[workspace.Path]bool{}, map[workspace.Path]standIn{}, map[*node]bool{}
+	r.addedTo, r.standIns, r.packages = map[workspace.Path]bool{}, map[workspace.Path]standIn{}, map[*node]bool{}
 	if r.withheld, err = m.staleProducts(r); err != nil {
 		return nil, nil, err
 	}
+	r.contents = m.localContents()
+	maps.DeleteFunc(r.contents, func(p workspace.Path, _ string) bool { return !r.withheld[p] })
 	built := []time.Time{m.lastRenewal, m.builders.compiled} // which Python may have put outside the mount
 	m.root.eachProduct(func(at time.Time) {
 		if time.Since(at).Abs() < time.Second {
@@ -152,11 +157,7 @@ func (m *Mount) staleProducts(r *rebuild) (map[workspace.Path]bool, error) {
 	entries := m.root.localEntries()
 	stamped := layer.Stamped(entries, m.verifiesWith)
 	stale := layer.Withheld(entries, m.verifiesWith, func(p workspace.Path, e *layer.Entry) bool {
-		stale := m.undone && stamped[p] || !e.Sources().Hold(r.fresh, tree.has)
-		if stale && e.Size > 0 {
-			r.filled[p] = true
-		}
-		return stale
+		return m.undone && stamped[p] || !e.Sources().Hold(r.fresh, tree.has)
 	})
 	return stale, tree.err
 }
@@ -219,6 +220,7 @@ func (m *Mount) endRebuild() (stale []outdated) {
 		}
 	}
 	m.rebuild = nil
+	m.keepReplaced(r)
 	return stale
 }
 
