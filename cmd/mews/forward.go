@@ -66,6 +66,13 @@ func (a *app) forward(ctx context.Context, args []string) (exit int, ok bool) {
 // isSearch reports a command that belongs to whichever mount it is run in, unless another transaction has been named.
 func isSearch(args []string) bool { return args[0] == "grep" || args[0] == "glob" }
 
+// printsTree is for a command that has not been forwarded. Its flags may come first, so any word counts.
+func printsTree(p mount.Process) bool {
+	return slices.ContainsFunc(p.Args, func(arg string) bool {
+		return slices.Contains([]string{"cat", "stat", "ls", "peek", "grep", "glob", "diff"}, arg)
+	})
+}
+
 func mayForward(args []string) bool {
 	elsewhere := func(arg string) bool {
 		name, _, _ := strings.Cut(arg, "=")

@@ -88,7 +88,7 @@ func (a *app) mount(ctx context.Context, tx *client.Txn, b *berth, dir string, f
 	m, err := mount.New(ctx, a.conn, tx, dir, mount.Options{
 		Scratch: b.scratch(), Layer: lasting, Replaced: replaced, Ignore: f.ignore, UnsafeLinks: f.unsafeLinks, AllowOther: f.allowOther,
 		Cache: &mount.Cache{Dir: filepath.Join(filepath.Dir(filepath.Dir(b.dir)), "cache"), Bytes: f.cache}, Warn: warn,
-		VerifyWith: f.verifyWith, Resumes: f.resumes,
+		VerifyWith: f.verifyWith, Resumes: f.resumes, Prints: printsTree,
 		Exclusive: dir == b.tree(), Killed: f.killed, IsServer: f.isServer,
 		Supervised: f.supervised, Agent: f.agent, Scans: f.scans, Marker: f.marker, InIndex: f.inIndex,
 		Search: func(p mount.Process) mount.View {

@@ -558,6 +558,18 @@ func TestVerifyHasTheStaleFilesThatItIsToldTo(t *testing.T) {
 	}.check(t, startForRuns(t).newShell(t))
 }
 
+func TestAProductOfACommandThatReadsByItselfIsNotTakenForFresh(t *testing.T) {
+	s := startForRuns(t).newShell(t)
+	layerCase{}.check(t, s)
+	if got := s.start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews begin); mkfifo ready
+		mews mount --layer l m > ready & read _ < ready
+		mews cat $D/f > m/$D/x.o; cp m/$D/g m/$D/sound.o; mews abort; wait`); got.code != exitDone {
+		t.Fatal(got)
+	}
+	s.must(t, "mews cat --txn $MEWS_TXN $D/f | sort > y.o", "--layer", "l")
+	s.must(t, "echo 2 > f", "--layer", "l", "--verify", "test ! -e x.o && test ! -e y.o && cat sound.o")
+}
+
 // In each of these, the mount is asked for the same as by a task that sets up something which it needs.
 func TestWhatLeavesNoTraceIsNotTakenForFresh(t *testing.T) {
 	cluster := startForRuns(t)
@@ -577,20 +589,6 @@ func TestWhatLeavesNoTraceIsNotTakenForFresh(t *testing.T) {
 		layerCase{{script: "echo node_modules >> .gitignore; mkdir node_modules; cp f node_modules/p"}}.check(t, s)
 		var breach error
 		if s.run(t, "rm f", "--verify", "cat node_modules/p").code == exitDone {
-			breach = errors.New("a tree that does not pass has landed")
-		}
-		knownbug.Expect(t, "verify-passes-on-stale-products", breach, "has landed")
-	})
-	t.Run("a product of mews cat, outside a run", func(t *testing.T) {
-		t.Parallel()
-		s := cluster.newShell(t)
-		layerCase{}.check(t, s)
-		if got := s.start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews begin); mkfifo ready
-			mews mount --layer l m > ready & read _ < ready; mews cat $D/f > m/$D/x.o; mews abort; wait`); got.code != exitDone {
-			t.Fatal(got)
-		}
-		var breach error
-		if s.run(t, "rm f", "--layer", "l", "--verify", "cat x.o").code == exitDone {
 			breach = errors.New("a tree that does not pass has landed")
 		}
 		knownbug.Expect(t, "verify-passes-on-stale-products", breach, "has landed")

@@ -3,9 +3,9 @@
 - **Class:** wrong answer
 - **Status:** partly fixed
 - **Found by:** the outside review of 6c829ff
-- **Test:** `TestVerifyNeverPassesOnAStaleProduct`, `TestVerifyPassesOnASoundTree`, `TestVerifyHasTheStaleFilesThatItIsToldTo`, `TestVerifyDoesNotCountOnPackagesOfAnotherLockFile` and `TestWhatPassedVerifyPassesOnACleanExport` in `cmd/mews`; `TestWhatLeavesNoTraceIsNotTakenForFresh` is expected to fail
+- **Test:** `TestVerifyNeverPassesOnAStaleProduct`, `TestVerifyPassesOnASoundTree`, `TestVerifyHasTheStaleFilesThatItIsToldTo`, `TestAProductOfACommandThatReadsByItselfIsNotTakenForFresh`, `TestVerifyDoesNotCountOnPackagesOfAnotherLockFile` and `TestWhatPassedVerifyPassesOnACleanExport` in `cmd/mews`; `TestWhatLeavesNoTraceIsNotTakenForFresh` is expected to fail
 - **Format or protocol:** a layer's index has more fields. An older one is still read, but `--verify` goes without its files, other than packages and settings, until they are made again. Its packages are not checked until they are next installed.
-- **Known issue:** `--verify` takes installed packages as they are, unless the lock file of npm, Yarn, pnpm, uv or Poetry has changed since the last command that opened both, and is not what that command found there. So it does an ignored file that one command made outside the mount and another copied in, or that `mews cat` filled under `mews mount`. It also keeps a product when a directory that its build listed gains a kind of file that the build had not read there. Have the command build or install what it tests.
+- **Known issue:** `--verify` takes installed packages as they are, unless the lock file of npm, Yarn, pnpm, uv or Poetry has changed since the last command that opened both, and is not what that command found there. So it does an ignored file that one command made outside the mount and another copied in. It also keeps a product when a directory that its build listed gains a kind of file that the build had not read there. Have the command build or install what it tests.
 
 **How it showed.** `make && ./app` passed, the work landed, and the same command failed on a clean mount. It took a source that was removed, or
 replaced by `cp -p`, a link that was pointed elsewhere, a product outside the mount, a new flag in the Makefile, a rule that was taken out of it, or a
@@ -29,7 +29,8 @@ read a file that it goes on to edit, which is nearly every task. Nor does anythi
 A lock file catches a part of that. A manifest such as `package.json` or `requirements.txt` is left out: it is edited by hand for much else, as after `pip install`, and each such task would be refused.
 And a command that reads the lock file without installing, as a search of the whole directory does, looks like an install that had nothing to do. An `npm update` that is taken back looks like a lock file that was only reworded.
 
-Under `mews mount`, a command such as `mews cat` reads the transaction by itself, so the mount does not see that either. It matters only to a run that shares the layer by name.
+Under `mews mount`, a command such as `mews cat` reads the transaction by itself, and so it does in a run if it is given `--txn`. But it first asks the mount to stage what has been written, so the mount
+knows that something was read. What that builder writes from then on is withheld from every verification, even if its source is unchanged.
 
 And a listing does not say what it is for. `cat d/*.c` and `cat d/*.c d/*.h` make the same requests while there is no `.h`. To count every new name is to
 withhold what `./configure` or any Python script has made as soon as the task adds its notes beside them.

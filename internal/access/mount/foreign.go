@@ -30,6 +30,9 @@ func (m *Mount) answer(r client.MountRequest, pid int, turn func() (finished boo
 			return err
 		}
 	}
+	if r == client.MountSync {
+		m.noteUnseenRead(ProcessOf(pid))
+	}
 	switch err := m.Flush(); {
 	case err != nil && r == client.MountSync && m.Txn().Proxy().Sent():
 		return nil // what was written too late waits for a retry, and is no reason not to read

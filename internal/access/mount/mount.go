@@ -71,6 +71,8 @@ type Options struct {
 	Scans func(Process) bool
 	// Search, if set, returns the view of a process that searches, and nil for any other.
 	Search func(Process) View
+	// Prints, if set, reports whether a process that uses the transaction by itself prints something of the tree.
+	Prints func(Process) bool
 	// Supervised refuses a commit by any other process, which would go round the checks that the mount's owner makes.
 	Supervised bool
 	// Exclusive refuses changes to the tree by the programs of any other run.

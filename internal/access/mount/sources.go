@@ -236,6 +236,19 @@ func (m *Mount) Listener(thread int) client.Listener {
 	return m.builders.listener(m.author(m.newViewer(ProcessOf(thread))))
 }
 
+// noteUnseenRead is told that p is about to use the transaction by itself. If it prints something of the tree, nothing
+// says what, so its builder's products are never taken for fresh. The caller holds no lock.
+func (m *Mount) noteUnseenRead(p Process) {
+	if m.Prints == nil || !m.Prints(p) {
+		return
+	}
+	if by := m.author(m.newViewer(p)); by.builder != nil {
+		m.builders.mu.Lock()
+		defer m.builders.mu.Unlock()
+		by.note(layer.Read{Kind: workspace.File}, "") // which has no hash, and so never holds
+	}
+}
+
 func (bs *builders) listener(by author) client.Listener {
 	if by.builder == nil {
 		return nil
