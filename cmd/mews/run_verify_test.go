@@ -216,16 +216,16 @@ var soundTrees = map[string]struct {
 			"echo 2 > g; ls build/sub", "test ! -e build && mkdir -p build/sub && echo new > build/sub/g",
 		}, "holds build/f 1; holds build/sub/g new",
 	},
-	"and in the place of a file that was only opened": {
+	"and in the place of a database that was only opened": {
 		verifyCase{
-			layerCase{{script: `echo 'mkdir -p build/sub; tee a.o b.o gone.o build/sub/x build/y < f' > gen; sh gen`}},
+			layerCase{{script: `printf 'SQLite format 3\0' > $T/db; echo 'mkdir -p build/sub; cat $T/db f | tee a.o b.o gone.o build/sub/x build/y' > gen; sh gen; cp a.o $T/db`}},
 			"echo 2 > f; cat b.o build/y", "mkdir -p build/sub && : <> a.o <> b.o <> gone.o <> build/sub/x <> build/y && rm gone.o",
-		}, "for name in a.o b.o gone.o build/sub/x build/y; do holds $name 1; done",
+		}, "for name in a.o b.o gone.o build/sub/x build/y; do cmp $name $T/db; done",
 	},
 	"but not of one that was made again, in whatever way": {
 		verifyCase{
-			layerCase{{script: "tee a.o b.o c.o < f"}}, "echo 2 > f", "rm -f a.o b.o c.o; cat f >> a.o; cat f 1<> b.o; : >> c.o",
-		}, "holds a.o 2; holds b.o 2; test ! -s c.o",
+			layerCase{{script: "tee a.o b.o c.o d.o < f"}}, "echo 2 > f", "rm -f a.o b.o c.o d.o; cat f >> a.o; cat f 1<> b.o; : >> c.o; : <> d.o",
+		}, "holds a.o 2; holds b.o 2; test ! -s c.o; test ! -s d.o",
 	},
 	"a hard link stays while its file does": {verifyCase{layerCase{{script: "ln f x.o; ln g y.o; echo 2 > g"}}, "echo 2 > d/a", "cat x.o y.o"}, ""},
 	"or if it took the place of a temporary file": {

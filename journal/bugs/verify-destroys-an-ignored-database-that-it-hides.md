@@ -10,7 +10,7 @@
 
 **Cause.** Whatever the command had put under a hidden name was taken for a newer product.
 
-**Fix.** A file that was made by an open for reading and writing, and is still empty, gives way to the old one afterwards. Any other hidden file that does not come back is copied
+**Fix.** A file that was made by an open for reading and writing, and is still empty, gives way to the old one if that is [an SQLite database](an-empty-product-is-swapped-for-the-stale-one.md). Any other hidden file that does not come back is copied
 out of the mount, with SQLite's log if it has one. That goes for every way of replacing it, since `test -e db || cp seed db` would have spared it too. If the command's open
 would have kept the content, mews says where the copy is. If the copy cannot be made, the layer stays as the task found it.
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -36,7 +37,7 @@ type rebuild struct {
 }
 
 // A standIn is a file that the build has made in the place of a withheld one, by an open that would have read what that held, as a database's does.
-// If it stays empty, it does not outlast the build. Otherwise it must, since other products may say that it is up to date.
+// If it stays empty where there was a database, it was only opened, and does not outlast the build. Otherwise it must, since other products may say that it is up to date.
 type standIn struct {
 	*node
 	saved *layer.Entry // the withheld one, if it was not a node
@@ -64,7 +65,7 @@ func (n *node) watchStandIn(name string, flags uint32) (made func(*node)) {
 func (m *Mount) removeStandIns() (stale []outdated) {
 	for p, s := range m.rebuild.standIns {
 		dir, n := m.nodeAt(p)
-		if n == s.node && n.local && n.size == 0 {
+		if n == s.node && n.local && n.size == 0 && isDatabase(m.rebuild.contents[p]) {
 			n.orphan()
 			stale = append(stale, outdated{dir: dir, name: p.Name()})
 		}
@@ -73,6 +74,19 @@ func (m *Mount) removeStandIns() (stale []outdated) {
 		}
 	}
 	return stale
+}
+
+// isDatabase knows only SQLite's. A build that makes one again gives it some table, but any other product may rightly be empty.
+func isDatabase(content string) bool {
+	const header = "SQLite format 3\x00"
+	file, err := os.Open(content)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var first [len(header)]byte
+	_, err = file.ReadAt(first[:], 0)
+	return err == nil && string(first[:]) == header
 }
 
 // Rebuilding calls build with the mount in that state, and tells it which entries it goes without. It reports whether that state held
