@@ -578,7 +578,7 @@ var defences = []defence{
 		name: "renewal-while-waiting", file: "client/commit.go",
 		with:    "mayRenew && t.renewalDue()",
 		without: "false",
-		guard:   outlasting("FAIL: .*a_commit_waits"),
+		guard:   guard{pkg: "client", test: "TestACommitWaitsForAReservationPastTheRetentionTimeAndSaysForWhom", says: `aborted \(expired\)`},
 	},
 	{
 		name: "spare-chunks", file: "client/spare.go",
