@@ -130,7 +130,31 @@ func healthOf(status *api.StatusResponse, withShards bool) health {
 			h.ShardList = append(h.ShardList, shardHealth{s.Id, s.Start, state, s.Leader, s.Replicas, s.Bytes, s.Load})
 		}
 	}
+	if n := crowdedShards(status); n > 0 {
+		h.Advice = append(h.Advice, fmt.Sprintf("The loss of one zone would stop %s, whose replicas are not yet spread over three. Keep every zone up until they are.", count(n, "shard")))
+	}
 	return h
+}
+
+// crowdedShards counts those of which one zone has a majority, although there are zones enough. With fewer, the cluster's own advice says so.
+func crowdedShards(status *api.StatusResponse) (crowded int) {
+	zoneOf, zones := map[string]string{}, map[string]bool{}
+	for _, n := range status.Nodes {
+		if zoneOf[n.Name] = n.Zone; !n.Lost && !n.Draining {
+			zones[n.Zone] = true
+		}
+	}
+	for _, s := range status.Shards {
+		most, inZone := 0, map[string]int{}
+		for _, name := range s.Replicas {
+			inZone[zoneOf[name]]++
+			most = max(most, inZone[zoneOf[name]])
+		}
+		if len(zones) >= 3 && len(s.Replicas) >= 3 && 2*most > len(s.Replicas) {
+			crowded++
+		}
+	}
+	return crowded
 }
 
 func (h health) print(out io.Writer) error {
