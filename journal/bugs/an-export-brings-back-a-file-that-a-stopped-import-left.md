@@ -12,4 +12,4 @@
 
 **Fix.** An import into a directory that is not empty also lists the files that the tree has, and that git's history has deleted since the last import that ended. The export stops for those. The first try missed what a merge commit deletes. The second missed a file that left git with no commit that deletes it, as by an amend or a change of branch, so the import also lists what was added by the commits in `HEAD`'s reflog that are no longer its ancestors. Where git has no record of a file at all, it passes for an agent's.
 
-**Cost.** Such an import runs `git log` over that history, comparing each merge with every parent. That was not timed, and may be long where there are many merges. If an agent has made a file of a deleted name before it, the first export needs `--overwrite`.
+**Cost.** Such an import runs `git log` over that history, comparing each merge with every parent. That was not timed, and may be long where there are many merges. If an agent has made a file of a deleted name before it, the first export needs `--overwrite`. So it does for [a name that a visited branch has](a-first-export-refuses-a-file-that-a-visited-branch-has-too.md).

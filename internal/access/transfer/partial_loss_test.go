@@ -1,10 +1,13 @@
 package transfer_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +18,8 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
+	"github.com/kestrel-works/mews/internal/access/transfer"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -106,6 +111,87 @@ func TestAnExportGoesOnAfterANodeIsRightlyDeclaredLost(t *testing.T) {
 	exportBoth(3)
 	filtered.expect("git show agents:a.key", "frperg")
 	sparse.expect("git show agents:out/b; grep -c recoveries .git/mews/agents/note", "1\n1")
+}
+
+func TestAnExportNoticesALossInAFileThatHasBeenEditedSince(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := mirrored(t, c, "tree", "out")
+	d.sh("echo lost >> a; git commit -qam lost")
+	pretendRecovery(d, 0)
+	put(t, c, "tree/a", "edited")
+	put(t, c, "tree/b", "new")
+	for range 2 {
+		mustRefuse(t, c, "tree", d.dir, "", `declared lost, in 1 files, such as ["a"]`)
+	}
+	d.expect("git log -1 --format=%s", "lost")
+}
+
+func TestAnExportWithUnsafeLinksNoticesALoss(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := mirrored(t, c, "tree", "out")
+	commit(t, c, "", func(tx *client.Txn) error { return tx.Symlink("/etc", "tree/link") })
+	mustExport(t, c, "tree", d.dir, 0)
+	d.sh("echo lost >> a; git commit -qam lost")
+	pretendRecovery(d, 0)
+	m, err := transfer.OpenMirror(c, "tree", d.dir, "", transfer.Options{UnsafeLinks: true})
+	must(t, err)
+	defer m.Close()
+	if _, err := m.Export(t.Context()); err == nil || !strings.Contains(err.Error(), `declared lost, in 1 files, such as ["a"]`) {
+		t.Errorf("the export said %v", err)
+	}
+}
+
+func TestNoChangeSinceARecoveryIsTakenForALoss(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := mirrored(t, c, "tree", "out")
+	for _, name := range []string{"edited", "removed", "dir/f"} {
+		put(t, c, "tree/"+name, "old")
+	}
+	commit(t, c, "", func(tx *client.Txn) error {
+		return errors.Join(tx.Symlink("/etc", "tree/unsafe"), tx.Symlink(strings.Repeat("x", 4096), "tree/long"))
+	})
+	mustExport(t, c, "tree", d.dir, 3)
+	pretendRecovery(d, 0)
+	for _, name := range []string{"a", "removed", "dir/f", "dir", "unsafe", "long"} {
+		commit(t, c, "", func(tx *client.Txn) error { return tx.Remove("tree/" + name) })
+	}
+	for _, name := range []string{"edited", "a/f", "dir", "unsafe", "long"} {
+		put(t, c, "tree/"+name, "new")
+	}
+	mustExport(t, c, "tree", d.dir, 8)
+	d.expect("git ls-files", "a/f\ndir\nedited\nlong\nunsafe")
+}
+
+func TestALateExportAfterARecoveryUndoesALostCommit(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := mirrored(t, c, "tree", "out")
+	d.sh("echo lost > b; git add b; git commit -qm lost")
+	pretendRecovery(d, 1)
+	var breach error
+	if sum, err := export(t, c, "tree", d.dir, ""); err == nil && d.sh("git ls-files b") == "" {
+		breach = fmt.Errorf("the export undid the commit, because %s", sum.Snapshot)
+	}
+	knownbug.Expect(t, "a-late-export-after-a-recovery-undoes-a-lost-commit", breach, "no longer keeps")
+}
+
+// pretendRecovery makes the note say that an export left the branch where it is, and that a node has been
+// confirmed since. The branch's place stays at its snapshot, unless another is given.
+func pretendRecovery(d disk, through workspace.Timestamp) {
+	name := filepath.Join(d.dir, ".git/mews", d.sh("git branch --show-current"), "note")
+	text, err := os.ReadFile(name)
+	must(d.t, err)
+	var note map[string]json.RawMessage
+	var places map[string]workspace.Timestamp
+	must(d.t, json.Unmarshal(text, &note))
+	must(d.t, json.Unmarshal(note["places"], &places))
+	for _, at := range places {
+		through = cmp.Or(through, at)
+	}
+	note["recoveries"] = json.RawMessage("1")
+	note["places"], err = json.Marshal(map[string]workspace.Timestamp{d.sh("git rev-parse HEAD"): through})
+	must(d.t, err)
+	text, err = json.Marshal(note)
+	must(d.t, errors.Join(err, os.WriteFile(name, text, 0o600)))
 }
 
 func until(t *testing.T, done func() bool) {

@@ -86,10 +86,6 @@ func (r *replay) run(ctx context.Context) (err error) {
 			r.summary.Snapshot = "an earlier export left out files that would have replaced the branch's own, or needed a filter"
 		} else if err == nil && r.recovered && r.opts.Overwrite {
 			r.summary.Snapshot = "a node has been confirmed, removed or declared lost since the last export"
-		} else if err == nil && r.recovered {
-			if err = r.save(); err == nil {
-				err = r.checkNothingLost(ctx)
-			}
 		}
 	}
 	if r.summary.Snapshot != "" {
@@ -191,7 +187,11 @@ func (r *replay) commits(ctx context.Context) error {
 	if err := r.mark(now); err != nil {
 		return err
 	}
-	r.recovered = now.Proxy().Recoveries() != r.recoveries
+	if r.recovered = now.Proxy().Recoveries() != r.recoveries; r.recovered && !r.opts.Overwrite {
+		if err := r.checkNothingLost(ctx); err != nil {
+			return err
+		}
+	}
 	r.tree = r.objects.Edit(r.headTree)
 	lastSave := time.Now()
 	for commit, err := range r.client.Log(ctx, r.from.String(), r.head.through, now.Snapshot()) {

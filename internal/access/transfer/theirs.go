@@ -231,7 +231,8 @@ func (r *replay) checkUndoes(ctx context.Context) error {
 	return r.refuse(fmt.Errorf("that would undo what it holds, and mews did not import, in %s", files))
 }
 
-// checkNothingLost compares the branch with the whole tree, by a snapshot that it throws away.
+// checkNothingLost compares the branch with the whole tree, by a snapshot that it throws away, and where they differ, with the tree at
+// the branch's place. It comes before any commit is replayed, since an edit of a file would hide that the file had lost an earlier one.
 func (r *replay) checkNothingLost(ctx context.Context) error {
 	quiet := *r.Mirror
 	quiet.opts.LeftOut = func(workspace.Path, error) {}
@@ -239,7 +240,7 @@ func (r *replay) checkNothingLost(ctx context.Context) error {
 	defer trial.onDisk.Close()
 	defer trial.objects.Flush() // only to wait for what is under way
 	trial.saved, trial.head, trial.headTree, trial.baseTree = r.head, r.head, r.headTree, r.headTree
-	trial.came, trial.owned, trial.unconfirmed = r.came, maps.Clone(r.owned), true
+	trial.came, trial.owned, trial.withheld, trial.unconfirmed = r.came, maps.Clone(r.owned), r.withheld, true
 	trial.mayDiffer = func(name string) bool {
 		return r.clashes[name] || r.came.hasLeftOut(name) && r.owned[api.Escape(name)] == ""
 	}
@@ -251,6 +252,7 @@ func (r *replay) checkNothingLost(ctx context.Context) error {
 }
 
 // hadAtPlace reports whether the snapshot of an unconfirmed place is still kept, and has what the branch has at a name.
+// For [replay.checkNothingLost], something that exports leave out counts as nothing.
 func (r *replay) hadAtPlace(ctx context.Context, name string, branch object.TreeEntry) (bool, error) {
 	if !r.unconfirmed {
 		return false, nil
@@ -259,10 +261,14 @@ func (r *replay) hadAtPlace(ctx context.Context, name string, branch object.Tree
 	switch {
 	case errors.Is(err, workspace.NotExist), errors.Is(err, workspace.NotDir), errors.Is(err, workspace.IsDir), e.GetKind() == api.Kind_DIR:
 		return branch.Hash.IsZero(), nil
+	case errors.Is(err, workspace.Expired) && r.mayDiffer != nil: // then a loss looks like any change
+		return false, err
 	case errors.Is(err, workspace.Expired), errors.Is(err, workspace.Invalid): // the latter if it lies in the cluster's future
 		return false, nil
 	case err != nil:
 		return false, err
+	case branch.Hash.IsZero() && r.mayDiffer != nil:
+		return r.withheld && checkoutHazard(name, e.Kind, content) != nil || !r.bare && tooLongToCheckOut(name, e.Kind, content) != nil, nil
 	}
 	mode, blob, err := r.store(ctx, e, content, io.Discard)
 	return mode == branch.Mode && blob == branch.Hash, err

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
 	"github.com/kestrel-works/mews/internal/access/imported"
 	"github.com/kestrel-works/mews/internal/access/transfer"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -146,6 +147,16 @@ func TestAFirstExportDoesNotBringBackWhatWasAmendedAwayAfterAStoppedImport(t *te
 	importFiles(t, c, d, "tree")
 	mustExport(t, c, "tree", d.dir, 1)
 	d.expect("git ls-files", "a\nnew")
+}
+
+func TestAFirstExportTakesAnAgentsFileThatAVisitedBranchHasToo(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, "echo 1 > a")
+	d.sh("git checkout -qb side; echo theirs > news; git add news; git commit -qm theirs; git checkout -q main")
+	put(t, c, "tree/news", "ours")
+	importFiles(t, c, d, "tree")
+	_, err := export(t, c, "tree", d.dir, "")
+	knownbug.Expect(t, "a-first-export-refuses-a-file-that-a-visited-branch-has-too", err, `mews did not import, in 1 files, such as ["news"]`)
 }
 
 // The other cluster may have been restored from an older backup, or be the wrong one.
