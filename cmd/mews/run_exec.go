@@ -49,6 +49,9 @@ func (a *attempt) program(ctx context.Context, args ...string) *exec.Cmd {
 	shell, dir := shellFor(a.env), filepath.Join(a.berth.tree(), a.dir)
 	for _, v := range a.env {
 		if len(shell) > 1 && (strings.HasPrefix(v, "SHELLOPTS=") || strings.HasPrefix(v, "BASHOPTS=")) { // which bash replaces with its own
+			if strings.Contains(args[0], "=") { // env would take that program for a variable, and has no way to be told otherwise
+				args = append([]string{"nice", "-n", "0", "--"}, args...)
+			}
 			args = append([]string{"/usr/bin/env", v}, args...)
 		}
 	}

@@ -230,6 +230,16 @@ func TestARunIsNotRuledByTheCallersBash(t *testing.T) {
 	}
 }
 
+func TestARunTakesNoProgramForAnAssignment(t *testing.T) {
+	t.Parallel()
+	s := startForRuns(t).newShell(t)
+	s.must(t, `printf '#!/bin/sh\necho ran "$@"\n' > a=b; chmod +x a=b`)
+	got := s.start(t, "env", "app.profile=test", "SHELLOPTS=pipefail", "mews", "run", "-C", s.dir, "--", "./a=b", "echo", "oops")
+	if got.code != exitDone || !strings.HasPrefix(got.stdout, "ran echo oops\n") {
+		t.Fatalf("got %s", got)
+	}
+}
+
 // To "test -e", a request that failed is a file that is missing. The script goes on, and exits with 0.
 func TestARunThatWasRefusedAnAnswerDoesNotCommit(t *testing.T) {
 	cluster := startForRuns(t)
