@@ -452,7 +452,9 @@ func TestAStampThatLandedWorkChangedDoesNotComeBack(t *testing.T) {
 			}
 		})
 	}
-	for name, c := range map[string]struct{ stamp, change string }{"it was rewritten": {"done.o", "echo 2 > "}, "it was in a clone": {"build/c/done", "rm "}} {
+	for name, c := range map[string]struct{ stamp, change string }{
+		"it was rewritten": {"done.o", "echo 2 > "}, "it was in a clone": {"build/c/done", "rm "}, "it was beside a new file": {"build/log", ": > build/new; rm "},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var breach error
@@ -460,6 +462,28 @@ func TestAStampThatLandedWorkChangedDoesNotComeBack(t *testing.T) {
 				breach = errors.New("the old stamp is back")
 			}
 			knownbug.Expect(t, "a-removed-stamp-comes-back-after-a-landed-run", breach, "is back")
+		})
+	}
+}
+
+func TestLandedWorkWhoseIgnoredFilesAreNotKeptLosesNoEarlierData(t *testing.T) {
+	cluster := startForRuns(t)
+	for name, c := range map[string]struct{ change, check string }{
+		"it removes one file":          {"rm build/old", "test ! -e build/old; cat build/db build/wal/1"},
+		"it moves one":                 {"mv build/old old.o", "cat build/old build/db"},
+		"or a directory":               {"mv build/wal wal.o", "cat build/wal/1"},
+		"it compresses one":            {"cp build/old build/new; rm build/old; cp db.o db.o.o; rm db.o", "cat build/old db.o"},
+		"a database takes in its log":  {"cat build/wal/1 >> build/db; rm build/wal/1 build/done", "cat build/wal/1 build/db; test ! -e build/done"},
+		"or does so beside the source": {"cat db.o-wal.o >> db.o; rm db.o-wal.o done.o", "cat db.o db.o-wal.o; test ! -e done.o"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			layerCase{{script: "mkdir -p build/wal; tee build/db build/wal/1 build/old db.o db.o-wal.o done.o < f; : > build/done"}}.check(t, s)
+			job := "mkfifo $T/begun; " + strings.Replace(pausing, ">h", ">half.o", 1) + "$PPID > /dev/null 2>&1 & cat $T/begun"
+			s.must(t, "echo 2 > f; "+c.change, "--verify", job)
+			s.start(t, "sh", "-c", `for lock in $(find home/run -maxdepth 2 -name lock); do flock $lock true; done`)
+			s.must(t, "test ! -e half.o; "+c.check)
 		})
 	}
 }
@@ -665,6 +689,19 @@ func TestVerifyDoesNotCountOnPackagesOfAnotherLockFile(t *testing.T) {
 		"but not with an upgrade": {
 			{script: "cat install add > $T/add; echo 'echo 2 > package.json' >> $T/add; sh $T/add package-lock.json; exit 3", code: 3},
 			{flags: uses, script: ": > h", code: exitError, says: stale},
+		},
+		"nor with one by hand": {
+			{script: "cat install add > $T/add; echo 'cat package.json' >> $T/add; echo 1 > package.json"},
+			{script: "echo 2 > package.json; sh $T/add package-lock.json; exit 3", code: 3},
+			{flags: uses, script: ": > h", code: exitError, says: stale},
+		},
+		"unless the manifest lands": {
+			{script: "cat install add > $T/add; echo 'cat package.json' >> $T/add; echo 'sh $T/add package-lock.json' > check"},
+			{flags: "--verify=sh<check", script: "echo 2 > package.json"}, {flags: uses, script: ": > h"},
+		},
+		"an install may find nothing to do": {
+			{script: "echo 1 > node_modules/.yarn-integrity; echo 'cat package-lock.json node_modules/.yarn-integrity node_modules/p' > check"},
+			bumped, {flags: "--verify=sh<check", script: ": > h"}, {flags: uses, script: ": > i"},
 		},
 		"or be the verification":           {bumped, {script: "echo 'sh install' > check"}, {flags: "--verify=sh<check", script: ": > h"}},
 		"and they may be unused, or named": {bumped, {flags: "--verify=true", script: ": > h"}, {flags: uses + " --verify-with node_modules", script: ": > i"}},

@@ -5,7 +5,7 @@
 - **Found by:** the outside review of 6c829ff
 - **Test:** `TestVerifyNeverPassesOnAStaleProduct`, `TestVerifyPassesOnASoundTree`, `TestVerifyHasTheStaleFilesThatItIsToldTo`, `TestAProductOfACommandThatReadsByItselfIsNotTakenForFresh`, `TestVerifyDoesNotCountOnPackagesOfAnotherLockFile` and `TestWhatPassedVerifyPassesOnACleanExport` in `cmd/mews`; `TestWhatLeavesNoTraceIsNotTakenForFresh` is expected to fail
 - **Format or protocol:** a layer's index has more fields. An older one is still read, but `--verify` goes without its files, other than packages and settings, until they are made again. Its packages are not checked until they are next installed.
-- **Known issue:** `--verify` takes installed packages as they are, unless the lock file of npm, Yarn, pnpm, uv or Poetry has changed since the last command that opened both, and is not what that command found there. So it does an ignored file that one command made outside the mount and another copied in. It also keeps a product when a directory that its build listed gains a kind of file that the build had not read there. Have the command build or install what it tests.
+- **Known issue:** `--verify` takes installed packages as they are, unless the lock file of npm, Yarn, pnpm, uv or Poetry has changed since the last command that opened both, and is not what that command found there beside the same manifest. So it does an ignored file that one command made outside the mount and another copied in. It also keeps a product when a directory that its build listed gains a kind of file that the build had not read there. Have the command build or install what it tests.
 
 **How it showed.** `make && ./app` passed, the work landed, and the same command failed on a clean mount. It took a source that was removed, or
 replaced by `cp -p`, a link that was pointed elsewhere, a product outside the mount, a new flag in the Makefile, a rule that was taken out of it, or a
@@ -21,13 +21,13 @@ The first try guessed sources by their stems, and missed rules. The second withh
 temporary files for sources: `make` then found no makefile after `cmake -B build` or `./configure`, in 4 of 7 tasks. All 7 land now.
 
 Packages are not withheld, since few verifications install them. But their directory keeps the hash of the lock file beside it, as the last command that opened both left it, and unless that changed the manifest, as it found it.
-A verification that opens one of them relies on that file, and does not count if it differs. That was tried with npm; the other tools' lock files go by the same rule, untried.
+A verification that opens one of them relies on that file, and does not count if it differs. That was tried with npm, Yarn 1, pnpm and uv; Poetry's lock file goes by the same rule, untried.
 
 What is left cannot be told. In `cp f /tmp/x; cp /tmp/x x.o` and in `cp f /tmp/x; cp ~/key x.o`, the mount sees one program read `f` and another
 write `x.o`. Once `f` is edited, the first is stale and the second is needed. To withhold both is to withhold whatever a task sets up after it has
 read a file that it goes on to edit, which is nearly every task. Nor does anything show whether `npm install` would still give the same `node_modules`.
 A lock file catches a part of that. A manifest such as `package.json` or `requirements.txt` is left out: it is edited by hand for much else, as after `pip install`, and each such task would be refused.
-And a command that reads the lock file without installing, as a search of the whole directory does, looks like an install that had nothing to do. An `npm update` that is taken back looks like a lock file that was only reworded.
+And a command that reads the lock file without installing, and writes a cache among the packages or reads Yarn's record of them, looks like an install that had nothing to do. An `npm update` that is taken back looks like a lock file that was only reworded.
 
 Under `mews mount`, a command such as `mews cat` reads the transaction by itself, and so it does in a run if it is given `--txn`. But it first asks the mount to stage what has been written, so the mount
 knows that something was read. What that builder writes from then on is withheld from every verification, even if its source is unchanged.

@@ -57,7 +57,14 @@ type Entry struct {
 
 // A Lock is a package manager's lock file, with the hashes of what an installer found there and left there.
 // Unless it has changed the manifest, either will do, since installers reword these files, and tasks often take that back.
-type Lock struct{ Name, First, Last string }
+// But what it found does only beside the manifest that it read, which may have asked for other packages.
+type Lock struct {
+	Name, First, Last string
+	Manifest          Manifest
+}
+
+// A Manifest is a file that says which packages are wanted, such as package.json.
+type Manifest struct{ Name, Hash string }
 
 // A Layer is in use by one mount, which the caller must see to.
 type Layer struct {

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"math"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-works/mews/workspace"
@@ -54,17 +56,17 @@ func (l *Layer) DropStamps() {
 	walk(l.Entries, func(e *Entry) { e.Stamp, e.New = false, false })
 }
 
-// A Change is what a mount has done to an entry that it inherited.
+// A Change is what a mount has done at a local path.
 type Change int
 
 // The changes.
 const (
-	Rewritten Change = iota + 1
+	Written Change = iota + 1 // made, rewritten or moved away
 	Removed
 )
 
 // Drop is for a mount that has not saved the layer, though its work has landed. What it removed
-// may say that something was done which it has undone, so that goes as a stamp does.
+// may say that something was done which it has undone, so that must not come back.
 func (l *Layer) Drop(changes map[workspace.Path]Change) error {
 	saved := &Layer{dir: l.dir, opened: time.Now()}
 	if err := saved.read(); err != nil {
@@ -72,27 +74,56 @@ func (l *Layer) Drop(changes map[workspace.Path]Change) error {
 	}
 	saved.linkSources()
 	saved.DropStamps()
-	saved.Entries = markChanged(workspace.Root, saved.Entries, changes)
-	saved.dropStamped()
+	u := unsaved{changes, map[workspace.Path]bool{}}
+	for p, change := range changes {
+		if change == Written {
+			u.written[p[:len(p)-len(path.Ext(p.Name()))]] = true // x.gz may hold x
+			for ; p != workspace.Root; p = p.Parent() {
+				u.written[p] = true
+			}
+		}
+	}
+	saved.Entries = u.left(workspace.Root, saved.Entries, workspace.Root)
 	return saved.write()
 }
 
-// markChanged makes stamps of the entries that were removed, and leaves out, whole, the packages that have changed in any way.
-// Whatever else was only edited may be the only copy of what is in it, as a database or a clone may, and stays as it was.
-func markChanged(dir workspace.Path, entries []Entry, changes map[workspace.Path]Change) (left []Entry) {
-	changed := func(p workspace.Path) bool { return changes[p] != 0 }
+// An unsaved is what a mount has done to its local entries, and has not kept.
+type unsaved struct {
+	changes map[workspace.Path]Change
+	written map[workspace.Path]bool // at or under the path
+}
+
+// left leaves out the entries that were removed, and, whole, the packages that have changed in any way. Whatever else was only
+// edited may be the only copy of what is in it, as a database or a clone may, and stays as it was. So does what was removed beside it,
+// unless that was empty: it may have gone into what was written, as a database's log does. The outermost local directory is top, if there is one.
+func (u unsaved) left(dir workspace.Path, entries []Entry, top workspace.Path) (left []Entry) {
+	changed := func(p workspace.Path) bool { return u.changes[p] != 0 }
 	for _, e := range entries {
-		p := dir.Join(e.Name)
-		e.Stamp = changes[p] == Removed
+		p, top := dir.Join(e.Name), top
+		if top == workspace.Root && !e.InTree {
+			top = p
+		}
+		removed := u.changes[p] == Removed
 		switch {
-		case e.InTree || (!e.installedIn(entries) || slices.Contains(included, e.Name)) && !has(e.Children, "pyvenv.cfg"):
-			e.Children = markChanged(p, e.Children, changes)
-		case changes[p] == Removed, len(e.Children) > 0 && !has(e.Children, ".git") && slices.ContainsFunc(pathsAt(nil, p, e), changed):
+		case e.InTree:
+			e.Children = u.left(p, e.Children, top)
+		case (!e.installedIn(entries) || slices.Contains(included, e.Name)) && !has(e.Children, "pyvenv.cfg"):
+			if removed && (!u.writtenWith(top) || e.Size == 0 && len(e.Children) == 0) {
+				continue
+			}
+			e.Children = u.left(p, e.Children, top)
+		case removed, len(e.Children) > 0 && !has(e.Children, ".git") && slices.ContainsFunc(pathsAt(nil, p, e), changed):
 			continue
 		}
 		left = append(left, e)
 	}
 	return left
+}
+
+// writtenWith reports whether anything was written at or under p, or in the file that it is named after, as x.db-wal is.
+func (u unsaved) writtenWith(p workspace.Path) bool {
+	dash := strings.LastIndex(p.Name(), "-")
+	return u.written[p] || dash > 0 && u.written[p.Parent().Join(p.Name()[:dash])]
 }
 
 func (l *Layer) dropStamped() {

@@ -36,7 +36,7 @@ func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 		fenced, h.author = n.m.checkFence(ctx), n.m.authorOf(ctx)
 		defer n.m.admit()()
 		n.m.names.RLock()
-	} else if n.isSource() {
+	} else if n.isSource() || n.name == installRecord {
 		n.m.names.RUnlock()
 		if v.PID == 0 {
 			h.author = n.m.authorOf(ctx)

@@ -10,7 +10,7 @@ import (
 
 // A verification always has the installed packages, since it may not install them. So the mount notes the lock file that they were installed from,
 // and a verification that has used them does not count if the tree has another by then. Nothing says which command is an installer. So that is any
-// builder which opens a package and reads or writes the lock file beside their directory. One that is not only lets stale packages pass.
+// builder which writes a package or reads installRecord, and reads or writes the lock file beside their directory. One that is not only lets stale packages pass.
 
 // lockFiles gives the name of the directory that each one's packages are in. Only tools write these, and mostly as they install.
 var lockFiles = map[string]string{
@@ -20,6 +20,9 @@ var lockFiles = map[string]string{
 
 // manifests is the same for the files that an installer writes only to change which packages are wanted.
 var manifests = map[string]string{"package.json": "node_modules", "pyproject.toml": "site-packages"}
+
+// installRecord is the only file among the packages that Yarn opens if it finds nothing to install. It does not open it to run a script.
+const installRecord = ".yarn-integrity"
 
 // An install is a kind of packages, for one directory of the tree.
 type install struct {
@@ -31,13 +34,14 @@ type install struct {
 type installer struct {
 	packages *node // their outermost local directory
 	lock     layer.Lock
+	manifest layer.Manifest
 	upgrades bool // it has written the manifest, so the lock file that it found will not do
 }
 
 // noteInstall is told what more a builder has had to do with one. It needs the lock of Mount.builders.
 func (b *builder) noteInstall(i install, more installer) {
 	was := b.installs[i]
-	now := installer{cmp.Or(more.packages, was.packages), cmp.Or(more.lock, was.lock), more.upgrades || was.upgrades}
+	now := installer{cmp.Or(more.packages, was.packages), cmp.Or(more.lock, was.lock), cmp.Or(more.manifest, was.manifest), more.upgrades || was.upgrades}
 	if now.upgrades {
 		now.lock.First = now.lock.Last
 	} else if now.lock.Name == was.lock.Name {
@@ -48,6 +52,7 @@ func (b *builder) noteInstall(i install, more installer) {
 	}
 	if b.installs[i] = now; now != was && now.packages != nil && now.lock.Name != "" {
 		now.packages.installedFrom = now.lock
+		now.packages.installedFrom.Manifest = now.manifest
 	}
 }
 
@@ -71,7 +76,11 @@ func (n *node) notePackage(by author) {
 
 // noteLock is told that a builder has read n, or has given it its content or its name. It needs both locks.
 func (n *node) noteLock(b *builder) {
-	if kind := lockFiles[n.name]; kind != "" && b != nil && n.tracked() && !n.dirty && n.hash != nil {
+	if b == nil || !n.tracked() || n.dirty || n.hash == nil {
+		return
+	} else if kind := manifests[n.name]; kind != "" {
+		b.noteInstall(install{n.parent, kind}, installer{manifest: layer.Manifest{Name: n.name, Hash: string(n.hash)}})
+	} else if kind := lockFiles[n.name]; kind != "" {
 		b.noteInstall(install{n.parent, kind}, installer{lock: layer.Lock{Name: n.name, First: string(n.hash), Last: string(n.hash)}})
 	}
 }
@@ -96,7 +105,12 @@ func (m *Mount) checkPackages(r *rebuild, reader string) error {
 			continue
 		}
 		e, err := m.tx.As(reader).Proxy().Lookup(top.parent.path().Join(lock.Name).String())
-		if err == nil && string(e.Hash) != lock.First && string(e.Hash) != lock.Last {
+		fits := err != nil || string(e.Hash) == lock.First || string(e.Hash) == lock.Last
+		if err == nil && fits && string(e.Hash) != lock.Last && lock.Manifest.Name != "" {
+			e, err = m.tx.As(reader).Proxy().Lookup(top.parent.path().Join(lock.Manifest.Name).String())
+			fits = err != nil || string(e.Hash) == lock.Manifest.Hash
+		}
+		if !fits {
 			return workspace.Errorf(workspace.Invalid, "the verification used these packages, but %s has changed since they were installed; "+
 				"install them again, best in the verifying command, or name them with --verify-with", lock.Name).At(top.path())
 		} else if err != nil && !errors.Is(err, workspace.NotExist) {

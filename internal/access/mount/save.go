@@ -2,6 +2,7 @@ package mount
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,7 +40,13 @@ type survey struct {
 // saveLayer only warns if it fails: the next task will have more to build.
 func (m *Mount) saveLayer(unfinished []*node) {
 	m.unsaved = map[workspace.Path]layer.Change{}
-	if m.root.findChanges(workspace.Root, m.layer.Entries, m.unsaved); !m.saves() {
+	present := map[uint64]bool{}
+	m.root.eachNode(func(n *node) {
+		if n.local {
+			present[n.file().ino] = true
+		}
+	})
+	if m.root.findChanges(workspace.Root, m.layer.Entries, present, m.unsaved); !m.saves() {
 		return
 	}
 	s := survey{m, map[*node]bool{}, map[workspace.Path]layer.File{}}
@@ -62,9 +69,15 @@ func (m *Mount) saveLayer(unfinished []*node) {
 	}
 }
 
-// findChanges adds those of the entries, which the directory n has inherited, that it has removed or rewritten. If n has gone, it is nil.
-func (n *node) findChanges(dir workspace.Path, entries []layer.Entry, changes map[workspace.Path]layer.Change) {
+// findChanges adds those of the entries, which the directory n has inherited, that it has removed or rewritten, and the local ones that it has made.
+// If n has gone, it is nil. An entry whose inode is still present has only moved.
+func (n *node) findChanges(dir workspace.Path, entries []layer.Entry, present map[uint64]bool, changes map[workspace.Path]layer.Change) {
+	var made map[string]*node
+	if n != nil {
+		made = maps.Clone(n.children)
+	}
 	for _, e := range entries {
+		delete(made, e.Name)
 		var child *node
 		if n != nil {
 			if child = n.children[e.Name]; child == nil && n.saved[e.Name] != nil {
@@ -72,10 +85,17 @@ func (n *node) findChanges(dir workspace.Path, entries []layer.Entry, changes ma
 			}
 		}
 		p := dir.Join(e.Name)
-		if child.findChanges(p, e.Children, changes); child == nil {
+		if child == nil && !e.InTree && present[e.Ino] {
+			changes[p] = layer.Written
+		} else if child.findChanges(p, e.Children, present, changes); child == nil {
 			changes[p] = layer.Removed
 		} else if f := child.file(); !e.InTree && (f.kind() != e.Mode&syscall.S_IFMT || f.lasting != e.Content || f.target != e.Target) {
-			changes[p] = layer.Rewritten
+			changes[p] = layer.Written
+		}
+	}
+	for name, child := range made {
+		if child.local && !n.unlisted(name) {
+			changes[dir.Join(name)] = layer.Written
 		}
 	}
 }
