@@ -488,6 +488,31 @@ func TestLandedWorkWhoseIgnoredFilesAreNotKeptLosesNoEarlierData(t *testing.T) {
 	}
 }
 
+func TestConfigureDoesNotCauseItsOwnNextRun(t *testing.T) {
+	cluster := startForRuns(t)
+	configured := layerCase{
+		{script: `echo 'tee conftest.c a.out < f; rm conftest* a.out; cp f made.o' > configure.ac; printf 'made.o: configure.ac\n\tsh configure.ac\n' > Makefile`},
+		{script: "make"},
+	}
+	t.Run("nothing has changed", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		configured.check(t, s)
+		layerCase{{script: "make -q; : > conftest.py; ls; rm conftest.py"}, {script: "refused make -q"}}.check(t, s)
+	})
+	t.Run("two tasks have failed", func(t *testing.T) {
+		t.Parallel()
+		s, failed := cluster.newShell(t), runCase{script: "echo 2 > g; make; exit 3", code: 3}
+		configured.check(t, s)
+		layerCase{failed, {script: "test -e made.o; " + failed.script, code: 3}}.check(t, s)
+		var breach error
+		if s.run(t, "test -e made.o").code != exitDone {
+			breach = errors.New("what configure made has gone")
+		}
+		knownbug.Expect(t, "autotools-reconfigures-in-every-task", breach, "has gone")
+	})
+}
+
 func TestVerifyTakesNoShellOptionForAScript(t *testing.T) {
 	cluster := startForRuns(t)
 	for _, options := range []string{"-euo pipefail", "+o posix -O extglob", "+x"} {
