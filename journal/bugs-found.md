@@ -8,7 +8,7 @@
   checksums of the whole block, and a 1 MiB chunk is one block. The node hung for 50 to 140 seconds on a busy
   machine, and a rebooted peer waited for it. No wrong answer. Found by the `corruption` fault of `mews chaos`,
   as a stall of 102 seconds. Mostly fixed: chunks are stored in pieces of 32 KiB. A log entry that carries a
-  chunk is still one block, in the rare case that it is flushed before it is truncated.
+  chunk is still one block, in the rare case that it is flushed before it is truncated. [That was mended later](bugs/a-damaged-large-block-stalls-its-node-for-minutes.md).
 - **A full disk looked like a bug.** If it filled as Pebble changed logs, the node died of "unlock of unlocked
   mutex", and never mentioned space. Found by the `full-disk` fault in `TestShortRun`, as a death that nothing
   explained. Fixed: the store stops at its first ENOSPC, and says to make room.

@@ -1,8 +1,11 @@
 package node
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"math/bits"
 	"path"
 	"regexp"
 	"strings"
@@ -50,7 +53,11 @@ func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
 	}
 	for try := 1; ; try++ {
 		n, err := f.File.ReadAt(p, offset)
-		if !errors.Is(err, syscall.EIO) {
+		if err == nil && n >= largeBlock && !checksumHolds(p) {
+			err = fmt.Errorf("%w: file %s: block %d/%d: crc32c checksum mismatch", replication.ErrUnreadable, f.number, offset, n)
+			f.disk.report(err)
+			return 0, err
+		} else if !errors.Is(err, syscall.EIO) {
 			return n, err
 		} else if try == tries {
 			err = fmt.Errorf("%w: %w", replication.ErrUnreadable, err)
@@ -59,6 +66,19 @@ func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
 		}
 		time.Sleep(pause)
 	}
+}
+
+// largeBlock is the size from which Pebble's hunt for a flipped bit, which takes 327,680 checksums of the block, would stall the node.
+const largeBlock = 128 << 10
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// checksumHolds checks a block of a table or a file of contents, which ends in its checksum, masked as the format says.
+// Of local files, Pebble reads nothing large but one whole block at a time.
+func checksumHolds(block []byte) bool {
+	const mask = 0xa282ead8
+	end := len(block) - crc32.Size
+	return bits.RotateLeft32(crc32.Checksum(block[:end], castagnoli), -15)+mask == binary.LittleEndian.Uint32(block[end:])
 }
 
 // badBlocks is those that have failed their checksums. At each read of one, Pebble would
