@@ -23,6 +23,8 @@ Some things that used to pass in silence now need a word from you:
 | an agent's hooks are turned off | give `--harness none`, or it lands nothing |
 | an MCP client replaces a file | it must have read that file through this server |
 | the first `export --git` goes to a branch that has moved since the import | it stops, unless given `--overwrite` |
+| the first `export --git` would remove a file that an older version imported | it stops, unless given `--overwrite` |
+| a lock file has changed since its packages were installed | install again, or a `--verify` that uses them is refused |
 | two of a shard's three nodes are put back from copies | it may stop; `mews status` says how to go on from the third |
 | a node is drained or removed while another is down | it waits until that one is back, or declared lost |
 
@@ -48,7 +50,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 
 ## Every bug
 
-296 are fixed, 20 partly, and 2 not at all. Each file has who found it, the cause, the fix and what that cost.
+307 are fixed, 21 partly, and 5 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -61,7 +63,6 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestADamagedManifestCostsNoGoodCopy` |
 | [One old disk loses a commit after a former voter is erased](one-old-disk-loses-a-commit-after-a-former-voter-is-erased.md) | **partly fixed** | `TestNoVoterIsAddedBehindTheBackOfOneThatStays` |
-| [`--verify` destroys an ignored database or log that it hides](verify-destroys-an-ignored-database-that-it-hides.md) | **partly fixed** | `TestVerifyPassesOnASoundTree` |
 | [A background job is cut off, and part of its work lands with exit 0](a-background-job-is-cut-off-and-half-lands.md) | fixed | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A backup that holds a file over the limit restores nothing](a-backup-with-a-file-over-the-limit-restores-nothing.md) | fixed | `TestAFileOverTheLimitIsNamedAndAllElseIsRestored` |
 | [A bare rename passes for an edit that was set aside](a-bare-rename-passes-for-an-edit-that-was-set-aside.md) | fixed | `TestScripts/set-aside` |
@@ -99,6 +100,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A conversation that is rewound overwrites another's commit unseen](a-rewound-conversation-overwrites-anothers-commit.md) | fixed | `TestAConversationThatIsRewound` |
 | [A second retry of large patches leaves a journal that cannot be read](a-second-retry-of-large-patches-leaves-a-journal-that-cannot-be-read.md) | fixed | `TestASecondRetryOwesTheAppendsOfBothTries` |
 | [A second retry throws away an append that was made since the first](a-second-retry-throws-away-a-new-append.md) | fixed | `TestASecondRetryKeepsAnAppendThatWasMadeSinceTheFirst` |
+| [A task that only reads an ignored database deletes it, and all beside it](a-select-deletes-an-ignored-database.md) | fixed | `TestLandedWorkWhoseIgnoredFilesAreNotKeptLosesNoEarlierData` |
 | [A staged large file is lost in a long power cut](a-staged-large-file-is-lost-in-a-long-power-cut.md) | fixed | `TestSpareCopiesAreSynced` |
 | [A staged revert of a large file is lost when the snapshot expires](a-staged-revert-of-a-large-file-is-lost-at-expiry.md) | fixed | `TestTasksThatOutlastTheirSnapshots` |
 | [A suspended restore wakes up, and undoes later commits](a-suspended-restore-undoes-later-commits.md) | fixed | `TestARestoreThatWakesAfterAnotherHasFinishedWritesNothing` |
@@ -113,6 +115,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [An export from another cluster undoes the branch's commits](an-export-from-another-cluster-undoes-the-branchs-commits.md) | fixed | `TestAnExportFromAnotherClusterUndoesNothing` |
 | [An export replaces what the import left out](an-export-replaces-what-the-import-left-out.md) | fixed | `TestAnExportDoesNotReplaceWhatTheImportLeftOut` |
 | [An export undoes an edit that shortens a file after a crash](an-export-undoes-an-edit-that-shortens-a-file-after-a-crash.md) | fixed | `TestAnExportKeepsAnEditThatShortensAFileAfterACrash` |
+| [An export unstages the work of a person who switches branch](an-export-unstages-the-work-of-a-person-who-switches-branch.md) | fixed | `TestAMoveLeavesAloneABranchThatAPersonHasJustSwitchedTo` |
 | [An ignore rule hides a file that git would keep](an-ignore-rule-hides-a-file-that-git-would-keep.md) | fixed | `TestAPatternMatchesWhatItDoesInGit` |
 | [An interrupted agent's work is discarded](an-interrupted-agents-work-is-discarded.md) | fixed | `TestWorkIsKept` |
 | [An interrupted `put` or `append` stages half of its input](an-interrupted-put-stages-half-of-its-input.md) | fixed | `TestInputThatASignalCutsShortIsNotWritten` |
@@ -145,6 +148,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [The task's commit forgets a change that no conflict will bring back](the-tasks-commit-forgets-a-change-that-no-conflict-brings-back.md) | fixed | `TestTheTasksCommitsKeepWhatMeetsNoConflict` |
 | [Two flipped bits, in different shards on different nodes, stop a shard for good](two-flipped-bits-stop-a-shard-for-good.md) | fixed | `TestDamageOnTwoNodesCostsNoGoodCopy` |
 | [With zones of three, two and two nodes, a machine that is put back loses a commit](uneven-zones-leave-a-node-without-registrars.md) | fixed | `TestEveryNodeOfSixOrMoreHasRegistrars` |
+| [`--verify` destroys an ignored database or log that it hides](verify-destroys-an-ignored-database-that-it-hides.md) | fixed | `TestVerifyDestroysNoFileThatItHides` |
 | [When a token ends and git or a `mews` command meets that first, the work is discarded](work-is-discarded-when-its-token-ends.md) | fixed | `TestWorkOutlivesItsTokenWhateverMeetsThatFirst` |
 | [Work that is only in one of the task's commits is lost with no copy](work-that-is-only-in-a-dropped-commit-is-lost.md) | fixed | `TestWorkThatGitHasHeldCanBeHadBack` |
 
@@ -152,6 +156,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 
 | Bug | Status | Test |
 |---|---|---|
+| [A late export after a recovery undoes a lost commit](a-late-export-after-a-recovery-undoes-a-lost-commit.md) | **open** | `TestALateExportAfterARecoveryUndoesALostCommit` |
 | [A stamp that a landed task removed comes back, and the next task skips the step](a-removed-stamp-comes-back-after-a-landed-run.md) | **partly fixed** | `TestAStampThatLandedWorkRemovedStaysGone` |
 | [A shard with two of three replicas lost serves the past](a-shard-with-two-replicas-lost-serves-the-past.md) | **partly fixed** | `TestTwoLostReplicasOfThreeStopTheShard` |
 | [A stamp outlives the work that it stands for, so the next attempt lands without that work](a-stamp-outlives-work-that-did-not-land.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
@@ -180,6 +185,8 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A watch from the beginning gives half of a commit](a-watch-from-the-beginning-gives-half-of-a-commit.md) | fixed | `TestAWatchFromTheBeginningGivesNoPartOfACommit` |
 | [`watch` and `log` give a commit without its message](a-watch-gives-a-commit-without-its-message.md) | fixed | `TestAWatchNeverGivesACommitWithoutItsMessage` |
 | [After `begin`, MCP lands half of the calls that come 30 ms apart](after-begin-mcp-lands-half-of-calls-that-come-30-ms-apart.md) | fixed | `TestAFailureIsNotAnsweredWhileCallsAreStillArriving` |
+| [An edit hides a lost commit from an export](an-edit-hides-a-loss-from-an-export.md) | fixed | `TestAnExportNoticesALossInAFileThatHasBeenEditedSince` |
+| [A product that a verification rightly leaves empty is swapped for the stale one](an-empty-product-is-swapped-for-the-stale-one.md) | fixed | `TestVerifyPassesOnASoundTree` |
 | [An export after a put-back undoes a removal or a revert](an-export-after-a-put-back-undoes-a-removal-or-a-revert.md) | fixed | `TestAnExportAfterAPutBackUndoesNoRemovalOrRevert` |
 | [An export brings back a removed file that a stopped import left](an-export-brings-back-a-file-that-a-stopped-import-left.md) | fixed | `TestAFirstExportDoesNotBringBackWhatAStoppedImportLeft` |
 | [An export does not notice a loss in only some shards](an-export-does-not-notice-a-loss-in-only-some-shards.md) | fixed | `TestAnExportNoticesALossInOnlySomeShards` |
@@ -223,6 +230,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [`--verify` does not rely on the sources of a product that it only looks at](verify-does-not-rely-on-a-product-that-it-only-looks-at.md) | fixed | `TestVerifyNeverPassesOnAStaleProduct` |
 | [`--verify` keeps a stale file that was made by a hard link or through `<(...)`](verify-keeps-a-product-of-a-hard-link-or-a-process-substitution.md) | fixed | `TestVerifyNeverPassesOnAStaleProduct` |
 | [`--verify` keeps a product whose sources were searched for, came through git, or were missed](verify-keeps-a-product-whose-sources-were-searched-for.md) | fixed | `TestAProductRestsOnWhatWasSearchedForOrMissed` |
+| [`--verify` passes on the packages of an upgrade by hand that was abandoned](verify-passes-on-packages-of-an-abandoned-hand-upgrade.md) | fixed | `TestVerifyDoesNotCountOnPackagesOfAnotherLockFile` |
 | [What `--verify` wrote lands after a kill](what-verify-wrote-lands-after-a-kill.md) | fixed | `TestToolsInAMount/crash` |
 | [Work lands that the user's stop hook refuses](work-lands-that-a-stop-hook-refuses.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
 | [Work that has landed after a retry is reported as aborted](work-that-landed-after-a-retry-is-reported-aborted.md) | fixed | `TestTheOutcomeOfARetriedTransactionLeadsToItsWork` |
@@ -267,9 +275,12 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | Bug | Status | Test |
 |---|---|---|
 | [A node that catches up fills its own disk, and then cannot start](a-node-that-catches-up-fills-its-disk-and-cannot-start.md) | **partly fixed** | `TestANodeKilledInAFlushStartsInTheRoomThatTheFlushHad` |
+| [A node that stops while a compaction waits can crash](a-node-that-stops-while-a-compaction-waits-can-crash.md) | **open** | `TestANodeMayStopWhileItsCompactionWaitsForATurn` |
+| [The only sound copy of a shard cannot catch up from two damaged logs](the-only-sound-copy-cannot-catch-up-from-damaged-logs.md) | **partly fixed** | `TestASoundReplicaCatchesUpFromLogsThatAreDamagedFurtherBack` |
 | [Two old disks stop a shard, though the third has every commit](two-old-disks-stop-a-shard-beside-a-sound-third.md) | **partly fixed** | `TestTwoOldDisksCatchUpWithTheThird` |
 | [On a busy machine a command misses its turn in a mount, and the commit is refused](a-busy-machine-loses-a-commands-turn.md) | fixed | `TestATurnIsGivenWhileASignOfLifeIsHeldUp` |
 | [Every command in a transaction waits for ever for a mount that is stopped](a-command-waits-for-ever-for-a-stopped-mount.md) | fixed | `TestACommandGivesUpOnAProcessThatIsStopped` |
+| [A damaged large block stalls its node for minutes](a-damaged-large-block-stalls-its-node-for-minutes.md) | fixed | `TestDamageInALargeBlockIsFoundBeforePebbleHuntsForIt` |
 | [A compaction that fails is repeated without pause](a-failed-compaction-is-repeated-without-pause.md) | fixed | `TestACompactionThatMeetsAKnownBadBlockPauses` |
 | [One file with CRLF endings stops the export to a checked-out branch for good](a-file-with-crlf-stops-the-export-for-good.md) | fixed | `TestAFileThatGitWouldHaveConvertedIsNotUncommittedWork` |
 | [A forged history crashes every `mews run` that uses git](a-forged-history-crashes-mews-run.md) | fixed | `TestAForgedHistoryIsPassedOver` |
@@ -294,6 +305,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [An export whose git fails half way cannot be run again](an-export-whose-git-fails-half-way-cannot-be-run-again.md) | fixed | `TestAnExportWhoseGitFailsHalfWayCanBeRunAgain` |
 | [`mews check --wait` is silent for ever after a commit is killed](check-wait-is-silent-for-ever-after-a-commit-is-killed.md) | fixed | `TestAWaitingCheckGivesUpOnACommitThatNeverEnds` |
 | [Commits of long paths stop the log for everyone, after their token is revoked](commits-of-long-paths-stop-the-log-for-everyone.md) | fixed | `TestAPageOfHistoryIsBoundedHoweverManyShardsHaveLargeCommits` |
+| [Damage to an overwritten log entry costs a node its store](damage-to-an-overwritten-entry-costs-the-store.md) | fixed | `TestDamageToAnOverwrittenEntryCostsNoStore` |
 | [`git gc` stops an export](git-gc-stops-an-export.md) | fixed | `TestGitMayPackObjectsBeforeTheyAreFlushed` |
 | [A mews that is killed as it mounts never ends](mews-killed-as-it-mounts-never-ends.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
 | [A mount's memory grows with the square of the names that are missed and then made](names-that-are-missed-and-then-made-take-gigabytes.md) | fixed | `TestProductsShareTheNamesThatWereMissed` |
@@ -308,7 +320,6 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [Searches with many matches kill the replicas, or always fail](searches-with-many-matches-kill-the-replicas.md) | fixed | `TestAPageOfASearchHasOneLargeResultAtMost` |
 | [Stored versions make the sweep kill every node, again after each restart](stored-versions-make-the-sweep-kill-every-node.md) | fixed | `TestAPageOfTheCensusMayEndAmongTheVersionsOfOneFile` |
 | [The count on the system's disk stops nodes whose data is sound](the-count-on-the-systems-disk-stops-sound-nodes.md) | fixed | `TestARecordOfAnEarlierRunCastsNoDoubt` |
-| [The only sound copy of a shard cannot catch up from two damaged logs](the-only-sound-copy-cannot-catch-up-from-damaged-logs.md) | fixed | `TestASoundReplicaCatchesUpFromLogsThatAreDamagedFurtherBack` |
 | [The system shard has a leader that nobody can find](the-system-shard-has-a-leader-that-nobody-can-find.md) | fixed | `TestALoneFounderThatHasGrownAtHomeStopsWhenItMeetsItsCluster` |
 | [Watchers of one large commit take nodes far past their memory](watchers-of-a-large-commit-fill-the-nodes.md) | fixed | `TestOnlyALargePageOfHistoryWaitsForATurn` |
 
@@ -318,6 +329,8 @@ Two of three nodes that are both put back from copies may now [stop their shards
 |---|---|---|
 | [A `begin` or a `commit` divides MCP calls that were sent together](a-begin-or-a-commit-divides-mcp-calls-that-were-sent-together.md) | **partly fixed** | `TestACallThatBeginsNothingDoesNotDivideABatch` |
 | [A commit of many long paths is refused](a-commit-of-many-long-paths-is-refused.md) | **open** | `TestACommitMayHaveManyEntriesWithLongPaths` |
+| [A first export refuses an agent's file that a visited branch has too](a-first-export-refuses-a-file-that-a-visited-branch-has-too.md) | **open** | `TestAFirstExportTakesAnAgentsFileThatAVisitedBranchHasToo` |
+| [With autotools, each task configures again, and one that fails deletes the Makefile](autotools-reconfigures-in-every-task.md) | **partly fixed** | `TestConfigureDoesNotCauseItsOwnNextRun` |
 | [`--verify` hides a product because of a name that its build never used](verify-hides-a-product-for-a-name-that-it-never-used.md) | **open** | `TestVerifyShowsAProductWhoseSourcesAreUnchanged` |
 | [A backup of a half-restored tree succeeds](a-backup-of-a-half-restored-tree-succeeds.md) | fixed | `TestAnInterruptedRestoreFinishes` |
 | [A bad sector is not taken for damage, and blocks the moves of its shard](a-bad-sector-blocks-a-shards-moves.md) | fixed | `TestALeaderWithABadSectorHandsOverAndIsReplaced` |
@@ -375,6 +388,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [`git commit` fails for good once the task's commits add up to 190 MB](git-commit-fails-once-the-tasks-commits-add-up.md) | fixed | `TestManyCommitsShareALargeFile` |
 | [Git loses its colors beside a large file](git-loses-its-colors-beside-a-large-file.md) | fixed | `TestALargeFileDoesNotChangeHowGitPrintsToATerminal` |
 | [`mews grep -c` never clears its own conflict](grep-that-counts-never-clears-its-own-conflict.md) | fixed | `TestCommands/ripgrep_flags` |
+| [HTTP commits fail once a node has been removed](http-commits-fail-once-a-node-has-been-removed.md) | fixed | `TestAllThatBeginAnswersMayBePassedOn` |
 | [Junk under the history's name stops git for everybody](junk-under-the-historys-name-stops-git-for-everybody.md) | fixed | `TestNoCommitTurnsGitAgainstOthers` |
 | [Kept work never lands if it is resumed with `--no-repair`](kept-work-never-lands-with-no-repair.md) | fixed | `TestKeptWorkLandsWhenItIsResumedWithNoRepair` |
 | [With `--json-schema`, nothing is repaired at the stop](nothing-is-repaired-with-json-schema.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
@@ -384,11 +398,14 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [`status --wait` calls it safe to stop one of two nodes](status-calls-it-safe-to-stop-one-of-two-nodes.md) | fixed | `TestItIsNotSafeToStopOneOfTwoReplicas` |
 | [`mews status --wait` calls it safe to stop the only way round a cut link](status-calls-it-safe-to-stop-the-only-relay.md) | fixed | `TestItIsNotSafeToStopTheOnlyWayRoundACutLink` |
 | [`mews status` has no advice for a shard without a majority](status-has-no-advice-for-a-shard-without-a-majority.md) | fixed | `TestStatusAdvisesOnAShardWithoutAMajority` |
+| [`mews status` is silent while one zone has most of a shard](status-is-silent-while-one-zone-has-most-of-a-shard.md) | fixed | `TestStatusSaysWhileOneZoneHasMostOfAShard` |
 | [`tar` fails, saying that a file changed as it was read](tar-says-that-a-file-changed-as-it-was-read.md) | fixed | `TestScripts/a-read-does-not-change-the-time-of-an-append-that-has-landed` |
 | [The last watchers of a large commit time out](the-last-watchers-of-a-large-commit-time-out.md) | fixed | `TestAWatcherOutlastsItsTimeoutInAQueueThatMoves` |
 | [A long task starves on a file that changes once a minute](the-seventeenth-writer-breaks-a-firm-reservation.md) | fixed | `TestAFirmHolderKeepsAFileThatManyWantOnlyNowAndThen` |
 | [`Transact` gives up when a doomed attempt was running a command](transact-gives-up-when-a-doomed-attempt-runs-a-command.md) | fixed | `TestADoomedAttemptIsRedoneHoweverItReportsItsCancellation` |
 | [Two versions that cannot mix accept each other](two-versions-that-cannot-mix-accept-each-other.md) | fixed | `TestAWireIsOnlyForMembersOfThisVersion` |
 | [Unread scrapes keep the metrics from everyone](unread-scrapes-keep-the-metrics-from-everyone.md) | fixed | `TestUnreadScrapesDoNotKeepTheMetricsFromOthers` |
+| [`--verify` hides a file that was linked into place from a temporary one](verify-hides-a-hard-link-to-a-temporary-file.md) | fixed | `TestVerifyPassesOnASoundTree` |
+| [`--verify` is refused for good after an install that had nothing to do](verify-refuses-after-an-install-that-only-reads.md) | fixed | `TestVerifyDoesNotCountOnPackagesOfAnotherLockFile` |
 | [`--verify` refuses an honest task that is run with `bash -o pipefail`](verify-takes-a-shell-option-for-a-script.md) | fixed | `TestVerifyTakesNoShellOptionForAScript` |
 | [Without `begin`, MCP lands the calls ahead of a failed one](without-begin-mcp-lands-the-calls-ahead-of-a-failed-one.md) | fixed | `TestWithoutBeginCallsThatWereSentTogetherDoNotLandInPart` |
