@@ -46,14 +46,31 @@ func votesIn(node statepb.NodeID, d *statepb.Descriptor) bool {
 func (s *Service) canBeSpared(ctx context.Context, scrubFor statepb.NodeID) bool {
 	_, self := s.Directory.Self()
 	members := s.Directory.Members()
+	said := s.describeAll(ctx, members, &peerpb.DescribeRequest{Replicas: true, ScrubFor: scrubFor})
+	var here []uint64
+	for _, g := range s.Host.Groups() {
+		if !g.Newcomer() {
+			here = append(here, g.Descriptor().Id)
+		}
+	}
+	return ctx.Err() == nil && shardsCanSpare(self, here, members, said)
+}
+
+// shardsCanSpare goes by what the members have said. Each shard that counts on self must have a leader to judge by: those
+// that it has here, and those that only others know of, since damage may keep its replica from applying a split.
+func shardsCanSpare(self statepb.NodeID, here []uint64, members []*statepb.Member, said []*peerpb.Description) bool {
+	needed := slices.Clone(here)
 	var leaders []*peerpb.ReplicaStatus
 	others := map[replicaOf]*peerpb.ReplicaStatus{}
-	for i, d := range s.describeAll(ctx, members, &peerpb.DescribeRequest{Replicas: true, ScrubFor: scrubFor}) {
+	for i, d := range said {
 		other := members[i].Id != self
 		if other && d.GetGivingUpStore() {
 			return false
 		}
 		for _, r := range d.GetReplicas() {
+			if votesIn(self, r.Shard) && other {
+				needed = append(needed, r.Shard.Id)
+			}
 			if r.Leads {
 				leaders = append(leaders, r)
 			}
@@ -62,12 +79,12 @@ func (s *Service) canBeSpared(ctx context.Context, scrubFor statepb.NodeID) bool
 			}
 		}
 	}
-	for _, g := range s.Host.Groups() {
-		if id := g.Descriptor().Id; !g.Newcomer() && !slices.ContainsFunc(leaders, func(r *peerpb.ReplicaStatus) bool { return r.Shard.Id == id }) {
+	for _, id := range needed {
+		if !slices.ContainsFunc(leaders, func(r *peerpb.ReplicaStatus) bool { return r.Shard.Id == id }) {
 			return false
 		}
 	}
-	return ctx.Err() == nil && !slices.ContainsFunc(leaders, func(leader *peerpb.ReplicaStatus) bool {
+	return !slices.ContainsFunc(leaders, func(leader *peerpb.ReplicaStatus) bool {
 		return votesIn(self, leader.Shard) && !managesWith(others, leader)
 	})
 }

@@ -218,7 +218,9 @@ func (c *Cluster) splits() (orders []Order) {
 	)
 	share := c.mean()
 	for _, s := range c.Shards {
-		if s.Busy || !s.measured || !c.Whole(s) || len(orders) == maxSplits {
+		// A replica that damage has stopped still votes in its shard, but would never apply the split, and so not in the new one.
+		damaged := slices.ContainsFunc(s.Nodes, func(n *Node) bool { return n.Status.GetDamage() != "" })
+		if s.Busy || !s.measured || !c.Whole(s) || damaged || len(orders) == maxSplits {
 			continue
 		}
 		limit := float64(mostBytes)

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 )
@@ -149,5 +150,18 @@ func TestChanceDifferencesInLoadMoveNothing(t *testing.T) {
 	}
 	if orders := run(t, c); orders > 0 {
 		t.Errorf("%d orders", orders)
+	}
+}
+
+func TestAShardIsNotSplitWhileOneOfItsNodesIsDamaged(t *testing.T) {
+	for damage, want := range map[string]int{"": 1, "a bad block": 0} {
+		c := newCluster(3, usage{bytes: 1 << 30})
+		s := c.Shards[0]
+		s.measured, s.bytesMiddle, s.Nodes[1].Status = true, s.Span.Start+"\x00", &api.NodeStatus{Damage: damage}
+		c.countZones()
+		s.Healthy, s.knowing = 3, 3
+		if got := len(c.splits()); got != want {
+			t.Errorf("with the damage %q, there are %d splits", damage, got)
+		}
 	}
 }
