@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +24,7 @@ type machine struct {
 	// dismissed: it is being removed, so it may stop when it hears that it has been.
 	dismissed atomic.Bool
 
-	mu           sync.Mutex
+	mu           bubbleMutex // held while a node starts, which may wait for a slow disk
 	rng          *rand.Rand
 	disk, memory *vfs.MemFS
 	backup       *vfs.MemFS   // an old copy of the disk
@@ -33,6 +32,12 @@ type machine struct {
 	process      *process     // nil while it is down
 	held         int          // by how many faults it is kept down
 }
+
+// A bubbleMutex may be held while virtual time passes. To wait for a sync.Mutex stops the clock; to wait for a channel does not.
+type bubbleMutex chan struct{}
+
+func (mu bubbleMutex) Lock()   { mu <- struct{}{} }
+func (mu bubbleMutex) Unlock() { <-mu }
 
 const (
 	dataDir  = "/var/mews"

@@ -76,7 +76,7 @@ func (w *world) addMachine(p *Plan) {
 func (w *world) newMachine(p *Plan, zone string) *machine {
 	i := len(w.machines)
 	return &machine{
-		world: w, name: nodeName(i), zone: zone, host: nodeHost(i),
+		world: w, name: nodeName(i), zone: zone, host: nodeHost(i), mu: make(bubbleMutex, 1),
 		rng: dice(p.Seed, nodeName(i)), disk: vfs.NewCrashableMem(), memory: vfs.NewCrashableMem(), held: 1,
 	}
 }
