@@ -44,6 +44,18 @@ So a commit takes about 2.5 ms longer. The likely cause is [a second sync](a-pow
 at 9d888ea, before it, `fleet`'s commit p99 was 22.0, 20.8 and 19.8 ms, against 21.4, 19.5 and 18.7. Another set of `peer` alone, at 1e48baa, had a p99 of 26.7, 26.5 and 73.2 ms
 against 19.4, 19.9 and 21.7, and no more CPU. Neither workload has tasks that search, or a mount.
 
+The same at 42335cfe, on a host that was busy during the first two pairs:
+
+| | 6c829ff | 42335cfe |
+|---|---|---|
+| `fleet`: agents' lost time | 9.2, 8.5, 7.4% | 9.2, 8.2, 7.5% |
+| `fleet`: commit p50 | 12.2, 10.6, 9.4 ms | 14.2, 12.9, 11.9 ms |
+| `fleet`: commit p99 | 32.1, 25.7, 22.2 ms | 35.8, 30.1, 31.7 ms |
+| `peer`: server CPU a task | 21.8, 19.0, 18.0 ms | 19.6, 19.5, 20.0 ms |
+| `peer`: commit p99 | 27.6, 23.5, 23.8 ms | 32.1, 30.5, 92.0 ms |
+
+In each of the three sets, one `peer` run after the fixes had a p99 of over 70 ms. The cause has not been found.
+
 Two of three nodes that are both put back from copies may now [stop their shards](two-old-disks-stop-a-shard-beside-a-sound-third.md), even if the third has every commit.
 
 `--verify` now rebuilds in full with tools that go by times, such as make: see [what that costs](verify-passes-on-stale-products.md).

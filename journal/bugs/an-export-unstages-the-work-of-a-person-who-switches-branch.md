@@ -12,4 +12,5 @@
 
 **Fix.** It uses `git read-tree -m -u`, which touches only the files that the merge changed. It then moves `HEAD` back only if that is still where the merge left it.
 
-**Cost.** One more call of git, in that race alone.
+**Cost.** One more call of git, in that race alone. If the person had staged the very version of a file that the export brings, it is taken back with the rest;
+it is on the export's branch, and `git checkout BRANCH -- FILE` fetches it.
