@@ -231,15 +231,22 @@ func (b *berth) release(room int64) {
 	trimReplaced(berths, room)
 }
 
-// trimReplaced removes the oldest copies of replaced files, until the rest fit in the room that the layers leave.
-// Those of the last hour stay in any case, since their owner may only just have been told of them.
+// trimReplaced removes the oldest copies of replaced files, until the rest fit in the room that the layers leave, and in a quarter of what the disk would have free without them.
+// Those of the last hour that seem to be data stay in any case, since their owner may only just have been told of them.
 func trimReplaced(berths []*berth, room int64) {
 	var dirs []string
+	var taken int64
 	for _, b := range berths {
 		entries, _ := os.ReadDir(b.replaced())
 		for _, e := range entries {
-			dirs = append(dirs, filepath.Join(b.replaced(), e.Name()))
+			dir := filepath.Join(b.replaced(), e.Name())
+			size, _ := layer.Usage(dir)
+			dirs, taken = append(dirs, dir), taken+size
 		}
+	}
+	var disk syscall.Statfs_t
+	if len(dirs) > 0 && syscall.Statfs(dirs[0], &disk) == nil {
+		room = min(room, (taken+int64(disk.Bavail*uint64(disk.Bsize)))/4)
 	}
 	slices.SortFunc(dirs, func(a, b string) int { return strings.Compare(filepath.Base(b), filepath.Base(a)) })
 	for _, dir := range dirs {
@@ -247,6 +254,8 @@ func trimReplaced(berths []*berth, room int64) {
 		room -= size
 		if info, err := os.Stat(dir); err == nil && room < 0 && time.Since(info.ModTime()) > time.Hour {
 			_ = os.RemoveAll(dir) // the next mount to end will try again
+		} else if room < 0 {
+			layer.ThinCopies(dir)
 		}
 	}
 }

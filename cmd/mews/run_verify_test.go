@@ -472,6 +472,8 @@ func TestLandedWorkWhoseIgnoredFilesAreNotKeptLosesNoEarlierData(t *testing.T) {
 		"it removes one file":          {"rm build/old", "test ! -e build/old; cat build/db build/wal/1"},
 		"it moves one":                 {"mv build/old old.o", "cat build/old build/db"},
 		"or a directory":               {"mv build/wal wal.o", "cat build/wal/1"},
+		"it clears a directory":        {"rm -r build/wal; : > build/new", "cat build/wal/1 build/wal/empty"},
+		"or makes one again":           {"rm -r build; mkdir build; : > build/new", "cat build/db build/done build/wal/empty"},
 		"it compresses one":            {"cp build/old build/new; rm build/old; cp db.o db.o.o; rm db.o", "cat build/old db.o"},
 		"a database takes in its log":  {"cat build/wal/1 >> build/db; rm build/wal/1 build/done", "cat build/wal/1 build/db; test ! -e build/done"},
 		"or does so beside the source": {"cat db.o-wal.o >> db.o; rm db.o-wal.o done.o", "cat db.o db.o-wal.o; test ! -e done.o"},
@@ -479,7 +481,7 @@ func TestLandedWorkWhoseIgnoredFilesAreNotKeptLosesNoEarlierData(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := cluster.newShell(t)
-			layerCase{{script: "mkdir -p build/wal; tee build/db build/wal/1 build/old db.o db.o-wal.o done.o < f; : > build/done"}}.check(t, s)
+			layerCase{{script: "mkdir -p build/wal; tee build/db build/wal/1 build/old db.o db.o-wal.o done.o < f; : > build/done; : > build/wal/empty"}}.check(t, s)
 			job := "mkfifo $T/begun; " + strings.Replace(pausing, ">h", ">half.o", 1) + "$PPID > /dev/null 2>&1 & cat $T/begun"
 			s.must(t, "echo 2 > f; "+c.change, "--verify", job)
 			s.start(t, "sh", "-c", `for lock in $(find home/run -maxdepth 2 -name lock); do flock $lock true; done`)
@@ -566,7 +568,7 @@ func TestVerifyDestroysNoFileThatItHides(t *testing.T) {
 			t.Parallel()
 			s := cluster.newShell(t)
 			c.before.check(t, s)
-			if got := s.run(t, c.script, "--verify", c.command); !strings.Contains(got.stderr, "What it replaced is under") {
+			if got := s.run(t, c.script, "--verify", c.command); !strings.Contains(got.stderr, "What it replaced is under") || !strings.Contains(got.stderr, "remove the -wal") {
 				t.Errorf("it does not say where the old files are: %v", got)
 			} else if got.code == exitDone {
 				s.must(t, check)
@@ -575,6 +577,47 @@ func TestVerifyDestroysNoFileThatItHides(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestVerifyPartsNoLogFromItsDatabase(t *testing.T) {
+	const (
+		database = `mkdir -p build; printf 'SQLite format 3\0' | cat - $from > build/db; `
+		log      = `mkdir -p build; printf '\67\177\6\202' | cat - $from > build/db-wal; `
+		stale    = "from=f; "
+		copied   = "test ! -e build/db-wal; cd $MEWS_ROOT/../replaced/*/files/$D; test -s build/db -a -s build/db-wal"
+	)
+	cluster := startForRuns(t)
+	for name, c := range map[string]struct{ first, second, command, check string }{
+		"only the log is stale": {database, stale + log, "test -s build/db-wal && rm build/db-wal", "test -s build/db -a ! -e build/db-wal"},
+		"only the database is":  {log, stale + database, "test ! -e build/db-wal", "test -s build/db -a -s build/db-wal"},
+		"it is made again":      {stale + database, stale + log, "mkdir -p build; cp f build/db", copied},
+		"with a log of its own": {stale + database, stale + log, "mkdir -p build; cp f build/db; cat f 1<> build/db-wal; rm build/db-wal", copied},
+	} {
+		for when, look := range map[string]string{"unread": "", "read": "; cat build/db*"} {
+			t.Run(name+", "+when, func(t *testing.T) {
+				t.Parallel()
+				s := cluster.newShell(t)
+				layerCase{{script: c.first + ":"}, {script: c.second + ":"}}.check(t, s)
+				s.must(t, "echo 2 > f"+look, "--verify", c.command)
+				s.must(t, c.check)
+			})
+		}
+	}
+}
+
+func TestReplacedProductsDoNotExceedTheirRoom(t *testing.T) {
+	s := startForRuns(t).newShell(t)
+	layerCase{{script: "cat f >> log.o; cp f big.o; seq 100000 >> big.o"}}.check(t, s)
+	s.must(t, "echo 2 > f", "--verify", "cat f >> log.o; cp f big.o", "--layer-space", "64KiB")
+	s.must(t, "cd $MEWS_ROOT/../replaced/*/files/$D; holds log.o 1; test ! -e big.o")
+}
+
+func TestACopyOfAReplacedProductKeepsItsHoles(t *testing.T) {
+	const fill = "cp f $o; truncate -s 4M $o; cat f >> $o; truncate -s 8M $o"
+	s := startForRuns(t).newShell(t)
+	layerCase{{script: "for o in sparse.o $T/want; do " + fill + "; done"}}.check(t, s)
+	s.must(t, "echo 2 > f", "--verify", "cp f sparse.o", "--layer-space", "1MiB")
+	s.must(t, "cd $MEWS_ROOT/../replaced/*; cmp files/$D/sparse.o $T/want; test $(cat size) -lt 1000000")
 }
 
 func TestReplacedFilesMakeRoomOldestFirst(t *testing.T) {

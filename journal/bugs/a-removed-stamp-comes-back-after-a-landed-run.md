@@ -5,7 +5,7 @@
 - **Found by:** a tester of the mount
 - **Test:** `TestAStampThatLandedWorkRemovedStaysGone` and `TestAStampThatLandedWorkChangedDoesNotComeBack` in `cmd/mews`; the last three cases of the second are expected to fail
 - **Format or protocol:** unchanged
-- **Known issue:** If a task lands but mews warns that its ignored files are not kept, a stamp that it rewrote, or removed from an ignored clone, comes back as it was. So does one that is not empty, if the task moved it, or removed it and also wrote in its ignored directory. Give the next task `--clean`.
+- **Known issue:** If a task lands but mews warns that its ignored files are not kept, a stamp that it rewrote, or removed from an ignored clone, comes back as it was. So does one that is not empty, if the task moved it, or removed it and also wrote in its ignored directory, and so does an empty one in a directory that it cleared, if such a file there does. Give the next task `--clean`.
 
 **How it showed.** A task removed a generated file and its stamp, and landed, but its verification left a job running. The next task found the stamp, and generated nothing.
 

@@ -19,4 +19,4 @@ came back beside new products, and an old list beside a fresh stamp, so the next
 To put back all of the old files together was not tried, since it has the same fault wherever the stamp is in the tree or outside the mount.
 
 **Cost.** The next task finds the verification's file, and the old one has to be copied back by hand. Each verification copies the stale products that it makes again, which was not measured.
-The copies take the room in `--layer-space` that the layers leave, and the oldest go first. Those of the last hour may exceed it. With `--layer none` there are none.
+The copies take the room in `--layer-space` that the layers leave, and the oldest go first. Those of the last hour may exceed it, [if they seem to be data](copies-of-rebuilt-products-fill-the-disk.md). With `--layer none` there are none.

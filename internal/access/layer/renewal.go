@@ -95,7 +95,8 @@ type unsaved struct {
 
 // left leaves out the entries that were removed, and, whole, the packages that have changed in any way. Whatever else was only
 // edited may be the only copy of what is in it, as a database or a clone may, and stays as it was. So does what was removed beside it,
-// unless that was empty: it may have gone into what was written, as a database's log does. The outermost local directory is top, if there is one.
+// unless that was empty: it may have gone into what was written, as a database's log does.
+// A directory that was cleared comes back whole if some content in it does, since that could pass for all of it. The outermost local directory is top, if there is one.
 func (u unsaved) left(dir workspace.Path, entries []Entry, top workspace.Path) (left []Entry) {
 	changed := func(p workspace.Path) bool { return u.changes[p] != 0 }
 	for _, e := range entries {
@@ -108,16 +109,30 @@ func (u unsaved) left(dir workspace.Path, entries []Entry, top workspace.Path) (
 		case e.InTree:
 			e.Children = u.left(p, e.Children, top)
 		case (!e.installedIn(entries) || slices.Contains(included, e.Name)) && !has(e.Children, "pyvenv.cfg"):
-			if removed && (!u.writtenWith(top) || e.Size == 0 && len(e.Children) == 0) {
+			if removed && (!u.writtenWith(top) || !u.removedContent(p, e)) {
 				continue
 			}
-			e.Children = u.left(p, e.Children, top)
+			cleared := !slices.ContainsFunc(e.Children, func(child Entry) bool { return !changed(p.Join(child.Name)) })
+			if !cleared || !u.writtenWith(top) || !u.removedContent(p, e) {
+				e.Children = u.left(p, e.Children, top)
+			}
 		case removed, len(e.Children) > 0 && !has(e.Children, ".git") && slices.ContainsFunc(pathsAt(nil, p, e), changed):
 			continue
 		}
 		left = append(left, e)
 	}
 	return left
+}
+
+// removedContent reports whether something that was not empty has been removed at or under p, or moved away from a directory that was.
+func (u unsaved) removedContent(p workspace.Path, e Entry) bool {
+	if len(e.Children) == 0 {
+		return u.changes[p] == Removed && e.Size > 0
+	}
+	return slices.ContainsFunc(e.Children, func(child Entry) bool {
+		at := p.Join(child.Name)
+		return u.changes[p] == Removed && u.changes[at] == Written || u.removedContent(at, child)
+	})
 }
 
 // writtenWith reports whether anything was written at or under p, or in the file that it is named after, as x.db-wal is.

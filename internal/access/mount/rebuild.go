@@ -77,16 +77,17 @@ func (m *Mount) removeStandIns() (stale []outdated) {
 }
 
 // isDatabase knows only SQLite's. A build that makes one again gives it some table, but any other product may rightly be empty.
-func isDatabase(content string) bool {
-	const header = "SQLite format 3\x00"
+func isDatabase(content string) bool { return beginsWith(content, "SQLite format 3\x00") }
+
+func beginsWith(content, header string) bool {
 	file, err := os.Open(content)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	var first [len(header)]byte
-	_, err = file.ReadAt(first[:], 0)
-	return err == nil && string(first[:]) == header
+	first := make([]byte, len(header))
+	_, err = file.ReadAt(first, 0)
+	return err == nil && string(first) == header
 }
 
 // Rebuilding calls build with the mount in that state, and tells it which entries it goes without. It reports whether that state held
@@ -115,6 +116,7 @@ func (m *Mount) beginRebuild() (r *rebuild, stale []outdated, err error) {
 		return nil, nil, err
 	}
 	r.contents = m.localContents()
+	r.joinLogs()
 	maps.DeleteFunc(r.contents, func(p workspace.Path, _ string) bool { return !r.withheld[p] })
 	built := []time.Time{m.lastRenewal, m.builders.compiled} // which Python may have put outside the mount
 	m.root.eachProduct(func(at time.Time) {
@@ -235,7 +237,7 @@ func (m *Mount) endRebuild() (stale []outdated) {
 	}
 	m.rebuild = nil
 	m.keepReplaced(r)
-	return stale
+	return append(stale, m.removeStrayLogs(r)...)
 }
 
 // inheritToo gives the directory n an entry from the layer, as far as it has nothing else there.

@@ -51,22 +51,67 @@ func (m *Mount) keepReplaced(r *rebuild) {
 	now := m.localContents()
 	replaced := func(p workspace.Path) bool { return r.contents[p] != "" && r.contents[p] != now[p] }
 	lost := maps.Clone(r.contents)
-	maps.DeleteFunc(lost, func(p workspace.Path, _ string) bool {
-		database := strings.TrimSuffix(strings.TrimSuffix(string(p), "-wal"), "-journal") // SQLite keeps a part of one in a log beside it
-		return !replaced(p) && !replaced(workspace.Path(database))
-	})
+	maps.DeleteFunc(lost, func(p workspace.Path, _ string) bool { return !replaced(p) && !replaced(databaseOf(p)) })
+	isData := func(p workspace.Path) bool {
+		return r.addedTo[p] || r.addedTo[databaseOf(p)] || isDatabase(r.contents[databaseOf(p)])
+	}
 	if len(lost) == 0 {
 		return
 	}
-	if err := layer.KeepCopies(filepath.Join(m.Replaced, r.Start.UTC().Format("20060102T150405.000000000Z")), lost); err != nil {
+	if err := layer.KeepCopies(filepath.Join(m.Replaced, r.Start.UTC().Format("20060102T150405.000000000Z")), lost, isData); err != nil {
 		m.AbandonLocal()
 		m.Warn(fmt.Errorf("this task's ignored files are not kept for the next, because those that the verification replaced could not be copied: %w", err))
 		return
 	}
 	for _, p := range slices.Sorted(maps.Keys(r.addedTo)) {
 		if replaced(p) {
-			m.Warn(fmt.Errorf("%s was hidden from the verification, which began it again; see --verify-with. What it replaced is under %s", p, m.Replaced))
+			m.Warn(fmt.Errorf("%s was hidden from the verification, which began it again; see --verify-with. What it replaced is under %s. "+
+				"Before you copy a database back, remove the -wal, -shm and -journal files beside it", p, m.Replaced))
 			return
 		}
 	}
+}
+
+// databaseOf returns the path of the SQLite database whose log would be at p, or else p.
+func databaseOf(p workspace.Path) workspace.Path {
+	return workspace.Path(strings.TrimSuffix(strings.TrimSuffix(string(p), "-wal"), "-journal"))
+}
+
+// isLog reports whether p has an SQLite log. That corrupts any database but the one that it was written for, in the state that it had then.
+func (r *rebuild) isLog(p workspace.Path) bool {
+	const writeAhead, rollback = "\x37\x7f\x06", "\xd9\xd5\x05\xf9"
+	return databaseOf(p) != p && (beginsWith(r.contents[p], writeAhead) || beginsWith(r.contents[p], rollback))
+}
+
+// joinLogs withholds each log only if its database is withheld, or its directory.
+func (r *rebuild) joinLogs() {
+	for p := range r.contents {
+		switch {
+		case !r.isLog(p):
+		case r.withheld[databaseOf(p)] || r.withheld[p.Parent()]:
+			r.withheld[p] = true
+		default:
+			delete(r.withheld, p)
+		}
+	}
+}
+
+// removeStrayLogs follows keepReplaced, and removes the logs that have come back without their databases. It needs Mount.names for writing.
+func (m *Mount) removeStrayLogs(r *rebuild) (stale []outdated) {
+	logs := slices.DeleteFunc(slices.Collect(maps.Keys(r.contents)), func(p workspace.Path) bool { return !r.isLog(p) })
+	if len(logs) == 0 {
+		return nil
+	}
+	now := m.localContents()
+	for _, p := range logs {
+		dir, n := m.nodeAt(p)
+		if database := databaseOf(p); dir == nil || now[p] != r.contents[p] || now[database] == r.contents[database] {
+			continue
+		}
+		if delete(dir.saved, p.Name()); n != nil {
+			n.orphan()
+		}
+		dir.listing, stale = nil, append(stale, outdated{dir: dir, name: p.Name()})
+	}
+	return stale
 }

@@ -1,0 +1,16 @@
+# `--verify` corrupts a database whose log it hides
+
+- **Class:** lost data
+- **Status:** fixed
+- **Found by:** a tester of the mount
+- **Test:** `TestVerifyPartsNoLogFromItsDatabase` in `cmd/mews`
+- **Format or protocol:** unchanged
+
+**How it showed.** An app was killed, and left `dev.db-wal`. A task edited the app, so that log was hidden as stale, though `dev.db` was not. The verification added rows, the old log came back, and SQLite found the database malformed.
+
+**Cause.** A log was judged apart from its database, and came back whatever had become of that.
+
+**Fix.** A file that has the name and the header of an SQLite log is hidden exactly when its database is, or its directory. If the verification replaces the hidden database, the log does not come back, and is among the copies.
+
+**Cost.** A verification sees the rows in a stale log if the database itself is not stale, and the commit does not rely on that log's sources. To hide the database for its log's sake was not tried: it would have more verifications replace one.
+The logs of other databases are not known as such.
