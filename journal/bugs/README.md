@@ -62,7 +62,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 
 ## Every bug
 
-307 are fixed, 21 partly, and 5 not at all. Each file has who found it, the cause, the fix and what that cost.
+313 are fixed, 21 partly, and 5 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -160,6 +160,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [The task's commit forgets a change that no conflict will bring back](the-tasks-commit-forgets-a-change-that-no-conflict-brings-back.md) | fixed | `TestTheTasksCommitsKeepWhatMeetsNoConflict` |
 | [Two flipped bits, in different shards on different nodes, stop a shard for good](two-flipped-bits-stop-a-shard-for-good.md) | fixed | `TestDamageOnTwoNodesCostsNoGoodCopy` |
 | [With zones of three, two and two nodes, a machine that is put back loses a commit](uneven-zones-leave-a-node-without-registrars.md) | fixed | `TestEveryNodeOfSixOrMoreHasRegistrars` |
+| [`--verify` corrupts a database whose log it hides](verify-corrupts-a-database-whose-log-it-hides.md) | fixed | `TestVerifyPartsNoLogFromItsDatabase` |
 | [`--verify` destroys an ignored database or log that it hides](verify-destroys-an-ignored-database-that-it-hides.md) | fixed | `TestVerifyDestroysNoFileThatItHides` |
 | [When a token ends and git or a `mews` command meets that first, the work is discarded](work-is-discarded-when-its-token-ends.md) | fixed | `TestWorkOutlivesItsTokenWhateverMeetsThatFirst` |
 | [Work that is only in one of the task's commits is lost with no copy](work-that-is-only-in-a-dropped-commit-is-lost.md) | fixed | `TestWorkThatGitHasHeldCanBeHadBack` |
@@ -311,6 +312,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A restart waits for a zone that is down, once another node has been declared lost](a-restart-waits-for-a-zone-once-a-registrar-is-lost.md) | fixed | `TestARestartDoesNotWaitForAZoneOnceARegistrarIsLost` |
 | [A task that has searched a tree with a busy task board can neither commit nor retry](a-search-beside-a-busy-board-cannot-commit.md) | fixed | `TestSearchesOfABusyBoardDoNotEachGoThroughEveryVersionOfIt` |
 | [A short pattern takes seconds to compile, and holds up others' commits](a-short-pattern-takes-seconds-to-compile.md) | fixed | `TestAPatternThatWouldTakeSecondsToCompileIsRefused` |
+| [A split beside two damaged nodes stops the new shard for good](a-split-beside-two-damaged-nodes-stops-the-new-shard.md) | fixed | `TestADamagedNodeKeepsItsStoreForTheHalfOfASplitThatItHasNotApplied` |
 | [A stranger with no token takes a node past 2 GiB](a-stranger-fills-a-node-with-headers.md) | fixed | `TestAStrangerCanMakeANodeHoldLittle` |
 | [One write after an aborted commit blocks `mews retry` for good](a-write-after-an-aborted-commit-blocks-the-retry.md) | fixed | `TestAWriteAfterAnAbortedCommitDoesNotHinderARetry` |
 | [An emptied node exits, on the word of a member that missed its move](an-emptied-node-exits-on-the-word-of-a-stale-member.md) | fixed | `TestAnEmptiedNodeIsNotRefusedByAMemberThatMissedItsMove` |
@@ -332,6 +334,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [Searches with many matches kill the replicas, or always fail](searches-with-many-matches-kill-the-replicas.md) | fixed | `TestAPageOfASearchHasOneLargeResultAtMost` |
 | [Stored versions make the sweep kill every node, again after each restart](stored-versions-make-the-sweep-kill-every-node.md) | fixed | `TestAPageOfTheCensusMayEndAmongTheVersionsOfOneFile` |
 | [The count on the system's disk stops nodes whose data is sound](the-count-on-the-systems-disk-stops-sound-nodes.md) | fixed | `TestARecordOfAnEarlierRunCastsNoDoubt` |
+| [The simulation hangs when a fault strikes a node that is starting on a slow disk](the-simulation-hangs-when-a-fault-meets-a-slow-start.md) | fixed | `TestAFaultWaitsForASlowStart` |
 | [The system shard has a leader that nobody can find](the-system-shard-has-a-leader-that-nobody-can-find.md) | fixed | `TestALoneFounderThatHasGrownAtHomeStopsWhenItMeetsItsCluster` |
 | [Watchers of one large commit take nodes far past their memory](watchers-of-a-large-commit-fill-the-nodes.md) | fixed | `TestOnlyALargePageOfHistoryWaitsForATurn` |
 
@@ -352,6 +355,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A commit over a limit, once it has been cut off, can neither `drop` nor `retry`](a-commit-over-a-limit-that-was-cut-off-can-neither-drop-nor-retry.md) | fixed | `TestAChangeOverALimitCanBeDroppedAfterItsCommitWasCutOff` |
 | [A commit that keeps being told "reserved" is aborted](a-commit-that-keeps-being-told-reserved-is-aborted.md) | fixed | `TestACommitThatIsToldReservedAgainAndAgainStaysOpen` |
 | [A committed file passes for the mark of an unfinished repository](a-committed-file-passes-for-an-unfinished-repository.md) | fixed | `TestACommittedFileIsNotTakenForAnUnfinishedRepository` |
+| [A database that is copied back meets the verification's log](a-database-copied-back-meets-the-verifications-log.md) | fixed | `TestVerifyDestroysNoFileThatItHides` |
 | [A directory's time hides new names from `make`](a-directorys-time-hides-new-names-from-make.md) | fixed | `TestProductsAreNoFresherThanTheTree` |
 | [After a Codex subagent fails, the model hears no more news](a-failed-codex-subagent-silences-the-news.md) | fixed | `TestCodexLandsOnlyWholeWork` |
 | [A file named like the restore's marker stops backups](a-file-named-like-the-restore-marker-stops-backups.md) | fixed | `TestAFileThatIsOnlyNamedLikeTheMarkerIsBackedUp` |
@@ -369,6 +373,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A path that stays in the tree is refused, if a directory on it has the name of a link on it](a-path-is-refused-for-a-directory-that-has-a-links-name.md) | fixed | `TestTheTreeDoesNotLeadOutOfTheMount` |
 | [A pause that falls inside `git show` ends a run that follows](a-pause-inside-git-show-ends-a-run-that-follows.md) | fixed | `TestACommandOutlastsAPauseInItsMiddle` |
 | [One refused hard link keeps a narrow token's work from landing](a-refused-hard-link-blocks-the-commit.md) | fixed | `TestRunWithANarrowToken` |
+| [A removed directory comes back without its empty files](a-removed-directory-comes-back-without-its-empty-files.md) | fixed | `TestLandedWorkWhoseIgnoredFilesAreNotKeptLosesNoEarlierData` |
 | [A retry in a mount calls an outage "invalid"](a-retry-in-a-mount-calls-an-outage-invalid.md) | fixed | `TestARetryInAMountFailsWithTheKindOfItsCause` |
 | [A revert that fails in a transaction leaves half of itself staged](a-revert-that-fails-leaves-half-staged.md) | fixed | `TestARevertThatFailsHalfwayStagesNothing` |
 | [A scrub passes on blocks that are in memory](a-scrub-passes-on-blocks-that-are-in-memory.md) | fixed | `TestAScrubFindsDamageToBlocksThatAreCached` |
@@ -390,6 +395,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [Busy files use up a task's turns](busy-files-use-up-a-tasks-turns.md) | fixed | `TestTurnsAtABusyFileCostNoneOnceItIsHot` |
 | [`mews chaos --secure` cannot declare a node lost, and reports a stall](chaos-cannot-declare-a-node-of-a-secured-cluster-lost.md) | fixed | `TestANodeOfASecuredClusterIsDeclaredLostWithoutAMajority` |
 | [`chmod u-x` in a mount is dropped](chmod-u-x-is-dropped.md) | fixed | `TestTheOwnersBitSaysWhetherAFileIsExecutable` |
+| [Copies of the products that `--verify` rebuilds fill the disk](copies-of-rebuilt-products-fill-the-disk.md) | fixed | `TestReplacedProductsDoNotExceedTheirRoom` |
 | [Copying old content spends the disk quota many times over](copying-old-content-spends-the-disk-quota.md) | fixed | `TestNamingAnOldChunkCostsNoMoreThanStoringIt` |
 | [`cp -p` fails in a mount for every user but root](cp-p-fails-in-a-mount-for-all-but-root.md) | fixed | `TestAnOrdinaryUserWorksInAMount` |
 | [`find -size` with a unit relies on the whole tree](find-size-with-a-unit-relies-on-the-whole-tree.md) | fixed | `TestFindUnderstandsArgumentsThatItHasOverwritten` |
