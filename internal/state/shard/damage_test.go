@@ -15,12 +15,12 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// Pebble keeps a long value in a file of its own. If it cannot read that, Get gives an empty value and no error.
-func TestARecordThatCannotBeReadIsNotTakenForAnEmptyOne(t *testing.T) {
-	var failing atomic.Bool
+// openWithBadContents opens a store whose long values cannot be read while failing is set.
+func openWithBadContents(t *testing.T, failing *atomic.Bool) *pebble.DB {
 	options := &pebble.Options{Comparer: keys.Comparer, Logger: silent{}, FormatMajorVersion: pebble.FormatValueSeparation}
 	options.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blob") {
@@ -35,6 +35,13 @@ func TestARecordThatCannotBeReadIsNotTakenForAnEmptyOne(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return db
+}
+
+// Pebble keeps a long value in a file of its own. If it cannot read that, Get gives an empty value and no error.
+func TestARecordThatCannotBeReadIsNotTakenForAnEmptyOne(t *testing.T) {
+	var failing atomic.Bool
+	db := openWithBadContents(t, &failing)
 	defer db.Close()
 	f, txn := (&fixture{T: t, Shard: &Shard{db: db}}).open(1, keys.Outcomes), workspace.NewTxnID(1)
 	decision := decide(1, 10)
@@ -56,4 +63,19 @@ func TestARecordThatCannotBeReadIsNotTakenForAnEmptyOne(t *testing.T) {
 	if state := f.apply(keys.Outcomes, ask).Result.Outcome.State; state != api.Outcome_COMMITTED {
 		t.Errorf("once the disk reads again, the outcome is %v", state)
 	}
+}
+
+// A replica that cannot apply a split does not vote in the new shard. With two such, that has no majority.
+func TestASplitIsAppliedInSpiteOfADamagedChangeIndex(t *testing.T) {
+	var failing atomic.Bool
+	db := openWithBadContents(t, &failing)
+	defer db.Close()
+	f := (&fixture{T: t, Shard: &Shard{db: db}}).open(1, keys.Tree)
+	long := workspace.Path(strings.Repeat("n", 250))
+	f.prepare(1, 5, "a/"+long, "b/"+long, "z/"+long)
+	f.resolve(1, 10)
+	f.must(db.Flush())
+
+	failing.Store(true)
+	knownbug.Expect(t, "a-split-beside-two-damaged-nodes-stops-the-new-shard", f.Split(db.NewBatch(), rightHalf.Start, 2), syscall.EIO.Error())
 }
