@@ -605,6 +605,14 @@ func TestVerifyPartsNoLogFromItsDatabase(t *testing.T) {
 	}
 }
 
+func TestVerifyHidesTheStaleLogOfADatabaseInTheTree(t *testing.T) {
+	s := startForRuns(t).newShell(t)
+	layerCase{{script: `echo '*-wal' >> .gitignore; echo rows > db`}, {script: `printf '\67\177\6\202' | cat - db > db-wal`}}.check(t, s)
+	s.must(t, "echo 2 > f", "--verify", "test -s db-wal")
+	s.must(t, "echo other rows > db")
+	s.must(t, "echo 3 > f", "--verify", "test -s db -a ! -e db-wal")
+}
+
 func TestReplacedProductsDoNotExceedTheirRoom(t *testing.T) {
 	s := startForRuns(t).newShell(t)
 	layerCase{{script: "cat f >> log.o; cp f big.o; seq 100000 >> big.o"}}.check(t, s)

@@ -83,14 +83,15 @@ func (r *rebuild) isLog(p workspace.Path) bool {
 	return databaseOf(p) != p && (beginsWith(r.contents[p], writeAhead) || beginsWith(r.contents[p], rollback))
 }
 
-// joinLogs withholds each log only if its database is withheld, or its directory.
+// joinLogs withholds the log of a local database only if that is withheld, or its directory.
+// One in the tree may have been replaced since the log was written, so its log is judged like any other file.
 func (r *rebuild) joinLogs() {
 	for p := range r.contents {
 		switch {
 		case !r.isLog(p):
 		case r.withheld[databaseOf(p)] || r.withheld[p.Parent()]:
 			r.withheld[p] = true
-		default:
+		case r.contents[databaseOf(p)] != "":
 			delete(r.withheld, p)
 		}
 	}
