@@ -62,7 +62,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 
 ## Every bug
 
-313 are fixed, 21 partly, and 5 not at all. Each file has who found it, the cause, the fix and what that cost.
+313 are fixed, 22 partly, and 9 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -73,7 +73,9 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A directory that has run on another machine, or still does, is trusted at home](a-directory-that-ran-elsewhere-is-trusted-at-home.md) | **partly fixed** | `TestADirectoryThatHasRunElsewhereIsNotVouchedForAtHome` |
 | [A machine that is put back with its memory vouches for itself](a-machine-put-back-with-its-memory-vouches-for-itself.md) | **partly fixed** | `TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory` |
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
+| [A split beside two damaged nodes stops the new shard for good](a-split-beside-two-damaged-nodes-stops-the-new-shard.md) | **partly fixed** | `TestADamagedNodeKeepsItsStoreForTheHalfOfASplitThatItHasNotApplied` |
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestADamagedManifestCostsNoGoodCopy` |
+| [One large replaced product removes all older copies](one-large-replaced-product-removes-older-copies.md) | **open** | `TestALargeReplacedProductLeavesOlderCopiesTheirRoom` |
 | [One old disk loses a commit after a former voter is erased](one-old-disk-loses-a-commit-after-a-former-voter-is-erased.md) | **partly fixed** | `TestNoVoterIsAddedBehindTheBackOfOneThatStays` |
 | [A background job is cut off, and part of its work lands with exit 0](a-background-job-is-cut-off-and-half-lands.md) | fixed | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A backup that holds a file over the limit restores nothing](a-backup-with-a-file-over-the-limit-restores-nothing.md) | fixed | `TestAFileOverTheLimitIsNamedAndAllElseIsRestored` |
@@ -162,6 +164,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [With zones of three, two and two nodes, a machine that is put back loses a commit](uneven-zones-leave-a-node-without-registrars.md) | fixed | `TestEveryNodeOfSixOrMoreHasRegistrars` |
 | [`--verify` corrupts a database whose log it hides](verify-corrupts-a-database-whose-log-it-hides.md) | fixed | `TestVerifyPartsNoLogFromItsDatabase` |
 | [`--verify` destroys an ignored database or log that it hides](verify-destroys-an-ignored-database-that-it-hides.md) | fixed | `TestVerifyDestroysNoFileThatItHides` |
+| [`--verify` plays a stale log into a database in the tree](verify-plays-a-stale-log-into-a-database-in-the-tree.md) | fixed | `TestVerifyHidesTheStaleLogOfADatabaseInTheTree` |
 | [When a token ends and git or a `mews` command meets that first, the work is discarded](work-is-discarded-when-its-token-ends.md) | fixed | `TestWorkOutlivesItsTokenWhateverMeetsThatFirst` |
 | [Work that is only in one of the task's commits is lost with no copy](work-that-is-only-in-a-dropped-commit-is-lost.md) | fixed | `TestWorkThatGitHasHeldCanBeHadBack` |
 
@@ -177,6 +180,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [`git diff REV` relies on no file that it found unchanged](git-diff-of-a-revision-relies-on-no-unchanged-file.md) | **partly fixed** | `TestWhatGitSaysHasNotChangedSinceARevisionIsReliedOn` |
 | [`--verify` keeps a product whose source was only looked at](verify-keeps-a-product-whose-source-was-only-looked-at.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
 | [`--verify` passes on stale products, and a broken tree lands](verify-passes-on-stale-products.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
+| [`--verify` passes on the rows of a stale log](verify-passes-on-the-rows-of-a-stale-log.md) | **open** | `TestVerifyDoesNotPassOnAStaleLog` |
 | [A backup goes on with a new cluster, and saves its empty tree](a-backup-goes-on-with-a-new-cluster.md) | fixed | `TestABackupDoesNotGoOnWithAnotherCluster` |
 | [A build daemon misses a retry](a-build-daemon-misses-a-retry.md) | fixed | `TestAProgramThatWatchesTheTreeIsNamedAfterARetry` |
 | [A build daemon passes a verification on a file as it was before `mews append`](a-build-daemon-misses-an-append.md) | fixed | `TestAWatcherMissesAnAppend` |
@@ -312,7 +316,6 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A restart waits for a zone that is down, once another node has been declared lost](a-restart-waits-for-a-zone-once-a-registrar-is-lost.md) | fixed | `TestARestartDoesNotWaitForAZoneOnceARegistrarIsLost` |
 | [A task that has searched a tree with a busy task board can neither commit nor retry](a-search-beside-a-busy-board-cannot-commit.md) | fixed | `TestSearchesOfABusyBoardDoNotEachGoThroughEveryVersionOfIt` |
 | [A short pattern takes seconds to compile, and holds up others' commits](a-short-pattern-takes-seconds-to-compile.md) | fixed | `TestAPatternThatWouldTakeSecondsToCompileIsRefused` |
-| [A split beside two damaged nodes stops the new shard for good](a-split-beside-two-damaged-nodes-stops-the-new-shard.md) | fixed | `TestADamagedNodeKeepsItsStoreForTheHalfOfASplitThatItHasNotApplied` |
 | [A stranger with no token takes a node past 2 GiB](a-stranger-fills-a-node-with-headers.md) | fixed | `TestAStrangerCanMakeANodeHoldLittle` |
 | [One write after an aborted commit blocks `mews retry` for good](a-write-after-an-aborted-commit-blocks-the-retry.md) | fixed | `TestAWriteAfterAnAbortedCommitDoesNotHinderARetry` |
 | [An emptied node exits, on the word of a member that missed its move](an-emptied-node-exits-on-the-word-of-a-stale-member.md) | fixed | `TestAnEmptiedNodeIsNotRefusedByAMemberThatMissedItsMove` |
@@ -343,6 +346,8 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | Bug | Status | Test |
 |---|---|---|
 | [A `begin` or a `commit` divides MCP calls that were sent together](a-begin-or-a-commit-divides-mcp-calls-that-were-sent-together.md) | **partly fixed** | `TestACallThatBeginsNothingDoesNotDivideABatch` |
+| [A cleared directory brings back old packages](a-cleared-directory-brings-back-old-packages.md) | **open** | `TestAClearedDirectoryLeavesNoMisleadingStamp` |
+| [A cleared directory comes back half if a subdirectory is made again](a-cleared-directory-comes-back-half.md) | **open** | `TestAClearedDirectoryLeavesNoMisleadingStamp` |
 | [A commit of many long paths is refused](a-commit-of-many-long-paths-is-refused.md) | **open** | `TestACommitMayHaveManyEntriesWithLongPaths` |
 | [A first export refuses an agent's file that a visited branch has too](a-first-export-refuses-a-file-that-a-visited-branch-has-too.md) | **open** | `TestAFirstExportTakesAnAgentsFileThatAVisitedBranchHasToo` |
 | [With autotools, each task configures again, and one that fails deletes the Makefile](autotools-reconfigures-in-every-task.md) | **partly fixed** | `TestConfigureDoesNotCauseItsOwnNextRun` |

@@ -1,6 +1,6 @@
 # One large replaced product removes all older copies
 
-- **Class:** other promise
+- **Class:** lost data
 - **Status:** open
 - **Found by:** a tester of the mount
 - **Test:** `TestALargeReplacedProductLeavesOlderCopiesTheirRoom` in `cmd/mews`, which is expected to fail
