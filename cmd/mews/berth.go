@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -228,12 +229,12 @@ func (b *berth) release(room int64) {
 			room -= sizes[b]
 		}
 	}
-	trimReplaced(berths, room)
+	trimReplaced(berths, room, freeSpace)
 }
 
 // trimReplaced removes the oldest copies of replaced files, until the rest fit in the room that the layers leave, and in a quarter of what the disk would have free without them.
-// Those of the last hour that seem to be data stay in any case, since their owner may only just have been told of them.
-func trimReplaced(berths []*berth, room int64) {
+// Those of the last hour that seem to be data stay in any case, since their owner may only just have been told of them. What goes takes no room from older ones.
+func trimReplaced(berths []*berth, room int64, freeSpace func(dir string) int64) {
 	var dirs []string
 	var taken int64
 	for _, b := range berths {
@@ -244,20 +245,30 @@ func trimReplaced(berths []*berth, room int64) {
 			dirs, taken = append(dirs, dir), taken+size
 		}
 	}
-	var disk syscall.Statfs_t
-	if len(dirs) > 0 && syscall.Statfs(dirs[0], &disk) == nil {
-		room = min(room, (taken+int64(disk.Bavail*uint64(disk.Bsize)))/4)
+	if len(dirs) > 0 {
+		room = min(room, taken/4+freeSpace(dirs[0])/4)
 	}
 	slices.SortFunc(dirs, func(a, b string) int { return strings.Compare(filepath.Base(b), filepath.Base(a)) })
 	for _, dir := range dirs {
-		size, _ := layer.Usage(dir)
-		room -= size
-		if info, err := os.Stat(dir); err == nil && room < 0 && time.Since(info.ModTime()) > time.Hour {
-			_ = os.RemoveAll(dir) // the next mount to end will try again
-		} else if room < 0 {
+		if size, _ := layer.Usage(dir); size > room {
 			layer.ThinCopies(dir)
 		}
+		size, _ := layer.Usage(dir)
+		if info, err := os.Stat(dir); err == nil && (size > room || size == 0) && time.Since(info.ModTime()) > time.Hour {
+			_ = os.RemoveAll(dir) // the next mount to end will try again
+		} else {
+			room -= size
+		}
 	}
+}
+
+// freeSpace is that of the disk which holds dir. It is unlimited if that does not say.
+func freeSpace(dir string) int64 {
+	var disk syscall.Statfs_t
+	if syscall.Statfs(dir, &disk) != nil {
+		return math.MaxInt64
+	}
+	return int64(disk.Bavail * uint64(disk.Bsize))
 }
 
 func (b *berth) ifFree(remove func(string) error, dir string) {

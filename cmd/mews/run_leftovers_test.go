@@ -54,6 +54,5 @@ func TestALargeReplacedProductLeavesOlderCopiesTheirRoom(t *testing.T) {
 	s.must(t, "echo 2 > f", "--verify", "cp f data.o")
 	s.must(t, copies+"test -s */files/$D/data.o")
 	s.must(t, "echo 2 > g", "--verify", "cp g big.o", "--layer-space", "64KiB")
-	got := s.run(t, copies+"test ! -e */files/$D/data.o")
-	knownbug.Expect(t, "one-large-replaced-product-removes-older-copies", breachIf(got, "the small copy is gone"), "is gone")
+	s.must(t, copies+"test -s */files/$D/data.o; test ! -e */files/$D/big.o")
 }
