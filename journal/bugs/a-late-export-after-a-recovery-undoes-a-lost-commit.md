@@ -1,15 +1,21 @@
 # A late export after a recovery undoes a lost commit
 
 - **Class:** wrong answer
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a tester of the fix for [a loss in only some shards](an-export-does-not-notice-a-loss-in-only-some-shards.md)
-- **Test:** `TestALateExportAfterARecoveryUndoesALostCommit` in `internal/access/transfer` is expected to fail
+- **Test:** `TestALateExportAfterARecoveryUndoesNoLostCommit`, `TestAComparisonThatOutlastsTheRetentionTimeStopsTheExport`, `TestARecoveryJustBeforeASnapshotIsNotPassedOver` and `TestALateExportGoesOnOnceARecoveryHasBeenSeenToLoseNothing` in `internal/access/transfer`
 - **Format or protocol:** unchanged
-- **Known issue:** If some shards have lost commits that were exported, and the next `mews export --git` comes after the retention time (30 minutes by default), its snapshot can take those changes off the branch's tip without a word. They stay in git's history. After `mews node confirm`, or a `mews node lost` that may have cost commits, export to another branch and compare the two.
 
 **How it showed.** The three nodes of a shard were put back and confirmed. The next export came after the retention time, took a snapshot, and exited with 0. The branch's tip lacked a commit that it had had.
 
-**Cause.** Once the branch's place has expired, a lost change looks like any that agents have made since.
+**Cause.** Once the branch's place has expired, a lost change looks like any that agents have made since, and the export took it for one.
+So it did if the place expired during the comparison, as it may on a huge tree, or if the recovery came between the comparison and the snapshot.
 
-**Why it is open.** The export does know that a node has been confirmed, removed or declared lost, and could refuse every change, as it does after a put-back. But the cluster gives one number for all three events,
-so each routine removal of a node would then stop the next export of every branch that is not followed. To count confirmations apart would need a change of protocol, and would still miss a loss by `mews node lost`. Neither was built.
+**Fix.** If a node has been confirmed, removed or declared lost and the place has expired, any difference between the branch and the tree stops the export, which names the files and says what to do.
+A snapshot that is the first to hear of the recovery is not taken: the export is to be run again, as one that follows does by itself.
+
+**Cost.** The cluster gives one number for all three events. So after a harmless removal too, a branch whose last export has expired, and whose tree has changed, needs `--overwrite` once.
+So does one that a version without that number exported last, if the cluster has ever had such an event. An export that follows, or that is run just before and after the removal, is not stopped.
+A late export that finds no difference reads the tree twice.
+
+To count removals apart would need a new field in a member's record. A node never changes its record of a lost member, so nodes that heard of the removal in different ways could disagree for good. That was not built.

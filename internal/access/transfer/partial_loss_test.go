@@ -10,10 +10,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
@@ -162,21 +165,101 @@ func TestNoChangeSinceARecoveryIsTakenForALoss(t *testing.T) {
 	d.expect("git ls-files", "a/f\ndir\nedited\nlong\nunsafe")
 }
 
-func TestALateExportAfterARecoveryUndoesALostCommit(t *testing.T) {
+func TestALateExportAfterARecoveryUndoesNoLostCommit(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	for from, lost := range map[workspace.Path]string{"made": "echo lost > b", "edited": "echo lost > a", "removed": "rm a"} {
+		d := mirrored(t, c, from, "out")
+		d.sh(lost + "; git add -A; git commit -qm lost")
+		pretendRecovery(d, 1)
+		for range 2 {
+			mustRefuse(t, c, from, d.dir, "", "cannot tell new work from a lost commit in 1 files")
+		}
+		d.expect("git log -1 --format=%s", "lost")
+		mustOverwrite(t, c, from, d.dir)
+		put(t, c, string(from)+"/next", "1")
+		mustExport(t, c, from, d.dir, 1)
+	}
+}
+
+func TestALateExportGoesOnOnceARecoveryHasBeenSeenToLoseNothing(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := mirrored(t, c, "tree", "out")
+	pretendRecovery(d, 1)
+	mustExport(t, c, "tree", d.dir, 0)
+	put(t, c, "tree/a", "edited")
+	rewriteNote(d, 1, 0)
+	if sum := mustExport(t, c, "tree", d.dir, 1); !strings.Contains(sum.Snapshot, "no longer keeps") {
+		t.Errorf("the export said %+v", sum)
+	}
+}
+
+func TestAComparisonThatOutlastsTheRetentionTimeStopsTheExport(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1})
+	d := mirrored(t, cluster.Client(), "tree", "out")
+	d.sh("echo lost >> a; git commit -qam lost")
+	pretendRecovery(d, 0)
+	var begun atomic.Int32
+	c := tampered(t, cluster.Addrs()[0], func(r *api.BeginResponse) {
+		if begun.Add(1) == 1 { // the comparison's
+			r.Snapshot = 1
+		}
+	})
+	mustRefuse(t, c, "tree", d.dir, "", "cannot tell new work from a lost commit in the tree")
+	d.expect("git log -1 --format=%s", "lost")
+}
+
+func TestARecoveryJustBeforeASnapshotIsNotPassedOver(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1})
+	d := mirrored(t, cluster.Client(), "tree", "out")
+	d.sh("echo lost >> a; git commit -qam lost")
+	rewriteNote(d, 1, 0)
+	c := tampered(t, cluster.Addrs()[0], func(r *api.BeginResponse) { r.Issued.Recoveries++ })
+	mustRefuse(t, c, "tree", d.dir, "", "during the export; run it again")
+	mustRefuse(t, c, "tree", d.dir, "", "cannot tell new work from a lost commit")
+}
+
+func TestAnExportNoticesALossThatTheClusterHasNot(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
 	d := mirrored(t, c, "tree", "out")
 	d.sh("echo lost > b; git add b; git commit -qm lost")
-	pretendRecovery(d, 1)
+	rewriteNote(d, 1, 0)
 	var breach error
-	if sum, err := export(t, c, "tree", d.dir, ""); err == nil && d.sh("git ls-files b") == "" {
-		breach = fmt.Errorf("the export undid the commit, because %s", sum.Snapshot)
+	if _, err := export(t, c, "tree", d.dir, ""); err == nil && d.sh("git ls-files b") == "" {
+		breach = errors.New("the export undid the commit")
 	}
-	knownbug.Expect(t, "a-late-export-after-a-recovery-undoes-a-lost-commit", breach, "no longer keeps")
+	knownbug.Expect(t, "an-export-misses-a-loss-that-the-cluster-has-missed", breach, "undid the commit")
+}
+
+// tampered returns a client of a node, whose answers to Begin are changed once an export has left its marker.
+func tampered(t *testing.T, addr string, change func(*api.BeginResponse)) *client.Client {
+	var marked atomic.Bool
+	c, err := client.Dial([]string{proxyFor(t, addr, func(method string, forward func() (*emptypb.Empty, error)) (*emptypb.Empty, error) {
+		response, err := forward()
+		if method == api.Mews_Outcome_FullMethodName {
+			marked.Store(true)
+		}
+		if err != nil || method != api.Mews_Begin_FullMethodName || !marked.Load() {
+			return response, err
+		}
+		var begun api.BeginResponse
+		if err := proto.Unmarshal(response.ProtoReflect().GetUnknown(), &begun); err != nil {
+			return nil, err
+		}
+		change(&begun)
+		changed, err := proto.Marshal(&begun)
+		response.ProtoReflect().SetUnknown(changed)
+		return response, err
+	})})
+	must(t, err)
+	t.Cleanup(func() { c.Close() })
+	return c
 }
 
 // pretendRecovery makes the note say that an export left the branch where it is, and that a node has been
 // confirmed since. The branch's place stays at its snapshot, unless another is given.
-func pretendRecovery(d disk, through workspace.Timestamp) {
+func pretendRecovery(d disk, through workspace.Timestamp) { rewriteNote(d, through, 1) }
+
+func rewriteNote(d disk, through workspace.Timestamp, recoveries int) {
 	name := filepath.Join(d.dir, ".git/mews", d.sh("git branch --show-current"), "note")
 	text, err := os.ReadFile(name)
 	must(d.t, err)
@@ -187,7 +270,7 @@ func pretendRecovery(d disk, through workspace.Timestamp) {
 	for _, at := range places {
 		through = cmp.Or(through, at)
 	}
-	note["recoveries"] = json.RawMessage("1")
+	note["recoveries"] = fmt.Append(nil, recoveries)
 	note["places"], err = json.Marshal(map[string]workspace.Timestamp{d.sh("git rev-parse HEAD"): through})
 	must(d.t, err)
 	text, err = json.Marshal(note)

@@ -48,6 +48,7 @@ type replay struct {
 	unconfirmed bool
 	putBack     bool // it is known to have been
 	recovered   bool // some shards may have lost commits
+	expired     bool // [replay.hadAtPlace] has found that the cluster no longer keeps the branch's place
 	// mayDiffer is set for [replay.checkNothingLost], and is true of the paths at which the branch is known to keep its own.
 	mayDiffer func(name string) bool
 
@@ -125,6 +126,9 @@ func (r *replay) snapshot(outer context.Context) error {
 	tx, err := r.begin(ctx)
 	if err != nil {
 		return err
+	}
+	if !r.first && !r.unconfirmed && !r.opts.Overwrite && tx.Proxy().Recoveries() != r.recoveries { // too late for checkNothingLost
+		return workspace.Errorf(workspace.Unavailable, "a node has been confirmed, removed or declared lost during the export; run it again")
 	}
 	if err := r.mark(tx); err != nil {
 		return err

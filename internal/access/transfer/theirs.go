@@ -221,7 +221,9 @@ func (r *replay) checkUndoes(ctx context.Context) error {
 	}
 	const most = 10
 	files := fmt.Sprintf("%d files, such as %q", len(undone), undone[:min(len(undone), most)])
-	if r.mayDiffer != nil {
+	if r.mayDiffer != nil && r.expired {
+		return r.refuseUncompared(files)
+	} else if r.mayDiffer != nil {
 		return r.refuse(fmt.Errorf("that may undo commits which the cluster lost when a node was confirmed or declared lost, in %s", files))
 	} else if r.unconfirmed {
 		return r.refuse(fmt.Errorf("that would change %s, and only the last export's identity or an admin can tell that the cluster has not been put back since", files))
@@ -244,26 +246,33 @@ func (r *replay) checkNothingLost(ctx context.Context) error {
 	trial.mayDiffer = func(name string) bool {
 		return r.clashes[name] || r.came.hasLeftOut(name) && r.owned[api.Escape(name)] == ""
 	}
-	if err := trial.snapshot(ctx); err != nil {
+	if err := trial.snapshot(ctx); errors.Is(err, workspace.Expired) { // the comparison has outlasted the retention time
+		return r.refuseUncompared("the tree")
+	} else if err != nil {
 		return err
 	}
 	r.recoveries = trial.recoveries
 	return nil
 }
 
+// refuseUncompared is for a recovery after which the branch's place has expired, so that a loss looks like any change.
+func (r *replay) refuseUncompared(changed string) error {
+	return r.refuse(fmt.Errorf("a node has been confirmed, removed or declared lost, and the cluster no longer keeps the commits since the last export, "+
+		"so it cannot tell new work from a lost commit in %s; none is lost by mews node remove, or while most of each shard's replicas keep their disks", changed))
+}
+
 // hadAtPlace reports whether the snapshot of an unconfirmed place is still kept, and has what the branch has at a name.
 // For [replay.checkNothingLost], something that exports leave out counts as nothing.
 func (r *replay) hadAtPlace(ctx context.Context, name string, branch object.TreeEntry) (bool, error) {
-	if !r.unconfirmed {
+	if !r.unconfirmed || r.expired {
 		return false, nil
 	}
 	e, content, err := r.client.At(ctx, r.saved.through).Content(string(workspace.Path(name).Rebase(workspace.Root, r.from)))
 	switch {
 	case errors.Is(err, workspace.NotExist), errors.Is(err, workspace.NotDir), errors.Is(err, workspace.IsDir), e.GetKind() == api.Kind_DIR:
 		return branch.Hash.IsZero(), nil
-	case errors.Is(err, workspace.Expired) && r.mayDiffer != nil: // then a loss looks like any change
-		return false, err
 	case errors.Is(err, workspace.Expired), errors.Is(err, workspace.Invalid): // the latter if it lies in the cluster's future
+		r.expired = errors.Is(err, workspace.Expired)
 		return false, nil
 	case err != nil:
 		return false, err

@@ -98,21 +98,31 @@ func TestALoadResumesWithoutRewritingOrCuttingAgain(t *testing.T) {
 
 // withoutCuts returns the address of a proxy for a node, through which no cut succeeds.
 func withoutCuts(t *testing.T, addr string) string {
+	return proxyFor(t, addr, func(method string, forward func() (*emptypb.Empty, error)) (*emptypb.Empty, error) {
+		if method == api.Admin_Cut_FullMethodName {
+			return nil, api.ToStatus(workspace.Errorf(workspace.Internal, "no cuts today"))
+		}
+		return forward()
+	})
+}
+
+// proxyFor returns the address of a proxy for a node, which leaves each call to answer.
+func proxyFor(t *testing.T, addr string, answer func(method string, forward func() (*emptypb.Empty, error)) (*emptypb.Empty, error)) string {
 	node, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	must(t, err)
 	proxy := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, call grpc.ServerStream) error {
 		method, _ := grpc.MethodFromServerStream(call)
-		if method == api.Admin_Cut_FullMethodName {
-			return api.ToStatus(workspace.Errorf(workspace.Internal, "no cuts today"))
-		}
 		var request, response emptypb.Empty // which keep the fields that they do not know
 		if err := call.RecvMsg(&request); err != nil {
 			return err
 		}
-		if err := node.Invoke(call.Context(), method, &request, &response); err != nil {
+		reply, err := answer(method, func() (*emptypb.Empty, error) {
+			return &response, node.Invoke(call.Context(), method, &request, &response)
+		})
+		if err != nil {
 			return err
 		}
-		return call.SendMsg(&response)
+		return call.SendMsg(reply)
 	}))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
