@@ -48,6 +48,7 @@ func (n *Node) watchStore() {
 		if err := n.markOnlyCopy(); err != nil {
 			n.config.Log.Warn("could not note whether this node has a shard's only replica", "err", err)
 		}
+		n.membership.UnblockSplits(n.ctx)
 		if damage := n.damage.Load(); damage != nil && n.membership.MayGiveUpStore(n.ctx) {
 			n.within(resignWithin, n.host.Resign)
 			n.cancel(fmt.Errorf("%w: %v", workspace.Corrupt, *damage)) //nolint:errorlint // now a bad sector is like any other damage

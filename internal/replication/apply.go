@@ -86,12 +86,15 @@ func (g *Group) recordProgress(batch *pebble.Batch, e *raftpb.Entry, spare uint6
 	const worthEntries, worthBytes = 16, 256 << 10
 	g.mu.Lock()
 	l := g.log
+	if g.stateless() { // its log is all that it could catch another replica up from
+		spare = 0
+	}
 	if spare = min(spare, l.applied); spare > l.truncated && (spare-l.truncated >= worthEntries || l.bytes >= worthBytes) {
 		l.truncate(batch, spare)
 	}
 	progress := &replpb.Progress{
 		Replica: g.self, Applied: e.GetIndex(), AppliedTerm: e.GetTerm(),
-		Truncated: l.truncated, TruncatedTerm: l.truncatedTerm,
+		Truncated: l.truncated, TruncatedTerm: l.truncatedTerm, Stateless: g.stateless(),
 	}
 	g.mu.Unlock()
 	statepb.Store(batch, keys.Group(g.id, keys.Progress), progress)
@@ -143,6 +146,11 @@ func (g *Group) applySplit(batch *pebble.Batch, e *raftpb.Entry, body []byte) (d
 	right.Id, right.Left = split.Child, nil
 	statepb.Store(batch, keys.Group(g.id, keys.Descriptor), left)
 	storeNewReplica(batch, right, g.self, e.GetTerm())
+	if g.stateless() {
+		progress := emptyLog(g.self, e.GetIndex(), e.GetTerm())
+		progress.Stateless = true
+		statepb.Store(batch, keys.Group(right.Shard(), keys.Progress), progress)
+	}
 	vouching := g.childsVouching(e.GetIndex())
 	statepb.Store(batch, keys.Group(right.Shard(), keys.Vouching), vouching)
 

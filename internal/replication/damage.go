@@ -60,6 +60,9 @@ func (g *Group) applyOrWait(e *raftpb.Entry) error {
 		return err
 	}
 	for ; unreadable(err); err = g.apply(e) {
+		if g.dropStateIfAllowed() {
+			continue
+		}
 		g.do(func() {
 			g.blocked = true
 			g.abandonProposals()
@@ -72,7 +75,7 @@ func (g *Group) applyOrWait(e *raftpb.Entry) error {
 			return err
 		}
 	}
-	g.do(func() { g.blocked = false })
+	g.do(func() { g.blocked, g.mayDropState = false, false })
 	return err
 }
 
@@ -103,7 +106,7 @@ func (h *Host) readAround(extents []keys.Extent) error {
 // cannotApply reports whether damage keeps the replica from following its log.
 func (g *Group) cannotApply() bool {
 	_, unloaded := g.Machine().(unloaded)
-	return g.blocked || unloaded
+	return g.blocked || unloaded || g.stateless()
 }
 
 // unloaded stands in for a machine that damage has kept from loading.

@@ -45,6 +45,8 @@ type Group struct {
 	frozen bool
 	// blocked: damage keeps the next entry from being applied.
 	blocked bool
+	// mayDropState: if the next try at that entry fails too, the replica goes on without its state (stateless.go).
+	mayDropState bool
 	// restoring is raft's request to install the snapshot that it has just been given.
 	restoring *raftpb.Message
 	// changed is closed when an entry is applied, the leader changes or the group falls idle.

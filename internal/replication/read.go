@@ -43,7 +43,7 @@ func (g *Group) CatchUp(ctx context.Context) error {
 		return ErrElsewhere
 	}
 	return g.await(ctx, func() (bool, error) {
-		if g.log.applied < r.index && g.blocked {
+		if g.log.applied < r.index && g.blocked || g.stateless() {
 			return false, ErrElsewhere
 		}
 		return g.log.applied >= r.index, nil

@@ -118,6 +118,8 @@ func (g *Group) firstPiece(view pebble.Reader, m *raftpb.Message) (*replpb.Piece
 	// While it waited its turn, this replica may have stopped leading, and gone on applying.
 	if progress.Replica != g.self || progress.AppliedTerm > m.GetTerm() || !d.Has(m.GetTo()) {
 		return nil, ErrElsewhere
+	} else if progress.Stateless {
+		return nil, errStateless
 	}
 	m.Snapshot = &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
 		Index: &progress.Applied, Term: &progress.AppliedTerm, ConfState: confState(d),

@@ -75,6 +75,8 @@ func (h *Host) loadGroup(id keys.ShardID) (*Group, error) {
 	var machine Machine
 	if progress.Applied == 0 { // an heir, which waits for its snapshot
 		log.conf = new(raftpb.ConfState)
+	} else if progress.Stateless {
+		machine, err = noState{}, errStateless
 	} else if machine, err = h.Load(id, d.Span.Keys()); unreadable(err) {
 		machine = unloaded{err}
 	} else if err != nil {

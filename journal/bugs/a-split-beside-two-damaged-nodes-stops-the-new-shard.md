@@ -1,11 +1,10 @@
 # A split beside two damaged nodes stops the new shard for good
 
 - **Class:** lost data
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** the simulation, seed 30536, once in 545 seeds; the rest by a tester of the fix
-- **Test:** `TestADamagedNodeKeepsItsStoreForTheHalfOfASplitThatItHasNotApplied` in `internal/service/membership`, and `TestAShardIsNotSplitWhileOneOfItsNodesIsDamaged` in `internal/service/placement`; `TestASplitIsAppliedInSpiteOfADamagedChangeIndex` in `internal/state/shard` is expected to fail
-- **Format or protocol:** unchanged
-- **Known issue:** If a shard's split is the first to meet damage on two of its nodes, or on one while another has lost its disk, the new half stops for good, although the third node has a sound copy. No answer is wrong, but its files cannot be read: restore a backup into a new cluster. Do not import while a shard is under-replicated, since an import splits shards.
+- **Test:** `TestADamagedNodeKeepsItsStoreForTheHalfOfASplitThatItHasNotApplied` in `internal/service/membership`, and `TestAShardIsNotSplitWhileOneOfItsNodesIsDamaged` in `internal/service/placement`; `TestASplitThatIsFirstToMeetDamageOnTwoNodesLosesNothing` in `internal/node`; `TestAStatelessReplicaVotesInBothHalvesOfASplit`, `TestAStatelessReplicaSendsNoSnapshot`, `TestASnapshotGivesAStatelessReplicaItsStateBack` and `TestAReplicaKeepsItsStateIfItsDiskReadsAgainInTime` in `internal/replication`; `TestAReplicaDropsItsStateOnlyForAStoppedShardThatHasSoundCopies` in `internal/service/membership`
+- **Format or protocol:** a replica's record of its progress gains the flag `stateless`. An older version ignores it and would serve that replica, so do not start one on a store that `mews status` calls damaged. The protocol is unchanged.
 
 **How it showed.** Two of a shard's three nodes had damage. The shard was split just as the first set its store aside. Two seconds later the second did the same, and the new half was left with one replica of three.
 
@@ -14,8 +13,17 @@
 **Fix.** A node keeps its store while any replica anywhere counts it as a voter of a shard that has no leader. And no shard is split for its size or load while one of its nodes reports damage.
 Seeds do not replay exactly, so the tests hold these two rules, and not the whole scene.
 
-**What remains.** A split reads the shard's whole change index, and so may itself be what finds the damage. With a flipped bit there on two followers, both stop before the new shard exists, and neither can be spared.
-One such follower does the same beside a lost disk, if the split is an import's, which does not wait for the shard to be whole.
-Two fixes are yet to be tried: to apply the split without the index, as a replica that votes but serves nothing; and to scrub a shard's index on its voters before it is split.
+**The rest of it.** A split reads the shard's whole change index, and so may itself be what finds the damage. With a flipped bit there on two nodes, both stopped before the new shard existed, and neither could be spared.
+One such node did the same beside a lost disk. So could a replica that damage had blocked at any earlier entry.
 
-**Cost.** Such a shard waits for its split until the node has been refilled.
+A blocked replica now drops its state if a shard that was split from it counts on it and has no leader, and other nodes have read through a sound, newer copy of all its keys. That is the same proof as a node needs to give up its store.
+It then passes over commands, but applies splits and changes of voters. In both halves it votes and keeps its log, and it serves nothing and sends no snapshot. So the new shard elects a leader, and the damaged nodes are refilled in turn.
+The tester's three scenes (two damaged nodes and a cut, the same and a split for size, one beside an emptied node) each healed within ten seconds.
+
+Two other fixes were weighed, and not built. To drop the index whenever a split cannot read it would turn a passing fault on every node into the loss of every copy.
+To scrub the index before each split would slow every import, and miss both a voter that is down and damage that an earlier entry meets.
+
+The test that was expected to fail asked the shard's state machine to split without its index. The fix is a layer above, so the test in `internal/node` replaces it, with real damage and the whole scene.
+The old one remains as `TestASplitThatMeetsADamagedChangeIndexChangesNothing`.
+
+**Cost.** A shard waits for its split until a node that is known to be damaged has been refilled. A new shard that two damaged nodes hold up is unavailable until the third has been scrubbed, at 32 MiB/s. Nothing changes without damage.

@@ -848,6 +848,8 @@ type Progress struct {
 	// The log holds only what follows this entry.
 	Truncated     uint64 `protobuf:"varint,4,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	TruncatedTerm uint64 `protobuf:"varint,5,opt,name=truncated_term,json=truncatedTerm,proto3" json:"truncated_term,omitempty"`
+	// The replica has passed over commands, so what the store has for its keys is not its state.
+	Stateless     bool `protobuf:"varint,6,opt,name=stateless,proto3" json:"stateless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -915,6 +917,13 @@ func (x *Progress) GetTruncatedTerm() uint64 {
 		return x.TruncatedTerm
 	}
 	return 0
+}
+
+func (x *Progress) GetStateless() bool {
+	if x != nil {
+		return x.Stateless
+	}
+	return false
 }
 
 // Vouching is what a replica must remember because its disk may once have been old.
@@ -1217,13 +1226,14 @@ const file_internal_replication_replpb_replication_proto_rawDesc = "" +
 	"\x04last\x18\x06 \x01(\bR\x04last\"-\n" +
 	"\x05Split\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\fR\x02at\x12\x14\n" +
-	"\x05child\x18\x02 \x01(\x04R\x05child\"\xa6\x01\n" +
+	"\x05child\x18\x02 \x01(\x04R\x05child\"\xc4\x01\n" +
 	"\bProgress\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12!\n" +
 	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12\x1c\n" +
 	"\ttruncated\x18\x04 \x01(\x04R\ttruncated\x12%\n" +
-	"\x0etruncated_term\x18\x05 \x01(\x04R\rtruncatedTerm\"\xe5\x01\n" +
+	"\x0etruncated_term\x18\x05 \x01(\x04R\rtruncatedTerm\x12\x1c\n" +
+	"\tstateless\x18\x06 \x01(\bR\tstateless\"\xe5\x01\n" +
 	"\bVouching\x12\x18\n" +
 	"\adoubted\x18\x01 \x01(\bR\adoubted\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
