@@ -146,6 +146,7 @@ func storeOptions(c Config, report func(error)) *pebble.Options {
 		}
 		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 200, RewriteMinimumAge: time.Second, TargetGarbageRatio: garbage}
 	}
+	o.Experimental.CompactionScheduler = newScheduler()
 	o.TargetFileSizes[0] = 8 << 20
 	o.EnsureDefaults()
 	return o
