@@ -9,10 +9,12 @@ import (
 	"github.com/kestrel-works/mews/internal/replication"
 	"github.com/kestrel-works/mews/internal/service/account"
 	"github.com/kestrel-works/mews/internal/service/admission"
+	"github.com/kestrel-works/mews/internal/service/membership"
 	"github.com/kestrel-works/mews/internal/service/oracle"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/shard"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 )
 
@@ -48,6 +50,22 @@ func (n *Node) Host() *replication.Host { return n.host }
 
 // Folding counts the files that the node is folding, or about to.
 func (n *Node) Folding() int { return n.replicas.Folding() }
+
+// PauseFolds keeps the node from beginning any fold, until resume is called.
+func (n *Node) PauseFolds() (resume func()) { return n.replicas.PauseFolds() }
+
+// Intents counts the attempts whose intents the node's replicas have yet to resolve.
+func (n *Node) Intents() (count int) {
+	for _, g := range n.host.Groups() {
+		if m, ok := g.Machine().(interface{ View() *shard.View }); ok {
+			count += len(m.View().Unresolved())
+		}
+	}
+	return count
+}
+
+// Admin takes an operator's commands directly, so that no client repeats or times them.
+func (n *Node) Admin() *membership.Service { return n.membership }
 
 // TakeTurn waits for a turn at a large page, as an identity.
 func (n *Node) TakeTurn(ctx context.Context, identity string) (release func()) {

@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
@@ -18,7 +16,6 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/node"
-	"github.com/kestrel-works/mews/internal/service/commit"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
@@ -79,24 +76,7 @@ func TestTheFoldsOfOneCommitStopAtTheQuota(t *testing.T) {
 
 func TestAFullBacklogStillHoldsPatchesBackAfterAnUnpaidFold(t *testing.T) {
 	t.Parallel()
-	const writers = 16
-	var prepared atomic.Int32
-	allPrepared := make(chan struct{})
-	adding, failed := errgroup.WithContext(t.Context())
-	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Secure: true, Configure: func(_ int, c *node.Config) {
-		c.DiskQuota = 1 << 20
-		c.World.Reached = func(step commit.Step, _ workspace.TxnID) { // nothing lands until every writer is over its quota
-			if step != commit.Prepared {
-				return
-			} else if prepared.Add(1) == writers {
-				close(allPrepared)
-			}
-			select {
-			case <-allPrepared:
-			case <-failed.Done():
-			}
-		}
-	}})
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Secure: true, Configure: func(_ int, c *node.Config) { c.DiskQuota = 1 << 20 }})
 	conn, err := grpc.NewClient(c.Addrs()[0], grpc.WithTransportCredentials(credentials.NewTLS(c.Authority.Pin().TLS())))
 	must(t, err)
 	defer conn.Close()
@@ -113,23 +93,31 @@ func TestAFullBacklogStillHoldsPatchesBackAfterAnUnpaidFold(t *testing.T) {
 		}})
 		return api.FromStatus(err)
 	}
-	for i := range writers {
-		// A patch may count twice as it arrives. So they come one by one, and only the last comes near the bound.
-		size := 2_000_000
-		if i == writers-1 {
-			size *= 2
-		}
-		adding.Go(func() error { return add(fmt.Sprint("writer", i), size) })
-		eventually(t, "it is prepared", func() bool { return int(prepared.Load()) > i || failed.Err() != nil })
+	chunks := func() (n int) {
+		must(t, statepb.Each(c.Node(0).Store(), keys.Records(keys.Chunks), func(_, _ []byte) error { n++; return nil }))
+		return n
 	}
-	must(t, adding.Wait())
-	eventually(t, "the fold is left", func() bool { return c.Node(0).Folding() == 0 })
+	// Eight patches are just within the bound, and the ninth passes it.
+	for landed, writer := 0, 0; landed < 9; writer++ {
+		resume := c.Node(0).PauseFolds() // until its own patch has put the writer over its quota
+		err := add(fmt.Sprint("writer", writer), 4_000_000)
+		resume()
+		// On a machine so slow that an attempt loses its lease, the writer cannot pay for another. The next takes its place.
+		if !errors.Is(err, workspace.NoSpace) || writer > 50 {
+			must(t, err)
+			landed++
+		}
+		// An intent that became a version while the next writer's backlog was being weighed would count twice.
+		eventually(t, "the intent is resolved", func() bool { return c.Node(0).Intents() == 0 })
+		eventually(t, "the fold is left", func() bool { return c.Node(0).Folding() == 0 })
+	}
+	if chunks() > 0 {
+		t.Fatal("a fold was made that nobody could pay for")
+	}
 	if err := add("next", 1); !errors.Is(err, workspace.NoSpace) { // it pays for the fold
 		must(t, err)
 	}
-	chunks := 0
-	must(t, statepb.Each(c.Node(0).Store(), keys.Records(keys.Chunks), func(_, _ []byte) error { chunks++; return nil }))
-	if chunks == 0 {
-		t.Error("a patch was let in while 34 MB of them were not folded")
+	if chunks() == 0 {
+		t.Error("a patch was let in while 36 MB of them were not folded")
 	}
 }

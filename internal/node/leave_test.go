@@ -1,10 +1,12 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +17,9 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/node"
+	"github.com/kestrel-works/mews/internal/service/peerpb"
+	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -85,6 +90,65 @@ func TestAnAdminsTokenDeclaresANodeLostWhileThereIsAMajority(t *testing.T) {
 		return slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Name == "n3" && n.Lost })
 	})
 	expect(t, admin, "f")
+}
+
+// A lateContext ends once late says so. It is asked whenever a context is made from this one.
+type lateContext struct {
+	context.Context
+	cancel func()
+	late   func() bool
+}
+
+func (c lateContext) Done() <-chan struct{} {
+	if c.late() {
+		c.cancel()
+	}
+	return c.Context.Done()
+}
+
+func TestADeclarationThatTheSystemShardMissedIsRecordedLater(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{})
+	awaitShards(t, c.Client(), someOn("n3"))
+	c.Stop(2)
+	n := c.Node(0)
+	// The call's time is up as soon as the node has marked n3, and so before it has told anyone.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	late := lateContext{ctx, cancel, func() bool { return n.Router().Directory.Named("n3").GetLost() }}
+	eventually(t, "n3 is declared lost", func() bool {
+		_, err := n.Admin().DeclareLost(late, &api.DeclareLostRequest{Node: "n3"})
+		return err == nil
+	})
+	eventually(t, "the system shard knows", func() bool {
+		response, _ := n.Router().Send(t.Context(), keys.System, &peerpb.Request{Op: &peerpb.Request_MapSince{}})
+		return slices.ContainsFunc(response.GetMap().GetMembers(), func(m *statepb.Member) bool { return m.Name == "n3" && m.Lost })
+	})
+}
+
+// Zone a has n1 and n4, and can spare either.
+func TestTwoDrainsAtOnceDoNotEmptyAZone(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 4})
+	drain := func(through int, name string, cancel bool) error {
+		_, err := c.Node(through).Admin().Drain(t.Context(), &api.DrainRequest{Node: name, Cancel: cancel})
+		return err
+	}
+	draining := func(through int, name string) bool { return c.Node(through).Router().Directory.Named(name).Draining }
+	for range 5 {
+		var first, second error
+		var both sync.WaitGroup
+		both.Go(func() { first = drain(1, "n1", false) })
+		both.Go(func() { second = drain(2, "n4", false) })
+		if both.Wait(); first == nil && second == nil {
+			t.Fatal("both nodes of a zone are being drained")
+		} else if draining(1, "n1") != (first == nil) || draining(2, "n4") != (second == nil) {
+			t.Fatalf("the map does not agree with the answers: %v, and %v", first, second)
+		}
+		must(t, errors.Join(drain(1, "n1", true), drain(2, "n4", true)))
+	}
+	eventually(t, "one alone is drained", func() bool { return drain(1, "n1", false) == nil })
+	must(t, drain(1, "n1", false))
 }
 
 // It can never remove its own replicas, which takes a write.

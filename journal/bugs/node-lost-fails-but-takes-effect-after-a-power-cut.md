@@ -3,7 +3,7 @@
 - **Class:** crash or hang
 - **Status:** fixed
 - **Found by:** a tester of the fix for [a refused `node lost`](a-refused-node-lost-takes-effect.md)
-- **Test:** `TestNodesAreDeclaredLostWhileTheSystemShardWaitsForThem` in `internal/node`
+- **Test:** `TestNodesAreDeclaredLostWhileTheSystemShardWaitsForThem` and `TestADeclarationThatTheSystemShardMissedIsRecordedLater` in `internal/node`
 - **Format or protocol:** unchanged
 
 **How it showed.** Six nodes lost power, and a zone of two stayed dark. The first `mews node lost` failed after 30 s, though it had taken effect, and nothing said to go on to the second.

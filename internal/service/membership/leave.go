@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/service/placement"
+	"github.com/kestrel-works/mews/internal/service/router"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
 	"github.com/kestrel-works/mews/workspace"
@@ -37,6 +38,7 @@ func (s *Service) Drain(ctx context.Context, r *api.DrainRequest) (*api.DrainRes
 	if err != nil || m.Lost {
 		return &api.DrainResponse{}, err
 	}
+	begins := !m.Draining && !r.Cancel
 	if m.Draining = !r.Cancel; m.Draining {
 		c, n, err := s.surveyed(ctx, m)
 		if err != nil {
@@ -45,8 +47,32 @@ func (s *Service) Drain(ctx context.Context, r *api.DrainRequest) (*api.DrainRes
 			return nil, workspace.Errorf(workspace.Invalid, "the replicas of node %s would have nowhere to go; first add a node in zone %s", m.Name, m.Zone)
 		}
 	}
-	_, err = s.enrol(ctx, m)
+	marked, err := s.enrol(ctx, m)
+	if err == nil && begins && marked.Id == m.Id {
+		err = s.undoIfNotSpare(ctx, marked)
+	}
 	return &api.DrainResponse{}, err
+}
+
+// undoIfNotSpare checks a drain again once it is in the map. Two that begin together have
+// each counted on the other's node, and at least the later one now sees that it cannot.
+func (s *Service) undoIfNotSpare(ctx context.Context, marked *statepb.Member) error {
+	for round := 0; s.Directory.Version() < marked.Version; round++ { // a replica that lags may answer
+		if err := router.Pause(ctx, round); err != nil {
+			return err
+		}
+		s.refresh(ctx)
+	}
+	staying, members := marked.Edit(), slices.Clone(s.Directory.Members())
+	at := slices.IndexFunc(members, func(m *statepb.Member) bool { return m.Id == marked.Id })
+	staying.Draining, members[at] = false, staying
+	if c := placement.Survey(s.Directory.Settings(), members, make([]*peerpb.Description, len(members)), nil); c.CanSpare(c.Nodes[at]) {
+		return nil
+	} else if _, err := s.enrol(ctx, staying); err != nil {
+		return err
+	}
+	return workspace.Errorf(workspace.Invalid, "another node has begun to leave, so the replicas of node %s would have nowhere to go; "+
+		"see mews status, and try again or first add a node in zone %s", marked.Name, marked.Zone)
 }
 
 // Remove implements api.AdminServer.

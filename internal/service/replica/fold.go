@@ -216,6 +216,18 @@ func (s *Server) Folding() (n int) {
 	return n
 }
 
+// PauseFolds takes every turn at folding until resume is called. It is for tests.
+func (s *Server) PauseFolds() (resume func()) {
+	for range foldsAtOnce {
+		s.folds <- struct{}{}
+	}
+	return func() {
+		for range foldsAtOnce {
+			s.folds.release()
+		}
+	}
+}
+
 // FailingFolds counts the files that this node keeps failing to fold.
 func (s *Server) FailingFolds() (n uint32) {
 	for _, b := range s.folding.Range {
