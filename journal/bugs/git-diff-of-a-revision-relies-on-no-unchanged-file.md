@@ -14,7 +14,16 @@
 **Fix.** A diff of an older commit with the present relies on every file under its paths if it finds no difference, or lists their names. With `--quiet` or `--exit-code` and no path, that is the whole tree.
 If `--quiet` finds a difference, it relies on one file that differs.
 
-**What remains.** Models run `git diff HEAD~1 --stat` just to look around. To rely on the whole tree for that would make each such task conflict with every commit, so it could never land on a busy tree.
+**What remains.** Models run `git diff HEAD~1 --stat` just to look around. To rely on the whole tree for every such diff was built and run, and closes the bug. It was not kept, since other work then cannot land.
+On a tree of 2,000 files, two writers each committed one file a second, while four tasks ran that command and then worked for 12 s, with `--follow --retries 5`.
+
+| A diff relies on | The four tasks landed after | The writers' commits that were refused |
+|---|---|---|
+| what it does now | 13 s each | 0 of 26 |
+| the whole tree | 26, 39, 52 and 64 s | 98 of 124 |
+
+Each task lost its first attempt, and then landed only by reserving every file for the whole of another. A tree of over a million files would pass the limit on a commit's reads as well.
+To refuse the command instead would break every script that lists the files of the last commit in that way.
 
 **Cost.** Such a question lists all that is under its paths, and conflicts with any change there.
 At first `*.md` relied on the whole tree; now it relies on the files whose names end so. Exclusions and other patterns still narrow nothing.

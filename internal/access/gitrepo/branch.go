@@ -33,7 +33,7 @@ type Branch struct {
 func (r *Repo) Claim(name string) (*Branch, error) {
 	if name == "" {
 		var ok bool
-		if name, ok = strings.CutPrefix(line(filepath.Join(r.own, "HEAD")), "ref: refs/heads/"); !ok {
+		if name, ok = r.headBranch(); !ok {
 			return nil, fmt.Errorf("HEAD of %s is not on a branch; name one", r.Dir)
 		}
 	}
@@ -47,11 +47,11 @@ func (r *Repo) Claim(name string) (*Branch, error) {
 	if err := b.checkRoom(); err != nil {
 		return nil, err
 	}
-	b.dir = filepath.Join(r.Dir, "mews", url.PathEscape(name))
+	b.dir = r.ownFiles(name)
 	if err := os.MkdirAll(b.dir, 0o777); err != nil {
 		return nil, err
 	}
-	b.Note, b.lock = filepath.Join(b.dir, "note"), flock.New(filepath.Join(b.dir, "claim"))
+	b.Note, b.lock = filepath.Join(b.dir, noteName), flock.New(filepath.Join(b.dir, "claim"))
 	if ok, err := b.lock.TryLock(); err != nil {
 		return nil, err
 	} else if !ok {
@@ -61,6 +61,25 @@ func (r *Repo) Claim(name string) (*Branch, error) {
 		return nil, errors.Join(err, b.Close())
 	}
 	return b, nil
+}
+
+const noteName = "note"
+
+// ownFiles is the directory in which mews keeps what it has for a branch.
+func (r *Repo) ownFiles(branch string) string {
+	return filepath.Join(r.Dir, "mews", url.PathEscape(branch))
+}
+
+func (r *Repo) headBranch() (string, bool) {
+	return strings.CutPrefix(line(filepath.Join(r.own, "HEAD")), "ref: refs/heads/")
+}
+
+// HeadNote returns the text of the [Branch.Note] of the branch that HEAD is on, if there is one.
+func (r *Repo) HeadNote() (text []byte) {
+	if name, ok := r.headBranch(); ok {
+		text, _ = os.ReadFile(filepath.Join(r.ownFiles(name), noteName))
+	}
+	return text
 }
 
 // checkRoom refuses a/b beside a. A branch is a file, so git could then move only one of them.

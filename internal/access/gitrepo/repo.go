@@ -182,9 +182,9 @@ func (r *Repo) checkFormat() error {
 }
 
 func (r *Repo) newStore() *filesystem.Storage {
-	files := dotgit.NewRepositoryFilesystem(osfs.New(r.own), osfs.New(r.Dir))
+	files := dotgit.NewRepositoryFilesystem(osfs.New(r.own), packNames{osfs.New(r.Dir)})
 	return filesystem.NewStorageWithOptions(files, cache.NewObjectLRUDefault(),
-		filesystem.Options{LargeObjectThreshold: largeBytes, AlternatesFS: osfs.New("/")})
+		filesystem.Options{LargeObjectThreshold: largeBytes, AlternatesFS: packNames{osfs.New("/")}})
 }
 
 // Tracked returns the paths in the work tree's index, sorted.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/go-git/go-git/v5"
 	"github.com/go-git/go-git/v5/plumbing"
+	"github.com/go-git/go-git/v5/plumbing/object"
 	"github.com/go-git/go-git/v5/plumbing/storer"
 )
 
@@ -66,6 +67,18 @@ func (r *Repo) lookUp(name string) (Hash, error) {
 		return Hash{}, errors.New("several commits start so; give more of the hash")
 	}
 	return found[0], nil
+}
+
+// IsAncestor reports whether a commit is known to be another, or in its history.
+func (r *Repo) IsAncestor(older, newer Hash) bool {
+	store := r.newStore()
+	a, errOlder := object.GetCommit(store, older)
+	b, errNewer := object.GetCommit(store, newer)
+	if errOlder != nil || errNewer != nil {
+		return false
+	}
+	is, _ := a.IsAncestor(b) // it fails at the end of a shallow history
+	return is
 }
 
 // Tags returns what each tag names, by its name without "refs/tags/".

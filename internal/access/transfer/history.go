@@ -29,7 +29,7 @@ func headOf(dir string) (*gitrepo.Repo, gitrepo.Hash, error) {
 		return nil, gitrepo.Hash{}, nil //nolint:nilerr // its files are all that was asked for
 	}
 	head, err := repo.Resolve("HEAD")
-	if errors.Is(err, plumbing.ErrReferenceNotFound) {
+	if named, _ := repo.Head(); errors.Is(err, plumbing.ErrReferenceNotFound) && named.IsZero() { // go-git says the same of a commit that it cannot read
 		return nil, head, nil
 	} else if err != nil {
 		return nil, head, historyError(err)

@@ -114,8 +114,8 @@ func leavesOtherWorkTrees(t *testing.T, c *client.Client) {
 	mustOverwrite(t, c, "trees", linked.dir)
 	linked.expect("git status --short; cat a", "new")
 
-	_, err := export(t, c, "trees", d.dir, "from/mews")
-	must(t, err)
+	mustRefuse(t, c, "trees", d.dir, "from/mews", "would undo")
+	mustOverwriteBranch(t, c, "trees", d.dir, "from/mews")
 	d.expect("git status --short; cat a; git rev-list --count from/mews; git show from/mews:a", "old\n2\nnew")
 	d.fsck()
 }

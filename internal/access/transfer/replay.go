@@ -39,8 +39,10 @@ type replay struct {
 
 	baseTree gitrepo.Hash // that of the branch before this export
 	first    bool         // no export from this cluster has made what the branch holds
+	fromHead bool         // the branch is new, and starts from HEAD for want of a commit that mews has had
 	withheld bool         // the branch lacks something that was left out as a hazard
 	came     origin       // as of the last snapshot
+	lacked   gitrepo.Hash // the commit that was imported, if the repository does not have it
 
 	lastExport lastExport // from this cluster
 

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -49,7 +50,9 @@ func (r *replay) findImport(tx *client.Txn) (err error) {
 	case err == nil && r.repo.Has(history.Tip):
 		r.came = origin{commit: history.Tip, leftOut: history.LeftOut.List(), removed: history.Removed.List(), began: history.Began}
 	case !r.repo.Has(r.came.commit):
-		r.came = origin{}
+		if r.came = (origin{}); err == nil {
+			r.lacked = history.Tip
+		}
 	}
 	r.came.tree, err = r.repo.TreeOf(r.came.commit)
 	return err
@@ -100,12 +103,49 @@ func mergeOwned(owned, more map[string]string) map[string]string {
 	return owned
 }
 
+// startBranch starts a new branch from a commit whose files mews has had, so that merging it undoes nothing that has been committed
+// since. That is the imported one, or else the last that was exported to HEAD's branch.
+func (r *replay) startBranch() (err error) {
+	start := r.came.commit
+	if start.IsZero() {
+		start = r.exportedToHead()
+	}
+	if r.fromHead = start.IsZero(); !r.fromHead {
+		r.head.commit = start
+		r.headTree, err = r.repo.TreeOf(start)
+		r.baseTree = r.headTree
+	}
+	return err
+}
+
+// exportedToHead is the commit at which exports of this directory left HEAD's branch, if HEAD still descends from it and all its files were from mews.
+func (r *replay) exportedToHead() gitrepo.Hash {
+	var n note
+	if json.Unmarshal(r.repo.HeadNote(), &n) != nil || n.Cluster != r.cluster || n.Path != api.Escape(r.from) || len(n.LeftOut)+len(n.Clashes) > 0 {
+		return gitrepo.Hash{}
+	} else if last := n.exported(r.head.commit).commit; r.repo.IsAncestor(last, r.head.commit) {
+		return last
+	}
+	return gitrepo.Hash{}
+}
+
+// refuseNewBranch is for one that would start from HEAD, and change its files.
+func (r *replay) refuseNewBranch(files string) error {
+	why, remedy := "the tree has no imported history", ""
+	if !r.lacked.IsZero() {
+		why, remedy = fmt.Sprintf("the repository lacks the imported commit %s", r.lacked), "fetch that commit (in a shallow clone, git fetch --unshallow), or "
+	}
+	return fmt.Errorf("export to branch %s: it would start from HEAD, since %s, so merging it would undo whatever people have committed in %s; "+
+		"%sgive --overwrite, and read the branch's diff before you merge it", r.branch.Name, why, files, remedy)
+}
+
 // startSnapshot begins the tree with what the branch has and mews never had: submodules, and the files that the import left out.
-// A new branch starts from the imported commit, so that merging it undoes nothing that has been committed since.
 func (r *replay) startSnapshot() error {
 	came := r.came
-	if r.saved.commit.IsZero() && !r.head.commit.IsZero() && !came.commit.IsZero() {
-		r.head.commit, r.headTree, r.baseTree = came.commit, came.tree, came.tree
+	if r.saved.commit.IsZero() && !r.head.commit.IsZero() {
+		if err := r.startBranch(); err != nil {
+			return err
+		}
 	}
 	r.tree, r.replaced = r.objects.Edit(gitrepo.Hash{}), r.objects.Edit(r.headTree)
 	clear(r.clashes)
@@ -183,7 +223,7 @@ func (r *replay) checkOldImport() error {
 // but for a file that the cluster shows to have had at that place.
 func (r *replay) checkUndoes(ctx context.Context) error {
 	came := r.came
-	if !r.first && !r.unconfirmed || r.saved.commit.IsZero() || r.opts.Overwrite {
+	if !r.first && !r.unconfirmed || r.saved.commit.IsZero() && !r.fromHead || r.opts.Overwrite {
 		return nil
 	}
 	next, err := r.tree.Write()
@@ -193,8 +233,8 @@ func (r *replay) checkUndoes(ctx context.Context) error {
 	var undone []string
 	trustsImport := !r.putBack && !r.unconfirmed
 	excepted := came.removed
-	if trustsImport && r.saved.commit != came.commit {
-		exported, whole, err := imported.Exported(ctx, r.repo, came.commit, r.saved.commit)
+	if trustsImport && r.head.commit != came.commit {
+		exported, whole, err := imported.Exported(ctx, r.repo, came.commit, r.head.commit)
 		if err != nil {
 			return err
 		}
@@ -221,7 +261,9 @@ func (r *replay) checkUndoes(ctx context.Context) error {
 	}
 	const most = 10
 	files := fmt.Sprintf("%d files, such as %q", len(undone), undone[:min(len(undone), most)])
-	if r.mayDiffer != nil && r.expired {
+	if r.fromHead {
+		return r.refuseNewBranch(files)
+	} else if r.mayDiffer != nil && r.expired {
 		return r.refuseUncompared(files)
 	} else if r.mayDiffer != nil {
 		return r.refuse(fmt.Errorf("that may undo commits which the cluster lost when a node was confirmed or declared lost, in %s", files))

@@ -33,7 +33,12 @@ func TestMain(m *testing.M) {
 
 func mustOverwrite(t *testing.T, c *client.Client, from workspace.Path, dir string) {
 	t.Helper()
-	m, err := transfer.OpenMirror(c, from, dir, "", transfer.Options{Overwrite: true})
+	mustOverwriteBranch(t, c, from, dir, "")
+}
+
+func mustOverwriteBranch(t *testing.T, c *client.Client, from workspace.Path, dir, branch string) {
+	t.Helper()
+	m, err := transfer.OpenMirror(c, from, dir, branch, transfer.Options{Overwrite: true})
 	must(t, err)
 	defer m.Close()
 	if sum, err := m.Export(t.Context()); err != nil || sum.Commits != 1 {
@@ -72,6 +77,75 @@ func TestAFirstExportUndoesNothingThatWasCommittedSinceTheImport(t *testing.T) {
 	d.sh("git commit -q --allow-empty -m theirs")
 	mustExport(t, c, "untouched", d.dir, 1)
 	d.expect("ls", "a")
+}
+
+func TestANewBranchUndoesNothingWithoutTheImportedCommit(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d, shallow := newRepo(t, "echo 1 > a; echo 1 > b"), newDisk(t)
+	importFiles(t, c, d, "tree")
+	_, err := transfer.Import(t.Context(), c, d.dir, "plain", transfer.Options{NoHistory: true})
+	must(t, err)
+	put(t, c, "plain/new", "ours")
+	_, err = export(t, c, "plain", d.dir, "adds")
+	must(t, err)
+
+	d.sh("echo fix > b; git commit -qam theirs")
+	mustRefuse(t, c, "plain", d.dir, "agents", `no imported history, so merging it would undo whatever people have committed in 1 files, such as ["b"]`)
+	d.expect("git branch --list agents", "")
+	mustOverwriteBranch(t, c, "plain", d.dir, "agents")
+	d.expect("git diff --name-only main agents", "b\nnew")
+
+	put(t, c, "tree/a", "ours")
+	shallow.sh("git clone -q --depth 1 file://" + d.dir + " .")
+	mustRefuse(t, c, "tree", shallow.dir, "ours", "lacks the imported commit "+d.sh("git rev-parse main~"))
+	shallow.sh("git fetch -q --unshallow")
+	_, err = export(t, c, "tree", shallow.dir, "ours")
+	must(t, err)
+	shallow.expect("git merge -q --no-edit ours; cat b a", "fix\nours")
+}
+
+func TestANewBranchStartsFromTheLastExportIfNothingWasImported(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := mirrored(t, c, "tree", "out")
+	d.sh("echo fix > b; git add b; git commit -qm theirs")
+	put(t, c, "tree/a", "ours")
+	put(t, c, "other/a", "unrelated")
+	mustRefuse(t, c, "other", d.dir, "other", "would start from HEAD")
+	_, err := export(t, c, "tree", d.dir, "ours")
+	must(t, err)
+	d.expect("git merge -q --no-edit ours; cat b a", "fix\nours")
+	d.sh("git reset -q --hard $(git commit-tree -m rewritten HEAD^{tree})")
+	mustRefuse(t, c, "tree", d.dir, "again", "would start from HEAD")
+}
+
+func TestImportAndExportSeeWhatGitMaintenanceHasPacked(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	const pack = "git maintenance run --quiet --task=loose-objects; git prune-packed"
+	d, borrower := newRepo(t, "echo 1 > a; echo 1 > b"), newDisk(t)
+	d.sh(pack)
+	borrower.sh("git clone -q --shared " + d.dir + " .")
+	for to, d := range map[workspace.Path]disk{"tree": d, "borrower": borrower} {
+		if sum, err := transfer.Import(t.Context(), c, d.dir, to, transfer.Options{}); err != nil || sum.History != 1 {
+			t.Fatalf("%s: the import said %+v, %v", to, sum, err)
+		}
+	}
+	for _, text := range []string{"2", "3"} {
+		put(t, c, "tree/a", text)
+		mustExport(t, c, "tree", d.dir, 1)
+		d.sh(pack)
+	}
+	d.expect("git fsck --no-progress; cat b a", "1\n3")
+}
+
+func TestAnImportSaysSoIfItCannotReadHead(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, "echo 1 > a")
+	d.sh("rm -rf .git/objects/??")
+	if _, err := transfer.Import(t.Context(), c, d.dir, "tree", transfer.Options{}); err == nil || !strings.Contains(err.Error(), "not their git history") {
+		t.Errorf("the import said %v", err)
+	}
+	_, err := transfer.Import(t.Context(), c, d.dir, "tree", transfer.Options{NoHistory: true})
+	must(t, err)
 }
 
 func TestAFirstExportUndoesNothingThatWasCommittedDuringTheImport(t *testing.T) {
