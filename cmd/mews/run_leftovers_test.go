@@ -40,13 +40,6 @@ func TestAClearedDirectoryLeavesNoMisleadingStamp(t *testing.T) {
 	}
 }
 
-func TestVerifyDoesNotPassOnAStaleLog(t *testing.T) {
-	s := startForRuns(t).newShell(t)
-	layerCase{{script: `mkdir build; printf 'SQLite format 3\0' > build/db`}, {script: `printf '\67\177\6\202' | cat - f > build/db-wal`}}.check(t, s)
-	got := s.run(t, "echo 2 > f", "--verify", "grep -q 1 build/db-wal")
-	knownbug.Expect(t, "verify-passes-on-the-rows-of-a-stale-log", breachIf(got, "it passed on the old rows"), "old rows")
-}
-
 func TestALargeReplacedProductLeavesOlderCopiesTheirRoom(t *testing.T) {
 	s := startForRuns(t).newShell(t)
 	layerCase{{script: "cp f data.o"}, {script: "cp g big.o; seq 100000 >> big.o"}}.check(t, s)

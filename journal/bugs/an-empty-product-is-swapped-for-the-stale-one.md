@@ -12,4 +12,4 @@
 
 **Fix.** That goes only for a file that was an SQLite database. Any other is replaced, and kept as a copy. To watch for the cut would have missed `rm -f out` before the open, which the mount does not see while `out` is hidden.
 
-**Cost.** Another kind of database that was only opened has to be copied back by hand. A build that means to replace an SQLite database by one that it never writes, not even a table, gets the old one back.
+**Cost.** Another kind of database that was only opened has to be copied back by hand. A build that means to replace an SQLite database by one that it never writes, not even a table, [gets the old one back](a-database-that-is-rebuilt-empty-comes-back.md).

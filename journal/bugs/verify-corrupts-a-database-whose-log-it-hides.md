@@ -12,5 +12,5 @@
 
 **Fix.** A file that has the name and the header of an SQLite log is hidden exactly when its database is, or its directory, [if that database is ignored too](verify-plays-a-stale-log-into-a-database-in-the-tree.md). If the verification replaces the hidden database, the log does not come back, and is among the copies.
 
-**Cost.** A verification sees the rows in a stale log if the database itself is not stale, and the commit does not rely on that log's sources. To hide the database for its log's sake was not tried: it would have more verifications replace one.
-The logs of other databases are not known as such.
+**Cost.** At first a verification [saw the rows in a stale log](verify-passes-on-the-rows-of-a-stale-log.md) if the database itself was not stale. Now it goes without both.
+The logs of databases other than SQLite and DuckDB are not known as such.

@@ -13,5 +13,5 @@
 **Fix.** If the task has made a file, links it, and removes the first name before any other ignored link is made, that is a move, as by `mv`. The file still rests on what it was made from.
 A script's own temporary files are no sources either, however many it links.
 
-**Cost.** A new source that is linked last and then removed by the same task is taken for one that was moved. Several files that the task's own shell links before it removes them
+**Cost.** A new source that is linked last and then removed by the same task is taken for one that was moved. That is no stale product: `ln new out; rm new` is `mv new out`, and `out` holds what the task wrote, as if it had written it there. Several files that the task's own shell links before it removes them
 are still hidden, as copies of them would be, since that is also how a source is staged and then dropped.

@@ -1,15 +1,17 @@
 # `--verify` passes on the rows of a stale log
 
 - **Class:** wrong answer
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a tester of the mount
-- **Test:** `TestVerifyDoesNotPassOnAStaleLog` in `cmd/mews`, which is expected to fail
+- **Test:** `TestVerifyDoesNotPassOnAStaleLog`, `TestVerifyPartsNoLogFromItsDatabase` and `TestVerifyDoesNotWarnOfAnIndexThatItReplaces` in `cmd/mews`
 - **Format or protocol:** unchanged
-- **Known issue:** A verification sees the rows in a stale SQLite `-wal` if its ignored database is not stale, so it can pass on what the old code wrote. Have it make its database afresh. It may also warn that it replaced the `-shm` file alone; nothing is lost then, so do not remove the `-wal`.
 
 **How it showed.** An app left a row in `dev.db-wal`. A task broke the app, and its verification, which ran the app and wanted a row, passed.
+Another was told that it had replaced `dev.db-shm`, and to remove the `-wal`, though nothing was lost. DuckDB's `x.db.wal` was hidden alone, so a verification that wrote to `x.db` dropped the rows in it.
 
-**Cause.** `joinLogs` shows a stale log if its database is fresh, since [to hide the log alone corrupts the database](verify-corrupts-a-database-whose-log-it-hides.md). That fix brought this bug, and stays because the old one was worse.
-The `-shm` file is still judged alone, hence the needless warning, which has no test.
+**Cause.** A stale log was shown if its database was fresh, since [to hide the log alone corrupts the database](verify-corrupts-a-database-whose-log-it-hides.md). That fix brought this bug.
 
-**No fix has been tried.** To hide the database with its stale log would close this. But a verification that writes to the database would then replace it, leaving the data only among the copies, so that needs testing with real applications first.
+**Fix.** An ignored database is hidden with its log if either is stale, unless `--verify-with` names it. So it makes no difference whether the app closed the database or was killed.
+DuckDB's files are known as SQLite's are, which was tried with DuckDB 2.0. No warning is given for an `-shm` file.
+
+**Cost.** More verifications go without a database, and need `--verify-with`. One that makes it again replaces it, and mews says where the copy is. Both were already so if the app had closed it.

@@ -13,4 +13,4 @@ A task that edited only the README ran a `SELECT` as its verification. SQLite ap
 
 **Fix.** That holds only for an ignored database. The log of any other is hidden if it is stale, like any ignored file.
 
-**Cost.** Such a log comes back after the verification, whatever that did to the database. Outside a verification nothing hides it.
+**Cost.** Such a log comes back for the rest of the task, whatever the verification did to the database. [A later task goes without it](a-stale-log-undoes-a-commit-to-a-database-in-the-tree.md) if that has changed.

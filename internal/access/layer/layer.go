@@ -52,6 +52,8 @@ type Entry struct {
 
 	InstalledFrom Lock // of a directory that holds packages, if that is known
 
+	LogOf []byte // of the log of a database in the tree: the hash of that database
+
 	Children []Entry
 }
 

@@ -182,7 +182,7 @@ func (n *node) writable(keep int64) error {
 	} else if err := n.ensureCopy(keep); err != nil {
 		return err
 	}
-	n.dirty, n.mtime = true, time.Now()
+	n.dirty, n.mtime, n.logOf = true, time.Now(), nil
 	n.m.markUnstaged(n, true)
 	return nil
 }

@@ -82,14 +82,21 @@ func (n *node) revive(ctx context.Context, name string) error {
 	local, err := n.keepsLocal(name, e.Mode&syscall.S_IFMT)
 	if r := n.m.rebuild; local && r != nil && r.withheld[n.path().Join(name)] {
 		return nil
+	} else if err != nil {
+		return err
+	}
+	if isOutdated, err := n.isOutdatedLog(ctx, e); err != nil {
+		return err
+	} else if isOutdated {
+		n.m.keepOutdatedLog(n.path().Join(name), n.m.layer.Path(e.Content))
 	} else if local {
 		n.adopt(ctx, n.m.nodeOf(ctx, e))
-	} else if err == nil {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		delete(n.saved, name)
+		return nil
 	}
-	return err
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.saved, name)
+	return nil
 }
 
 func (n *node) savedNames() []string {
@@ -114,7 +121,7 @@ func (m *Mount) nodeOf(ctx context.Context, e *layer.Entry) *node {
 	n := &node{
 		m: m, name: e.Name, ino: e.Ino, local: true, inherited: true, known: true, mode: e.Mode, size: e.Size,
 		mtime: time.Unix(0, e.ModTime), lasting: e.Content, target: e.Target, madeHere: e.Trusted,
-		sources: e.Sources(), stamp: stamp{inherited: e.Stamp}, earlier: !e.New, installedFrom: e.InstalledFrom,
+		sources: e.Sources(), stamp: stamp{inherited: e.Stamp}, earlier: !e.New, installedFrom: e.InstalledFrom, logOf: e.LogOf,
 	}
 	if e.Links < 2 {
 		return n

@@ -233,12 +233,13 @@ func (m *Mount) outdateAll(c client.Change) (stale []outdated) {
 	if n != nil && m.ignores.failed && (n.local || n.holdsLocal()) {
 		m.taint(c.Path, errors.New("a local file there may no longer have been ignored, and another commit has taken its place"))
 	}
+	stale = n.removeOutdatedLogs()
 	o := m.outdate(c)
-	if o.node == nil || !o.node.gone {
-		return []outdated{o}
+	if o.node != nil && o.node.gone {
+		o.node.superseded = true
+		stale = append(stale, o.node.openBelow()...)
 	}
-	o.node.superseded = true
-	return append(o.node.openBelow(), o)
+	return append(stale, o)
 }
 
 // lasts reports whether n can still stand for its path: a directory if one is there, and what is local if nothing is.

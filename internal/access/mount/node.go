@@ -92,6 +92,8 @@ type node struct {
 	outgrown  bool        // ...and the snapshot has since moved to another size: see current
 	resized   bool        // another process has changed it, so the kernel may be wrong about where it ends
 
+	logOf []byte // of a log that is unchanged since its database had this hash: see databases.go
+
 	// Of a file that is open for writing.
 	writers    int
 	written    bool // through those that are open now

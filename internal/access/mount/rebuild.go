@@ -76,17 +76,19 @@ func (m *Mount) removeStandIns() (stale []outdated) {
 	return stale
 }
 
-// isDatabase knows only SQLite's. A build that makes one again gives it some table, but any other product may rightly be empty.
-func isDatabase(content string) bool { return beginsWith(content, "SQLite format 3\x00") }
+// isDatabase knows only SQLite's and DuckDB's. A build that makes one again gives it some table, but any other product may rightly be empty.
+func isDatabase(content string) bool {
+	return hasAt(content, 0, "SQLite format 3\x00") || hasAt(content, 8, "DUCK")
+}
 
-func beginsWith(content, header string) bool {
+func hasAt(content string, offset int64, header string) bool {
 	file, err := os.Open(content)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
 	first := make([]byte, len(header))
-	_, err = file.ReadAt(first, 0)
+	_, err = file.ReadAt(first, offset)
 	return err == nil && string(first) == header
 }
 
@@ -116,7 +118,7 @@ func (m *Mount) beginRebuild() (r *rebuild, stale []outdated, err error) {
 		return nil, nil, err
 	}
 	r.contents = m.localContents()
-	r.joinLogs()
+	r.joinLogs(m.verifiesWith)
 	maps.DeleteFunc(r.contents, func(p workspace.Path, _ string) bool { return !r.withheld[p] })
 	built := []time.Time{m.lastRenewal, m.builders.compiled} // which Python may have put outside the mount
 	m.root.eachProduct(func(at time.Time) {
@@ -126,6 +128,7 @@ func (m *Mount) beginRebuild() (r *rebuild, stale []outdated, err error) {
 	})
 	m.root.eachNode(func(n *node) {
 		if n.local && r.withholds(n) {
+			n.file().logOf = n.databaseHash() // since the build may change that database without it
 			delete(n.parent.children, n.name)
 			n.parent.listing, r.hidden, stale = nil, append(r.hidden, n), append(stale, outdated{dir: n.parent, name: n.name})
 		}

@@ -137,7 +137,7 @@ func (s survey) directory(n *node) (entries []layer.Entry) {
 	}
 	for name, child := range n.children {
 		e, lasts := s.entry(child.file())
-		switch e.Name, e.Stamp = name, child.mayBeStamp(); {
+		switch e.Name, e.Stamp, e.LogOf = name, child.mayBeStamp(), child.databaseHash(); {
 		case name == ".git" && n.tracked():
 			clone = child.local && s.m.Marker != nil && !n.unlisted(name)
 			continue

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
+)
+
+// These print what such files begin with.
+const (
+	sqliteDatabase, sqliteLog = `printf 'SQLite format 3\0'`, `printf '\67\177\6\202'`
+	duckDatabase, duckLog     = `printf 12345678DUCK`, `printf 'd\0be\0'`
+)
+
+func TestVerifyDoesNotPassOnAStaleLog(t *testing.T) {
+	cluster := startForRuns(t)
+	for log, c := range map[string]struct{ database, log string }{"build/db-wal": {sqliteDatabase, sqliteLog}, "build/db.wal": {duckDatabase, duckLog}} {
+		t.Run(strings.TrimPrefix(log, "build/"), func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			layerCase{{script: "mkdir build; " + c.database + " > build/db"}, {script: c.log + " | cat - f > " + log}}.check(t, s)
+			s.must(t, "echo 2 > g", "--verify", "cat build/db "+log)
+			if got := s.run(t, "echo 2 > f", "--verify", "grep -q 1 "+log); got.code != exitError || !strings.Contains(got.stderr, "may be stale (build/db, "+log+")") {
+				t.Errorf("want the verification to fail, got %s", got)
+			}
+			s.must(t, "echo 2 > f", "--verify", "cat build/db "+log, "--verify-with", "db")
+		})
+	}
+}
+
+func TestVerifyDoesNotWarnOfAnIndexThatItReplaces(t *testing.T) {
+	s := startForRuns(t).newShell(t)
+	layerCase{{script: "mkdir build; " + sqliteDatabase + " > build/db"}, {script: "cp f build/db-shm"}}.check(t, s)
+	if got := s.run(t, "echo 2 > f", "--verify", "cat build/db f 1<> build/db-shm"); got.code != exitDone || strings.Contains(got.stderr, "was hidden") {
+		t.Error(got)
+	}
+}
+
+func TestALogDoesNotOutlastItsDatabaseInTheTree(t *testing.T) {
+	const (
+		write  = sqliteLog + " | cat - db > db-wal; "
+		change = "theirs 'echo other rows > db'; "
+		gone   = "holds db 'other rows'; test ! -e db-wal; grep -q rows $MEWS_ROOT/../replaced/*/files/$D/db-wal"
+		warned = "db-wal is removed"
+	)
+	cluster := startForRuns(t)
+	for name, runs := range map[string]layerCase{
+		"another changes it":            {{script: write + change}, {script: gone, says: warned}},
+		"after the log was looked at":   {{script: write}, {script: "cat db db-wal; " + change}, {script: gone}},
+		"before the snapshot moves on":  {{script: write}, {flags: "--follow", script: change + "mews advance; " + gone}},
+		"or before a retry":             {{script: write + change + "mews retry --show; " + gone, says: warned}},
+		"its own change did not land":   {{script: "echo lost >> db; " + write + "exit 3", code: 3}, {script: "test ! -e db-wal"}},
+		"a verification went without":   {{flags: "--verify=date>db", script: sqliteLog + " | cat - f db > db-wal; echo 2 > f"}, {script: "test ! -e db-wal"}},
+		"it is DuckDB's":                {{script: duckLog + " | cat - db > db.wal; " + change}, {script: "test ! -e db.wal"}},
+		"but it lasts while that stays": {{script: write}, {script: "ls; theirs 'echo 2 > f'; mews retry --show; cat db-wal"}, {script: "cat db-wal"}},
+		"or is written along with it":   {{script: write}, {script: "cat db-wal >> db; " + write}, {script: "cat db-wal"}},
+		"or is moved with it":           {{script: write}, {script: "mv db d; mv db-wal d"}, {script: "mv d e"}, {script: "cat e/db-wal"}},
+		"the task may remove it itself": {{script: write}, {script: "echo new > db; rm db-wal"}},
+		"and another file is no log":    {{script: "cp db db-wal; " + change}, {script: "cat db-wal"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			append(layerCase{{script: "echo '*wal' >> .gitignore; echo rows > db"}}, runs...).check(t, cluster.newShell(t))
+		})
+	}
+}
+
+// While the old one is hidden, these are the requests of a query that finds no database.
+func TestADatabaseThatAVerificationLeavesEmptyStaysEmpty(t *testing.T) {
+	s := startForRuns(t).newShell(t)
+	layerCase{{script: sqliteDatabase + " | cat - f > db.o"}}.check(t, s)
+	s.must(t, ": > f", "--verify", "rm -f db.o; cat f 1<> db.o")
+	knownbug.Expect(t, "a-database-that-is-rebuilt-empty-comes-back", breachIf(s.run(t, "test -s db.o"), "the old database is back"), "is back")
+}

@@ -1,0 +1,148 @@
+package mount
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-works/mews/internal/access/layer"
+	"github.com/kestrel-works/mews/workspace"
+)
+
+// The log of an SQLite or DuckDB database holds rows that the database has yet to take in. It corrupts any database but the one
+// that it was written for, in the state that it had then. So an ignored database and its log are withheld together or not at all,
+// and the ignored log of a database in the tree lasts only until another commit changes that database.
+
+// logHeaders gives what each kind of log begins with, by what its name adds to that of its database.
+var logHeaders = map[string]string{"-wal": "\x37\x7f\x06", "-journal": "\xd9\xd5\x05\xf9", ".wal": "\x64\x00\x62\x65\x00"}
+
+// databaseOf returns the path of the database whose log would be at p, or else p.
+func databaseOf(p workspace.Path) workspace.Path {
+	for suffix := range logHeaders {
+		if database, ok := strings.CutSuffix(string(p), suffix); ok && p.Name() != suffix {
+			return workspace.Path(database)
+		}
+	}
+	return p
+}
+
+// isLog reports whether p has a log, given where its content is.
+func isLog(p workspace.Path, content string) bool {
+	suffix := string(p[len(databaseOf(p)):])
+	return suffix != "" && hasAt(content, 0, logHeaders[suffix])
+}
+
+// joinLogs has a local database and its log withheld together, if either is stale. That is as if the program had taken the log in before it ended.
+// The log of a database in the tree is judged like any other file.
+func (r *rebuild) joinLogs(kept func(workspace.Path) bool) {
+	logs := r.logs()
+	for _, p := range logs {
+		if database := databaseOf(p); r.withheld[p] && r.contents[database] != "" && !kept(database) {
+			r.withheld[database] = true
+		}
+	}
+	for _, p := range logs {
+		if database := databaseOf(p); r.withheld[database] || r.withheld[p.Parent()] {
+			r.withheld[p] = true
+		} else if r.contents[database] != "" {
+			delete(r.withheld, p)
+		}
+	}
+}
+
+func (r *rebuild) logs() []workspace.Path {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(r.contents)), func(p workspace.Path) bool { return !isLog(p, r.contents[p]) })
+}
+
+// removeStrayLogs follows keepReplaced, and removes the logs that have come back without their databases. It needs Mount.names for writing.
+func (m *Mount) removeStrayLogs(r *rebuild) (stale []outdated) {
+	logs := r.logs()
+	if len(logs) == 0 {
+		return nil
+	}
+	now := m.localContents()
+	for _, p := range logs {
+		dir, n := m.nodeAt(p)
+		if database := databaseOf(p); dir == nil || now[p] != r.contents[p] || now[database] == r.contents[database] {
+			continue
+		}
+		if delete(dir.saved, p.Name()); n != nil {
+			n.orphan()
+		}
+		dir.listing, stale = nil, append(stale, outdated{dir: dir, name: p.Name()})
+	}
+	return stale
+}
+
+// databaseHash returns the hash of the database in the tree that the local entry n is the log of, as it was for that log.
+// It is nil for any other entry. It needs Mount.names for writing.
+func (n *node) databaseHash() []byte {
+	if n.file().logOf != nil {
+		return n.file().logOf
+	}
+	database := n.parent.children[databaseOf(workspace.Path(n.name)).Name()]
+	if !n.local || database == nil || !database.tracked() || !database.file().known || !isLog(n.path(), n.file().localContent()) {
+		return nil
+	}
+	return database.file().hash
+}
+
+// isOutdatedLog reports whether the directory n has inherited e as the log of a database that another commit has changed since.
+// The answer is relied on. What the task itself does to that database is its own affair, as on any disk. It needs Mount.names.
+func (n *node) isOutdatedLog(ctx context.Context, e *layer.Entry) (bool, error) {
+	if e.LogOf == nil || !n.tracked() {
+		return false, nil
+	}
+	p := databaseOf(n.path().Join(e.Name))
+	database, err := n.findShown(ctx, p.Name())
+	if isDeadEnd(err) {
+		return false, nil
+	} else if err != nil || !database.tracked() || !n.m.tx.Proxy().Untouched(p) {
+		return false, err
+	}
+	now, err := n.m.tx.Proxy().Lookup(p.String())
+	return err == nil && !bytes.Equal(now.Hash, e.LogOf), err
+}
+
+// removeOutdatedLogs comes before a retry shows another file in the place of n. It needs Mount.names for writing.
+func (n *node) removeOutdatedLogs() (stale []outdated) {
+	if n == nil || n.kind() != syscall.S_IFREG || !n.tracked() {
+		return nil
+	}
+	for suffix := range logHeaders {
+		log := n.parent.children[n.name+suffix]
+		if log == nil || log.databaseHash() == nil {
+			continue
+		}
+		if now, err := n.m.tx.Proxy().Lookup(n.path().String()); err != nil {
+			log.file().logOf = log.databaseHash() // for when the database is back
+		} else if !bytes.Equal(now.Hash, log.databaseHash()) {
+			n.m.keepOutdatedLog(log.path(), log.file().localContent())
+			log.orphan()
+			n.parent.listing, stale = nil, append(stale, outdated{dir: n.parent, name: log.name})
+		}
+	}
+	return stale
+}
+
+// keepOutdatedLog copies a log that is about to go, since nothing else has its rows.
+func (m *Mount) keepOutdatedLog(p workspace.Path, content string) {
+	warning := fmt.Errorf("%s is removed, with the rows that only it held, because its database has changed since it was written", p)
+	if m.Replaced != "" {
+		err := layer.KeepCopies(m.copiesAt(time.Now()), map[workspace.Path]string{p: content}, func(workspace.Path) bool { return true })
+		warning = fmt.Errorf("%w; %w", warning, cmp.Or(err, fmt.Errorf("a copy is under %s", m.Replaced)))
+	}
+	m.Warn(warning)
+}
+
+// copiesAt is the directory for the copies of the files that were replaced at some time.
+func (m *Mount) copiesAt(at time.Time) string {
+	return filepath.Join(m.Replaced, at.UTC().Format("20060102T150405.000000000Z"))
+}
