@@ -102,7 +102,7 @@ func TestANodeKilledInAFlushStartsInTheRoomThatTheFlushHad(t *testing.T) {
 	}
 }
 
-// A node that catches up writes what has come for all its replicas in one batch.
+// A node writes what has come for all its replicas in one batch.
 func TestALogThatIsLargerThanTheBallastKeepsAFullNodeFromStarting(t *testing.T) {
 	c := inMemory()
 	c.CacheBytes = 8 << 20

@@ -274,7 +274,7 @@ func (n *Node) wire() {
 		DB: db, DBOptions: n.store.options, Scratch: c.World.Disk.PathJoin(c.Dir, "incoming"), Witness: witness(c.World.Memory, c.Log),
 		Peers: n.directory, Load: replica.Loader(db, shard.NewHeads(headBytes(c)), n.space), Fail: n.cancel, Log: c.Log,
 		Aside: n.space.Aside, AdmitSnapshot: n.space.AdmitSnapshot, Damaged: n.noteDamage, EmptyCaches: func() { n.store.emptyCaches(c) },
-		Members: n.directory.Members, AlwaysAsk: c.AlwaysAskPeers, Record: n.record,
+		AdmitCatchUp: n.space.AdmitCatchUp, Members: n.directory.Members, AlwaysAsk: c.AlwaysAskPeers, Record: n.record,
 		FetchMaps: func(ctx context.Context) ([]statepb.NodeID, error) { return n.membership.AskEveryone(ctx) },
 	})
 	routes := &router.Router{Directory: n.directory, Silent: n.silent, Log: c.Log}

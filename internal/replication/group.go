@@ -204,7 +204,9 @@ func (g *Group) receive(m *raftpb.Message) {
 	delete(g.absent, m.GetFrom())
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		g.unheard = 0
+		if g.unheard = 0; g.putsOff(m) {
+			return
+		}
 	case raftpb.MsgHeartbeatResp:
 		g.reads.heardFrom = m.GetFrom()
 		g.stepHeartbeatAnswer(m)
@@ -222,6 +224,19 @@ func (g *Group) receive(m *raftpb.Message) {
 		}
 	}
 	_ = g.raft.Step(m) // it fails only for a sender that is no longer a replica
+}
+
+// bulkBytes is the most of a log or a snapshot that is taken in without asking whether the disk can bear it.
+const bulkBytes = 64 << 10
+
+// putsOff reports whether to drop m for the sake of the disk. The leader sends it again, as it does any that is lost.
+// Only entries that are committed already are put off, and only in bulk, so a follower that keeps up is never slowed.
+func (g *Group) putsOff(m *raftpb.Message) bool {
+	if n := len(m.Entries); n == 0 || m.Entries[n-1].GetIndex() > m.GetCommit() {
+		return false
+	}
+	size := parcel{raft: m}.size()
+	return size > bulkBytes && !g.host.AdmitCatchUp(size)
 }
 
 // finished notes that the writer or the applier is done with one piece of work.

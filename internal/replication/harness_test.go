@@ -82,6 +82,8 @@ type machine struct {
 	// syncTime is the least time from one sync of its disk to the next.
 	syncTime atomic.Int64
 	received atomic.Int64 // bytes of frames
+	// shortOfRoom: it puts off whatever it may.
+	shortOfRoom atomic.Bool
 	// keepsTables: its store compacts nothing.
 	keepsTables bool
 	// loadErr is what loading a machine gives.
@@ -203,7 +205,8 @@ func (m *machine) start(founded ...*statepb.Descriptor) {
 		m.must(err)
 	}
 	m.Host = NewHost(Config{
-		DB: db, DBOptions: options, Scratch: "incoming", Witness: Witness{FS: m.memory, Dir: "witness"}, Peers: m,
+		AdmitCatchUp: func(int) bool { return !m.shortOfRoom.Load() },
+		DB:           db, DBOptions: options, Scratch: "incoming", Witness: Witness{FS: m.memory, Dir: "witness"}, Peers: m,
 		Members: m.members, FetchMaps: m.fetchMaps, AlwaysAsk: m.alwaysAsk,
 		Record: func() Witness { return Witness{FS: m.system, Dir: "record"} },
 		Load:   func(keys.ShardID, keys.Span) (Machine, error) { return register{}, m.loadErr },

@@ -83,6 +83,8 @@ type Config struct {
 	Aside func() bool
 	// AdmitSnapshot, if set, may refuse a snapshot for want of disk space.
 	AdmitSnapshot func(newReplica bool) error
+	// AdmitCatchUp, if set, may put off entries that have been committed without this node, and pieces of snapshots, for want of disk space.
+	AdmitCatchUp func(bytes int) bool
 	// Damaged, if set, is told of bytes that cannot be read. The host goes on without them.
 	Damaged func(error)
 	// EmptyCaches, if set, makes the store's next reads go to the disk.
@@ -154,6 +156,9 @@ func NewHost(c Config) *Host {
 	}
 	if h.AdmitSnapshot == nil {
 		h.AdmitSnapshot = func(bool) error { return nil }
+	}
+	if h.AdmitCatchUp == nil {
+		h.AdmitCatchUp = func(int) bool { return true }
 	}
 	if h.Record == nil {
 		h.Record = func() Witness { return Witness{} }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 )
 
 // The follower's disk is slow, so it answers many heartbeats before it can say where its log ends.
@@ -44,5 +46,40 @@ func TestReadsDoNotMultiplyWhatALaggingFollowerIsSent(t *testing.T) {
 		if sent := slow.received.Load() - before; sent > 2*entries*size || reads < 50 {
 			r.Errorf("it lacked %d bytes, and during %d reads it was sent %d", entries*size, reads, sent)
 		}
+	})
+}
+
+func TestAFollowerThatIsShortOfRoomPutsOffWhatItHasMissed(t *testing.T) {
+	for name, entries := range map[string]int{"from the log": 1, "from a snapshot": 20} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 3, oneShard, func(r *rig) {
+				short, _ := r.write("a", "one").others()
+				short.expect("a", "one")
+				short.stop()
+				missed := strings.Repeat("x", 1<<20)
+				for i := range entries {
+					r.write(keys.Key(fmt.Sprint("a", i%3)), missed)
+				}
+				time.Sleep(time.Second) // until nothing is on its way
+				short.shortOfRoom.Store(true)
+				short.start()
+				time.Sleep(10 * time.Second)
+				if found, err := statepb.Get(short.DB, keys.Record("a0"), func([]byte) error { return nil }); found || err != nil {
+					r.Errorf("it has caught up: %v", err)
+				}
+				short.shortOfRoom.Store(false)
+				short.expect("a0", missed)
+			})
+		})
+	}
+}
+
+func TestAFollowerThatIsShortOfRoomTakesWhatWaitsForIt(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		short, other := r.write("a", "one").others()
+		short.expect("a", "one")
+		short.shortOfRoom.Store(true)
+		other.stop()
+		r.write("a", strings.Repeat("x", 1<<20))
 	})
 }

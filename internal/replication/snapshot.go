@@ -164,7 +164,11 @@ func (h *Host) Install(stream replpb.Replication_InstallServer) error {
 		if err := h.AdmitSnapshot(g.Machine() == nil && !slices.Contains(first.Shard.Electors(), g.self)); err != nil {
 			return nil, err
 		}
-		return stream.Recv()
+		piece, err := stream.Recv()
+		for size := piece.SizeVT(); err == nil && size > bulkBytes && !h.AdmitCatchUp(size); {
+			_, err = wait(stream.Context(), g, time.After(tickInterval/4))
+		}
+		return piece, err
 	}
 	tables := h.newTables()
 	defer tables.discard()

@@ -3,9 +3,9 @@
 - **Class:** crash or hang
 - **Status:** partly fixed
 - **Found by:** the recorded check of the promises
-- **Test:** `TestANodeKilledInAFlushStartsInTheRoomThatTheFlushHad` in `internal/node`, where `TestALogThatIsLargerThanTheBallastKeepsAFullNodeFromStarting` is expected to fail
+- **Test:** `TestAFollowerThatIsShortOfRoomPutsOffWhatItHasMissed` and `TestAFollowerThatIsShortOfRoomTakesWhatWaitsForIt` in `internal/replication`; `TestANodeCatchesUpAtAPaceThatFollowsItsFreeSpace` in `internal/service/space`; `TestANodeKilledInAFlushStartsInTheRoomThatTheFlushHad` in `internal/node`, where `TestALogThatIsLargerThanTheBallastKeepsAFullNodeFromStarting` is expected to fail
 - **Format or protocol:** unchanged
-- **Known issue:** A node that catches up on a small, nearly full disk can use up its reserve and its ballast, and then exit with `no space left on device` at every start. Nothing is lost: give its disk more room, or, if its shards are serving without it, empty its directory to have it refilled.
+- **Known issue:** A node whose disk has run out altogether, with its reserve and its ballast gone, can exit with `no space left on device` at every start. Catching up is paced so as not to cause that, but other files on the disk can. Nothing is lost: give its disk more room, or, if its shards are serving without it, empty its directory to have it refilled.
 
 **How it showed.** Three nodes had disks of 200 MB, and a raised quota. One was down while the others filled to their reserve. On its return it went from 76 MiB free to none in two seconds, and deleted its ballast.
 It was killed and started, waited two minutes for room, and exited. Only mews's files were on that disk. The other two went on. The overshoot repeats in most such runs, and the failed start is rare.
@@ -23,10 +23,17 @@ Pebble would have removed the same files moments later. Unused tables are left, 
 The kept store had 22 MB of such files. It did not open with 24 MiB free before, and now opens with 8. **With 4 MiB or less it still does not, and it had been left with 1.**
 In three further runs of the scene two nodes ran out of space, and both started again after a kill.
 
-**Why the second is open.** These were considered, and none was built.
+**Fix, for the overshoot.** A node takes in what was committed without it, from logs and snapshots, at an eighth of its free space each second, and never slower than 512 KiB.
+So truncation and compaction give the room back as it goes. It drops the messages that come too soon, and the leader sends them again. Entries that still wait for a majority are never put off.
 
-- A second ballast, kept for starting, has no size that is enough, since the batch grows with the number of replicas.
-- Smaller batches would bound the logs. But the entries that are on their way still land after the ballast has gone, and take room again as they are applied.
-- So a fix must refuse entries by free space. A follower that refuses them also applies no deletions, and if two do, their shard stops. A mistake there would stop healthy clusters, which is worse than one node that waits for room.
+| Disks | Least free without the pace | With it | Time until healthy, without | With |
+|---|---|---|---|---|
+| 200 MB | 0 or 1 MiB in 5 runs of 5 | 17 to 26 MiB in 12 runs | 3 s, and once not in 40 s | 9 to 14 s |
+| 1 GiB, one run each | 0 | 92 MiB | 14 s | 22 s |
 
-**Cost.** On a disk that is low on space, two more syncs at each start.
+To pace only the logs was tried first. One run in twelve still ran out.
+
+**What remains.** The pace makes a start without room rare, but cannot rule it out: other files can take the disk at any moment, and Pebble cannot open a store without flushing its logs.
+A second ballast, kept for starting, has no size that is enough, since a batch grows with the number of replicas. To refuse entries outright would keep deletions out too, and stop a shard if two followers did.
+
+**Cost.** On a disk that is low on space, two more syncs at each start. A node with under a gigabyte or so free catches up more slowly, as above, even if its shard is waiting for it.

@@ -15,4 +15,10 @@
 
 **What remains.** The records still outlast a revocation, until the outcome retention time ends. The rate never falls to nothing, because a fleet behind one identity must be able to delete files and learn outcomes on a nearly full disk, and mews cannot tell its records from a flood. So a flood took a simulated disk with two reserves free below its reserve in 25 days, and one with a reserve and a quarter in 4 hours. The bound is for each identity, so several together take more.
 
+**Why no further fix is safe.** Each way that is left breaks a promise that matters more.
+
+- To drop a revoked token's records would make a transaction that landed look undecided, to an admin or to the same agent with a new token, and asking would then abort it.
+- To stop an identity before the disk is full needs a rate that falls to nothing. That refuses the deletions which would give the room back, and the questions that settle a commit in doubt.
+- To let only commits that delete go on bounds nothing: a flood can ask for outcomes instead, and each question stores a record.
+
 **Cost.** What a revoked token stored still stays for its 30 days: at most a quarter of the free space at first, and then under 7% of the rest each day. A fleet behind one identity is slowed if its outcomes of 30 days would take more than twice what is free beyond two reserves; 4,000 agents with the longest records, all on one disk with 250 GiB free, are not. On a full disk that holds many outcomes, such a fleet gets a few thousand deletions and then a few a second for each disk. A commit lays no intent while its outcome's shard has no leader.

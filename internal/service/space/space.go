@@ -6,6 +6,7 @@
 // quota (ledger.go). The reserve is left for deletions, outcomes, compactions and restarts. Outcomes
 // stay for weeks, so each node also limits how fast an identity may store them (outcomes.go).
 // Deletions take room before they give any back, so an identity's may use only a part of it (deletions.go).
+// A node that has been away takes in what it has missed at a pace that its disk can bear (catchup.go).
 //
 // So that one full disk does not stop every writer, a full node stands aside if the others can do
 // without it: it stops replicating, as if it were down, and catches up once it has room again.
@@ -62,6 +63,7 @@ type Keeper struct {
 	deletions ledger
 	// outcomes is for outcome records, which an identity that is over its quota still needs.
 	outcomes rateLimit
+	catchUp  pace
 
 	// Only Run uses these.
 	leaderlessSince map[uint64]time.Time
