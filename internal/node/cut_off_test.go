@@ -74,3 +74,17 @@ func TestNodesAreDeclaredLostWhileTheSystemShardWaitsForThem(t *testing.T) {
 		return slices.ContainsFunc(s.Nodes, func(n *api.NodeStatus) bool { return n.Name == "n1" && n.Up && !n.Lost })
 	})
 }
+
+// The system shard cannot record the declaration without the second node, whose replica is waiting for the lost one.
+func TestANodeThatMissedADeclarationHearsOfItFromAnother(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{})
+	put(t, c.Client(), "f")
+	untilStatus(t, c.Client(), "all are ready", allWhole)
+	c.Stop(2)
+	c.Stop(1)
+	c.Config(1).World.Memory = vfs.NewMem()
+	must(t, c.Node(0).MarkLost("n3"))
+	c.Restart(1)
+	expectSoon(t, c.Client(0, 1), "f")
+}

@@ -86,6 +86,13 @@ func (n *Node) Join(ctx context.Context, m *statepb.Member) error {
 	return err
 }
 
+// MarkLost tells only this node that a member is lost, as a declaration does if the others are down.
+func (n *Node) MarkLost(name string) error {
+	m := n.membership.Directory.Named(name).Edit()
+	m.Lost = true
+	return n.membership.Directory.Learn(&statepb.Map{Members: []*statepb.Member{m}})
+}
+
 // ForgetGrowth makes the saved map say that the system shard has only its first voter, as if the node had not yet heard of more.
 func ForgetGrowth(c Config) error {
 	c.World.Disk, c.CacheBytes = vfs.Default, 64<<20

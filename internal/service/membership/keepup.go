@@ -80,6 +80,11 @@ func (s *Service) keepInTouch(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
+		// A replica may be waiting for a node that was declared lost while this one was down. The system shard
+		// may not have recorded that, for want of that very replica, and still answer for the map.
+		if slices.ContainsFunc(s.Host.Groups(), func(g *replication.Group) bool { return len(g.Awaits()) > 0 }) {
+			s.compare(ctx)
+		}
 		leaderless := slices.ContainsFunc(s.Host.Overlapping(keys.System), func(g *replication.Group) bool { return g.Leader() == 0 })
 		if s.calledByStranger.Swap(false) || s.unanswered.Load() || leaderless || !s.Replicas.Ready() || s.Host.Alone() {
 			if _, err := s.askAt(ctx, s.unknownLeads()); err != nil && ctx.Err() == nil {
