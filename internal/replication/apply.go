@@ -89,7 +89,8 @@ func (g *Group) recordProgress(batch *pebble.Batch, e *raftpb.Entry, spare uint6
 	if g.stateless() { // its log is all that it could catch another replica up from
 		spare = 0
 	}
-	if spare = min(spare, l.applied); spare > l.truncated && (spare-l.truncated >= worthEntries || l.bytes >= worthBytes) {
+	if spare = min(spare, l.applied); spare > l.truncated && l.slot(spare).term != unknownTerm &&
+		(spare-l.truncated >= worthEntries || l.bytes >= worthBytes) {
 		l.truncate(batch, spare)
 	}
 	progress := &replpb.Progress{

@@ -143,7 +143,7 @@ func TestASoundReplicaCatchesUpFromTheEntryAfterTheDamage(t *testing.T) {
 		sound.expect("a2", string(ownBlock(2)))
 		sound.stop()
 		r.write("a", "late")
-		sound.restartBesideDamage(ownBlock(2), ownBlock(2))
+		sound.restartBesideDamage(ownBlock(2), ownBlock(2), 2)
 		sound.expect("a", "late")
 	})
 }
@@ -157,7 +157,58 @@ func TestASoundReplicaCatchesUpFromLogsThatAreDamagedInDifferentPlaces(t *testin
 		r.write("a2", string(ownBlock(2)))
 		r.write("a3", string(ownBlock(3)))
 		r.write("a", "late")
-		sound.restartBesideDamage(ownBlock(2), ownBlock(3))
+		sound.restartBesideDamage(ownBlock(2), ownBlock(3), 2)
+		sound.expect("a", "late")
+		sound.expect("a2", string(ownBlock(2)))
+		sound.expect("a3", string(ownBlock(3)))
+	})
+}
+
+// The term of the first damaged entry cannot be told from those around it.
+func TestASoundReplicaCatchesUpFromDamagedLogsAcrossAnElection(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		sound, _ := r.write("a1", string(ownBlock(1))).others()
+		sound.expect("a1", string(ownBlock(1)))
+		sound.stop()
+		leader := r.write("a2", string(ownBlock(2)))
+		r.eventually("another leads", func() bool {
+			g := leader.group("a")
+			g.do(func() { g.resign() })
+			return !g.Leads()
+		})
+		r.write("a3", string(ownBlock(3)))
+		r.write("a4", string(ownBlock(4)))
+		r.write("a", "late")
+		sound.restartBesideDamage(ownBlock(2), ownBlock(4), 2)
+		sound.expect("a2", string(ownBlock(2)))
+		for range 40 { // the logs are truncated past their damage
+			r.write("a", "later")
+		}
+		for _, m := range r.nodes[1:] {
+			m.stop()
+			m.start()
+			m.expect("a", "later")
+		}
+	})
+}
+
+// Each key has a good copy, but neither of the others can read a whole snapshot.
+func TestASoundReplicaCatchesUpFromTwoDamagedSnapshots(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		sound, _ := r.write("a1", string(ownBlock(1))).others()
+		sound.stop()
+		time.Sleep(2 * time.Second)
+		r.write("a2", string(ownBlock(2)))
+		r.write("a3", string(ownBlock(3)))
+		for range 24 { // so that the logs are truncated
+			r.write("a4", strings.Repeat("x", 1<<20))
+		}
+		r.write("a", "late")
+		a, b := sound.others()
+		for _, m := range []*machine{a, b} {
+			m.must(m.DB.Compact(context.Background(), []byte{0}, []byte{0xff}, false))
+		}
+		sound.restartBesideDamage(ownBlock(2), ownBlock(3), 1)
 		time.Sleep(5 * time.Second)
 		got, err := sound.read("a")
 		if err != nil {
@@ -177,7 +228,8 @@ func ownBlock(seed byte) []byte {
 }
 
 // restartBesideDamage starts m, after damage to one value on each of the other two nodes.
-func (m *machine) restartBesideDamage(first, second []byte) {
+// A value has one copy in the state, and one more while it is in the log.
+func (m *machine) restartBesideDamage(first, second []byte, copies int) {
 	a, b := m.others()
 	a.expect("a", "late")
 	b.expect("a", "late")
@@ -185,7 +237,7 @@ func (m *machine) restartBesideDamage(first, second []byte) {
 		damaged.must(damaged.DB.Flush())
 		damaged.stop()
 		damaged.keepsTables = true
-		damaged.damageTables([][]byte{first, second}[i][:32], 2) // in the log and in the state
+		damaged.damageTables([][]byte{first, second}[i][:32], copies)
 	}
 	for _, each := range m.nodes[1:] {
 		each.start()

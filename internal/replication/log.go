@@ -43,7 +43,12 @@ type slot struct {
 	term  uint64
 	size  int
 	entry *raftpb.Entry
+	// unread: it is in or near damage, and of unknown size. So it is sent by itself.
+	unread bool
 }
+
+// unknownTerm is that of an applied entry in a damaged stretch of the log, within which the term has changed.
+const unknownTerm = 0
 
 func loadLog(db *pebble.DB, d *statepb.Descriptor, p *replpb.Progress) (*raftLog, error) {
 	l := &raftLog{db: db, id: d.Shard(), hardState: new(raftpb.HardState)}
@@ -77,24 +82,36 @@ func loadLog(db *pebble.DB, d *statepb.Descriptor, p *replpb.Progress) (*raftLog
 	return l, err
 }
 
-// pastDamage is where to truncate a log that has damage among its applied entries. It keeps those that follow
-// the damage, since a replica that lacks them may have the only sound copy, and nobody could send it a snapshot.
-func pastDamage(db *pebble.DB, id keys.ShardID, p *replpb.Progress) (index, term uint64) {
-	index, term = p.Applied, p.AppliedTerm
-	for i := p.Applied; i > p.Truncated; i-- {
-		e := new(raftpb.Entry)
-		// It scans, as loadLog will. A lookup would not meet damage to an older entry that this one has replaced.
-		only := keys.Extent{Start: keys.Group(id, keys.Log, i), End: keys.Group(id, keys.Log, i+1)}
-		err := statepb.Each(db, only, func(_, value []byte) error { return proto.Unmarshal(value, e) })
-		if err != nil || e.GetIndex() != i {
-			break
+// loadDamagedLog is loadLog for a log with damage among its applied entries. It keeps them all, since a replica
+// that lacks some may have the only sound copy, and nobody could send it a snapshot. That replica can then
+// take each entry from whichever leader can read it.
+func loadDamagedLog(db *pebble.DB, d *statepb.Descriptor, p *replpb.Progress) (*raftLog, error) {
+	l, err := loadLog(db, d, emptyLog(p.Replica, p.Applied, p.AppliedTerm))
+	if err != nil {
+		return nil, err
+	}
+	applied := slices.Repeat([]slot{{unread: true}}, int(p.Applied-p.Truncated))
+	known, knownTerm := -1, p.TruncatedTerm
+	learn := func(i int, term uint64) {
+		for between := known + 1; between < i && term == knownTerm; between++ { // terms never fall
+			applied[between].term = term
 		}
-		index, term = i, e.GetTerm()
-		if term == p.TruncatedTerm { // terms never fall, so that of the entry before is known without reading it
-			index--
+		applied[i].term, known, knownTerm = term, i, term
+	}
+	for i := 0; i < len(applied); i += 1 + (i-known)/2 { // a read that fails may be slow, so a long hole is crossed in strides
+		entry := make([]*raftpb.Entry, 1)
+		if err := l.fill(p.Truncated+1+uint64(i), entry); err != nil && !unreadable(err) {
+			return nil, err
+		} else if e := entry[0]; e != nil { // the damage may come just after it
+			learn(i, e.GetTerm())
+			applied[i].size, applied[i].unread, l.bytes = len(e.Data), false, l.bytes+len(e.Data)
 		}
 	}
-	return index, term
+	if len(applied) > 0 {
+		learn(len(applied)-1, p.AppliedTerm)
+	}
+	l.truncated, l.truncatedTerm, l.slots = p.Truncated, p.TruncatedTerm, append(applied, l.slots...)
+	return l, nil
 }
 
 func (l *raftLog) reset(d *statepb.Descriptor, p *replpb.Progress) {
@@ -125,7 +142,7 @@ func (l *raftLog) append(entries []*raftpb.Entry) {
 	l.forget(l.slots[keep:])
 	l.slots = l.slots[:keep]
 	for _, e := range entries {
-		l.slots = append(l.slots, slot{e.GetTerm(), len(e.Data), e})
+		l.slots = append(l.slots, slot{term: e.GetTerm(), size: len(e.Data), entry: e})
 		l.bytes += len(e.Data)
 		if e.GetType() != raftpb.EntryNormal {
 			l.lastConfChange = e.GetIndex()
@@ -166,6 +183,8 @@ func (l *raftLog) Term(index uint64) (uint64, error) {
 		return l.truncatedTerm, nil
 	case index > l.last():
 		return 0, raft.ErrUnavailable
+	case l.slot(index).term == unknownTerm:
+		return 0, raft.ErrCompacted
 	}
 	return l.slot(index).term, nil
 }
@@ -179,20 +198,30 @@ func (l *raftLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	var entries []*raftpb.Entry
 	for size, i := uint64(0), lo; i < hi; i++ {
 		s := l.slot(i)
-		if size += uint64(s.size); i > lo && (size > maxSize || l.firstOnly) {
+		if size += uint64(s.size); i > lo && (size > maxSize || l.firstOnly || s.unread || l.slot(lo).unread) {
 			break
 		}
 		entries = append(entries, s.entry)
 	}
 	if err := l.fill(lo, entries); err != nil {
 		if l.noteDamage(err) && lo <= l.applied {
-			return nil, raft.ErrCompacted // so the follower is sent a snapshot
+			return beforeDamage(entries)
 		}
 		l.fail(fmt.Errorf("reading the log of shard %d: %w", l.id, err))
 		panic(broken{fmt.Sprintf("reading the log of shard %d: %v", l.id, err)})
 	}
 	if l.firstOnly && len(entries) > 0 {
 		l.slot(lo).entry = entries[0]
+	}
+	return entries, nil
+}
+
+// beforeDamage is the entries that could be read. If there are none, the follower is sent a snapshot.
+func beforeDamage(entries []*raftpb.Entry) ([]*raftpb.Entry, error) {
+	if first := slices.Index(entries, nil); first == 0 {
+		return nil, raft.ErrCompacted
+	} else if first > 0 {
+		return entries[:first], nil
 	}
 	return entries, nil
 }

@@ -66,8 +66,7 @@ func (h *Host) loadGroup(id keys.ShardID) (*Group, error) {
 	log, err := loadLog(h.DB, d, progress)
 	if unreadable(err) { // this replica does not need the entries that it has applied
 		h.Damaged(err)
-		progress.Truncated, progress.TruncatedTerm = pastDamage(h.DB, id, progress)
-		log, err = loadLog(h.DB, d, progress)
+		log, err = loadDamagedLog(h.DB, d, progress)
 	}
 	if err != nil {
 		return nil, err
