@@ -29,6 +29,63 @@ func TestGitInAMountGoesBackThroughAnImportedHistory(t *testing.T) {
 		test $(git rev-parse HEAD~1) = $(git log -1 --format=%H --grep third)`)
 }
 
+func TestGitInAMountAnswersQuestionsAboutTags(t *testing.T) {
+	t.Parallel()
+	s := startForGit(t).newShell(t)
+	s.dir += "/imported"
+	const questions = `(set +e; for rev in HEAD v1; do
+			git tag --points-at $rev; git tag -l --contains=$rev; git tag --merged $rev 'v*'; git tag --no-merged $rev
+			git for-each-ref --format '%(refname)' --merged $rev refs/tags
+		done
+		git tag --contains; git tag --sort refname; git tag -n v2; git show-ref --tags; git show-ref --verify -q refs/tags/v1; echo $?
+		git rev-parse --symbolic --tags; git log --tags --no-walk=unsorted --format=%s; git describe $(git rev-list --tags -1))`
+	imported := s.start(t, "sh", "-ec", `git init -q source; cd source; git config user.name Ada; git config user.email ada@example.com
+		commit() { echo $1 >a; git add a; git commit -qm $1; }
+		commit first; git tag -am one v1; commit second; git tag -am two v2; `+questions+` >$T/tagged; mews import . $D
+		commit third; `+questions+` >$T/later`)
+	if imported.code != exitDone {
+		t.Fatal(imported)
+	}
+	s.must(t, questions+` | diff $T/tagged -; echo third >a; git commit -qam third; `+questions+` | diff $T/later -`)
+	s.must(t, questions+` | diff $T/later -
+		for refused in "tag -a v3 -mrelease" "diff --find-copies-harder"; do if git $refused; then exit 1; fi; done`)
+	var breach error
+	if got := s.run(t, `git for-each-ref >$T/refs; grep -q refs/tags/v1 $T/refs || exit 9`); got.code == 9 {
+		breach = errors.New("the list of references lacks the tags")
+	} else if got.code != exitDone {
+		t.Fatal(got)
+	}
+	knownbug.Expect(t, "git-in-a-mount-says-that-there-are-no-tags", breach, "lacks the tags")
+}
+
+func TestAnOuterRepositorysIgnoreRulesStopAtAnInnerOne(t *testing.T) {
+	t.Parallel()
+	s := startForGit(t).newShell(t)
+	imported := s.start(t, "sh", "-ec", `commit() { git init -q; git add -A; git -c user.name=Ada -c user.email=ada@example.com commit -qm first; }
+		mkdir -p outer/part outer/nested apart; cd outer; printf 'lib/\napart/\n' >.gitignore; echo '*.log' >.mewsignore; : >part/a; commit
+		(cd nested; : >a; commit); mews import . $D
+		cd ../apart; echo '*.o' >.gitignore; commit; mews import . $D/apart`)
+	if imported.code != exitDone {
+		t.Fatal(imported)
+	}
+	outer := s.dir
+	lands := func(top string) string {
+		s.dir = outer + "/" + top
+		s.must(t, "mkdir lib; : >lib/new; : >new.o; : >new.log")
+		return s.start(t, "sh", "-ec", "mews glob \"$D/**/new*\" | sed \"s,$D/,,\" | sort | xargs").stdout
+	}
+	for top, want := range map[string]string{"apart": "lib/new\n", "part": "new.o\n"} {
+		if got := lands(top); got != want {
+			t.Errorf("in %s there landed %q, want %q", top, got, want)
+		}
+	}
+	var breach error
+	if got := lands("nested"); got != "lib/new new.o\n" {
+		breach = errors.New("there landed only " + got)
+	}
+	knownbug.Expect(t, "an-outer-gitignore-keeps-an-inner-repositorys-files-local", breach, "only new.o")
+}
+
 // In each case only f differs from HEAD~1, until a rival changes or adds a file in d.
 func TestWhatGitSaysHasNotChangedSinceARevisionIsReliedOn(t *testing.T) {
 	t.Parallel()

@@ -121,6 +121,15 @@ var gitPlaceCases = map[string]runCase{
 		script: `fails 'lands by itself' git push; fails 'no branches' git checkout -b fix; fails 'no branches' git branch fix; fails 'These work' git notes
 			fails 'no remote' git remote add origin x; echo '*.o' > .gitignore; : > a.o; fails 'stay on this machine' git add -f a.o; fails 'stay on this machine' git mv f f.o`,
 	},
+	"add -f takes no directory, whose ignored files it would miss": {
+		script: `echo '*.o' > .gitignore; : > d/a.o; echo 2 > f; echo 2 > g
+			for what in d . -A 'd/*.?' ':!f'; do fails 'only single files' git add -f "$what"; done
+			git add -f f; git add -fu; prints 'f\ng' git diff --cached --name-only`,
+	},
+	"a path is not taken for HEAD": {
+		script: `prints 1 sh -c 'git rev-parse --verify -q d; echo $?'; fails ambiguous git rev-parse d/a; fails ambiguous git describe --always d
+			git rev-parse --verify -q main; git log --oneline d; echo 2 > f`,
+	},
 	"a large file is never replaced by its stand-in": {
 		given: "truncate -s 17M big", script: "echo 2 >> big; prints ' M big' git status -s; fails 'over 16 MiB' git stash; fails 'over 16 MiB' git checkout big; git mv big d",
 		then: "test $(wc -c < d/big) = 17825794",

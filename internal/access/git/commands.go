@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"path"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -28,6 +29,7 @@ type command struct {
 const (
 	many        = 1 << 20
 	diffOptions = "-S -G -O -I -l -U= -M= -C= -B= -X= --output --diff-filter --src-prefix --dst-prefix --word-diff-regex --diff-algorithm --anchored --ignore-matching-lines"
+	tagFilters  = "--points-at --contains --no-contains --merged --no-merged"
 )
 
 var (
@@ -51,7 +53,7 @@ var commands = map[string]command{
 	},
 	"rev-parse": {head: true, valued: "--git-path --default --prefix", prepare: prepareRevParse},
 
-	"add":          {extent: repo.Named, changes: true},
+	"add":          {extent: repo.Named, changes: true, prepare: prepareAdd},
 	"update-index": {extent: repo.Named, changes: true, prepare: refuse(`use "git add"`, "--assume-unchanged", "--skip-worktree", "--cacheinfo", "--index-info", "--stdin")},
 	"rm":           {extent: repo.Contents, changes: true},
 	"mv":           {extent: repo.Contents, changes: true, prepare: prepareMove},
@@ -67,10 +69,10 @@ var commands = map[string]command{
 	},
 
 	"branch":       query,
-	"tag":          {head: true, prepare: prepareTag},
+	"tag":          {head: true, valued: "-m -F -u --sort --format", prepare: prepareTag},
 	"symbolic-ref": query,
-	"show-ref":     query,
-	"for-each-ref": query,
+	"show-ref":     {head: true, prepare: prepareRefs},
+	"for-each-ref": {head: true, valued: "--sort --format --count " + tagFilters, prepare: prepareRefs},
 	"var":          {},
 	"config":       {valued: "-f --file --type --default", files: "-f --file"},
 	"remote":       {prepare: only(noRemotes, "", "get-url", "show")},
@@ -97,7 +99,7 @@ func prepareDiff(s *session) error {
 	}
 	s.request.Shows = !s.has("--name-only", "--name-status", "--quiet")
 	s.request.Rules = s.request.Shows
-	return nil
+	return refuse("it would fetch every file; -C finds copies of the files that changed", "--find-copies-harder")(s)
 }
 
 func prepareLsFiles(s *session) error {
@@ -115,6 +117,19 @@ func prepareLsFiles(s *session) error {
 		s.request.Extent = repo.Changed
 	}
 	return nil
+}
+
+// prepareAdd refuses to force in all of a directory or a pattern, since git would miss the ignored files there without a word.
+func prepareAdd(s *session) error {
+	if !s.has("-f", "--force") || s.has("-u", "--update") {
+		return nil
+	}
+	isMany := func(spec repo.Pathspec) bool { return spec.Wildcard || isDir(filepath.Join(s.Top, spec.Path)) }
+	if specs := s.request.Pathspecs; len(specs) > 0 && !slices.ContainsFunc(specs, isMany) {
+		return nil
+	}
+	return unchanged(`git add -f takes only single files here, since new files that are ignored stay on this machine whatever git says. ` +
+		`To have those land, exempt them with a "!" line in the ignore file. For the rest, do without -f, or use "git add -u"`)
 }
 
 func prepareCheck(s *session) (err error) {
@@ -163,13 +178,25 @@ func (s *session) guess(p string) {
 
 // prepareTag leaves listing to the history, since the only tags are imported ones.
 func prepareTag(s *session) error {
-	if len(s.operands) == 0 || s.has("-l", "--list") {
+	if len(s.operands) == 0 || s.has("-l", "--list", "-n") || s.has(strings.Fields(tagFilters)...) {
+		return errHistory
+	}
+	return nil
+}
+
+// prepareRefs leaves to the history a question that is about tags alone.
+func prepareRefs(s *session) error {
+	isOther := func(ref string) bool { return !strings.HasPrefix(ref+"/", "refs/tags/") }
+	if !s.has("--head", "--heads", "--branches") && (s.has("--tags") || len(s.operands) > 0 && !slices.ContainsFunc(s.from(0), isOther)) {
 		return errHistory
 	}
 	return nil
 }
 
 func prepareRevParse(s *session) error {
+	if s.has("--tags") {
+		return errHistory
+	}
 	s.request.Head = len(s.operands) > 0 && !s.has("--abbrev-ref", "--symbolic-full-name") || s.has("--all", "--branches")
 	s.revisions = many
 	return nil

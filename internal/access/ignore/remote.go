@@ -15,6 +15,11 @@ func (r *Rules) Below(name string, f Files) *Rules {
 	return sub.with(f)
 }
 
+// Repository is [Rules.Below] for the top of another repository, which starts git's rules afresh.
+func (r *Rules) Repository(name string, f Files) *Rules {
+	return Rules{dir: r.dir + name + "/", mews: r.mews}.with(f)
+}
+
 func (r Rules) with(f Files) *Rules {
 	r.git, r.mews = slices.Concat(r.git, parse(f.Git, r.dir)), slices.Concat(r.mews, parse(f.Mews, r.dir))
 	return &r

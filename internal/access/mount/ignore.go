@@ -124,19 +124,44 @@ func (m *Mount) loadRules(dir workspace.Path) (_ *ignore.Rules, err error) {
 		}
 		texts[i] = string(text)
 	}
-	rules := m.rulesOf(above, dir, texts)
+	nested, err := m.isNestedRepository(dir)
+	if err != nil {
+		return nil, err
+	}
+	rules := m.rulesOf(above, dir, texts, nested)
 	for i, name := range ignoreFiles {
 		if shown, _ := rules.Ignores(name, false); inherited[i] && !shown { // see revive
 			texts[i] = ""
-			rules = m.rulesOf(above, dir, texts)
+			rules = m.rulesOf(above, dir, texts, nested)
 		}
 	}
 	return rules, nil
 }
 
-func (m *Mount) rulesOf(above *ignore.Rules, dir workspace.Path, texts [2]string) *ignore.Rules {
+// isNestedRepository reports whether a run's top is in dir, and both that and a directory above it were imported as repositories.
+func (m *Mount) isNestedRepository(dir workspace.Path) (bool, error) {
+	if m.Marker == nil || dir == workspace.Root || !dir.Contains(m.Marker.Dir) {
+		return false, nil
+	}
+	tx := m.client.At(m.ctx, m.tx.Snapshot())
+	for p := dir; ; p = p.Parent() {
+		_, err := tx.Lstat(p.Join(workspace.HistoryName).String())
+		switch {
+		case err != nil && !errors.Is(err, workspace.NotExist) && !errors.Is(err, workspace.NotDir) && !errors.Is(err, workspace.Denied):
+			return false, err
+		case err == nil && p != dir:
+			return true, nil
+		case err != nil && (p == dir || p == workspace.Root):
+			return false, nil
+		}
+	}
+}
+
+func (m *Mount) rulesOf(above *ignore.Rules, dir workspace.Path, texts [2]string, nested bool) *ignore.Rules {
 	files := ignore.Files{Git: texts[0], Mews: texts[1]}
-	if above != nil {
+	if nested {
+		return above.Repository(dir.Name(), files)
+	} else if above != nil {
 		return above.Below(dir.Name(), files)
 	}
 	files.Mews = strings.Join(slices.Concat([]string{".git"}, m.Ignore, []string{files.Mews}), "\n")

@@ -30,6 +30,8 @@ var (
 	showsParent = oneOf(`--parents --children --boundary --(min|max)-parents --(line-)?porcelain --incremental`)
 	parentField = regexp.MustCompile(`%[-+ ]?[pP]|^--(pretty|format)=raw$`)
 	allBranches = oneOf(`--all --branches --remotes`)
+	allTags     = oneOf(`--tags`)
+	tagFilter   = oneOf(`--points-at --(no-)?contains --(no-)?merged`)
 
 	// refused gives the remedy for each option that a miniature would get wrong.
 	refused = map[*regexp.Regexp]string{
@@ -72,7 +74,14 @@ func parse(c mini.Command) (*invocation, error) {
 		case arg == "--":
 			in.hasDash, in.paths = true, args[1:]
 			return in, nil
-		case c.Name == "tag": // whose operands are patterns
+		case in.listsTags() && tagFilter.MatchString(arg): // whose value is a revision
+			option, revision, attached := strings.Cut(arg, "=")
+			if !attached && len(args) > 1 {
+				revision, args = args[1], args[1:]
+			}
+			in.words = append(in.words, word{option: []string{option}}, word{operand: cmp.Or(revision, "HEAD")})
+			continue
+		case in.listsTags(): // whose operands are patterns
 			in.words = append(in.words, word{option: args[:1]})
 			continue
 		case allBranches.MatchString(arg) && c.Name != "describe": // there is only one, and every tag is on it
@@ -117,6 +126,14 @@ func (in *invocation) refusal(option string) string {
 		}
 	}
 	return ""
+}
+
+func (in *invocation) takesPaths() bool {
+	return !in.listsTags() && !slices.Contains([]string{"rev-parse", "describe", "merge-base", "cat-file"}, in.Name)
+}
+
+func (in *invocation) listsTags() bool {
+	return in.Name == "tag" || in.Name == "for-each-ref" || in.Name == "show-ref"
 }
 
 func (in *invocation) isBlame() bool { return in.Name == "blame" || in.Name == "annotate" }

@@ -35,7 +35,7 @@ func (in *invocation) resolve(ask asker) (*plan, error) {
 		p.paths = []string{words[last].operand}
 		words = slices.Delete(words, last, last+1)
 	}
-	mayBePaths := !in.hasDash && len(p.paths) == 0
+	mayBePaths := !in.hasDash && len(p.paths) == 0 && in.takesPaths()
 	names := []name{{Word: indexName}, {Word: workName}}
 	for _, w := range words {
 		if w.option == nil {
@@ -157,8 +157,8 @@ var meantAsRevision = regexp.MustCompile(`[~^@]|^(origin/|master$|[0-9a-f]{7,40}
 // addDefaults adds the commits that a command means without naming them.
 func (p *plan) addDefaults(r resolution, index, work point) {
 	switch {
-	case p.Name == "tag":
-		p.query.Points = []point{{Layer: older}}
+	case p.listsTags(), p.has(allTags) && (p.Name == "rev-parse" || p.walks() && len(p.query.Points) == 0):
+		p.query.Points = append(p.query.Points, point{Layer: older})
 	case p.Name == "diff" && p.commits == 1:
 		if p.hasAny("--cached", "--staged") {
 			p.args, work = slices.DeleteFunc(p.args, func(a string) bool { return a == "--cached" || a == "--staged" }), index
@@ -214,7 +214,7 @@ func (p *plan) choose() {
 		diffs, q.Sparse = len(q.Files) > 0, true
 	case "describe":
 		diffs, q.Depth = false, everything
-	case "rev-list", "shortlog", "tag":
+	case "rev-list", "shortlog", "tag", "for-each-ref", "show-ref":
 		diffs = false
 	case "whatchanged":
 		diffs = true
