@@ -568,7 +568,7 @@ type Issued struct {
 	// From Begin: how long the snapshot is good for, and how long the ID that came with it can still commit.
 	RetentionMs        uint64 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	OutcomeRetentionMs uint64 `protobuf:"varint,4,opt,name=outcome_retention_ms,json=outcomeRetentionMs,proto3" json:"outcome_retention_ms,omitempty"`
-	// From Begin: it changes soon after a node is confirmed, removed or declared lost. If that was a mistake, some shards
+	// From Begin: it changes soon after a node is confirmed or declared lost. If that was a mistake, some shards
 	// have lost commits, so whoever keeps a copy of the tree by following its commits should compare the two.
 	Recoveries    uint64 `protobuf:"varint,5,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -2,7 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
-- **Found by:** the simulation, seed 41009
+- **Found by:** the simulation, seeds 41009 and 50311
 - **Test:** `TestANodeThatMissedADeclarationHearsOfItFromAnother` in `internal/node`
 - **Format or protocol:** unchanged
 

@@ -306,3 +306,34 @@ func markerOf(t *testing.T, dir string) workspace.TxnID {
 	must(t, json.Unmarshal(text, &note))
 	return note.Marker
 }
+
+// A node that was being drained when it was declared lost is no removal.
+func TestALateExportGoesOnAfterARemovalButNotAfterALoss(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 5})
+	c := cluster.Client(0, 1, 2)
+	d := mirrored(t, c, "tree", "out")
+	leave := func(i int, how func(context.Context, string) error) {
+		name := cluster.Config(i).Name
+		until(t, func() bool { return how(t.Context(), name) == nil })
+		for _, other := range []int{0, 1, 2} {
+			until(t, func() bool {
+				status, err := cluster.Client(other).Status(t.Context())
+				return err == nil && !slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Name == name && !n.Lost })
+			})
+		}
+		put(t, c, "tree/"+name, "new")
+		rewriteNote(d, 1, 0)
+	}
+	until(t, func() bool { return c.Drain(t.Context(), cluster.Config(3).Name, true) == nil })
+	leave(3, c.Remove)
+	for _, through := range []int{0, 1, 2} {
+		_, err := export(t, cluster.Client(through), "tree", d.dir, "")
+		must(t, err)
+	}
+	until(t, func() bool { return c.Drain(t.Context(), cluster.Config(4).Name, true) == nil })
+	cluster.Stop(4)
+	leave(4, c.DeclareLost)
+	for _, through := range []int{0, 1, 2} {
+		mustRefuse(t, cluster.Client(through), "tree", d.dir, "", "cannot tell new work from a lost commit")
+	}
+}

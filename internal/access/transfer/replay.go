@@ -88,7 +88,7 @@ func (r *replay) run(ctx context.Context) (err error) {
 		} else if err == nil && len(r.clashes) > 0 && r.opts.Overwrite {
 			r.summary.Snapshot = "an earlier export left out files that would have replaced the branch's own, or needed a filter"
 		} else if err == nil && r.recovered && r.opts.Overwrite {
-			r.summary.Snapshot = "a node has been confirmed, removed or declared lost since the last export"
+			r.summary.Snapshot = "a node has been confirmed or declared lost since the last export"
 		}
 	}
 	if r.summary.Snapshot != "" {
@@ -130,7 +130,7 @@ func (r *replay) snapshot(outer context.Context) error {
 		return err
 	}
 	if !r.first && !r.unconfirmed && !r.opts.Overwrite && tx.Proxy().Recoveries() != r.recoveries { // too late for checkNothingLost
-		return workspace.Errorf(workspace.Unavailable, "a node has been confirmed, removed or declared lost during the export; run it again")
+		return workspace.Errorf(workspace.Unavailable, "a node has been confirmed or declared lost during the export; run it again")
 	}
 	if err := r.mark(tx); err != nil {
 		return err

@@ -299,8 +299,8 @@ func (r *replay) checkNothingLost(ctx context.Context) error {
 
 // refuseUncompared is for a recovery after which the branch's place has expired, so that a loss looks like any change.
 func (r *replay) refuseUncompared(changed string) error {
-	return r.refuse(fmt.Errorf("a node has been confirmed, removed or declared lost, and the cluster no longer keeps the commits since the last export, "+
-		"so it cannot tell new work from a lost commit in %s; none is lost by mews node remove, or while most of each shard's replicas keep their disks", changed))
+	return r.refuse(fmt.Errorf("a node has been confirmed or declared lost, and the cluster no longer keeps the commits since the last export, "+
+		"so it cannot tell new work from a lost commit in %s; none is lost while most of each shard's replicas keep their disks", changed))
 }
 
 // hadAtPlace reports whether the snapshot of an unconfirmed place is still kept, and has what the branch has at a name.

@@ -119,7 +119,7 @@ func (d *Directory) Recoveries() (sum uint64) {
 		sum = k.confirmation.GetAt()
 	}
 	for _, m := range k.joined {
-		if sum += m.Confirmed; m.Lost {
+		if sum += m.Confirmed; m.Lost && !m.Removed() {
 			sum++
 		}
 	}
