@@ -161,6 +161,14 @@ func TestACommitTakesTheReplyOfBegin(t *testing.T) {
 	}
 }
 
+func TestAQueryIsNotDroppedFromARead(t *testing.T) {
+	c := newCurl(t)
+	began, read := c.begin(), object{"path": "mine", "query": object{"pattern": "needle"}}
+	c.says("needs how to be SEARCH", "commit", 400, began, object{"reads": []object{read}})
+	read["how"] = "SEARCH"
+	c.post("commit", 200, began, object{"reads": []object{read}})
+}
+
 func TestPeekingAtAnOutcomeAbortsNothing(t *testing.T) {
 	c := newCurl(t)
 	lands, fenced := c.begin(), c.begin()

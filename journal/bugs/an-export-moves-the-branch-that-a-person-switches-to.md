@@ -12,4 +12,4 @@
 
 **Fix.** If the export finds afterwards that its branch was left and has not moved, it takes the other back, and moves its own alone. The first version did that with `git reset --keep`, which [unstaged the person's work](an-export-unstages-the-work-of-a-person-who-switches-branch.md).
 
-**Cost.** The person may see the agents' files for a moment, and keeps them if they commit in that moment, or if either branch had no commit yet.
+**Cost.** The person may see the agents' files for a moment, and keeps them if they commit in that moment, or if the export's branch had no commit yet.

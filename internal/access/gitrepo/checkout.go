@@ -30,6 +30,8 @@ type checkout struct {
 	from, to Hash
 	record   *os.File // locked, for as long as this process or its git lives
 	cutShort bool     // git has failed after it began to write, and so has not merely refused
+
+	before map[string]string // the stamps from just before the last merge
 }
 
 func (b *Branch) recordName() string { return filepath.Join(b.dir, "checkout") }
@@ -163,6 +165,7 @@ func (c *checkout) tryMerge() error {
 	if err != nil {
 		return err
 	}
+	c.before = before
 	if err = c.write(nil, "merge", "--quiet", "--ff-only", "--no-squash", "--no-autostash", "--no-overwrite-ignore", c.to.String()); err != nil {
 		after, unknown := c.stamps()
 		c.cutShort = unknown != nil || !maps.Equal(before, after)

@@ -26,11 +26,13 @@ type Writer struct {
 	repo    *Repo
 	pending errgroup.Group
 	named   sync.Map // the directories that have new names in them
+
+	mkdir func(string, fs.FileMode) error // a test removes the directory again, as git gc may
 }
 
 // NewWriter returns a Writer, which must be flushed even after an error.
 func (r *Repo) NewWriter() *Writer {
-	w := &Writer{repo: r}
+	w := &Writer{repo: r, mkdir: os.MkdirAll}
 	w.pending.SetLimit(syncers)
 	return w
 }
@@ -87,7 +89,7 @@ func (w *Writer) store(kind plumbing.ObjectType, size int64, fill func(io.Writer
 	w.named.Store(objects, nil)
 	w.named.Store(dir, nil)
 	for range 10 { // git gc removes a directory that it finds empty
-		if err = os.MkdirAll(dir, 0o777); err != nil {
+		if err = w.mkdir(dir, 0o777); err != nil {
 			continue
 		} else if err = os.Rename(f.Name(), filepath.Join(dir, hex[2:])); err == nil {
 			break

@@ -6,7 +6,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+
+	"github.com/go-git/go-git/v5/plumbing"
+	"github.com/go-git/go-git/v5/plumbing/object"
 )
 
 // checkedOut reports whether the work tree that was opened is on the branch. If another is,
@@ -85,12 +89,52 @@ func (c *checkout) undoIfSwitched() (bool, error) {
 	} else if head != c.to || c.from.IsZero() {
 		return true, nil
 	}
-	// Every kind of git reset would unstage the person's own work too.
-	if err := c.write(nil, "read-tree", "-m", "-u", c.to.String(), "ORIG_HEAD"); err != nil {
+	was, move := c.headBeforeMerge(), []string{"-d", "HEAD"}
+	if was.IsZero() {
+		was = c.from // whose files "git checkout --orphan" leaves staged
+	} else {
+		move = []string{"HEAD", was.String()}
+	}
+	tree, err := c.treeBeforeMerge(was)
+	if err != nil {
 		return true, err
 	}
-	_, err = c.git(nil, "update-ref", "-m", "mews export: undo a merge into the wrong branch", "HEAD", "ORIG_HEAD", c.to.String())
+	// Every kind of git reset would unstage the person's own work too.
+	if err := c.write(nil, "read-tree", "-m", "-u", c.to.String(), tree.String()); err != nil {
+		return true, err
+	}
+	_, err = c.git(nil, slices.Concat([]string{"update-ref", "-m", "mews export: undo a merge into the wrong branch"}, move, []string{c.to.String()})...)
 	return true, err
+}
+
+// headBeforeMerge is zero for a branch that had no commit. Git then leaves ORIG_HEAD as it was, and only HEAD's log tells.
+func (c *checkout) headBeforeMerge() Hash {
+	log := line(filepath.Join(c.repo.own, "logs", "HEAD"))
+	if strings.HasPrefix(log[strings.LastIndexByte(log, '\n')+1:], fmt.Sprint(Hash{}, " ", c.to)) {
+		return Hash{}
+	}
+	return plumbing.NewHash(line(filepath.Join(c.repo.own, "ORIG_HEAD")))
+}
+
+// treeBeforeMerge is that of the old head, with the files that the merge had no need to write: the person had staged those very versions.
+func (c *checkout) treeBeforeMerge(head Hash) (Hash, error) {
+	after, stampsErr := c.stamps()
+	base, err := c.repo.TreeOf(head)
+	if err = cmp.Or(stampsErr, err); err != nil {
+		return Hash{}, err
+	}
+	w := c.repo.NewWriter()
+	tree := w.Edit(base)
+	if err := c.eachChange(func(p string, _, now object.TreeEntry) error {
+		if stamp, isThere := after[p]; isThere && stamp == c.before[p] && now.Mode.IsFile() {
+			return tree.Set(p, now.Mode, now.Hash)
+		}
+		return nil
+	}); err != nil {
+		return Hash{}, err
+	}
+	h, err := tree.Write()
+	return h, cmp.Or(err, w.Flush())
 }
 
 // UserAttributes is the text of the attribute file that git's settings name, or else of the user's own. Most have neither.

@@ -160,6 +160,8 @@ func (t *Txn) addRead(o *api.Observation, snapshot workspace.Timestamp) error {
 	} else if o.GetHow() == api.Observation_CONFLICT {
 		t.inConflict = true
 		return nil
+	} else if o.GetQuery() != nil {
+		return workspace.Errorf(workspace.Invalid, "a read that has a query needs how to be SEARCH").At(p)
 	}
 	why, ok := dependencyOf[o.GetHow()]
 	if !ok {
