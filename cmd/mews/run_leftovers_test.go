@@ -49,3 +49,38 @@ func TestALargeReplacedProductLeavesOlderCopiesTheirRoom(t *testing.T) {
 	s.must(t, "echo 2 > g", "--verify", "cp g big.o", "--layer-space", "64KiB")
 	s.must(t, copies+"test -s */files/$D/data.o; test ! -e */files/$D/big.o")
 }
+
+func TestAChangeFromOutsideTheMountDestroysNoIgnoredFile(t *testing.T) {
+	const fill, copies = "echo rows > d/sub/x.o; ", "$MEWS_ROOT/../replaced/*/files/$D"
+	cluster := startForRuns(t)
+	for name, change := range map[string]string{
+		"a move":           "mews mv $D/d $D/e",
+		"a removal":        "mews rm $D/d/sub/c; mews rm $D/d/sub",
+		"appends":          "echo 1 | mews append $D/d/sub/x.o; echo 2 | mews append $D/d/sub/x.o",
+		"another's commit": "cat d/sub/x.o; theirs 'mv d e'; mews retry --show",
+	} {
+		for whose, runs := range map[string]layerCase{
+			"this task's":       {{script: fill + change, says: "d/sub/x.o, are gone"}},
+			"an earlier task's": {{script: fill}, {script: change, says: "d/sub/x.o, are gone"}},
+		} {
+			t.Run(name+", "+whose, func(t *testing.T) {
+				t.Parallel()
+				append(runs, runCase{script: "cat " + copies + "/d/sub/x.o > $T/kept; holds $T/kept rows"}).check(t, cluster.newShell(t))
+			})
+		}
+	}
+	t.Run("but a change beside it, or one that is meant to replace it, copies nothing", func(t *testing.T) {
+		t.Parallel()
+		layerCase{
+			{script: fill + "echo 1 > y.o"},
+			{script: "echo 2 | mews put $D/d/sub/new; mews mv $D/d/a $D/d/z; echo 2 | mews put $D/y.o; cat d/sub/x.o; theirs ': > d/sub/theirs'; mews retry --show"},
+			{script: "holds d/sub/x.o rows; test ! -e $MEWS_ROOT/../replaced"},
+		}.check(t, cluster.newShell(t))
+	})
+}
+
+func TestIgnoredFilesFollowAMoveFromOutsideTheMount(t *testing.T) {
+	s := startForRuns(t).newShell(t)
+	layerCase{{script: "echo rows > d/x.o; mews mv $D/d $D/e"}}.check(t, s)
+	knownbug.Expect(t, "a-command-of-mews-destroys-ignored-files", breachIf(s.run(t, "test ! -e e/x.o"), "it has not moved"), "not moved")
+}

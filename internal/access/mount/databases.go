@@ -2,15 +2,12 @@ package mount
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/kestrel-works/mews/internal/access/layer"
 	"github.com/kestrel-works/mews/workspace"
@@ -67,7 +64,7 @@ func (m *Mount) removeStrayLogs(r *rebuild) (stale []outdated) {
 	if len(logs) == 0 {
 		return nil
 	}
-	now := m.localContents()
+	now := m.localContents(workspace.Root)
 	for _, p := range logs {
 		dir, n := m.nodeAt(p)
 		if database := databaseOf(p); dir == nil || now[p] != r.contents[p] || now[database] == r.contents[database] {
@@ -134,15 +131,5 @@ func (n *node) removeOutdatedLogs() (stale []outdated) {
 
 // keepOutdatedLog copies a log that is about to go, since nothing else has its rows.
 func (m *Mount) keepOutdatedLog(p workspace.Path, content string) {
-	warning := fmt.Errorf("%s is removed, with the rows that only it held, because its database has changed since it was written", p)
-	if m.Replaced != "" {
-		err := layer.KeepCopies(m.copiesAt(time.Now()), map[workspace.Path]string{p: content}, func(workspace.Path) bool { return true })
-		warning = fmt.Errorf("%w; %w", warning, cmp.Or(err, fmt.Errorf("a copy is under %s", m.Replaced)))
-	}
-	m.Warn(warning)
-}
-
-// copiesAt is the directory for the copies of the files that were replaced at some time.
-func (m *Mount) copiesAt(at time.Time) string {
-	return filepath.Join(m.Replaced, at.UTC().Format("20060102T150405.000000000Z"))
+	m.keepCopies(map[workspace.Path]string{p: content}, fmt.Errorf("%s is removed, with the rows that only it held, because its database has changed since it was written", p))
 }

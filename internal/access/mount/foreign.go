@@ -180,6 +180,9 @@ func (m *Mount) outdate(c client.Change) outdated {
 		m.ignores.carried.Delete(c.Path)
 	}
 	dir, n := m.nodeAt(c.Path)
+	if n == nil && c.Op != "" && c.Op != client.Mkdir { // what is inherited there has no node yet
+		m.keepDisplaced(c)
+	}
 	if dir == nil {
 		return outdated{}
 	}
@@ -197,6 +200,7 @@ func (m *Mount) outdate(c client.Change) outdated {
 			n.known, n.copied, n.resized, n.mtime = false, false, true, time.Now()
 		}
 	default:
+		m.keepDisplaced(c)
 		n.forgetLookups()
 		n.orphan()
 		n.taken = true

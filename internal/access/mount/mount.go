@@ -48,7 +48,7 @@ type Options struct {
 	Scratch string
 	// Layer, if set, is a directory beside it in which local entries last from one mount to the next.
 	Layer string
-	// Replaced, if set, is a directory for the local files that a verification has gone without, and then replaced.
+	// Replaced, if set, is a directory for the local files that a verification has gone without, and then replaced, or that a change to the tree has displaced.
 	Replaced string
 	Cache    *Cache
 	// Ignore is patterns besides those of the tree's ignore files.
@@ -116,6 +116,7 @@ type Mount struct {
 	saved       bool     // the layer has been
 	rebuild     *rebuild // while the work is being verified
 	lastRenewal time.Time
+	displaced   map[string]bool // the contents that keepDisplaced has copied
 
 	viewers     viewers
 	calls       calls
@@ -149,7 +150,7 @@ func New(ctx context.Context, c *client.Client, tx *client.Txn, dir string, o Op
 		builders:  builders{byProcess: map[identity]*builder{}, byPID: map[int]*builder{}},
 		tentative: tentativeReads{byPath: map[workspace.Path]tentativeRead{}},
 		unstaged:  map[*node]bool{}, writers: map[*handle]*node{}, untold: map[workspace.Path]error{},
-		appended: map[workspace.Path]bool{}, shared: map[uint64]*node{},
+		appended: map[workspace.Path]bool{}, shared: map[uint64]*node{}, displaced: map[string]bool{},
 	}
 	m.root = &node{m: m, ino: 1, mode: syscall.S_IFDIR | 0o755, mtime: dirTime, known: true}
 	if m.Warn == nil {

@@ -117,7 +117,7 @@ func (m *Mount) beginRebuild() (r *rebuild, stale []outdated, err error) {
 	if r.withheld, err = m.staleProducts(r); err != nil {
 		return nil, nil, err
 	}
-	r.contents = m.localContents()
+	r.contents = m.localContents(workspace.Root)
 	r.joinLogs(m.verifiesWith)
 	maps.DeleteFunc(r.contents, func(p workspace.Path, _ string) bool { return !r.withheld[p] })
 	built := []time.Time{m.lastRenewal, m.builders.compiled} // which Python may have put outside the mount

@@ -1,11 +1,15 @@
 package mount
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/layer"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -14,29 +18,45 @@ import (
 // But nothing shows whether the old one was a product, or a database that the command would have left alone had it been there.
 // So no withheld file is destroyed: one that does not come back is copied out of the mount.
 
-// localContents returns where the content of each local file is, unless it is empty. It needs Mount.names for writing.
-func (m *Mount) localContents() map[workspace.Path]string {
+// localContents returns where the content is of each local file at or under top, unless it is empty. It needs Mount.names for writing.
+func (m *Mount) localContents(top workspace.Path) map[workspace.Path]string {
 	contents := map[workspace.Path]string{}
 	var inherited func(workspace.Path, *layer.Entry)
 	inherited = func(p workspace.Path, e *layer.Entry) {
-		if e.Content != "" && e.Size > 0 {
-			contents[p] = m.layer.Path(e.Content)
-		}
-		if file := m.shared[e.Ino]; file != nil && file.copied { // it has been changed by another of its names
+		if !top.Contains(p) && !p.Contains(top) {
+			return
+		} else if file := m.shared[e.Ino]; file != nil && file.copied { // it has been changed by another of its names
 			contents[p] = file.scratchPath()
+		} else if e.Content != "" && e.Size > 0 {
+			contents[p] = m.layer.Path(e.Content)
 		}
 		for i := range e.Children {
 			inherited(p.Join(e.Children[i].Name), &e.Children[i])
 		}
 	}
-	m.root.eachNode(func(n *node) {
-		if content := n.file().localContent(); n.local && content != "" {
-			contents[n.path()] = content
+	var visit func(workspace.Path, *node)
+	visit = func(p workspace.Path, n *node) {
+		if !top.Contains(p) { // so only one of its entries matters
+			name, _, _ := strings.Cut(strings.TrimPrefix(string(top[len(p):]), "/"), "/")
+			if child := n.children[name]; child != nil {
+				visit(p.Join(name), child)
+			} else if e := n.saved[name]; e != nil {
+				inherited(p.Join(name), e)
+			}
+			return
+		} else if content := n.file().localContent(); n.local && content != "" {
+			contents[p] = content
+		}
+		for name, child := range n.children {
+			if !n.unlisted(name) {
+				visit(p.Join(name), child)
+			}
 		}
 		for name, e := range n.saved {
-			inherited(n.path().Join(name), e)
+			inherited(p.Join(name), e)
 		}
-	})
+	}
+	visit(workspace.Root, m.root)
 	return contents
 }
 
@@ -55,7 +75,7 @@ func (m *Mount) keepReplaced(r *rebuild) {
 	if m.Replaced == "" || len(r.contents) == 0 {
 		return
 	}
-	now := m.localContents()
+	now := m.localContents(workspace.Root)
 	replaced := func(p workspace.Path) bool { return r.contents[p] != "" && r.contents[p] != now[p] }
 	lost := maps.Clone(r.contents)
 	maps.DeleteFunc(lost, func(p workspace.Path, _ string) bool { return !replaced(p) && !replaced(databaseOf(p)) })
@@ -77,4 +97,35 @@ func (m *Mount) keepReplaced(r *rebuild) {
 			return
 		}
 	}
+}
+
+// keepDisplaced comes before a change that was not made through the mount takes the place of the local files at or under its path.
+// It copies them, but for packages, and for a file that the task has itself written over. It needs Mount.names for writing.
+func (m *Mount) keepDisplaced(c client.Change) {
+	lost, overwrites := m.localContents(c.Path), c.Op != "" && c.Op != client.Patch && c.Op != client.Mkdir
+	maps.DeleteFunc(lost, func(p workspace.Path, content string) bool {
+		isPackage := strings.Contains("/"+string(p), "/node_modules/") || strings.Contains(string(p), "/site-packages/")
+		return m.displaced[content] || isPackage || p == c.Path && overwrites
+	})
+	for _, content := range lost {
+		m.displaced[content] = true
+	}
+	if len(lost) > 0 {
+		m.keepCopies(lost, fmt.Errorf("the ignored files at %s, such as %s, are gone, because a command of mews or another commit has changed that path",
+			c.Path, slices.Min(slices.Collect(maps.Keys(lost)))))
+	}
+}
+
+// keepCopies copies local files that are about to go, and warns of that.
+func (m *Mount) keepCopies(contents map[workspace.Path]string, warning error) {
+	if m.Replaced != "" {
+		err := layer.KeepCopies(m.copiesAt(time.Now()), contents, func(workspace.Path) bool { return true })
+		warning = fmt.Errorf("%w; %w", warning, cmp.Or(err, fmt.Errorf("a copy is under %s", m.Replaced)))
+	}
+	m.Warn(warning)
+}
+
+// copiesAt is the directory for the copies of the files that were replaced at some time.
+func (m *Mount) copiesAt(at time.Time) string {
+	return filepath.Join(m.Replaced, at.UTC().Format("20060102T150405.000000000Z"))
 }
