@@ -17,25 +17,31 @@ func breachIf(got ran, symptom string) error {
 }
 
 func TestAClearedDirectoryLeavesNoMisleadingStamp(t *testing.T) {
+	const (
+		install = "mkdir -p build/env/lib; tee build/env/pyvenv.cfg build/env/lib/p < f; : > build/done; "
+		empty   = "rm -r build; mkdir build; "
+	)
 	cluster := startForRuns(t)
-	for bug, c := range map[string]struct{ build, change, symptom string }{
-		"a-cleared-directory-brings-back-old-packages": {
-			"mkdir -p build/env/lib; tee build/env/pyvenv.cfg build/env/lib/p < f; : > build/done",
-			"rm -r build; mkdir build; cp f build/new", "grep -q 1 build/env/lib/p && test -e build/done",
-		},
-		"a-cleared-directory-comes-back-half": {
-			"mkdir -p build/doc; : > build/config.h; cp f build/done",
-			"rm -r build; mkdir -p build/doc; cp f build/doc/new", "test -e build/done -a ! -e build/config.h",
+	for name, c := range map[string]struct{ build, change, check string }{
+		"it goes with its packages":    {install, empty + "cp f build/new", "test ! -e build"},
+		"and with what else it held":   {install + "cp f build/app", empty + "cp f build/new", "test ! -e build"},
+		"also if they were made again": {install, empty + install, "test ! -e build"},
+		"but not with a database":      {install + "cp f build/db", "cat f >> build/db; rm -r build/env build/done; " + install, "holds build/db 1"},
+		"nor with what was moved":      {install + "mkdir build/data; cp f build/data", "mv build/data data.o; " + empty + "cp f build/new", "holds build/data/f 1"},
+		"nor with a clone":             {"mkdir -p build/c/.git; tee build/c/w build/c/.git/HEAD < f", empty + "cp f build/new", "holds build/c/w 1"},
+		"it comes back whole if a subdirectory is made again": {
+			"mkdir -p build/doc build/obj; : > build/config.h; tee build/done build/obj/a < f",
+			empty + "mkdir build/doc build/obj; cp f build/doc/new", "test -e build/done -a -e build/config.h -a -e build/obj/a",
 		},
 	} {
-		t.Run(bug, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := cluster.newShell(t)
 			layerCase{{script: c.build}}.check(t, s)
 			job := "mkfifo $T/begun; " + strings.Replace(pausing, ">h", ">half.o", 1) + "$PPID > /dev/null 2>&1 & cat $T/begun"
 			s.must(t, "echo 2 > f; "+c.change, "--verify", job)
 			s.start(t, "sh", "-c", `for lock in $(find home/run -maxdepth 2 -name lock); do flock $lock true; done`)
-			knownbug.Expect(t, bug, breachIf(s.run(t, c.symptom), "the old stamp is back"), "is back")
+			s.must(t, c.check)
 		})
 	}
 }
