@@ -23,5 +23,8 @@ that `f` is done. To drop it is to drop all that a task fetches, builds or insta
 Nor does the order help. `test -e deps/lib || { fetch; generate; }` and `test -e deps/lib || fetch; generate` make the same requests in the same order. After a failure
 the first needs `deps/lib` gone, and the second is promised that it stays. So no rule closes this while ignored files outlast work that did not land.
 
+That was then tried: after work that did not land, all that it had added to the layer was dropped. It closed the expected failure, but cost more than speed. A second attempt no longer found what the first
+had left (`TestTheLocalLayer`), which is promised. And it lost data: a `.env` that the task had edited with `sed -i` was gone, as any new database or clone would be after a mere conflict (`TestProductsAreNoFresherThanTheTree`). So it was not kept.
+
 **Cost.** After a task whose changes did not land, tools that go by times build in full once. A command that changed the tree, as `cargo` does when
 it writes its lock file, loses its products, but for packages. Not measured.

@@ -18,6 +18,9 @@ Nothing says which files belong together if they share no ignored directory. To 
 verification its configured build directory.
 
 The mount cannot tell either case from its honest twin. `echo 1 > a.o; touch b.o` may be one install, or a download that is promised to last and a stamp that must go.
-And a verification looks a directory up in the same way for `test -d build || ...`, which needs it gone, as for `cd build && cmake ..`, which needs it there. So the code was left alone.
+And a verification looks a directory up in the same way for `test -d build || ...`, which needs it gone, as for `cd build && cmake ..`, which needs it there.
+
+Both were then tried, and each closed its expected failure. To drop all that the work had added [lost settings, and broke the promise to a second attempt](a-stamp-outlives-work-that-did-not-land.md).
+To hide an ignored directory for one stale file in it refused ordinary work: after `configure`, a build and an edit, `--verify 'make -C build'` found no directory (`TestVerifyPassesOnASoundTree`). So neither was kept.
 
 **Cost.** After a task that did not land, one stamp costs all of `build` or `target`, even what earlier tasks left there, [unless it holds packages, settings or clones](an-empty-log-deletes-a-clone-and-settings-beside-it.md). Not measured.
