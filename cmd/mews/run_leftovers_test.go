@@ -90,3 +90,28 @@ func TestIgnoredFilesFollowAMoveFromOutsideTheMount(t *testing.T) {
 	layerCase{{script: "echo rows > d/x.o; mews mv $D/d $D/e"}}.check(t, s)
 	knownbug.Expect(t, "a-command-of-mews-destroys-ignored-files", breachIf(s.run(t, "test ! -e e/x.o"), "it has not moved"), "not moved")
 }
+
+func TestWhatVerifyHasIgnoredGoesWithItsRule(t *testing.T) {
+	const ignores = "printf 'out/\\nmine\\n' >> .gitignore; mkdir out; cp f out/env; cp f kept.o; "
+	cluster := startForRuns(t)
+	t.Run("if it fails", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		layerCase{}.check(t, s)
+		s.run(t, "echo 2 | tee f mine; echo $MEWS_TXN > $T/txn", "--verify", ignores+"false")
+		if got := s.start(t, "sh", "-c", prelude+"MEWS_TXN=$(cat txn) mews commit; refused mews stat $D/out; mews stat $D/mine"); got.code != exitDone {
+			t.Error(got)
+		}
+		s.must(t, "holds f 2; holds kept.o 2; holds $MEWS_ROOT/../replaced/*/files/$D/out/env 2")
+	})
+	t.Run("or is run again", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		layerCase{}.check(t, s)
+		s.must(t, "echo 2 > g", "--verify", "set -e; "+ignores+spoilsOnce)
+		if got := s.start(t, "sh", "-c", prelude+"refused mews stat $D/out"); got.code != exitDone {
+			t.Error(got)
+		}
+		s.must(t, "holds out/env bad")
+	})
+}

@@ -179,9 +179,10 @@ func (m *Mount) outdate(c client.Change) outdated {
 		m.builders.changedTree.Store(true)
 		m.ignores.carried.Delete(c.Path)
 	}
+	const cause = "a command of mews, another commit or the undoing of a verification has changed that path"
 	dir, n := m.nodeAt(c.Path)
 	if n == nil && c.Op != "" && c.Op != client.Mkdir { // what is inherited there has no node yet
-		m.keepDisplaced(c)
+		m.keepDisplaced(c, cause)
 	}
 	if dir == nil {
 		return outdated{}
@@ -200,7 +201,7 @@ func (m *Mount) outdate(c client.Change) outdated {
 			n.known, n.copied, n.resized, n.mtime = false, false, true, time.Now()
 		}
 	default:
-		m.keepDisplaced(c)
+		m.keepDisplaced(c, cause)
 		n.forgetLookups()
 		n.orphan()
 		n.taken = true

@@ -33,6 +33,8 @@ type ignores struct {
 	carried sync.Map
 	// addedAtMark is those that were added before what is provisional, whose nodes may go with that. Mount.names guards it.
 	addedAtMark []workspace.Path
+	// serialAtMark is below the number of each node that has been made since, and above that of those made before. Mount.names guards it.
+	serialAtMark uint64
 	// exempt has the paths that no rule keeps local: see [Mount.Exempt].
 	exempt atomic.Pointer[map[exemption]bool]
 }

@@ -136,7 +136,7 @@ func (m *Mount) Provisionally() error {
 		m.fenceForVerify(to)
 		err := m.applyNewRules() // first, or what it stages would be taken back with the rest
 		mark, markErr := m.tx.Proxy().Mark()
-		m.provisional, m.ignores.addedAtMark = mark, m.addedPaths()
+		m.provisional, m.ignores.addedAtMark, m.ignores.serialAtMark = mark, m.addedPaths(), m.serial.Add(1)
 		return cmp.Or(err, markErr)
 	})
 }
@@ -154,7 +154,8 @@ func (m *Mount) takeBack() error {
 	if m.provisional != nil {
 		before := m.tx.Changes()
 		err = m.tx.Proxy().TakeBack(m.provisional)
-		m.undone = m.undone || !slices.Equal(before, m.tx.Changes())
+		m.tookBack = !slices.Equal(before, m.tx.Changes())
+		m.undone = m.undone || m.tookBack
 		for _, p := range m.ignores.addedAtMark {
 			m.ignores.carried.Store(p, true)
 		}
@@ -186,6 +187,7 @@ func (m *Mount) alone(fn func() error) error {
 		m.taintUnstaged(err)
 		err = nil
 	}
+	m.tookBack = false
 	if err = cmp.Or(err, m.retryTaints()); err == nil {
 		err = fn()
 	}
@@ -196,7 +198,26 @@ func (m *Mount) alone(fn func() error) error {
 	for _, c := range changes {
 		stale = append(stale, m.outdateAll(c)...)
 	}
+	if m.tookBack && m.ignores.outdated.Load() {
+		stale = append(stale, m.removeUnignoredProducts()...)
+	}
 	return err
+}
+
+// removeUnignoredProducts follows a verification that has been taken back. What it made under an ignore
+// rule of its own goes with that rule, or it would be staged as the task's work. It needs Mount.names for writing.
+func (m *Mount) removeUnignoredProducts() (stale []outdated) {
+	_ = m.root.eachLocal(func(n *node) error {
+		if n.ino <= m.ignores.serialAtMark || n.ino >= treeInodes || n.parent.unlisted(n.name) {
+			return nil
+		} else if local, err := n.parent.keepsLocal(n.name, n.kind()); err == nil && !local {
+			m.keepDisplaced(client.Change{Path: n.path()}, "the verification's rule for them has been taken back")
+			n.orphan()
+			stale = append(stale, outdated{dir: n.parent, name: n.name})
+		}
+		return nil
+	})
+	return stale
 }
 
 // taintUnstaged is for writes that may now be lost: if a retry finds their paths changed, there is nothing to set aside.

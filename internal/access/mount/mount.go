@@ -113,6 +113,7 @@ type Mount struct {
 	closed      bool     // and takes no more changes
 	passedOver  *node    // an inherited entry that is no longer ignored
 	undone      bool     // some work has been taken back or set aside, and a local file may say that it was done
+	tookBack    bool     // the present call of alone has taken back some of a verification's changes
 	saved       bool     // the layer has been
 	rebuild     *rebuild // while the work is being verified
 	lastRenewal time.Time

@@ -101,7 +101,7 @@ func (m *Mount) keepReplaced(r *rebuild) {
 
 // keepDisplaced comes before a change that was not made through the mount takes the place of the local files at or under its path.
 // It copies them, but for packages, and for a file that the task has itself written over. It needs Mount.names for writing.
-func (m *Mount) keepDisplaced(c client.Change) {
+func (m *Mount) keepDisplaced(c client.Change, cause string) {
 	lost, overwrites := m.localContents(c.Path), c.Op != "" && c.Op != client.Patch && c.Op != client.Mkdir
 	maps.DeleteFunc(lost, func(p workspace.Path, content string) bool {
 		isPackage := strings.Contains("/"+string(p), "/node_modules/") || strings.Contains(string(p), "/site-packages/")
@@ -111,8 +111,8 @@ func (m *Mount) keepDisplaced(c client.Change) {
 		m.displaced[content] = true
 	}
 	if len(lost) > 0 {
-		m.keepCopies(lost, fmt.Errorf("the ignored files at %s, such as %s, are gone, because a command of mews or another commit has changed that path",
-			c.Path, slices.Min(slices.Collect(maps.Keys(lost)))))
+		m.keepCopies(lost, fmt.Errorf("the ignored files at %s, such as %s, are gone, because %s",
+			c.Path, slices.Min(slices.Collect(maps.Keys(lost))), cause))
 	}
 }
 
