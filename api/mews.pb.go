@@ -568,9 +568,11 @@ type Issued struct {
 	// From Begin: how long the snapshot is good for, and how long the ID that came with it can still commit.
 	RetentionMs        uint64 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	OutcomeRetentionMs uint64 `protobuf:"varint,4,opt,name=outcome_retention_ms,json=outcomeRetentionMs,proto3" json:"outcome_retention_ms,omitempty"`
-	// From Begin: it changes soon after a node is confirmed or declared lost. If that was a mistake, some shards
+	// From Begin: it changes soon after a node is confirmed, removed or declared lost. If that was a mistake, some shards
 	// have lost commits, so whoever keeps a copy of the tree by following its commits should compare the two.
-	Recoveries    uint64 `protobuf:"varint,5,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
+	Recoveries uint64 `protobuf:"varint,5,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
+	// From Begin: it changes only when a node is confirmed. That alone lets a shard go on from a disk that it knows may be old.
+	Confirmations uint64 `protobuf:"varint,6,opt,name=confirmations,proto3" json:"confirmations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +638,13 @@ func (x *Issued) GetOutcomeRetentionMs() uint64 {
 func (x *Issued) GetRecoveries() uint64 {
 	if x != nil {
 		return x.Recoveries
+	}
+	return 0
+}
+
+func (x *Issued) GetConfirmations() uint64 {
+	if x != nil {
+		return x.Confirmations
 	}
 	return 0
 }
@@ -4092,7 +4101,7 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\tR\acluster\x12'\n" +
-	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\"\xaf\x01\n" +
+	"\x06issued\x18\x04 \x01(\v2\x0f.mews.v1.IssuedR\x06issued\"\xd5\x01\n" +
 	"\x06Issued\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12!\n" +
@@ -4100,7 +4109,8 @@ const file_api_mews_proto_rawDesc = "" +
 	"\x14outcome_retention_ms\x18\x04 \x01(\x04R\x12outcomeRetentionMs\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18\x05 \x01(\x04R\n" +
-	"recoveries\"\xa9\x01\n" +
+	"recoveries\x12$\n" +
+	"\rconfirmations\x18\x06 \x01(\x04R\rconfirmations\"\xa9\x01\n" +
 	"\vReadRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1b\n" +

@@ -320,6 +320,11 @@ func (m *Issued) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Confirmations != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Confirmations))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Recoveries != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recoveries))
 		i--
@@ -3623,6 +3628,9 @@ func (m *Issued) SizeVT() (n int) {
 	if m.Recoveries != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Recoveries))
 	}
+	if m.Confirmations != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Confirmations))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5714,6 +5722,25 @@ func (m *Issued) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Recoveries |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirmations", wireType)
+			}
+			m.Confirmations = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Confirmations |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14368,6 +14395,25 @@ func (m *Issued) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Recoveries |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirmations", wireType)
+			}
+			m.Confirmations = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Confirmations |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -35,6 +35,9 @@ func (x Proxy) Cluster() (string, error) {
 // Recoveries is that of [api.Issued], or zero if this process did not begin the transaction.
 func (x Proxy) Recoveries() uint64 { return x.tx.recoveries }
 
+// Confirmations is likewise that of [api.Issued].
+func (x Proxy) Confirmations() uint64 { return x.tx.confirmations }
+
 // Lookup is [Txn.Lstat] for a caller that cannot yet tell what will be made of the answer. It counts as
 // reading the content too, unless [Proxy.Withdraw] takes it back. A second one is for good, because
 // whoever made the first, perhaps in a process that has since ended, has not taken that back.

@@ -40,11 +40,11 @@ type state struct {
 	id      workspace.TxnID
 	began   time.Time // if it did in this process
 	cluster string    // as in its task, to be read without the lock
-	// recoveries is as in api.Issued.
-	recoveries uint64
-	home       atomic.Int32 // the node that last answered, and so has caught up with the snapshot
-	attached   atomic.Bool  // a mount works through this handle
-	waited     atomic.Int64 // for reservations, as a time.Duration
+	// These are as in api.Issued.
+	recoveries, confirmations uint64
+	home                      atomic.Int32 // the node that last answered, and so has caught up with the snapshot
+	attached                  atomic.Bool  // a mount works through this handle
+	waited                    atomic.Int64 // for reservations, as a time.Duration
 
 	mu       sync.Mutex // never held across a request
 	draft    *txn.Draft
@@ -99,7 +99,8 @@ func (c *Client) begin(ctx context.Context, task txn.Task) (*Txn, error) {
 	task.First, task.Cluster = cmp.Or(task.First, id), resp.Cluster
 	task.Retention = time.Duration(resp.Issued.GetRetentionMs()) * time.Millisecond
 	task.OutcomeRetention = time.Duration(resp.Issued.GetOutcomeRetentionMs()) * time.Millisecond
-	t.began, t.cluster, t.recoveries = time.Now(), resp.Cluster, resp.Issued.GetRecoveries()
+	t.began, t.cluster = time.Now(), resp.Cluster
+	t.recoveries, t.confirmations = resp.Issued.GetRecoveries(), resp.Issued.GetConfirmations()
 	t.draft.Apply(txn.Edit{Task: &task, Renewed: t.began})
 	return t, nil
 }

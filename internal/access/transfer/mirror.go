@@ -48,8 +48,8 @@ type note struct {
 	// Marker is a transaction that was aborted on purpose after those snapshots. A cluster that has been
 	// put back to an older copy hands out the same timestamps again, but does not know this outcome.
 	Marker string `json:"marker,omitempty"`
-	// Recoveries is the cluster's when the branch was last compared with the whole tree. The marker is in only one shard, and others may lose commits without it.
-	Recoveries uint64 `json:"recoveries,omitempty"`
+	// These are the cluster's when the branch was last compared with the whole tree. The marker is in only one shard, and others may lose commits without it.
+	recoveries
 	// Withheld says that a hazard has been left out, which only a snapshot can bring in.
 	Withheld bool `json:"withheld,omitempty"`
 	// Clashes has the paths at which mews has had a file, and the branch has kept its own.
@@ -178,7 +178,7 @@ func (r *replay) resume(ctx context.Context) error {
 			r.summary.Snapshot, r.putBack = "the cluster has been put back to a copy from before the last export", true
 			return err
 		}
-		r.marker, r.recoveries, r.savedRecoveries = n.Marker, n.Recoveries, n.Recoveries
+		r.marker, r.recoveries, r.savedRecoveries = n.Marker, n.recoveries, n.recoveries
 		r.saved.through, r.head.through = through, through
 		r.withheld, r.first = n.Withheld, false
 		r.savedClashes = mapped(n.Clashes, api.Unescape)
@@ -270,7 +270,7 @@ func (r *replay) save() error {
 }
 
 func (r *replay) writeNote(places ...place) error {
-	n := note{Cluster: r.cluster, Marker: r.marker, Recoveries: r.savedRecoveries, Path: api.Escape(r.from), Places: map[string]workspace.Timestamp{}, Withheld: r.withheld, Began: r.came.began, Listed: r.came.listed, Owned: maps.Clone(r.owned)}
+	n := note{Cluster: r.cluster, Marker: r.marker, recoveries: r.savedRecoveries, Path: api.Escape(r.from), Places: map[string]workspace.Timestamp{}, Withheld: r.withheld, Began: r.came.began, Listed: r.came.listed, Owned: maps.Clone(r.owned)}
 	n.Owned = mergeOwned(n.Owned, r.savedOwned)                                     // the branch may stay where it is
 	clashes := slices.AppendSeq(slices.Clone(r.savedClashes), maps.Keys(r.clashes)) // of both places, since a crash may leave the branch at either
 	slices.Sort(clashes)

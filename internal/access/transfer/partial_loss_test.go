@@ -77,6 +77,10 @@ func TestAnExportNoticesALossInOnlySomeShards(t *testing.T) {
 					t.Fatalf("the export said %v", err)
 				}
 			}
+			if how == "confirmed" {
+				rewriteNote(d, 1, 0)
+				mustRefuse(t, c, "tree", d.dir, "", "cannot tell new work from a lost commit in 1 files")
+			}
 			mustOverwrite(t, c, "tree", d.dir)
 			_, err := export(t, c, "tree", d.dir, "anew")
 			must(t, err)
@@ -213,7 +217,7 @@ func TestARecoveryJustBeforeASnapshotIsNotPassedOver(t *testing.T) {
 	d := mirrored(t, cluster.Client(), "tree", "out")
 	d.sh("echo lost >> a; git commit -qam lost")
 	rewriteNote(d, 1, 0)
-	c := tampered(t, cluster.Addrs()[0], func(r *api.BeginResponse) { r.Issued.Recoveries++ })
+	c := tampered(t, cluster.Addrs()[0], func(r *api.BeginResponse) { r.Issued.Recoveries, r.Issued.Confirmations = 1, 1 })
 	mustRefuse(t, c, "tree", d.dir, "", "during the export; run it again")
 	mustRefuse(t, c, "tree", d.dir, "", "cannot tell new work from a lost commit")
 }
@@ -270,7 +274,7 @@ func rewriteNote(d disk, through workspace.Timestamp, recoveries int) {
 	for _, at := range places {
 		through = cmp.Or(through, at)
 	}
-	note["recoveries"] = fmt.Append(nil, recoveries)
+	note["recoveries"], note["confirmations"] = fmt.Append(nil, recoveries), fmt.Append(nil, recoveries)
 	note["places"], err = json.Marshal(map[string]workspace.Timestamp{d.sh("git rev-parse HEAD"): through})
 	must(d.t, err)
 	text, err = json.Marshal(note)
@@ -307,33 +311,18 @@ func markerOf(t *testing.T, dir string) workspace.TxnID {
 	return note.Marker
 }
 
-// A node that was being drained when it was declared lost is no removal.
-func TestALateExportGoesOnAfterARemovalButNotAfterALoss(t *testing.T) {
-	cluster := nodetest.Start(t, nodetest.Options{Nodes: 5})
-	c := cluster.Client(0, 1, 2)
+func TestALateExportGoesOnAfterANodeIsDeclaredLost(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{})
+	c := cluster.Client(0)
 	d := mirrored(t, c, "tree", "out")
-	leave := func(i int, how func(context.Context, string) error) {
-		name := cluster.Config(i).Name
-		until(t, func() bool { return how(t.Context(), name) == nil })
-		for _, other := range []int{0, 1, 2} {
-			until(t, func() bool {
-				status, err := cluster.Client(other).Status(t.Context())
-				return err == nil && !slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Name == name && !n.Lost })
-			})
-		}
-		put(t, c, "tree/"+name, "new")
-		rewriteNote(d, 1, 0)
-	}
-	until(t, func() bool { return c.Drain(t.Context(), cluster.Config(3).Name, true) == nil })
-	leave(3, c.Remove)
-	for _, through := range []int{0, 1, 2} {
-		_, err := export(t, cluster.Client(through), "tree", d.dir, "")
-		must(t, err)
-	}
-	until(t, func() bool { return c.Drain(t.Context(), cluster.Config(4).Name, true) == nil })
-	cluster.Stop(4)
-	leave(4, c.DeclareLost)
-	for _, through := range []int{0, 1, 2} {
-		mustRefuse(t, cluster.Client(through), "tree", d.dir, "", "cannot tell new work from a lost commit")
+	awaitShards(t, c, (*api.ShardStatus).GetUnderReplicated)
+	cluster.Stop(2)
+	until(t, func() bool { return c.DeclareLost(t.Context(), cluster.Config(2).Name) == nil })
+	put(t, c, "tree/new", "1")
+	rewriteNote(d, 1, 0)
+	mustExport(t, c, "tree", d.dir, 1)
+	put(t, c, "tree/new", "2")
+	if sum := mustExport(t, c, "tree", d.dir, 1); sum.Snapshot != "" {
+		t.Errorf("the next export said %+v", sum)
 	}
 }

@@ -54,7 +54,7 @@ type replay struct {
 	// mayDiffer is set for [replay.checkNothingLost], and is true of the paths at which the branch is known to keep its own.
 	mayDiffer func(name string) bool
 
-	recoveries, savedRecoveries uint64 // see [note]
+	recoveries, savedRecoveries recoveries // see [note]
 
 	savedClashes []string          // the clashes where the branch is
 	savedOwned   map[string]string // and what is owned there
@@ -88,7 +88,7 @@ func (r *replay) run(ctx context.Context) (err error) {
 		} else if err == nil && len(r.clashes) > 0 && r.opts.Overwrite {
 			r.summary.Snapshot = "an earlier export left out files that would have replaced the branch's own, or needed a filter"
 		} else if err == nil && r.recovered && r.opts.Overwrite {
-			r.summary.Snapshot = "a node has been confirmed or declared lost since the last export"
+			r.summary.Snapshot = "a node has been confirmed, removed or declared lost since the last export"
 		}
 	}
 	if r.summary.Snapshot != "" {
@@ -129,8 +129,8 @@ func (r *replay) snapshot(outer context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !r.first && !r.unconfirmed && !r.opts.Overwrite && tx.Proxy().Recoveries() != r.recoveries { // too late for checkNothingLost
-		return workspace.Errorf(workspace.Unavailable, "a node has been confirmed or declared lost during the export; run it again")
+	if !r.first && !r.unconfirmed && !r.opts.Overwrite && recoveriesOf(tx) != r.recoveries { // too late for checkNothingLost
+		return workspace.Errorf(workspace.Unavailable, "a node has been confirmed, removed or declared lost during the export; run it again")
 	}
 	if err := r.mark(tx); err != nil {
 		return err
@@ -177,7 +177,7 @@ func (r *replay) snapshot(outer context.Context) error {
 	} else if err := r.checkUndoes(outer); err != nil {
 		return err
 	}
-	r.recoveries, r.came.listed = tx.Proxy().Recoveries(), true
+	r.recoveries, r.came.listed = recoveriesOf(tx), true
 	return r.advance(tx.Snapshot(), gitrepo.Commit{
 		Message: fmt.Sprintf("Snapshot of %q from mews\n\nIt stands for all earlier commits: %s.", r.from, r.summary.Snapshot),
 		Trailer: fmt.Sprintf("Mews-Snapshot: %d", tx.Snapshot()),
@@ -193,8 +193,8 @@ func (r *replay) commits(ctx context.Context) error {
 	if err := r.mark(now); err != nil {
 		return err
 	}
-	if r.recovered = now.Proxy().Recoveries() != r.recoveries; r.recovered && !r.opts.Overwrite {
-		if err := r.checkNothingLost(ctx); err != nil {
+	if r.recovered = recoveriesOf(now) != r.recoveries; r.recovered && !r.opts.Overwrite {
+		if err := r.checkNothingLost(ctx, recoveriesOf(now)); err != nil {
 			return err
 		}
 	}

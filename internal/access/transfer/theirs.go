@@ -275,9 +275,22 @@ func (r *replay) checkUndoes(ctx context.Context) error {
 	return r.refuse(fmt.Errorf("that would undo what it holds, and mews did not import, in %s", files))
 }
 
+// recoveries are the two numbers of [api.Issued].
+type recoveries struct {
+	All       uint64 `json:"recoveries,omitempty"`
+	Confirmed uint64 `json:"confirmations,omitempty"`
+}
+
+func recoveriesOf(tx *client.Txn) recoveries {
+	return recoveries{tx.Proxy().Recoveries(), tx.Proxy().Confirmations()}
+}
+
 // checkNothingLost compares the branch with the whole tree, by a snapshot that it throws away, and where they differ, with the tree at
 // the branch's place. It comes before any commit is replayed, since an edit of a file would hide that the file had lost an earlier one.
-func (r *replay) checkNothingLost(ctx context.Context) error {
+//
+// Once the place has expired, a loss looks like any change. That stops the export only if a node has been confirmed. To lose
+// or remove one is ordinary, and costs no commit unless another's disk has been put back unnoticed.
+func (r *replay) checkNothingLost(ctx context.Context, now recoveries) error {
 	quiet := *r.Mirror
 	quiet.opts.LeftOut = func(workspace.Path, error) {}
 	trial := quiet.newReplay(r.cluster)
@@ -288,19 +301,24 @@ func (r *replay) checkNothingLost(ctx context.Context) error {
 	trial.mayDiffer = func(name string) bool {
 		return r.clashes[name] || r.came.hasLeftOut(name) && r.owned[api.Escape(name)] == ""
 	}
-	if err := trial.snapshot(ctx); errors.Is(err, workspace.Expired) { // the comparison has outlasted the retention time
+	err := trial.snapshot(ctx)
+	switch outlasted := errors.Is(err, workspace.Expired); {
+	case now.Confirmed == r.recoveries.Confirmed && (outlasted || trial.expired):
+		r.recoveries = now
+		return workspace.Errorf(workspace.Expired, "the branch's place has expired")
+	case outlasted:
 		return r.refuseUncompared("the tree")
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
 	r.recoveries = trial.recoveries
 	return nil
 }
 
-// refuseUncompared is for a recovery after which the branch's place has expired, so that a loss looks like any change.
+// refuseUncompared is for a confirmation after which the branch's place has expired, so that a loss looks like any change.
 func (r *replay) refuseUncompared(changed string) error {
-	return r.refuse(fmt.Errorf("a node has been confirmed or declared lost, and the cluster no longer keeps the commits since the last export, "+
-		"so it cannot tell new work from a lost commit in %s; none is lost while most of each shard's replicas keep their disks", changed))
+	return r.refuse(fmt.Errorf("a node has been confirmed, and the cluster no longer keeps the commits since the last export, "+
+		"so it cannot tell new work from a lost commit in %s", changed))
 }
 
 // hadAtPlace reports whether the snapshot of an unconfirmed place is still kept, and has what the branch has at a name.

@@ -112,18 +112,19 @@ func (d *Directory) History() (cluster uint64, node statepb.NodeID) {
 // Confirmation is the latest that the node has accepted, or nil.
 func (d *Directory) Confirmation() *peerpb.Confirmation { return d.known.Load().confirmation }
 
-// Recoveries is as in api.Issued. A lone node's confirmation is left out: it loses all its shards' commits alike.
-func (d *Directory) Recoveries() (sum uint64) {
+// Recoveries returns the two numbers of api.Issued. A lone node's confirmation is left out: it loses all its shards' commits alike.
+func (d *Directory) Recoveries() (all, confirmations uint64) {
 	k := d.known.Load()
 	if len(k.joined) > 1 {
-		sum = k.confirmation.GetAt()
+		confirmations = k.confirmation.GetAt()
 	}
+	var lost uint64
 	for _, m := range k.joined {
-		if sum += m.Confirmed; m.Lost && !m.Removed() {
-			sum++
+		if confirmations += m.Confirmed; m.Lost {
+			lost++
 		}
 	}
-	return sum
+	return confirmations + lost, confirmations
 }
 
 // Accept syncs c, unless the node has a later one.

@@ -42,7 +42,7 @@ func (g *Gateway) Begin(ctx context.Context, _ *api.BeginRequest) (*api.BeginRes
 	}
 	issued, settings := g.Guard.Attest(now), g.Router.Directory.Settings()
 	issued.RetentionMs, issued.OutcomeRetentionMs = settings.GetRetentionMs(), settings.GetOutcomeRetentionMs()
-	issued.Recoveries = g.Router.Directory.Recoveries()
+	issued.Recoveries, issued.Confirmations = g.Router.Directory.Recoveries()
 	return &api.BeginResponse{
 		Txn: guard.CallerOf(ctx).NewTxnID(now).String(), Snapshot: uint64(now), Issued: issued,
 		Cluster: g.cluster(),

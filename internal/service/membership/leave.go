@@ -89,11 +89,11 @@ func (s *Service) Remove(ctx context.Context, r *api.RemoveRequest) (*api.Remove
 	} else if why := c.StillNeeds(n); why != "" {
 		return nil, workspace.Errorf(workspace.NotEmpty, "%s", why)
 	}
-	if _, err := s.enrol(ctx, lost(m, true)); err != nil {
+	if _, err := s.enrol(ctx, lost(m)); err != nil {
 		return nil, err
 	}
 	// Otherwise the others would show it as down, until they next fetch the map.
-	s.describeAll(ctx, s.Directory.Members(), &peerpb.DescribeRequest{Lost: m.Id, Removed: true})
+	s.describeAll(ctx, s.Directory.Members(), &peerpb.DescribeRequest{Lost: m.Id})
 	return &api.RemoveResponse{}, nil
 }
 
@@ -115,13 +115,12 @@ func (s *Service) DeclareLost(ctx context.Context, r *api.DeclareLostRequest) (*
 	} else if isolated != nil && !m.Lost {
 		return nil, isolated
 	}
-	m = lost(m, m.Removed())
-	if err := s.Directory.Learn(&statepb.Map{Members: []*statepb.Member{m}}); err != nil {
+	if err := s.Directory.Learn(&statepb.Map{Members: []*statepb.Member{lost(m)}}); err != nil {
 		return nil, err
 	}
 	// Nothing takes the mark back, so the command has now succeeded, even if the system shard is still waiting for some other node.
 	s.unrecorded.Store(m.Id, true)
-	s.describeAll(ctx, s.Directory.Members(), &peerpb.DescribeRequest{Lost: m.Id, Removed: m.Removed()})
+	s.describeAll(ctx, s.Directory.Members(), &peerpb.DescribeRequest{Lost: m.Id})
 	if latest, err := s.recordLost(ctx, m); err != nil && isolated != nil { // an earlier mark, but a new member may have the name by now
 		return nil, workspace.Errorf(workspace.Unavailable, "a node named %s has been declared lost already, and node %s reaches too few others "+
 			"to tell whether a new one has taken that name; see mews status", m.Name, s.Self.Name)
@@ -135,7 +134,7 @@ func (s *Service) DeclareLost(ctx context.Context, r *api.DeclareLostRequest) (*
 func (s *Service) recordLost(ctx context.Context, m *statepb.Member) (*statepb.Member, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	latest, err := s.enrol(ctx, m.Edit())
+	latest, err := s.enrol(ctx, lost(m))
 	if err == nil {
 		s.unrecorded.Delete(m.Id)
 	}
@@ -170,8 +169,8 @@ func (s *Service) checkNotCutOff(ctx context.Context, m *statepb.Member) error {
 		"ask another node, or first bring back those that are not lost", s.Self.Name, m.Name)
 }
 
-func lost(m *statepb.Member, removed bool) *statepb.Member {
+func lost(m *statepb.Member) *statepb.Member {
 	m = m.Edit()
-	m.Lost, m.Draining = true, removed
+	m.Lost = true
 	return m
 }

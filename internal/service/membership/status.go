@@ -47,7 +47,7 @@ func (s *Service) Describe(ctx context.Context, r *peerpb.DescribeRequest) (*pee
 		return &peerpb.Description{}, s.confirm(ctx, r.Force)
 	}
 	if m := s.Directory.Member(r.Lost); m != nil {
-		if err := s.Directory.Learn(&statepb.Map{Members: []*statepb.Member{lost(m, r.Removed)}}); err != nil {
+		if err := s.Directory.Learn(&statepb.Map{Members: []*statepb.Member{lost(m)}}); err != nil {
 			return nil, err
 		}
 	}
@@ -111,7 +111,7 @@ func (s *Service) addressed(m *statepb.Member, r *peerpb.DescribeRequest) *peerp
 	cluster, self := s.Directory.Self()
 	return &peerpb.DescribeRequest{
 		Cluster: cmp.Or(r.Cluster, cluster), Node: m.Id, Name: m.Name, Caller: s.Self.Addr, CallerNode: self, Force: r.Force,
-		Lost: r.Lost, Removed: r.Removed, Replicas: r.Replicas, Map: r.Map, Pulse: r.Pulse, Everything: r.Everything, Confirm: r.Confirm, Links: r.Links,
+		Lost: r.Lost, Replicas: r.Replicas, Map: r.Map, Pulse: r.Pulse, Everything: r.Everything, Confirm: r.Confirm, Links: r.Links,
 		Digest: s.Directory.Digest(), Version: s.Directory.Version(), ScrubFor: r.ScrubFor, History: s.history(),
 	}
 }

@@ -2408,11 +2408,9 @@ type DescribeRequest struct {
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Node    uint32                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	// A member that the operator has just declared lost.
-	Lost uint32 `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
-	// With lost: it was drained and removed instead.
-	Removed  bool `protobuf:"varint,41,opt,name=removed,proto3" json:"removed,omitempty"`
-	Replicas bool `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	Map      bool `protobuf:"varint,5,opt,name=map,proto3" json:"map,omitempty"`
+	Lost     uint32 `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	Replicas bool   `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Map      bool   `protobuf:"varint,5,opt,name=map,proto3" json:"map,omitempty"`
 	// The name that the caller knows the node by, and the caller's own address. A
 	// node of that name whose disk has been wiped can ask there to come back.
 	Name   string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
@@ -2489,13 +2487,6 @@ func (x *DescribeRequest) GetLost() uint32 {
 		return x.Lost
 	}
 	return 0
-}
-
-func (x *DescribeRequest) GetRemoved() bool {
-	if x != nil {
-		return x.Removed
-	}
-	return false
 }
 
 func (x *DescribeRequest) GetReplicas() bool {
@@ -3062,12 +3053,11 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x05alone\x18\x02 \x03(\v2\x10.mews.state.SpanR\x05alone\"`\n" +
 	"\aHistory\x12;\n" +
 	"\fconfirmation\x18\x01 \x01(\v2\x17.mews.peer.ConfirmationR\fconfirmation\x12\x18\n" +
-	"\arefuted\x18\x02 \x01(\x06R\arefuted\"\xe1\x03\n" +
+	"\arefuted\x18\x02 \x01(\x06R\arefuted\"\xc7\x03\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x12\n" +
-	"\x04lost\x18\x03 \x01(\rR\x04lost\x12\x18\n" +
-	"\aremoved\x18) \x01(\bR\aremoved\x12\x1a\n" +
+	"\x04lost\x18\x03 \x01(\rR\x04lost\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\bR\breplicas\x12\x10\n" +
 	"\x03map\x18\x05 \x01(\bR\x03map\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x16\n" +

@@ -62,9 +62,6 @@ func (m *Member) Edit() *Member {
 	return &Member{Id: m.Id, Name: m.Name, Zone: m.Zone, Addr: m.Addr, Lost: m.Lost, Draining: m.Draining, Confirmed: m.Confirmed}
 }
 
-// Removed tells a member that left with no replica from one that was declared lost.
-func (m *Member) Removed() bool { return m.Lost && m.Draining }
-
 // TxnID decodes a stored transaction ID.
 func TxnID(b []byte) (id workspace.TxnID) {
 	copy(id[:], b)

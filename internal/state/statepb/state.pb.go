@@ -2023,7 +2023,7 @@ type Member struct {
 	Lost bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	// The index in the system shard's log at which this last changed.
 	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
-	// It is to hold no replica. If it is lost too, it held none by then: it was removed.
+	// It is to hold no replica.
 	Draining bool `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
 	// It rises whenever an operator confirms a disk that the node took for an old copy.
 	Confirmed     uint64 `protobuf:"varint,8,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
