@@ -135,6 +135,8 @@ type Host struct {
 	// mu orders changes to the set of groups. It is taken before any group's lock.
 	mu     sync.Mutex
 	roster atomic.Pointer[roster]
+	// removed has the keys of the replicas that have been destroyed, until TakeRemoved is called.
+	removed map[keys.ShardID]keys.Span
 }
 
 // A roster is a set of groups. It never changes.
@@ -177,6 +179,7 @@ func NewHost(c Config) *Host {
 	h.writer = writer{host: h, wake: make(chan struct{}, 1), ends: map[keys.ShardID]keptEnd{}}
 	h.transport = transport{host: h, links: map[statepb.NodeID]*link{}}
 	h.roster.Store(&roster{})
+	h.removed = map[keys.ShardID]keys.Span{}
 	return h
 }
 

@@ -353,6 +353,17 @@ func (g *Group) Destroy(last *statepb.Descriptor) error {
 	h.setRoster(slices.DeleteFunc(slices.Clone(h.Groups()), func(other *Group) bool { return other == g }))
 	g.leader.Store(0)
 	close(g.gone)
+	if _, again := h.removed[g.id]; !again && g.Machine() != nil { // a shard only ever shrinks
+		h.removed[g.id] = g.Span()
+	}
 	h.Log.Debug("replica removed", "shard", g.id)
 	return nil
+}
+
+// TakeRemoved returns the keys of the replicas that have been destroyed since it was last called. They hold their space until they are compacted.
+func (h *Host) TakeRemoved() (removed map[keys.ShardID]keys.Span) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	removed, h.removed = h.removed, map[keys.ShardID]keys.Span{}
+	return removed
 }

@@ -25,6 +25,7 @@ func (s *Server) Groom(ctx context.Context) {
 	chores.Go(func() { s.every(ctx, pause, s.shortenRecords) })
 	chores.Go(func() { s.every(ctx, 2*time.Second, s.compact) })
 	chores.Go(func() { s.reclaim(ctx) })
+	chores.Go(func() { s.reclaimRemoved(ctx) })
 	chores.Go(func() { s.watchBacklog(ctx) })
 	chores.Go(func() { s.watchDuty(ctx) })
 }
@@ -189,9 +190,31 @@ func (s *Server) reclaim(ctx context.Context) {
 			return nil
 		}
 		r.gauge.reclaimed = changed
-		id := r.group.Descriptor().Shard()
-		return s.compactAll(ctx, append(keys.Extents(id, r.View().Span), keys.Extent{Start: keys.Group(id, 0), End: keys.Group(id, 0xff)}))
+		return s.compactAll(ctx, extentsWithLog(r.group.Descriptor().Shard(), r.View().Span))
 	})
+}
+
+// reclaimRemoved does the same for the replicas that have moved away. It begins sooner, since it has little to write.
+func (s *Server) reclaimRemoved(ctx context.Context) {
+	for ticker := time.NewTicker(time.Second); ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if !s.space.Low() && !s.space.NearlyOut() {
+			continue
+		}
+		for id, span := range s.host.TakeRemoved() {
+			if err := s.compactAll(ctx, extentsWithLog(id, span)); err != nil {
+				s.log.Debug("a removed replica was not compacted", "shard", id, "err", err)
+			}
+		}
+	}
+}
+
+func extentsWithLog(id keys.ShardID, span keys.Span) []keys.Extent {
+	return append(keys.Extents(id, span), keys.Extent{Start: keys.Group(id, 0), End: keys.Group(id, 0xff)})
 }
 
 func (s *Server) watchBacklog(ctx context.Context) {

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-works/mews/internal/service/peerpb"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 func (s *Server) split(ctx context.Context, r replica, at keys.Key) (*peerpb.Response, error) {
@@ -21,6 +22,9 @@ func (s *Server) split(ctx context.Context, r replica, at keys.Key) (*peerpb.Res
 		if !r.group.Leads() {
 			return nil, replication.ErrElsewhere
 		}
+		if err := s.admitSplit(r, at); err != nil {
+			return nil, err
+		}
 		id, err := s.clock.Now(ctx) // no other shard can have this for a name
 		if err == nil {
 			err = r.group.Split(ctx, at, keys.ShardID(id))
@@ -30,6 +34,16 @@ func (s *Server) split(ctx context.Context, r replica, at keys.Key) (*peerpb.Res
 		}
 	}
 	return &peerpb.Response{Map: &statepb.Map{Shards: s.redirect(keys.Span{Start: r.group.Span().Start, End: at.Only().End}).Shards}}, nil
+}
+
+// admitSplit puts off a split that some replica could not apply. Once it is in the log, each must, at every start until it has.
+func (s *Server) admitSplit(r replica, at keys.Key) error {
+	most := s.space.RoomToSplit(r.group.Descriptor())
+	if bytes, err := r.SplitBytes(at, most); err != nil || bytes <= most {
+		return err
+	}
+	return workspace.Errorf(workspace.NoSpace, "the shard has changed too much lately to be split in the memory and disk space that its nodes have; "+
+		"try again after the retention time (%v), or add disk space", s.router.Directory.Retention())
 }
 
 func (s *Server) move(ctx context.Context, r replica, nodes []statepb.NodeID) (*peerpb.Response, error) {

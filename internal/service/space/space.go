@@ -84,6 +84,9 @@ func (k *Keeper) Room() *peerpb.Room { return k.room.Load() }
 // Low reports whether the disk is full, or nearly so.
 func (k *Keeper) Low() bool { return levelOf(k.Room()) <= low }
 
+// NearlyOut reports whether the disk has so little beyond its reserve that the quota may be small.
+func (k *Keeper) NearlyOut() bool { return nearlyOut(k.Room()) }
+
 // Full reports whether the disk is down to its reserve.
 func (k *Keeper) Full() bool { return levelOf(k.Room()) <= full }
 
@@ -193,6 +196,19 @@ func (k *Keeper) AdmitSnapshot(newReplica bool) error {
 		return k.errFull(k.Self(), room)
 	}
 	return nil
+}
+
+// RoomToSplit is the most that a shard's split may write. That is held in memory twice or more, and goes to the
+// store's log and then its tables. A small one always fits, since a full node needs splits to give shards away.
+func (k *Keeper) RoomToSplit(shard *statepb.Descriptor) int64 {
+	const always, inMemory, shareOfFree = 2 << 20, 256 << 20, 4
+	most := int64(inMemory)
+	for _, voter := range shard.Electors() {
+		if room := k.roomOn(statepb.NodeOf(voter)); room != nil {
+			most = min(most, room.Free/shareOfFree)
+		}
+	}
+	return max(most, always)
 }
 
 func (k *Keeper) errFull(node statepb.NodeID, room *peerpb.Room) error {

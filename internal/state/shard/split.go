@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -24,6 +26,28 @@ func (s *Shard) Split(batch *pebble.Batch, at keys.Key, child keys.ShardID) erro
 	return st.commit()
 }
 
+// SplitBytes is about how much of the change index a split would write again, all in one batch. It stops counting once that is over most.
+func (s *Shard) SplitBytes(at keys.Key, most int64) (bytes int64, err error) {
+	_, err = unlessEnough(statepb.Each(s.db, s.changeIndex(), func(stored, value []byte) error {
+		var changes statepb.Changes
+		if err := changes.UnmarshalVTUnsafe(value); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(changes.Keys, func(k []byte) bool { return keys.Key(k) >= at }) {
+			bytes += int64(2*len(stored) + len(value))
+		}
+		if bytes > most {
+			return errEnough
+		}
+		return nil
+	}))
+	return bytes, err
+}
+
+func (s *Shard) changeIndex() keys.Extent {
+	return keys.Extent{Start: keys.Local(s.id, keys.Changes), End: keys.Local(s.id, keys.Changes+1)}
+}
+
 func (s *step) splitIntents(at keys.Key, child keys.ShardID) {
 	parts := s.next.intents.parts
 	s.next.intents = newIntents()
@@ -41,8 +65,7 @@ func (s *step) splitIntents(at keys.Key, child keys.ShardID) {
 }
 
 func (s *step) splitChanges(at keys.Key, child keys.ShardID) error {
-	index := keys.Extent{Start: keys.Local(s.id, keys.Changes), End: keys.Local(s.id, keys.Changes+1)}
-	return statepb.Each(s.db, index, func(stored, value []byte) error {
+	return statepb.Each(s.db, s.changeIndex(), func(stored, value []byte) error {
 		var changes statepb.Changes
 		if err := changes.UnmarshalVTUnsafe(value); err != nil {
 			return err
