@@ -259,6 +259,9 @@ func (c *Cluster) StillNeeds(n *Node) string {
 func (n *Node) away() bool { return !n.Up && !n.Lost }
 
 func adviseAway(leaving, away *Node) string {
+	if away.Status.GetStandingAside() {
+		return fmt.Sprintf("%s cannot be taken out while %[2]s stands aside, and would not hear of it. Free space on the disk of %[2]s, or remove that node first.", leaving.Name, away.Name)
+	}
 	return fmt.Sprintf("%s cannot be taken out while %[2]s is down, and would not hear of it. "+
 		"Bring %[2]s back, or if its disk is gone for good: mews node lost %[2]s", leaving.Name, away.Name)
 }
@@ -282,6 +285,9 @@ func (c *Cluster) Advice() (advice []string) {
 		case n.Status.GetStandingAside():
 			advice = append(advice, fmt.Sprintf(
 				"The disk of %s is full, so it has stopped replicating and its shards go on without it. Free space on it, and it will catch up.", n.Name))
+			if leaving >= 0 {
+				advice = append(advice, adviseAway(c.Nodes[leaving], n))
+			}
 		case n.Status.GetDiskFull():
 			advice = append(advice, fmt.Sprintf(
 				"The disk of %s is full, so its shards refuse new content. Free space on it, add a node in zone %s, or delete files.", n.Name, n.Zone))

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-works/mews/api"
@@ -27,5 +28,16 @@ func TestALearnerOnADeadNodeDoesNotHoldUpRepair(t *testing.T) {
 	c.Nodes[2].Dead = true
 	if plan := c.Plan(); len(plan) != 1 || !slices.Equal(plan[0].Nodes, []statepb.NodeID{1, 2, 6}) {
 		t.Errorf("the plan is %+v", plan)
+	}
+}
+
+func TestAdviceNamesANodeThatStandsAsideInTheWayOfARemoval(t *testing.T) {
+	c := newCluster(6)
+	full, leaving := c.Nodes[0], c.Nodes[1]
+	full.Name, full.Up, full.Status = "full", false, &api.NodeStatus{StandingAside: true}
+	leaving.Name, leaving.Draining = "leaving", true
+	const want = "leaving cannot be taken out while full stands aside"
+	if advice := c.Advice(); !strings.Contains(strings.Join(advice, "\n"), want) || !strings.Contains(c.StillNeeds(leaving), want) {
+		t.Errorf("the advice is %q, and the refusal %q", advice, c.StillNeeds(leaving))
 	}
 }
