@@ -22,6 +22,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -246,9 +247,37 @@ func (j *job) explain(ctx context.Context) (Page, error) {
 	if errors.Is(err, workspace.Expired) {
 		return Page{}, nil
 	} else if err == nil && len(found.Conflicts) == 0 {
-		return Page{Conflicts: j.conflicts}, nil // the text of a swap has come back since
+		// The text of a swap has come back since. If this is a repeat of the commit, it did not see that go.
+		if len(j.conflicts) == 0 && !j.inConflict {
+			if j.conflicts, err = j.firstBrokenSwaps(ctx, found.Until); errors.Is(err, workspace.Expired) {
+				err = nil
+			}
+		}
+		return Page{Conflicts: j.conflicts}, err
 	}
 	return found, err
+}
+
+// firstBrokenSwaps tries the swaps after each change to their files, up to a timestamp, until some do not apply.
+func (j *job) firstBrokenSwaps(ctx context.Context, until workspace.Timestamp) ([]workspace.Conflict, error) {
+	const mostChanges = 100
+	var swaps, files []*dependency
+	for _, d := range j.guards {
+		if d.why == workspace.Swapped {
+			swaps, files = append(swaps, d), append(files, guard(d.path, workspace.Read, d.since, false))
+		}
+	}
+	for at, changes := j.snapshot, 0; len(swaps) > 0 && changes < mostChanges; changes++ {
+		if broken, err := j.validate(ctx, validation{dependencies: swaps, until: at}); err != nil || len(broken.Conflicts) > 0 {
+			return broken.Conflicts, err
+		}
+		next, err := j.validate(ctx, validation{dependencies: files, held: at, until: until})
+		if err != nil || len(next.Conflicts) == 0 {
+			return nil, err
+		}
+		at = slices.MinFunc(next.Conflicts, func(a, b workspace.Conflict) int { return cmp.Compare(a.At, b.At) }).At
+	}
+	return nil, nil
 }
 
 func (j *job) reached(step Step) {
