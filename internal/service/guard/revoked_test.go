@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-works/mews/internal/node"
 	"github.com/kestrel-works/mews/internal/service/guard"
 	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -243,4 +244,20 @@ func TestANodeThatHasMissedARevocationAsksBeforeItRefuses(t *testing.T) {
 		_, err := g.Identify(t.Context(), "Bearer "+token)
 		wantKind(t, "at the door", err, want)
 	}
+}
+
+// The first node has lost its disk, and needs the key. The second has been rebooted, and waits to hear from the first.
+func TestAnEmptiedNodeJoinsBesideOneThatWasRebooted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nodetest.Options{})
+	token := r.token(&api.Grant{Identity: "joiner", Join: true})
+	for i := range 3 {
+		r.Stop(i)
+	}
+	r.Config(1).World.Memory = vfs.NewMem()
+	r.Restart(1)
+	r.Restart(2)
+	w := r.wire(2, token)
+	_, err := api.NewAdminClient(w).Enlist(w.context(t), &api.EnlistRequest{})
+	knownbug.Expect(t, "a-secured-cluster-waits-for-an-emptied-node-that-cannot-join", err, "majority")
 }
