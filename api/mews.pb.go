@@ -3031,7 +3031,9 @@ func (x *Interest) GetAuthor() string {
 type ListenResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Transactions that may be doomed. An empty list comes every two seconds, to show that the node is alive.
-	Txns          []string `protobuf:"bytes,1,rep,name=txns,proto3" json:"txns,omitempty"`
+	Txns []string `protobuf:"bytes,1,rep,name=txns,proto3" json:"txns,omitempty"`
+	// Those of txns that may reserve no more. On a later stream, leave out their reserve_age: the cluster may have forgotten.
+	Released      []string `protobuf:"bytes,2,rep,name=released,proto3" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3069,6 +3071,13 @@ func (*ListenResponse) Descriptor() ([]byte, []int) {
 func (x *ListenResponse) GetTxns() []string {
 	if x != nil {
 		return x.Txns
+	}
+	return nil
+}
+
+func (x *ListenResponse) GetReleased() []string {
+	if x != nil {
+		return x.Released
 	}
 	return nil
 }
@@ -4325,9 +4334,10 @@ const file_api_mews_proto_rawDesc = "" +
 	"\ttentative\x18\x06 \x01(\bR\ttentative\x12\x16\n" +
 	"\x06forget\x18\a \x01(\bR\x06forget\x12\x1b\n" +
 	"\tfirst_txn\x18\b \x01(\tR\bfirstTxn\x12\x16\n" +
-	"\x06author\x18\t \x01(\tR\x06author\"$\n" +
+	"\x06author\x18\t \x01(\tR\x06author\"@\n" +
 	"\x0eListenResponse\x12\x12\n" +
-	"\x04txns\x18\x01 \x03(\tR\x04txns\"N\n" +
+	"\x04txns\x18\x01 \x03(\tR\x04txns\x12\x1a\n" +
+	"\breleased\x18\x02 \x03(\tR\breleased\"N\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +

@@ -56,3 +56,9 @@ func WasSynced(path string) bool {
 		return os.SameFile(then, now) && (now.IsDir() || then.Size() == now.Size())
 	})
 }
+
+// Released reports whether the client has heard that the transaction may reserve no more.
+func (t *Txn) Released() bool {
+	_, released := t.client.listener.released.Load(t.id)
+	return released
+}

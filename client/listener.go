@@ -30,6 +30,8 @@ type listener struct {
 	// the cluster has heard, any writer can still doom them.
 	hasty map[*Txn]bool
 	haste chan struct{}
+	// released has the IDs of those that may reserve no more, which the nodes forget when they are restarted.
+	released sync.Map
 }
 
 // listenFor returns the function that stops it.
@@ -48,6 +50,7 @@ func (c *Client) listenFor(t *Txn) (stop func()) {
 		delete(l.hasty, t)
 		if l.txns[t.id] = slices.DeleteFunc(l.txns[t.id], func(other *Txn) bool { return other == t }); len(l.txns[t.id]) == 0 {
 			delete(l.txns, t.id)
+			l.released.Delete(t.id)
 			l.ended = append(l.ended, t.id)
 		}
 	}
@@ -129,15 +132,18 @@ func (l *listener) pause(ctx context.Context, stream api.Mews_ListenClient, numb
 		hasty := slices.Collect(maps.Keys(l.hasty))
 		clear(l.hasty)
 		l.mu.Unlock()
-		if err := stream.Send(&api.ListenRequest{Interests: interests(hasty, number)}); err != nil {
+		if err := stream.Send(&api.ListenRequest{Interests: l.interests(hasty, number)}); err != nil {
 			return err
 		}
 	}
 }
 
-func interests(txns []*Txn, stream int) (all []*api.Interest) {
+func (l *listener) interests(txns []*Txn, stream int) (all []*api.Interest) {
 	for _, t := range txns {
 		if in := t.interest(stream); in != nil {
+			if _, released := l.released.Load(t.id); released {
+				in.ReserveAge = 0
+			}
 			all = append(all, in)
 		}
 	}
@@ -151,7 +157,7 @@ func (l *listener) news(stream int) (_ *api.ListenRequest, listening bool) {
 	l.ended = nil
 	l.mu.Unlock()
 	req := &api.ListenRequest{Interests: mapped(ended, func(id workspace.TxnID) *api.Interest { return &api.Interest{Txn: id.String(), Forget: true} })}
-	req.Interests = append(req.Interests, interests(txns, stream)...)
+	req.Interests = append(req.Interests, l.interests(txns, stream)...)
 	return req, len(txns) > 0
 }
 
@@ -159,6 +165,12 @@ func (l *listener) hear(resp *api.ListenResponse, missed bool) {
 	const spread = 3 * time.Second // a node has just failed, and the others need no stampede
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	for _, text := range resp.Released {
+		id, _ := workspace.ParseTxnID(text) // a server wrote it
+		if l.txns[id] != nil {
+			l.released.Store(id, true)
+		}
+	}
 	for _, text := range resp.Txns {
 		id, _ := workspace.ParseTxnID(text) // a server wrote it
 		for _, t := range l.txns[id] {

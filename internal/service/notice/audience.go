@@ -174,7 +174,10 @@ func (a *audience) hear(b *peerpb.Bulletin, now time.Time) {
 		if unknown[l.txn] {
 			l.sent = 0
 		}
-		l.barred = l.barred || barred[l.txn]
+		if barred[l.txn] && !l.barred { // its client is told too, since both this node and the hub may be restarted
+			l.barred = true
+			l.tell(l.txn)
+		}
 		if l.due.IsZero() && (b.Gap || l.overflowed) {
 			l.due = now.Add(rand.N(pollInterval)) // not all at once: a new hub means that a node has just failed
 		}

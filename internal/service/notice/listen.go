@@ -159,6 +159,9 @@ func (s *session) takeUntold() *api.ListenResponse {
 	response := new(api.ListenResponse)
 	for txn := range s.untold {
 		response.Txns = append(response.Txns, txn.String())
+		if l := s.listeners[txn]; l != nil && l.barred {
+			response.Released = append(response.Released, txn.String())
+		}
 	}
 	clear(s.untold)
 	return response
