@@ -63,7 +63,7 @@ func attachClaude(l *Launch) (Hooks, error) {
 	dir := filepath.Join(l.Scratch, ".claude-plugin")
 	l.addFlags("--plugin-dir", l.Scratch)
 	l.Env = append(l.Env, claudeMark+"="+l.Scratch)
-	c := &claudeRun{Launch: l, transcript: Transcript{Root: l.Root}, subagents: subagents{}, results: results{}, announced: map[string]bool{}}
+	c := &claudeRun{Launch: l, transcript: Transcript{Root: l.Root}, subagents: subagents{}, results: results{}, announced: map[string]bool{}, workflows: map[string]bool{}}
 	l.Finished, c.branches.transcript.Root = c.finished, l.Root
 	c.stopHooks.attach(l)
 	return c.handle, errors.Join(err, os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "plugin.json"), manifest, 0o600))
@@ -90,9 +90,11 @@ type claudeRun struct {
 	transcriptPath string
 	resumed        bool
 	announced      map[string]bool // the subagents that do the task's work, unlike those of a hook
+	workflows      map[string]bool
 
 	stop       stopState
 	background bool   // something has been started there since a stop last showed that nothing was
+	paused     bool   // the model's last wake-up was for going on with its task, and not for the next round of a user's /loop
 	structured bool   // the model has given its result, after which Claude Code exits whatever a hook says
 	stopReason string // of the model's last answer, if nothing follows that in the transcript
 }
@@ -112,11 +114,19 @@ type claudeEvent struct {
 	hookEvent
 	claudeCall
 	Cwd, Source string
+	Prompt      string
+	Wakeups     []wakeup         `json:"session_crons"`
 	Batch       []claudeCall     `json:"tool_calls"`
 	Background  []backgroundTask `json:"background_tasks"`
 }
 
 type backgroundTask struct{ ID, Type string }
+
+// A wakeup is a prompt that is scheduled. Loop is set on one from ScheduleWakeup, even outside a /loop.
+type wakeup struct{ Loop, Recurring bool }
+
+// workflowEnded matches the prompt that tells the model so.
+var workflowEnded = regexp.MustCompile(`(?s)^<task-notification>\s*<task-id>([^<]+)</task-id>.*?<status>(\w+)</status>`)
 
 type claudeCall struct {
 	ID       string          `json:"tool_use_id"`
@@ -157,6 +167,7 @@ func (c *claudeRun) handle(ctx context.Context, task *repair.Task, data []byte) 
 	case e.Name == "PreToolUse":
 		return c.beforeCall(ctx, task, e)
 	case e.Name == "PostToolUse":
+		err := c.noteStarted(task, e)
 		task.Finished(e.ID)
 		if claudeBackground.Match(e.Response) {
 			c.background = true
@@ -164,6 +175,7 @@ func (c *claudeRun) handle(ctx context.Context, task *repair.Task, data []byte) 
 			c.succeeded = append(c.succeeded, e.ID)
 		}
 		c.structured = c.structured || e.Agent == "" && e.Tool == "StructuredOutput"
+		return nil, err
 	case e.Name == "PostToolUseFailure":
 		task.Finished(e.ID)
 	case e.Name == "SubagentStart":
@@ -181,6 +193,22 @@ func (c *claudeRun) handle(ctx context.Context, task *repair.Task, data []byte) 
 	return nil, nil
 }
 
+// noteStarted notes what a call has left to happen. A workflow counts as a subagent, since between two of its agents it holds what they have read.
+func (c *claudeRun) noteStarted(task *repair.Task, e claudeEvent) error {
+	var r struct {
+		TaskID, TaskType string
+		OutsideLoop      bool
+	}
+	_ = json.Unmarshal(e.Response, &r) // most tools answer otherwise
+	if e.Tool == "ScheduleWakeup" {
+		c.paused = r.OutsideLoop
+	} else if e.Tool == "Workflow" && r.TaskType == "local_workflow" && r.TaskID != "" {
+		c.workflows[r.TaskID] = true
+		return c.subagents.running(task, r.TaskID)
+	}
+	return nil
+}
+
 // mainEvent catches up with the main conversation.
 func (c *claudeRun) mainEvent(ctx context.Context, task *repair.Task, e claudeEvent) error {
 	if e.Name == "UserPromptSubmit" && c.stop == checked && c.hasFinished(task) {
@@ -194,6 +222,9 @@ func (c *claudeRun) mainEvent(ctx context.Context, task *repair.Task, e claudeEv
 	c.transcriptPath, c.stop = e.Transcript, working
 	if e.Name != "UserPromptSubmit" { // any other event follows an answer from the model
 		return c.awaitEvidence(ctx, task, e.Transcript)
+	}
+	if m := workflowEnded.FindStringSubmatch(e.Prompt); m != nil && c.workflows[m[1]] && slices.Contains([]string{"completed", "failed", "killed"}, m[2]) {
+		c.subagents.stopped(task, m[1]) // any other end shows at the next stop
 	}
 	c.structured = false
 	return nil
@@ -293,6 +324,10 @@ var cutShort = []string{"pause_turn", "max_tokens", "model_context_window_exceed
 
 // judgeStop says whether a stop is the end of the task. It is not if Claude Code is going to wake the model.
 func (c *claudeRun) judgeStop(ctx context.Context, task *repair.Task, e claudeEvent) stopState {
+	if slices.ContainsFunc(e.Background, func(b backgroundTask) bool { return b.Type == "workflow" }) { // whose agents are not listed
+		c.background = true
+		return declined
+	}
 	for agent := range c.subagents { // one that was killed, or whose request failed, has no event of its own
 		if slices.ContainsFunc(e.Background, func(b backgroundTask) bool { return b.ID == agent }) {
 			continue
@@ -300,8 +335,9 @@ func (c *claudeRun) judgeStop(ctx context.Context, task *repair.Task, e claudeEv
 			task.Warn(subagentFailed)
 		}
 	}
-	c.background = len(e.Background) > 0
-	if c.background && (slices.ContainsFunc(e.Background, func(b backgroundTask) bool { return b.Type != "shell" }) || task.Servers() < len(e.Background)) {
+	wakes := c.paused && slices.Contains(e.Wakeups, wakeup{Loop: true})
+	c.background = len(e.Background) > 0 || wakes
+	if wakes || c.background && (slices.ContainsFunc(e.Background, func(b backgroundTask) bool { return b.Type != "shell" }) || task.Servers() < len(e.Background)) {
 		return declined
 	}
 	ended := c.awaitUsersHooks(ctx)

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// runAsClaude runs a script in place of Claude Code. It gives "event NAME FIELDS", which calls the hook
+// as Claude Code 2.1.358 does, so that a test can order what the real one leaves to its timers.
+func runAsClaude(t *testing.T, script string) {
+	s := startForRuns(t).newShell(t)
+	const helpers = `
+		test "$1" != --version || { echo 2.1.358; exit; }
+		hook=$(grep -o '"command":"[^"]*"' $MEWS_CLAUDE/.claude-plugin/plugin.json | sed -n '1s/.*:"\(.*\)"/\1/p')
+		event() { echo "{\"session_id\":\"s\",\"transcript_path\":\"$T/transcript\",\"hook_event_name\":\"$1\"${2:+,$2}}" > $T/event; sh -c "$hook" < $T/event > $T/told; }
+		call() { event PreToolUse "\"tool_use_id\":\"c\",\"tool_name\":\"$1\""; event PostToolUse "\"tool_use_id\":\"c\",\"tool_name\":\"$1\",\"tool_response\":$2"; event PostToolBatch; }
+		stop() { printf '0 [VERBOSE] %s\n' 'Getting matching hook commands for Stop now' 'Matched 1 unique hooks now' >> $MEWS_CLAUDE/debug.log; event Stop "$1"; }
+		: > $T/transcript; event SessionStart; event UserPromptSubmit
+	`
+	program := filepath.Join(s.temp, "claude.sh")
+	if err := os.WriteFile(program, []byte(prelude+helpers+script+"\n: > $T/passed"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	// A hook's owner is the nearest program that is no shell.
+	got := s.start(t, "sh", "-c", `printf '#!/bin/sh\nexec timeout --foreground 1h sh $T/claude.sh "$@"\n' > claude; chmod +x claude; mews run -C $D -- $T/claude`)
+	if _, err := os.Stat(filepath.Join(s.temp, "passed")); err != nil {
+		t.Fatal(got)
+	}
+}
+
+func TestTheTreeStandsStillUnderAWorkflow(t *testing.T) {
+	t.Parallel()
+	runAsClaude(t, `
+		call Workflow '{"status":"async_launched","taskId":"w","taskType":"local_workflow"}'
+		event SubagentStart '"agent_id":"a"'; holds f 1; meanwhile 'echo 2 > f'
+		stop '"background_tasks":[{"id":"w","type":"workflow"}]'; refused grep mews: $T/told; holds f 1
+		event SubagentStop '"agent_id":"a"'; call Bash '{}'; holds f 1
+		event UserPromptSubmit '"prompt":"<task-notification><task-id>w</task-id><status>completed</status>"'; call Bash '{}'; holds f 2`)
+}
+
+func TestNothingLandsWhileClaudeWaitsForItsOwnWakeup(t *testing.T) {
+	t.Parallel()
+	runAsClaude(t, `
+		landed() { test "$(MEWS_TXN= mews cat /$D/f)" = $1; }
+		pending='"session_crons":[{"id":"c","recurring":false,"loop":true}]'
+		echo half > f; call ScheduleWakeup '{"outsideLoop":true}'; stop "$pending"; landed 1
+		event UserPromptSubmit; echo whole > f; stop '"session_crons":[{"id":"d","recurring":true}]'; landed whole
+		event UserPromptSubmit; echo round > f; call ScheduleWakeup '{}'; stop "$pending"; landed round`)
+}
