@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -148,11 +147,6 @@ func (r *replay) attributesAt(name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	blob, err := r.repo.OpenBlob(e.Hash, size)
-	if err != nil {
-		return "", err
-	}
-	defer blob.Close()
-	text, err := io.ReadAll(blob)
+	text, err := r.readBlob(e.Hash, size)
 	return string(text), err
 }

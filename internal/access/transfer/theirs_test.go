@@ -559,6 +559,28 @@ func TestAFileThatGitWouldHaveConvertedIsNotUncommittedWork(t *testing.T) {
 	mustRefuse(t, c, "tree", d.dir, "", "would be overwritten")
 }
 
+func TestASnapshotCommitsNoFileThatGitHasOnlyConverted(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, `printf '*.bat text eol=crlf\n*.c ident\n' > .gitattributes; mkdir d; echo '$Id$' > d/v.c
+		echo a | tee w.bat edited.bat > plain; seq 400000 > large.bat`)
+	d.sh("rm *.bat d/v.c; git checkout -q .")
+	importFiles(t, c, d, "tree")
+	put(t, c, "tree/edited.bat", "b\r\n")
+	put(t, c, "tree/plain", "a\r\n")
+	mustExport(t, c, "tree", d.dir, 1)
+	d.expect("git diff --name-only HEAD~ HEAD", "edited.bat\nplain")
+
+	pretendRecovery(d, 0)
+	put(t, c, "tree/w.bat", "b\r\n")
+	mustExport(t, c, "tree", d.dir, 1)
+	d.expect("git diff --name-only HEAD~ HEAD", "w.bat")
+
+	put(t, c, "tree/.gitattributes", "*.bat -text\n")
+	d.snapshotNext()
+	mustExport(t, c, "tree", d.dir, 1)
+	d.expect("git diff --name-only HEAD~ HEAD", ".gitattributes\nd/v.c\nlarge.bat")
+}
+
 func TestAnExportEndsOnlyOnceItIsOnDisk(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
 	var file, held string
