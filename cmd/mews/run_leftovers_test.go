@@ -102,7 +102,7 @@ func TestWhatVerifyHasIgnoredGoesWithItsRule(t *testing.T) {
 		if got := s.start(t, "sh", "-c", prelude+"MEWS_TXN=$(cat txn) mews commit; refused mews stat $D/out; mews stat $D/mine"); got.code != exitDone {
 			t.Error(got)
 		}
-		s.must(t, "holds f 2; holds kept.o 2; holds $MEWS_ROOT/../replaced/*/files/$D/out/env 2")
+		s.must(t, "holds f 2; holds kept.o 2; test ! -e out")
 	})
 	t.Run("or is run again", func(t *testing.T) {
 		t.Parallel()
@@ -113,5 +113,28 @@ func TestWhatVerifyHasIgnoredGoesWithItsRule(t *testing.T) {
 			t.Error(got)
 		}
 		s.must(t, "holds out/env bad")
+	})
+}
+
+func TestCopiesOfDisplacedFilesDoNotFillTheDisk(t *testing.T) {
+	const copies = "cd $MEWS_ROOT/../replaced/*/files/$D; "
+	cluster := startForRuns(t)
+	t.Run("a verification's own output is not copied", func(t *testing.T) {
+		t.Parallel()
+		s := cluster.newShell(t)
+		layerCase{{script: "cp f older.o"}}.check(t, s)
+		if got := s.run(t, "echo 2 > g", "--verify", "mkdir obj; cp f obj/x.o; false"); got.code != exitError || strings.Contains(got.stderr, "are gone") {
+			t.Error(got)
+		}
+		s.must(t, "test ! -e $MEWS_ROOT/../replaced")
+		s.run(t, "echo 2 > g", "--verify", "mkdir obj; cp f obj/x.o; mv older.o obj; false")
+		s.must(t, copies+"holds obj/older.o 1; test ! -e obj/x.o")
+	})
+	t.Run("only data exceeds the room", func(t *testing.T) {
+		t.Parallel()
+		layerCase{
+			{flags: "--layer-space 64KiB", script: "seq 100000 > d/big.o; " + sqliteDatabase + " > d/db.o; mews mv $D/d $D/e"},
+			{script: copies + "test -s d/db.o; test ! -e d/big.o"},
+		}.check(t, cluster.newShell(t))
 	})
 }

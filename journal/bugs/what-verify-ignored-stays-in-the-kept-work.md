@@ -10,6 +10,6 @@
 
 **Cause.** The rule was taken back, but local files are not. They were then no longer ignored, and were staged as the task's own.
 
-**Fix.** A local entry that was made during the verification, and that no rule matches once that is taken back, is removed. mews warns, and keeps a copy, since the verification may have moved older files there.
+**Fix.** A local entry that was made during the verification, and that no rule matches once that is taken back, is removed. If the verification had moved older files there, mews warns, and keeps a copy of those.
 
 **Cost.** The next verification makes those files again.

@@ -187,7 +187,6 @@ func (m *Mount) alone(fn func() error) error {
 		m.taintUnstaged(err)
 		err = nil
 	}
-	m.tookBack = false
 	if err = cmp.Or(err, m.retryTaints()); err == nil {
 		err = fn()
 	}
@@ -201,14 +200,18 @@ func (m *Mount) alone(fn func() error) error {
 	if m.tookBack && m.ignores.outdated.Load() {
 		stale = append(stale, m.removeUnignoredProducts()...)
 	}
+	m.tookBack = false
 	return err
 }
+
+// madeSinceMark reports whether n was made during the latest verification, or after it. It needs Mount.names.
+func (n *node) madeSinceMark() bool { return n.ino > n.m.ignores.serialAtMark && n.ino < treeInodes }
 
 // removeUnignoredProducts follows a verification that has been taken back. What it made under an ignore
 // rule of its own goes with that rule, or it would be staged as the task's work. It needs Mount.names for writing.
 func (m *Mount) removeUnignoredProducts() (stale []outdated) {
 	_ = m.root.eachLocal(func(n *node) error {
-		if n.ino <= m.ignores.serialAtMark || n.ino >= treeInodes || n.parent.unlisted(n.name) {
+		if !n.madeSinceMark() || n.parent.unlisted(n.name) {
 			return nil
 		} else if local, err := n.parent.keepsLocal(n.name, n.kind()); err == nil && !local {
 			m.keepDisplaced(client.Change{Path: n.path()}, "the verification's rule for them has been taken back")

@@ -100,11 +100,15 @@ func (m *Mount) keepReplaced(r *rebuild) {
 }
 
 // keepDisplaced comes before a change that was not made through the mount takes the place of the local files at or under its path.
-// It copies them, but for packages, and for a file that the task has itself written over. It needs Mount.names for writing.
+// It copies them, but for packages, a file that the task has itself written over, and the output of a verification that is being taken back.
+// It needs Mount.names for writing.
 func (m *Mount) keepDisplaced(c client.Change, cause string) {
 	lost, overwrites := m.localContents(c.Path), c.Op != "" && c.Op != client.Patch && c.Op != client.Mkdir
 	maps.DeleteFunc(lost, func(p workspace.Path, content string) bool {
 		isPackage := strings.Contains("/"+string(p), "/node_modules/") || strings.Contains(string(p), "/site-packages/")
+		if _, n := m.nodeAt(p); m.tookBack && n != nil && n.madeSinceMark() {
+			return true
+		}
 		return m.displaced[content] || isPackage || p == c.Path && overwrites
 	})
 	for _, content := range lost {
@@ -116,10 +120,12 @@ func (m *Mount) keepDisplaced(c client.Change, cause string) {
 	}
 }
 
-// keepCopies copies local files that are about to go, and warns of that.
+// keepCopies copies local files that are about to go, and warns of that. Only databases and settings may exceed the room for copies.
 func (m *Mount) keepCopies(contents map[workspace.Path]string, warning error) {
 	if m.Replaced != "" {
-		err := layer.KeepCopies(m.copiesAt(time.Now()), contents, func(workspace.Path) bool { return true })
+		err := layer.KeepCopies(m.copiesAt(time.Now()), contents, func(p workspace.Path) bool {
+			return isDatabase(contents[p]) || isLog(p, contents[p]) || strings.HasPrefix(p.Name(), ".env")
+		})
 		warning = fmt.Errorf("%w; %w", warning, cmp.Or(err, fmt.Errorf("a copy is under %s", m.Replaced)))
 	}
 	m.Warn(warning)
