@@ -9,7 +9,6 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/replication"
-	"github.com/kestrel-works/mews/internal/service/placement"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -55,24 +54,18 @@ func (s *Service) split(ctx context.Context, cuts []keys.Key) error {
 }
 
 // spread deals the new shards out now, while they are empty and cheap to move.
-// While any node is down it leaves that to the steward, which knows how to wait.
 func (s *Service) spread(ctx context.Context, cuts []keys.Key) error {
 	if len(cuts) == 0 {
 		return nil
 	}
 	survey, err := s.Survey(ctx)
-	if err != nil || slices.ContainsFunc(survey.Nodes, func(n *placement.Node) bool { return !n.Up && !n.Lost }) {
+	if err != nil {
 		return err
 	}
-	cluster := survey.Only(func(shard *placement.Shard) bool {
-		_, isNew := slices.BinarySearch(cuts, shard.Span.Start)
-		return !isNew && keys.Tree.Covers(shard.Span)
-	})
 	moves, ctx := errgroup.WithContext(ctx)
 	moves.SetLimit(8)
-	for _, at := range cuts {
-		nodes := cluster.Place(keys.Tree)
-		moves.Go(func() error { return s.Router.Move(ctx, at, nodes) })
+	for _, order := range survey.Spread(cuts) {
+		moves.Go(func() error { return s.Router.Move(ctx, order.Start, order.Nodes) })
 	}
 	if err := moves.Wait(); !errors.Is(err, workspace.KindOf(replication.ErrVoterDown)) {
 		return err

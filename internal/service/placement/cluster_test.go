@@ -41,3 +41,30 @@ func TestAdviceNamesANodeThatStandsAsideInTheWayOfARemoval(t *testing.T) {
 		t.Errorf("the advice is %q, and the refusal %q", advice, c.StillNeeds(leaving))
 	}
 }
+
+func TestNewShardsAreNeverSpreadOverFewerNodes(t *testing.T) {
+	damage := func(n *Node) { n.Status = &api.NodeStatus{Damage: "a bad block"} }
+	for _, c := range []struct {
+		name   string
+		harm   func(*Node)
+		harmed int
+	}{
+		{"all are sound", damage, 0},
+		{"one is damaged", damage, 1},
+		{"all are damaged", damage, 3},
+		{"one is down", func(n *Node) { n.Up = false }, 1},
+		{"one is lost", func(n *Node) { n.Up, n.Lost = false, true }, 1},
+	} {
+		cluster, shard := newCluster(3), &Shard{Span: keys.Subtree("dir")}
+		shard.settle(slices.Clone(cluster.Nodes), nil)
+		cluster.Shards = []*Shard{shard}
+		for _, n := range cluster.Nodes[:c.harmed] {
+			c.harm(n)
+		}
+		cluster.countZones()
+		orders := cluster.Spread([]keys.Key{shard.Span.Start})
+		if c.harmed > 0 && len(orders) > 0 || c.harmed == 0 && (len(orders) != 1 || len(orders[0].Nodes) != 3) {
+			t.Errorf("if %s, the orders are %+v", c.name, orders)
+		}
+	}
+}

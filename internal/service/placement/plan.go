@@ -74,6 +74,28 @@ func (c *Cluster) Plan() []Order {
 	return slices.Concat(c.repairs(), c.splits(), c.partDuties(), c.balances(), c.handOvers())
 }
 
+// Spread deals out the shards that have just been cut off at some sorted keys. It never takes a voter away without
+// giving another, and while any node is down or damaged it leaves them all to [Cluster.Plan], which knows how to wait.
+func (c *Cluster) Spread(cuts []keys.Key) (orders []Order) {
+	if slices.ContainsFunc(c.Nodes, func(n *Node) bool { return !n.Lost && (!n.Up || n.Status.GetDamage() != "") }) {
+		return nil
+	}
+	voters := map[keys.Key]int{}
+	for _, s := range c.Shards {
+		voters[s.Span.Start] = len(s.Nodes)
+	}
+	c.Only(func(s *Shard) bool {
+		_, isNew := slices.BinarySearch(cuts, s.Span.Start)
+		return !isNew && keys.Tree.Covers(s.Span)
+	})
+	for _, at := range cuts {
+		if nodes := c.Place(keys.Tree); len(nodes) >= voters[at] {
+			orders = append(orders, Order{Start: at, Nodes: nodes})
+		}
+	}
+	return orders
+}
+
 // Place picks the nodes for a new, empty shard, the leader's first.
 func (c *Cluster) Place(span keys.Span) []statepb.NodeID {
 	s := &Shard{Span: span}
