@@ -48,6 +48,7 @@ func (a *attempt) serveGit(first workspace.TxnID) {
 		Client: a.conn, Top: workspace.Path(a.dir), Author: a.who(), Began: a.mount.Txn().Snapshot(), Unignored: a.mount.Unignored,
 		Archive: filepath.Join(home, "unlanded", first.String()+".tar"),
 		Exempt:  a.mount.Exempt,
+		Locals:  a.mount.Locals,
 		Txn: func(from control.Caller) (*client.Txn, error) {
 			a.mount.Txn().Proxy().Renew()
 			return a.mount.TxnFor(from.PID), a.mount.Flush()

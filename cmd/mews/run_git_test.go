@@ -121,10 +121,17 @@ var gitPlaceCases = map[string]runCase{
 		script: `fails 'lands by itself' git push; fails 'no branches' git checkout -b fix; fails 'no branches' git branch fix; fails 'These work' git notes
 			fails 'no remote' git remote add origin x; echo '*.o' > .gitignore; : > a.o; fails 'stay on this machine' git add -f a.o; fails 'stay on this machine' git mv f f.o`,
 	},
-	"add -f takes no directory, whose ignored files it would miss": {
+	"add -f takes no directory whose ignored files it would miss": {
 		script: `echo '*.o' > .gitignore; : > d/a.o; echo 2 > f; echo 2 > g
-			for what in d . -A 'd/*.?' ':!f'; do fails 'only single files' git add -f "$what"; done
-			git add -f f; git add -fu; prints 'f\ng' git diff --cached --name-only`,
+			for what in d . -A 'd/*.?' ':!f'; do fails 'would miss the ignored files at d/a.o' git add -f "$what"; done
+			git add -f f; git add -fu; prints 'f\ng' git diff --cached --name-only
+			echo '!a.o' >> .gitignore; git add -f d; prints 'd/a.o\nf\ng' git diff --cached --name-only`,
+		then: "test -e d/a.o",
+	},
+	"add -f takes all that has no ignored file": {
+		script: `echo '*.o' > .gitignore; mkdir -p 'app/[id]'; : > 'app/[id]/page'; git add -f .; git add --all --force; git add -f --
+			: > app/a.o; echo 2 | tee 'app/[id]/page' > d/new; git add -f 'app/[id]/page' d; prints '' git diff --name-only
+			prints "$PWD" git rev-parse --tags --show-toplevel; prints main git rev-parse --symbolic --branches --tags`,
 	},
 	"a path is not taken for HEAD": {
 		script: `prints 1 sh -c 'git rev-parse --verify -q d; echo $?'; fails ambiguous git rev-parse d/a; fails ambiguous git describe --always d

@@ -5,7 +5,7 @@
 - **Found by:** a tester of the clients
 - **Test:** `TestGitInAMountAnswersQuestionsAboutTags` in `cmd/mews`, whose last case is expected to fail
 - **Format or protocol:** unchanged
-- **Known issue:** In a run, `git for-each-ref` and `git show-ref` leave out the imported tags unless they are asked for tags alone, and may list references of mews's own under `refs/replace`. So `go build` stamps no tag's version. Ask for `refs/tags`, or use `git tag` or `git describe`.
+- **Known issue:** In a run, `git for-each-ref`, `git show-ref` and `git rev-parse --tags` leave out the imported tags unless they are asked for tags alone, and may list references of mews's own under `refs/replace`. So `go build` stamps no tag's version. Ask for `refs/tags`, or use `git tag` or `git describe`.
 
 **How it showed.** `git tag --points-at HEAD`, `for-each-ref refs/tags` and `rev-parse --tags` printed nothing, with exit 0, although `git tag` listed the imported tags.
 Beside that, `git diff --find-copies-harder` with no revision missed a copy, where the guide says that it is refused.

@@ -3,7 +3,9 @@ package git
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
+	"os"
 	"path"
 	"path/filepath"
 	"regexp"
@@ -119,17 +121,24 @@ func prepareLsFiles(s *session) error {
 	return nil
 }
 
-// prepareAdd refuses to force in all of a directory or a pattern, since git would miss the ignored files there without a word.
+// prepareAdd refuses to force in a directory or a pattern that may have ignored files, since git would miss those without a word.
 func prepareAdd(s *session) error {
 	if !s.has("-f", "--force") || s.has("-u", "--update") {
 		return nil
 	}
-	isMany := func(spec repo.Pathspec) bool { return spec.Wildcard || isDir(filepath.Join(s.Top, spec.Path)) }
-	if specs := s.request.Pathspecs; len(specs) > 0 && !slices.ContainsFunc(specs, isMany) {
-		return nil
+	specs := slices.DeleteFunc(slices.Clone(s.request.Pathspecs), func(spec repo.Pathspec) bool {
+		info, err := os.Lstat(filepath.Join(s.Top, spec.Path))
+		return err == nil && !info.IsDir() // git is shown that one
+	})
+	if len(s.operands) == 0 && s.has("-A", "--all") {
+		specs = []repo.Pathspec{{}}
 	}
-	return unchanged(`git add -f takes only single files here, since new files that are ignored stay on this machine whatever git says. ` +
-		`To have those land, exempt them with a "!" line in the ignore file. For the rest, do without -f, or use "git add -u"`)
+	p, err := repo.FindLocal(s.Dir, specs)
+	if p == "" {
+		return err
+	}
+	return unchanged(fmt.Sprintf(`git add -f would miss the ignored files at %s, which stay on this machine whatever git says. `+
+		`To have them land, exempt them with a "!" line in the ignore file. For the rest, do without -f, or use "git add -u"`, p))
 }
 
 func prepareCheck(s *session) (err error) {
@@ -194,7 +203,10 @@ func prepareRefs(s *session) error {
 }
 
 func prepareRevParse(s *session) error {
-	if s.has("--tags") {
+	isOther := func(o option) bool {
+		return !slices.Contains([]string{"--tags", "--symbolic", "--symbolic-full-name", "--abbrev-ref", "--short", "--not"}, o.name)
+	}
+	if s.has("--tags") && !slices.ContainsFunc(s.options, isOther) {
 		return errHistory
 	}
 	s.request.Head = len(s.operands) > 0 && !s.has("--abbrev-ref", "--symbolic-full-name") || s.has("--all", "--branches")

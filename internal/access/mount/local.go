@@ -331,6 +331,42 @@ func (m *Mount) Unignored() (files []workspace.Path, _ error) {
 	return files, err
 }
 
+// Locals returns the topmost entries that are to stay local, each with whether it is a directory. Of what the layer has left and nobody
+// has looked at yet, it knows only the directory on the way.
+func (m *Mount) Locals() map[workspace.Path]bool {
+	m.names.Lock()
+	defer m.names.Unlock()
+	locals := map[workspace.Path]bool{}
+	var visit func(*node)
+	visit = func(n *node) {
+		n.mu.Lock()
+		for name, e := range n.saved {
+			locals[n.path().Join(name)] = e.Content == ""
+		}
+		n.mu.Unlock()
+		for name, child := range n.children {
+			switch {
+			case child.isMask() || name == ".git" || !storable(child.kind()):
+			case child.local && child.staysLocal():
+				locals[child.path()] = child.kind() == syscall.S_IFDIR
+			default:
+				visit(child)
+			}
+		}
+	}
+	visit(m.root)
+	return locals
+}
+
+// staysLocal is false of a local entry that the next commit will stage, because its rule has gone.
+func (n *node) staysLocal() bool {
+	if !n.m.ignores.outdated.Load() {
+		return true
+	}
+	ignored, err := n.m.ignored(n.path(), n.kind() == syscall.S_IFDIR)
+	return ignored || err != nil || n.leftover()
+}
+
 // checkLocal follows applyNewRules, and fails if anything is still local that may not be.
 func (m *Mount) checkLocal() error {
 	return cmp.Or(m.checkLeftover(), m.root.eachLocal((*node).checkPipe))

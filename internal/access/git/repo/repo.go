@@ -33,6 +33,8 @@ type Options struct {
 	Commit func(context.Context, workspace.Timestamp) (mini.Commit, error)
 	// Unignored returns the local files that no ignore rule matches any more.
 	Unignored func() ([]workspace.Path, error)
+	// Locals returns the ignored entries of the mount, each with whether it is a directory.
+	Locals func() map[workspace.Path]bool
 	// Exempt is given all the files that the task has put in the index, or is about to. No ignore rule holds for those.
 	Exempt func([]workspace.Path)
 	// Began is the task's first snapshot.
@@ -69,6 +71,7 @@ const (
 	saveMethod      = "git.save"
 	configureMethod = "git.configure"
 	trackMethod     = "git.track"
+	findLocalMethod = "git.find-local"
 
 	historiesMethod   = "git.histories"
 	copyHistoryMethod = "git.copy-history"
@@ -77,6 +80,7 @@ const (
 // Handle makes r answer this package's functions.
 func (r *Repo) Handle(mux *control.Mux) {
 	handle(mux, locateMethod, r.locate)
+	handle(mux, findLocalMethod, r.findLocal)
 	handle(mux, loadMethod, func(ctx context.Context, from control.Caller, req Request) (packedSlice, error) {
 		s, err := r.Slice(ctx, from, req)
 		if err != nil {
@@ -124,6 +128,29 @@ func Load(dir string, r Request) (*Slice, error) {
 type packedSlice struct {
 	Slice           *Slice
 	State, Recalled packed
+}
+
+// FindLocal returns an ignored file that some pathspecs select, or a directory that may have one, and otherwise "". It relies on nothing.
+func FindLocal(dir string, specs []Pathspec) (found string, err error) {
+	if len(specs) > 0 {
+		err = call(dir, findLocalMethod, specs, &found)
+	}
+	return found, err
+}
+
+func (r *Repo) findLocal(_ context.Context, _ control.Caller, specs []Pathspec) (string, error) {
+	locals := r.Locals()
+	names := slices.Sorted(maps.Keys(locals))
+	for _, spec := range specs {
+		selects := spec.Matcher()
+		for _, name := range names {
+			p, ok := tree{top: r.Top}.relative(name)
+			if ok && (selects(p) || locals[name] && (within(p, spec.Dir()) || within(spec.Dir(), p))) {
+				return cmp.Or(p, "."), nil
+			}
+		}
+	}
+	return "", nil
 }
 
 // Track comes before git makes files that it tracks. An ignore rule does not keep those out of the tree, as it would not in a clone.
