@@ -197,24 +197,29 @@ func (r *Reader) newest(span keys.Span, ts workspace.Timestamp, later func(*pebb
 	return it.Error()
 }
 
-// Superseded calls fn for each version that no snapshot at or above ts can see or
-// rest on, given that k changed at ts. Unless that was a removal, it stops at the first
-// whole one: any earlier went when that one's own change was collected.
-func (r *Reader) Superseded(k keys.Key, ts workspace.Timestamp, fn func(Version)) error {
+// Superseded calls fn for each version that no snapshot at or above ts can see or rest on, given that k changed at ts.
+// It stops at the first whole one, or if the change was a removal, short of the removal before: any earlier
+// went when that one's own change was collected.
+//
+// An error from fn ends the walk. A tombstone comes last, after all that it hides, so the caller may
+// drop just those that it has been given, and ask again for the rest.
+func (r *Reader) Superseded(k keys.Key, ts workspace.Timestamp, fn func(Version) error) error {
 	changed, err := r.Get(k, ts)
 	if err != nil || changed.At != ts || changed.Partial {
 		return err
 	}
-	if !changed.Exists() {
-		fn(changed)
-	}
-	for {
+	for removal := !changed.Exists(); ; {
 		older, err := r.previous()
-		if err != nil || older.Version == nil {
+		switch {
+		case err != nil:
 			return err
-		}
-		if fn(older); changed.Exists() && !older.Partial {
+		case removal && !older.Exists():
+			return fn(changed)
+		case older.Version == nil:
 			return nil
+		}
+		if err := fn(older); err != nil || !removal && !older.Partial {
+			return err
 		}
 	}
 }

@@ -18,6 +18,9 @@ import (
 // collectBound is how many keys one command collects, so that commits never wait long behind it.
 const collectBound = 1000
 
+// collectBytes is about how much one command deletes in the tree. One key may have thousands of versions, and one commit may remove many such keys.
+const collectBytes = 8 << 20
+
 // errEnough stops a scan.
 var errEnough = errors.New("enough")
 
@@ -67,14 +70,8 @@ func (s *step) collectVersions() error {
 		return err
 	}
 	defer r.Close()
-	// The store takes keys fastest in order.
-	var doomed [][]byte
-	defer func() {
-		slices.SortFunc(doomed, bytes.Compare)
-		for _, stored := range doomed {
-			_ = s.batch.Delete(stored, nil)
-		}
-	}()
+	c := collection{step: s, reader: r}
+	defer c.deleteDoomed()
 	budget := collectBound
 	return statepb.Each(s.db, s.changesUpTo(s.next.Floor), func(stored, value []byte) error {
 		var changes statepb.Changes
@@ -84,24 +81,57 @@ func (s *step) collectVersions() error {
 			return err
 		}
 		budget -= len(changes.Keys)
-		for i, changed := range changes.Keys {
-			k, old := keys.Key(changed), changes.Superseded[i]
-			drop := func(v mvcc.Version) {
-				if doomed = append(doomed, keys.Version(k, v.At)); v.Body != 0 {
-					doomed = append(doomed, v.BodyKey(k))
-				}
-				s.Freed.Add(weight(k, v.Version))
-			}
-			if old.At != 0 {
-				drop(mvcc.Version{At: workspace.Timestamp(old.At), Version: &statepb.Version{Body: old.Body, Size: uint64(old.Size)}})
-			} else if !old.Known {
-				if err := r.Superseded(k, workspace.Timestamp(keys.Number(stored, 0)), drop); err != nil {
-					return err
-				}
+		c.most = collectBytes + len(value) // so that to store the rest of a record again never costs more than the step itself
+		for i, k := range changes.Keys {
+			if err := c.doomSuperseded(keys.Key(k), workspace.Timestamp(keys.Number(stored, 0)), changes.Superseded[i]); err != nil {
+				// The next command starts with this key. Nobody else reads the index at or below the floor.
+				statepb.Store(s.batch, stored, &statepb.Changes{Keys: changes.Keys[i:], Superseded: changes.Superseded[i:]})
+				return err
 			}
 		}
 		return s.batch.Delete(stored, nil)
 	})
+}
+
+// A collection is the versions that one command drops.
+type collection struct {
+	*step
+	reader *mvcc.Reader
+	doomed [][]byte
+	// bytes is of their keys, and of the patches that were read to find them.
+	bytes, most int
+}
+
+// doomSuperseded drops what a change to k has made garbage. It returns errEnough if it has had to leave some.
+func (c *collection) doomSuperseded(k keys.Key, at workspace.Timestamp, old *statepb.Superseded) error {
+	switch {
+	case old.At != 0:
+		return c.doom(k, mvcc.Version{At: workspace.Timestamp(old.At), Version: &statepb.Version{Body: old.Body, Size: uint64(old.Size)}})
+	case old.Known:
+		return nil
+	}
+	return c.reader.Superseded(k, at, func(v mvcc.Version) error { return c.doom(k, v) })
+}
+
+func (c *collection) doom(k keys.Key, v mvcc.Version) error {
+	const perKey = 40 // a short one costs more than its length
+	if c.bytes >= c.most {
+		return errEnough
+	}
+	c.doomed, c.bytes = append(c.doomed, keys.Version(k, v.At)), c.bytes+len(k)+perKey+v.Patches.SizeVT()
+	if v.Body != 0 {
+		c.doomed, c.bytes = append(c.doomed, v.BodyKey(k)), c.bytes+len(k)+perKey
+	}
+	c.Freed.Add(weight(k, v.Version))
+	return nil
+}
+
+// deleteDoomed sorts them first, because the store takes keys fastest in order.
+func (c *collection) deleteDoomed() {
+	slices.SortFunc(c.doomed, bytes.Compare)
+	for _, stored := range c.doomed {
+		_ = c.batch.Delete(stored, nil)
+	}
 }
 
 func (s *Shard) changesUpTo(ts workspace.Timestamp) keys.Extent {

@@ -26,7 +26,11 @@ type silent struct{ pebble.Logger }
 func (silent) Infof(string, ...any) {}
 
 func newFixture(t *testing.T, span keys.Span) *fixture {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Comparer: keys.Comparer, Logger: silent{}, MemTableSize: 256 << 10})
+	return newFixtureWithMemTable(t, span, 256<<10)
+}
+
+func newFixtureWithMemTable(t *testing.T, span keys.Span, bytes uint64) *fixture {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Comparer: keys.Comparer, Logger: silent{}, MemTableSize: bytes})
 	if err != nil {
 		t.Fatal(err)
 	}
