@@ -22,11 +22,19 @@ func TestAClearedDirectoryLeavesNoMisleadingStamp(t *testing.T) {
 		empty   = "rm -r build; mkdir build; "
 	)
 	cluster := startForRuns(t)
+	afterUnsaved := func(t *testing.T, build, change string) *shell {
+		s := cluster.newShell(t)
+		layerCase{{script: build}}.check(t, s)
+		job := "mkfifo $T/begun; " + strings.Replace(pausing, ">h", ">half.o", 1) + "$PPID > /dev/null 2>&1 & cat $T/begun"
+		s.must(t, "echo 2 > f; "+change, "--verify", job)
+		s.start(t, "sh", "-c", `for lock in $(find home/run -maxdepth 2 -name lock); do flock $lock true; done`)
+		return s
+	}
 	for name, c := range map[string]struct{ build, change, check string }{
 		"it goes with its packages":    {install, empty + "cp f build/new", "test ! -e build"},
-		"and with what else it held":   {install + "cp f build/app", empty + "cp f build/new", "test ! -e build"},
 		"also if they were made again": {install, empty + install, "test ! -e build"},
 		"but not with a database":      {install + "cp f build/db", "cat f >> build/db; rm -r build/env build/done; " + install, "holds build/db 1"},
+		"nor with what was archived":   {install + "cp f build/db", "cp build/db backup.o; " + empty + install, "holds build/db 1"},
 		"nor with what was moved":      {install + "mkdir build/data; cp f build/data", "mv build/data data.o; " + empty + "cp f build/new", "holds build/data/f 1"},
 		"nor with a clone":             {"mkdir -p build/c/.git; tee build/c/w build/c/.git/HEAD < f", empty + "cp f build/new", "holds build/c/w 1"},
 		"it comes back whole if a subdirectory is made again": {
@@ -36,14 +44,14 @@ func TestAClearedDirectoryLeavesNoMisleadingStamp(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := cluster.newShell(t)
-			layerCase{{script: c.build}}.check(t, s)
-			job := "mkfifo $T/begun; " + strings.Replace(pausing, ">h", ">half.o", 1) + "$PPID > /dev/null 2>&1 & cat $T/begun"
-			s.must(t, "echo 2 > f; "+c.change, "--verify", job)
-			s.start(t, "sh", "-c", `for lock in $(find home/run -maxdepth 2 -name lock); do flock $lock true; done`)
-			s.must(t, c.check)
+			afterUnsaved(t, c.build, c.change).must(t, c.check)
 		})
 	}
+	t.Run("its packages go if it held other content", func(t *testing.T) {
+		t.Parallel()
+		got := afterUnsaved(t, install+"cp f build/app", empty+"cp f build/new").run(t, "grep -q 1 build/env/lib/p && test -e build/done")
+		knownbug.Expect(t, "a-cleared-directory-brings-back-old-packages", breachIf(got, "the old stamp is back"), "is back")
+	})
 }
 
 func TestALargeReplacedProductLeavesOlderCopiesTheirRoom(t *testing.T) {

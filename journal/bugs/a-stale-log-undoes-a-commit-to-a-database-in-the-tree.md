@@ -14,5 +14,5 @@ SQLite applied the old log, and the commit erased the new rows. So it did after 
 **Fix.** The layer keeps the hash of that database with the log. A log whose database has another hash goes when a program comes upon it, or at the retry that brings the change.
 mews warns, and keeps it among the copies of replaced files. What the task itself does to the database removes no log, as on any disk.
 
-**Cost.** Rows that were only in the log are then only in its copy, and need the older version of the database. A task that comes upon such a log, if only by listing its directory, relies on the database.
+**Cost.** Rows that were only in the log are then only in its copy, and need the older version of the database. A task that comes upon such a log, if only by listing its directory, relies on the database, and so meets a conflict if another commit changes that.
 The logs of databases other than SQLite and DuckDB are not known as such.

@@ -15,3 +15,4 @@ Another was told that it had replaced `dev.db-shm`, and to remove the `-wal`, th
 DuckDB's files are known as SQLite's are, which was tried with DuckDB 2.0. No warning is given for an `-shm` file.
 
 **Cost.** More verifications go without a database, and need `--verify-with`. One that makes it again replaces it, and mews says where the copy is. Both were already so if the app had closed it.
+A tester confirmed that: after `create table if not exists` in a verification, the next task found an empty `dev.db`, and the rows were only in the copy. The fix stays, since that is warned of, and the wrong pass was not.

@@ -145,7 +145,7 @@ func (u unsaved) cleared(p workspace.Path, e Entry) bool {
 	})
 }
 
-// goesWithPackages reports whether a cleared directory held packages, and all its other content was removed. What was rewritten or moved may be data.
+// goesWithPackages reports whether a cleared directory held packages, and no other content. That may be data, which the task has packed into a file that is not kept.
 func (u unsaved) goesWithPackages(p workspace.Path, e Entry) bool {
 	var packages, data bool
 	var visit func(workspace.Path, []Entry)
@@ -154,7 +154,7 @@ func (u unsaved) goesWithPackages(p workspace.Path, e Entry) bool {
 			if p := dir.Join(e.Name); e.Name != ".git" && e.isWhole(entries) && u.changedPackages(p, e) {
 				packages = true
 			} else {
-				data = data || e.Size > 0 && u.changes[p] != Removed
+				data = data || e.Size > 0
 				visit(p, e.Children)
 			}
 		}
