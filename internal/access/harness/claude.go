@@ -65,6 +65,7 @@ func attachClaude(l *Launch) (Hooks, error) {
 	l.Env = append(l.Env, claudeMark+"="+l.Scratch)
 	c := &claudeRun{Launch: l, transcript: Transcript{Root: l.Root}, subagents: subagents{}, results: results{}, announced: map[string]bool{}, workflows: map[string]bool{}}
 	l.Finished, c.branches.transcript.Root = c.finished, l.Root
+	c.tasks.endsWith = map[string]string{}
 	c.stopHooks.attach(l)
 	return c.handle, errors.Join(err, os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "plugin.json"), manifest, 0o600))
 }
@@ -75,6 +76,7 @@ type claudeRun struct {
 
 	mu        sync.Mutex // one event at a time
 	subagents subagents
+	tasks     backgroundWork
 	turnBegan mount.Tick
 
 	outbox     Outbox
@@ -106,7 +108,7 @@ const (
 	working  stopState = iota
 	declined           // the model had not finished, or was kept going
 	serving            // it has finished, unless a server that it has left in the background ends and wakes it
-	checked            // it has finished, unless one of the user's hooks objects
+	checked            // it has finished, unless one of the user's hooks objects, or a background task's report wakes it
 	accepted
 )
 
@@ -120,7 +122,7 @@ type claudeEvent struct {
 	Background  []backgroundTask `json:"background_tasks"`
 }
 
-type backgroundTask struct{ ID, Type string }
+type backgroundTask struct{ ID, Type, Command string }
 
 // A wakeup is a prompt that is scheduled. Loop is set on one from ScheduleWakeup, even outside a /loop.
 type wakeup struct{ Loop, Recurring bool }
@@ -169,6 +171,7 @@ func (c *claudeRun) handle(ctx context.Context, task *repair.Task, data []byte) 
 	case e.Name == "PostToolUse":
 		err := c.noteStarted(task, e)
 		task.Finished(e.ID)
+		c.tasks.afterCall(task, e)
 		if claudeBackground.Match(e.Response) {
 			c.background = true
 		} else if e.Agent == "" && !claudePartial.Match(e.Response) {
@@ -182,6 +185,7 @@ func (c *claudeRun) handle(ctx context.Context, task *repair.Task, data []byte) 
 		c.announced[e.Agent], c.background = true, true
 		return nil, c.subagents.running(task, e.Agent)
 	case e.Name == "SubagentStop":
+		c.tasks.subagentStops(task, e)
 		c.subagents.stopped(task, e.Agent)
 	case e.Agent != "": // the end of a subagent's batch, and all that is heard of a call that was denied
 		for _, call := range e.Batch {
@@ -211,7 +215,8 @@ func (c *claudeRun) noteStarted(task *repair.Task, e claudeEvent) error {
 
 // mainEvent catches up with the main conversation.
 func (c *claudeRun) mainEvent(ctx context.Context, task *repair.Task, e claudeEvent) error {
-	if e.Name == "UserPromptSubmit" && c.stop == checked && c.hasFinished(task) {
+	if e.Name == "UserPromptSubmit" && !c.tasks.isReport(e.Prompt) && c.stop == checked && c.hasFinished(task) {
+		c.tasks.unreported = nil          // or one whose report never comes would put off every commit
 		_, _ = task.Land(ctx, claudeRoom) // whatever stands in its way comes up again as news, or at the next stop
 	}
 	if err := c.converse(ctx, task, Conversation{ID: e.Session, Resumed: c.resumed}); err != nil {
@@ -345,7 +350,7 @@ func (c *claudeRun) judgeStop(ctx context.Context, task *repair.Task, e claudeEv
 		return declined
 	} else if c.background {
 		return serving
-	} else if !ended {
+	} else if !ended || len(c.tasks.unreported) > 0 {
 		return checked
 	}
 	return accepted

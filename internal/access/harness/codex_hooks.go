@@ -1,8 +1,11 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
+	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -28,9 +31,11 @@ type codexRun struct {
 	children   map[string]*codexChild // each subagent that there has been
 	results    results
 
-	newAnswer bool // no call of the model's latest answer has started
-	stopped   bool // the last event of the main conversation was a stop
-	checked   bool // at which the work was not committed, since one of the user's hooks might object
+	newAnswer bool   // no call of the model's latest answer has started
+	stopped   bool   // the last event of the main conversation was a stop
+	checked   bool   // at which the work was not committed, since one of the user's hooks might object
+	asked     string // the scripts for which the last stop was refused
+	goal      bool   // the model has set itself one, and has neither ended it nor been asked about it
 }
 
 // A codexChild follows a subagent's own rollout, which is all that tells of its end if it fails or is interrupted.
@@ -43,6 +48,7 @@ type codexChild struct {
 type codexEvent struct {
 	hookEvent
 	Cwd      string
+	Child    string          `json:"agent_transcript_path"` // at a subagent's stop, where Transcript is its parent's
 	Call     string          `json:"tool_use_id"`
 	Tool     string          `json:"tool_name"`
 	Input    json.RawMessage `json:"tool_input"`
@@ -63,7 +69,7 @@ func (c *codexRun) handle(ctx context.Context, task *repair.Task, data []byte) (
 			return nil, err
 		}
 	} else {
-		c.child(e.Agent).path = e.Transcript
+		c.child(e.Agent).path = cmp.Or(e.Child, e.Transcript)
 	}
 	switch e.Name {
 	case "PreToolUse":
@@ -73,6 +79,9 @@ func (c *codexRun) handle(ctx context.Context, task *repair.Task, data []byte) (
 			var output string
 			_ = json.Unmarshal(e.Response, &output) // an image has none
 			c.results.succeeded(e.Call, output)
+			if strings.HasSuffix(e.Tool, "_goal") && !strings.HasSuffix(e.Tool, "get_goal") {
+				c.goal = slices.Contains(stringsIn(string(e.Response)), "active")
+			}
 		}
 		// A subagent that this call has set going has yet to announce itself.
 		if e.Agent == "" && !c.rollout.midScript() && !strings.HasSuffix(e.Tool, "spawn_agent") && !strings.HasSuffix(e.Tool, "followup_task") {
@@ -81,6 +90,9 @@ func (c *codexRun) handle(ctx context.Context, task *repair.Task, data []byte) (
 	case "SubagentStart":
 		return nil, c.subagents.running(task, e.Agent)
 	case "SubagentStop":
+		if child := c.child(e.Agent); child.catchUp() == nil && len(child.rollout.scripts) > 0 {
+			task.Warn(subagentLeftScript)
+		}
 		c.subagents.stopped(task, e.Agent)
 	case "Stop":
 		return c.stop(ctx, task)
@@ -133,6 +145,10 @@ func (c *codexRun) child(agent string) *codexChild {
 	return c.children[agent]
 }
 
+func (c *codexChild) catchUp() error {
+	return c.transcript.Read(c.path, func(line []byte) { c.rollout.read(line) })
+}
+
 // reapSubagents ends those whose turn has ended with no event.
 func (c *codexRun) reapSubagents(task *repair.Task) {
 	for agent := range c.subagents {
@@ -141,7 +157,7 @@ func (c *codexRun) reapSubagents(task *repair.Task) {
 			found, _ := filepath.Glob(filepath.Join(filepath.Dir(c.path), "*"+agent+".jsonl"))
 			child.path = strings.Join(found, "")
 		}
-		if child.transcript.Read(child.path, func(line []byte) { child.rollout.read(line) }) != nil || !child.rollout.ended {
+		if child.catchUp() != nil || !child.rollout.ended {
 			continue
 		} else if c.subagents.stopped(task, agent); !child.rollout.lastFinished {
 			task.Warn(subagentFailed)
@@ -158,7 +174,7 @@ func (c *codexRun) finished(task *repair.Task) bool {
 	}
 	c.reapSubagents(task)
 	r := c.rollout
-	return len(c.subagents) == 0 && r.ended && (r.lastFinished || r.completed && c.stopped)
+	return len(c.subagents) == 0 && c.asked == "" && r.ended && (r.lastFinished || r.completed && c.stopped)
 }
 
 // catchUp reads the rollout, which Codex has brought up to date before it runs a hook.
@@ -207,8 +223,24 @@ func (c *codexRun) news(ctx context.Context, task *repair.Task, e codexEvent) (a
 	return e.add(notice.Text), nil
 }
 
+// A script runs inside Codex, where no process shows that it is at work, and is cut off at the exit.
+const (
+	scriptRunning = "mews: your work has not landed, because a script may still be running (cell ID %s). " +
+		"Call `wait` until it has ended, or with `terminate`, see that the work is whole, and stop again."
+	subagentLeftScript = "a subagent has ended without waiting for its script, which may have done only part of its work. See that the work is whole."
+	goalActive         = "your goal is still active, but your work lands as soon as you stop. Stop only once what you have changed is whole."
+)
+
 // stop lands the work. A command that is still running, such as a server, is one that the model has no more use for, unless it changes the tree.
 func (c *codexRun) stop(ctx context.Context, task *repair.Task) (any, error) {
+	// The model is asked once, and the tree stays as it is for the script's next call.
+	if cells := strings.Join(slices.Sorted(maps.Keys(c.rollout.scripts)), ", "); cells != "" && cells != c.asked {
+		c.asked, c.stopped = cells, false
+		return map[string]string{"decision": "block", "reason": fmt.Sprintf(scriptRunning, cells)}, nil
+	} else if c.goal {
+		task.Warn(goalActive)
+	}
+	c.asked, c.goal = "", false
 	c.apply(task, c.rollout.settle())
 	step := task.Land
 	if c.checked = c.awaitUsersHooks(ctx) || c.unawaitable(); c.checked {
