@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 const (
@@ -21,6 +23,8 @@ type health struct {
 	suspect atomic.Bool
 	probing atomic.Bool
 	pulse   atomic.Pointer[pulse] // its latest
+	// heard is when it last answered a probe, if only to say that it is overloaded.
+	heard atomic.Pointer[time.Time]
 }
 
 // A pulse is a probe that succeeded.
@@ -89,7 +93,11 @@ func (c *Client) probe(n *node) {
 		ctx, cancel := context.WithTimeout(c.open, probeTimeout)
 		defer cancel()
 		began := time.Now()
-		if _, err := n.mews.Begin(ctx, &api.BeginRequest{}); err == nil {
+		_, err := n.mews.Begin(ctx, &api.BeginRequest{})
+		if err == nil || errors.Is(api.FromStatus(err), workspace.Overloaded) { // a busy node refuses new transactions first
+			n.heard.Store(new(time.Now()))
+		}
+		if err == nil {
 			p := &pulse{at: time.Now(), took: time.Since(began)}
 			n.pulse.Store(p)
 			c.pulse.Store(p)
@@ -106,16 +114,28 @@ func (c *Client) watch(ctx context.Context, n *node, p pace, began time.Time) (c
 	asked := time.Now()
 	timer := time.AfterFunc(probeEvery, func() {
 		defer cancel()
-		for (time.Now().Before(c.deadline(began, p)) || p.growing && c.hearsFrom(n)) && !c.outrun(n, asked, p.patience) && sleep(ctx, probeEvery/2) == nil {
+		for time.Now().Before(c.deadline(began, p)) || p.growing && c.hearsFrom(n) {
+			if heard := n.heard.Load(); p.growing && heard != nil && heard.After(asked) && n.servedLately() {
+				asked = *heard // to start again elsewhere would throw much work away, and make that node as busy
+			}
+			if c.outrun(n, asked, p.patience) || sleep(ctx, probeEvery/2) != nil {
+				return
+			}
 		}
 	})
 	return ctx, func() { timer.Stop(); cancel() }
 }
 
+// servedLately tells a node that is busy from one that is overloaded because it is cut off, and so grants no probe at all.
+func (h *health) servedLately() bool {
+	p := h.pulse.Load()
+	return p != nil && time.Since(p.at) < probeTimeout
+}
+
 // hearsFrom reports whether n is still answering probes, and so will end a call that has stalled.
 func (c *Client) hearsFrom(n *node) bool {
-	p := n.pulse.Load()
-	return p != nil && time.Since(p.at) < min(max(c.timeout, time.Second), probeTimeout)
+	heard := n.heard.Load()
+	return heard != nil && time.Since(*heard) < min(max(c.timeout, time.Second), probeTimeout)
 }
 
 // outrun reports whether n has been silent for far longer than another node took

@@ -2,8 +2,10 @@ package mvcc
 
 import (
 	"errors"
+	"iter"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/state/keys"
@@ -89,14 +91,15 @@ func (r *Reader) changesIn(after, until workspace.Timestamp) (*pebble.Iterator, 
 
 // describe says what the record of the change index at it did to those of its keys that are in span.
 func (r *Reader) describe(span keys.Span, it *pebble.Iterator) (_ *api.Commit, cost int, _ error) {
-	var record statepb.Changes
-	if err := decode(it, &record); err != nil {
+	record, err := it.ValueAndErr()
+	if err != nil {
 		return nil, 0, err
 	}
 	commit := &api.Commit{At: keys.Number(it.Key(), 0)}
-	for _, key := range record.Keys {
-		k := keys.Key(key)
-		if !span.Contains(k) {
+	for k, err := range changedKeys(record) {
+		if cost++; err != nil {
+			return nil, 0, err
+		} else if !span.Contains(k) {
 			continue
 		}
 		if r.describable -= ChangeBytes + api.EscapedLen(k.Path()); r.describable < 0 {
@@ -115,5 +118,26 @@ func (r *Reader) describe(span keys.Span, it *pebble.Iterator) (_ *api.Commit, c
 			commit.Changes = append(commit.Changes, &api.Commit_Changed{Path: api.Escape(k.Path()), Effect: string(effect), Kind: after.Kind, Was: before.GetKind()})
 		}
 	}
-	return commit, len(record.Keys) + keysPerChange*len(commit.Changes) + commit.SizeVT()/pathBytesPerKey, nil
+	return commit, cost + keysPerChange*len(commit.Changes) + commit.SizeVT()/pathBytesPerKey, nil
+}
+
+// changedKeys walks the keys of an encoded [statepb.Changes]. To decode it would take
+// megabytes for a large commit, for every watcher at once, and before any limit could apply.
+func changedKeys(record []byte) iter.Seq2[keys.Key, error] {
+	const keysField = 1
+	return func(yield func(keys.Key, error) bool) {
+		for rest := record; len(rest) > 0; {
+			field, kind, size := protowire.ConsumeField(rest)
+			if size < 0 {
+				yield("", protowire.ParseError(size))
+				return
+			} else if field == keysField && kind == protowire.BytesType {
+				_, _, tag := protowire.ConsumeTag(rest)
+				if key, _ := protowire.ConsumeBytes(rest[tag:]); !yield(keys.Key(key), nil) {
+					return
+				}
+			}
+			rest = rest[size:]
+		}
+	}
 }
