@@ -141,8 +141,8 @@ func TestCopiesOfDisplacedFilesDoNotFillTheDisk(t *testing.T) {
 	t.Run("only data exceeds the room", func(t *testing.T) {
 		t.Parallel()
 		layerCase{
-			{flags: "--layer-space 64KiB", script: "seq 100000 > d/big.o; " + sqliteDatabase + " > d/db.o; mews mv $D/d $D/e"},
-			{script: copies + "test -s d/db.o; test ! -e d/big.o"},
+			{flags: "--layer-space 64KiB", script: "seq 200000 > d/big.o; cp f d/notes.o; " + sqliteDatabase + " | cat - d/big.o > d/db.o; mews mv $D/d $D/e"},
+			{script: copies + "test -s d/db.o; holds d/notes.o 1; test ! -e d/big.o"},
 		}.check(t, cluster.newShell(t))
 	})
 }

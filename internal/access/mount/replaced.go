@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -120,15 +121,31 @@ func (m *Mount) keepDisplaced(c client.Change, cause string) {
 	}
 }
 
-// keepCopies copies local files that are about to go, and warns of that. Only databases and settings may exceed the room for copies.
+// keepCopies copies local files that are about to go, and warns of that. Only databases, settings and the smallest files may exceed the room for copies.
 func (m *Mount) keepCopies(contents map[workspace.Path]string, warning error) {
 	if m.Replaced != "" {
+		small := smallest(contents)
 		err := layer.KeepCopies(m.copiesAt(time.Now()), contents, func(p workspace.Path) bool {
-			return isDatabase(contents[p]) || isLog(p, contents[p]) || strings.HasPrefix(p.Name(), ".env")
+			return small[p] || isDatabase(contents[p]) || isLog(p, contents[p]) || strings.HasPrefix(p.Name(), ".env")
 		})
 		warning = fmt.Errorf("%w; %w", warning, cmp.Or(err, fmt.Errorf("a copy is under %s", m.Replaced)))
 	}
 	m.Warn(warning)
+}
+
+// smallest returns as many of the files as fit in a mebibyte, smallest first. What was written by hand is most likely among them.
+func smallest(contents map[workspace.Path]string) map[workspace.Path]bool {
+	sizes, chosen, room := map[workspace.Path]int64{}, map[workspace.Path]bool{}, int64(1<<20)
+	for p, content := range contents {
+		if info, err := os.Stat(content); err == nil {
+			sizes[p] = info.Size()
+		}
+	}
+	for _, p := range slices.SortedFunc(maps.Keys(sizes), func(a, b workspace.Path) int { return cmp.Or(cmp.Compare(sizes[a], sizes[b]), cmp.Compare(a, b)) }) {
+		room -= max(sizes[p], 4096)
+		chosen[p] = room >= 0
+	}
+	return chosen
 }
 
 // copiesAt is the directory for the copies of the files that were replaced at some time.
