@@ -15,5 +15,5 @@
 
 **Cost.** If a node is cut off and also says that it is overloaded, such a commit leaves it after about 6 s instead of 1.
 
-**What remains.** With the fix the rename landed in one run of five: at a load of 103 on 32 cores, and not at 149 or more, once even with a timeout of 150 s. It was not run on a quiet machine.
+**What remains.** With the fix the rename landed in one run of six: at a load of 103 on 32 cores, and not at 149 or more, once even with a timeout of 150 s. It was not run on a quiet machine.
 A node that grants no probe for 5 s, while another does, cannot be told from one that is cut off. To stay on it would make such commits wait out their timeout in a real partition.

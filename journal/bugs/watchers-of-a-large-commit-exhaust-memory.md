@@ -13,3 +13,6 @@
 **Fix.** The record's keys are walked where they lie, so a small page costs no more than its limit.
 
 **Cost.** None.
+
+**Not confirmed.** The rename did not land again on that overloaded machine, so its scene was not seen with the fix. In the heap profiles, the decoded records had been 76 to 80% of what was in use.
+With 100,000 new files instead, all 300 watchers got the commit, and nodes peaked at 731 MiB with the fix and 896 without, in one run each.
