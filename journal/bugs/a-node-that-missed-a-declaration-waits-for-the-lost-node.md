@@ -2,7 +2,7 @@
 
 - **Class:** crash or hang
 - **Status:** fixed
-- **Found by:** the simulation, seeds 41009 and 50311
+- **Found by:** the simulation, seeds 41009, 50311 and 50589
 - **Test:** `TestANodeThatMissedADeclarationHearsOfItFromAnother` in `internal/node`
 - **Format or protocol:** unchanged
 
