@@ -62,25 +62,26 @@ Two of three nodes that are both put back from copies may now [stop their shards
 
 ## Every bug
 
-313 are fixed, 22 partly, and 9 not at all. Each file has who found it, the cause, the fix and what that cost.
+344 are fixed, 27 partly, and 6 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
 | Bug | Status | Test |
 |---|---|---|
+| [`mews mv`, `mews rm` and `mews append` destroy ignored files without a word](a-command-of-mews-destroys-ignored-files.md) | **partly fixed** | `TestAChangeFromOutsideTheMountDestroysNoIgnoredFile` |
 | [`mews commit` falls between the files of a job, and lands half of it](a-commit-falls-between-the-files-of-a-job.md) | **partly fixed** | `TestACommitBesideAJobLandsAllOfItOrNothing` |
 | [A job that has left its session is taken for a daemon, and cut off with exit 0](a-detached-job-is-taken-for-a-daemon.md) | **partly fixed** | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A directory that has run on another machine, or still does, is trusted at home](a-directory-that-ran-elsewhere-is-trusted-at-home.md) | **partly fixed** | `TestADirectoryThatHasRunElsewhereIsNotVouchedForAtHome` |
 | [A machine that is put back with its memory vouches for itself](a-machine-put-back-with-its-memory-vouches-for-itself.md) | **partly fixed** | `TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory` |
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
-| [A split beside two damaged nodes stops the new shard for good](a-split-beside-two-damaged-nodes-stops-the-new-shard.md) | **partly fixed** | `TestADamagedNodeKeepsItsStoreForTheHalfOfASplitThatItHasNotApplied` |
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestADamagedManifestCostsNoGoodCopy` |
-| [One large replaced product removes all older copies](one-large-replaced-product-removes-older-copies.md) | **open** | `TestALargeReplacedProductLeavesOlderCopiesTheirRoom` |
+| [An outer `.gitignore` keeps an inner repository's files local](an-outer-gitignore-keeps-an-inner-repositorys-files-local.md) | **partly fixed** | `TestAnOuterRepositorysIgnoreRulesStopAtAnInnerOne` |
 | [One old disk loses a commit after a former voter is erased](one-old-disk-loses-a-commit-after-a-former-voter-is-erased.md) | **partly fixed** | `TestNoVoterIsAddedBehindTheBackOfOneThatStays` |
 | [A background job is cut off, and part of its work lands with exit 0](a-background-job-is-cut-off-and-half-lands.md) | fixed | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A backup that holds a file over the limit restores nothing](a-backup-with-a-file-over-the-limit-restores-nothing.md) | fixed | `TestAFileOverTheLimitIsNamedAndAllElseIsRestored` |
 | [A bare rename passes for an edit that was set aside](a-bare-rename-passes-for-an-edit-that-was-set-aside.md) | fixed | `TestScripts/set-aside` |
 | [A burst of large appends leaves a file that nobody can read](a-burst-of-appends-leaves-an-unreadable-file.md) | fixed | `TestABurstOfLargeAppendsIsFoldedAsItComes` |
+| [A Codex script is cut off, and half of it lands](a-codex-script-is-cut-off-and-half-lands.md) | fixed | `TestCodexStopsWithSomethingStillToCome` |
 | [A git commit during an import is undone by the first export](a-commit-during-an-import-is-undone-by-the-first-export.md) | fixed | `TestAFirstExportUndoesNothingThatWasCommittedDuringTheImport` |
 | [`mews commit` lands a file that is being written, as an empty one](a-commit-from-outside-lands-an-empty-file.md) | fixed | `TestACommitFromOutsideLandsOnlyWholeFiles` |
 | [A container's own uptime turns the fence off](a-containers-uptime-turns-the-fence-off.md) | fixed | `TestTicksDoNotGoByAContainersUptime` |
@@ -115,8 +116,10 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A second retry of large patches leaves a journal that cannot be read](a-second-retry-of-large-patches-leaves-a-journal-that-cannot-be-read.md) | fixed | `TestASecondRetryOwesTheAppendsOfBothTries` |
 | [A second retry throws away an append that was made since the first](a-second-retry-throws-away-a-new-append.md) | fixed | `TestASecondRetryKeepsAnAppendThatWasMadeSinceTheFirst` |
 | [A task that only reads an ignored database deletes it, and all beside it](a-select-deletes-an-ignored-database.md) | fixed | `TestLandedWorkWhoseIgnoredFilesAreNotKeptLosesNoEarlierData` |
+| [A split beside two damaged nodes stops the new shard for good](a-split-beside-two-damaged-nodes-stops-the-new-shard.md) | fixed | `TestADamagedNodeKeepsItsStoreForTheHalfOfASplitThatItHasNotApplied` |
 | [A staged large file is lost in a long power cut](a-staged-large-file-is-lost-in-a-long-power-cut.md) | fixed | `TestSpareCopiesAreSynced` |
 | [A staged revert of a large file is lost when the snapshot expires](a-staged-revert-of-a-large-file-is-lost-at-expiry.md) | fixed | `TestTasksThatOutlastTheirSnapshots` |
+| [A stale log undoes another's commit to a database in the tree](a-stale-log-undoes-a-commit-to-a-database-in-the-tree.md) | fixed | `TestALogDoesNotOutlastItsDatabaseInTheTree` |
 | [A suspended restore wakes up, and undoes later commits](a-suspended-restore-undoes-later-commits.md) | fixed | `TestARestoreThatWakesAfterAnotherHasFinishedWritesNothing` |
 | [A third retry loses the newer of two edits to a file](a-third-retry-loses-the-newer-of-two-edits.md) | fixed | `TestScripts/set-aside` |
 | [A transaction commits on another cluster](a-transaction-commits-on-another-cluster.md) | fixed | `TestATransactionBelongsToItsCluster` |
@@ -128,16 +131,20 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [An import and an export delete what the import left out](an-export-deletes-what-the-import-left-out.md) | fixed | `TestAnExportKeepsWhatTheImportLeftOut` |
 | [An export from another cluster undoes the branch's commits](an-export-from-another-cluster-undoes-the-branchs-commits.md) | fixed | `TestAnExportFromAnotherClusterUndoesNothing` |
 | [An export replaces what the import left out](an-export-replaces-what-the-import-left-out.md) | fixed | `TestAnExportDoesNotReplaceWhatTheImportLeftOut` |
+| [An export to a new branch undoes what people have committed](an-export-to-a-new-branch-undoes-what-people-have-committed.md) | fixed | `TestANewBranchUndoesNothingWithoutTheImportedCommit` |
 | [An export undoes an edit that shortens a file after a crash](an-export-undoes-an-edit-that-shortens-a-file-after-a-crash.md) | fixed | `TestAnExportKeepsAnEditThatShortensAFileAfterACrash` |
 | [An export unstages the work of a person who switches branch](an-export-unstages-the-work-of-a-person-who-switches-branch.md) | fixed | `TestAMoveLeavesAloneABranchThatAPersonHasJustSwitchedTo` |
 | [An ignore rule hides a file that git would keep](an-ignore-rule-hides-a-file-that-git-would-keep.md) | fixed | `TestAPatternMatchesWhatItDoesInGit` |
+| [An import beside a damaged node drops a voter](an-import-beside-a-damaged-node-drops-a-voter.md) | fixed | `TestNewShardsAreNeverSpreadOverFewerNodes` |
 | [An interrupted agent's work is discarded](an-interrupted-agents-work-is-discarded.md) | fixed | `TestWorkIsKept` |
 | [An interrupted `put` or `append` stages half of its input](an-interrupted-put-stages-half-of-its-input.md) | fixed | `TestInputThatASignalCutsShortIsNotWritten` |
 | [An old disk that is brought back to its first machine serves the past](an-old-disk-that-is-brought-home-serves-the-past.md) | fixed | `TestALogsEndIsNotBelievedIfTheStoreHasRunSince` |
 | [As a container's first process, `mews run` cuts off a background job, and lands half](as-a-containers-first-process-a-run-cuts-off-its-jobs.md) | fixed | `TestAJobThatMewsHasAdoptedIsStillAJob` |
+| [Claude Code kills a subagent's job, and half of it lands](claude-kills-a-subagents-job-and-half-lands.md) | fixed | `TestClaudeStopsWithSomethingStillToCome` |
 | [Ctrl-C in an interactive program discards its work](ctrl-c-in-an-interactive-program-discards-its-work.md) | fixed | `TestRun` |
 | [Dropping one path throws away an edit to another](dropping-one-path-throws-away-an-edit-to-another.md) | fixed | `TestScripts/drop` |
 | [Files that are no longer ignored vanish, and the rest lands](files-that-are-no-longer-ignored-vanish.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
+| [`git add -f` of a directory passes over its ignored files](git-add-f-of-a-directory-passes-over-its-ignored-files.md) | fixed |  |
 | [`git checkout REV -- path` undoes another's revert](git-checkout-undoes-anothers-revert.md) | fixed | `TestGitDoesNotUndoAnothersRevert` |
 | [git in an inherited clone acts on the task's own tree](git-in-an-inherited-clone-acts-on-the-tasks-tree.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
 | [`git mv` to a name that only the mount ignores deletes the files](git-mv-to-an-ignored-name-deletes-the-files.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
@@ -153,6 +160,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [`mews append` is lost or mangled when a program in the mount writes the same file](mews-append-is-lost-beside-another-writer.md) | fixed | `TestCommandsBesideAProgramThatWritesTheSameFile` |
 | [New members stand in for a node's registrars, and a machine that is put back loses a commit](new-members-stand-in-for-a-nodes-registrars.md) | fixed | `TestNewMembersDoNotStandInForTheRegistrarsThatTheDiskNames` |
 | [One conversation of a run clears another's conflicts](one-conversation-clears-anothers-conflicts.md) | fixed | `TestEachConversationOfARunKeepsItsOwnReads` |
+| [One large replaced product removes all older copies](one-large-replaced-product-removes-older-copies.md) | fixed | `TestALargeReplacedProductLeavesOlderCopiesTheirRoom` |
 | [After a retry, one swap passes for all the swaps and appends that were set aside](one-swap-passes-for-all-the-patches-that-were-set-aside.md) | fixed | `TestEachPatchThatWasSetAsideMustBeMadeAgain` |
 | [opencode loses a notice when the user turns back to a session](opencode-loses-a-notice-when-the-user-turns-back-to-a-session.md) | fixed | `TestEachSessionKeepsAllItsNoticesAndNoOthers` |
 | [Output that never reached the model clears a conflict](output-that-was-cut-clears-a-conflict.md) | fixed | `TestOnlyWhatReachesTheModelClearsAConflict` |
@@ -160,6 +168,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [The first export after an upgrade deletes what the old import left out](the-first-export-after-an-upgrade-deletes-what-was-left-out.md) | fixed | `TestAFirstExportRemovesNothingThatAnOlderVersionMayHaveLeftOut` |
 | [The first export to a branch undoes what people have committed since the import](the-first-export-undoes-what-was-committed-since-the-import.md) | fixed | `TestAFirstExportUndoesNothingThatWasCommittedSinceTheImport` |
 | [The task's commit forgets a change that no conflict will bring back](the-tasks-commit-forgets-a-change-that-no-conflict-brings-back.md) | fixed | `TestTheTasksCommitsKeepWhatMeetsNoConflict` |
+| [The tree moves under a workflow of Claude Code's](the-tree-moves-under-a-workflow.md) | fixed | `TestTheTreeStandsStillUnderAWorkflow` |
 | [Two flipped bits, in different shards on different nodes, stop a shard for good](two-flipped-bits-stop-a-shard-for-good.md) | fixed | `TestDamageOnTwoNodesCostsNoGoodCopy` |
 | [With zones of three, two and two nodes, a machine that is put back loses a commit](uneven-zones-leave-a-node-without-registrars.md) | fixed | `TestEveryNodeOfSixOrMoreHasRegistrars` |
 | [`--verify` corrupts a database whose log it hides](verify-corrupts-a-database-whose-log-it-hides.md) | fixed | `TestVerifyPartsNoLogFromItsDatabase` |
@@ -172,15 +181,16 @@ Two of three nodes that are both put back from copies may now [stop their shards
 
 | Bug | Status | Test |
 |---|---|---|
-| [A late export after a recovery undoes a lost commit](a-late-export-after-a-recovery-undoes-a-lost-commit.md) | **open** | `TestALateExportAfterARecoveryUndoesALostCommit` |
+| [A database that a verification rebuilds with no table comes back as it was](a-database-that-is-rebuilt-empty-comes-back.md) | **open** | `TestADatabaseThatAVerificationLeavesEmptyStaysEmpty` |
 | [A stamp that a landed task removed comes back, and the next task skips the step](a-removed-stamp-comes-back-after-a-landed-run.md) | **partly fixed** | `TestAStampThatLandedWorkRemovedStaysGone` |
 | [A shard with two of three replicas lost serves the past](a-shard-with-two-replicas-lost-serves-the-past.md) | **partly fixed** | `TestTwoLostReplicasOfThreeStopTheShard` |
 | [A stamp outlives the work that it stands for, so the next attempt lands without that work](a-stamp-outlives-work-that-did-not-land.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
+| [An export misses a loss that the cluster has missed](an-export-misses-a-loss-that-the-cluster-has-missed.md) | **open** | `TestAnExportNoticesALossThatTheClusterHasNot` |
 | [Dropping stamps leaves half of an install, and the next task takes it for whole](dropping-stamps-leaves-half-an-install.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
 | [`git diff REV` relies on no file that it found unchanged](git-diff-of-a-revision-relies-on-no-unchanged-file.md) | **partly fixed** | `TestWhatGitSaysHasNotChangedSinceARevisionIsReliedOn` |
+| [Git in a mount says that there are no tags](git-in-a-mount-says-that-there-are-no-tags.md) | **partly fixed** | `TestGitInAMountAnswersQuestionsAboutTags` |
 | [`--verify` keeps a product whose source was only looked at](verify-keeps-a-product-whose-source-was-only-looked-at.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
 | [`--verify` passes on stale products, and a broken tree lands](verify-passes-on-stale-products.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
-| [`--verify` passes on the rows of a stale log](verify-passes-on-the-rows-of-a-stale-log.md) | **open** | `TestVerifyDoesNotPassOnAStaleLog` |
 | [A backup goes on with a new cluster, and saves its empty tree](a-backup-goes-on-with-a-new-cluster.md) | fixed | `TestABackupDoesNotGoOnWithAnotherCluster` |
 | [A build daemon misses a retry](a-build-daemon-misses-a-retry.md) | fixed | `TestAProgramThatWatchesTheTreeIsNamedAfterARetry` |
 | [A build daemon passes a verification on a file as it was before `mews append`](a-build-daemon-misses-an-append.md) | fixed | `TestAWatcherMissesAnAppend` |
@@ -188,6 +198,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A `mews` or git command that gets no answer does not stop a run from landing](a-command-that-gets-no-answer-lets-half-land.md) | fixed | `TestACommandThatGetsNoAnswerRefusesTheCommit` |
 | [A rename that is dropped leaves an empty directory, which lands](a-dropped-rename-leaves-an-empty-directory.md) | fixed | `TestScripts/drop` |
 | [A `retry` that is killed leaves the work in two transactions](a-killed-retry-leaves-the-work-in-two-transactions.md) | fixed | `TestARetryThatDiesAfterItsLinkLeavesTheWorkInOnePlace` |
+| [A late export after a recovery undoes a lost commit](a-late-export-after-a-recovery-undoes-a-lost-commit.md) | fixed | `TestALateExportAfterARecoveryUndoesNoLostCommit` |
 | [A model is not told that a directory has gone, if `--verify` entered it first](a-model-is-not-told-of-a-directory-that-verify-entered-first.md) | fixed | `TestScripts/nor-is-a-directory-that-verify-entered-first` |
 | [A model is not told of a write that was refused](a-model-is-not-told-of-a-refused-write.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
 | [After a commit or a drop, a mount shows an old listing, and work that rests on it lands](a-mount-shows-an-old-listing-after-a-commit-or-a-drop.md) | fixed | `TestScripts` |
@@ -206,6 +217,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A product that a verification rightly leaves empty is swapped for the stale one](an-empty-product-is-swapped-for-the-stale-one.md) | fixed | `TestVerifyPassesOnASoundTree` |
 | [An export after a put-back undoes a removal or a revert](an-export-after-a-put-back-undoes-a-removal-or-a-revert.md) | fixed | `TestAnExportAfterAPutBackUndoesNoRemovalOrRevert` |
 | [An export brings back a removed file that a stopped import left](an-export-brings-back-a-file-that-a-stopped-import-left.md) | fixed | `TestAFirstExportDoesNotBringBackWhatAStoppedImportLeft` |
+| [An export commits files that git had only converted](an-export-commits-files-that-git-had-only-converted.md) | fixed | `TestASnapshotCommitsNoFileThatGitHasOnlyConverted` |
 | [An export does not notice a loss in only some shards](an-export-does-not-notice-a-loss-in-only-some-shards.md) | fixed | `TestAnExportNoticesALossInOnlySomeShards` |
 | [An export encodes a file twice](an-export-encodes-a-file-twice.md) | fixed | `TestAnExportDoesNotEncodeAFileTwice` |
 | [An export from a restored backup undoes a removal or a revert](an-export-from-a-restored-backup-undoes-a-removal-or-a-revert.md) | fixed | `TestAnExportFromAnOlderBackupUndoesNoRemovalOrRevert` |
@@ -223,13 +235,18 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [`git checkout` keeps an edit to a file that only resembles another](git-checkout-keeps-an-edit-to-a-file-that-resembles-another.md) | fixed | `TestGitCheckoutTakesBackAnEditToAFileThatResemblesAnother` |
 | [`git diff REV^!` prints nothing](git-diff-of-a-commit-and-its-parents-prints-nothing.md) | fixed | `TestADiffOfACommitWithItsParentsIsNotOneWithTheWorkTree` |
 | [`git grep` and `git ls-files` miss files under a directory with `[` in its path](git-grep-misses-files-under-a-directory-with-brackets.md) | fixed | `TestGitTakesADirectoryWithBracketsAsItIsSpelled` |
+| [`git maintenance` hides objects from import and export](git-maintenance-hides-objects-from-import-and-export.md) | fixed | `TestImportAndExportSeeWhatGitMaintenanceHasPacked` |
 | [Git prints the stand-in for a file of over 16 MiB as its content](git-prints-the-stand-in-for-a-large-file.md) | fixed | `TestGitNeverPrintsAStandIn` |
+| [`git rev-parse` takes a path for `HEAD`](git-rev-parse-takes-a-path-for-head.md) | fixed |  |
 | [Some operands make git answer from a miniature that lacks the files](git-runs-on-a-miniature-that-lacks-the-files.md) | fixed | `TestGitRefusesWhatAMiniatureWouldGetWrong` |
 | [`grep` excludes its own path by a glob with a slash](grep-excludes-its-own-path-by-a-glob-with-a-slash.md) | fixed | `TestCommands/ripgrep_flags` |
 | [`mews grep -g '!NAME'` excludes more than it was told to](grep-excludes-more-than-it-was-told-to.md) | fixed | `TestCommands/ripgrep_flags` |
 | [`mews grep` filters out a file that it was given](grep-filters-out-a-file-that-it-was-given.md) | fixed | `TestCommands/ripgrep_flags` |
 | [`mews grep -o` misses what is late in a long line](grep-o-misses-what-is-late-in-a-long-line.md) | fixed | `TestCommands/ripgrep_flags` |
 | [`mews grep` with several `-g` misses a name that has a comma](grep-with-several-globs-misses-a-name-with-a-comma.md) | fixed | `TestCommands/ripgrep_flags` |
+| [Half of the work lands before a scheduled prompt, or the next turn of a goal](half-lands-before-a-scheduled-prompt-or-a-goals-next-turn.md) | fixed | `TestClaudeStopsWithSomethingStillToCome` |
+| [Half of the work lands while a report is on its way to Claude Code's model](half-lands-while-a-report-is-on-its-way-to-claude.md) | fixed | `TestClaudeStopsWithSomethingStillToCome` |
+| [Half of the work lands while Claude Code waits for its wake-up](half-lands-while-claude-waits-for-its-wakeup.md) | fixed | `TestNothingLandsWhileClaudeWaitsForItsOwnWakeup` |
 | [Half the work lands when a model is halted](half-the-work-lands-when-a-model-is-halted.md) | fixed | `TestATaskThatIsCutShort` |
 | [`make` skips a committed generated file whose source the task has edited](make-skips-a-committed-generated-file.md) | fixed | `TestProductsAreNoFresherThanTheTree` |
 | [MCP's conflicts show a name that is not UTF-8 as another](mcp-conflicts-show-a-name-that-is-not-utf-8-as-another.md) | fixed | `TestAConflictDoesNotShowANameAsAnother` |
@@ -248,6 +265,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [`--verify` keeps a stale file that was made by a hard link or through `<(...)`](verify-keeps-a-product-of-a-hard-link-or-a-process-substitution.md) | fixed | `TestVerifyNeverPassesOnAStaleProduct` |
 | [`--verify` keeps a product whose sources were searched for, came through git, or were missed](verify-keeps-a-product-whose-sources-were-searched-for.md) | fixed | `TestAProductRestsOnWhatWasSearchedForOrMissed` |
 | [`--verify` passes on the packages of an upgrade by hand that was abandoned](verify-passes-on-packages-of-an-abandoned-hand-upgrade.md) | fixed | `TestVerifyDoesNotCountOnPackagesOfAnotherLockFile` |
+| [`--verify` passes on the rows of a stale log](verify-passes-on-the-rows-of-a-stale-log.md) | fixed | `TestVerifyDoesNotPassOnAStaleLog` |
 | [What `--verify` wrote lands after a kill](what-verify-wrote-lands-after-a-kill.md) | fixed | `TestToolsInAMount/crash` |
 | [Work lands that the user's stop hook refuses](work-lands-that-a-stop-hook-refuses.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
 | [Work that has landed after a retry is reported as aborted](work-that-landed-after-a-retry-is-reported-aborted.md) | fixed | `TestTheOutcomeOfARetriedTransactionLeadsToItsWork` |
@@ -266,6 +284,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A link of the tree is trusted once git or `cp -a` makes it again](a-link-is-trusted-once-git-or-cp-makes-it-again.md) | fixed | `TestTheTreeDoesNotLeadOutOfTheMount` |
 | [Any user can drive a mount, and a commit from another network namespace goes round it](a-mounts-socket-is-open-to-all-and-hidden-from-some.md) | fixed | `TestAMountIsReachedThroughTheHomeAlone` |
 | [A revoked founding token gets the authority's key](a-revoked-founding-token-gets-the-key.md) | fixed | `TestAnIdleNodeThatRestartsAloneKnowsWhatWasRevoked` |
+| [The split of a shard with a long history fills every disk](a-split-of-a-long-history-fills-every-disk.md) | fixed | `TestASplitWaitsUntilWhatItWritesFitsOnTheDisk` |
 | [A web page whose name points at 127.0.0.1 reaches an open node](a-web-page-reaches-an-open-node.md) | fixed | `TestAnOpenNodeRefusesAPageWhoseNamePointsAtIt` |
 | [A wrong clock undoes a revocation, or makes new tokens expired](a-wrong-clock-undoes-a-revocation.md) | fixed | `TestAClockThatIsYearsBehindNeitherUndoesARevocationNorEndsAToken` |
 | [An export commits filtered files as plain text](an-export-commits-filtered-files-as-plain-text.md) | fixed | `TestAnExportCommitsNothingPastAFilter` |
@@ -275,6 +294,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A file with an unknown field stops backups, searches and sweeps](an-unknown-field-stops-backups-and-sweeps.md) | fixed | `TestAnUnknownFieldIsRefusedAtAnyDepth` |
 | [Another local user can have a node overwrite a file, or keep it from starting](another-user-can-aim-a-node-at-any-file.md) | fixed | `TestTheWitnessIsOnlyWhereNobodyElseCanWrite` |
 | [Appends that race take a file past its limit](appends-that-race-take-a-file-past-its-limit.md) | fixed | `TestAppendsUnderWayCountTowardsAFilesLimit` |
+| [Collecting removed files kills every node, again after each restart](collecting-removals-kills-every-node.md) | fixed | `TestManyRemovalsOfAFileDropItsVersionsOnce` |
 | [Deletions that abort fill every disk](deletions-that-abort-fill-every-disk.md) | fixed | `TestDeletionsThatAbortStopShortOfTheFreeSpace` |
 | [`mews dev --secure` shows a join token to every user of the machine](dev-shows-a-join-token-to-every-user.md) | fixed | `TestALocalClusterPutsNoTokenOnACommandLine` |
 | [A token with no paths fills every disk with empty commits](empty-commits-fill-every-disk.md) | fixed | `TestLongMessagesCountAsContent` |
@@ -291,8 +311,8 @@ Two of three nodes that are both put back from copies may now [stop their shards
 
 | Bug | Status | Test |
 |---|---|---|
-| [A node that catches up fills its own disk, and then cannot start](a-node-that-catches-up-fills-its-disk-and-cannot-start.md) | **partly fixed** | `TestANodeKilledInAFlushStartsInTheRoomThatTheFlushHad` |
-| [A node that stops while a compaction waits can crash](a-node-that-stops-while-a-compaction-waits-can-crash.md) | **open** | `TestANodeMayStopWhileItsCompactionWaitsForATurn` |
+| [A node that catches up fills its own disk, and then cannot start](a-node-that-catches-up-fills-its-disk-and-cannot-start.md) | **partly fixed** | `TestAFollowerThatIsShortOfRoomPutsOffWhatItHasMissed` |
+| [A secured cluster waits for an emptied node that cannot join](a-secured-cluster-waits-for-an-emptied-node-that-cannot-join.md) | **open** | `TestAnEmptiedNodeJoinsBesideOneThatWasRebooted` |
 | [The only sound copy of a shard cannot catch up from two damaged logs](the-only-sound-copy-cannot-catch-up-from-damaged-logs.md) | **partly fixed** | `TestASoundReplicaCatchesUpFromLogsThatAreDamagedFurtherBack` |
 | [Two old disks stop a shard, though the third has every commit](two-old-disks-stop-a-shard-beside-a-sound-third.md) | **partly fixed** | `TestTwoOldDisksCatchUpWithTheThird` |
 | [On a busy machine a command misses its turn in a mount, and the commit is refused](a-busy-machine-loses-a-commands-turn.md) | fixed | `TestATurnIsGivenWhileASignOfLifeIsHeldUp` |
@@ -302,6 +322,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [One file with CRLF endings stops the export to a checked-out branch for good](a-file-with-crlf-stops-the-export-for-good.md) | fixed | `TestAFileThatGitWouldHaveConvertedIsNotUncommittedWork` |
 | [A forged history crashes every `mews run` that uses git](a-forged-history-crashes-mews-run.md) | fixed | `TestAForgedHistoryIsPassedOver` |
 | [A founder's restart while the cluster grows leaves shards on one replica](a-founders-restart-leaves-shards-on-one-replica.md) | fixed | `TestACallFromBeforeAConfirmationEnds` |
+| [A full disk stays full after its shards have moved away](a-full-disk-stays-full-after-its-shards-have-moved.md) | fixed | `TestALowDiskGetsBackTheSpaceOfReplicasThatHaveLeft` |
 | [A command that is killed with the journal locked hangs its mount for ever](a-killed-command-hangs-its-mount.md) | fixed | `TestACommandThatIsKilledWithTheJournalLockedDoesNotHangTheMount` |
 | [A killed mews leaves `--verify` hanging in the dead mount](a-killed-mews-leaves-verify-hanging.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
 | [A commit that outlasts `--timeout` is begun again a thousand times, in silence](a-large-rename-starts-over-without-end.md) | fixed | `TestACommitThatMakesProgressOutlastsTheTimeout` |
@@ -310,6 +331,8 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A shard of a new cluster stalls if a node dies just after `mews init`](a-new-cluster-stalls-if-a-node-dies-at-once.md) | fixed | `TestANewClusterCanLoseANodeAsSoonAsItIsFounded` |
 | [A node cannot start while `/dev/shm` is full](a-node-cannot-start-while-shared-memory-is-full.md) | fixed | `TestANodeDoesWithoutAWitnessThatItCannotWrite` |
 | [A node keeps in memory every large commit that it has waited for](a-node-keeps-every-large-commit-that-it-waited-for.md) | fixed | `TestAnAttemptThatIsRememberedDoesNotKeepItsWritesInMemory` |
+| [A node that missed `mews node lost` goes on waiting for the lost node](a-node-that-missed-a-declaration-waits-for-the-lost-node.md) | fixed | `TestANodeThatMissedADeclarationHearsOfItFromAnother` |
+| [A node that stops while a compaction waits can crash](a-node-that-stops-while-a-compaction-waits-can-crash.md) | fixed | `TestANodeMayStopWhileItsCompactionWaitsForATurn` |
 | [A node with a stalled disk cannot be removed](a-node-with-a-stalled-disk-cannot-be-removed.md) | fixed | `TestANodeWhoseDiskHasStalledIsRemoved` |
 | [A panic in a goroutine that works for a call ends the node](a-panic-beside-a-call-ends-the-node.md) | fixed | `TestAPanicWhileWorkingForACallEndsOnlyThatCall` |
 | [A `mews node lost` that is refused takes effect](a-refused-node-lost-takes-effect.md) | fixed | `TestANodeThatMayBeCutOffDeclaresNoOtherLost` |
@@ -323,7 +346,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [`mews check --wait` is silent for ever after a commit is killed](check-wait-is-silent-for-ever-after-a-commit-is-killed.md) | fixed | `TestAWaitingCheckGivesUpOnACommitThatNeverEnds` |
 | [Commits of long paths stop the log for everyone, after their token is revoked](commits-of-long-paths-stop-the-log-for-everyone.md) | fixed | `TestAPageOfHistoryIsBoundedHoweverManyShardsHaveLargeCommits` |
 | [Damage to an overwritten log entry costs a node its store](damage-to-an-overwritten-entry-costs-the-store.md) | fixed | `TestDamageToAnOverwrittenEntryCostsNoStore` |
-| [`git gc` stops an export](git-gc-stops-an-export.md) | fixed | `TestGitMayPackObjectsBeforeTheyAreFlushed` |
+| [`git gc` stops an export](git-gc-stops-an-export.md) | fixed | `TestGitMayRemoveADirectoryBeforeAnObjectIsPutInIt` |
 | [A mews that is killed as it mounts never ends](mews-killed-as-it-mounts-never-ends.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
 | [A mount's memory grows with the square of the names that are missed and then made](names-that-are-missed-and-then-made-take-gigabytes.md) | fixed | `TestProductsShareTheNamesThatWereMissed` |
 | [After a power cut, `mews node lost` fails but takes effect](node-lost-fails-but-takes-effect-after-a-power-cut.md) | fixed | `TestNodesAreDeclaredLostWhileTheSystemShardWaitsForThem` |
@@ -339,6 +362,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [The count on the system's disk stops nodes whose data is sound](the-count-on-the-systems-disk-stops-sound-nodes.md) | fixed | `TestARecordOfAnEarlierRunCastsNoDoubt` |
 | [The simulation hangs when a fault strikes a node that is starting on a slow disk](the-simulation-hangs-when-a-fault-meets-a-slow-start.md) | fixed | `TestAFaultWaitsForASlowStart` |
 | [The system shard has a leader that nobody can find](the-system-shard-has-a-leader-that-nobody-can-find.md) | fixed | `TestALoneFounderThatHasGrownAtHomeStopsWhenItMeetsItsCluster` |
+| [The watchers of a large commit exhaust a node's memory](watchers-of-a-large-commit-exhaust-memory.md) | fixed | `TestALimitedChronicleDoesNotDecodeALargeCommit` |
 | [Watchers of one large commit take nodes far past their memory](watchers-of-a-large-commit-fill-the-nodes.md) | fixed | `TestOnlyALargePageOfHistoryWaitsForATurn` |
 
 ### Other promise
@@ -346,16 +370,18 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | Bug | Status | Test |
 |---|---|---|
 | [A `begin` or a `commit` divides MCP calls that were sent together](a-begin-or-a-commit-divides-mcp-calls-that-were-sent-together.md) | **partly fixed** | `TestACallThatBeginsNothingDoesNotDivideABatch` |
-| [A cleared directory brings back old packages](a-cleared-directory-brings-back-old-packages.md) | **open** | `TestAClearedDirectoryLeavesNoMisleadingStamp` |
-| [A cleared directory comes back half if a subdirectory is made again](a-cleared-directory-comes-back-half.md) | **open** | `TestAClearedDirectoryLeavesNoMisleadingStamp` |
+| [A cleared directory brings back old packages](a-cleared-directory-brings-back-old-packages.md) | **partly fixed** | `TestAClearedDirectoryLeavesNoMisleadingStamp` |
 | [A commit of many long paths is refused](a-commit-of-many-long-paths-is-refused.md) | **open** | `TestACommitMayHaveManyEntriesWithLongPaths` |
 | [A first export refuses an agent's file that a visited branch has too](a-first-export-refuses-a-file-that-a-visited-branch-has-too.md) | **open** | `TestAFirstExportTakesAnAgentsFileThatAVisitedBranchHasToo` |
+| [A large rename is given up on a busy node](a-large-rename-is-given-up-on-a-busy-node.md) | **partly fixed** | `TestAGrowingCommitStaysOnANodeThatIsOnlyBusy` |
+| [A repeated commit names no path once a swap's text has come back](a-repeated-commit-names-no-path-after-a-swap-comes-back.md) | **partly fixed** | `TestARepeatNamesALostSwapWhoseTextHasComeBack` |
 | [With autotools, each task configures again, and one that fails deletes the Makefile](autotools-reconfigures-in-every-task.md) | **partly fixed** | `TestConfigureDoesNotCauseItsOwnNextRun` |
 | [`--verify` hides a product because of a name that its build never used](verify-hides-a-product-for-a-name-that-it-never-used.md) | **open** | `TestVerifyShowsAProductWhoseSourcesAreUnchanged` |
 | [A backup of a half-restored tree succeeds](a-backup-of-a-half-restored-tree-succeeds.md) | fixed | `TestAnInterruptedRestoreFinishes` |
 | [A bad sector is not taken for damage, and blocks the moves of its shard](a-bad-sector-blocks-a-shards-moves.md) | fixed | `TestALeaderWithABadSectorHandsOverAndIsReplaced` |
 | [A change of route is taken for the leader's death](a-change-of-route-is-taken-for-the-leaders-death.md) | fixed | `TestAChangeOfRouteIsNotTakenForADeath` |
 | [A change that is over a limit cannot be taken back](a-change-over-a-limit-cannot-be-taken-back.md) | fixed | `TestScripts/drop` |
+| [A cleared directory comes back half if a subdirectory is made again](a-cleared-directory-comes-back-half.md) | fixed | `TestAClearedDirectoryLeavesNoMisleadingStamp` |
 | [One script of Codex sees half of a commit](a-codex-script-sees-half-a-commit.md) | fixed | `TestCodexLandsOnlyWholeWork` |
 | [A commit over a limit, once it has been cut off, can neither `drop` nor `retry`](a-commit-over-a-limit-that-was-cut-off-can-neither-drop-nor-retry.md) | fixed | `TestAChangeOverALimitCanBeDroppedAfterItsCommitWasCutOff` |
 | [A commit that keeps being told "reserved" is aborted](a-commit-that-keeps-being-told-reserved-is-aborted.md) | fixed | `TestACommitThatIsToldReservedAgainAndAgainStaysOpen` |
@@ -368,6 +394,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A full disk refuses a busy fleet's deletions and outcomes](a-full-disk-refuses-a-busy-fleets-deletions-and-outcomes.md) | fixed | `TestOutcomesFromBeforeADiskFilledKeepNobodyFromDeleting` |
 | [A kill during a resume leaves the conversation with no record](a-kill-during-a-resume-loses-the-conversations-record.md) | fixed | `TestARunThatIsKilledAsItResumesKeepsTheConversation` |
 | [A commit of more than 5,000 paths can go past a reservation](a-large-commit-goes-past-a-reservation.md) | fixed | `TestEveryPathOfALargeCommitWaitsForAReservation` |
+| [A late export is refused after a node has left](a-late-export-is-refused-after-a-node-has-left.md) | fixed | `TestALateExportGoesOnAfterANodeIsDeclaredLost` |
 | [After a lost election a shard waits one to two seconds more](a-lost-election-costs-two-more-seconds.md) | fixed | `TestALostElectionIsSoonHeldAgain` |
 | [One commit message that is not UTF-8 breaks `log` and `watch` over HTTP](a-message-that-is-not-text-breaks-the-log.md) | fixed | `TestAMessageMustBeText` |
 | [A founder that has been moved calls itself down](a-moved-founder-calls-itself-down.md) | fixed | `TestAMovedFounderDoesNotCallItselfDown` |
@@ -378,6 +405,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [A path that stays in the tree is refused, if a directory on it has the name of a link on it](a-path-is-refused-for-a-directory-that-has-a-links-name.md) | fixed | `TestTheTreeDoesNotLeadOutOfTheMount` |
 | [A pause that falls inside `git show` ends a run that follows](a-pause-inside-git-show-ends-a-run-that-follows.md) | fixed | `TestACommandOutlastsAPauseInItsMiddle` |
 | [One refused hard link keeps a narrow token's work from landing](a-refused-hard-link-blocks-the-commit.md) | fixed | `TestRunWithANarrowToken` |
+| [A released transaction reserves again after a restart](a-released-transaction-reserves-again-after-a-restart.md) | fixed | `TestAReleasedTransactionReservesNothingAfterARestart` |
 | [A removed directory comes back without its empty files](a-removed-directory-comes-back-without-its-empty-files.md) | fixed | `TestLandedWorkWhoseIgnoredFilesAreNotKeptLosesNoEarlierData` |
 | [A retry in a mount calls an outage "invalid"](a-retry-in-a-mount-calls-an-outage-invalid.md) | fixed | `TestARetryInAMountFailsWithTheKindOfItsCause` |
 | [A revert that fails in a transaction leaves half of itself staged](a-revert-that-fails-leaves-half-staged.md) | fixed | `TestARevertThatFailsHalfwayStagesNothing` |
@@ -392,6 +420,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [An empty log of a failed task deletes the clone and the settings beside it](an-empty-log-deletes-a-clone-and-settings-beside-it.md) | fixed | `TestProductsAreNoFresherThanTheTree` |
 | [An export moves the branch that a person switches to](an-export-moves-the-branch-that-a-person-switches-to.md) | fixed | `TestAMoveLeavesAloneABranchThatAPersonHasJustSwitchedTo` |
 | [An export with another identity undoes the branch after a node is put back](an-export-with-another-identity-undoes-the-branch-after-a-node-is-put-back.md) | fixed | `TestAnExportWithAnotherIdentityNoticesAClusterThatWasPutBack` |
+| [An HTTP commit drops a query that has no `how`](an-http-commit-drops-a-query-that-has-no-how.md) | fixed | `TestAQueryIsNotDroppedFromARead` |
 | [An imported history shows in an ignored directory, which then cannot be removed](an-imported-history-shows-in-an-ignored-directory.md) | fixed | `TestAnImportedHistoryIsHiddenInAnIgnoredDirectory` |
 | [An imported history shows in listings over HTTP, and keeps its directory from being removed](an-imported-history-shows-over-http-and-keeps-its-directory.md) | fixed | `TestOverHTTPAnImportedHistoryIsNotListedAndGoesWithItsDirectory` |
 | [After Ctrl-C, `--continue` finds no conversation, and nothing says why](an-interrupted-conversation-is-not-found-again.md) | fixed | `TestAProgramThatOutlivesAnInterruptedAgentIsNamed` |
@@ -403,6 +432,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [Copies of the products that `--verify` rebuilds fill the disk](copies-of-rebuilt-products-fill-the-disk.md) | fixed | `TestReplacedProductsDoNotExceedTheirRoom` |
 | [Copying old content spends the disk quota many times over](copying-old-content-spends-the-disk-quota.md) | fixed | `TestNamingAnOldChunkCostsNoMoreThanStoringIt` |
 | [`cp -p` fails in a mount for every user but root](cp-p-fails-in-a-mount-for-all-but-root.md) | fixed | `TestAnOrdinaryUserWorksInAMount` |
+| [Failed verifications fill the disk with copies of their own output](failed-verifications-fill-the-disk.md) | fixed | `TestCopiesOfDisplacedFilesDoNotFillTheDisk` |
 | [`find -size` with a unit relies on the whole tree](find-size-with-a-unit-relies-on-the-whole-tree.md) | fixed | `TestFindUnderstandsArgumentsThatItHasOverwritten` |
 | [With `--replicas 5`, the loss of one zone stops a cluster that status calls healthy](five-replicas-do-not-outlive-a-zone.md) | fixed | `TestFiveReplicasWaitForRoomForFive` |
 | [Freed blocks take a node past its cache plus 1 GiB](freed-blocks-take-a-node-past-its-memory.md) | fixed | `TestTheHeapLeavesRoomForWhatIsHeldOutsideIt` |
@@ -414,6 +444,7 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [HTTP commits fail once a node has been removed](http-commits-fail-once-a-node-has-been-removed.md) | fixed | `TestAllThatBeginAnswersMayBePassedOn` |
 | [Junk under the history's name stops git for everybody](junk-under-the-historys-name-stops-git-for-everybody.md) | fixed | `TestNoCommitTurnsGitAgainstOthers` |
 | [Kept work never lands if it is resumed with `--no-repair`](kept-work-never-lands-with-no-repair.md) | fixed | `TestKeptWorkLandsWhenItIsResumedWithNoRepair` |
+| [`node remove` waits for a node that stands aside, and does not say so](node-remove-waits-unexplained-for-a-node-that-stands-aside.md) | fixed | `TestAdviceNamesANodeThatStandsAsideInTheWayOfARemoval` |
 | [With `--json-schema`, nothing is repaired at the stop](nothing-is-repaired-with-json-schema.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
 | [`mews put` fails if its input outlasts the retention time](put-fails-if-its-input-outlasts-the-retention-time.md) | fixed | `TestAnUploadMayOutlastTheRetentionTime` |
 | [Revoking your own name exits with 1](revoking-your-own-name-exits-with-1.md) | fixed | `TestAnAdminCanRevokeItsOwnName` |
@@ -426,9 +457,11 @@ Two of three nodes that are both put back from copies may now [stop their shards
 | [The last watchers of a large commit time out](the-last-watchers-of-a-large-commit-time-out.md) | fixed | `TestAWatcherOutlastsItsTimeoutInAQueueThatMoves` |
 | [A long task starves on a file that changes once a minute](the-seventeenth-writer-breaks-a-firm-reservation.md) | fixed | `TestAFirmHolderKeepsAFileThatManyWantOnlyNowAndThen` |
 | [`Transact` gives up when a doomed attempt was running a command](transact-gives-up-when-a-doomed-attempt-runs-a-command.md) | fixed | `TestADoomedAttemptIsRedoneHoweverItReportsItsCancellation` |
+| [Two drains at once empty a zone](two-drains-at-once-empty-a-zone.md) | fixed | `TestTwoDrainsAtOnceDoNotEmptyAZone` |
 | [Two versions that cannot mix accept each other](two-versions-that-cannot-mix-accept-each-other.md) | fixed | `TestAWireIsOnlyForMembersOfThisVersion` |
 | [Unread scrapes keep the metrics from everyone](unread-scrapes-keep-the-metrics-from-everyone.md) | fixed | `TestUnreadScrapesDoNotKeepTheMetricsFromOthers` |
 | [`--verify` hides a file that was linked into place from a temporary one](verify-hides-a-hard-link-to-a-temporary-file.md) | fixed | `TestVerifyPassesOnASoundTree` |
 | [`--verify` is refused for good after an install that had nothing to do](verify-refuses-after-an-install-that-only-reads.md) | fixed | `TestVerifyDoesNotCountOnPackagesOfAnotherLockFile` |
 | [`--verify` refuses an honest task that is run with `bash -o pipefail`](verify-takes-a-shell-option-for-a-script.md) | fixed | `TestVerifyTakesNoShellOptionForAScript` |
+| [What a verification wrote under its own ignore rule stays in the kept work](what-verify-ignored-stays-in-the-kept-work.md) | fixed | `TestWhatVerifyHasIgnoredGoesWithItsRule` |
 | [Without `begin`, MCP lands the calls ahead of a failed one](without-begin-mcp-lands-the-calls-ahead-of-a-failed-one.md) | fixed | `TestWithoutBeginCallsThatWereSentTogetherDoNotLandInPart` |
