@@ -36,6 +36,10 @@ const foldStep, mostUnfolded = 8 << 20, 32 << 20
 
 const foldsAtOnce = 8
 
+// One commit can make any number of files due to be folded, at little cost to its sender. While this many
+// are waiting for their turns, a light chain is left as it is, and looked at again with its file's next patches.
+const mostFoldsDue = 1024
+
 // weightOf is what patches add to each read of a file of some size, in bytes. A swap searches the file, which is far quicker than to send it.
 func weightOf(patches *api.Patches, size uint64) int {
 	const searchedPerSent = 512
@@ -247,7 +251,14 @@ func (b *backlog) closeIfLight(finished, failed bool) bool {
 
 // foldBacklog folds what is there now, if that is worth it. It reports whether to look again.
 func (s *Server) foldBacklog(r replica, k keys.Key, b *backlog) (folded, more bool, err error) {
-	cuts, more, err := s.measureBacklog(r, k, b)
+	cuts, light, more, err := s.measureBacklog(r, k, b)
+	if len(cuts) == 0 {
+		return false, more, err
+	}
+	defer s.foldsDue.Add(-1)
+	if s.foldsDue.Add(1) > mostFoldsDue && light {
+		return false, false, nil
+	}
 	for _, cut := range cuts {
 		b.mu.Lock()
 		payer := b.payer
@@ -269,7 +280,8 @@ type cut struct {
 }
 
 // measureBacklog weighs b afresh, and says where to fold it, oldest first. It reports whether to look again after that.
-func (s *Server) measureBacklog(r replica, k keys.Key, b *backlog) (cuts []cut, more bool, err error) {
+// A light chain costs its readers little, even with the patches that are on their way.
+func (s *Server) measureBacklog(r replica, k keys.Key, b *backlog) (cuts []cut, light, more bool, err error) {
 	b.mu.Lock()
 	coming, before := b.arriving, b.weight
 	b.stirred = false
@@ -277,13 +289,13 @@ func (s *Server) measureBacklog(r replica, k keys.Key, b *backlog) (cuts []cut, 
 	view := r.View() // before the reader, so that a patch which lands between them is not missed
 	reader, err := r.Read(k.Only(), mvcc.Latest)
 	if err != nil {
-		return nil, false, err
+		return nil, false, false, err
 	}
 	defer reader.Close()
 	var chain chainSummary
 	base, err := reader.Unfolded(k, mvcc.Latest, chain.add)
 	if err != nil {
-		return nil, false, err
+		return nil, false, false, err
 	}
 	size := max(chain.size, base.GetSize())
 	view.Hiding(new(shard.Obstacles), k.Only(), 0, func(w *statepb.Write) bool {
@@ -296,9 +308,9 @@ func (s *Server) measureBacklog(r replica, k keys.Key, b *backlog) (cuts []cut, 
 	b.weight, b.size = b.weight-before+foldable+coming, size
 	b.mu.Unlock()
 	if !chain.worthFolding(base.GetSize()) || foldable == 0 {
-		return nil, coming >= mostPatchBytes, nil
+		return nil, false, coming >= mostPatchBytes, nil
 	}
-	return cuts, true, nil
+	return cuts, chain.weight+coming < mostPatchBytes && len(chain.versions) < mostFolded, true, nil
 }
 
 // A chainSummary is what it takes to fold a chain, without its patches, which may not fit in memory.

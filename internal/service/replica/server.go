@@ -103,6 +103,8 @@ type Server struct {
 	// Each fold holds a part of a file in memory.
 	folds   turns
 	folding sync.Map // the backlog of each key that is being folded
+	// foldsDue counts the files that have a turn at folding, or are waiting for one.
+	foldsDue atomic.Int32
 
 	// open is held for reading by each call, so that Close can wait for them all.
 	open   sync.RWMutex
