@@ -14,6 +14,9 @@ Each bug's file says which format or protocol its fix changed. Together they com
 3. **Upgrade clients after nodes.** A node now refuses a gRPC request with a field that it does not know, and an old node
    may keep a new client's stuck commit waiting for 15 minutes.
 
+**Going back is not supported**, so take a backup first. An older version may open the store, but after a second upgrade and a reboot every node then takes its own disk for an old copy.
+[Operations](../../docs/operations.md#versions) says what to do instead, and how to recover.
+
 Some things that used to pass in silence now need a word from you:
 
 | If | Then |
