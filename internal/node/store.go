@@ -166,7 +166,7 @@ func (s *store) checkFormat(dir string) error {
 	var stored string
 	found, err := statepb.Get(s, keys.Node("format"), func(value []byte) error { stored = string(value); return nil })
 	switch {
-	case err != nil || stored == format:
+	case err != nil || stored == format || stored == replication.StatelessFormat:
 		return err
 	case found:
 		return workspace.Errorf(workspace.Invalid, "%s has data in format %q, and this mews reads only %q; use the version that wrote it", dir, stored, format)

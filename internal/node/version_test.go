@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/node"
+	"github.com/kestrel-works/mews/internal/replication"
 	"github.com/kestrel-works/mews/internal/replication/replpb"
 	"github.com/kestrel-works/mews/internal/service/directory"
 	"github.com/kestrel-works/mews/internal/service/peerpb"
@@ -94,6 +95,14 @@ func TestClientsAndPeersNameTheirVersions(t *testing.T) {
 	if _, err := api.NewMewsClient(conn).Begin(t.Context(), new(api.BeginRequest)); !strings.Contains(err.Error(), "client [], peer ["+api.PeerProtocol.Version+"]") {
 		t.Errorf("a peer: %v", err)
 	}
+}
+
+func TestAStoreThatHasHadAStatelessReplicaOpens(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1})
+	must(t, cluster.Node(0).Store().(*pebble.DB).Set(keys.Node("format"), []byte(replication.StatelessFormat), pebble.Sync))
+	cluster.Stop(0)
+	cluster.Restart(0)
+	commitFile(t, cluster.Client(), "f", []byte("text"))
 }
 
 // A store from another version is not damaged, and must not be set aside as if it were.

@@ -99,6 +99,9 @@ func (g *Group) recordProgress(batch *pebble.Batch, e *raftpb.Entry, spare uint6
 	}
 	g.mu.Unlock()
 	statepb.Store(batch, keys.Group(g.id, keys.Progress), progress)
+	if progress.Stateless {
+		_ = batch.Set(keys.Node("format"), []byte(StatelessFormat), nil)
+	}
 }
 
 // applyConfChange skips a change that was worked out from an older descriptor.

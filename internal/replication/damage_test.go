@@ -192,6 +192,35 @@ func TestASoundReplicaCatchesUpFromDamagedLogsAcrossAnElection(t *testing.T) {
 	})
 }
 
+// The sound replica ends with the first entry after a hole of two, whose term cannot be told from those around it.
+func TestASoundReplicaCatchesUpFromAnElectionJustAfterALongHole(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		r.write("a1", string(ownBlock(1)))
+		r.write("a2", string(ownBlock(2)))
+		deposed := r.write("a3", string(ownBlock(3)))
+		time.Sleep(time.Second) // until both followers have it
+		g := deposed.group("a")
+		g.do(func() { g.resign() })
+		time.Sleep(time.Second) // until all have the new leader's first entry
+		deposed.stop()
+		r.write("a", "late")
+		a, b := deposed.others()
+		a.expect("a", "late")
+		b.expect("a", "late")
+		for _, m := range []*machine{a, b} {
+			m.must(m.DB.Flush())
+			m.stop()
+			m.keepsTables = true
+			m.damageTables(ownBlock(2)[:32], 2)
+			m.damageTables(ownBlock(3)[:32], 2)
+		}
+		for _, m := range r.nodes[1:] {
+			m.start()
+		}
+		deposed.expect("a", "late")
+	})
+}
+
 // Each key has a good copy, but neither of the others can read a whole snapshot.
 func TestASoundReplicaCatchesUpFromTwoDamagedSnapshots(t *testing.T) {
 	withRig(t, 3, oneShard, func(r *rig) {

@@ -232,11 +232,15 @@ const bulkBytes = 64 << 10
 // putsOff reports whether to drop m for the sake of the disk. The leader sends it again, as it does any that is lost.
 // Only entries that are committed already are put off, and only in bulk, so a follower that keeps up is never slowed.
 func (g *Group) putsOff(m *raftpb.Message) bool {
-	if n := len(m.Entries); n == 0 || m.Entries[n-1].GetIndex() > m.GetCommit() {
+	n := len(m.Entries)
+	if n == 0 { // each heartbeat asks where the log ends, and the answer would bring the same entries again
+		return g.puttingOff && m.GetType() == raftpb.MsgApp
+	} else if m.Entries[n-1].GetIndex() > m.GetCommit() {
 		return false
 	}
 	size := parcel{raft: m}.size()
-	return size > bulkBytes && !g.host.AdmitCatchUp(size)
+	g.puttingOff = size > bulkBytes && !g.host.AdmitCatchUp(size)
+	return g.puttingOff
 }
 
 // finished notes that the writer or the applier is done with one piece of work.

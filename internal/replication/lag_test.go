@@ -83,3 +83,32 @@ func TestAFollowerThatIsShortOfRoomTakesWhatWaitsForIt(t *testing.T) {
 		r.write("a", strings.Repeat("x", 1<<20))
 	})
 }
+
+// Every read is a heartbeat, and each answer to one lets the leader try again.
+func TestReadsDoNotMultiplyWhatAFollowerPutsOff(t *testing.T) {
+	const size, reads = 128 << 10, 500
+	withRig(t, 3, oneShard, func(r *rig) {
+		leader := r.write("a", "one")
+		short, other := leader.others()
+		short.expect("a", "one")
+		short.stop()
+		missed := strings.Repeat("x", size)
+		r.write("a0", missed)
+		time.Sleep(time.Second) // until nothing is on its way
+		short.shortOfRoom.Store(true)
+		short.start()
+		time.Sleep(time.Second)
+		other.stop() // or the leader might ask only that one
+		leader.expect("a", "one")
+		before, start := short.received.Load(), time.Now()
+		for range reads {
+			leader.expect("a", "one")
+			time.Sleep(2 * time.Millisecond)
+		}
+		if copies, ticks := (short.received.Load()-before)/size, int64(time.Since(start)/tickInterval); copies > 3*ticks {
+			r.Errorf("during %d reads and %d ticks, it was sent the entry %d times", reads, ticks, copies)
+		}
+		short.shortOfRoom.Store(false)
+		short.expect("a0", missed)
+	})
+}

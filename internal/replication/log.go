@@ -91,27 +91,48 @@ func loadDamagedLog(db *pebble.DB, d *statepb.Descriptor, p *replpb.Progress) (*
 		return nil, err
 	}
 	applied := slices.Repeat([]slot{{unread: true}}, int(p.Applied-p.Truncated))
-	known, knownTerm := -1, p.TruncatedTerm
-	learn := func(i int, term uint64) {
-		for between := known + 1; between < i && term == knownTerm; between++ { // terms never fall
-			applied[between].term = term
-		}
-		applied[i].term, known, knownTerm = term, i, term
-	}
-	for i := 0; i < len(applied); i += 1 + (i-known)/2 { // a read that fails may be slow, so a long hole is crossed in strides
+	read := func(i int) bool {
 		entry := make([]*raftpb.Entry, 1)
-		if err := l.fill(p.Truncated+1+uint64(i), entry); err != nil && !unreadable(err) {
-			return nil, err
+		if failed := l.fill(p.Truncated+1+uint64(i), entry); failed != nil && !unreadable(failed) {
+			err = failed
 		} else if e := entry[0]; e != nil { // the damage may come just after it
-			learn(i, e.GetTerm())
-			applied[i].size, applied[i].unread, l.bytes = len(e.Data), false, l.bytes+len(e.Data)
+			applied[i], l.bytes = slot{term: e.GetTerm(), size: len(e.Data)}, l.bytes+len(e.Data)
+		}
+		return !applied[i].unread
+	}
+	// A read that fails may be slow, so a long hole is crossed in strides, and its end is then found from behind.
+	for i, lastRead := 0, -1; i < len(applied) && err == nil; i += 1 + (i-lastRead)/2 {
+		if read(i) {
+			lastRead = i
 		}
 	}
-	if len(applied) > 0 {
-		learn(len(applied)-1, p.AppliedTerm)
+	for i := len(applied) - 1; i >= 0 && err == nil; i-- {
+		if applied[i].unread && (i == len(applied)-1 || !applied[i+1].unread) {
+			read(i)
+		}
 	}
+	if err != nil {
+		return nil, err
+	} else if len(applied) > 0 {
+		applied[len(applied)-1].term = p.AppliedTerm
+	}
+	inferTerms(applied, p.TruncatedTerm)
 	l.truncated, l.truncatedTerm, l.slots = p.Truncated, p.TruncatedTerm, append(applied, l.slots...)
 	return l, nil
+}
+
+// inferTerms gives each hole the term that is on both its sides, if there is one. Terms never fall.
+func inferTerms(slots []slot, termBefore uint64) {
+	hole := 0
+	for i, s := range slots {
+		if s.term == unknownTerm {
+			continue
+		}
+		for ; hole < i && s.term == termBefore; hole++ {
+			slots[hole].term = s.term
+		}
+		hole, termBefore = i+1, s.term
+	}
 }
 
 func (l *raftLog) reset(d *statepb.Descriptor, p *replpb.Progress) {

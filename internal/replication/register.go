@@ -61,6 +61,14 @@ func (h *Host) needOneZone(registrars []statepb.NodeID) bool {
 // registering reports whether the node must still neither send nor take messages.
 func (h *Host) registering() bool { return h.awaitedRegistrars.Load() != nil }
 
+// AwaitedRegistrars is those that have yet to answer, while the node is registering.
+func (h *Host) AwaitedRegistrars() []statepb.NodeID {
+	if registrars := h.awaitedRegistrars.Load(); registrars != nil {
+		return slices.Clone(*registrars)
+	}
+	return nil
+}
+
 // registrarsKey has the registrars from a start until they have answered. The node may learn of
 // other members while it waits, and a restart must not then choose anew.
 var registrarsKey = keys.Node("registrars")

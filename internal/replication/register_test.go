@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -122,6 +123,32 @@ func TestARestartGoesOnOnceEveryRebootedRegistrarHasAnswered(t *testing.T) {
 		}
 		b.start()
 		b.expect("a", "past")
+	})
+}
+
+// The spare's registrars are the other three. One is dead, and one has been rebooted while the spare was stopped.
+func TestASpareNodeWaitsForADeadRegistrar(t *testing.T) {
+	withRig(t, 4, oneShard, func(r *rig) {
+		r.registrarsInUse = true
+		r.pastEverywhere()
+		dead, rebooted, spare := r.nodes[1], r.nodes[2], r.nodes[4]
+		spare.must(spare.learnIncarnations(rebooted.incarnations.latestOf(rebooted.id)))
+		time.Sleep(time.Second) // until it has stored that
+		spare.must(spare.DB.Flush())
+		spare.stop()
+		rebooted.reboot()
+		rebooted.expect("a", "past")
+		dead.stop()
+		spare.start()
+		time.Sleep(time.Minute)
+		var waits error
+		if spare.registering() {
+			waits = fmt.Errorf("the spare still awaits %v", spare.AwaitedRegistrars())
+		}
+		knownbug.Expect(r.T, "a-spare-node-waits-for-a-dead-registrar", waits, "awaits [1]")
+
+		r.declareLost(dead.id)
+		r.eventually("the spare has registered", func() bool { return !spare.registering() })
 	})
 }
 

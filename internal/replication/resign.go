@@ -35,13 +35,22 @@ func (g *Group) resign() bool {
 	}
 	var successor statepb.ReplicaID
 	var furthest uint64
+	var candidates []statepb.ReplicaID
 	g.raft.WithProgress(func(id statepb.ReplicaID, role raft.ProgressType, p tracker.Progress) {
+		if id == g.self || role != raft.ProgressTypePeer || !g.answers(id) {
+			return
+		}
+		candidates = append(candidates, id)
 		// One that is damaged picks among equals by lot, since its first choice may be damaged too.
-		better := p.Match > furthest || p.Match == furthest && successor != 0 && g.Damaged() && rand.N(2) == 0
-		if id != g.self && role == raft.ProgressTypePeer && g.answers(id) && better {
+		if p.Match > furthest || p.Match == furthest && successor != 0 && g.Damaged() && rand.N(2) == 0 {
 			successor, furthest = id, p.Match
 		}
 	})
+	// One that cannot apply resigns as soon as it is elected, before a slow voter has its first entry.
+	// It picks among all by lot, or two such would hand the leadership to each other for good.
+	if successor != 0 && g.cannotApply() {
+		successor = candidates[rand.N(len(candidates))]
+	}
 	if successor != 0 && g.raft.BasicStatus().LeadTransferee == 0 {
 		g.raft.TransferLeader(successor)
 	}

@@ -15,6 +15,10 @@ import (
 // changes of voters, and both halves of a split are stateless too. A stateless replica votes and keeps
 // its log. It serves nothing, proposes nothing and sends no snapshot, until it has been sent one itself.
 
+// StatelessFormat replaces a store's format once it has a stateless replica. A version
+// that knows of none then refuses the store, where it would have served the dropped state.
+const StatelessFormat = "4+stateless"
+
 var errStateless = fmt.Errorf("%w: a replica could not apply its log, and now only votes", ErrUnreadable)
 
 // Blocked reports whether damage keeps the replica from applying its next entry.

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kestrel-works/mews/internal/state/keys"
+	"github.com/kestrel-works/mews/internal/state/statepb"
 )
 
 func (f *failing) Split(b *pebble.Batch, at keys.Key, child keys.ShardID) error {
@@ -122,5 +123,39 @@ func TestASnapshotGivesAStatelessReplicaItsStateBack(t *testing.T) {
 			damaged.expect("a7", "old")
 			damaged.stop()
 		}
+	})
+}
+
+// A version that knows no stateless replica would serve what the store has for its keys.
+func TestAStoreWithAStatelessReplicaNamesAnotherFormat(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		sound, _ := r.splitBesideDamage("skipped")
+		stateless, blocked := sound.others()
+		stateless.dropState()
+		r.write("a7", "new")
+		for m, want := range map[*machine]string{sound: "", blocked: "", stateless: StatelessFormat} {
+			var got string
+			if _, err := statepb.Get(m.DB, keys.Node("format"), func(value []byte) error { got = string(value); return nil }); err != nil || got != want {
+				r.Errorf("node %d has set the format to %q, %v; want %q", m.id, got, err, want)
+			}
+		}
+	})
+}
+
+// The sound replica is always the last to have a new leader's first entry.
+func TestStatelessReplicasHandTheLeadershipToASlowSoundOne(t *testing.T) {
+	withRig(t, 3, oneShard, func(r *rig) {
+		sound, _ := r.splitBesideDamage()
+		a, b := sound.others()
+		a.dropState()
+		b.dropState()
+		r.write("a7", "new")
+		sound.stop()
+		r.eventually("a stateless one leads", func() bool { return a.group("a7").Leads() || b.group("a7").Leads() })
+		sound.start()
+		sound.syncTime.Store(int64(400 * time.Millisecond))
+		r.write("a7", "newer")
+		sound.syncTime.Store(0)
+		sound.expect("a7", "newer")
 	})
 }

@@ -32,6 +32,8 @@ type ticking struct {
 	favourite bool
 	// unheard counts the ticks since a leader last treated it as a member. To answer its reads is not that.
 	unheard int
+	// puttingOff: it has dropped entries for the sake of the disk, and does not ask for them again before the next tick.
+	puttingOff bool
 }
 
 func (h *Host) tickForever() {
@@ -56,6 +58,7 @@ func (g *Group) tick(disturbed []statepb.NodeID) {
 		return
 	}
 	g.unheard++
+	g.puttingOff = false
 	for id := range g.absent {
 		if g.absent[id]++; !g.Descriptor().Has(id) {
 			delete(g.absent, id)

@@ -4,7 +4,7 @@
 - **Status:** fixed
 - **Found by:** the simulation, seed 30536, once in 545 seeds; the rest by a tester of the fix
 - **Test:** `TestADamagedNodeKeepsItsStoreForTheHalfOfASplitThatItHasNotApplied` in `internal/service/membership`, and `TestAShardIsNotSplitWhileOneOfItsNodesIsDamaged` in `internal/service/placement`; `TestASplitThatIsFirstToMeetDamageOnTwoNodesLosesNothing` in `internal/node`; `TestAStatelessReplicaVotesInBothHalvesOfASplit`, `TestAStatelessReplicaSendsNoSnapshot`, `TestASnapshotGivesAStatelessReplicaItsStateBack` and `TestAReplicaKeepsItsStateIfItsDiskReadsAgainInTime` in `internal/replication`; `TestAReplicaDropsItsStateOnlyForAStoppedShardThatHasSoundCopies` in `internal/service/membership`
-- **Format or protocol:** a replica's record of its progress gains the flag `stateless`. An older version ignores it and would serve that replica, so do not start one on a store that `mews status` calls damaged. The protocol is unchanged.
+- **Format or protocol:** a replica's record of its progress gains the flag `stateless`. An older version [refuses such a store](an-older-mews-serves-a-stateless-replica.md). The protocol is unchanged.
 
 **How it showed.** Two of a shard's three nodes had damage. The shard was split just as the first set its store aside. Two seconds later the second did the same, and the new half was left with one replica of three.
 

@@ -70,7 +70,7 @@ func (s *Service) Describe(ctx context.Context, r *peerpb.DescribeRequest) (*pee
 			Up: true, Ready: s.Replicas.Ready(), Unconfirmed: s.unconfirmed.Load(),
 			CpuSeconds: cpu.Seconds(), MemoryBytes: memory, DiskBytes: shard.DiskBytes(s.DB.Metrics()),
 		}),
-		Replicas: s.Replicas.Describe(), Duty: float32(s.Replicas.Duty()),
+		Replicas: s.Replicas.Describe(), Duty: float32(s.Replicas.Duty()), Awaits: s.Host.AwaitedRegistrars(),
 	}
 	s.DescribeStore(description.Status)
 	s.scrubFor(r.ScrubFor, description.Replicas)

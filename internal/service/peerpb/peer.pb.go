@@ -2603,6 +2603,8 @@ type Description struct {
 	// With replicas: it is about to set its store aside, so no other node may.
 	GivingUpStore bool           `protobuf:"varint,20,opt,name=giving_up_store,json=givingUpStore,proto3" json:"giving_up_store,omitempty"`
 	CutLinks      []*api.CutLink `protobuf:"bytes,15,rep,name=cut_links,json=cutLinks,proto3" json:"cut_links,omitempty"`
+	// With replicas, from a restarted node: those that it must hear from before it takes any replica.
+	Awaits        []uint32 `protobuf:"varint,41,rep,packed,name=awaits,proto3" json:"awaits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2703,6 +2705,13 @@ func (x *Description) GetGivingUpStore() bool {
 func (x *Description) GetCutLinks() []*api.CutLink {
 	if x != nil {
 		return x.CutLinks
+	}
+	return nil
+}
+
+func (x *Description) GetAwaits() []uint32 {
+	if x != nil {
+		return x.Awaits
 	}
 	return nil
 }
@@ -3075,7 +3084,7 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"callerNode\x12,\n" +
 	"\ahistory\x18  \x01(\v2\x12.mews.peer.HistoryR\ahistory\x12\x14\n" +
 	"\x05links\x18\x0f \x01(\bR\x05links\x12\x1b\n" +
-	"\tscrub_for\x18( \x01(\rR\bscrubFor\"\x89\x03\n" +
+	"\tscrub_for\x18( \x01(\rR\bscrubFor\"\xa1\x03\n" +
 	"\vDescription\x12!\n" +
 	"\x03map\x18\x01 \x01(\v2\x0f.mews.state.MapR\x03map\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.mews.v1.NodeStatusR\x06status\x124\n" +
@@ -3086,7 +3095,8 @@ const file_internal_service_peerpb_peer_proto_rawDesc = "" +
 	"\x04addr\x18\x1f \x01(\tR\x04addr\x127\n" +
 	"\rother_history\x18  \x01(\v2\x12.mews.peer.HistoryR\fotherHistory\x12&\n" +
 	"\x0fgiving_up_store\x18\x14 \x01(\bR\rgivingUpStore\x12-\n" +
-	"\tcut_links\x18\x0f \x03(\v2\x10.mews.v1.CutLinkR\bcutLinks\"\x9a\x03\n" +
+	"\tcut_links\x18\x0f \x03(\v2\x10.mews.v1.CutLinkR\bcutLinks\x12\x16\n" +
+	"\x06awaits\x18) \x03(\rR\x06awaits\"\x9a\x03\n" +
 	"\rReplicaStatus\x12,\n" +
 	"\x05shard\x18\x01 \x01(\v2\x16.mews.state.DescriptorR\x05shard\x12\x14\n" +
 	"\x05leads\x18\x02 \x01(\bR\x05leads\x12\x18\n" +

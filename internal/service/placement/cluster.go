@@ -40,12 +40,13 @@ type Node struct {
 	spans  []keys.Span // of the replicas that it says it has
 
 	held, led usage
-	duty      float64 // its load as the oracle or the hub
-	awaited   int     // by restarted replicas
-	stranded  int     // its replicas that are old copies, with too few peers answering
-	needed    bool    // such a replica awaits it
-	named     bool    // a replica on another node counts it as a voter
-	incoming  int     // replicas on their way
+	duty      float64  // its load as the oracle or the hub
+	awaited   int      // by restarted replicas
+	awaitedBy []string // restarted nodes, which may have no replica
+	stranded  int      // its replicas that are old copies, with too few peers answering
+	needed    bool     // such a replica awaits it
+	named     bool     // a replica on another node counts it as a voter
+	incoming  int      // replicas on their way
 }
 
 // A Shard is what its replicas have said of it.
@@ -98,6 +99,11 @@ func Survey(settings *api.Settings, members []*statepb.Member, said []*peerpb.De
 		c.Shards, shards[d.Id] = append(c.Shards, s), s
 	}
 	for i, n := range c.Nodes {
+		for _, id := range said[i].GetAwaits() {
+			if awaited := nodes[id]; awaited != nil {
+				awaited.awaitedBy = append(awaited.awaitedBy, n.Name)
+			}
+		}
 		for _, r := range said[i].GetReplicas() {
 			n.hear(r, shards[r.Shard.Id])
 			if r.Stranded && !slices.ContainsFunc(r.Awaits, func(id statepb.NodeID) bool { return cmp.Or(nodes[id], new(Node)).Up }) {
@@ -300,6 +306,9 @@ func (c *Cluster) Advice() (advice []string) {
 		case n.awaited > 0 && !n.Up:
 			advice = append(advice, fmt.Sprintf("%d restarted replicas cannot take part until they hear from %[2]s. Bring it back, "+
 				"or if its disk is gone for good, and no other node has been put back from a copy: mews node lost %[2]s", n.awaited, n.Name))
+		case len(n.awaitedBy) > 0 && !n.Up:
+			advice = append(advice, fmt.Sprintf("Since a restart, %s can take no replica before hearing from %[2]s. Bring it back, "+
+				"or if its disk is gone for good, and no other node has been put back from a copy: mews node lost %[2]s", strings.Join(n.awaitedBy, ", "), n.Name))
 		case leaving >= 0:
 			advice = append(advice, adviseAway(c.Nodes[leaving], n))
 		case len(majorities) > 0: // a new node would be no help

@@ -31,6 +31,15 @@ func TestALearnerOnADeadNodeDoesNotHoldUpRepair(t *testing.T) {
 	}
 }
 
+func TestAdviceNamesTheNodeThatASpareWaitsFor(t *testing.T) {
+	members := []*statepb.Member{{Id: 1, Name: "dead"}, {Id: 2, Name: "slow"}, {Id: 3, Name: "spare"}}
+	said := []*peerpb.Description{nil, {}, {Awaits: []statepb.NodeID{1, 2, 9}}}
+	advice := strings.Join(Survey(&api.Settings{Replicas: 3}, members, said, nil).Advice(), "\n")
+	if !strings.Contains(advice, "spare can take no replica") || !strings.Contains(advice, "mews node lost dead") || strings.Contains(advice, "lost slow") {
+		t.Errorf("the advice is %q", advice)
+	}
+}
+
 func TestAdviceNamesANodeThatStandsAsideInTheWayOfARemoval(t *testing.T) {
 	c := newCluster(6)
 	full, leaving := c.Nodes[0], c.Nodes[1]
