@@ -12,7 +12,11 @@ Each bug's file says which format or protocol its fix changed. Together they com
 2. **Stop every node, and then start the new version on all.** The peer protocol is now 7. There is no rolling upgrade from 5, nor from the 6 of f24c1f1: nodes of two versions count each other as down. Stores, tokens,
    backups and layers are read as they are. Install the new `deploy/mews.service`.
 3. **Upgrade clients after nodes.** A node now refuses a gRPC request with a field that it does not know, and an old node
-   may keep a new client's stuck commit waiting for 15 minutes.
+   may keep a new client's stuck commit waiting for 15 minutes. An old client ignores the new `confirmations` of `Begin` and `released` of `Listen`,
+   so its exports do not stop after a confirmation once the retention time has passed, and it may reserve again after `mews release` and a restart.
+
+Three things on disk gain a field, and need nothing from you. An export's note counts confirmations. A layer's index ties a database's log to the database, once a task has opened that log.
+A replica's record may say that it has [dropped its state](a-split-beside-two-damaged-nodes-stops-the-new-shard.md). An older version would serve such a replica, so never start one on a store that `mews status` calls damaged.
 
 **Going back is not supported**, so take a backup first. An older version may open the store, but after a second upgrade and a reboot every node then takes its own disk for an old copy.
 [Operations](../../docs/operations.md#versions) says what to do instead, and how to recover.
@@ -30,6 +34,15 @@ Some things that used to pass in silence now need a word from you:
 | a lock file has changed since its packages were installed | install again, or a `--verify` that uses them is refused |
 | two of a shard's three nodes are put back from copies | it may stop; `mews status` says how to go on from the third |
 | a node is drained or removed while another is down | it waits until that one is back, or declared lost |
+| two nodes are drained at once, and their zone can spare only one | one or both are refused; run one again |
+| `export --git` makes a new branch, in a repository that has neither the imported commit nor an earlier export, and would change or remove a file | it stops; fetch that commit, or give `--overwrite` |
+| a node has been confirmed since the last `export --git` (or ever, if an older version made that), the retention time has passed, and the tree has changed | it stops once, unless given `--overwrite` |
+| an import cannot read the commit of `HEAD`, as in a repository that borrows its objects by a relative path | it loads the files and exits with 1, unless given `--no-history` |
+| a commit over HTTP or gRPC has a read with a `query` | give it `how: "SEARCH"`, or the commit is refused as `invalid` |
+| `git add -f` in a mount names a directory or a pattern that may have ignored files | it is refused; change the ignore rules, or name the other files |
+| `--verify` uses an ignored SQLite or DuckDB database whose log is stale | give `--verify-with`, or it goes without both |
+| a database in the tree has an ignored log, and another commit changes that database | the log is removed, and mews says where its copy is; close a database before the task ends |
+| Claude Code exits before its own `ScheduleWakeup`, or a forked skill that is its whole prompt ends with a job running | the work is kept, and does not land |
 
 ## What the fixes cost
 
@@ -62,6 +75,17 @@ In each of the three sets, one `peer` run after the fixes had a p99 of over 70 m
 Two of three nodes that are both put back from copies may now [stop their shards](two-old-disks-stop-a-shard-beside-a-sound-third.md), even if the third has every commit.
 
 `--verify` now rebuilds in full with tools that go by times, such as make: see [what that costs](verify-passes-on-stale-products.md).
+
+The fixes after 42335cfe have not been timed. Beside what needs a word from you, these are their main costs:
+
+- A split is put off beside [a damaged node](a-split-beside-two-damaged-nodes-stops-the-new-shard.md), or while [it would not fit](a-split-of-a-long-history-fills-every-disk.md), and that shard stays large meanwhile.
+- A node with under a gigabyte or so free [catches up more slowly](a-node-that-catches-up-fills-its-disk-and-cannot-start.md), even if its shard is waiting for it.
+- A very large commit stays for [about 6 s instead of 1](a-large-rename-is-given-up-on-a-busy-node.md) on a node that is both cut off and overloaded.
+- While over a thousand files [wait to be folded](files-waiting-to-be-folded-have-no-bound.md), others with few patches are left as they are, and are somewhat slower to read.
+- An export's snapshot calls git once for each file that [git would convert](an-export-commits-files-that-git-had-only-converted.md).
+- A mount waits while it [copies the ignored files](a-command-of-mews-destroys-ignored-files.md) that a command such as `mews rm -r` displaces.
+- A task that comes upon [the log of a database in the tree](a-stale-log-undoes-a-commit-to-a-database-in-the-tree.md) relies on that database.
+- Claude Code hears no news [while a workflow runs](the-tree-moves-under-a-workflow.md), and Codex takes one more turn if it stops before its [script](a-codex-script-is-cut-off-and-half-lands.md) or its [goal](half-lands-before-a-scheduled-prompt-or-a-goals-next-turn.md) has ended.
 
 ## Every bug
 
