@@ -2,7 +2,6 @@ package gitrepo
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -11,8 +10,6 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
-
-	"github.com/go-git/go-git/v5/plumbing"
 )
 
 // IgnoresCase is git's core.ignoreCase.
@@ -27,14 +24,6 @@ var SystemAttributes = sync.OnceValue(func() string {
 	text, _ := os.ReadFile(cmp.Or(strings.TrimSuffix(string(out), "\n"), "/etc/gitattributes"))
 	return string(text)
 })
-
-// WouldStore returns the blob that git would make of a file of the work tree, or zero if it cannot say. It runs the path's filter, if it has one.
-func (r *Repo) WouldStore(name string, data []byte) Hash {
-	git := exec.Command("git", "-C", r.workTree, "--git-dir", r.own, "--work-tree", r.workTree, "-c", "core.fsmonitor=", "hash-object", "--stdin", "--path=./"+name)
-	git.Stdin, git.Env = bytes.NewReader(data), append(os.Environ(), "GIT_INDEX_FILE="+r.own+"/index")
-	out, _ := git.Output()
-	return plumbing.NewHash(strings.TrimSpace(string(out)))
-}
 
 // A FilterCheck asks one git process which paths of the work tree have a filter. It is not safe for concurrent use.
 type FilterCheck struct {

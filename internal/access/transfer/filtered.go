@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -147,6 +148,11 @@ func (r *replay) attributesAt(name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	text, err := r.readBlob(e.Hash, size)
+	blob, err := r.repo.OpenBlob(e.Hash, size)
+	if err != nil {
+		return "", err
+	}
+	defer blob.Close()
+	text, err := io.ReadAll(blob)
 	return string(text), err
 }

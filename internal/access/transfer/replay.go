@@ -312,9 +312,6 @@ func (r *replay) leaveOut(name string, why error) {
 // put sets a file or a link in the tree, and shows its bytes to progress. If isNew, the tree has no earlier version of it from mews.
 func (r *replay) put(ctx context.Context, name string, isNew bool, e *api.Entry, content *api.Content, progress io.Writer) error {
 	mode, blob, err := r.store(ctx, e, content, progress)
-	if err == nil {
-		blob, err = r.storedAs(object.TreeEntry{Name: name, Mode: mode, Hash: blob}, e.Size, content)
-	}
 	if err != nil {
 		return fmt.Errorf("export %s: %w", name, err)
 	}

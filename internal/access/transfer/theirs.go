@@ -340,8 +340,5 @@ func (r *replay) hadAtPlace(ctx context.Context, name string, branch object.Tree
 		return r.withheld && checkoutHazard(name, e.Kind, content) != nil || !r.bare && tooLongToCheckOut(name, e.Kind, content) != nil, nil
 	}
 	mode, blob, err := r.store(ctx, e, content, io.Discard)
-	if err == nil {
-		blob, err = r.storedAs(object.TreeEntry{Name: name, Mode: mode, Hash: blob}, e.Size, content)
-	}
 	return mode == branch.Mode && blob == branch.Hash, err
 }

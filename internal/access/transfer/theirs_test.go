@@ -561,24 +561,47 @@ func TestAFileThatGitWouldHaveConvertedIsNotUncommittedWork(t *testing.T) {
 
 func TestASnapshotCommitsNoFileThatGitHasOnlyConverted(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
-	d := newRepo(t, `printf '*.bat text eol=crlf\n*.c ident\n' > .gitattributes; mkdir d; echo '$Id$' > d/v.c
-		echo a | tee w.bat edited.bat > plain; seq 400000 > large.bat`)
-	d.sh("rm *.bat d/v.c; git checkout -q .")
+	d := newRepo(t, `printf '*.bat text eol=crlf\n*.c ident\n' > .gitattributes; echo '$Id$' > v.c; echo a > w.bat`)
+	d.sh("rm w.bat v.c; git checkout -q .")
 	importFiles(t, c, d, "tree")
-	put(t, c, "tree/edited.bat", "b\r\n")
-	put(t, c, "tree/plain", "a\r\n")
+	put(t, c, "tree/new", "1")
 	mustExport(t, c, "tree", d.dir, 1)
-	d.expect("git diff --name-only HEAD~ HEAD", "edited.bat\nplain")
+	var breach error
+	if changed := strings.Fields(d.sh("git diff --name-only HEAD~ HEAD")); len(changed) != 1 {
+		breach = errors.New("the export committed " + strings.Join(changed, " "))
+	}
+	knownbug.Expect(t, "an-export-commits-files-that-git-had-only-converted", breach, "committed new v.c w.bat")
+}
 
-	pretendRecovery(d, 0)
-	put(t, c, "tree/w.bat", "b\r\n")
+// The work tree's attributes are those of another branch, by which git would convert the file back.
+func TestASnapshotKeepsAChangeOfLineEndings(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, `echo '* text=auto' > .gitattributes; echo a > w.bat`)
+	importFiles(t, c, d, "tree")
+	put(t, c, "tree/.gitattributes", "* text=auto\n*.bat -text\n")
 	mustExport(t, c, "tree", d.dir, 1)
-	d.expect("git diff --name-only HEAD~ HEAD", "w.bat")
-
-	put(t, c, "tree/.gitattributes", "*.bat -text\n")
+	put(t, c, "tree/w.bat", "a\r\n")
 	d.snapshotNext()
+	d.sh("git checkout -q -b old HEAD~")
+	if _, err := export(t, c, "tree", d.dir, "main"); err != nil {
+		t.Fatal(err)
+	}
+	d.expect("git cat-file -s main:w.bat", "3")
+}
+
+func TestARecoveryTakesNoChangeOfAttributesForALoss(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, `echo '*.bat text eol=crlf' > .gitattributes; echo a > w.bat`)
+	d.sh("rm w.bat; git checkout -q .")
+	importFiles(t, c, d, "tree")
+	put(t, c, "tree/new", "1")
 	mustExport(t, c, "tree", d.dir, 1)
-	d.expect("git diff --name-only HEAD~ HEAD", ".gitattributes\nd/v.c\nlarge.bat")
+	put(t, c, "tree/.gitattributes", "*.bat -text\n")
+	mustExport(t, c, "tree", d.dir, 1)
+	pretendRecovery(d, 0)
+	put(t, c, "tree/new", "2")
+	mustExport(t, c, "tree", d.dir, 1)
+	d.expect("git cat-file -s HEAD:w.bat", "3")
 }
 
 func TestAnExportEndsOnlyOnceItIsOnDisk(t *testing.T) {
