@@ -19,8 +19,9 @@ type backgroundWork struct {
 	endsWith   map[string]string // the subagent at whose last answer each is killed
 }
 
-// taskReport matches a prompt that comes from a background task. It has a status only if the task has ended.
-var taskReport = regexp.MustCompile(`(?s)^<task-notification>\s*<task-id>([^<]+)</task-id>(.*?<status>)?`)
+// taskReport matches a prompt that comes from a background task. It has a status only if the task has ended,
+// but a monitor that Claude Code has ended says so in a last event instead.
+var taskReport = regexp.MustCompile(`(?s)^<task-notification>\s*<task-id>([^<]+)</task-id>(.*?(?:<status>|\[Monitor (?:expired|timed out|stopped)))?`)
 
 // cronWarning goes with the call's result. The prompt may as well be a mere reminder, for which no work should wait, and only the model knows.
 const cronWarning = "your work lands when you next stop. It does not wait for the prompt that you have scheduled, " +

@@ -30,3 +30,16 @@ func TestAnMCPServersListingIsNotClaudesIndex(t *testing.T) {
 		_, _ = in.Close(), parent.Wait()
 	}
 }
+
+func TestAMonitorThatHasExpiredHasBeenReported(t *testing.T) {
+	for report, ended := range map[string]bool{
+		"<event>listening</event>":                                          false,
+		"<status>completed</status>":                                        true,
+		"<event>[Monitor expired after 2s with 1 event delivered.]</event>": true,
+	} {
+		b := backgroundWork{unreported: []string{"m1"}}
+		if !b.isReport("<task-notification>\n<task-id>m1</task-id>\n<summary>Monitor event</summary>\n"+report) || ended != (len(b.unreported) == 0) {
+			t.Errorf("after %s, these are unreported: %q", report, b.unreported)
+		}
+	}
+}
