@@ -36,6 +36,15 @@ func large() []byte {
 	return data
 }
 
+// landLarge follows, because on a busy machine the upload may outlast a short retention time.
+func landLarge(t *testing.T, c *client.Client, name string, data []byte) {
+	t.Helper()
+	tx, err := c.Begin(t.Context(), client.Follow())
+	check(t, err)
+	check(t, tx.WriteFile(name, data, 0o644))
+	commit(t, tx)
+}
+
 // outlast returns once the cluster has let go of the present, and of a chunk that is uploaded now. That takes nearly three retention times.
 func outlast(t *testing.T, c *client.Client) {
 	t.Helper()
@@ -141,10 +150,9 @@ func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
 			return func(t *testing.T) { check(t, tx.WriteContent(name+"/large", content, 0o644)); commit(t, tx) }
 		},
 		"a revert lands, although the cluster has let go of what it brings back": func(name string) func(*testing.T) {
-			tx, data := begin(t, c), large()
-			check(t, tx.WriteFile(name+"/large", data, 0o644))
-			commit(t, tx)
-			tx = begin(t, c)
+			data := large()
+			landLarge(t, c, name+"/large", data)
+			tx := begin(t, c)
 			check(t, tx.Remove(name+"/large"))
 			commit(t, tx)
 			removal, err := c.Show(t.Context(), tx.ID())
@@ -159,12 +167,11 @@ func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
 			}
 		},
 		"what was appended to a large file outlasts that file": func(name string) func(*testing.T) {
-			tx, old := begin(t, c), map[string][]byte{name + "/first": large(), name + "/last": large()}
+			old := map[string][]byte{name + "/first": large(), name + "/last": large()}
 			for name, data := range old {
-				check(t, tx.WriteFile(name, data, 0o644))
+				landLarge(t, c, name, data)
 			}
-			commit(t, tx)
-			tx = beginKept(t, c, dir)
+			tx := beginKept(t, c, dir)
 			take(tx, "mv "+name+"/first "+name+"/first.moved", "append "+name+"/first.moved mine")
 			take(tx, "append "+name+"/last mine", "mv "+name+"/last "+name+"/last.moved")
 			others(t, c, "put "+name+"/first 2", "put "+name+"/last 2")
