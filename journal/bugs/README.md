@@ -88,7 +88,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 
 ## Every bug
 
-344 are fixed, 27 partly, and 6 not at all. Each file has who found it, the cause, the fix and what that cost.
+349 are fixed, 27 partly, and 10 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -211,6 +211,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [A stamp that a landed task removed comes back, and the next task skips the step](a-removed-stamp-comes-back-after-a-landed-run.md) | **partly fixed** | `TestAStampThatLandedWorkRemovedStaysGone` |
 | [A shard with two of three replicas lost serves the past](a-shard-with-two-replicas-lost-serves-the-past.md) | **partly fixed** | `TestTwoLostReplicasOfThreeStopTheShard` |
 | [A stamp outlives the work that it stands for, so the next attempt lands without that work](a-stamp-outlives-work-that-did-not-land.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
+| [An export commits files that git had only converted](an-export-commits-files-that-git-had-only-converted.md) | **open** | `TestASnapshotCommitsNoFileThatGitHasOnlyConverted` |
 | [An export misses a loss that the cluster has missed](an-export-misses-a-loss-that-the-cluster-has-missed.md) | **open** | `TestAnExportNoticesALossThatTheClusterHasNot` |
 | [Dropping stamps leaves half of an install, and the next task takes it for whole](dropping-stamps-leaves-half-an-install.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
 | [`git diff REV` relies on no file that it found unchanged](git-diff-of-a-revision-relies-on-no-unchanged-file.md) | **partly fixed** | `TestWhatGitSaysHasNotChangedSinceARevisionIsReliedOn` |
@@ -243,7 +244,6 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [A product that a verification rightly leaves empty is swapped for the stale one](an-empty-product-is-swapped-for-the-stale-one.md) | fixed | `TestVerifyPassesOnASoundTree` |
 | [An export after a put-back undoes a removal or a revert](an-export-after-a-put-back-undoes-a-removal-or-a-revert.md) | fixed | `TestAnExportAfterAPutBackUndoesNoRemovalOrRevert` |
 | [An export brings back a removed file that a stopped import left](an-export-brings-back-a-file-that-a-stopped-import-left.md) | fixed | `TestAFirstExportDoesNotBringBackWhatAStoppedImportLeft` |
-| [An export commits files that git had only converted](an-export-commits-files-that-git-had-only-converted.md) | fixed | `TestASnapshotCommitsNoFileThatGitHasOnlyConverted` |
 | [An export does not notice a loss in only some shards](an-export-does-not-notice-a-loss-in-only-some-shards.md) | fixed | `TestAnExportNoticesALossInOnlySomeShards` |
 | [An export encodes a file twice](an-export-encodes-a-file-twice.md) | fixed | `TestAnExportDoesNotEncodeAFileTwice` |
 | [An export from a restored backup undoes a removal or a revert](an-export-from-a-restored-backup-undoes-a-removal-or-a-revert.md) | fixed | `TestAnExportFromAnOlderBackupUndoesNoRemovalOrRevert` |
@@ -252,6 +252,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [An install that is cut off still lasts, if it waits for a child that takes input or the run's command succeeds](an-install-that-is-cut-off-lasts-if-it-takes-input-or-the-run-succeeds.md) | fixed | `TestAnInstallThatIsCutOffDoesNotLast` |
 | [An MCP commit lands although a file that was read before `begin` changed while it waited](an-mcp-commit-lands-over-a-read-from-before-begin.md) | fixed | `TestWhatWasReadBeforeBeginIsCheckedAsTheCommitLands` |
 | [An MCP server's listing is not relied on](an-mcp-servers-listing-is-not-relied-on.md) | fixed | `TestAnMCPServersListingIsNotClaudesIndex` |
+| [An older mews serves a stateless replica](an-older-mews-serves-a-stateless-replica.md) | fixed | `TestAStoreWithAStatelessReplicaNamesAnotherFormat` |
 | [`mews check` says that a commit which has landed would abort](check-says-that-a-landed-commit-would-abort.md) | fixed | `TestACheckDoesNotSayThatACommitWhichHasLandedWouldAbort` |
 | [`mews commit` exits 1 although it has landed](commit-exits-1-although-it-has-landed.md) | fixed | `TestCommands/unprinted` |
 | [After a retry in a mount, `mews commit` prints an ID whose outcome is "aborted"](commit-prints-an-id-whose-outcome-is-aborted.md) | fixed | `TestAnIDThatCommitPrintsHasTheOutcomeOfTheWork` |
@@ -339,6 +340,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 |---|---|---|
 | [A node that catches up fills its own disk, and then cannot start](a-node-that-catches-up-fills-its-disk-and-cannot-start.md) | **partly fixed** | `TestAFollowerThatIsShortOfRoomPutsOffWhatItHasMissed` |
 | [A secured cluster waits for an emptied node that cannot join](a-secured-cluster-waits-for-an-emptied-node-that-cannot-join.md) | **open** | `TestAnEmptiedNodeJoinsBesideOneThatWasRebooted` |
+| [A spare node waits for a dead registrar](a-spare-node-waits-for-a-dead-registrar.md) | **open** | `TestAdviceNamesTheNodeThatASpareWaitsFor` |
 | [The only sound copy of a shard cannot catch up from two damaged logs](the-only-sound-copy-cannot-catch-up-from-damaged-logs.md) | **partly fixed** | `TestASoundReplicaCatchesUpFromLogsThatAreDamagedFurtherBack` |
 | [Two old disks stop a shard, though the third has every commit](two-old-disks-stop-a-shard-beside-a-sound-third.md) | **partly fixed** | `TestTwoOldDisksCatchUpWithTheThird` |
 | [On a busy machine a command misses its turn in a mount, and the commit is refused](a-busy-machine-loses-a-commands-turn.md) | fixed | `TestATurnIsGivenWhileASignOfLifeIsHeldUp` |
@@ -372,6 +374,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [`mews check --wait` is silent for ever after a commit is killed](check-wait-is-silent-for-ever-after-a-commit-is-killed.md) | fixed | `TestAWaitingCheckGivesUpOnACommitThatNeverEnds` |
 | [Commits of long paths stop the log for everyone, after their token is revoked](commits-of-long-paths-stop-the-log-for-everyone.md) | fixed | `TestAPageOfHistoryIsBoundedHoweverManyShardsHaveLargeCommits` |
 | [Damage to an overwritten log entry costs a node its store](damage-to-an-overwritten-entry-costs-the-store.md) | fixed | `TestDamageToAnOverwrittenEntryCostsNoStore` |
+| [Entries just after a hole in a damaged log are passed over](entries-just-after-a-hole-in-the-log-are-passed-over.md) | fixed | `TestASoundReplicaCatchesUpFromAnElectionJustAfterALongHole` |
 | [`git gc` stops an export](git-gc-stops-an-export.md) | fixed | `TestGitMayRemoveADirectoryBeforeAnObjectIsPutInIt` |
 | [A mews that is killed as it mounts never ends](mews-killed-as-it-mounts-never-ends.md) | fixed | `TestNothingIsLeftWaitingForAMount` |
 | [A mount's memory grows with the square of the names that are missed and then made](names-that-are-missed-and-then-made-take-gigabytes.md) | fixed | `TestProductsShareTheNamesThatWereMissed` |
@@ -388,8 +391,10 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [The count on the system's disk stops nodes whose data is sound](the-count-on-the-systems-disk-stops-sound-nodes.md) | fixed | `TestARecordOfAnEarlierRunCastsNoDoubt` |
 | [The simulation hangs when a fault strikes a node that is starting on a slow disk](the-simulation-hangs-when-a-fault-meets-a-slow-start.md) | fixed | `TestAFaultWaitsForASlowStart` |
 | [The system shard has a leader that nobody can find](the-system-shard-has-a-leader-that-nobody-can-find.md) | fixed | `TestALoneFounderThatHasGrownAtHomeStopsWhenItMeetsItsCluster` |
+| [Two stateless replicas keep the leadership from a slow sound one](two-stateless-replicas-keep-the-lead-from-a-slow-sound-one.md) | fixed | `TestStatelessReplicasHandTheLeadershipToASlowSoundOne` |
 | [The watchers of a large commit exhaust a node's memory](watchers-of-a-large-commit-exhaust-memory.md) | fixed | `TestALimitedChronicleDoesNotDecodeALargeCommit` |
 | [Watchers of one large commit take nodes far past their memory](watchers-of-a-large-commit-fill-the-nodes.md) | fixed | `TestOnlyALargePageOfHistoryWaitsForATurn` |
+| [What a follower puts off is sent again for every read](what-a-follower-puts-off-is-sent-again-for-every-read.md) | fixed | `TestReadsDoNotMultiplyWhatAFollowerPutsOff` |
 
 ### Other promise
 
@@ -400,7 +405,9 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [A commit of many long paths is refused](a-commit-of-many-long-paths-is-refused.md) | **open** | `TestACommitMayHaveManyEntriesWithLongPaths` |
 | [A first export refuses an agent's file that a visited branch has too](a-first-export-refuses-a-file-that-a-visited-branch-has-too.md) | **open** | `TestAFirstExportTakesAnAgentsFileThatAVisitedBranchHasToo` |
 | [A large rename is given up on a busy node](a-large-rename-is-given-up-on-a-busy-node.md) | **partly fixed** | `TestAGrowingCommitStaysOnANodeThatIsOnlyBusy` |
+| [A late export is refused after a lone node has grown into a cluster](a-late-export-is-refused-after-a-lone-node-has-grown.md) | **open** | `TestANodeThatJoinsIsNoConfirmation` |
 | [A repeated commit names no path once a swap's text has come back](a-repeated-commit-names-no-path-after-a-swap-comes-back.md) | **partly fixed** | `TestARepeatNamesALostSwapWhoseTextHasComeBack` |
+| [A reservation outlasts its twenty minutes](a-reservation-outlasts-its-twenty-minutes.md) | **open** | `TestAReservationEndsInTwentyMinutesHoweverItIsInterrupted` |
 | [With autotools, each task configures again, and one that fails deletes the Makefile](autotools-reconfigures-in-every-task.md) | **partly fixed** | `TestConfigureDoesNotCauseItsOwnNextRun` |
 | [`--verify` hides a product because of a name that its build never used](verify-hides-a-product-for-a-name-that-it-never-used.md) | **open** | `TestVerifyShowsAProductWhoseSourcesAreUnchanged` |
 | [A backup of a half-restored tree succeeds](a-backup-of-a-half-restored-tree-succeeds.md) | fixed | `TestAnInterruptedRestoreFinishes` |
@@ -459,7 +466,9 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [Copying old content spends the disk quota many times over](copying-old-content-spends-the-disk-quota.md) | fixed | `TestNamingAnOldChunkCostsNoMoreThanStoringIt` |
 | [`cp -p` fails in a mount for every user but root](cp-p-fails-in-a-mount-for-all-but-root.md) | fixed | `TestAnOrdinaryUserWorksInAMount` |
 | [Failed verifications fill the disk with copies of their own output](failed-verifications-fill-the-disk.md) | fixed | `TestCopiesOfDisplacedFilesDoNotFillTheDisk` |
+| [The files that wait to be folded have no bound](files-waiting-to-be-folded-have-no-bound.md) | fixed | `TestOnlySoManyLightFilesWaitToBeFolded` |
 | [`find -size` with a unit relies on the whole tree](find-size-with-a-unit-relies-on-the-whole-tree.md) | fixed | `TestFindUnderstandsArgumentsThatItHasOverwritten` |
+| [Finished work waits after a monitor has expired](finished-work-waits-after-a-monitor-has-expired.md) | fixed | `TestAMonitorThatHasExpiredHasBeenReported` |
 | [With `--replicas 5`, the loss of one zone stops a cluster that status calls healthy](five-replicas-do-not-outlive-a-zone.md) | fixed | `TestFiveReplicasWaitForRoomForFive` |
 | [Freed blocks take a node past its cache plus 1 GiB](freed-blocks-take-a-node-past-its-memory.md) | fixed | `TestTheHeapLeavesRoomForWhatIsHeldOutsideIt` |
 | [Garbage after a manifest stops a node that has a sound spare](garbage-after-a-manifest-stops-a-node-with-a-sound-spare.md) | fixed | `TestEitherManifestIsEnough` |
