@@ -37,6 +37,12 @@ func TestAClearedDirectoryLeavesNoMisleadingStamp(t *testing.T) {
 		"nor with what was archived":   {install + "cp f build/db", "cp build/db backup.o; " + empty + install, "holds build/db 1"},
 		"nor with what was moved":      {install + "mkdir build/data; cp f build/data", "mv build/data data.o; " + empty + "cp f build/new", "holds build/data/f 1"},
 		"nor with a clone":             {"mkdir -p build/c/.git; tee build/c/w build/c/.git/HEAD < f", empty + "cp f build/new", "holds build/c/w 1"},
+		"packages that were made again go, whatever else it held": {
+			install + "cp f build/app", empty + install, "test ! -e build/env; holds build/app 1",
+		},
+		"as do those beside a subdirectory that was": {
+			install + "mkdir build/doc; cp f build/app", empty + "mkdir build/doc; cp f build/new", "test ! -e build/env; holds build/app 1",
+		},
 		"it comes back whole if a subdirectory is made again": {
 			"mkdir -p build/doc build/obj; : > build/config.h; tee build/done build/obj/a < f",
 			empty + "mkdir build/doc build/obj; cp f build/doc/new", "test -e build/done -a -e build/config.h -a -e build/obj/a",

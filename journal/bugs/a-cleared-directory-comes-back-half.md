@@ -12,4 +12,4 @@
 
 **Fix.** A directory counts as cleared if every file under it has changed, at whatever depth.
 
-**Cost.** None.
+**Cost.** It [brought back old packages](old-packages-come-back-after-a-reinstall.md), so it does not apply to a directory that held packages and other content.

@@ -114,9 +114,15 @@ func (u unsaved) left(dir workspace.Path, entries []Entry, top workspace.Path) (
 				continue
 			}
 			cleared := u.cleared(p, e)
-			if cleared && u.goesWithPackages(p, e) {
-				continue
-			} else if !cleared || !u.writtenWith(top) || !u.removedContent(p, e) {
+			if cleared {
+				packages, data := u.held(p, e)
+				if packages && !data {
+					continue
+				}
+				// If part of it was made again, that may be by a new install, so its old packages must go.
+				cleared = !packages || !slices.ContainsFunc(e.Children, func(child Entry) bool { return u.changes[p.Join(child.Name)] == 0 })
+			}
+			if !cleared || !u.writtenWith(top) || !u.removedContent(p, e) {
 				e.Children = u.left(p, e.Children, top)
 			}
 		case removed, u.changedPackages(p, e):
@@ -145,9 +151,8 @@ func (u unsaved) cleared(p workspace.Path, e Entry) bool {
 	})
 }
 
-// goesWithPackages reports whether a cleared directory held packages, and no other content. That may be data, which the task has packed into a file that is not kept.
-func (u unsaved) goesWithPackages(p workspace.Path, e Entry) bool {
-	var packages, data bool
+// held reports whether a cleared directory held packages, and whether it held other content. That may be data, which the task has packed into a file that is not kept.
+func (u unsaved) held(p workspace.Path, e Entry) (packages, data bool) {
 	var visit func(workspace.Path, []Entry)
 	visit = func(dir workspace.Path, entries []Entry) {
 		for _, e := range entries {
@@ -160,7 +165,7 @@ func (u unsaved) goesWithPackages(p workspace.Path, e Entry) bool {
 		}
 	}
 	visit(p, e.Children)
-	return packages && !data
+	return packages, data
 }
 
 // removedContent reports whether something that was not empty has been removed at or under p, or moved away from a directory that was.
