@@ -590,6 +590,7 @@ func TestVerifyPartsNoLogFromItsDatabase(t *testing.T) {
 	for name, c := range map[string]struct{ first, second, command, check string }{
 		"only the log is stale": {database, stale + log, "test ! -e build/db -a ! -e build/db-wal", "test -s build/db -a -s build/db-wal"},
 		"and it is written to":  {database, stale + log, "cat f 1<> build/db", copied},
+		"it is taken in":        {database, log, "test -s build/db-wal && rm build/db-wal", "test -s build/db; test ! -e build/db-wal"},
 		"only the database is":  {log, stale + database, "test ! -e build/db-wal", "test -s build/db -a -s build/db-wal"},
 		"it is made again":      {stale + database, stale + log, "mkdir -p build; cp f build/db", copied},
 		"with a log of its own": {stale + database, stale + log, "mkdir -p build; cp f build/db; cat f 1<> build/db-wal; rm build/db-wal", copied},
