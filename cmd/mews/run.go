@@ -190,7 +190,9 @@ func (a *attempt) run(ctx context.Context) error {
 	} else {
 		m.AbandonIfBusy(left)
 	}
-	a.berth.noteLeft(left)
+	if a.berth.noteLeft(left); err != nil || unlanded != nil {
+		m.NoteFailed()
+	}
 	unlanded = cmp.Or(m.Close(), unlanded)
 	a.landed = a.task.Landed()
 	a.shelve()

@@ -73,3 +73,49 @@ func TestADatabaseThatAVerificationLeavesEmptyStaysEmpty(t *testing.T) {
 	s.must(t, ": > f", "--verify", "rm -f db.o; cat f 1<> db.o")
 	knownbug.Expect(t, "a-database-that-is-rebuilt-empty-comes-back", breachIf(s.run(t, "test -s db.o"), "the old database is back"), "is back")
 }
+
+func TestRowsInTheLogOfADatabaseInTheTreeAreNotLost(t *testing.T) {
+	const (
+		write  = "{ " + sqliteLog + "; echo latest; } > db-wal; "
+		takeIn = "cat db-wal >> db; rm db-wal; " // as a SELECT does
+		copies = "$MEWS_ROOT/../replaced"
+	)
+	cluster := startForRuns(t)
+	start := func(t *testing.T) *shell {
+		s := cluster.newShell(t)
+		layerCase{{script: "echo '*wal' >> .gitignore; echo rows > db"}}.check(t, s)
+		return s
+	}
+	for name, lose := range map[string]func(*testing.T, *shell) ran{
+		"a task reads it and fails": func(t *testing.T, s *shell) ran {
+			s.must(t, "cat db; "+write)
+			return s.run(t, takeIn+"exit 3")
+		},
+		"a verification does": func(t *testing.T, s *shell) ran {
+			s.must(t, "cat db; "+write)
+			return s.run(t, "echo 2 > g", "--verify", takeIn+"false")
+		},
+		"a verification is run again": func(t *testing.T, s *shell) ran {
+			s.must(t, "cat > $T/app <<'END'\necho more rows > db; "+write+"\nEND\nsh $T/app", "--verify", "cat f >> out; "+spoilsOnce)
+			return s.run(t, ":")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := start(t)
+			if got := lose(t, s); !strings.Contains(got.stderr, "the rows that only it held") {
+				t.Errorf("want a warning, got %s", got)
+			}
+			s.must(t, "grep -q latest "+copies+"/*/files/$D/db-wal")
+			knownbug.Expect(t, "rows-in-the-log-of-a-database-in-the-tree-are-lost", breachIf(s.run(t, "! grep -qs latest db db-wal"), "the rows are gone"), "are gone")
+		})
+	}
+	t.Run("nothing is copied if the log stays, or its rows land", func(t *testing.T) {
+		t.Parallel()
+		s := start(t)
+		s.must(t, "cat db; "+write)
+		s.run(t, "cat db-wal; echo 2 > f; exit 3")
+		s.must(t, takeIn)
+		s.must(t, "grep -q latest db; test ! -e db-wal -a ! -e "+copies)
+	})
+}

@@ -131,5 +131,53 @@ func (n *node) removeOutdatedLogs() (stale []outdated) {
 
 // keepOutdatedLog copies a log that is about to go, since nothing else has its rows.
 func (m *Mount) keepOutdatedLog(p workspace.Path, content string) {
+	m.copiedLogs.Store(content, true)
 	m.keepCopies(map[workspace.Path]string{p: content}, fmt.Errorf("%s is removed, with the rows that only it held, because its database has changed since it was written", p))
+}
+
+// inheritedLogs returns where the content is of each log that the layer has for a database in the tree.
+func (m *Mount) inheritedLogs() map[workspace.Path]string {
+	logs := map[workspace.Path]string{}
+	var visit func(workspace.Path, []layer.Entry)
+	visit = func(dir workspace.Path, entries []layer.Entry) {
+		for _, e := range entries {
+			if e.InTree {
+				visit(dir.Join(e.Name), e.Children)
+			} else if e.LogOf != nil && e.Content != "" && e.Size > 0 {
+				logs[dir.Join(e.Name)] = m.layer.Path(e.Content)
+			}
+		}
+	}
+	visit(workspace.Root, m.layer.Entries)
+	return logs
+}
+
+// dropStamps copies the logs that go as stamps, since their rows may be those of work that did land.
+func (m *Mount) dropStamps() {
+	before := m.inheritedLogs()
+	m.layer.DropStamps()
+	after := m.inheritedLogs()
+	for p, content := range before {
+		if after[p] == "" {
+			m.keepCopies(map[workspace.Path]string{p: content},
+				fmt.Errorf("%s is removed, with the rows that only it held, because the task that wrote it had work that did not land, or was taken back", p))
+		}
+	}
+}
+
+// NoteFailed is for a mount that is about to close with work that has not landed.
+func (m *Mount) NoteFailed() { m.failed.Store(true) }
+
+// keepRemovedLogs comes before the layer is saved. Even a program that only reads a database takes its log in, and removes that.
+// If that change to the database does not land, nothing else has those rows.
+func (m *Mount) keepRemovedLogs() {
+	if !m.failed.Load() && !m.undone {
+		return
+	}
+	for p, content := range m.inheritedLogs() {
+		if _, copied := m.copiedLogs.Load(content); !copied && m.unsaved[p] == layer.Removed {
+			m.keepCopies(map[workspace.Path]string{p: content},
+				fmt.Errorf("%s is gone, and the tree may lack the rows that only it held, because some of this task's work has not landed, or was taken back", p))
+		}
+	}
 }

@@ -26,7 +26,7 @@ func (m *Mount) openLayer() {
 	staged := m.tx.Changes()
 	resumes := m.Resumes != (workspace.TxnID{}) && m.Resumes == m.layer.Task
 	if !resumes && (len(staged) == 0 || m.layer.Task != m.tx.Proxy().Task() || slices.ContainsFunc(staged, func(c client.Change) bool { return c.SetAside })) {
-		m.layer.DropStamps()
+		m.dropStamps()
 	}
 	m.root.inherit(m.layer.Entries)
 	for _, c := range staged {

@@ -130,6 +130,8 @@ type Mount struct {
 	serial      atomic.Uint64
 	touched     atomic.Bool
 	abandoned   atomic.Bool
+	failed      atomic.Bool                     // see NoteFailed
+	copiedLogs  sync.Map                        // the content of each outdated log that has been copied
 	unsaved     map[workspace.Path]layer.Change // to the layer
 	unannounced atomic.Uint64                   // the Tick of the last change that did not come through the mount
 	takingIn    sync.Mutex                      // so that a sync waits for a poll that got there first

@@ -49,6 +49,7 @@ func (m *Mount) saveLayer(unfinished []*node) {
 	if m.root.findChanges(workspace.Root, m.layer.Entries, present, m.unsaved); !m.saves() {
 		return
 	}
+	m.keepRemovedLogs()
 	s := survey{m, map[*node]bool{}, map[workspace.Path]layer.File{}}
 	for _, n := range unfinished {
 		s.unfinished[n] = true
