@@ -97,10 +97,10 @@ func TestAFullBacklogStillHoldsPatchesBackAfterAnUnpaidFold(t *testing.T) {
 		must(t, statepb.Each(c.Node(0).Store(), keys.Records(keys.Chunks), func(_, _ []byte) error { n++; return nil }))
 		return n
 	}
-	// Eight patches are just within the bound, and the ninth passes it.
+	// Eight patches are just within the bound, and a smaller ninth just passes it.
 	for landed, writer := 0, 0; landed < 9; writer++ {
 		resume := c.Node(0).PauseFolds() // until its own patch has put the writer over its quota
-		err := add(fmt.Sprint("writer", writer), 4_000_000)
+		err := add(fmt.Sprint("writer", writer), min(4_000_000, 34_000_000-landed*4_000_000))
 		resume()
 		// On a machine so slow that an attempt loses its lease, the writer cannot pay for another. The next takes its place.
 		if !errors.Is(err, workspace.NoSpace) || writer > 50 {
@@ -118,6 +118,6 @@ func TestAFullBacklogStillHoldsPatchesBackAfterAnUnpaidFold(t *testing.T) {
 		must(t, err)
 	}
 	if chunks() == 0 {
-		t.Error("a patch was let in while 36 MB of them were not folded")
+		t.Error("a patch was let in while 34 MB of them were not folded")
 	}
 }
