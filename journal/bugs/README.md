@@ -83,6 +83,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 - A very large commit stays for [about 6 s instead of 1](a-large-rename-is-given-up-on-a-busy-node.md) on a node that is both cut off and overloaded.
 - While over a thousand files [wait to be folded](files-waiting-to-be-folded-have-no-bound.md), others with few patches are left as they are, and are somewhat slower to read.
 - A mount waits while it [copies the ignored files](a-command-of-mews-destroys-ignored-files.md) that a command such as `mews rm -r` displaces.
+- Copies of the [logs of databases in the tree](rows-in-the-log-of-a-database-in-the-tree-are-lost.md) take room beside the layers.
 - A task that comes upon [the log of a database in the tree](a-stale-log-undoes-a-commit-to-a-database-in-the-tree.md) relies on that database.
 - Claude Code hears no news [while a workflow runs](the-tree-moves-under-a-workflow.md), and Codex takes one more turn if it stops before its [script](a-codex-script-is-cut-off-and-half-lands.md) or its [goal](half-lands-before-a-scheduled-prompt-or-a-goals-next-turn.md) has ended.
 
