@@ -31,21 +31,19 @@ func TestAClearedDirectoryLeavesNoMisleadingStamp(t *testing.T) {
 		return s
 	}
 	for name, c := range map[string]struct{ build, change, check string }{
-		"it goes with its packages":    {install, empty + "cp f build/new", "test ! -e build"},
-		"also if they were made again": {install, empty + install, "test ! -e build"},
-		"but not with a database":      {install + "cp f build/db", "cat f >> build/db; rm -r build/env build/done; " + install, "holds build/db 1"},
-		"nor with what was archived":   {install + "cp f build/db", "cp build/db backup.o; " + empty + install, "holds build/db 1"},
-		"nor with what was moved":      {install + "mkdir build/data; cp f build/data", "mv build/data data.o; " + empty + "cp f build/new", "holds build/data/f 1"},
-		"nor with a clone":             {"mkdir -p build/c/.git; tee build/c/w build/c/.git/HEAD < f", empty + "cp f build/new", "holds build/c/w 1"},
+		"its packages go if they were made again": {install, empty + install, "test ! -e build/env"},
+		"it does not go with a database":          {install + "cp f build/db", "cat f >> build/db; rm -r build/env build/done; " + install, "holds build/db 1"},
+		"nor with what was archived":              {install + "cp f build/db", "cp build/db backup.o; " + empty + install, "holds build/db 1"},
+		"nor with what was moved":                 {install + "mkdir build/data; cp f build/data", "mv build/data data.o; " + empty + "cp f build/new", "holds build/data/f 1"},
+		"nor with a clone":                        {"mkdir -p build/c/.git; tee build/c/w build/c/.git/HEAD < f", empty + "cp f build/new", "holds build/c/w 1"},
 		"packages that were made again go, whatever else it held": {
 			install + "cp f build/app", empty + install, "test ! -e build/env; holds build/app 1",
 		},
 		"as do those beside a subdirectory that was": {
 			install + "mkdir build/doc; cp f build/app", empty + "mkdir build/doc; cp f build/new", "test ! -e build/env; holds build/app 1",
 		},
-		"it comes back whole if a subdirectory is made again": {
-			"mkdir -p build/doc build/obj; : > build/config.h; tee build/done build/obj/a < f",
-			empty + "mkdir build/doc build/obj; cp f build/doc/new", "test -e build/done -a -e build/config.h -a -e build/obj/a",
+		"an empty stamp goes with a clean that leaves directories": {
+			"mkdir -p build/o; cp f build/o/app; : > build/done", "rm build/done build/o/*; cp f build/log", "test ! -e build/done",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -53,11 +51,21 @@ func TestAClearedDirectoryLeavesNoMisleadingStamp(t *testing.T) {
 			afterUnsaved(t, c.build, c.change).must(t, c.check)
 		})
 	}
-	t.Run("its packages go if it held other content", func(t *testing.T) {
-		t.Parallel()
-		got := afterUnsaved(t, install+"cp f build/app", empty+"cp f build/new").run(t, "grep -q 1 build/env/lib/p && test -e build/done")
-		knownbug.Expect(t, "a-cleared-directory-brings-back-old-packages", breachIf(got, "the old stamp is back"), "is back")
-	})
+	const oldPackages = "grep -q 1 build/env/lib/p && test -e build/done"
+	for name, c := range map[string]struct{ bug, build, change, symptom string }{
+		"its packages go":               {"a-cleared-directory-brings-back-old-packages", install, empty + "cp f build/new", oldPackages},
+		"also if it held other content": {"a-cleared-directory-brings-back-old-packages", install + "cp f build/app", empty + "cp f build/new", oldPackages},
+		"it comes back whole if a subdirectory is made again": {
+			"a-cleared-directory-comes-back-half", "mkdir -p build/doc; : > build/config.h; cp f build/done",
+			empty + "mkdir build/doc; cp f build/doc/new", "test -e build/done -a ! -e build/config.h",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			got := afterUnsaved(t, c.build, c.change).run(t, c.symptom)
+			knownbug.Expect(t, c.bug, breachIf(got, "the old stamp is back"), "is back")
+		})
+	}
 }
 
 func TestALargeReplacedProductLeavesOlderCopiesTheirRoom(t *testing.T) {

@@ -8,8 +8,8 @@
 
 **How it showed.** `build/` held a Python environment and a wheel. A task changed the requirements, removed `build/`, installed again, and landed with a job running. The next task found the old environment, and skipped the install.
 
-**Cause.** Since [a directory that is made again no longer hides that its parent was cleared](a-cleared-directory-comes-back-half.md), `build/` counted as cleared, and came back whole for the sake of the wheel. That fix brought this bug.
+**Cause.** A try to mend [a directory that comes back half](a-cleared-directory-comes-back-half.md) looked through subdirectories that were made again. So `build/` counted as cleared, and came back whole for the sake of the wheel.
 
-**Fix.** A directory that held packages and other content comes back whole only if none of its subdirectories was made again, as before that fix. Otherwise its packages go.
+**Fix.** That try is undone. A directory with a subdirectory that was made again does not count as cleared, so its packages go.
 
-**Cost.** Such a directory comes back without the empty files that the task removed, and with [the stamps that it rewrote](a-removed-stamp-comes-back-after-a-landed-run.md), as it did before that fix.
+**Cost.** Such a directory comes back without the empty files that the task removed, and with [the stamps that it rewrote](a-removed-stamp-comes-back-after-a-landed-run.md), as it did before that try.

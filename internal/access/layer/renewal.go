@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/kestrel-works/mews/workspace"
@@ -97,9 +96,9 @@ type unsaved struct {
 // left leaves out the entries that were removed, and, whole, the packages that have changed in any way. Whatever else was only
 // edited may be the only copy of what is in it, as a database or a clone may, and stays as it was. So does what was removed beside it,
 // unless that was empty: it may have gone into what was written, as a database's log does.
-// A directory that was cleared goes whole with its packages, or else comes back whole if some content in it does, since a part could pass for all of it.
-// The outermost local directory is top, if there is one.
+// A directory that was cleared comes back whole if some content in it does, since that could pass for all of it. The outermost local directory is top, if there is one.
 func (u unsaved) left(dir workspace.Path, entries []Entry, top workspace.Path) (left []Entry) {
+	changed := func(p workspace.Path) bool { return u.changes[p] != 0 }
 	for _, e := range entries {
 		p, top := dir.Join(e.Name), top
 		if top == workspace.Root && !e.InTree {
@@ -109,63 +108,20 @@ func (u unsaved) left(dir workspace.Path, entries []Entry, top workspace.Path) (
 		switch {
 		case e.InTree:
 			e.Children = u.left(p, e.Children, top)
-		case !e.isWhole(entries):
+		case (!e.installedIn(entries) || slices.Contains(included, e.Name)) && !has(e.Children, "pyvenv.cfg"):
 			if removed && (!u.writtenWith(top) || !u.removedContent(p, e)) {
 				continue
 			}
-			cleared := u.cleared(p, e)
-			if cleared {
-				packages, data := u.held(p, e)
-				if packages && !data {
-					continue
-				}
-				// If part of it was made again, that may be by a new install, so its old packages must go.
-				cleared = !packages || !slices.ContainsFunc(e.Children, func(child Entry) bool { return u.changes[p.Join(child.Name)] == 0 })
-			}
+			cleared := !slices.ContainsFunc(e.Children, func(child Entry) bool { return !changed(p.Join(child.Name)) })
 			if !cleared || !u.writtenWith(top) || !u.removedContent(p, e) {
 				e.Children = u.left(p, e.Children, top)
 			}
-		case removed, u.changedPackages(p, e):
+		case removed, len(e.Children) > 0 && !has(e.Children, ".git") && slices.ContainsFunc(pathsAt(nil, p, e), changed):
 			continue
 		}
 		left = append(left, e)
 	}
 	return left
-}
-
-// isWhole reports whether e, in dir, is packages, a setting or a clone, which are never taken apart.
-func (e *Entry) isWhole(dir []Entry) bool {
-	return e.installedIn(dir) && !slices.Contains(included, e.Name) || has(e.Children, "pyvenv.cfg")
-}
-
-// changedPackages reports whether an entry that is whole is packages, and has changed.
-func (u unsaved) changedPackages(p workspace.Path, e Entry) bool {
-	return len(e.Children) > 0 && !has(e.Children, ".git") && slices.ContainsFunc(pathsAt(nil, p, e), func(p workspace.Path) bool { return u.changes[p] != 0 })
-}
-
-// cleared reports whether every file under p has changed. A directory that was removed and made again shows no change of its own.
-func (u unsaved) cleared(p workspace.Path, e Entry) bool {
-	return !slices.ContainsFunc(e.Children, func(child Entry) bool {
-		at := p.Join(child.Name)
-		return u.changes[at] == 0 && (child.Mode&syscall.S_IFMT != syscall.S_IFDIR || !u.cleared(at, child))
-	})
-}
-
-// held reports whether a cleared directory held packages, and whether it held other content. That may be data, which the task has packed into a file that is not kept.
-func (u unsaved) held(p workspace.Path, e Entry) (packages, data bool) {
-	var visit func(workspace.Path, []Entry)
-	visit = func(dir workspace.Path, entries []Entry) {
-		for _, e := range entries {
-			if p := dir.Join(e.Name); e.Name != ".git" && e.isWhole(entries) && u.changedPackages(p, e) {
-				packages = true
-			} else {
-				data = data || e.Size > 0
-				visit(p, e.Children)
-			}
-		}
-	}
-	visit(p, e.Children)
-	return packages, data
 }
 
 // removedContent reports whether something that was not empty has been removed at or under p, or moved away from a directory that was.
