@@ -89,7 +89,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 
 ## Every bug
 
-349 are fixed, 27 partly, and 10 not at all. Each file has who found it, the cause, the fix and what that cost.
+349 are fixed, 28 partly, and 12 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -104,6 +104,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestADamagedManifestCostsNoGoodCopy` |
 | [An outer `.gitignore` keeps an inner repository's files local](an-outer-gitignore-keeps-an-inner-repositorys-files-local.md) | **partly fixed** | `TestAnOuterRepositorysIgnoreRulesStopAtAnInnerOne` |
 | [One old disk loses a commit after a former voter is erased](one-old-disk-loses-a-commit-after-a-former-voter-is-erased.md) | **partly fixed** | `TestNoVoterIsAddedBehindTheBackOfOneThatStays` |
+| [Rows that are only in the log of a database in the tree are lost](rows-in-the-log-of-a-database-in-the-tree-are-lost.md) | **partly fixed** | `TestRowsInTheLogOfADatabaseInTheTreeAreNotLost` |
 | [A background job is cut off, and part of its work lands with exit 0](a-background-job-is-cut-off-and-half-lands.md) | fixed | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A backup that holds a file over the limit restores nothing](a-backup-with-a-file-over-the-limit-restores-nothing.md) | fixed | `TestAFileOverTheLimitIsNamedAndAllElseIsRestored` |
 | [A bare rename passes for an edit that was set aside](a-bare-rename-passes-for-an-edit-that-was-set-aside.md) | fixed | `TestScripts/set-aside` |
@@ -243,6 +244,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [After `begin`, MCP lands half of the calls that come 30 ms apart](after-begin-mcp-lands-half-of-calls-that-come-30-ms-apart.md) | fixed | `TestAFailureIsNotAnsweredWhileCallsAreStillArriving` |
 | [An edit hides a lost commit from an export](an-edit-hides-a-loss-from-an-export.md) | fixed | `TestAnExportNoticesALossInAFileThatHasBeenEditedSince` |
 | [A product that a verification rightly leaves empty is swapped for the stale one](an-empty-product-is-swapped-for-the-stale-one.md) | fixed | `TestVerifyPassesOnASoundTree` |
+| [An empty stamp comes back after `make clean`](an-empty-stamp-comes-back-after-make-clean.md) | fixed | `TestAClearedDirectoryLeavesNoMisleadingStamp` |
 | [An export after a put-back undoes a removal or a revert](an-export-after-a-put-back-undoes-a-removal-or-a-revert.md) | fixed | `TestAnExportAfterAPutBackUndoesNoRemovalOrRevert` |
 | [An export brings back a removed file that a stopped import left](an-export-brings-back-a-file-that-a-stopped-import-left.md) | fixed | `TestAFirstExportDoesNotBringBackWhatAStoppedImportLeft` |
 | [An export does not notice a loss in only some shards](an-export-does-not-notice-a-loss-in-only-some-shards.md) | fixed | `TestAnExportNoticesALossInOnlySomeShards` |
@@ -287,6 +289,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [MCP writes without checking the other files that were read](mcp-writes-without-checking-the-other-files-that-were-read.md) | fixed | `TestAChangeToAnotherFileThatWasReadRefusesTheNextChangeOnce` |
 | [`mews grep -g` misses files that ripgrep finds](mews-grep-misses-files-with-some-globs.md) | fixed | `TestCommands/ripgrep_flags` |
 | [Nodes that lose their empty files ask to be founded again, and a single node sets its only replica aside](nodes-that-lose-their-empty-files-ask-to-be-founded-again.md) | fixed | `TestAnOnlyReplicaIsKeptWhenEveryEmptyFileHasGone` |
+| [Old packages come back after a reinstall](old-packages-come-back-after-a-reinstall.md) | fixed | `TestAClearedDirectoryLeavesNoMisleadingStamp` |
 | [One flipped bit turns "committed" into "aborted"](one-flipped-bit-turns-committed-into-aborted.md) | fixed | `TestARecordThatCannotBeReadIsNotTakenForAnEmptyOne` |
 | [Claude Code's `grep` misses matches that span lines](ugrep-misses-matches-that-span-lines.md) | fixed | `TestWhatUgrepMatchesAcrossLinesIsRefused` |
 | [`--verify` does not rely on the sources of a product that it only looks at](verify-does-not-rely-on-a-product-that-it-only-looks-at.md) | fixed | `TestVerifyNeverPassesOnAStaleProduct` |
@@ -402,11 +405,13 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | Bug | Status | Test |
 |---|---|---|
 | [A `begin` or a `commit` divides MCP calls that were sent together](a-begin-or-a-commit-divides-mcp-calls-that-were-sent-together.md) | **partly fixed** | `TestACallThatBeginsNothingDoesNotDivideABatch` |
-| [A cleared directory brings back old packages](a-cleared-directory-brings-back-old-packages.md) | **partly fixed** | `TestAClearedDirectoryLeavesNoMisleadingStamp` |
+| [A cleared directory brings back old packages](a-cleared-directory-brings-back-old-packages.md) | **open** | `TestAClearedDirectoryLeavesNoMisleadingStamp` |
+| [A cleared directory comes back half if a subdirectory is made again](a-cleared-directory-comes-back-half.md) | **open** | `TestAClearedDirectoryLeavesNoMisleadingStamp` |
 | [A commit of many long paths is refused](a-commit-of-many-long-paths-is-refused.md) | **open** | `TestACommitMayHaveManyEntriesWithLongPaths` |
 | [A first export refuses an agent's file that a visited branch has too](a-first-export-refuses-a-file-that-a-visited-branch-has-too.md) | **open** | `TestAFirstExportTakesAnAgentsFileThatAVisitedBranchHasToo` |
 | [A large rename is given up on a busy node](a-large-rename-is-given-up-on-a-busy-node.md) | **partly fixed** | `TestAGrowingCommitStaysOnANodeThatIsOnlyBusy` |
 | [A late export is refused after a lone node has grown into a cluster](a-late-export-is-refused-after-a-lone-node-has-grown.md) | **open** | `TestANodeThatJoinsIsNoConfirmation` |
+| [A released transaction reserves again after a restart](a-released-transaction-reserves-again-after-a-restart.md) | **partly fixed** | `TestAReleasedTransactionReservesNothingAfterARestart` |
 | [A repeated commit names no path once a swap's text has come back](a-repeated-commit-names-no-path-after-a-swap-comes-back.md) | **partly fixed** | `TestARepeatNamesALostSwapWhoseTextHasComeBack` |
 | [A reservation outlasts its twenty minutes](a-reservation-outlasts-its-twenty-minutes.md) | **open** | `TestAReservationEndsInTwentyMinutesHoweverItIsInterrupted` |
 | [With autotools, each task configures again, and one that fails deletes the Makefile](autotools-reconfigures-in-every-task.md) | **partly fixed** | `TestConfigureDoesNotCauseItsOwnNextRun` |
@@ -415,7 +420,6 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [A bad sector is not taken for damage, and blocks the moves of its shard](a-bad-sector-blocks-a-shards-moves.md) | fixed | `TestALeaderWithABadSectorHandsOverAndIsReplaced` |
 | [A change of route is taken for the leader's death](a-change-of-route-is-taken-for-the-leaders-death.md) | fixed | `TestAChangeOfRouteIsNotTakenForADeath` |
 | [A change that is over a limit cannot be taken back](a-change-over-a-limit-cannot-be-taken-back.md) | fixed | `TestScripts/drop` |
-| [A cleared directory comes back half if a subdirectory is made again](a-cleared-directory-comes-back-half.md) | fixed | `TestAClearedDirectoryLeavesNoMisleadingStamp` |
 | [One script of Codex sees half of a commit](a-codex-script-sees-half-a-commit.md) | fixed | `TestCodexLandsOnlyWholeWork` |
 | [A commit over a limit, once it has been cut off, can neither `drop` nor `retry`](a-commit-over-a-limit-that-was-cut-off-can-neither-drop-nor-retry.md) | fixed | `TestAChangeOverALimitCanBeDroppedAfterItsCommitWasCutOff` |
 | [A commit that keeps being told "reserved" is aborted](a-commit-that-keeps-being-told-reserved-is-aborted.md) | fixed | `TestACommitThatIsToldReservedAgainAndAgainStaysOpen` |
@@ -439,7 +443,6 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [A path that stays in the tree is refused, if a directory on it has the name of a link on it](a-path-is-refused-for-a-directory-that-has-a-links-name.md) | fixed | `TestTheTreeDoesNotLeadOutOfTheMount` |
 | [A pause that falls inside `git show` ends a run that follows](a-pause-inside-git-show-ends-a-run-that-follows.md) | fixed | `TestACommandOutlastsAPauseInItsMiddle` |
 | [One refused hard link keeps a narrow token's work from landing](a-refused-hard-link-blocks-the-commit.md) | fixed | `TestRunWithANarrowToken` |
-| [A released transaction reserves again after a restart](a-released-transaction-reserves-again-after-a-restart.md) | fixed | `TestAReleasedTransactionReservesNothingAfterARestart` |
 | [A removed directory comes back without its empty files](a-removed-directory-comes-back-without-its-empty-files.md) | fixed | `TestLandedWorkWhoseIgnoredFilesAreNotKeptLosesNoEarlierData` |
 | [A retry in a mount calls an outage "invalid"](a-retry-in-a-mount-calls-an-outage-invalid.md) | fixed | `TestARetryInAMountFailsWithTheKindOfItsCause` |
 | [A revert that fails in a transaction leaves half of itself staged](a-revert-that-fails-leaves-half-staged.md) | fixed | `TestARevertThatFailsHalfwayStagesNothing` |
