@@ -43,6 +43,7 @@ type codexChild struct {
 	path       string
 	transcript Transcript
 	rollout    *rollout
+	endedIn    string // the turn in which it was last seen to end
 }
 
 type codexEvent struct {
@@ -90,9 +91,11 @@ func (c *codexRun) handle(ctx context.Context, task *repair.Task, data []byte) (
 	case "SubagentStart":
 		return nil, c.subagents.running(task, e.Agent)
 	case "SubagentStop":
-		if child := c.child(e.Agent); child.catchUp() == nil && len(child.rollout.scripts) > 0 {
+		child := c.child(e.Agent)
+		if child.catchUp() == nil && len(child.rollout.scripts) > 0 {
 			task.Warn(subagentLeftScript)
 		}
+		child.endedIn = child.rollout.turn
 		c.subagents.stopped(task, e.Agent)
 	case "Stop":
 		return c.stop(ctx, task)
@@ -145,21 +148,51 @@ func (c *codexRun) child(agent string) *codexChild {
 	return c.children[agent]
 }
 
+func (c *codexRun) findRollout(agent string) string {
+	found, _ := filepath.Glob(filepath.Join(filepath.Dir(c.path), "*"+agent+".jsonl"))
+	return strings.Join(found, "")
+}
+
+// remember notes where a subagent of an earlier run left off, since the resumed conversation may give it more work.
+func (c *codexRun) remember(agent string) {
+	child := c.child(agent)
+	if child.path = c.findRollout(agent); child.catchUp() == nil {
+		child.rollout.settle() // what it had running is long gone
+		child.endedIn = child.rollout.turn
+	}
+}
+
 func (c *codexChild) catchUp() error {
 	return c.transcript.Read(c.path, func(line []byte) { c.rollout.read(line) })
 }
 
+// countFollowUps counts as running each subagent that had ended and has been given more work, for which there is no event.
+func (c *codexRun) countFollowUps(task *repair.Task) {
+	for agent, child := range c.children {
+		if _, running := c.subagents[agent]; running || child.endedIn == "" || !strings.Contains(child.path, agent) {
+			continue
+		} else if child.catchUp() != nil || child.rollout.turn == child.endedIn {
+			continue
+		}
+		if c.subagents.running(task, agent) != nil {
+			task.Warn(subagentIsStale)
+		}
+	}
+}
+
 // reapSubagents ends those whose turn has ended with no event.
 func (c *codexRun) reapSubagents(task *repair.Task) {
+	c.countFollowUps(task)
 	for agent := range c.subagents {
 		child := c.child(agent)
 		if child.path == "" { // it has run no hook
-			found, _ := filepath.Glob(filepath.Join(filepath.Dir(c.path), "*"+agent+".jsonl"))
-			child.path = strings.Join(found, "")
+			child.path = c.findRollout(agent)
 		}
 		if child.catchUp() != nil || !child.rollout.ended {
 			continue
-		} else if c.subagents.stopped(task, agent); !child.rollout.lastFinished {
+		}
+		child.endedIn = child.rollout.turn
+		if c.subagents.stopped(task, agent); !child.rollout.lastFinished {
 			task.Warn(subagentFailed)
 		}
 	}
@@ -186,7 +219,9 @@ func (c *codexRun) catchUp(task *repair.Task, path string) error {
 	}
 	return c.transcript.Read(path, func(line []byte) {
 		p := c.rollout.read(line)
-		if !past && p.spawned != "" && c.children[p.spawned] == nil {
+		if isNew := p.spawned != "" && c.children[p.spawned] == nil; isNew && past {
+			c.remember(p.spawned)
+		} else if isNew {
 			c.child(p.spawned)
 			_ = c.subagents.running(task, p.spawned) // which cannot fail for a new one
 		}
@@ -222,6 +257,9 @@ func (c *codexRun) news(ctx context.Context, task *repair.Task, e codexEvent) (a
 	c.outbox.Sent(notice)
 	return e.add(notice.Text), nil
 }
+
+const subagentIsStale = "a subagent has been given more work, but the tree has changed since it last read it, so its calls will be refused. " +
+	"Give that work to a new one, and see that the work is whole."
 
 // A script runs inside Codex, where no process shows that it is at work, and is cut off at the exit.
 const (

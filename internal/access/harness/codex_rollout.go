@@ -17,7 +17,8 @@ type rollout struct {
 	unanswered []contextItem
 	answered   int // the last item that the model's latest request held
 	answeredAt time.Time
-	based      bool // it goes on from another rollout
+	based      bool   // it goes on from another rollout
+	turn       string // the latest to have started
 
 	sessions map[string]bool   // shell commands that are running though their calls have returned
 	scripts  map[string]bool   // the same for scripts, in which the newer models make their calls
@@ -49,6 +50,7 @@ type rolloutLine struct {
 	Payload struct {
 		Type, Role, Name, Arguments, Input string
 		CallID                             string `json:"call_id"`
+		Turn                               string `json:"turn_id"`
 		Content                            itemText
 		Base                               codexBase `json:"history_base"`
 		Output, Error                      json.RawMessage
@@ -110,7 +112,7 @@ func (r *rollout) read(data []byte) (p progress) {
 			p.spawned = item.Item.Agent
 		}
 	case item.Type == "task_started":
-		r.ended, r.said = false, false
+		r.turn, r.ended, r.said = item.Turn, false, false
 	case item.Type == "task_complete", item.Type == "turn_aborted":
 		r.ended, r.completed = true, item.Type == "task_complete" && (item.Error == nil || string(item.Error) == "null")
 		r.lastFinished = r.completed && r.said
@@ -129,9 +131,6 @@ func (r *rollout) read(data []byte) (p progress) {
 		r.answeredAt, r.said = line.Timestamp, item.Role == "assistant"
 		return r.answer(line.Metadata.Sampled)
 	case strings.HasSuffix(item.Type, "_call_output"):
-		delete(r.scripts, r.waits[item.CallID])
-		delete(r.waits, item.CallID)
-		delete(r.several, item.CallID)
 		var output itemText
 		_ = json.Unmarshal(item.Output, &output) // which cannot fail
 		// The record has a result as it was before a last cut to so many tokens, at four bytes each.
@@ -139,6 +138,11 @@ func (r *rollout) read(data []byte) (p progress) {
 			r.unanswered = append(r.unanswered, contextItem{line.Metadata.Number, string(item.Output)})
 		}
 		status, _, _ := strings.Cut(string(output), "\n")
+		if strings.HasPrefix(status, "Script ") { // a wait that was itself refused says nothing of its script
+			delete(r.scripts, r.waits[item.CallID])
+		}
+		delete(r.waits, item.CallID)
+		delete(r.several, item.CallID)
 		if id, ok := strings.CutPrefix(status, "Script running with cell ID "); ok {
 			r.scripts[id] = true
 		}

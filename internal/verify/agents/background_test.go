@@ -105,20 +105,26 @@ func claudeSchedulesAPrompt(w *world) {
 
 func TestCodexStopsWithSomethingStillToCome(t *testing.T) {
 	each(t, []*agents.CLI{agents.Codex}, map[string]func(*world){
-		"script":           codexStopsBeforeItsScript,
-		"script-given-up":  codexGivesUpOnItsScript,
-		"subagents-script": codexSubagentStopsBeforeItsScript,
-		"goal":             codexStopsBeforeItsGoal,
-		"goal-reached":     codexReachesItsGoal,
+		"script":            codexStopsBeforeItsScript,
+		"script-given-up":   codexGivesUpOnItsScript,
+		"subagents-script":  codexSubagentStopsBeforeItsScript,
+		"refused-wait":      codexStopsAfterARefusedWait,
+		"follow-up":         codexStopsBeforeAFollowUp,
+		"resumed-follow-up": codexResumesAndStopsBeforeAFollowUp,
+		"goal":              codexStopsBeforeItsGoal,
+		"goal-reached":      codexReachesItsGoal,
 	})
 }
 
 // endlessScript outlives its call, and runs no process.
 var endlessScript = agents.Tool("exec", "// @exec: {\"yield_time_ms\": 250}\nawait new Promise(r => setTimeout(r, 3600000))")
 
+func cellOf(turn *agents.Turn) string {
+	return strings.TrimPrefix(regexp.MustCompile(`cell ID \w+`).FindString(turn.News), "cell ID ")
+}
+
 func waitForScript(turn *agents.Turn, terminate bool) agents.Step {
-	cell := strings.TrimPrefix(regexp.MustCompile(`cell ID \w+`).FindString(turn.News), "cell ID ")
-	return agents.Tool("wait", map[string]any{"cell_id": cell, "yield_time_ms": 300_000, "terminate": terminate})
+	return agents.Tool("wait", map[string]any{"cell_id": cellOf(turn), "yield_time_ms": 300_000, "terminate": terminate})
 }
 
 func codexStopsBeforeItsScript(w *world) {
@@ -144,6 +150,55 @@ func codexGivesUpOnItsScript(w *world) {
 	s.do(waitForScript(s.do(endlessScript), true))
 	w.lands(s)
 	w.holds("out.txt", "mine\n")
+}
+
+func codexStopsAfterARefusedWait(w *world) {
+	s := w.run()
+	s.do(agents.Write("out.txt", "mine\n"))
+	turn := s.do(endlessScript)
+	w.tells(s.do(agents.Tool("wait", map[string]any{"cell_id": cellOf(turn), "yield_time_ms": 0.5})), "failed to parse")
+	w.tells(s.stop(), "a script may still be running")
+	w.holds("out.txt", "")
+	s.do(waitForScript(turn, true))
+	w.lands(s)
+	w.holds("out.txt", "mine\n")
+}
+
+func codexStopsBeforeAFollowUp(w *world) {
+	s := w.run()
+	w.delegateAndWait(s, idle)
+	w.stopBeforeFollowUp(s)
+}
+
+func codexResumesAndStopsBeforeAFollowUp(w *world) {
+	home := w.TempDir()
+	s := w.runWith(agents.Options{Home: home})
+	w.delegateAndWait(s, idle)
+	s.finish()
+	w.stopBeforeFollowUp(w.runWith(w.resuming(home)))
+}
+
+// stopBeforeFollowUp stops while a subagent that had finished thinks about its next task, and has yet to make a call.
+func (w *world) stopBeforeFollowUp(s *session) {
+	s.do(agents.Write("a.txt", "new\n"))
+	sub := s.do(agents.Tool("collaboration.followup_task", map[string]any{"target": "change", "message": "Now the other half."}))
+	main := s.Next()
+	if !strings.Contains(sub.News, "Now the other half.") {
+		main, sub = sub, main
+	}
+	main.Answer()
+	if main = s.Next(); main == nil || !s.Sent("subagent or a call was still at work") {
+		w.Fatal("the model was not told to wait")
+	}
+	w.holds("a.txt", "")
+	sub.Answer(agents.Write("b.txt", "new\n"))
+	sub = s.Next()
+	main.Answer(agents.Tool("collaboration.wait_agent", map[string]any{"timeout_ms": 300_000}))
+	sub.Answer()
+	s.Next()
+	s.finish()
+	w.holds("a.txt", "new\n")
+	w.holds("b.txt", "new\n")
 }
 
 func codexSubagentStopsBeforeItsScript(w *world) {
