@@ -89,7 +89,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 
 ## Every bug
 
-349 are fixed, 28 partly, and 12 not at all. Each file has who found it, the cause, the fix and what that cost.
+351 are fixed, 28 partly, and 12 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -233,6 +233,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [After a commit or a drop, a mount shows an old listing, and work that rests on it lands](a-mount-shows-an-old-listing-after-a-commit-or-a-drop.md) | fixed | `TestScripts` |
 | [A power cut takes half of a resumed conversation's work](a-power-cut-takes-half-of-a-resumed-conversations-work.md) | fixed | `TestWhatACallHasStagedIsOnDiskWhenItEnds` |
 | [A product from before the clock went back passes for fresh](a-product-from-before-the-clock-went-back-passes-for-fresh.md) | fixed | `TestALayerIsNotTrustedOnceTheClockHasGoneBack` |
+| [A `wait` that Codex refuses hides a running script](a-refused-wait-hides-a-codex-script.md) | fixed | `TestCodexStopsWithSomethingStillToCome` |
 | [A commit that has landed is refused when it is sent again](a-repeat-of-a-landed-commit-is-refused.md) | fixed | `TestARepeatOfACommitThatLandedIsNeverRefused` |
 | [A conversation that is resumed by its ID inherits another task's stamp, and makes it last](a-resumed-conversation-inherits-another-tasks-stamp.md) | fixed | `TestAResumedConversationHasOnlyItsOwnStamps` |
 | [A snapshot export keeps a file that agents have removed](a-snapshot-export-keeps-a-file-that-agents-have-removed.md) | fixed | `TestASnapshotKnowsWhatEarlierExportsPutWhereTheImportLeftOut` |
@@ -274,6 +275,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [`mews grep` filters out a file that it was given](grep-filters-out-a-file-that-it-was-given.md) | fixed | `TestCommands/ripgrep_flags` |
 | [`mews grep -o` misses what is late in a long line](grep-o-misses-what-is-late-in-a-long-line.md) | fixed | `TestCommands/ripgrep_flags` |
 | [`mews grep` with several `-g` misses a name that has a comma](grep-with-several-globs-misses-a-name-with-a-comma.md) | fixed | `TestCommands/ripgrep_flags` |
+| [Half of the work lands after Codex gives a subagent a follow-up task](half-lands-after-a-codex-follow-up.md) | fixed | `TestCodexStopsWithSomethingStillToCome` |
 | [Half of the work lands before a scheduled prompt, or the next turn of a goal](half-lands-before-a-scheduled-prompt-or-a-goals-next-turn.md) | fixed | `TestClaudeStopsWithSomethingStillToCome` |
 | [Half of the work lands while a report is on its way to Claude Code's model](half-lands-while-a-report-is-on-its-way-to-claude.md) | fixed | `TestClaudeStopsWithSomethingStillToCome` |
 | [Half of the work lands while Claude Code waits for its wake-up](half-lands-while-claude-waits-for-its-wakeup.md) | fixed | `TestNothingLandsWhileClaudeWaitsForItsOwnWakeup` |

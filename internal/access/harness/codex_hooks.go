@@ -148,8 +148,13 @@ func (c *codexRun) child(agent string) *codexChild {
 	return c.children[agent]
 }
 
+// findRollout looks beside the main conversation's first. Codex files each under the year, month and day on which it began.
 func (c *codexRun) findRollout(agent string) string {
-	found, _ := filepath.Glob(filepath.Join(filepath.Dir(c.path), "*"+agent+".jsonl"))
+	day, name := filepath.Dir(c.path), "*"+agent+".jsonl"
+	found, _ := filepath.Glob(filepath.Join(day, name))
+	if len(found) == 0 {
+		found, _ = filepath.Glob(filepath.Join(day, "../../..", "[0-9][0-9][0-9][0-9]/[0-9][0-9]/[0-9][0-9]", name))
+	}
 	return strings.Join(found, "")
 }
 

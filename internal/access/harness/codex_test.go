@@ -113,3 +113,17 @@ func TestCodexsStopHooksAreFoundAboveItsDirectoryAndInAPlugin(t *testing.T) {
 		}
 	}
 }
+
+func TestASubagentThatBeganOnAnotherDayIsFound(t *testing.T) {
+	sessions := t.TempDir()
+	c := &codexRun{path: filepath.Join(sessions, "2026/12/31/rollout-parent.jsonl")}
+	for agent, day := range map[string]string{"first": "2026/12/31", "second": "2027/01/01"} {
+		want := filepath.Join(sessions, day, "rollout-"+agent+".jsonl")
+		if err := errors.Join(os.MkdirAll(filepath.Dir(want), 0o777), os.WriteFile(want, nil, 0o666)); err != nil {
+			t.Fatal(err)
+		}
+		if got := c.findRollout(agent); got != want {
+			t.Errorf("want %s, and got %q", want, got)
+		}
+	}
+}
