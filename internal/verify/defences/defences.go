@@ -174,8 +174,8 @@ var defences = []defence{
 	},
 	{
 		name: "tombstone-takes-older", file: "internal/state/mvcc/mvcc.go",
-		with:    "\t\tfn(changed)\n",
-		without: "\t\tfn(changed)\nreturn nil\n",
+		with:    "for removal := !changed.Exists(); ; {\n",
+		without: "for removal := !changed.Exists(); ; {\nif removal {\nreturn fn(changed)\n}\n",
 		guard:   simulation(wrongAnswer),
 	},
 	{
