@@ -58,7 +58,7 @@ func startNodes(t *testing.T, nodes int, hubPatience time.Duration) (*nodetest.C
 
 func dial(t *testing.T, addrs []string, opts ...client.Option) *client.Client {
 	t.Helper()
-	c, err := client.Dial(addrs, opts...)
+	c, err := client.Dial(addrs, append(opts, nodetest.Network())...)
 	check(t, err)
 	t.Cleanup(func() { c.Close() })
 	return c

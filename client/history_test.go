@@ -125,15 +125,17 @@ func TestHistory(t *testing.T) {
 
 func TestHistoryEndsAtTheRetentionTime(t *testing.T) {
 	t.Parallel()
-	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: 3000}}).Client()
-	var id workspace.TxnID
-	check(t, c.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error { id = tx.ID(); return tx.Mkdir("a") }))
-	var err error
-	for tick := time.Tick(100 * time.Millisecond); err == nil; <-tick {
-		_, err = c.Landed(t.Context(), id)
-	}
-	wantError(t, err, workspace.Expired, "keeps history for only 3s")
-	for commit, err := range c.History(t.Context(), ".") {
-		t.Errorf("the history still has %v (%v)", commit, err)
-	}
+	nodetest.OnVirtualTime(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: 3000}}).Client()
+		var id workspace.TxnID
+		check(t, c.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error { id = tx.ID(); return tx.Mkdir("a") }))
+		var err error
+		for tick := time.Tick(100 * time.Millisecond); err == nil; <-tick {
+			_, err = c.Landed(t.Context(), id)
+		}
+		wantError(t, err, workspace.Expired, "keeps history for only 3s")
+		for commit, err := range c.History(t.Context(), ".") {
+			t.Errorf("the history still has %v (%v)", commit, err)
+		}
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"runtime"
@@ -36,11 +35,9 @@ func large() []byte {
 	return data
 }
 
-// landLarge follows, because on a busy machine the upload may outlast a short retention time.
 func landLarge(t *testing.T, c *client.Client, name string, data []byte) {
 	t.Helper()
-	tx, err := c.Begin(t.Context(), client.Follow())
-	check(t, err)
+	tx := begin(t, c)
 	check(t, tx.WriteFile(name, data, 0o644))
 	commit(t, tx)
 }
@@ -67,13 +64,13 @@ func retry(t *testing.T, tx *client.Txn, paths string) *client.Txn {
 	return next
 }
 
-// Each case sets something up, and finishes after a wait that they all share.
+// Each case sets something up, and finishes once the cluster has let go of the time at which it did.
 func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
 	t.Parallel()
-	_, c := startForgetful(t, time.Hour)
-	dir, data := t.TempDir(), large()
-	cases := map[string]func(name string) func(*testing.T){
-		"an idle follower lands, with its uploads": func(name string) func(*testing.T) {
+	const name = "d"
+	data := large()
+	cases := map[string]func(t *testing.T, c *client.Client, dir string) func(){
+		"an idle follower lands, with its uploads": func(t *testing.T, c *client.Client, _ string) func() {
 			tx, err := c.Begin(t.Context(), client.Follow())
 			check(t, err)
 			take(tx, "read "+name+"/x", "ls "+name, "grep 1 "+name, "swap "+name+"/y 1 2")
@@ -82,35 +79,35 @@ func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
 			check(t, err)
 			_, err = w.Write(large())
 			check(t, err)
-			return func(t *testing.T) { check(t, w.Close()); commit(t, tx) }
+			return func() { check(t, w.Close()); commit(t, tx) }
 		},
-		"a follower does not advance past a conflict": func(name string) func(*testing.T) {
+		"a follower does not advance past a conflict": func(t *testing.T, c *client.Client, _ string) func() {
 			tx, err := c.Begin(t.Context(), client.Follow())
 			check(t, err)
 			take(tx, "read "+name+"/x", "put "+name+"/y 3")
 			others(t, c, "put "+name+"/x 2")
-			return func(t *testing.T) { _, err := tx.Commit(""); wantError(t, err, workspace.Expired) }
+			return func() { _, err := tx.Commit(""); wantError(t, err, workspace.Expired) }
 		},
-		"open conflicts do not hold it back, and stay open": func(name string) func(*testing.T) {
+		"open conflicts do not hold it back, and stay open": func(t *testing.T, c *client.Client, _ string) func() {
 			tx, err := c.Begin(t.Context(), client.Follow())
 			check(t, err)
 			take(tx, "read "+name+"/x", "put "+name+"/y 3")
 			others(t, c, "put "+name+"/x 2", "put "+name+"/y 2")
 			tx = retry(t, tx, name+"/x "+name+"/y")
-			return func(t *testing.T) {
+			return func() {
 				wantAbort(t, tx, name+"/x "+name+"/y")
 				tx = retry(t, tx, name+"/x "+name+"/y")
 				take(tx, "given diff "+name+"/x", "given diff "+name+"/y", "put "+name+"/y 4")
 				commit(t, tx)
 			}
 		},
-		"it does not advance past a change to what is set aside": func(name string) func(*testing.T) {
+		"it does not advance past a change to what is set aside": func(t *testing.T, c *client.Client, dir string) func() {
 			tx := beginKept(t, c, dir, client.Follow())
 			take(tx, "put "+name+"/y 3")
 			others(t, c, "put "+name+"/y 2")
 			tx = retry(t, tx, name+"/y")
 			others(t, c, "put "+name+"/y 4")
-			return func(t *testing.T) {
+			return func() {
 				take(tx, "given diff "+name+"/y", "put "+name+"/y 5") // but that diff was of the first change
 				if _, err := tx.Commit(""); err == nil {
 					t.Fatal("it has overwritten a change that nobody was shown")
@@ -118,38 +115,38 @@ func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
 				check(t, tx.Discard())
 			}
 		},
-		"a paused follower carries on, with its uploads": func(name string) func(*testing.T) {
+		"a paused follower carries on, with its uploads": func(t *testing.T, c *client.Client, dir string) func() {
 			tx := beginKept(t, c, dir, client.Follow())
 			take(tx, "read "+name+"/x", "ls "+name)
 			check(t, errors.Join(tx.WriteFile(name+"/large", data, 0o644), tx.Close()))
-			return func(t *testing.T) {
+			return func() {
 				tx, err := c.Resume(t.Context(), dir, tx.ID())
 				check(t, err)
 				commit(t, tx)
 				wantFile(t, begin(t, c), name+"/large", string(data))
 			}
 		},
-		"however much it has uploaded before": func(name string) func(*testing.T) {
+		"however much it has uploaded before": func(t *testing.T, c *client.Client, dir string) func() {
 			tx, data := beginKept(t, c, dir, client.Follow()), large()
 			draft := large()[:workspace.MaxChunkBytes]
 			for range 1<<28/len(draft) + 1 {
 				check(t, tx.WriteFile(name+"/large", draft, 0o644))
 			}
 			check(t, errors.Join(tx.WriteFile(name+"/large", data, 0o644), tx.Close()))
-			return func(t *testing.T) {
+			return func() {
 				tx, err := c.Resume(t.Context(), dir, tx.ID())
 				check(t, err)
 				commit(t, tx)
 				wantFile(t, begin(t, c), name+"/large", string(data))
 			}
 		},
-		"a commit restores an upload that no renewal has kept": func(name string) func(*testing.T) {
+		"a commit restores an upload that no renewal has kept": func(t *testing.T, c *client.Client, dir string) func() {
 			tx := beginKept(t, c, dir, client.Follow())
 			content, err := tx.Upload(bytes.NewReader(large()))
 			check(t, err)
-			return func(t *testing.T) { check(t, tx.WriteContent(name+"/large", content, 0o644)); commit(t, tx) }
+			return func() { check(t, tx.WriteContent(name+"/large", content, 0o644)); commit(t, tx) }
 		},
-		"a revert lands, although the cluster has let go of what it brings back": func(name string) func(*testing.T) {
+		"a revert lands, although the cluster has let go of what it brings back": func(t *testing.T, c *client.Client, dir string) func() {
 			data := large()
 			landLarge(t, c, name+"/large", data)
 			tx := begin(t, c)
@@ -160,13 +157,13 @@ func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
 			tx = beginKept(t, c, dir)
 			_, err = tx.Revert(removal)
 			check(t, err)
-			return func(t *testing.T) {
+			return func() {
 				awaitCollection(t, c, tx.Changes()[0].Content)
 				commit(t, retry(t, tx, ""))
 				wantFile(t, begin(t, c), name+"/large", string(data))
 			}
 		},
-		"what was appended to a large file outlasts that file": func(name string) func(*testing.T) {
+		"what was appended to a large file outlasts that file": func(t *testing.T, c *client.Client, dir string) func() {
 			old := map[string][]byte{name + "/first": large(), name + "/last": large()}
 			for name, data := range old {
 				landLarge(t, c, name, data)
@@ -175,7 +172,7 @@ func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
 			take(tx, "mv "+name+"/first "+name+"/first.moved", "append "+name+"/first.moved mine")
 			take(tx, "append "+name+"/last mine", "mv "+name+"/last "+name+"/last.moved")
 			others(t, c, "put "+name+"/first 2", "put "+name+"/last 2")
-			return func(t *testing.T) {
+			return func() {
 				for _, change := range tx.Changes() {
 					if change.Op == client.Put {
 						awaitCollection(t, c, change.Content)
@@ -187,20 +184,20 @@ func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
 				check(t, tx.Discard())
 			}
 		},
-		"an upload that the cluster has let go of can still be read": func(name string) func(*testing.T) {
+		"an upload that the cluster has let go of can still be read": func(t *testing.T, c *client.Client, dir string) func() {
 			tx, data := beginKept(t, c, dir), large()
 			check(t, tx.WriteFile(name+"/large", data, 0o644))
-			return func(t *testing.T) {
+			return func() {
 				awaitCollection(t, c, tx.Changes()[0].Content)
 				wantFile(t, tx, name+"/large", string(data))
 				check(t, tx.Discard())
 			}
 		},
-		"expired work is retried": func(name string) func(*testing.T) {
+		"expired work is retried": func(t *testing.T, c *client.Client, dir string) func() {
 			tx := beginKept(t, c, dir)
 			take(tx, "read "+name+"/x", "ls "+name, "put "+name+"/y 3")
 			others(t, c, "put "+name+"/new 2")
-			return func(t *testing.T) {
+			return func() {
 				_, err := tx.Commit("")
 				wantError(t, err, workspace.Expired)
 				tx = retry(t, tx, name)
@@ -210,7 +207,7 @@ func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
 				commit(t, tx)
 			}
 		},
-		"expired work that has landed is not retried": func(name string) func(*testing.T) {
+		"expired work that has landed is not retried": func(t *testing.T, c *client.Client, dir string) func() {
 			tx := beginKept(t, c, dir)
 			take(tx, "append "+name+"/x 2")
 			journal := dir + "/" + tx.ID().String() + ".txn"
@@ -218,7 +215,7 @@ func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
 			commit(t, tx)
 			dropLastEdit(t, journal+".saved") // as if the process had died before it heard
 			check(t, os.Rename(journal+".saved", journal))
-			return func(t *testing.T) {
+			return func() {
 				tx, err := c.Resume(t.Context(), dir, tx.ID())
 				check(t, err)
 				_, _, err = tx.Retry()
@@ -227,18 +224,22 @@ func TestTasksThatOutlastTheirSnapshots(t *testing.T) {
 			}
 		},
 	}
-	finishes := map[string]func(*testing.T){}
-	for name, setUp := range cases {
-		own := fmt.Sprint("d", len(finishes))
-		others(t, c, "put "+own+"/x 1", "put "+own+"/y 1")
-		finishes[name] = setUp(own)
-	}
-	outlast(t, c)
-	for name, finish := range finishes {
-		t.Run(name, finish)
-	}
-	if left, _ := os.ReadDir(dir); len(left) > 0 {
-		t.Errorf("left behind: %v", left)
+	for what, setUp := range cases {
+		t.Run(what, func(t *testing.T) {
+			t.Parallel()
+			nodetest.OnVirtualTime(t, func(t *testing.T) {
+				_, c := startForgetful(t, time.Hour)
+				dir := t.TempDir()
+				others(t, c, "put "+name+"/x 1", "put "+name+"/y 1")
+				finish := setUp(t, c, dir)
+				time.Sleep(time.Second) // a Writer uploads in the background, and that must be older than what outlast watches
+				outlast(t, c)
+				finish()
+				if left, _ := os.ReadDir(dir); len(left) > 0 {
+					t.Errorf("left behind: %v", left)
+				}
+			})
+		})
 	}
 }
 
@@ -255,12 +256,14 @@ func (p pausing) Read([]byte) (int, error) { p(); return 0, io.EOF }
 
 func TestAnUploadMayOutlastTheRetentionTime(t *testing.T) {
 	t.Parallel()
-	cluster := nodetest.Start(t, nodetest.Options{Settings: &api.Settings{RetentionMs: 4000}})
-	c, fresh, data := cluster.Client(), cluster.Client(), large()
-	content, err := fresh.Upload(t.Context(), io.MultiReader(bytes.NewReader(data), pausing(func() { outlast(t, c); outlast(t, c) })))
-	check(t, err)
-	check(t, c.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error { return tx.WriteContent("f", content, 0o644) }))
-	wantFile(t, begin(t, c), "f", string(data))
+	nodetest.OnVirtualTime(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, nodetest.Options{Settings: &api.Settings{RetentionMs: 4000}})
+		c, fresh, data := cluster.Client(), cluster.Client(), large()
+		content, err := fresh.Upload(t.Context(), io.MultiReader(bytes.NewReader(data), pausing(func() { outlast(t, c); outlast(t, c) })))
+		check(t, err)
+		check(t, c.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error { return tx.WriteContent("f", content, 0o644) }))
+		wantFile(t, begin(t, c), "f", string(data))
+	})
 }
 
 func dropLastEdit(t *testing.T, journal string) {
@@ -273,50 +276,50 @@ func dropLastEdit(t *testing.T, journal string) {
 // It has a quiet node to itself, because a commit that has once gone unanswered may no longer renew its snapshot.
 func TestACommitWaitsForAReservationPastTheRetentionTimeAndSaysForWhom(t *testing.T) {
 	t.Parallel()
-	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: 2000}, Configure: func(_ int, c *node.Config) {
-		c.World.Disk, c.World.HubPatience = vfs.NewMem(), time.Minute
-	}})
-	c, told := dial(t, cluster.Addrs(), client.WithTimeout(5*time.Minute)), make(chan error, 1)
-	land(t, c, "x", "1")
-	holder, err := dial(t, cluster.Addrs(), client.WithAuthor("Ann")).Begin(t.Context(), client.Follow(), client.Reserving(1))
-	check(t, err)
-	holder.Doomed()
-	take(holder, "stat x")
-	if !holdsAlone(t, c, holder) {
-		t.Fatal("it has reserved nothing")
-	}
-	waiter, err := dial(t, cluster.Addrs(), client.WithTimeout(5*time.Minute), client.WithWaiting(func(err error) {
-		select {
-		case told <- err:
-		default:
+	nodetest.OnVirtualTime(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: 2000}, Configure: func(_ int, c *node.Config) {
+			c.World.Disk, c.World.HubPatience = vfs.NewMem(), time.Minute
+		}})
+		c, told := dial(t, cluster.Addrs(), client.WithTimeout(5*time.Minute)), make(chan error, 1)
+		land(t, c, "x", "1")
+		holder, err := dial(t, cluster.Addrs(), client.WithAuthor("Ann")).Begin(t.Context(), client.Follow(), client.Reserving(1))
+		check(t, err)
+		holder.Doomed()
+		take(holder, "stat x")
+		if !holdsAlone(t, c, holder) {
+			t.Fatal("it has reserved nothing")
 		}
-	})).Begin(t.Context(), client.Follow())
-	check(t, err)
-	take(waiter, "put x 2")
-	landed := make(chan error)
-	go func() { _, err := waiter.Commit(""); landed <- err }()
-	wantError(t, <-told, workspace.Reserved, holder.ID().String(), "Ann")
-	outlast(t, c)
-	wantFile(t, begin(t, c), "x", "1")
-	check(t, errors.Join(holder.Discard(), <-landed))
+		waiter, err := dial(t, cluster.Addrs(), client.WithTimeout(5*time.Minute), client.WithWaiting(func(err error) {
+			select {
+			case told <- err:
+			default:
+			}
+		})).Begin(t.Context(), client.Follow())
+		check(t, err)
+		take(waiter, "put x 2")
+		landed := make(chan error)
+		go func() { _, err := waiter.Commit(""); landed <- err }()
+		wantError(t, <-told, workspace.Reserved, holder.ID().String(), "Ann")
+		outlast(t, c)
+		wantFile(t, begin(t, c), "x", "1")
+		check(t, errors.Join(holder.Discard(), <-landed))
+	})
 }
 
 func TestAnIDThatIsTooOldIsRetried(t *testing.T) {
 	t.Parallel()
-	_, c := startForgetful(t, 2*time.Second)
-	tx, err := c.Begin(t.Context(), client.Follow())
-	check(t, err)
-	take(tx, "put x 1")
-	for ; !errors.Is(err, workspace.Forgotten); time.Sleep(50 * time.Millisecond) {
-		_, _, err = c.PeekOutcome(t.Context(), tx.ID())
-	}
-	_, err = tx.Commit("")
-	wantError(t, err, workspace.Expired, "retry")
-	for errors.Is(err, workspace.Expired) { // more than once only on a machine that stalls
-		tx = retry(t, tx, "")
+	nodetest.OnVirtualTime(t, func(t *testing.T) {
+		_, c := startForgetful(t, 2*time.Second)
+		tx, err := c.Begin(t.Context(), client.Follow())
+		check(t, err)
+		take(tx, "put x 1")
+		for ; !errors.Is(err, workspace.Forgotten); time.Sleep(50 * time.Millisecond) {
+			_, _, err = c.PeekOutcome(t.Context(), tx.ID())
+		}
 		_, err = tx.Commit("")
-	}
-	check(t, err)
+		wantError(t, err, workspace.Expired, "retry")
+		commit(t, retry(t, tx, ""))
+	})
 }
 
 // An agent that is at work advances by itself, so that no renewal is ever due.
@@ -356,32 +359,34 @@ func TestADroppedFollowerIsFreed(t *testing.T) {
 // TestLongTasksUnderFaults has followers add to counters, with pauses in which they renew or expire, while nodes restart. No increment may be lost.
 func TestLongTasksUnderFaults(t *testing.T) {
 	t.Parallel()
-	const agents, counters = 12, 4
-	cluster, c := startForgetful(t, time.Hour)
-	plant(t, c, "0=0", "1=0", "2=0", "3=0")
-	dir := t.TempDir()
-	rounds := []chan struct{}{make(chan struct{}), make(chan struct{})}
-	var wg sync.WaitGroup
-	for i := range agents {
-		wg.Go(func() {
-			for _, over := range rounds {
-				if err := increment(t.Context(), c, dir, strconv.Itoa(i%counters), i%3 == 0, over); err != nil {
-					t.Errorf("agent %d: %v", i, err)
-					return
+	nodetest.OnVirtualTime(t, func(t *testing.T) {
+		const agents, counters = 12, 4
+		cluster, c := startForgetful(t, time.Hour)
+		plant(t, c, "0=0", "1=0", "2=0", "3=0")
+		dir := t.TempDir()
+		rounds := []chan struct{}{make(chan struct{}), make(chan struct{})}
+		var wg sync.WaitGroup
+		for i := range agents {
+			wg.Go(func() {
+				for _, over := range rounds {
+					if err := increment(t.Context(), c, dir, strconv.Itoa(i%counters), i%3 == 0, over); err != nil {
+						t.Errorf("agent %d: %v", i, err)
+						return
+					}
 				}
-			}
-		})
-	}
-	for i, over := range rounds {
-		cluster.Restart(i)
-		outlast(t, c)
-		close(over)
-		cluster.Restart(2)
-	}
-	wg.Wait()
-	for i := range counters {
-		wantFile(t, begin(t, c), strconv.Itoa(i), strconv.Itoa(len(rounds)*agents/counters))
-	}
+			})
+		}
+		for i, over := range rounds {
+			cluster.Restart(i)
+			outlast(t, c)
+			close(over)
+			cluster.Restart(2)
+		}
+		wg.Wait()
+		for i := range counters {
+			wantFile(t, begin(t, c), strconv.Itoa(i), strconv.Itoa(len(rounds)*agents/counters))
+		}
+	})
 }
 
 func increment(ctx context.Context, c *client.Client, dir, name string, paused bool, over <-chan struct{}) error {

@@ -1,4 +1,4 @@
-// Package nodetest runs a cluster inside a test's process, on real sockets and directories.
+// Package nodetest runs a cluster inside a test's process, on real sockets and directories. See also [OnVirtualTime].
 package nodetest
 
 import (
@@ -86,15 +86,20 @@ func (c *Cluster) Grow() int {
 
 func (c *Cluster) prepare() {
 	t, i := c.t, len(c.nodes)
-	listener, err := listen()
-	if err != nil {
+	world, addr := node.World{Memory: vfs.NewMem()}, ""
+	if virtual != nil {
+		world.Disk, world.Dial = vfs.NewMem(), virtual.dial // on a real disk, a node pauses while Pebble holds a mutex
+		world.Listener, addr = virtual.listen("")
+	} else if listener, err := listen(); err != nil {
 		t.Fatal(err)
+	} else {
+		world.Listener, addr = listener, listener.Addr().String()
 	}
 	name := fmt.Sprint("n", i+1)
 	c.configs = append(c.configs, node.Config{
-		Name: name, Zone: string(rune('a' + i%3)), Addr: listener.Addr().String(), Dir: t.TempDir(), CacheBytes: 64 << 20,
+		Name: name, Zone: string(rune('a' + i%3)), Addr: addr, Dir: t.TempDir(), CacheBytes: 64 << 20,
 		Log:   slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", name),
-		World: node.World{Listener: listener, Memory: vfs.NewMem()},
+		World: world,
 	})
 	if c.Authority != nil {
 		if err := node.SaveAuthority(vfs.Default, c.configs[i].Dir, c.Authority); err != nil {
@@ -135,7 +140,7 @@ func (c *Cluster) Client(nodes ...int) *client.Client {
 
 func (c *Cluster) dial(addrs []string, token string) *client.Client {
 	c.t.Helper()
-	cl, err := client.Dial(addrs, client.WithToken(token))
+	cl, err := client.Dial(addrs, client.WithToken(token), Network())
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -163,6 +168,9 @@ func (c *Cluster) Stop(i int) {
 func (c *Cluster) Restart(i int) {
 	c.t.Helper()
 	c.Stop(i)
+	if config := &c.configs[i]; virtual != nil && config.World.Listener == nil {
+		config.World.Listener, _ = virtual.listen(config.Addr)
+	}
 	n, err := node.Start(c.configs[i])
 	if err != nil {
 		c.t.Fatal(err)
