@@ -355,9 +355,8 @@ func TestACommandThatGetsNoAnswerRefusesTheCommit(t *testing.T) {
 
 func TestGitAnswersAfterALongPause(t *testing.T) {
 	t.Parallel()
-	cluster := startWith(t, &api.Settings{RetentionMs: 2000})
 	// The mount is stopped for longer than the retention, and git's request is waiting for it when it goes on.
-	s := cluster.newShell(t)
+	s := newExpiringShell(t, 2000)
 	s.must(t, longPrelude+`git status -s; mkfifo $T/gate; (cd /; kill -STOP $PPID; outlast; echo > $T/gate; sleep 0.5; kill -CONT $PPID) &
 		read _ < $T/gate; git show HEAD:d/a | cat > h; wait`, "--follow")
 	s.must(t, "holds h 1", "--follow")

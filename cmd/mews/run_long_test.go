@@ -1,18 +1,38 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/kestrel-works/mews/api"
+	"github.com/kestrel-works/mews/internal/node"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
+	"github.com/kestrel-works/mews/workspace"
 )
+
+// newExpiringShell has a cluster to itself, with a short retention time. A snapshot expires only if it
+// is also no later than that of the transaction in $T/expire, so that the rest of a script need not be quick.
+func newExpiringShell(t *testing.T, retentionMs uint64) *shell {
+	nodetest.NeedFUSE(t)
+	expire := filepath.Join(t.TempDir(), "expire")
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: retentionMs}, Configure: func(_ int, c *node.Config) {
+		c.World.HighestFloor = func() workspace.Timestamp {
+			text, _ := os.ReadFile(expire)
+			id, _ := workspace.ParseTxnID(strings.TrimSpace(string(text))) // until there is one, nothing expires
+			return id.Birth() + 1
+		}
+	}})
+	s := (&runCluster{inProcess: cluster, client: cluster.Client()}).newShell(t)
+	check(t, os.Symlink(expire, filepath.Join(s.temp, "expire")))
+	return s
+}
 
 // "outlast" returns once the cluster has let go of the present, which takes over three of these retention times.
 // "paused SCRIPT" stops "mews run" for as long, and meanwhile commits another run.
-// That run follows, as does each that checks the tree, or it would have to end within the retention time.
-const longPrelude = `meanwhile() { (cd /; unset MEWS_TXN; mews run --follow -C "$D" -- sh -c "$PRELUDE$1" >&2); }
-outlast() ( cd /; unset MEWS_TXN; old=$(mews begin); while mews --txn $old stat $D/g > /dev/null 2>&1; do sleep 0.2; done
+const longPrelude = `outlast() ( cd /; unset MEWS_TXN; old=$(mews begin); echo $old > $T/expire
+	while mews --txn $old stat $D/g > /dev/null 2>&1; do sleep 0.2; done
 	mews --txn $old stat $D/g 2>&1 | grep -q 'older than' )
 paused() ( cd /; kill -STOP $PPID; trap 'kill -CONT $PPID' EXIT; meanwhile "$1"; outlast )
 `
@@ -59,30 +79,27 @@ var longCases = map[string]runCase{
 	},
 }
 
-// The cases do little but wait, so they all run at once, however few cores there are.
 func TestLongRuns(t *testing.T) {
 	t.Parallel()
-	cluster := startWith(t, &api.Settings{RetentionMs: 1500})
-	var wg sync.WaitGroup
+	const retentionMs = 1500
 	for name, c := range longCases {
-		wg.Go(func() {
-			t.Run(name, func(t *testing.T) {
-				shell := cluster.newShell(t)
-				if got := shell.run(t, longPrelude+c.script, strings.Fields(c.flags)...); got.code != c.code || !strings.Contains(got.stdout+got.stderr, c.says) {
-					t.Fatalf("want exit code %d and %q, got %s", c.code, c.says, got)
-				}
-				shell.must(t, c.then, "--follow")
-			})
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shell := newExpiringShell(t, retentionMs)
+			if got := shell.run(t, longPrelude+c.script, strings.Fields(c.flags)...); got.code != c.code || !strings.Contains(got.stdout+got.stderr, c.says) {
+				t.Fatalf("want exit code %d and %q, got %s", c.code, c.says, got)
+			}
+			shell.must(t, c.then)
 		})
 	}
 	t.Run("each command renews a transaction that no process holds", func(t *testing.T) {
-		got := cluster.newShell(t).start(t, "sh", "-c", prelude+longPrelude+`export MEWS_TXN=$(mews begin --follow)
+		t.Parallel()
+		got := newExpiringShell(t, retentionMs).start(t, "sh", "-c", prelude+longPrelude+`export MEWS_TXN=$(mews begin --follow)
 			mews cat $D/f; echo 2 | mews put $D/g; first=$(mews begin); outlast; mews commit; refused mews --txn $first cat $D/f`)
 		if got.code != exitDone {
 			t.Errorf("got %s", got)
 		}
 	})
-	wg.Wait()
 }
 
 var readsCases = map[string]runCase{

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/verify/local"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
@@ -22,15 +21,19 @@ import (
 // A runCluster is a cluster for tests of "mews run".
 type runCluster struct {
 	*local.Cluster
-	client *client.Client
-	shells atomic.Int64
+	inProcess *nodetest.Cluster // in place of that
+	client    *client.Client
+	shells    atomic.Int64
+}
+
+func (c *runCluster) Addrs() []string {
+	if c.inProcess != nil {
+		return c.inProcess.Addrs()
+	}
+	return c.Cluster.Addrs()
 }
 
 func startForRuns(t *testing.T, cuts ...string) *runCluster {
-	return startWith(t, nil, cuts...)
-}
-
-func startWith(t *testing.T, settings *api.Settings, cuts ...string) *runCluster {
 	nodetest.NeedFUSE(t)
 	binary, err := exec.LookPath("mews")
 	check(t, err)
@@ -40,7 +43,7 @@ func startWith(t *testing.T, settings *api.Settings, cuts ...string) *runCluster
 			failOnExit(t)(n, end)
 		}
 	}
-	cluster, err := local.Start(t.Context(), local.Options{Binary: binary, Dir: t.TempDir(), Cuts: cuts, Settings: settings, Exited: exited})
+	cluster, err := local.Start(t.Context(), local.Options{Binary: binary, Dir: t.TempDir(), Cuts: cuts, Exited: exited})
 	check(t, err)
 	t.Cleanup(func() { cluster.Close() })
 	c, err := client.Dial(cluster.Addrs())

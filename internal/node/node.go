@@ -92,6 +92,8 @@ type World struct {
 	Reached func(commit.Step, workspace.TxnID)
 	// HubPatience is how long a commit waits to hear of reservations. A test that counts on them makes it longer than any stall of its machine.
 	HubPatience time.Duration
+	// HighestFloor keeps the snapshots from there up, however old. With it a test says which may expire, and no stall of its machine adds others.
+	HighestFloor func() workspace.Timestamp
 }
 
 // A Node is a running node.
@@ -279,6 +281,7 @@ func (n *Node) wire() {
 	})
 	routes := &router.Router{Directory: n.directory, Silent: n.silent, Log: c.Log}
 	clock := oracle.NewClock(n.ctx, routes)
+	clock.HighestFloor = c.World.HighestFloor
 	n.replicas = replica.NewServer(n.ctx, n.host, routes, n.space, clock, c.World.Wall)
 	routes.Local = n.replicas
 	n.meter = meter.New(c.World.Wall(), clock.Known, c.Log)

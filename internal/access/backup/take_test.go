@@ -82,7 +82,7 @@ func TestABackupUnderLoadIsOneSnapshot(t *testing.T) {
 
 func TestABackupOutlivesItsSnapshots(t *testing.T) {
 	t.Parallel()
-	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: 3000}})
+	cluster, letExpire := nodetest.StartExpiring(t, 3*time.Second, nodetest.Options{Nodes: 1})
 	c := cluster.Client()
 	size := fill(t, c, 100)
 	change(t, c, func(tx *client.Txn) error { return move(tx, "a/gone", "z/0") })
@@ -107,6 +107,7 @@ func TestABackupOutlivesItsSnapshots(t *testing.T) {
 		change(t, c, func(tx *client.Txn) error {
 			return errors.Join(tx.RemoveAll("a/gone"), move(tx, "a/0", "z/0"), move(tx, fmt.Sprint("a/new", stalls), "z/1"))
 		})
+		letExpire()
 		for tick := time.Tick(50 * time.Millisecond); t.Context().Err() == nil; <-tick {
 			if _, err := c.At(t.Context(), old).Stat("z/0"); errors.Is(err, workspace.Expired) {
 				return

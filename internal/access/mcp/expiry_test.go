@@ -5,15 +5,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
 
 // outlast returns once the cluster has let go of the present on both shards.
-func (w *world) outlast() {
+func (w *world) outlast(letExpire func()) {
 	now, err := w.other.Begin(w.Context())
 	w.check(err)
+	letExpire()
 	for _, name := range []string{"a/any", "z/any"} {
 		for err = nil; !errors.Is(err, workspace.Expired); time.Sleep(50 * time.Millisecond) {
 			_, err = now.Stat(name)
@@ -22,7 +23,9 @@ func (w *world) outlast() {
 }
 
 func TestModelsThatOutlastTheirSnapshots(t *testing.T) {
-	w := newWorldWith(t, &api.Settings{RetentionMs: 2000}, "idle=1", "read=1", "listed/x=1", "found/x=old", "old/x=1", "old/y=1")
+	t.Parallel()
+	cluster, letExpire := nodetest.StartExpiring(t, 2*time.Second, twoShards)
+	w := newWorldOn(t, cluster, "idle=1", "read=1", "listed/x=1", "found/x=old", "old/x=1", "old/y=1")
 	idle, doomed := w.connect(), w.connect()
 	idle.does("begin")
 	idle.does("edit_file", "path", "idle", "edits", edits("1", "2"))
@@ -34,7 +37,7 @@ func TestModelsThatOutlastTheirSnapshots(t *testing.T) {
 	doomed.does("write_file", "path", "mine", "content", "kept")
 	w.put("read=theirs", "listed/added=", "found/y=older")
 	w.change(func(tx *client.Txn) error { return tx.Remove("old/y") })
-	w.outlast()
+	w.outlast(letExpire)
 
 	idle.does("commit")
 	w.holds("idle", "2")

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 
-	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/mcp"
 	"github.com/kestrel-works/mews/internal/node"
@@ -30,13 +29,14 @@ type world struct {
 }
 
 // newWorld starts with these files, as put takes them.
-func newWorld(t *testing.T, files ...string) *world { return newWorldWith(t, nil, files...) }
+var twoShards = nodetest.Options{Nodes: 3, Cuts: []string{"b"}, Configure: func(_ int, c *node.Config) { c.World.Disk = vfs.NewMem() }}
 
-func newWorldWith(t *testing.T, settings *api.Settings, files ...string) *world {
+func newWorld(t *testing.T, files ...string) *world {
 	t.Parallel()
-	cluster := nodetest.Start(t, nodetest.Options{
-		Nodes: 3, Cuts: []string{"b"}, Settings: settings, Configure: func(_ int, c *node.Config) { c.World.Disk = vfs.NewMem() },
-	})
+	return newWorldOn(t, nodetest.Start(t, twoShards), files...)
+}
+
+func newWorldOn(t *testing.T, cluster *nodetest.Cluster, files ...string) *world {
 	w := &world{T: t, addrs: cluster.Addrs(), config: mcp.Config{Root: "/repo", StateDir: t.TempDir(), Log: io.Discard}}
 	w.other = w.dial(client.WithTimeout(5 * time.Minute))
 	w.put(files...)

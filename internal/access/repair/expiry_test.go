@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/mount"
 	"github.com/kestrel-works/mews/internal/access/repair"
@@ -26,7 +25,8 @@ func TestAnExpiredSnapshotIsAnOrdinaryRetry(t *testing.T) {
 		}
 	}
 	cache := &mount.Cache{Dir: t.TempDir(), Bytes: 1 << 30}
-	c, err := client.Dial(nodetest.Start(t, nodetest.Options{Settings: &api.Settings{RetentionMs: 1500}}).Addrs(), client.WithCache(cache.Get))
+	cluster, letExpire := nodetest.StartExpiring(t, 1500*time.Millisecond, nodetest.Options{})
+	c, err := client.Dial(cluster.Addrs(), client.WithCache(cache.Get))
 	must(err)
 	defer c.Close()
 	put := func(name, text string) {
@@ -51,6 +51,7 @@ func TestAnExpiredSnapshotIsAnOrdinaryRetry(t *testing.T) {
 	must(task.Started(repair.Call{ID: "long", Command: "make"}))
 	put("d/read", "one\nthree\n")
 	put("d/new", "")
+	letExpire()
 	for now := c.At(t.Context(), tx.Snapshot()); !errors.Is(err, workspace.Expired); time.Sleep(50 * time.Millisecond) {
 		_, err = now.Stat("d")
 	}

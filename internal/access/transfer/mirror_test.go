@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/transfer"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
@@ -173,11 +172,13 @@ func noticesAnotherCluster(t *testing.T, c *client.Client) {
 }
 
 func TestAMirrorThatFallsBehindTakesASnapshot(t *testing.T) {
-	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: 3000}}).Client()
+	cluster, letExpire := nodetest.StartExpiring(t, 3*time.Second, nodetest.Options{Nodes: 1})
+	c := cluster.Client()
 	d := mirrored(t, c, "late", "out.git")
 	last := mustExport(t, c, "late", d.dir, 0)
 	put(t, c, "late/a", "second")
 	put(t, c, "late/b", "third")
+	letExpire()
 	for deadline, tick := time.Now().Add(time.Minute), time.Tick(100*time.Millisecond); ; <-tick {
 		if _, err := c.At(t.Context(), last.Through).ReadFile("late/a"); errors.Is(err, workspace.Expired) {
 			break

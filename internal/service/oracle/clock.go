@@ -13,6 +13,9 @@ import (
 
 // A Clock is one node's way to the oracle, and its memory of what has been issued.
 type Clock struct {
+	// HighestFloor, which only a test sets, bounds what [Clock.Floor] returns.
+	HighestFloor func() workspace.Timestamp
+
 	batcher batcher
 	known   Watermark
 	asked   atomic.Pointer[time.Time] // when the call began that last brought a timestamp
@@ -63,7 +66,11 @@ func (c *Clock) Known() workspace.Timestamp { return c.known.Load() }
 // time running fast, and for new oracles: together they gain at most 2.5 times the
 // headroom, and each its elbowRoom, so after what [Clock.Lately] takes there is room for 25.
 func (c *Clock) Floor(d time.Duration) workspace.Timestamp {
-	return c.Known().Add(-(d + d/slewDivisor + max(3*headroom, d/50)))
+	floor := c.Known().Add(-(d + d/slewDivisor + max(3*headroom, d/50)))
+	if c.HighestFloor != nil {
+		return min(floor, c.HighestFloor())
+	}
+	return floor
 }
 
 // Observe notes a timestamp that another node has vouched for.

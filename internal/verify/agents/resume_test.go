@@ -11,9 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/verify/agents"
-	"github.com/kestrel-works/mews/internal/verify/local"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -78,13 +77,12 @@ func resumedWithoutRecord(w *world) {
 // TestResumingAfterTheSnapshotHasExpired does so once with work that was kept, and once with only the reads of work that has landed.
 func TestResumingAfterTheSnapshotHasExpired(t *testing.T) {
 	t.Parallel()
-	cluster, err := local.Start(t.Context(), local.Options{Binary: filepath.Join(work, "mews"), Dir: t.TempDir(), Nodes: 1, Settings: &api.Settings{RetentionMs: 3000}})
-	check(t, err)
-	t.Cleanup(func() { cluster.Close() })
+	cluster, letExpire := nodetest.StartExpiring(t, 3*time.Second, nodetest.Options{Nodes: 1})
 	w, home := newWorldOn(t, agents.Claude, cluster.Addrs()), t.TempDir()
 	resume := func(changed string) *session {
 		word := w.change(changed, "%s\n")
 		then, err := w.client.Begin(w.Context())
+		letExpire()
 		for check(t, err); !errors.Is(err, workspace.Expired); time.Sleep(100 * time.Millisecond) {
 			_, err = w.client.At(w.Context(), then.Snapshot()).Stat(w.dir)
 		}

@@ -3,16 +3,14 @@ package agents_test
 import (
 	"encoding/json"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/verify/agents"
-	"github.com/kestrel-works/mews/internal/verify/local"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
 // lesserCall has a change too large to show, and then calls that look like those that read it, but do not show it.
@@ -121,25 +119,26 @@ func pipedAndResumed(w *world) {
 func TestLongTasks(t *testing.T) {
 	t.Parallel()
 	const retention = 3 * time.Second
-	cluster, err := local.Start(t.Context(), local.Options{
-		Binary: filepath.Join(work, "mews"), Dir: t.TempDir(), Nodes: 1, Settings: &api.Settings{RetentionMs: uint64(retention.Milliseconds())},
-	})
-	check(t, err)
-	t.Cleanup(func() { cluster.Close() })
 	for _, cli := range agents.All {
 		t.Run(cli.Name, func(t *testing.T) {
 			t.Parallel()
+			cluster, letExpire := nodetest.StartExpiring(t, retention, nodetest.Options{Nodes: 1})
 			w := newWorldOn(t, cli, cluster.Addrs())
+			pause := func() { // a snapshot lasts for about two retention times, so this ends all that can have expired
+				time.Sleep(retention)
+				letExpire()
+				time.Sleep(2 * retention)
+			}
 			s := w.run()
 			s.do(agents.Read("src/limit.txt"), agents.Grep("frobnicate", "src"), agents.Write("out.txt", "mine\n"))
-			time.Sleep(3 * retention)
+			pause()
 			w.change("tests/want.txt", "%s\n")
 			w.hearsNothing(s.do(agents.Shell("cat src/main.txt")))
 
 			check(t, s.Signal(syscall.SIGSTOP))
 			word := token()
 			err := w.tryCommit(map[string]string{"src/limit.txt": word + "\n"})
-			time.Sleep(3 * retention)
+			pause()
 			check(t, s.Signal(syscall.SIGCONT))
 			check(t, err)
 			turn := s.do(agents.Write("late.txt", "mine\n"))

@@ -32,11 +32,14 @@ const (
 
 // start returns a cluster that has a repository of two commits imported as "repo".
 func start(t *testing.T, o nodetest.Options) (*nodetest.Cluster, *client.Client, clone) {
+	o.Nodes = 1
+	return importInto(t, nodetest.Start(t, o))
+}
+
+func importInto(t *testing.T, cluster *nodetest.Cluster) (*nodetest.Cluster, *client.Client, clone) {
 	source := newClone(t)
 	source.sh(`mkdir lib; echo secret >password; echo 1 >lib/a; echo 1 >lib/b; git add -A; git commit -qm first
 		git rm -q password; echo 2 >>lib/a; git commit -qam second`)
-	o.Nodes = 1
-	cluster := nodetest.Start(t, o)
 	importTo(t, cluster.Client(), source, "repo")
 	return cluster, cluster.Client(), source
 }
@@ -84,11 +87,13 @@ func TestATaskThatFollowsIsShownTheVersionThatItReliesOn(t *testing.T) {
 
 func TestExpiredCommitsAreSaidToBeMissing(t *testing.T) {
 	t.Parallel()
-	_, c, source := start(t, nodetest.Options{Settings: &api.Settings{RetentionMs: 3000}})
+	cluster, letExpire := nodetest.StartExpiring(t, 3*time.Second, nodetest.Options{Nodes: 1})
+	_, c, source := importInto(t, cluster)
 	importTo(t, c, source, "untouched")
 	land(t, c, "repo", "third", text("lib/a", "1\n2\n3\n"))
 	land(t, c, "plain", "third", text("a", "3\n"))
 	expired := newTask(t, c, "repo").git("rev-parse HEAD")
+	letExpire()
 	for kept := true; kept; time.Sleep(50 * time.Millisecond) {
 		kept = false
 		for _, err := range c.History(t.Context(), ".") {
@@ -279,11 +284,12 @@ func TestWhatCannotBeAnsweredSaysWhatToDo(t *testing.T) {
 
 func TestACommandOutlastsAPauseInItsMiddle(t *testing.T) {
 	t.Parallel()
-	_, c, _ := start(t, nodetest.Options{Settings: &api.Settings{RetentionMs: 3000}})
-	land(t, c, "repo", "third", text("lib/a", "3\n"))
 	for before := range 3 { // each of the command's requests
 		t.Run(fmt.Sprint(before), func(t *testing.T) {
 			t.Parallel()
+			cluster, letExpire := nodetest.StartExpiring(t, 3*time.Second, nodetest.Options{Nodes: 1})
+			_, c, _ := importInto(t, cluster)
+			land(t, c, "repo", "third", text("lib/a", "3\n"))
 			tx, err := c.BeginIn(t.Context(), t.TempDir(), client.Follow())
 			must(t, err)
 			defer tx.Close()
@@ -292,6 +298,9 @@ func TestACommandOutlastsAPauseInItsMiddle(t *testing.T) {
 			k.tx = tx
 			var out strings.Builder
 			must(t, run(mini.Command{Top: k.dir, Name: "show", Args: []string{"HEAD:lib/a"}, Stdout: &out}, func(request []byte, reply io.Writer) error {
+				if sent == before {
+					letExpire()
+				}
 				for ; sent == before; time.Sleep(50 * time.Millisecond) {
 					if _, err := c.At(t.Context(), tx.Snapshot()).Lstat("repo/lib/a"); errors.Is(err, workspace.Expired) {
 						break
