@@ -89,7 +89,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 
 ## Every bug
 
-351 are fixed, 28 partly, and 12 not at all. Each file has who found it, the cause, the fix and what that cost.
+352 are fixed, 28 partly, and 12 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -451,6 +451,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [A scrub passes on blocks that are in memory](a-scrub-passes-on-blocks-that-are-in-memory.md) | fixed | `TestAScrubFindsDamageToBlocksThatAreCached` |
 | [A server in Claude Code's background keeps its work from landing](a-server-in-claudes-background-keeps-its-work-from-landing.md) | fixed | `TestClaudeLeavesAServerInTheBackground` |
 | [A signal can reach another process with the same PID](a-signal-can-reach-another-process-with-the-same-pid.md) | fixed | `TestARefusalStopsTheHarnessAndNoOtherWithItsPID` |
+| [A sound seed of the simulation is taken for a hang](a-sound-seed-is-taken-for-a-hang.md) | fixed | `TestASlowMachineIsNoHang` |
 | [A node whose disk stays stalled is "up" for ever](a-stalled-disk-is-up-for-ever.md) | fixed | `TestTheReplicasOnAStalledDiskAreRebuilt` |
 | [A `stat` clears a conflict over a removal under a directory](a-stat-clears-a-conflict-over-a-removal-under-a-directory.md) | fixed | `TestAStatDoesNotShowWhatHasGoneFromUnderADirectory` |
 | [A task that reserves with `mews check --wait` never gets its turn at a hot file](a-task-that-listens-late-never-gets-its-turn.md) | fixed | `TestATaskThatHasLostBeforeItListensStillAsksForItsTurn` |

@@ -3,6 +3,8 @@ package sim_test
 import (
 	"fmt"
 	"runtime"
+	"runtime/metrics"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,15 +13,60 @@ import (
 )
 
 // A run that never ends stops the virtual clock, makes it crawl, or lets it go on for ever.
-// How long a run takes in real time tells none of these from a slow machine.
+// How long a whole run takes, in real time or in CPU time, tells none of these from a slow machine.
 const (
 	// longest is the virtual time that a run may take.
 	longest = 5 * time.Minute
 	// The virtual clock must move on by a beat within so many looks, which are a second apart.
 	beat, looks = 100 * time.Millisecond, 60
-	// costliest is the CPU time that the process of a run may use.
-	costliest = 6 * time.Minute
 )
+
+// A budget bounds the work of a run. Work is counted in allocations, which no machine makes more
+// of by being slow. CPU time is left to catch a loop that allocates nothing.
+type budget struct {
+	allocations uint64
+	// These are for each second of virtual time.
+	allocationsASecond uint64
+	cpuASecond         time.Duration
+}
+
+// journal/bugs/a-sound-seed-is-taken-for-a-hang.md has what sound runs use.
+var costliest = budget{allocations: 100e6, allocationsASecond: 10e6, cpuASecond: 2 * time.Minute}
+
+// A reading is what the process had used when the virtual clock was at a time.
+type reading struct {
+	at, cpu     time.Duration
+	allocations uint64
+}
+
+func readAt(at time.Duration) reading {
+	sample := []metrics.Sample{{Name: "/gc/heap/allocs:objects"}}
+	metrics.Read(sample)
+	return reading{at, cpuTime(), sample[0].Value.Uint64()}
+}
+
+// A meter holds a run to its budget.
+type meter struct {
+	budget
+	first, recent reading // recent is the first in the present virtual second
+}
+
+// excess says how the run has overspent, or nothing.
+func (m *meter) excess(now reading) string {
+	if now.at/time.Second != m.recent.at/time.Second {
+		m.recent = now
+	}
+	if n := now.allocations - m.first.allocations; n > m.allocations {
+		return fmt.Sprint(n, " allocations")
+	}
+	if n := now.allocations - m.recent.allocations; n > m.allocationsASecond {
+		return fmt.Sprint(n, " allocations in one of its seconds")
+	}
+	if used := now.cpu - m.recent.cpu; used > m.cpuASecond {
+		return fmt.Sprint(used, " of CPU time in one of its seconds")
+	}
+	return ""
+}
 
 func cpuTime() time.Duration {
 	var self syscall.Rusage
@@ -27,22 +74,25 @@ func cpuTime() time.Duration {
 	return time.Duration(self.Utime.Nano() + self.Stime.Nano())
 }
 
-// watched runs fn in a bubble, and calls hung if it seems that fn will never return, or once the process has used more than cpu.
+// watched runs fn in a bubble, and calls hung if it seems that fn will never return, or once it has overspent.
 // It counts looks, not seconds, so that a process which was suspended is not blamed.
-func watched(t *testing.T, look, cpu time.Duration, hung func(why string), fn func(*testing.T)) {
+func watched(t *testing.T, look time.Duration, limit budget, hung func(why string), fn func(*testing.T)) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // with several threads in one bubble, the race detector itself can crash
 	var beats atomic.Int64
 	done := make(chan struct{})
 	defer close(done)
+	first := readAt(0)
 	go func() {
+		spending := meter{limit, first, first}
 		for seen, still := int64(0), 0; still < looks; still++ {
 			select {
 			case <-time.After(look):
 			case <-done:
 				return
 			}
-			if used := cpuTime(); used > cpu {
-				hung(fmt.Sprint("the virtual clock crawls: it is at ", time.Duration(beats.Load())*beat, " after ", used, " of CPU time"))
+			now := readAt(time.Duration(beats.Load()) * beat)
+			if excess := spending.excess(now); excess != "" {
+				hung(fmt.Sprint("the virtual clock crawls: it is at ", now.at, " after ", excess))
 				return
 			}
 			if now := beats.Load(); now != seen {
@@ -71,21 +121,58 @@ func TestAClockThatStandsStillIsAHang(t *testing.T) {
 	watched(t, time.Millisecond, costliest, func(why string) { noticed <- why }, func(t *testing.T) { t.Log(<-noticed) })
 }
 
+func spin(d time.Duration) {
+	for until := cpuTime() + d; cpuTime() < until; { //nolint:revive // it is there to use the CPU
+	}
+}
+
+var litter *[64]byte
+
+func allocate() {
+	for range 1000 {
+		litter = new([64]byte)
+	}
+}
+
 func TestAClockThatCrawlsIsAHang(t *testing.T) {
-	var noticed atomic.Int64 // at what CPU time
-	limit := cpuTime() + 200*time.Millisecond
-	watched(t, 20*time.Millisecond, limit, func(string) { noticed.Store(int64(cpuTime())) }, func(t *testing.T) {
-		for ; noticed.Load() == 0; time.Sleep(beat) {
-			if cpuTime() > limit+5*time.Second {
-				t.Fatal("it was not given up")
+	for name, c := range map[string]struct {
+		limit budget
+		work  func()
+		every time.Duration // of virtual time
+		want  string
+	}{
+		"it spins":              {budget{1e12, 1e12, 200 * time.Millisecond}, func() { spin(5 * time.Millisecond) }, time.Microsecond, "CPU time in one of its seconds"},
+		"it is busy":            {budget{1e12, 1e5, time.Hour}, allocate, time.Microsecond, "allocations in one of its seconds"},
+		"it is busy throughout": {budget{1e5, 1e12, time.Hour}, func() { allocate(); spin(time.Millisecond) }, 20 * time.Millisecond, "allocations"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var noticed atomic.Value
+			first := readAt(0)
+			watched(t, 200*time.Millisecond, c.limit, func(why string) { noticed.Store(why) }, func(t *testing.T) {
+				for ; noticed.Load() == nil; time.Sleep(c.every) {
+					if c.work(); cpuTime() > first.cpu+5*time.Second {
+						t.Fatal("it was not given up")
+					}
+				}
+			})
+			if why, _ := noticed.Load().(string); !strings.HasSuffix(why, c.want) {
+				t.Errorf("it was given up because %q", why)
 			}
-			for until := cpuTime() + 5*time.Millisecond; cpuTime() < until; { //nolint:revive // it is there to use the CPU
+			if (&meter{c.limit, first, first}).excess(readAt(0)) == "" {
+				t.Error("it was given up too soon")
 			}
+		})
+	}
+}
+
+func TestASlowMachineIsNoHang(t *testing.T) {
+	spending := meter{budget: costliest}
+	for look := range time.Duration(2000) { // a heavy seed, at a tenth of the usual speed
+		now := reading{at: look * beat / 2, cpu: look * time.Second, allocations: uint64(look) * 20000}
+		if excess := spending.excess(now); excess != "" {
+			t.Fatal("it was given up after ", excess)
 		}
-		if time.Duration(noticed.Load()) <= limit {
-			t.Error("it was given up too soon")
-		}
-	})
+	}
 }
 
 func TestARunThatGoesOnForEverIsAHang(t *testing.T) {
