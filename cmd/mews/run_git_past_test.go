@@ -63,7 +63,9 @@ func TestAnOuterRepositorysIgnoreRulesStopAtAnInnerOne(t *testing.T) {
 	s := startForGit(t).newShell(t)
 	imported := s.start(t, "sh", "-ec", `commit() { git init -q; git add -A; git -c user.name=Ada -c user.email=ada@example.com commit -qm first; }
 		mkdir -p outer/part outer/nested apart; cd outer; printf 'lib/\napart/\n' >.gitignore; echo '*.log' >.mewsignore; : >part/a; commit
-		(cd nested; : >a; commit); mews import . $D
+		(cd nested; mkdir deep; : >deep/a; commit); mews import . $D; mews import --no-history . $D/unrecorded
+		mkdir former; (cd former; : >a; commit); mews import . $D
+		rm -rf former/.git; git add former; git -c user.name=Ada -c user.email=ada@example.com commit -qm plain; mews import --rev HEAD . $D
 		cd ../apart; echo '*.o' >.gitignore; commit; mews import . $D/apart`)
 	if imported.code != exitDone {
 		t.Fatal(imported)
@@ -74,13 +76,19 @@ func TestAnOuterRepositorysIgnoreRulesStopAtAnInnerOne(t *testing.T) {
 		s.must(t, "mkdir lib; : >lib/new; : >new.o; : >new.log")
 		return s.start(t, "sh", "-ec", "mews glob \"$D/**/new*\" | sed \"s,$D/,,\" | sort | xargs").stdout
 	}
-	for top, want := range map[string]string{"apart": "lib/new\n", "part": "new.o\n"} {
-		if got := lands(top); got != want {
-			t.Errorf("in %s there landed %q, want %q", top, got, want)
+	for _, c := range []struct{ top, want string }{
+		{"apart", "lib/new\n"},
+		{"part", "new.o\n"},
+		{"nested", "lib/new new.o\n"},
+		{"nested/deep", "lib/new new.o\n"},
+		{"former", "new.o\n"},
+	} {
+		if got := lands(c.top); got != c.want {
+			t.Errorf("in %s there landed %q, want %q", c.top, got, c.want)
 		}
 	}
 	var breach error
-	if got := lands("nested"); got != "lib/new new.o\n" {
+	if got := lands("unrecorded/nested"); got != "lib/new new.o\n" {
 		breach = errors.New("there landed only " + got)
 	}
 	knownbug.Expect(t, "an-outer-gitignore-keeps-an-inner-repositorys-files-local", breach, "only new.o")

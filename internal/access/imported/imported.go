@@ -38,6 +38,8 @@ type Header struct {
 	LeftOut Paths
 	// Removed has the files of earlier imports that the commit lacks, sorted. An import removes nothing, so the tree may have them still.
 	Removed Paths
+	// Inner has the tops of other repositories, such as submodules, whose files have come in with this one's, sorted. Its ignore rules stop at them.
+	Inner Paths
 	// Began is when an import last found no history in the directory. While it stays the same, nobody has removed the directory to start afresh.
 	Began workspace.Timestamp
 }

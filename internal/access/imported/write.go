@@ -22,7 +22,7 @@ import (
 )
 
 // Write writes the history of one commit of a repository to w. Of a shallow or partial clone, it takes what is there.
-// Of the header it is given Tip, LeftOut, Removed and Began, and fills in the rest.
+// Of the header it is given Tip, LeftOut, Removed, Inner and Began, and fills in the rest.
 func Write(ctx context.Context, w io.Writer, repo *gitrepo.Repo, h Header) (_ Header, err error) {
 	tip := h.Tip
 	if h.Shallow, err = repo.Shallow(); err != nil {

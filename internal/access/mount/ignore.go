@@ -10,8 +10,10 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/ignore"
+	"github.com/kestrel-works/mews/internal/access/imported"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -35,6 +37,8 @@ type ignores struct {
 	addedAtMark []workspace.Path
 	// serialAtMark is below the number of each node that has been made since, and above that of those made before. Mount.names guards it.
 	serialAtMark uint64
+	// inner has the result of [Mount.innerRepositories], by the hash of the history.
+	inner sync.Map
 	// exempt has the paths that no rule keeps local: see [Mount.Exempt].
 	exempt atomic.Pointer[map[exemption]bool]
 }
@@ -140,23 +144,53 @@ func (m *Mount) loadRules(dir workspace.Path) (_ *ignore.Rules, err error) {
 	return rules, nil
 }
 
-// isNestedRepository reports whether a run's top is in dir, and both that and a directory above it were imported as repositories.
+// isNestedRepository reports whether a run's top is in dir, and that is a repository inside an imported one.
+// Either it has been imported by itself too, or the import of an outer one has listed it.
 func (m *Mount) isNestedRepository(dir workspace.Path) (bool, error) {
 	if m.Marker == nil || dir == workspace.Root || !dir.Contains(m.Marker.Dir) {
 		return false, nil
 	}
 	tx := m.client.At(m.ctx, m.tx.Snapshot())
-	for p := dir; ; p = p.Parent() {
-		_, err := tx.Lstat(p.Join(workspace.HistoryName).String())
-		switch {
-		case err != nil && !errors.Is(err, workspace.NotExist) && !errors.Is(err, workspace.NotDir) && !errors.Is(err, workspace.Denied):
-			return false, err
-		case err == nil && p != dir:
+	own, err := historyIn(tx, dir)
+	for p := dir; p != workspace.Root && err == nil; {
+		var outer *api.Entry
+		var inner []string
+		p = p.Parent()
+		if outer, err = historyIn(tx, p); outer != nil && own == nil {
+			inner, err = m.innerRepositories(tx, p, outer)
+		}
+		if outer != nil && own != nil || slices.Contains(inner, string(dir.Rebase(p, workspace.Root))) {
 			return true, nil
-		case err != nil && (p == dir || p == workspace.Root):
-			return false, nil
 		}
 	}
+	return false, err
+}
+
+// historyIn returns the entry of the imported history in dir, or nil.
+func historyIn(tx *client.Txn, dir workspace.Path) (*api.Entry, error) {
+	info, err := tx.Lstat(dir.Join(workspace.HistoryName).String())
+	if errors.Is(err, workspace.NotExist) || errors.Is(err, workspace.NotDir) || errors.Is(err, workspace.Denied) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return info.Sys().(*api.Entry), nil
+}
+
+// innerRepositories returns those that the history in dir lists. A damaged one lists none, or whoever forged one could stop every run under it.
+func (m *Mount) innerRepositories(tx *client.Txn, dir workspace.Path, history *api.Entry) (inner []string, _ error) {
+	if history.Kind != api.Kind_FILE {
+		return nil, nil
+	} else if known, ok := m.ignores.inner.Load(string(history.Hash)); ok {
+		return known.([]string), nil
+	}
+	if archive, err := imported.Open(tx, dir); err == nil {
+		inner = archive.Inner.List()
+	} else if !errors.Is(err, workspace.Corrupt) && !errors.Is(err, workspace.MissingChunk) {
+		return nil, err
+	}
+	m.ignores.inner.Store(string(history.Hash), inner)
+	return inner, nil
 }
 
 func (m *Mount) rulesOf(above *ignore.Rules, dir workspace.Path, texts [2]string, nested bool) *ignore.Rules {

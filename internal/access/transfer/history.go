@@ -72,6 +72,12 @@ func removedSince(repo *gitrepo.Repo, earlier imported.Header, tip gitrepo.Hash)
 	return slices.Compact(slices.Sorted(slices.Values(removed)))
 }
 
+// withEarlierInner adds the inner repositories of earlier imports, whose files are still in the tree, unless a commit's tree has made them plain directories.
+func withEarlierInner(repo *gitrepo.Repo, earlier imported.Header, tree gitrepo.Hash, inner []string) []string {
+	still := slices.DeleteFunc(earlier.Inner.List(), func(p string) bool { e, _ := repo.Find(tree, p); return e.Mode == filemode.Dir })
+	return slices.Compact(slices.Sorted(slices.Values(append(still, inner...))))
+}
+
 // leftBehind returns the files that git has deleted since the last import that ended, and the tree has. One that was stopped
 // has left no history, and may have brought them in.
 func leftBehind(ctx context.Context, tx *client.Txn, repo *gitrepo.Repo, since, tip gitrepo.Hash, to workspace.Path) (left []string, _ error) {
@@ -185,8 +191,9 @@ func (o Options) noting(to workspace.Path, leftOut *[]string) Options {
 
 // keepHistory stores the history of a commit whose files have just been loaded. It must come after them:
 // git in a mount takes the commits before it for the loading, and shows the history in their place.
-func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip gitrepo.Hash, to workspace.Path, leftOut []string, wasEmpty bool) (commits int64, _ error) {
+func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip gitrepo.Hash, to workspace.Path, leftOut, inner []string, wasEmpty bool) (commits int64, _ error) {
 	slices.Sort(leftOut)
+	slices.Sort(inner)
 	tx, err := c.Begin(ctx)
 	if err != nil {
 		return 0, err
@@ -200,7 +207,9 @@ func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip 
 		leftOut = neverImported(repo, kept.Header, tip, leftOut, func(p string) bool { _, err := tx.Lstat(string(to.Join(p))); return err == nil })
 		tree, _ := repo.TreeOf(tip) // Write reports a failure
 		leftOut = lacking(tx, repo, tree, to, leftOut)
-		if kept.Began != 0 && kept.Tip == tip && imported.Lines(kept.Shallow) == imported.Lines(shallow) && kept.LeftOut == imported.JoinPaths(leftOut) {
+		inner = withEarlierInner(repo, kept.Header, tree, inner)
+		if kept.Began != 0 && kept.Tip == tip && imported.Lines(kept.Shallow) == imported.Lines(shallow) &&
+			kept.LeftOut == imported.JoinPaths(leftOut) && kept.Inner == imported.JoinPaths(inner) {
 			return kept.Commits, nil
 		}
 		removed, since, began = removedSince(repo, kept.Header, tip), kept.Tip, cmp.Or(kept.Began, began)
@@ -216,7 +225,9 @@ func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip 
 	defer r.Close()
 	written := make(chan imported.Header, 1)
 	go func() {
-		h, err := imported.Write(ctx, w, repo, imported.Header{Tip: tip, LeftOut: imported.JoinPaths(leftOut), Removed: imported.JoinPaths(removed), Began: began})
+		h, err := imported.Write(ctx, w, repo, imported.Header{
+			Tip: tip, LeftOut: imported.JoinPaths(leftOut), Removed: imported.JoinPaths(removed), Inner: imported.JoinPaths(inner), Began: began,
+		})
 		written <- h
 		w.CloseWithError(err)
 	}()

@@ -8,10 +8,12 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/gitrepo"
 	"github.com/kestrel-works/mews/internal/access/ignore"
 	"github.com/kestrel-works/mews/workspace"
 )
@@ -70,7 +72,7 @@ func Import(ctx context.Context, c *client.Client, dir string, to workspace.Path
 		opts.leaveOut(to.Join(name), errors.New("git tracks it, but this checkout is sparse; --rev HEAD imports all of the commit"))
 	}
 	if err == nil && !opts.NoHistory {
-		sum.History, err = keepHistory(ctx, c, repo, head, to, slices.Compact(slices.Sorted(slices.Values(append(leftOut, missing...)))), wasEmpty)
+		sum.History, err = keepHistory(ctx, c, repo, head, to, slices.Compact(slices.Sorted(slices.Values(append(leftOut, missing...)))), w.inner, wasEmpty)
 	}
 	if err == nil && moved {
 		err = errHeadMoved
@@ -88,6 +90,7 @@ type walker struct {
 	to      workspace.Path
 	yield   func(Entry, error) bool
 	ignored int64
+	inner   []string // the tops of the repositories that it has entered
 }
 
 func (w *walker) emit(e Entry) bool { return w.yield(e, nil) }
@@ -110,7 +113,18 @@ func (w *walker) enter(dir string, rules *ignore.Rules) bool {
 			return w.emit(Entry{Path: w.destination(dir), Problem: err})
 		}
 	}
+	if w.isRepository(dir) {
+		w.inner = append(w.inner, dir)
+	}
 	return w.walk(dir, rules)
+}
+
+func (w *walker) isRepository(dir string) bool {
+	_, err := w.root.Lstat(path.Join(dir, ".git"))
+	if err == nil {
+		_, err = gitrepo.Open(filepath.Join(w.root.Name(), dir))
+	}
+	return err == nil
 }
 
 // list emits the entries of dir, and returns its subdirectories, each with the slash that it sorts by.

@@ -39,7 +39,7 @@ func ImportRevision(ctx context.Context, c *client.Client, dir, rev string, to w
 		}
 	}, opts.noting(to, &leftOut))
 	if err == nil && !opts.NoHistory {
-		sum.History, err = keepHistory(ctx, c, repo, commit, to, leftOut, wasEmpty)
+		sum.History, err = keepHistory(ctx, c, repo, commit, to, leftOut, nil, wasEmpty)
 	}
 	return sum, err
 }
