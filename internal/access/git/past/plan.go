@@ -184,12 +184,19 @@ func (p *plan) walks() bool {
 	return slices.Contains([]string{"log", "whatchanged", "rev-list", "shortlog"}, p.Name) && !p.bounded
 }
 
+// printsParents reports whether git may print in full the parent of a commit that is named, which would otherwise be a stand-in.
+func (p *plan) printsParents() bool {
+	namesThem := slices.ContainsFunc(p.revisions, func(r string) bool { return strings.HasSuffix(r, "^@") })
+	return p.Name == "show" && (namesThem || p.hasAny("--boundary")) || p.Name != "diff" && p.bounded && namesThem
+}
+
 // choose describes the smallest miniature in which git will print what it would in a whole repository.
 func (p *plan) choose() {
 	q, lines := &p.query, p.lineRanges()
 	q.Parents = q.Parents || p.has(showsParent) || p.has(parentField)
 	q.Follow = p.hasAny("--follow") || len(lines) > 0
-	if !p.hasAny("--full-diff") {
+	showsOthers := p.Name != "diff" && p.hasAny("--sparse", "--boundary") // commits that changed nothing in the paths
+	if !p.hasAny("--full-diff") && !showsOthers && !p.printsParents() {
 		q.Scope = p.scope(slices.Concat(p.paths, lines))
 	}
 	if len(q.Files) > 0 && (p.commits == 0 || len(q.Scope) > 0) {
@@ -224,6 +231,9 @@ func (p *plan) choose() {
 	}
 	if q.Parents {
 		q.Depth = max(q.Depth, 1)
+	}
+	if p.printsParents() {
+		q.Sparse, q.Depth = false, 2
 	}
 	if diffs {
 		q.Detail = imported.Blobs

@@ -289,3 +289,18 @@ func TestRandomCommandsPrintWhatGitDoesInAClone(t *testing.T) {
 		})
 	}
 }
+
+// These print commits that a miniature would otherwise leave out, or have only a stand-in for.
+func TestParentsAndUnchangedCommitsArePrintedAsInAClone(t *testing.T) {
+	w := newTwin(t, nodetest.Start(t, nodetest.Options{Nodes: 1}), "top")
+	for _, line := range []string{
+		"log --oneline --sparse -- app", "rev-list --sparse -9 HEAD -- app",
+		"log --oneline --boundary HEAD~7.. -- lib", "log --oneline --boundary -3 -- app", "show --oneline --boundary HEAD~5",
+		"show --oneline HEAD^@", "show --oneline HEAD~5^@ HEAD~9", "show --oneline HEAD~5^@ -- lib", "show --oneline HEAD~24^@",
+		"log --oneline --stat HEAD --not HEAD~5^@",
+	} {
+		if got, want := w.translate(w.git(line)), w.translate(w.clone.sh("git "+line)); got != want {
+			t.Errorf("git %s printed\n%.500s\nand in the clone\n%.500s", line, got, want)
+		}
+	}
+}
