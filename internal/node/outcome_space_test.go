@@ -240,57 +240,61 @@ func TestOneTokensOutcomesCannotFillADisk(t *testing.T) {
 // A node keeps the page of a large commit for other watchers, which may be longer than the cluster keeps its message.
 func TestAWatchNeverGivesACommitWithoutItsMessage(t *testing.T) {
 	t.Parallel()
-	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: 8000}})
-	cl := c.Client()
-	var before workspace.Timestamp
-	watch := func() (commit client.Commit, err error) {
-		for commit, err = range cl.Watch(t.Context(), "", before) {
-			break
+	nodetest.OnVirtualTime(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: 8000}})
+		cl := c.Client()
+		var before workspace.Timestamp
+		watch := func() (commit client.Commit, err error) {
+			for commit, err = range cl.Watch(t.Context(), "", before) {
+				break
+			}
+			return commit, err
 		}
-		return commit, err
-	}
-	eventually(t, "a watcher has seen a large commit", func() bool {
-		tx, err := cl.Begin(t.Context())
-		must(t, err)
-		before = tx.Snapshot()
-		for i := 0; i < 1500 && err == nil; i++ {
-			err = tx.WriteFile(fmt.Sprintf("%d/%0250d", before, i), nil, 0o644)
+		eventually(t, "a watcher has seen a large commit", func() bool {
+			tx, err := cl.Begin(t.Context())
+			must(t, err)
+			before = tx.Snapshot()
+			for i := 0; i < 1500 && err == nil; i++ {
+				err = tx.WriteFile(fmt.Sprintf("%d/%0250d", before, i), nil, 0o644)
+			}
+			if _, commitErr := tx.Commit(longestMessage); err != nil || commitErr != nil { // a busy machine may outlast the retention
+				return false
+			}
+			commit, _ := watch()
+			return commit.Message == longestMessage
+		})
+		eventually(t, "the message is dropped", func() bool { return outcomeBytes(t, c.Node(0)) < len(longestMessage) })
+		if commit, err := watch(); !errors.Is(err, workspace.Expired) {
+			t.Errorf("got a message of %d bytes, and %v", len(commit.Message), err)
 		}
-		if _, commitErr := tx.Commit(longestMessage); err != nil || commitErr != nil { // a busy machine may outlast the retention
-			return false
-		}
-		commit, _ := watch()
-		return commit.Message == longestMessage
 	})
-	eventually(t, "the message is dropped", func() bool { return outcomeBytes(t, c.Node(0)) < len(longestMessage) })
-	if commit, err := watch(); !errors.Is(err, workspace.Expired) {
-		t.Errorf("got a message of %d bytes, and %v", len(commit.Message), err)
-	}
 }
 
 // Outcomes go by when their transactions began, and the log by when they committed.
 func TestALongTransactionKeepsItsAuthorWhileTheLogShowsIt(t *testing.T) {
 	t.Parallel()
-	c := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: 6000, OutcomeRetentionMs: 6000}})
-	cl := c.Client()
-	var id workspace.TxnID
-	eventually(t, "a transaction commits late in its life", func() bool {
-		tx, err := cl.Begin(t.Context())
-		must(t, err)
-		time.Sleep(5 * time.Second)
-		if err = tx.WriteFile(tx.ID().String(), nil, 0o644); err == nil {
-			_, err = tx.Commit("why")
-		}
-		id = tx.ID()
-		return err == nil
-	})
-	eventually(t, "the log no longer shows it", func() bool {
-		for commit, err := range cl.History(t.Context(), id.String()) {
-			if must(t, err); commit.Message != "why" {
-				t.Fatalf("the log shows %+v", commit)
+	nodetest.OnVirtualTime(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: 6000, OutcomeRetentionMs: 6000}})
+		cl := c.Client()
+		var id workspace.TxnID
+		eventually(t, "a transaction commits late in its life", func() bool {
+			tx, err := cl.Begin(t.Context())
+			must(t, err)
+			time.Sleep(5 * time.Second)
+			if err = tx.WriteFile(tx.ID().String(), nil, 0o644); err == nil {
+				_, err = tx.Commit("why")
 			}
-			return false
-		}
-		return true
+			id = tx.ID()
+			return err == nil
+		})
+		eventually(t, "the log no longer shows it", func() bool {
+			for commit, err := range cl.History(t.Context(), id.String()) {
+				if must(t, err); commit.Message != "why" {
+					t.Fatalf("the log shows %+v", commit)
+				}
+				return false
+			}
+			return true
+		})
 	})
 }
