@@ -21,13 +21,14 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
 
 // The tests in this file speak to the nodes without the SDK, as another language would.
 
 func connect(t *testing.T, addr string) *grpc.ClientConn {
-	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), nodetest.GRPCNetwork())
 	check(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return conn

@@ -41,8 +41,15 @@ func onOneAndThree(t *testing.T, test func(t *testing.T, cluster *nodetest.Clust
 	for _, nodes := range []int{1, 3} {
 		t.Run(strconv.Itoa(nodes), func(t *testing.T) {
 			t.Parallel()
-			cluster, c := startNodes(t, nodes, time.Minute)
-			test(t, cluster, c, nodes == 1)
+			run := func(t *testing.T) {
+				cluster, c := startNodes(t, nodes, time.Minute)
+				test(t, cluster, c, nodes == 1)
+			}
+			if nodes == 1 {
+				nodetest.OnVirtualTime(t, run) // or a stall would end the lease of a reservation
+			} else {
+				run(t)
+			}
 		})
 	}
 }

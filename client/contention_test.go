@@ -245,7 +245,7 @@ func hold(t *testing.T, cluster *nodetest.Cluster, c *client.Client) *client.Txn
 
 // reserved asks whether a new task would have to wait to write a/x. It is always the same task that asks.
 func reserved(t *testing.T, cluster *nodetest.Cluster, c *client.Client) bool {
-	conn, err := grpc.NewClient(cluster.Addrs()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	conn, err := grpc.NewClient(cluster.Addrs()[0], grpc.WithTransportCredentials(insecure.NewCredentials()), nodetest.GRPCNetwork())
 	check(t, err)
 	defer conn.Close()
 	now := uint64(begin(t, c).Snapshot())
@@ -258,33 +258,35 @@ func reserved(t *testing.T, cluster *nodetest.Cluster, c *client.Client) bool {
 
 func TestAYoungerWriterWaitsForAReservationAndAnOlderDoesNot(t *testing.T) {
 	t.Parallel()
-	cluster, c := start(t)
-	land(t, c, "a/x", "0")
-	elder := begin(t, c)
-	holder := hold(t, cluster, c)
-	young := begin(t, dial(t, cluster.Addrs(), client.WithTimeout(3*time.Second)))
-	check(t, young.WriteFile("a/x", []byte("young"), 0o644))
-	_, err := young.Commit("")
-	wantError(t, err, workspace.Reserved, holder.ID().String(), "a/x")
-	if young.Waited() == 0 {
-		t.Error("its wait was not counted")
-	}
+	nodetest.OnVirtualTime(t, func(t *testing.T) {
+		cluster, c := start(t)
+		land(t, c, "a/x", "0")
+		elder := begin(t, c)
+		holder := hold(t, cluster, c)
+		young := begin(t, dial(t, cluster.Addrs(), client.WithTimeout(3*time.Second)))
+		check(t, young.WriteFile("a/x", []byte("young"), 0o644))
+		_, err := young.Commit("")
+		wantError(t, err, workspace.Reserved, holder.ID().String(), "a/x")
+		if young.Waited() == 0 {
+			t.Error("its wait was not counted")
+		}
 
-	check(t, holder.WriteFile("a/y", nil, 0o644))
-	commit(t, holder)
-	for errors.Is(err, workspace.Reserved) {
-		_, err = young.Commit("")
-	}
-	check(t, err)
+		check(t, holder.WriteFile("a/y", nil, 0o644))
+		commit(t, holder)
+		for errors.Is(err, workspace.Reserved) {
+			_, err = young.Commit("")
+		}
+		check(t, err)
 
-	holder = hold(t, cluster, c)
-	_, err = elder.Advance()
-	check(t, errors.Join(err, elder.WriteFile("a/x", []byte("elder"), 0o644)))
-	commit(t, elder)
-	if elder.Waited() != 0 {
-		t.Errorf("the elder is said to have waited for %v", elder.Waited())
-	}
-	<-holder.Doomed()
+		holder = hold(t, cluster, c)
+		_, err = elder.Advance()
+		check(t, errors.Join(err, elder.WriteFile("a/x", []byte("elder"), 0o644)))
+		commit(t, elder)
+		if elder.Waited() != 0 {
+			t.Errorf("the elder is said to have waited for %v", elder.Waited())
+		}
+		<-holder.Doomed()
+	})
 }
 
 func TestAReservationEndsWithItsHolder(t *testing.T) {
@@ -342,7 +344,7 @@ func TestALostSwapIsNamedEvenIfItsTextComesBack(t *testing.T) {
 					err = swap("held", "free")
 				}
 				if abort, ok := errors.AsType[*workspace.AbortError](err); ok && conflictPaths(abort.Conflicts) != "a/lock" {
-					t.Errorf("the abort names %v", abort.Conflicts)
+					t.Errorf("the abort (%s) names %v", abort.Reason, abort.Conflicts)
 				}
 			}
 		})

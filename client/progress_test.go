@@ -43,19 +43,23 @@ func renameSlowly(t *testing.T, timeout, perPart time.Duration) (c *client.Clien
 
 func TestACommitThatMakesProgressOutlastsTheTimeout(t *testing.T) {
 	t.Parallel()
-	c, attempts, err := renameSlowly(t, 8*time.Second, 1500*time.Millisecond)
-	if _, missing := begin(t, c).Stat("new/0"); err != nil || attempts != 1 || missing != nil {
-		t.Errorf("after %d attempts: %v, %v", attempts, err, missing)
-	}
+	nodetest.OnVirtualTime(t, func(t *testing.T) {
+		c, attempts, err := renameSlowly(t, 8*time.Second, 1500*time.Millisecond)
+		if _, missing := begin(t, c).Stat("new/0"); err != nil || attempts != 1 || missing != nil {
+			t.Errorf("after %d attempts: %v, %v", attempts, err, missing)
+		}
+	})
 }
 
 func TestACommitThatMakesNoProgressFailsOnceAndSaysWhy(t *testing.T) {
 	t.Parallel()
-	c, attempts, err := renameSlowly(t, 5*time.Second, 8*time.Second)
-	wantError(t, err, workspace.Unavailable, "no progress within the timeout", "gave up on")
-	if _, missing := begin(t, c).Stat("old/0"); attempts != 1 || missing != nil {
-		t.Errorf("after %d attempts: %v", attempts, missing)
-	}
+	nodetest.OnVirtualTime(t, func(t *testing.T) {
+		c, attempts, err := renameSlowly(t, 5*time.Second, 8*time.Second)
+		wantError(t, err, workspace.Unavailable, "no progress within the timeout", "gave up on")
+		if _, missing := begin(t, c).Stat("old/0"); attempts != 1 || missing != nil {
+			t.Errorf("after %d attempts: %v", attempts, missing)
+		}
+	})
 }
 
 // The pattern has no literal text to look for, so the replica pauses several times on its way to the last file.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -98,28 +99,30 @@ func TestATaskHoldsWhatItSearchesWalksOrRenamesAgainstOnlyThoseWhoWouldChangeIt(
 
 func TestATaskThatSearchesFromTheRootLandsBesideWritersOfWhatItFinds(t *testing.T) {
 	t.Parallel()
-	cluster, c := startSingle(t)
-	node := api.NewMewsClient(connect(t, cluster.Addrs()[0]))
-	land(t, c, "a/use", "Open()")
-	attempt, rival := 0, make(chan error, 1)
-	check(t, c.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error {
-		attempt++
-		check(t, tx.Grep(".", client.Query{Pattern: "Open"}, func(client.Match) error { return nil }))
-		if attempt < 3 {
-			land(t, c, fmt.Sprint("b/", attempt), "Open()")
-		} else if attempt > 3 || !holdsAlone(t, c, tx) || !wouldWait(t, node, c, time.Minute, put("b/probe", "Open()")) {
-			return errors.New("its third attempt is not protected")
-		} else {
-			waiting := make(chan error, 100)
-			other := begin(t, dial(t, cluster.Addrs(), client.WithTimeout(5*time.Minute), client.WithWaiting(func(err error) { waiting <- err })))
-			check(t, other.WriteFile("b/late", []byte("Open()"), 0o644))
-			go func() { _, err := other.Commit(""); rival <- err; waiting <- err }()
-			wantError(t, <-waiting, workspace.Reserved, "b/late")
-			land(t, c, "b/unrelated", "Close()")
-		}
-		return tx.WriteFile("c/out", nil, 0o644)
-	}))
-	check(t, <-rival)
+	nodetest.OnVirtualTime(t, func(t *testing.T) {
+		cluster, c := startSingle(t)
+		node := api.NewMewsClient(connect(t, cluster.Addrs()[0]))
+		land(t, c, "a/use", "Open()")
+		attempt, rival := 0, make(chan error, 1)
+		check(t, c.Transact(t.Context(), func(_ context.Context, tx *client.Txn) error {
+			attempt++
+			check(t, tx.Grep(".", client.Query{Pattern: "Open"}, func(client.Match) error { return nil }))
+			if attempt < 3 {
+				land(t, c, fmt.Sprint("b/", attempt), "Open()")
+			} else if attempt > 3 || !holdsAlone(t, c, tx) || !wouldWait(t, node, c, time.Minute, put("b/probe", "Open()")) {
+				return errors.New("its third attempt is not protected")
+			} else {
+				waiting := make(chan error, 100)
+				other := begin(t, dial(t, cluster.Addrs(), client.WithTimeout(5*time.Minute), client.WithWaiting(func(err error) { waiting <- err })))
+				check(t, other.WriteFile("b/late", []byte("Open()"), 0o644))
+				go func() { _, err := other.Commit(""); rival <- err; waiting <- err }()
+				wantError(t, <-waiting, workspace.Reserved, "b/late")
+				land(t, c, "b/unrelated", "Close()")
+			}
+			return tx.WriteFile("c/out", nil, 0o644)
+		}))
+		check(t, <-rival)
+	})
 }
 
 func TestEveryPathOfALargeCommitWaitsForAReservation(t *testing.T) {

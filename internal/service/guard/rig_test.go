@@ -61,7 +61,7 @@ func (r *rig) token(g *api.Grant) string {
 }
 
 func (r *rig) as(token string) *client.Client {
-	c := must(client.Dial(r.Addrs(), client.WithToken(token)))(r.t)
+	c := must(client.Dial(r.Addrs(), client.WithToken(token), nodetest.Network()))(r.t)
 	r.t.Cleanup(func() { _ = c.Close() })
 	return c
 }
@@ -88,7 +88,7 @@ func (r *rig) dial(node int, token string, config *tls.Config) wire {
 	if config != nil {
 		security = credentials.NewTLS(config)
 	}
-	conn := must(grpc.NewClient(r.Addrs()[node], grpc.WithTransportCredentials(security)))(r.t)
+	conn := must(grpc.NewClient(r.Addrs()[node], grpc.WithTransportCredentials(security), nodetest.GRPCNetwork()))(r.t)
 	r.t.Cleanup(func() { _ = conn.Close() })
 	return wire{conn, token}
 }

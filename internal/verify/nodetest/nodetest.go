@@ -102,7 +102,7 @@ func (c *Cluster) prepare() {
 		World: world,
 	})
 	if c.Authority != nil {
-		if err := node.SaveAuthority(vfs.Default, c.configs[i].Dir, c.Authority); err != nil {
+		if err := node.SaveAuthority(cmp.Or(world.Disk, vfs.Default), c.configs[i].Dir, c.Authority); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/kestrel-works/mews/client"
@@ -26,7 +27,7 @@ const virtualTest = "MEWS_VIRTUAL_TEST"
 var virtual *network
 
 // OnVirtualTime runs a test in which time passes only while the test, its clients and its nodes all wait for it.
-// Work takes none, so however slow the machine is, no step outlasts a short retention time unless it is meant to.
+// Work takes none, so however slow the machine is, no step outlasts a retention time, a lease or a timeout unless it is meant to.
 //
 // It must be all that t does. The test gets a process of its own, since libraries keep channels in pools, and those of
 // a synctest bubble may not leave it. There [Start] keeps disks and network in memory, so clients must be given [Network].
@@ -67,6 +68,14 @@ func Network() client.Option {
 		return func(*client.Client) {}
 	}
 	return client.WithDialer(virtual.dial)
+}
+
+// GRPCNetwork is [Network] for a test that speaks gRPC itself.
+func GRPCNetwork() grpc.DialOption {
+	if virtual == nil {
+		return grpc.EmptyDialOption{}
+	}
+	return grpc.WithContextDialer(virtual.dial)
 }
 
 // A network takes the place of sockets, since virtual time stands still while anyone waits for one of those.
