@@ -39,6 +39,20 @@ func TestTheTreeStandsStillUnderAWorkflow(t *testing.T) {
 		event UserPromptSubmit '"prompt":"<task-notification><task-id>w</task-id><status>completed</status>"'; call Bash '{}'; holds f 2`)
 }
 
+func TestAWorkflowIsNotResumedAfterNews(t *testing.T) {
+	t.Parallel()
+	runAsClaude(t, `
+		launched() { event PostToolUse '"tool_use_id":"c","tool_name":"Workflow","tool_response":{"taskId":"'$1'","taskType":"local_workflow","runId":"'$2'"}'; event PostToolBatch; }
+		fails() { event UserPromptSubmit '"prompt":"<task-notification><task-id>'$1'</task-id><status>failed</status>"'; }
+		launch() { event PreToolUse '"tool_use_id":"c","tool_name":"Workflow","tool_input":{"resumeFromRunId":"'$1'"}'; }
+		launch ''; launched w1 wf_1; holds f 1; fails w1
+		meanwhile 'echo 1 > unrelated'; call Bash '{}'
+		launch wf_1; refused grep deny $T/told; launched w2 wf_1; meanwhile 'echo 2 > f'; fails w2; holds f 2
+		launch wf_1; grep 'deny.*without resumeFromRunId' $T/told; event PostToolBatch
+		launch ''; refused grep deny $T/told; launched w3 wf_2; fails w3
+		launch wf_2; refused grep deny $T/told`)
+}
+
 func TestNothingLandsWhileClaudeWaitsForItsOwnWakeup(t *testing.T) {
 	t.Parallel()
 	runAsClaude(t, `

@@ -200,16 +200,29 @@ func (c *claudeRun) handle(ctx context.Context, task *repair.Task, data []byte) 
 // noteStarted notes what a call has left to happen. A workflow counts as a subagent, since between two of its agents it holds what they have read.
 func (c *claudeRun) noteStarted(task *repair.Task, e claudeEvent) error {
 	var r struct {
-		TaskID, TaskType string
-		OutsideLoop      bool
+		TaskID, TaskType, RunID string
+		OutsideLoop             bool
 	}
 	_ = json.Unmarshal(e.Response, &r) // most tools answer otherwise
 	if e.Tool == "ScheduleWakeup" {
 		c.paused = r.OutsideLoop
 	} else if e.Tool == "Workflow" && r.TaskType == "local_workflow" && r.TaskID != "" {
 		c.workflows[r.TaskID] = true
-		return c.subagents.running(task, r.TaskID)
+		return errors.Join(c.subagents.running(task, r.TaskID), checkWorkflowRun(task, r.RunID))
 	}
+	return nil
+}
+
+// checkWorkflowRun fails if the tree has moved since a workflow's run was first seen here.
+// Each launch is a task of its own, but one that resumes a run is given that run's results in place of reading again.
+func checkWorkflowRun(task *repair.Task, run string) error {
+	if run == "" {
+		return nil
+	} else if task.Started(repair.Call{ID: run, Conversation: run}) != nil {
+		return errors.New("mews: the tree has changed since this workflow's agents read it, so their saved results may be stale; " +
+			"run it again without resumeFromRunId. What they wrote is still there, so leave out the steps that must not be done twice")
+	}
+	task.Finished(run)
 	return nil
 }
 
@@ -263,6 +276,11 @@ func (c *claudeRun) beforeCall(ctx context.Context, task *repair.Task, e claudeE
 		return e.deny(err), nil
 	} else if e.Tool == "Bash" || e.Tool == "Grep" || e.Tool == "Glob" { // which start where the last command left the shell
 		task.RanIn(e.ID, e.Cwd)
+	} else if run, _ := e.Input["resumeFromRunId"].(string); e.Tool == "Workflow" {
+		if err := checkWorkflowRun(task, run); err != nil { // only now, since the start of a call may move the tree
+			task.Finished(e.ID)
+			return e.deny(err), nil
+		}
 	}
 	return nil, nil
 }
