@@ -23,6 +23,17 @@ func TestGitTakesADirectoryWithBracketsAsItIsSpelled(t *testing.T) {
 	})
 }
 
+func TestGitReliesOnAPatternThatItSaysMatchesNothing(t *testing.T) {
+	checkGitRuns(t, map[string]runCase{
+		"by its ending":      {script: "echo 2 > g; fails 'did not match' git checkout -- '*.md'; meanwhile ': > d/new.md'", code: exitConflict},
+		"by its beginning":   {script: "echo 2 > g; fails 'did not match' git add 'top*'; meanwhile 'mkdir topic; : > topic/a'", code: exitConflict},
+		"by neither":         {script: "echo 2 > g; : > d/new; fails 'did not match' git restore 'd/*ew*'; meanwhile ': > d/sub/news'", code: exitConflict},
+		"and on no more":     {script: "echo 2 > g; refused git checkout -- '*.md' 'top*' 'd/x*.c'; meanwhile ': > other; : > d/top; : > d/y.c; echo 3 > f'"},
+		"not if it matches":  {script: ": > mine.md; git add '*.md'; git checkout -- '*.md' 'd/*'; meanwhile ': > d/new.md'"},
+		"nor if git is mute": {script: "echo 2 > g; git diff -- '*.md'; git reset -q -- '*.md'; meanwhile ': > new.md'"},
+	})
+}
+
 func TestGitNeverPrintsAStandIn(t *testing.T) {
 	checkGitRuns(t, map[string]runCase{
 		"for a large file": {

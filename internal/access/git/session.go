@@ -59,6 +59,7 @@ func (s *session) plan() error {
 	s.request = repo.Request{Dir: s.Prefix, Extent: s.extent, Head: s.head, Tells: s.changes || s.Name == "status"}
 	s.request.Shows = s.changes && s.has("-p", "--patch", "--interactive") || s.Name == "commit" && s.has("-v", "--verbose")
 	s.request.Untracked = slices.Contains([]string{"status", "ls-files", "add", "update-index", "clean"}, s.Name) || s.has("-u", "--include-untracked", "--untracked")
+	s.request.MustMatch = slices.Contains([]string{"add", "checkout", "restore", "commit", "stash"}, s.Name)
 	s.restoresFrom = cmp.Or(append(s.values("-s", "--source"), "")...)
 	revisions := s.countRevisions()
 	if revisions > 0 && s.changes {

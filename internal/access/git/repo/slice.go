@@ -42,6 +42,7 @@ type Request struct {
 	Rules     bool       // what it prints rests on .gitignore and .gitattributes
 	Head      bool       // it may print the ID or the message of the snapshot's commit
 	Untracked bool       // it looks at untracked files
+	MustMatch bool       // it complains of a pathspec that matches nothing
 	Brief     bool       // it prints of a file only whether it has changed
 	Reverts   []string   // files that it would take from an older commit, which must be as they were when the task began
 	Recall    string     // digits that may start the ID of a commit or a stash that has been dropped
@@ -334,6 +335,34 @@ func (t tree) rely(r Request, chosen selection, s *Slice) error {
 		}
 		if !f.Equal(shown) && !f.IsLarge() { // whose stand-in differs after an append
 			return errMoved
+		}
+	}
+	return t.relyOnUnmatched(r, s)
+}
+
+// relyOnUnmatched repeats in the transaction the search for each pattern that git is about to say matches nothing.
+func (t tree) relyOnUnmatched(r Request, s *Slice) error {
+	if !r.MustMatch {
+		return nil
+	}
+	known := s.Base.With(s.Index.With())
+	if r.Untracked {
+		known = known.With(s.Work.With())
+	}
+	names := slices.Collect(maps.Keys(known))
+	for _, spec := range r.Pathspecs {
+		if !spec.Wildcard || slices.ContainsFunc(names, spec.Matcher()) {
+			continue
+		}
+		appeared := false
+		err := t.walkNarrowly(spec, func(p string, _ workspace.Kind) bool {
+			appeared = appeared || !s.Work[p].Exists() && len(p) <= longestWitness
+			return !appeared
+		})
+		if appeared && t.tx.Snapshot() != s.Snapshot {
+			return errMoved
+		} else if err != nil && !errors.Is(err, workspace.Denied) {
+			return err
 		}
 	}
 	return nil

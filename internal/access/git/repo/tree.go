@@ -112,13 +112,7 @@ func collect(keys []string, into mini.Files, fetch func(key string) (string, min
 
 // walk calls fn with each file and link that a directory or a wildcard selects, until it returns false.
 func (t tree) walk(spec Pathspec, fn func(p string, kind workspace.Kind) bool) (err error) {
-	matches := spec.Matcher()
-	visit := func(name string, kind workspace.Kind) error {
-		if p, ok := t.relative(workspace.Path(name)); ok && kind != workspace.Dir && matches(p) && !fn(p, kind) {
-			return fs.SkipAll
-		}
-		return nil
-	}
+	visit := t.visitor(spec, fn)
 	if spec.ByName {
 		err = t.descend(spec, spec.Dir(), strings.TrimPrefix(spec.Path[len(spec.Dir()):], "/"), visit)
 	} else if glob := t.glob(spec); glob != "" {
@@ -130,6 +124,32 @@ func (t tree) walk(spec Pathspec, fn func(p string, kind workspace.Kind) bool) (
 		return nil
 	}
 	return err
+}
+
+// walkNarrowly is [tree.walk] in no order. Of a pattern that starts with plain text, such as new*, it relies only on names that start so.
+func (t tree) walkNarrowly(spec Pathspec, fn func(p string, kind workspace.Kind) bool) error {
+	dir, rest := t.name(spec.Dir()), strings.TrimPrefix(spec.Path[len(spec.Dir()):], "/")
+	prefix := rest[:strings.IndexAny(rest+"*", wildcards+"]{}")]
+	if prefix == "" || spec.AnyCase || spec.ByName || strings.ContainsAny(dir, wildcards+"{") {
+		return t.walk(spec, fn)
+	}
+	for _, glob := range []string{prefix + "*" + spec.suffix(), prefix + "*/**/*" + spec.suffix()} {
+		if err := t.tx.Glob(path.Join(dir, glob), t.visitor(spec, fn)); err != nil && !isAbsence(err) && !errors.Is(err, fs.SkipAll) {
+			return err
+		}
+	}
+	return nil
+}
+
+// visitor passes on to fn the files and links that a pathspec selects.
+func (t tree) visitor(spec Pathspec, fn func(p string, kind workspace.Kind) bool) func(string, workspace.Kind) error {
+	matches := spec.Matcher()
+	return func(name string, kind workspace.Kind) error {
+		if p, ok := t.relative(workspace.Path(name)); ok && kind != workspace.Dir && matches(p) && !fn(p, kind) {
+			return fs.SkipAll
+		}
+		return nil
+	}
 }
 
 // descend lists only the directories that the rest of a pathspec leads to. Claude Code asks about such a one whenever it starts.
