@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"path"
 	"testing"
 
 	"github.com/kestrel-works/mews/internal/verify/knownbug"
@@ -38,8 +39,10 @@ func TestGitInAMountAnswersQuestionsAboutTags(t *testing.T) {
 			git for-each-ref --format '%(refname)' --merged $rev refs/tags
 		done
 		git tag --contains; git tag --sort refname; git tag -n v2; git show-ref --tags; git show-ref --verify -q refs/tags/v1; echo $?
-		git rev-parse --symbolic --tags; git log --tags --no-walk=unsorted --format=%s; git describe $(git rev-list --tags -1))`
-	imported := s.start(t, "sh", "-ec", `git init -q source; cd source; git config user.name Ada; git config user.email ada@example.com
+		git rev-parse --symbolic --tags; git log --tags --no-walk=unsorted --format=%s; git describe $(git rev-list --tags -1)
+		{ git for-each-ref; git for-each-ref refs/; git for-each-ref --merged v1; git for-each-ref --contains v2; git for-each-ref --merged=$(git rev-parse HEAD)
+			git for-each-ref refs/heads refs/tags; git show-ref; git show-ref -d v1; git rev-parse --symbolic-full-name --all; } | grep -o 'refs/.*' | grep -v refs/remotes)`
+	imported := s.start(t, "sh", "-ec", `git init -qb main source; cd source; git config user.name Ada; git config user.email ada@example.com
 		commit() { echo $1 >a; git add a; git commit -qm $1; }
 		commit first; git tag -am one v1; commit second; git tag -am two v2; `+questions+` >$T/tagged; mews import . $D
 		commit third; `+questions+` >$T/later`)
@@ -48,10 +51,11 @@ func TestGitInAMountAnswersQuestionsAboutTags(t *testing.T) {
 	}
 	s.must(t, questions+` | diff $T/tagged -; echo third >a; git commit -qam third; `+questions+` | diff $T/later -`)
 	s.must(t, questions+` | diff $T/later -
-		for refused in "tag -a v3 -mrelease" "diff --find-copies-harder"; do if git $refused; then exit 1; fi; done`)
+		for refused in "tag -a v3 -mrelease" "diff --find-copies-harder" "for-each-ref --merged HEAD~2" "log --glob=refs/tags"; do if git $refused; then exit 1; fi; done`)
+	s.dir = path.Dir(s.dir)
 	var breach error
-	if got := s.run(t, `git for-each-ref >$T/refs; grep -q refs/tags/v1 $T/refs || exit 9`); got.code == 9 {
-		breach = errors.New("the list of references lacks the tags")
+	if got := s.run(t, `git tag >$T/tags; grep -qx v1 $T/tags || exit 9`); got.code == 9 {
+		breach = errors.New("above the repository, the list lacks the tags")
 	} else if got.code != exitDone {
 		t.Fatal(got)
 	}

@@ -124,7 +124,7 @@ var gitPlaceCases = map[string]runCase{
 	"add -f takes no directory whose ignored files it would miss": {
 		script: `echo '*.o' > .gitignore; : > d/a.o; echo 2 > f; echo 2 > g
 			for what in d . -A 'd/*.?' ':!f'; do fails 'would miss the ignored files at d/a.o' git add -f "$what"; done
-			git add -f f; git add -fu; prints 'f\ng' git diff --cached --name-only
+			fails 'would miss' git add --forc d; git add -f f; git add -fu; prints 'f\ng' git diff --cached --name-only
 			echo '!a.o' >> .gitignore; git add -f d; prints 'd/a.o\nf\ng' git diff --cached --name-only`,
 		then: "test -e d/a.o",
 	},

@@ -4,8 +4,8 @@
 - **Status:** partly fixed
 - **Found by:** a tester of the clients
 - **Test:** `TestGitInAMountAnswersQuestionsAboutTags` in `cmd/mews`, whose last case is expected to fail
-- **Format or protocol:** unchanged
-- **Known issue:** In a run, `git for-each-ref`, `git show-ref` and `git rev-parse --tags` leave out the imported tags unless they are asked for tags alone, and may list references of mews's own under `refs/replace`. So `go build` stamps no tag's version. Ask for `refs/tags`, or use `git tag` or `git describe`.
+- **Format or protocol:** the answer that git gets from its mount has one more field
+- **Known issue:** In a run whose top is above an imported repository, `git tag` and the like may list none of its tags. Start the run in the repository, or run `git describe` first.
 
 **How it showed.** `git tag --points-at HEAD`, `for-each-ref refs/tags` and `rev-parse --tags` printed nothing, with exit 0, although `git tag` listed the imported tags.
 Beside that, `git diff --find-copies-harder` with no revision missed a copy, where the guide says that it is refused.
@@ -13,8 +13,11 @@ Beside that, `git diff --find-copies-harder` with no revision missed a copy, whe
 **Cause.** Only a plain listing went to the history. The rest ran in a miniature of the task's changes, which has no tags.
 
 **Fix.** Every question that is about tags alone goes to the history, which also resolves the revisions of `--contains`, `--merged` and `--points-at`. The option of `diff` is refused.
+A question about both branches and tags, which `go build` asks for each program, stays in the miniature of the task's changes. That borrows the imported history, directly under the snapshot's commit.
+So it has every reference, and knows which leads to which, with no walk through the cluster's commits. A filter that counts back through those is refused, and so is `git log --glob`, which listed from `HEAD`.
+The references under `refs/replace` are left out of the lists.
 
-**What remains.** A question about both branches and tags. Neither miniature has all the references, and neither plain remedy is safe, since `go build` asks just that, with `--merged`, for each program.
-To send it to the history would walk every commit that the cluster keeps, at about a second for each 4,000. To refuse it would stop a question that mostly gets the right answer. Neither was built.
+**What remains.** A history below the top is known only once some command has come upon it. To find it takes a listing of every file under the top, since searches pass over its name.
+`go build` runs `git tag -l`, so every run that builds a program in a large tree with no history of its own would pay for that listing. It was not built.
 
-**Cost.** A question about tags that names `HEAD` makes that walk, as `git describe` does.
+**Cost.** A question about tags alone that names `HEAD` walks every commit that the cluster keeps, as `git describe` does. A list of all references fetches the imported commits, once for each host.

@@ -123,7 +123,7 @@ func prepareLsFiles(s *session) error {
 
 // prepareAdd refuses to force in a directory or a pattern that may have ignored files, since git would miss those without a word.
 func prepareAdd(s *session) error {
-	if !s.has("-f", "--force") || s.has("-u", "--update") {
+	if !s.has("-f", "--force", "--forc", "--for", "--fo", "--f") || s.has("-u", "--update") {
 		return nil
 	}
 	specs := slices.DeleteFunc(slices.Clone(s.request.Pathspecs), func(spec repo.Pathspec) bool {
@@ -193,13 +193,36 @@ func prepareTag(s *session) error {
 	return nil
 }
 
-// prepareRefs leaves to the history a question that is about tags alone.
+// prepareRefs leaves to the history a question that is about tags alone. One that is also about branches gets the tags added to its miniature.
 func prepareRefs(s *session) error {
 	isOther := func(ref string) bool { return !strings.HasPrefix(ref+"/", "refs/tags/") }
 	if !s.has("--head", "--heads", "--branches") && (s.has("--tags") || len(s.operands) > 0 && !slices.ContainsFunc(s.from(0), isOther)) {
 		return errHistory
 	}
+	mayBeTag := func(ref string) bool { return !notATag.MatchString(ref) }
+	s.needsTags = s.has("--tags") || !s.has("--heads", "--branches") && (len(s.operands) == 0 || slices.ContainsFunc(s.from(0), mayBeTag))
 	return nil
+}
+
+var notATag = regexp.MustCompile(`^(HEAD$|refs/(heads|remotes|stash)(/|$))`)
+
+// withoutReplacements changes a command's words so that it lists nothing under refs/replace, which only a miniature has.
+func (s *session) withoutReplacements(words []string) []string {
+	if i := slices.Index(words, "--all"); s.Name == "rev-parse" && i >= 0 {
+		return slices.Insert(words, i, "--exclude=refs/replace/*")
+	} else if s.Name != "for-each-ref" || s.has("--stdin") {
+		return words
+	}
+	everything := len(s.operands) == 0
+	for _, at := range s.operands {
+		if strings.TrimSuffix(words[at], "/") == "refs" {
+			words[at], everything = "refs/heads", true
+		}
+	}
+	if everything { // they come first, since a filter at the end would take one for its value
+		return slices.Insert(words, 0, "refs/heads", "refs/remotes", "refs/stash", "refs/tags")
+	}
+	return words
 }
 
 func prepareRevParse(s *session) error {
@@ -209,7 +232,8 @@ func prepareRevParse(s *session) error {
 	if s.has("--tags") && !slices.ContainsFunc(s.options, isOther) {
 		return errHistory
 	}
-	s.request.Head = len(s.operands) > 0 && !s.has("--abbrev-ref", "--symbolic-full-name") || s.has("--all", "--branches")
+	s.request.Head = len(s.operands) > 0 && !s.has("--abbrev-ref", "--symbolic-full-name") || s.has("--all", "--branches", "--glob")
+	s.needsTags = s.has("--all", "--tags", "--glob")
 	s.revisions = many
 	return nil
 }

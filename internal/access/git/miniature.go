@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/internal/access/git/past"
 	"github.com/kestrel-works/mews/internal/access/git/repo"
 )
 
@@ -21,6 +22,7 @@ type miniature struct {
 	*mini.Repo
 	slice *repo.Slice
 	base  string     // the ID of the snapshot's commit
+	tips  []string   // the imported commits that it descends from, if the miniature has those
 	work  mini.Files // as git found it
 	local []string   // stand-ins there for ignored files, which are not in the transaction
 }
@@ -46,6 +48,9 @@ func (s *session) layOut(slice *repo.Slice) (*miniature, error) {
 	} else if s.Name == "add" || s.Name == "check-ignore" || s.revisions > 0 { // the last, to tell a path from a revision
 		m.addLocal(s.Top, s.request.Pathspecs)
 	}
+	if s.needsTags {
+		err = s.addTags(m)
+	}
 	err = cmp.Or(err, m.setIdentity(), m.addCommits(), m.addStashes(), m.SetWorkTree(m.work),
 		m.SetIndex(slice.Base.With(slice.Listed, slice.Index), slice.Intended...))
 	for _, dir := range slice.Dirs {
@@ -56,6 +61,20 @@ func (s *session) layOut(slice *repo.Slice) (*miniature, error) {
 		return nil, err
 	}
 	return m, nil
+}
+
+// addTags puts the imported history directly under the snapshot's commit. That is enough to tell which references lead to which,
+// but a revision that counts back through the commits in between would name the wrong one.
+func (s *session) addTags(m *miniature) (err error) {
+	if m.tips, err = past.AddTags(s.Dir, m.slice.Snapshot, m.Repo); err != nil || len(m.tips) == 0 {
+		return err
+	}
+	for _, rev := range s.values(strings.Fields(tagFilters)...) {
+		if strings.ContainsAny(rev, "~^:") && locate(m.slice, rev) != here {
+			return fmt.Errorf(`git %s cannot look at %s in a mews mount, unless it is asked only about refs/tags`, s.Name, rev)
+		}
+	}
+	return nil
 }
 
 // signature makes one of the run's author, which is "Name <address>" or any other words.
@@ -78,10 +97,12 @@ func (m *miniature) setIdentity() error {
 
 func (m *miniature) addCommits() (err error) {
 	base := m.slice.Commit
-	if base.Files, base.Parents = m.slice.Base, nil; base.Author.Name == "" { // it will not be printed, but git needs one
+	if base.Files, base.Parents = m.slice.Base, m.tips; base.Author.Name == "" { // it will not be printed, but git needs one
 		base.Author, base.Committer = m.signature(time.Unix(0, 0)), m.signature(time.Unix(0, 0))
 	}
-	if m.base, err = m.Commit(base); err != nil {
+	if slices.Contains(m.tips, base.ID) { // nothing has landed since the import
+		m.base = base.ID
+	} else if m.base, err = m.Commit(base); err != nil {
 		return err
 	}
 	head, err := m.addLine(m.slice.Commits, nil)

@@ -28,6 +28,7 @@ type session struct {
 	request      repo.Request
 	input        []byte     // its standard input, if that had to be read first
 	restoresFrom string     // a revision that it takes files from
+	needsTags    bool       // it lists references, and imported tags may be among them
 	older        mini.Files // how that differs from the snapshot in the paths that are named, if it is in the past
 }
 
@@ -238,10 +239,15 @@ func (s *session) answer() error {
 	ran := s.git(m, &out.stdout, &out.stderr)
 	if err := m.checkReferences(); err != nil {
 		return err
+	} else if s.Name == "show-ref" {
+		out.stdout = *bytes.NewBuffer(replacement.ReplaceAll(out.stdout.Bytes(), nil))
 	}
 	out.flush(s, m)
 	return ran
 }
+
+// replacement matches a line of show-ref's about a reference that only a miniature has.
+var replacement = regexp.MustCompile(`(?m)^[0-9a-f]+ refs/replace/.*\n`)
 
 // checkPrintable keeps git from printing as the repository's own what is true only of the miniature.
 func (s *session) checkPrintable(m *miniature) error {
@@ -332,7 +338,7 @@ func (s *session) git(m *miniature, stdout, stderr io.Writer) error {
 			return err
 		}
 	}
-	cmd := m.Git(s.Command, append([]string{s.Name}, words...)...)
+	cmd := m.Git(s.Command, append([]string{s.Name}, s.withoutReplacements(words)...)...)
 	cmd.Stdout, cmd.Stderr = stdout, stderr
 	if s.input != nil {
 		cmd.Stdin = bytes.NewReader(s.input)

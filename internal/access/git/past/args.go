@@ -41,6 +41,7 @@ var (
 		oneOf(`--objects(-edge)? --find-object`):                "name a path instead, as in git log -- PATH",
 		oneOf(`--contents --ignore-revs-file -O.*`):             "do without it",
 		oneOf(`--find-copies-harder`):                           "it would fetch every file; -C finds copies of the files that changed",
+		oneOf(`--glob`):                                         "use --tags, or name the revisions",
 		oneOf(`--dirty --broken`):                               "do without it, and ask git status",
 	}
 )

@@ -89,7 +89,8 @@ func (b *builder) run() error {
 		b.out.Abbrev = (bits.Len64(uint64(a.Objects)) + 1) / 2 // git's own rule
 	}
 	if !slices.ContainsFunc(b.Points, func(p point) bool { return p.Layer != older }) {
-		_, err := b.borrow()
+		tips, err := b.borrow()
+		b.out.Tips = tips
 		return err
 	} else if err := b.collect(); err != nil {
 		return err

@@ -98,6 +98,7 @@ type miniature struct {
 	Refs        string   // lines for packed-refs
 	RefFiles    []string // with more of them
 	Borrows     []string // directories of objects, in the host's cache
+	Tips        []string // the newest commits of the imported histories, if the query has only points in those
 	Shallow     string
 	Abbrev      int        // how many digits a clone of the imported repository would show of a hash
 	Work        mini.Files // the files in a work tree by which git is guided

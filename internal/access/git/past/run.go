@@ -23,6 +23,7 @@ import (
 
 	"github.com/kestrel-works/mews/internal/access/control"
 	"github.com/kestrel-works/mews/internal/access/git/mini"
+	"github.com/kestrel-works/mews/workspace"
 )
 
 // Commands are those that [Run] answers. It answers diff and rev-parse too, if they name a revision, and lists tags.
@@ -37,27 +38,46 @@ func Run(c mini.Command) error {
 	brokenPipe := make(chan os.Signal, 1)
 	signal.Notify(brokenPipe, syscall.SIGPIPE)
 	defer signal.Stop(brokenPipe)
-	return run(c, func(r []byte, reply io.Writer) error { return control.Call(c.Dir, method, r, reply) })
+	return run(c, mountAt(c.Dir))
 }
 
-func run(c mini.Command, send func(request []byte, reply io.Writer) error) error {
-	ask := func(r request, answer any) error {
-		var encoded, reply bytes.Buffer
-		if err := gob.NewEncoder(&encoded).Encode(r); err != nil {
-			return err
-		} else if err := send(encoded.Bytes(), &reply); err != nil {
-			return err
-		}
-		return gob.NewDecoder(&reply).Decode(answer)
+// AddTags gives another kind of miniature the imported tags and their commits. It returns the newest imported commits,
+// from which the snapshot's descends, or none if there is no tag. It does not walk the cluster's commits.
+func AddTags(dir string, snapshot workspace.Timestamp, to *mini.Repo) (tips []string, _ error) {
+	var m miniature
+	err := mountAt(dir).ask(request{Query: &query{Snapshot: snapshot, Points: []point{{Layer: older}}}}, &m)
+	if err != nil || !strings.Contains(m.Refs, " refs/tags/") {
+		return nil, err
 	}
+	return m.Tips, m.install(to)
+}
+
+// A sender takes an encoded request to the [History].
+type sender func(request []byte, reply io.Writer) error
+
+func mountAt(dir string) sender {
+	return func(r []byte, reply io.Writer) error { return control.Call(dir, method, r, reply) }
+}
+
+func (send sender) ask(r request, answer any) error {
+	var encoded, reply bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(r); err != nil {
+		return err
+	} else if err := send(encoded.Bytes(), &reply); err != nil {
+		return err
+	}
+	return gob.NewDecoder(&reply).Decode(answer)
+}
+
+func run(c mini.Command, send sender) error {
 	in, err := parse(c)
 	if err != nil {
 		return err
 	}
-	r := runner{ask: ask, relied: map[reliance]bool{}, warned: map[string]bool{}}
+	r := runner{ask: send.ask, relied: map[reliance]bool{}, warned: map[string]bool{}}
 	const attempts = 10
 	for range attempts {
-		if r.plan, err = in.resolve(ask); err == nil {
+		if r.plan, err = in.resolve(send.ask); err == nil {
 			err = r.run()
 		}
 		if !errors.Is(err, errAdvanced) {
