@@ -25,5 +25,16 @@ On a tree of 2,000 files, two writers each committed one file a second, while fo
 Each task lost its first attempt, and then landed only by reserving every file for the whole of another. A tree of over a million files would pass the limit on a commit's reads as well.
 To refuse the command instead would break every script that lists the files of the last commit in that way.
 
+Two narrower rules were then built, and run once each on the same tree. The writers each rewrote one file a second, and the four tasks ran `git diff --name-only HEAD~1` and then worked for 6 s.
+
+| With no path, a summary relies on | The four tasks landed after | The writers' commits that were refused, or held for over a second |
+|---|---|---|
+| nothing, as now | 6 s each | 0 of 16 |
+| the whole tree, but only for `--name-only` and `--name-status` | 19, 26, 32 and 38 s | 24 of 56 |
+| the files that it lists | 19 s each | 3 of 39 |
+
+Neither was kept. The first leaves `--stat` as it is, and the second misses every file that joins the list; yet both slow plain work threefold or more.
+No narrower rule can be right: a commit to any file that is not in the list changes the list. So a fix must conflict with nearly every commit under the top, or refuse the command.
+
 **Cost.** Such a question lists all that is under its paths, and conflicts with any change there.
 At first `*.md` relied on the whole tree; now it relies on the files whose names end so. Exclusions and other patterns still narrow nothing.
