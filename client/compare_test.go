@@ -118,7 +118,7 @@ func TestComparingAgainstAReplay(t *testing.T) {
 			t.Fatalf("no conflict, but the same steps now show %q", again)
 		}
 		if want, err := scan(replay, "."); err == nil {
-			if _, err := next.Commit(""); !misswapped(next, err) {
+			if err := commitSwaps(next); !misswapped(next, err) {
 				check(t, err)
 				wantTree(t, begin(t, c), want)
 			}
@@ -130,7 +130,7 @@ func TestComparingAgainstAReplay(t *testing.T) {
 func meddle(t *rapid.T, c *client.Client) {
 	other := begin(t, c)
 	t.Log(take(other, drawSteps(t, "other", changing, 2)...))
-	if _, err := other.Commit(""); !misswapped(other, err) {
+	if err := commitSwaps(other); !misswapped(other, err) {
 		check(t, err)
 	}
 }

@@ -331,7 +331,7 @@ func TestALostSwapIsNamedEvenIfItsTextComesBack(t *testing.T) {
 		tx, err := c.Begin(t.Context())
 		if err == nil {
 			_ = tx.Swap("a/lock", []byte(old), []byte(text))
-			_, err = tx.Commit("")
+			err = commitSwaps(tx)
 		}
 		return err
 	}

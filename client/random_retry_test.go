@@ -30,7 +30,7 @@ func TestAnyRetryCanBeFinished(t *testing.T) {
 			for range rapid.IntRange(1, 3).Draw(t, "others") {
 				r.step("other", other, changing)
 			}
-			if _, err := other.Commit(""); !misswapped(other, err) {
+			if err := commitSwaps(other); !misswapped(other, err) {
 				check(t, err)
 			}
 			r.retry()
@@ -43,7 +43,7 @@ func TestAnyRetryCanBeFinished(t *testing.T) {
 			}
 			return
 		}
-		if _, err := r.tx.Commit(""); !misswapped(r.tx, err) {
+		if err := commitSwaps(r.tx); !misswapped(r.tx, err) {
 			check(t, err)
 			wantTree(t, begin(t, c), shown)
 		}
@@ -54,6 +54,24 @@ func TestAnyRetryCanBeFinished(t *testing.T) {
 func misswapped(tx *client.Txn, err error) bool {
 	return (errors.Is(err, workspace.NoMatch) || errors.Is(err, workspace.NotDir) || errors.Is(err, workspace.Invalid)) &&
 		slices.ContainsFunc(tx.Changes(), func(c client.Change) bool { return c.Patches.Swaps() })
+}
+
+// commitSwaps commits what may be refused for a swap. If a stall makes the client send it twice, the client cannot
+// trust that refusal, and fences the transaction. Only a fence that stands for such a refusal is reported as that.
+func commitSwaps(tx *client.Txn) error {
+	_, err := tx.Commit("")
+	if !errors.Is(err, workspace.Fenced) {
+		return err
+	}
+	if _, refusal := tx.Check(); misswapped(tx, refusal) {
+		return refusal
+	}
+	for _, c := range tx.Changes() {
+		if _, read := tx.ReadFile(c.Path.String()); c.Patches.Swaps() && (errors.Is(read, workspace.NoMatch) || errors.Is(read, workspace.IsDir)) {
+			return workspace.Errorf(workspace.NoMatch, "%v", read)
+		}
+	}
+	return err
 }
 
 const changing = "mv mv put put rm-r mkdir mkdir-p append swap chmod+x"
