@@ -89,7 +89,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 
 ## Every bug
 
-352 are fixed, 28 partly, and 12 not at all. Each file has who found it, the cause, the fix and what that cost.
+358 are fixed, 28 partly, and 13 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -139,6 +139,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [A rename throws away an edit that was set aside](a-rename-throws-away-an-edit-that-was-set-aside.md) | fixed | `TestScripts/set-aside` |
 | [A resumed agent works in another task's mount](a-resumed-agent-works-in-another-tasks-mount.md) | fixed | `TestResumingAmongOtherTasks` |
 | [A resumed conversation has lost its reads and its work](a-resumed-conversation-has-lost-its-reads-and-its-work.md) | fixed | `TestResumedConversations` |
+| [A resumed workflow of Claude Code's overwrites another's commit](a-resumed-workflow-overwrites-anothers-commit.md) | fixed | `TestAWorkflowIsNotResumedAfterNews` |
 | [A retry takes unrelated files out of the task's commits, and `git clean` deletes them](a-retry-takes-unrelated-files-out-of-the-tasks-commits.md) | fixed | `TestARetryLeavesOtherFilesInTheTasksCommits` |
 | [A conversation that is rewound overwrites another's commit unseen](a-rewound-conversation-overwrites-anothers-commit.md) | fixed | `TestAConversationThatIsRewound` |
 | [A second retry of large patches leaves a journal that cannot be read](a-second-retry-of-large-patches-leaves-a-journal-that-cannot-be-read.md) | fixed | `TestASecondRetryOwesTheAppendsOfBothTries` |
@@ -267,6 +268,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [`git diff REV^!` prints nothing](git-diff-of-a-commit-and-its-parents-prints-nothing.md) | fixed | `TestADiffOfACommitWithItsParentsIsNotOneWithTheWorkTree` |
 | [`git grep` and `git ls-files` miss files under a directory with `[` in its path](git-grep-misses-files-under-a-directory-with-brackets.md) | fixed | `TestGitTakesADirectoryWithBracketsAsItIsSpelled` |
 | [`git maintenance` hides objects from import and export](git-maintenance-hides-objects-from-import-and-export.md) | fixed | `TestImportAndExportSeeWhatGitMaintenanceHasPacked` |
+| [Git in a mount prints stand-ins for the parents of a commit](git-prints-stand-ins-for-the-parents-of-a-commit.md) | fixed | `TestParentsAndUnchangedCommitsArePrintedAsInAClone` |
 | [Git prints the stand-in for a file of over 16 MiB as its content](git-prints-the-stand-in-for-a-large-file.md) | fixed | `TestGitNeverPrintsAStandIn` |
 | [`git rev-parse` takes a path for `HEAD`](git-rev-parse-takes-a-path-for-head.md) | fixed |  |
 | [Some operands make git answer from a miniature that lacks the files](git-runs-on-a-miniature-that-lacks-the-files.md) | fixed | `TestGitRefusesWhatAMiniatureWouldGetWrong` |
@@ -326,6 +328,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [An ignored file lands because git once wrote it](an-ignored-file-lands-because-git-once-wrote-it.md) | fixed | `TestAnIgnoredFileThatGitNoLongerTracksStaysLocal` |
 | [A file with an unknown field stops backups, searches and sweeps](an-unknown-field-stops-backups-and-sweeps.md) | fixed | `TestAnUnknownFieldIsRefusedAtAnyDepth` |
 | [Another local user can have a node overwrite a file, or keep it from starting](another-user-can-aim-a-node-at-any-file.md) | fixed | `TestTheWitnessIsOnlyWhereNobodyElseCanWrite` |
+| [Appends that land beneath others fill every disk, again after each restart](appends-that-land-beneath-others-fill-every-disk.md) | fixed | `TestAppendsThatLandBeneathLargeOnesWriteLittle` |
 | [Appends that race take a file past its limit](appends-that-race-take-a-file-past-its-limit.md) | fixed | `TestAppendsUnderWayCountTowardsAFilesLimit` |
 | [Collecting removed files kills every node, again after each restart](collecting-removals-kills-every-node.md) | fixed | `TestManyRemovalsOfAFileDropItsVersionsOnce` |
 | [Deletions that abort fill every disk](deletions-that-abort-fill-every-disk.md) | fixed | `TestDeletionsThatAbortStopShortOfTheFreeSpace` |
@@ -416,6 +419,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [A released transaction reserves again after a restart](a-released-transaction-reserves-again-after-a-restart.md) | **partly fixed** | `TestAReleasedTransactionReservesNothingAfterARestart` |
 | [A repeated commit names no path once a swap's text has come back](a-repeated-commit-names-no-path-after-a-swap-comes-back.md) | **partly fixed** | `TestARepeatNamesALostSwapWhoseTextHasComeBack` |
 | [A reservation outlasts its twenty minutes](a-reservation-outlasts-its-twenty-minutes.md) | **open** | `TestAReservationEndsInTwentyMinutesHoweverItIsInterrupted` |
+| [Appends can take a file just past its limit](appends-can-take-a-file-just-past-its-limit.md) | **open** | `TestAnAppendBeneathALargeOneCountsTowardsAFilesLimit` |
 | [With autotools, each task configures again, and one that fails deletes the Makefile](autotools-reconfigures-in-every-task.md) | **partly fixed** | `TestConfigureDoesNotCauseItsOwnNextRun` |
 | [`--verify` hides a product because of a name that its build never used](verify-hides-a-product-for-a-name-that-it-never-used.md) | **open** | `TestVerifyShowsAProductWhoseSourcesAreUnchanged` |
 | [A backup of a half-restored tree succeeds](a-backup-of-a-half-restored-tree-succeeds.md) | fixed | `TestAnInterruptedRestoreFinishes` |
@@ -456,6 +460,7 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [A `stat` clears a conflict over a removal under a directory](a-stat-clears-a-conflict-over-a-removal-under-a-directory.md) | fixed | `TestAStatDoesNotShowWhatHasGoneFromUnderADirectory` |
 | [A task that reserves with `mews check --wait` never gets its turn at a hot file](a-task-that-listens-late-never-gets-its-turn.md) | fixed | `TestATaskThatHasLostBeforeItListensStillAsksForItsTurn` |
 | [A task that greps, globs, walks or renames a directory can lose for ever](a-task-that-searches-or-renames-loses-for-ever.md) | fixed | `TestATaskHoldsWhatItSearchesWalksOrRenamesAgainstOnlyThoseWhoWouldChangeIt` |
+| [A test of long tasks fails on a machine that stalls](a-test-of-long-tasks-fails-on-a-machine-that-stalls.md) | fixed | `TestTasksThatOutlastTheirSnapshots` |
 | [After an outage, a second attempt holds others up for half the length of the outage](after-an-outage-writers-wait-for-half-its-length.md) | fixed | `TestATasksAgeIsToldByClusterTime` |
 | [An empty log of a failed task deletes the clone and the settings beside it](an-empty-log-deletes-a-clone-and-settings-beside-it.md) | fixed | `TestProductsAreNoFresherThanTheTree` |
 | [An export moves the branch that a person switches to](an-export-moves-the-branch-that-a-person-switches-to.md) | fixed | `TestAMoveLeavesAloneABranchThatAPersonHasJustSwitchedTo` |
@@ -496,6 +501,8 @@ The fixes after 42335cfe have not been timed. Beside what needs a word from you,
 | [`mews status` has no advice for a shard without a majority](status-has-no-advice-for-a-shard-without-a-majority.md) | fixed | `TestStatusAdvisesOnAShardWithoutAMajority` |
 | [`mews status` is silent while one zone has most of a shard](status-is-silent-while-one-zone-has-most-of-a-shard.md) | fixed | `TestStatusSaysWhileOneZoneHasMostOfAShard` |
 | [`tar` fails, saying that a file changed as it was read](tar-says-that-a-file-changed-as-it-was-read.md) | fixed | `TestScripts/a-read-does-not-change-the-time-of-an-append-that-has-landed` |
+| [Tests of expiry fail on a machine that stalls](tests-of-expiry-fail-on-a-machine-that-stalls.md) | fixed | `TestLongRuns` |
+| [Tests of reservations and of timeouts fail on a machine that stalls](tests-of-reservations-and-timeouts-fail-on-a-machine-that-stalls.md) | fixed | `TestAYoungerWriterWaitsForAReservationAndAnOlderDoesNot` |
 | [The last watchers of a large commit time out](the-last-watchers-of-a-large-commit-time-out.md) | fixed | `TestAWatcherOutlastsItsTimeoutInAQueueThatMoves` |
 | [A long task starves on a file that changes once a minute](the-seventeenth-writer-breaks-a-firm-reservation.md) | fixed | `TestAFirmHolderKeepsAFileThatManyWantOnlyNowAndThen` |
 | [`Transact` gives up when a doomed attempt was running a command](transact-gives-up-when-a-doomed-attempt-runs-a-command.md) | fixed | `TestADoomedAttemptIsRedoneHoweverItReportsItsCancellation` |

@@ -19,5 +19,5 @@ changes what a snapshot reads. Where a step ends depends only on what the shard 
 **Cost.** A very large commit takes more than one command to collect, and the rest of its record is written again with each. Not measured. During a rolling upgrade, a new replica under an old
 leader may keep some garbage that the leader has dropped, until the shard next collects. No read sees it.
 
-**Looked at beside it.** Outcomes and messages go 1,000 at a time, chunks a page of the census at a time, and the leader measures a split's batch first. One batch has no bound of its own: when appends land beneath later
-ones, `countGrowth` stores each later one again. That is at most what others appended to those files while the commit was unresolved. It was only read, and is left as it is.
+**Looked at beside it.** Outcomes and messages go 1,000 at a time, chunks a page of the census at a time, and the leader measures a split's batch first. The batch of `countGrowth` had no bound of its own,
+which proved to be [a bug](appends-that-land-beneath-others-fill-every-disk.md).

@@ -2,11 +2,13 @@ package shard
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/internal/state/keys"
 	"github.com/kestrel-works/mews/internal/state/statepb"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -200,4 +202,61 @@ func TestAppendsThatLandInAnyOrderCountTowardsAFilesLimit(t *testing.T) {
 			t.Errorf("after they landed in the order %v, the room is not 3 bytes", order)
 		}
 	}
+}
+
+// appendToEach prepares an append of so many bytes to each of so many files.
+func (f *fixture) appendToEach(attempt uint64, files, size int) {
+	p := &statepb.Prepare{Attempt: &statepb.Attempt{Id: attempt, Txn: []byte{byte(attempt)}, Bound: 5}}
+	for i := range files {
+		p.Writes = append(p.Writes, &statepb.Write{Key: []byte(keys.Entry(workspace.Path(fmt.Sprintf("f%03d", i)))), Since: 5, Version: &statepb.Version{
+			Kind: api.Kind_FILE, Partial: true, Patches: &api.Patches{List: []*api.Patch{{New: make([]byte, size)}}},
+		}})
+	}
+	f.must(f.apply(f.View().Span, &statepb.Command{Op: &statepb.Command_Prepare{Prepare: p}}).Refusal)
+}
+
+func TestAppendsThatLandBeneathLargeOnesWriteLittle(t *testing.T) {
+	const files, large = 40, 100 << 10
+	f := newFixtureWithMemTable(t, keys.Tree, 64<<20)
+	f.appendToEach(1, files, 1)
+	f.appendToEach(2, files, large)
+	f.resolve(2, 20)
+
+	batch := f.db.NewBatch()
+	_, err := f.Apply(batch, f.index+1, statepb.Encode(&statepb.Command{
+		Span: statepb.FromSpan(keys.Tree), Op: &statepb.Command_Resolve{Resolve: &statepb.Resolve{Attempt: 1, At: 10}},
+	}))
+	if f.must(err); batch.Len() > 4*large {
+		t.Errorf("to land %d bytes, it wrote %d", files, batch.Len())
+	}
+	r, err := f.Read(keys.Tree, 20)
+	f.must(err)
+	defer r.Close()
+	chain, err := r.Chain(keys.Entry("f039"), 20)
+	if f.must(err); len(chain.Patches) != 2 || chain.Patches[0].Patches.Growth() != 1 || chain.Patches[1].Patches.Growth() != large {
+		t.Errorf("the last file has %d patches, or the wrong ones", len(chain.Patches))
+	}
+}
+
+// overfills reports whether a file that two appends have filled takes one more. The first lands last, beneath the second.
+func overfills(t *testing.T, first, second int) bool {
+	f := newFixtureWithMemTable(t, keys.Tree, 64<<20)
+	f.nearlyFull(uint64(first + second))
+	if !f.fits(1, 1, first) || !f.fits(2, 2, second) {
+		t.Fatal("an append that fits is refused")
+	}
+	f.resolve(2, 20)
+	f.resolve(1, 10)
+	return f.fits(3, 3, 1)
+}
+
+func TestAnAppendBeneathALargeOneCountsTowardsAFilesLimit(t *testing.T) {
+	if overfills(t, 1, 200<<10) || overfills(t, 3<<20, 3<<20) {
+		t.Error("an append too many is let in")
+	}
+	var breach error
+	if overfills(t, 1, 1<<20) {
+		breach = errors.New("an append too many is let in")
+	}
+	knownbug.Expect(t, "appends-can-take-a-file-just-past-its-limit", breach, "too many")
 }

@@ -141,6 +141,8 @@ type step struct {
 	dirty  bool // next differs from the published view
 	landed []landing
 	cost   Cost
+	// restored is the bytes of patches that it has stored again, less those that it has landed.
+	restored int
 }
 
 // Apply carries out the command at a log index, and commits batch with its

@@ -281,21 +281,27 @@ func (s *step) land(p part, at workspace.Timestamp) error {
 	return nil
 }
 
+// mostRestored is by how many bytes the patches that a command stores again may exceed those that it lands. Nobody pays for them.
+const mostRestored = 256 << 10
+
 // countGrowth keeps the size in a key's latest version true, as the partial version v is about to be stored.
-// Others may have landed since v was prepared, both below it and above it.
+// Others may have landed since v was prepared, both below it and above it. A size that would cost too much
+// to correct is left short: it only serves to refuse appends past a file's limit, and no reader is given it.
 func (s *step) countGrowth(k keys.Key, v mvcc.Version) error {
 	r, err := mvcc.Open(s.db, s.id)
 	if err != nil {
 		return err
 	}
 	defer r.Close()
+	s.restored -= v.Patches.SizeVT()
 	latest, err := r.Get(k, mvcc.Latest)
 	switch {
 	case err != nil:
 		return err
 	case latest.At < v.At:
 		v.Size = sizeAfter(latest, v.Patches)
-	case latest.At > v.At && latest.Partial:
+	case latest.At > v.At && latest.Partial && s.restored+latest.Patches.SizeVT() <= mostRestored:
+		s.restored += latest.Patches.SizeVT()
 		latest.Size = sizeAfter(latest, v.Patches)
 		statepb.Store(s.batch, keys.Version(k, latest.At), latest.Version)
 	}
