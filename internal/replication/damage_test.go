@@ -233,6 +233,7 @@ func TestASoundReplicaCatchesUpFromTwoDamagedSnapshots(t *testing.T) {
 			r.write("a4", strings.Repeat("x", 1<<20))
 		}
 		r.write("a", "late")
+		time.Sleep(time.Second) // until both have applied it all, and with that truncated their logs
 		a, b := sound.others()
 		for _, m := range []*machine{a, b} {
 			m.must(m.DB.Compact(context.Background(), []byte{0}, []byte{0xff}, false))
@@ -275,10 +276,8 @@ func (m *machine) restartBesideDamage(first, second []byte, copies int) {
 
 // damageTables flips a bit in each copy of part. The node must be stopped.
 func (m *machine) damageTables(part []byte, want int) {
-	names, err := m.disk.List("")
-	m.must(err)
 	copies := 0
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") }) {
+	for _, name := range m.liveTables() {
 		table, err := m.disk.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
 		m.must(err)
 		data, err := io.ReadAll(table)
@@ -292,6 +291,19 @@ func (m *machine) damageTables(part []byte, want int) {
 	if copies != want {
 		m.Fatalf("there are %d copies, and should be %d", copies, want)
 	}
+}
+
+// liveTables leaves out those that a compaction has replaced or not finished, which a crash may leave on the disk.
+func (m *machine) liveTables() (names []string) {
+	db, err := pebble.Open("", &pebble.Options{FS: m.disk, Comparer: keys.Comparer, Logger: quiet{}, ReadOnly: true})
+	m.must(err)
+	defer db.Close()
+	levels, err := db.SSTables()
+	m.must(err)
+	for _, table := range slices.Concat(levels...) {
+		names = append(names, table.BackingSSTNum.String()+".sst")
+	}
+	return names
 }
 
 // A read of one entry stops at its newest copy, but a scan of the log also passes over those that it replaced.
