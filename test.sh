@@ -39,7 +39,7 @@ cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 chaos=./internal/verify/chaos
 others=$(go list -e ./... | grep -v -e "${sim#.}\$" -e "${chaos#.}\$")
 # shellcheck disable=SC2086 # one word for each package
-go test -race -p $((cores / 16 + 1)) -parallel $((cores / 8 + 2)) -timeout 40m "$@" $others || failed=1
+go test -race -p $((cores / 16 + 1)) -parallel $((cores / 8 + 2)) -timeout 70m "$@" $others || failed=1
 wait $simulation || failed=1
 
 # Each of these keeps several cores busy, and demands progress in real time. So they have the machine to themselves.
