@@ -70,13 +70,22 @@ The same at 42335cfe, on a host that was busy during the first two pairs:
 | `peer`: server CPU a task | 21.8, 19.0, 18.0 ms | 19.6, 19.5, 20.0 ms |
 | `peer`: commit p99 | 27.6, 23.5, 23.8 ms | 32.1, 30.5, 92.0 ms |
 
-In each of the three sets, one `peer` run after the fixes had a p99 of over 70 ms. The cause has not been found.
+And at e2bd5365:
+
+| | 6c829ff | e2bd5365 |
+|---|---|---|
+| `fleet`: agents' lost time | 6.9, 7.7, 7.6% | 7.0, 7.9, 7.5% |
+| `fleet`: commit p99 | 20.2, 25.4, 24.4 ms | 25.7, 29.6, 31.6 ms |
+| `peer`: server CPU a task | 14.7, 17.2, 16.1 ms | 17.9, 18.2, 15.2 ms |
+| `peer`: commit p99 | 20.7, 26.5, 24.9 ms | 27.3, 28.5, 55.2 ms |
+
+In each of the four sets, one `peer` run after the fixes had a p99 of over 55 ms. The cause has not been found.
 
 Two of three nodes that are both put back from copies may now [stop their shards](two-old-disks-stop-a-shard-beside-a-sound-third.md), even if the third has every commit.
 
 `--verify` now rebuilds in full with tools that go by times, such as make: see [what that costs](verify-passes-on-stale-products.md).
 
-The fixes after 42335cfe have not been timed. Beside what needs a word from you, these are their main costs:
+Those workloads do not meet most of the later fixes. Beside what needs a word from you, these are their main costs:
 
 - A split is put off beside [a damaged node](a-split-beside-two-damaged-nodes-stops-the-new-shard.md), or while [it would not fit](a-split-of-a-long-history-fills-every-disk.md), and that shard stays large meanwhile.
 - A node with under a gigabyte or so free [catches up more slowly](a-node-that-catches-up-fills-its-disk-and-cannot-start.md), even if its shard is waiting for it.
