@@ -211,8 +211,7 @@ func (c *codexRun) finished(task *repair.Task) bool {
 		return false
 	}
 	c.reapSubagents(task)
-	r := c.rollout
-	return len(c.subagents) == 0 && c.asked == "" && r.ended && (r.lastFinished || r.completed && c.stopped)
+	return len(c.subagents) == 0 && c.asked == "" && c.rollout.finished(c.stopped)
 }
 
 // catchUp reads the rollout, which Codex has brought up to date before it runs a hook.

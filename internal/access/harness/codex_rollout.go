@@ -28,6 +28,8 @@ type rollout struct {
 	// Whether the last turn has ended; if the one that last ended did so without an error; and if that was at a message from the model.
 	ended, completed, lastFinished bool
 	said                           bool // the last item is such a message
+	// beforeGoalTurn says that Codex has followed a finished turn with one for an active goal, in which the model has yet to answer.
+	beforeGoalTurn bool
 }
 
 func newRollout() *rollout {
@@ -54,7 +56,10 @@ type rolloutLine struct {
 		Content                            itemText
 		Base                               codexBase `json:"history_base"`
 		Output, Error                      json.RawMessage
-		Item                               struct {
+		Attribution                        struct {
+			Trigger string `json:"turn_trigger"`
+		} `json:"turn_attribution"`
+		Item struct {
 			ID, Cwd, Kind, Status string
 			Agent                 string `json:"agent_thread_id"`
 		}
@@ -112,10 +117,11 @@ func (r *rollout) read(data []byte) (p progress) {
 			p.spawned = item.Item.Agent
 		}
 	case item.Type == "task_started":
+		r.beforeGoalTurn = item.Attribution.Trigger == "goal" && r.ended && r.lastFinished
 		r.turn, r.ended, r.said = item.Turn, false, false
 	case item.Type == "task_complete", item.Type == "turn_aborted":
 		r.ended, r.completed = true, item.Type == "task_complete" && (item.Error == nil || string(item.Error) == "null")
-		r.lastFinished = r.completed && r.said
+		r.lastFinished, r.beforeGoalTurn = r.completed && r.said, r.beforeGoalTurn && item.Type == "turn_aborted"
 		clear(r.several)
 	case line.Type != "response_item":
 	case item.Role == "assistant" || strings.HasSuffix(item.Type, "_call"):
@@ -128,7 +134,7 @@ func (r *rollout) read(data []byte) (p progress) {
 		if item.Name == "exec" && !makesOneCall(item.Input) {
 			r.several[item.CallID] = true
 		}
-		r.answeredAt, r.said = line.Timestamp, item.Role == "assistant"
+		r.answeredAt, r.said, r.beforeGoalTurn = line.Timestamp, item.Role == "assistant", false
 		return r.answer(line.Metadata.Sampled)
 	case strings.HasSuffix(item.Type, "_call_output"):
 		var output itemText
@@ -154,6 +160,12 @@ func (r *rollout) read(data []byte) (p progress) {
 		r.unanswered = append(r.unanswered, contextItem{line.Metadata.Number, text})
 	}
 	return p
+}
+
+// finished reports whether the model's last turn has ended by itself, given whether the last event was a stop that was let pass.
+// "codex exec" starts the next turn of an active goal as it exits, and interrupts that at once.
+func (r *rollout) finished(stopped bool) bool {
+	return r.ended && (r.lastFinished || r.completed && stopped) || r.beforeGoalTurn && stopped
 }
 
 // answer takes a part of the model's answer to a request that ended with that item. Nothing counts as

@@ -97,6 +97,35 @@ func TestATurnThatIsInterruptedHasNotFinished(t *testing.T) {
 	}
 }
 
+func TestTheTurnOfAGoalCountsOnceTheModelAnswers(t *testing.T) {
+	lines := map[string]string{
+		"prompt":    `{"payload": {"type": "task_started"}}`,
+		"goal":      `{"payload": {"type": "task_started", "turn_attribution": {"turn_trigger": "goal"}}}`,
+		"message":   `{"type": "response_item", "payload": {"type": "message", "role": "assistant"}}`,
+		"call":      `{"type": "response_item", "payload": {"type": "function_call"}}`,
+		"end":       `{"payload": {"type": "task_complete"}}`,
+		"error":     `{"payload": {"type": "task_complete", "error": {"message": "No."}}}`,
+		"interrupt": `{"payload": {"type": "turn_aborted"}}`,
+	}
+	for events, want := range map[string]bool{
+		"prompt message end goal":                  true,
+		"prompt message end goal interrupt":        true,
+		"prompt message end goal call interrupt":   false,
+		"prompt message end goal error":            false,
+		"prompt message end goal interrupt prompt": false,
+		"prompt message end prompt interrupt":      false,
+		"prompt call interrupt goal interrupt":     false,
+	} {
+		r := newRollout()
+		for event := range strings.FieldsSeq(events) {
+			r.read([]byte(lines[event]))
+		}
+		if r.finished(true) != want || r.finished(false) {
+			t.Errorf("%s: finished is %v after a stop, and %v without", events, r.finished(true), r.finished(false))
+		}
+	}
+}
+
 func TestCodexsStopHooksAreFoundAboveItsDirectoryAndInAPlugin(t *testing.T) {
 	for name, text := range map[string]string{
 		"tree/repo/.codex/hooks.json":                          `{"hooks": {"Stop": [{"hooks": [{"type": "command", "command": "false"}]}]}}`,
