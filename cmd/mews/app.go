@@ -49,6 +49,8 @@ type app struct {
 	printed   *printedText
 	mayChange func(workspace.Path) error
 
+	forwardedTo *mount.Mount // nil unless the command has been forwarded
+
 	changing []workspace.Path // that the command has been asked to
 
 	running atomic.Pointer[repair.Task] // of a run, which sets it while its mount is already serving

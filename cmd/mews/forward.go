@@ -112,6 +112,7 @@ func (p *forwardedPrinter) Write(frame []byte) (_ int, err error) {
 func (a *app) serveForwarded(m *mount.Mount, dir string) {
 	current := m.Txn
 	serveFence(m)
+	serveLocal(m)
 	control.Handle(m.Control, "mews", func(ctx context.Context, from control.Caller, request forwardRequest, reply io.Writer) error {
 		var args []string
 		for _, arg := range request.Args {
@@ -132,14 +133,18 @@ func (a *app) serveForwarded(m *mount.Mount, dir string) {
 			inner.task, inner.printed = task, new(printedText)
 			inner.stdout = io.MultiWriter(inner.stdout, inner.printed)
 		}
-		inner.mayChange = inner.mayChangeFor(m, from.PID, dir)
+		inner.mayChange, inner.forwardedTo = inner.mayChangeFor(m, from.PID, dir), m
 		root := rootCommand(inner)
 		inner.addr, inner.txn, inner.token, inner.home = a.addr, request.Txn, a.token, a.home
 		inner.command, inner.listener = "mews "+strings.Join(args, " "), m.Listener(from.PID)
 		root.SetArgs(args)
 		root.SetOut(inner.stdout)
 		root.SetErr(inner.stderr)
-		_, err := reply.Write([]byte{toExit, byte(inner.execute(ctx, root))})
+		exit := inner.execute(ctx, root)
+		if exit == int(exitDeclined) {
+			return nil
+		}
+		_, err := reply.Write([]byte{toExit, byte(exit)})
 		return err
 	})
 }

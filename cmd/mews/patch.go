@@ -63,6 +63,9 @@ func appendCommand(a *app) *cobra.Command {
 			} else if len(data) > most {
 				return workspace.Errorf(workspace.TooLarge, "the input is over the limit of %d MiB for one append; append it in parts", most>>20)
 			}
+			if done, err := a.throughMount("append", func(names []string) error { return appendToFile(names[0], data) }); done {
+				return err
+			}
 			return a.update(cmd.Context(), func(tx *client.Txn) error { return tx.Append(path.String(), data) })
 		},
 	}

@@ -78,13 +78,16 @@ func TestALargeReplacedProductLeavesOlderCopiesTheirRoom(t *testing.T) {
 	s.must(t, copies+"test -s */files/$D/data.o; test ! -e */files/$D/big.o")
 }
 
+// outsideTheRun leaves the commands that follow with the transaction, but no way to the mount.
+const outsideTheRun = "unset MEWS_ROOT; "
+
 func TestAChangeFromOutsideTheMountDestroysNoIgnoredFile(t *testing.T) {
 	const fill, copies = "echo rows > d/sub/x.o; ", "$MEWS_ROOT/../replaced/*/files/$D"
 	cluster := startForRuns(t)
 	for name, change := range map[string]string{
-		"a move":           "mews mv $D/d $D/e",
-		"a removal":        "mews rm $D/d/sub/c; mews rm $D/d/sub",
-		"appends":          "echo 1 | mews append $D/d/sub/x.o; echo 2 | mews append $D/d/sub/x.o",
+		"a move":           outsideTheRun + "mews mv $D/d $D/e",
+		"a removal":        outsideTheRun + "mews rm $D/d/sub/c; mews rm $D/d/sub",
+		"appends":          outsideTheRun + "echo 1 | mews append $D/d/sub/x.o; echo 2 | mews append $D/d/sub/x.o",
 		"another's commit": "cat d/sub/x.o; theirs 'mv d e'; mews retry --show",
 	} {
 		for whose, runs := range map[string]layerCase{
@@ -108,9 +111,55 @@ func TestAChangeFromOutsideTheMountDestroysNoIgnoredFile(t *testing.T) {
 }
 
 func TestIgnoredFilesFollowAMoveFromOutsideTheMount(t *testing.T) {
-	s := startForRuns(t).newShell(t)
-	layerCase{{script: "echo rows > d/x.o; mews mv $D/d $D/e"}}.check(t, s)
-	knownbug.Expect(t, "a-command-of-mews-destroys-ignored-files", breachIf(s.run(t, "test ! -e e/x.o"), "it has not moved"), "not moved")
+	cluster := startForRuns(t)
+	for name, move := range map[string]string{
+		"by a command outside the run": outsideTheRun + "mews mv $D/d $D/e",
+		"by another's commit":          "theirs 'mv d e'; mews retry --show",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			layerCase{{script: "echo rows > d/x.o; " + move}}.check(t, s)
+			knownbug.Expect(t, "a-command-of-mews-destroys-ignored-files", breachIf(s.run(t, "test ! -e e/x.o"), "it has not moved"), "not moved")
+		})
+	}
+}
+
+func TestTheCommandsOfARunKnowOfItsIgnoredFiles(t *testing.T) {
+	const fill = "echo rows > d/sub/x.o; : > empty/x.o; "
+	cluster := startForRuns(t)
+	for name, c := range map[string]struct{ change, check string }{
+		"they move":                                      {"mews mv $D/d $D/new/e", "holds new/e/sub/x.o rows; holds new/e/a 1; test ! -e d; mews stat $D/new/e/a; refused mews stat $D/new/e/sub/x.o"},
+		"they are appended to":                           {"echo 2 | mews append $D/d/sub/x.o", "holds d/sub/x.o rows 2; refused mews stat $D/d/sub/x.o"},
+		"they keep a directory":                          {"refused mews rm $D/empty", "test -e empty/x.o; rm empty/x.o; mews rm $D/empty; mews rm -r $D/d; test ! -e d -a ! -e empty"},
+		"a bad move does nothing":                        {"refused mews mv $D/d $D/d/new/e; refused mews mv $D/d $D/empty; refused mews mv $D/d $D/f/e", "holds d/sub/x.o rows; test ! -e d/new"},
+		"the tree's files stay in it at an ignored name": {"mews mv $D/d $D/build/e", "mews stat $D/build/e/a"},
+		"an append to the tree is still no read":         {"echo 2 | mews append $D/d/a; theirs 'echo 3 >> d/a'", "holds d/a 1 3 2"},
+	} {
+		for whose, runs := range map[string]layerCase{
+			"this task's":       {{script: fill + c.change}},
+			"an earlier task's": {{script: fill}, {script: c.change}},
+		} {
+			t.Run(name+", "+whose, func(t *testing.T) {
+				t.Parallel()
+				append(runs, runCase{script: c.check}).check(t, cluster.newShell(t))
+			})
+		}
+	}
+	t.Run("a file of the tree that has taken the place of one is appended to without a read", func(t *testing.T) {
+		t.Parallel()
+		layerCase{
+			{script: "echo local > y.o"},
+			{script: "echo 1 | MEWS_TXN= mews put $D/y.o"},
+			{script: "echo 2 | mews append $D/y.o; echo 3 | MEWS_TXN= mews append $D/y.o", then: "holds y.o 1 3 2"},
+		}.check(t, cluster.newShell(t))
+	})
+}
+
+func TestMewsAppendReachesEachHardLink(t *testing.T) {
+	layerCase{
+		{script: "ln f h; ln f f.o; echo 2 | mews append $D/f; test f -ef h; holds h 1 2; holds f.o 1 2", then: "holds f 1 2; holds h 1 2"},
+	}.check(t, startForRuns(t).newShell(t))
 }
 
 func TestWhatVerifyHasIgnoredGoesWithItsRule(t *testing.T) {
@@ -155,7 +204,7 @@ func TestCopiesOfDisplacedFilesDoNotFillTheDisk(t *testing.T) {
 	t.Run("only data exceeds the room", func(t *testing.T) {
 		t.Parallel()
 		layerCase{
-			{flags: "--layer-space 64KiB", script: "seq 200000 > d/big.o; cp f d/notes.o; " + sqliteDatabase + " | cat - d/big.o > d/db.o; mews mv $D/d $D/e"},
+			{flags: "--layer-space 64KiB", script: "seq 200000 > d/big.o; cp f d/notes.o; " + sqliteDatabase + " | cat - d/big.o > d/db.o; " + outsideTheRun + "mews mv $D/d $D/e"},
 			{script: copies + "test -s d/db.o; holds d/notes.o 1; test ! -e d/big.o"},
 		}.check(t, cluster.newShell(t))
 	})

@@ -63,8 +63,8 @@ func (a *app) putAlone(ctx context.Context, name string, input io.Reader) error 
 	})
 }
 
-// writer makes a command whose arguments are all paths, and which stages one change.
-func writer(a *app, cmd *cobra.Command, change func(tx *client.Txn, names []string) error) *cobra.Command {
+// writer makes a command whose arguments are all paths, and which stages one change. If there is an inMount, it may do that instead: see write_local.go.
+func writer(a *app, cmd *cobra.Command, inMount func() (done bool, _ error), change func(tx *client.Txn, names []string) error) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		names := make([]string, len(args))
 		for i := range args {
@@ -73,6 +73,11 @@ func writer(a *app, cmd *cobra.Command, change func(tx *client.Txn, names []stri
 				return err
 			}
 			names[i] = path.String()
+		}
+		if inMount != nil {
+			if done, err := inMount(); done {
+				return err
+			}
 		}
 		// To move or remove a large directory takes seconds, in which any commit under it wins.
 		return a.update(cmd.Context(), func(tx *client.Txn) error { return change(tx, names) }, client.Reserving(3))
@@ -84,7 +89,15 @@ func rmCommand(a *app) *cobra.Command {
 	var recursive bool
 	cmd := &cobra.Command{Use: "rm [-r] PATH", Short: "Remove a file or a directory", Args: cobra.ExactArgs(1)}
 	cmd.Flags().BoolVarP(&recursive, "recursive", "r", false, "remove a directory with all that is under it")
-	return writer(a, cmd, func(tx *client.Txn, names []string) error {
+	inMount := func() (bool, error) {
+		if recursive {
+			return false, nil
+		}
+		return a.throughMount("rm", func([]string) error {
+			return workspace.Errorf(workspace.NotEmpty, "the directory has ignored files in it; move them away, or remove it all with -r").At(a.changing[0])
+		})
+	}
+	return writer(a, cmd, inMount, func(tx *client.Txn, names []string) error {
 		if !recursive {
 			return tx.Remove(names[0])
 		}
@@ -97,7 +110,8 @@ func rmCommand(a *app) *cobra.Command {
 
 func mvCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{Use: "mv FROM TO", Short: "Rename a file or a whole directory, making the target's parents", Args: cobra.ExactArgs(2)}
-	return writer(a, cmd, func(tx *client.Txn, names []string) error {
+	inMount := func() (bool, error) { return a.throughMount("mv", renameWithParents) }
+	return writer(a, cmd, inMount, func(tx *client.Txn, names []string) error {
 		if strings.HasSuffix(cmd.Flags().Arg(1), "/") {
 			info, err := tx.Lstat(names[0])
 			if err != nil {
@@ -130,7 +144,7 @@ func mkdirCommand(a *app) *cobra.Command {
 	var mayExist bool
 	cmd := &cobra.Command{Use: "mkdir [-p] PATH", Short: "Make a directory, and its parents", Args: cobra.ExactArgs(1)}
 	cmd.Flags().BoolVarP(&mayExist, "parents", "p", false, "it may exist already, and others may make it too")
-	return writer(a, cmd, func(tx *client.Txn, names []string) error {
+	return writer(a, cmd, nil, func(tx *client.Txn, names []string) error {
 		if mayExist {
 			return tx.MkdirAll(names[0])
 		}

@@ -3,19 +3,22 @@
 - **Class:** lost data
 - **Status:** partly fixed
 - **Found by:** a tester of the clients
-- **Test:** `TestAChangeFromOutsideTheMountDestroysNoIgnoredFile` in `cmd/mews`; `TestIgnoredFilesFollowAMoveFromOutsideTheMount` is expected to fail
-- **Format or protocol:** unchanged
-- **Known issue:** In a mount, ignored files do not move with `mews mv`, or with another's move that a retry brings. `mews rm` takes a directory that holds only those for empty, and `mews append` begins such a file again. mews warns, and keeps copies while `--layer-space` has room, unless `--layer none` is given. Use `mv`, `rm` and `>>` there.
+- **Test:** `TestTheCommandsOfARunKnowOfItsIgnoredFiles` and `TestAChangeFromOutsideTheMountDestroysNoIgnoredFile` in `cmd/mews`; `TestIgnoredFilesFollowAMoveFromOutsideTheMount` is expected to fail
+- **Format or protocol:** a run's mount answers one more request. With an older mount, the commands do as they did
+- **Known issue:** In a mount, ignored files do not follow a move that a retry brings or sets aside, or `mews mv` to an ignored path. Under `mews mount`, as opposed to `mews run`, they follow no `mews mv`, `mews rm` takes a directory that holds only those for empty, and `mews append` begins such a file again; use `mv`, `rm` and `>>` there. mews warns, and keeps copies while `--layer-space` has room, unless `--layer none` is given.
 
 **How it showed.** After `mews mv app web` in a run, `app/.env` was in neither place, and a file that no rule matched at its new name did not land. `mews append` replaced an ignored log with its new lines.
 
 **Cause.** Those commands stage a change in the transaction, which has no local files. The mount learns of it afterwards, and dropped whatever it had at that path.
 
-**Fix.** It first copies the local files there, as it does those that a verification replaces, and warns. It leaves out packages, and a file that `mews put` or `mews mv` was told to replace.
+**Fix.** In a run, the three commands first ask the mount whether it has local files there. If so, `mv` and `append` go through the mount as any program would, from a sandbox too, and `rm` without `-r` refuses.
+`mv` does not if the new path is ignored, since that would take the tree's own files out of it.
 
+For the rest, the mount copies the local files before they go, as it does those that a verification replaces, and warns. It leaves out packages, and a file that `mews put` or `mews mv` was told to replace.
 At first this [filled the disk](failed-verifications-fill-the-disk.md).
 
-To move them was considered, and not written. The mount is told of the net change against the snapshot, so after two moves, or another's, it does not know which directory went where.
-To refuse the command would take a new request to the mount, and would refuse every directory that has a `__pycache__`.
+To have the mount move them afterwards was considered, and not written. It is told of the net change against the snapshot, so after two moves, or another's, it does not know which directory went where.
+A command outside a run has the transaction's ID, but not the place of its mount.
 
-**Cost.** `mews rm -r` also copies the ignored files of the directory that it removes, and the mount waits for that. Not measured.
+**Cost.** One more request to the mount for each of those commands. A move that goes through the mount relies on the ignore files too, and commits what is no longer ignored at the new path, as `mv` does.
+`mews rm` refuses a directory that has only a `__pycache__`, as `rmdir` does. `mews rm -r` copies the ignored files of the directory that it removes, and the mount waits for that. None of this was measured.

@@ -212,6 +212,7 @@ func TestCodexLandsOnlyWholeWork(t *testing.T) {
 		"subagent-at-work": codexStopsBeforeSubagent,
 		"subagent-fails":   codexSubagentFails,
 		"stages-changes":   codexStagesChanges,
+		"moves-ignored":    codexMovesIgnoredFiles,
 		"script":           codexScriptSeesOneTree,
 		"stop-hook": func(w *world) {
 			w.refusedAtFirst(w.runWith(agents.Options{StopHook: "test -e b.txt || { echo b.txt is not done >&2; exit 2; }"}))
@@ -307,6 +308,16 @@ func claudeRerunsInTheBackground(w *world) {
 	for s.Stop() != nil {
 	}
 	w.keeps(s, "out.txt", "mine\n")
+}
+
+func codexMovesIgnoredFiles(w *world) {
+	w.commit(map[string]string{"app/.gitignore": "*.log\n"})
+	s := w.run()
+	s.do(agents.Shell(strings.ReplaceAll(`echo one >app/x.log && echo two | mews append @/app/x.log && mews mv @/app @/web && cp web/x.log out.txt`, "@", w.dir)))
+	w.lands(s)
+	w.holds("out.txt", "one\ntwo\n")
+	w.holds("web/.gitignore", "*.log\n")
+	w.holds("web/x.log", "")
 }
 
 // codexStagesChanges has the commands that write work in the sandbox, as far as that would let a program write.
