@@ -129,6 +129,8 @@ type attempt struct {
 	gitMade chan struct{}
 
 	session *harness.Session // nil unless the command is an agent
+	// unchanged says that the conversation which was last taken up has been resumed, and that all it had read still held.
+	unchanged bool
 }
 
 // attempt returns the mount's last transaction. It leaves that open if, and only if, it holds work that has not landed and might.

@@ -30,6 +30,8 @@ type record struct{ *os.File }
 
 func (r record) shelf() string { return r.Name() + ".reads" }
 
+func (r record) subagents() string { return r.Name() + ".subagents" }
+
 func (a *attempt) writeRecord() error { return a.noteIn(a.record, a.mount.Txn().ID()) }
 
 func (a *attempt) noteIn(r record, id workspace.TxnID) error {
@@ -89,10 +91,13 @@ func (a *attempt) takeUp(ctx context.Context, task *repair.Task, c harness.Conve
 	} else if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
 		return "", errors.Join(errors.New("another run has this conversation; wait for that to end"), file.Close())
 	}
-	if a.leftIn[file.Name()] != a.mount.Txn().ID() { // or else no other's change has come into the mount since the user left it
+	if a.unchanged = false; a.leftIn[file.Name()] != a.mount.Txn().ID() { // or else no other's change has come into the mount since the user left it
 		if err := a.takeOver(ctx, task, record{file}, c.Resumed); err != nil {
 			return "", errors.Join(err, file.Close())
 		}
+	}
+	if err := task.RecallSubagents(record{file}.subagents(), a.unchanged); err != nil {
+		return "", errors.Join(err, file.Close())
 	}
 	if a.record.File != nil { // which until now would have had the work back, if the agent had been stopped
 		_ = a.record.Close() // it has been synced
@@ -159,6 +164,7 @@ func (a *attempt) carryOn(ctx context.Context, task *repair.Task, r record, id w
 			a.notef("mews: carrying on with the %s that this conversation had staged", count(changes, "change"))
 			task.Warn("your last run ended before its work had landed. That work is here, but a command or a subagent that was running then may have done only a part of its own.")
 		}
+		a.unchanged = err == nil && earlier.ID() == id && len(a.mount.Txn().Ungiven()) == 0
 		return errors.Join(err, earlier.Close())
 	}
 	return errors.New("there is no record of what this conversation has read and written. It began elsewhere, is a fork, is too old, or had its transaction ended by hand")
@@ -169,7 +175,7 @@ func (a *attempt) shelveReads() error {
 	if err := cmp.Or(os.RemoveAll(shelf), os.Mkdir(shelf, 0o700), tx.Proxy().Shelve(shelf)); err != nil {
 		return err
 	}
-	return a.writeRecord()
+	return cmp.Or(a.writeRecord(), a.task.ShelveSubagents())
 }
 
 // shelve comes once the mount has closed, and before a transaction that has no work is discarded.
@@ -180,7 +186,7 @@ func (a *attempt) shelve() {
 	case len(tx.Changes()) == 0:
 		err = a.shelveReads()
 	default:
-		err = cmp.Or(os.RemoveAll(a.record.shelf()), a.writeRecord())
+		err = cmp.Or(os.RemoveAll(a.record.shelf()), a.writeRecord(), a.task.ShelveSubagents())
 	}
 	if err != nil {
 		a.notef("mews: this conversation cannot be resumed: %v", err)
@@ -195,7 +201,7 @@ func (a *attempt) releaseRecord() {
 	_ = a.record.Close() // it has been synced
 	entries, _ := os.ReadDir(a.conversations())
 	for _, e := range entries {
-		// Notes and reads last as long as their record does.
+		// Notes, reads and subagents last as long as their record does.
 		info, err := os.Stat(filepath.Join(a.conversations(), strings.TrimSuffix(e.Name(), filepath.Ext(e.Name()))))
 		if errors.Is(err, os.ErrNotExist) || err == nil && time.Since(info.ModTime()) > conversationsLast {
 			_ = os.RemoveAll(filepath.Join(a.conversations(), e.Name())) // or the next run will

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-works/mews/internal/access/repair"
 )
@@ -60,10 +61,15 @@ func (b *backgroundWork) forget(id string) {
 // isReport takes a prompt, and tells a background task's from the user's.
 func (b *backgroundWork) isReport(prompt string) bool {
 	m := taskReport.FindStringSubmatch(prompt)
-	if m != nil && m[2] != "" {
-		b.forget(m[1])
+	if m == nil {
+		return false
 	}
-	return m != nil
+	// A subagent reports once for each time that it was given work, and before that if it stops to wait for a command of its own.
+	heading, _, _ := strings.Cut(prompt, "<result>")
+	if i := slices.Index(b.unreported, m[1]); i >= 0 && m[2] != "" && !strings.Contains(heading, "may be interim") {
+		b.unreported = slices.Delete(b.unreported, i, i+1)
+	}
+	return true
 }
 
 // subagentStops warns of the commands that Claude Code is about to kill, unless they are servers.

@@ -43,3 +43,23 @@ func TestAMonitorThatHasExpiredHasBeenReported(t *testing.T) {
 		}
 	}
 }
+
+func TestASubagentMayHaveASecondReportToCome(t *testing.T) {
+	const report = "<task-notification>\n<task-id>a1</task-id>\n<status>completed</status>\n"
+	const interim = "<note>It may resume on its own; the result below may be interim.</note>\n"
+	for name, c := range map[string]struct {
+		started []string
+		first   string
+	}{
+		"it waits for a command of its own": {[]string{"a1"}, report + interim},
+		"it has been given more work":       {[]string{"a1", "a1"}, report},
+	} {
+		b := backgroundWork{unreported: c.started}
+		if b.isReport(c.first); len(b.unreported) == 0 {
+			t.Errorf("%s, and its first report was taken for its last", name)
+		}
+		if b.isReport(report + "<result>" + interim + "</result>"); len(b.unreported) > 0 {
+			t.Errorf("%s, and its second report was not taken for its last", name)
+		}
+	}
+}

@@ -43,7 +43,8 @@ type codexChild struct {
 	path       string
 	transcript Transcript
 	rollout    *rollout
-	endedIn    string // the turn in which it was last seen to end
+	endedIn    string   // the turn in which it was last seen to end
+	spawned    []string // its own subagents
 }
 
 type codexEvent struct {
@@ -95,7 +96,7 @@ func (c *codexRun) handle(ctx context.Context, task *repair.Task, data []byte) (
 		if child.catchUp() == nil && len(child.rollout.scripts) > 0 {
 			task.Warn(subagentLeftScript)
 		}
-		child.endedIn = child.rollout.turn
+		child.endedIn, child.rollout.objected = child.rollout.turn, false
 		c.subagents.stopped(task, e.Agent)
 	case "Stop":
 		return c.stop(ctx, task)
@@ -163,12 +164,26 @@ func (c *codexRun) remember(agent string) {
 	child := c.child(agent)
 	if child.path = c.findRollout(agent); child.catchUp() == nil {
 		child.rollout.settle() // what it had running is long gone
-		child.endedIn = child.rollout.turn
+		child.endedIn, child.rollout.objected = child.rollout.turn, false
+	}
+	for _, spawned := range child.spawned {
+		if c.children[spawned] == nil {
+			c.remember(spawned)
+		}
 	}
 }
 
 func (c *codexChild) catchUp() error {
-	return c.transcript.Read(c.path, func(line []byte) { c.rollout.read(line) })
+	return c.transcript.Read(c.path, func(line []byte) {
+		if p := c.rollout.read(line); p.spawned != "" {
+			c.spawned = append(c.spawned, p.spawned)
+		}
+	})
+}
+
+// goesOn reports whether it has begun another turn since it was seen to end, or one of the user's hooks has objected to that end.
+func (c *codexChild) goesOn() bool {
+	return c.rollout.turn != c.endedIn || c.rollout.objected && !c.rollout.ended
 }
 
 // countFollowUps counts as running each subagent that had ended and has been given more work, for which there is no event.
@@ -176,7 +191,7 @@ func (c *codexRun) countFollowUps(task *repair.Task) {
 	for agent, child := range c.children {
 		if _, running := c.subagents[agent]; running || child.endedIn == "" || !strings.Contains(child.path, agent) {
 			continue
-		} else if child.catchUp() != nil || child.rollout.turn == child.endedIn {
+		} else if child.catchUp() != nil || !child.goesOn() {
 			continue
 		}
 		if c.subagents.running(task, agent) != nil {

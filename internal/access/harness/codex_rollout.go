@@ -28,6 +28,7 @@ type rollout struct {
 	// Whether the last turn has ended; if the one that last ended did so without an error; and if that was at a message from the model.
 	ended, completed, lastFinished bool
 	said                           bool // the last item is such a message
+	objected                       bool // a stop hook has kept the model going
 	// beforeGoalTurn says that Codex has followed a finished turn with one for an active goal, in which the model has yet to answer.
 	beforeGoalTurn bool
 }
@@ -155,7 +156,7 @@ func (r *rollout) read(data []byte) (p progress) {
 	case item.Type == "message" && line.Metadata.Number > 0:
 		text := string(item.Content)
 		if strings.HasPrefix(text, "<hook_prompt") { // what a stop hook said, as XML
-			text, r.said = html.UnescapeString(text), false
+			text, r.said, r.objected = html.UnescapeString(text), false, true
 		}
 		r.unanswered = append(r.unanswered, contextItem{line.Metadata.Number, text})
 	}

@@ -48,9 +48,17 @@ func (m *Mount) retry(finished bool) error {
 	next, err := m.tx.Proxy().Retry(finished)
 	if err == nil {
 		m.tx = next
+		m.retries++
 		m.noteSetAside()
 	}
 	return err
+}
+
+// Retries counts those that the mount has made. Only at one does it move past a change to what has been read.
+func (m *Mount) Retries() uint64 {
+	m.names.RLock()
+	defer m.names.RUnlock()
+	return m.retries
 }
 
 func (m *Mount) noteSetAside() {

@@ -110,8 +110,9 @@ type Mount struct {
 	// names guards these.
 	tx          *client.Txn
 	provisional *client.Mark
-	closed      bool     // and takes no more changes
-	passedOver  *node    // an inherited entry that is no longer ignored
+	closed      bool  // and takes no more changes
+	passedOver  *node // an inherited entry that is no longer ignored
+	retries     uint64
 	undone      bool     // some work has been taken back or set aside, and a local file may say that it was done
 	tookBack    bool     // the present call of alone has taken back some of a verification's changes
 	saved       bool     // the layer has been

@@ -58,8 +58,9 @@ type Task struct {
 	mu      sync.Mutex // held while the transaction moves, so that no call starts meanwhile
 	running map[string]*runningCall
 	ended   map[string]*runningCall // the calls of this turn that count as run again, if their results are Shown
-	// began has the transaction in which each conversation but the main one made its first call.
-	began map[string]workspace.TxnID
+	// began has each conversation but the main one, and subagentList is the file that names them: see subagents.go.
+	began        map[string]beginning
+	subagentList string
 	// calls has the commands of the calls that each of the mount's credits stands for. There are several if they ran at once.
 	calls map[string][]string
 	// ran has the transaction in which each command last showed the main conversation something.
@@ -106,7 +107,7 @@ type runningCall struct {
 func New(c *client.Client, m *mount.Mount, o Options) *Task {
 	return &Task{
 		Options: o, mount: m, client: c, running: map[string]*runningCall{}, ended: map[string]*runningCall{},
-		began: map[string]workspace.TxnID{}, calls: map[string][]string{},
+		began: map[string]beginning{}, calls: map[string][]string{},
 		ran: map[string]workspace.TxnID{}, ranIn: map[string]map[string]workspace.TxnID{},
 	}
 }
@@ -120,10 +121,11 @@ func (t *Task) Started(call Call) error {
 		_ = t.catchUp(false) // the next News tries again, and reports a failure
 	}
 	txn := t.mount.Txn().ID()
-	if began, known := t.began[call.Conversation]; known && began != txn {
+	if began, known := t.began[call.Conversation]; known && began.txn != txn {
 		return errors.New("mews: the tree has changed since this conversation last read it, and only the main conversation is told how; stop, and say that a new one must do this")
-	} else if call.Conversation != "" {
-		t.began[call.Conversation] = txn
+	} else if !known && call.Conversation != "" {
+		t.began[call.Conversation] = t.now()
+		_ = t.addToList(call.Conversation + "\n") // or the run's end tries again, and reports a failure
 	}
 	t.calledSince, t.verifyRan = t.verifyRan, t.verifyRan || call.Command == t.Verify
 	others := slices.Collect(maps.Values(t.running))

@@ -1,0 +1,113 @@
+package agents_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-works/mews/internal/verify/agents"
+)
+
+func TestSubagentsThatGoOn(t *testing.T) {
+	each(t, []*agents.CLI{agents.Codex}, map[string]func(*world){
+		"changed-between-runs": func(w *world) { w.resumesSubagent("between") },
+		"changed-in-first-run": func(w *world) { w.resumesSubagent("during") },
+		"unchanged":            func(w *world) { w.resumesSubagent("never") },
+		"users-hook":           codexHookKeepsASubagentGoing,
+		"nested":               codexResumesASubagentsSubagent,
+	})
+}
+
+var waitForAgent = agents.Tool("collaboration.wait_agent", map[string]any{"timeout_ms": 300_000})
+
+func (s *session) followUp(target string) (sub, main *agents.Turn) {
+	sub, main = s.do(agents.Tool("collaboration.followup_task", map[string]any{"target": target, "message": "Now the rest."})), s.Next()
+	if !strings.Contains(sub.News, "Now the rest.") {
+		return main, sub
+	}
+	return sub, main
+}
+
+// resumesSubagent has a subagent write, in a second run, a file that it read in the first. The rival may have changed that.
+func (w *world) resumesSubagent(changed string) {
+	home, want := w.TempDir(), "mine\n"
+	s := w.runWith(agents.Options{Home: home})
+	w.delegateAndWait(s, agents.Shell("cat src/limit.txt; echo mine >out.txt"))
+	if changed == "during" {
+		word := w.change("src/limit.txt", "%s\n")
+		want = word + "\n"
+		w.tells(s.do(idle), word)
+	}
+	if s.finish(); changed == "between" {
+		want = w.change("src/limit.txt", "%s\n") + "\n"
+	}
+
+	s = w.runWith(w.resuming(home))
+	sub, main := s.followUp("change")
+	sub.Answer(agents.Shell("echo mine >src/limit.txt"))
+	sub = s.Next()
+	if refused := strings.Contains(sub.News, "the tree has changed since this conversation last read it"); refused != (changed != "never") {
+		w.Errorf("the subagent was told:\n%s", sub.News)
+	}
+	main.Answer(waitForAgent)
+	sub.Answer()
+	s.Next()
+	s.do(idle) // so that it has heard whatever mews says of that subagent
+	s.finish()
+	w.holds("src/limit.txt", want)
+}
+
+// isToldToWait stops while a subagent thinks, and a.txt has been written.
+func (w *world) isToldToWait(s *session, main *agents.Turn) *agents.Turn {
+	main.Answer()
+	if main = s.Next(); main == nil || !s.Sent("subagent or a call was still at work") {
+		w.Fatal("the model was not told to wait")
+	}
+	w.holds("a.txt", "")
+	return main
+}
+
+func codexHookKeepsASubagentGoing(w *world) {
+	hook := fmt.Sprintf(`{"hooks": {"SubagentStop": [{"hooks": [{"type": "command", "command": "mkdir %s/once 2>/dev/null || exit 0; echo Do the rest. >&2; exit 2"}]}]}}`, w.tmp)
+	w.commit(map[string]string{".codex/hooks.json": hook})
+	s := w.runWith(agents.Options{Args: []string{"--dangerously-bypass-hook-trust", "--trust"}})
+	sub, main := s.delegate(codexSpawn)
+	sub.Answer(agents.Write("a.txt", "new\n"))
+	s.Next().Answer()
+	sub = s.Next()
+	w.tells(sub, "Do the rest.")
+	main = w.isToldToWait(s, main)
+	sub.Answer(agents.Write("b.txt", "new\n"))
+	sub = s.Next()
+	main.Answer(waitForAgent)
+	sub.Answer()
+	s.Next()
+	s.finish()
+	w.holds("a.txt", "new\n")
+	w.holds("b.txt", "new\n")
+}
+
+func codexResumesASubagentsSubagent(w *world) {
+	home := w.TempDir()
+	s := w.runWith(agents.Options{Home: home})
+	outer, main := s.delegate(codexSpawn)
+	outer.Answer(codexSpawn)
+	inner, outer := s.Next(), s.Next()
+	if outer.Fresh {
+		inner, outer = outer, inner
+	}
+	inner.Answer(idle)
+	inner = s.Next()
+	outer.Answer(waitForAgent)
+	inner.Answer()
+	outer = s.Next()
+	main.Answer(waitForAgent)
+	outer.Answer()
+	s.Next()
+	s.finish()
+
+	s = w.runWith(w.resuming(home))
+	s.do(agents.Write("a.txt", "new\n"))
+	_, main = s.followUp("/root/change/change")
+	w.isToldToWait(s, main)
+}
