@@ -193,7 +193,7 @@ func (a *attempt) run(ctx context.Context) error {
 		m.AbandonIfBusy(left)
 	}
 	if a.berth.noteLeft(left); err != nil || unlanded != nil {
-		m.NoteFailed()
+		m.NoteFailed(err != nil && a.session == nil && ctx.Err() == nil && a.task.InDoubt() == nil) // as end has it
 	}
 	unlanded = cmp.Or(m.Close(), unlanded)
 	a.landed = a.task.Landed()

@@ -86,14 +86,29 @@ func TestRowsInTheLogOfADatabaseInTheTreeAreNotLost(t *testing.T) {
 		layerCase{{script: "echo '*wal' >> .gitignore; echo rows > db"}}.check(t, s)
 		return s
 	}
+	const back = "holds db rows; grep -q latest db-wal"
+	for name, c := range map[string]struct{ script, verify, check string }{
+		"a task reads it and fails":         {takeIn + "exit 3", "", back},
+		"a verification does":               {"echo 2 > g", takeIn + "false", back},
+		"and another then changes it":       {takeIn + "meanwhile 'echo other > db'; exit 3", "", "holds db other; test ! -e db-wal; grep -q latest " + copies + "/*/files/$D/db-wal"},
+		"but not if a failed task drops it": {"rm db-wal; exit 3", "", "test ! -e db-wal"},
+		"even before a verification":        {"rm db-wal; echo 2 > g", "echo more >> db; false", "test ! -e db-wal"},
+		"or if the change may yet land":     {takeIn, "false", "test ! -e db-wal"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := start(t)
+			s.must(t, "cat db; "+write)
+			if got := s.run(t, c.script, "--verify", c.verify); got.code == exitDone {
+				t.Fatal(got)
+			}
+			s.must(t, c.check)
+		})
+	}
 	for name, lose := range map[string]func(*testing.T, *shell) ran{
-		"a task reads it and fails": func(t *testing.T, s *shell) ran {
+		"a task reads it and its work is kept": func(t *testing.T, s *shell) ran {
 			s.must(t, "cat db; "+write)
-			return s.run(t, takeIn+"exit 3")
-		},
-		"a verification does": func(t *testing.T, s *shell) ran {
-			s.must(t, "cat db; "+write)
-			return s.run(t, "echo 2 > g", "--verify", takeIn+"false")
+			return s.run(t, takeIn, "--verify", "false")
 		},
 		"a verification is run again": func(t *testing.T, s *shell) ran {
 			s.must(t, "cat > $T/app <<'END'\necho more rows > db; "+write+"\nEND\nsh $T/app", "--verify", "cat f >> out; "+spoilsOnce)

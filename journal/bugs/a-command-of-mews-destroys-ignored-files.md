@@ -18,6 +18,7 @@ For the rest, the mount copies the local files before they go, as it does those 
 At first this [filled the disk](failed-verifications-fill-the-disk.md).
 
 To have the mount move them afterwards was considered, and not written. It is told of the net change against the snapshot, so after two moves, or another's, it does not know which directory went where.
+Its own move, once a retry has set that aside, it could know. But it would have to carry nodes that the kernel holds to a directory that it has yet to look up, outside any rename, which seemed likelier to do harm than the copies do.
 A command outside a run has the transaction's ID, but not the place of its mount.
 
 **Cost.** One more request to the mount for each of those commands. A move that goes through the mount relies on the ignore files too, and commits what is no longer ignored at the new path, as `mv` does.

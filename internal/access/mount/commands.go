@@ -87,16 +87,21 @@ func (m *Mount) knownAt(p workspace.Path) (n *node, e *layer.Entry) {
 			if n, e = n.children[name], n.saved[name]; n != nil {
 				e = nil
 			}
-		} else if i := slices.IndexFunc(e.Children, func(child layer.Entry) bool { return child.Name == name }); i >= 0 {
-			e = &e.Children[i]
 		} else {
-			e = nil
+			e = childOf(e, name)
 		}
 		if n == nil && e == nil {
 			break
 		}
 	}
 	return n, e
+}
+
+func childOf(dir *layer.Entry, name string) *layer.Entry {
+	if i := slices.IndexFunc(dir.Children, func(e layer.Entry) bool { return e.Name == name }); i >= 0 {
+		return &dir.Children[i]
+	}
+	return nil
 }
 
 // findPath looks up each name of p as a program would, but follows no link.

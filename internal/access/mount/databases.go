@@ -165,8 +165,52 @@ func (m *Mount) dropStamps() {
 	}
 }
 
-// NoteFailed is for a mount that is about to close with work that has not landed.
-func (m *Mount) NoteFailed() { m.failed.Store(true) }
+// NoteFailed is for a mount that is about to close with work that has not landed, and that may be known to be discarded next.
+func (m *Mount) NoteFailed(discarded bool) {
+	m.failed.Store(true)
+	m.names.Lock()
+	defer m.names.Unlock()
+	m.discarded = discarded && !m.tx.Ended()
+}
+
+// intactLogs returns the inherited logs that are still there, beside databases that the task has not changed. It needs Mount.names for writing.
+func (m *Mount) intactLogs() (logs []workspace.Path) {
+	for p, content := range m.inheritedLogs() {
+		if m.localContents(p)[p] == content && m.tx.Proxy().Untouched(databaseOf(p)) {
+			logs = append(logs, p)
+		}
+	}
+	return logs
+}
+
+// noteLogsTakenBack comes before a verification is taken back, which may have taken some of those in. It needs Mount.names for writing.
+func (m *Mount) noteLogsTakenBack() {
+	for _, p := range m.logsAtMark {
+		if !m.tx.Proxy().Untouched(databaseOf(p)) {
+			m.logsTakenBack = append(m.logsTakenBack, p)
+		}
+	}
+}
+
+// putBackLog keeps a removed log for the next task, if the change that took it into its database can never land. Were that
+// change to be resumed, the log would be played into a newer database. It needs Mount.names for writing.
+func (m *Mount) putBackLog(p workspace.Path) bool {
+	untouched := m.tx.Proxy().Untouched(databaseOf(p))
+	if untouched && !slices.Contains(m.logsTakenBack, p) || !untouched && !m.discarded {
+		return false
+	}
+	dir, _ := m.nodeAt(p)
+	if dir == nil || dir.saved == nil || !dir.tracked() {
+		return false
+	}
+	e := &layer.Entry{Children: m.layer.Entries}
+	for name := range strings.SplitSeq(string(p), "/") {
+		e = childOf(e, name)
+	}
+	dir.saved[p.Name()] = e
+	delete(m.unsaved, p)
+	return true
+}
 
 // keepRemovedLogs comes before the layer is saved. Even a program that only reads a database takes its log in, and removes that.
 // If that change to the database does not land, nothing else has those rows.
@@ -175,7 +219,7 @@ func (m *Mount) keepRemovedLogs() {
 		return
 	}
 	for p, content := range m.inheritedLogs() {
-		if _, copied := m.copiedLogs.Load(content); !copied && m.unsaved[p] == layer.Removed {
+		if _, copied := m.copiedLogs.Load(content); !copied && m.unsaved[p] == layer.Removed && !m.putBackLog(p) {
 			m.keepCopies(map[workspace.Path]string{p: content},
 				fmt.Errorf("%s is gone, and the tree may lack the rows that only it held, because some of this task's work has not landed, or was taken back", p))
 		}

@@ -122,6 +122,7 @@ func NeedsRetry(err error) bool {
 // carryOn follows a commit. If it fails, the work has landed all the same, and the mount is of no more use.
 func (m *Mount) carryOn() {
 	m.touched.Store(false)
+	m.logsTakenBack = slices.DeleteFunc(m.logsTakenBack, func(p workspace.Path) bool { return !m.tx.Proxy().Untouched(databaseOf(p)) })
 	m.ignores.carried.Clear()
 	m.root.eachNode(func(n *node) { n.added = false }) // the tree has it now
 	m.mu.Lock()
@@ -145,6 +146,7 @@ func (m *Mount) Provisionally() error {
 		err := m.applyNewRules() // first, or what it stages would be taken back with the rest
 		mark, markErr := m.tx.Proxy().Mark()
 		m.provisional, m.ignores.addedAtMark, m.ignores.serialAtMark = mark, m.addedPaths(), m.serial.Add(1)
+		m.logsAtMark = m.intactLogs()
 		return cmp.Or(err, markErr)
 	})
 }
@@ -161,6 +163,7 @@ func (m *Mount) takeBack() error {
 	var err error
 	if m.provisional != nil {
 		before := m.tx.Changes()
+		m.noteLogsTakenBack()
 		err = m.tx.Proxy().TakeBack(m.provisional)
 		m.tookBack = !slices.Equal(before, m.tx.Changes())
 		m.undone = m.undone || m.tookBack

@@ -112,13 +112,16 @@ type Mount struct {
 	provisional *client.Mark
 	closed      bool  // and takes no more changes
 	passedOver  *node // an inherited entry that is no longer ignored
-	retries     uint64
-	undone      bool     // some work has been taken back or set aside, and a local file may say that it was done
-	tookBack    bool     // the present call of alone has taken back some of a verification's changes
-	saved       bool     // the layer has been
-	rebuild     *rebuild // while the work is being verified
-	lastRenewal time.Time
-	displaced   map[string]bool // the contents that keepDisplaced has copied
+	discarded   bool  // its work is about to be
+	// The inherited logs that were intact before the latest verification, and those whose databases one has changed in vain: see databases.go.
+	logsAtMark, logsTakenBack []workspace.Path
+	retries                   uint64
+	undone                    bool     // some work has been taken back or set aside, and a local file may say that it was done
+	tookBack                  bool     // the present call of alone has taken back some of a verification's changes
+	saved                     bool     // the layer has been
+	rebuild                   *rebuild // while the work is being verified
+	lastRenewal               time.Time
+	displaced                 map[string]bool // the contents that keepDisplaced has copied
 
 	viewers     viewers
 	calls       calls
