@@ -110,4 +110,7 @@ func codexResumesASubagentsSubagent(w *world) {
 	s.do(agents.Write("a.txt", "new\n"))
 	_, main = s.followUp("/root/change/change")
 	w.isToldToWait(s, main)
+	for s.Stop() != nil {
+	}
+	w.keeps(s, "a.txt", "new\n")
 }
