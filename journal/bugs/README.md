@@ -98,13 +98,13 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-358 are fixed, 28 partly, and 13 not at all. Each file has who found it, the cause, the fix and what that cost.
+365 are fixed, 28 partly, and 13 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
 | Bug | Status | Test |
 |---|---|---|
-| [`mews mv`, `mews rm` and `mews append` destroy ignored files without a word](a-command-of-mews-destroys-ignored-files.md) | **partly fixed** | `TestAChangeFromOutsideTheMountDestroysNoIgnoredFile` |
+| [`mews mv`, `mews rm` and `mews append` destroy ignored files without a word](a-command-of-mews-destroys-ignored-files.md) | **partly fixed** | `TestTheCommandsOfARunKnowOfItsIgnoredFiles` |
 | [`mews commit` falls between the files of a job, and lands half of it](a-commit-falls-between-the-files-of-a-job.md) | **partly fixed** | `TestACommitBesideAJobLandsAllOfItOrNothing` |
 | [A job that has left its session is taken for a daemon, and cut off with exit 0](a-detached-job-is-taken-for-a-daemon.md) | **partly fixed** | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A directory that has run on another machine, or still does, is trusted at home](a-directory-that-ran-elsewhere-is-trusted-at-home.md) | **partly fixed** | `TestADirectoryThatHasRunElsewhereIsNotVouchedForAtHome` |
@@ -158,6 +158,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A staged large file is lost in a long power cut](a-staged-large-file-is-lost-in-a-long-power-cut.md) | fixed | `TestSpareCopiesAreSynced` |
 | [A staged revert of a large file is lost when the snapshot expires](a-staged-revert-of-a-large-file-is-lost-at-expiry.md) | fixed | `TestTasksThatOutlastTheirSnapshots` |
 | [A stale log undoes another's commit to a database in the tree](a-stale-log-undoes-a-commit-to-a-database-in-the-tree.md) | fixed | `TestALogDoesNotOutlastItsDatabaseInTheTree` |
+| [A subagent of an earlier run overwrites another's commit](a-subagent-of-an-earlier-run-overwrites-anothers-commit.md) | fixed | `TestSubagentsThatGoOn` |
 | [A suspended restore wakes up, and undoes later commits](a-suspended-restore-undoes-later-commits.md) | fixed | `TestARestoreThatWakesAfterAnotherHasFinishedWritesNothing` |
 | [A third retry loses the newer of two edits to a file](a-third-retry-loses-the-newer-of-two-edits.md) | fixed | `TestScripts/set-aside` |
 | [A transaction commits on another cluster](a-transaction-commits-on-another-cluster.md) | fixed | `TestATransactionBelongsToItsCluster` |
@@ -268,6 +269,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [An MCP server's listing is not relied on](an-mcp-servers-listing-is-not-relied-on.md) | fixed | `TestAnMCPServersListingIsNotClaudesIndex` |
 | [An older mews serves a stateless replica](an-older-mews-serves-a-stateless-replica.md) | fixed | `TestAStoreWithAStatelessReplicaNamesAnotherFormat` |
 | [`mews check` says that a commit which has landed would abort](check-says-that-a-landed-commit-would-abort.md) | fixed | `TestACheckDoesNotSayThatACommitWhichHasLandedWouldAbort` |
+| [A run of Codex lands its work and then fails, if the model has left its goal active](codex-lands-its-work-and-fails-beside-an-active-goal.md) | fixed | `TestTheTurnOfAGoalCountsOnceTheModelAnswers` |
 | [`mews commit` exits 1 although it has landed](commit-exits-1-although-it-has-landed.md) | fixed | `TestCommands/unprinted` |
 | [After a retry in a mount, `mews commit` prints an ID whose outcome is "aborted"](commit-prints-an-id-whose-outcome-is-aborted.md) | fixed | `TestAnIDThatCommitPrintsHasTheOutcomeOfTheWork` |
 | ["Denied" is taken for "absent"](denied-is-taken-for-absent.md) | fixed | `TestDeniedIsNotTakenForAbsent` |
@@ -275,6 +277,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [`fallocate` or a mapping changes a file while `--verify` runs](fallocate-passes-the-fence.md) | fixed | `TestNoWayOfWritingPassesAVerification` |
 | [`git checkout` keeps an edit to a file that only resembles another](git-checkout-keeps-an-edit-to-a-file-that-resembles-another.md) | fixed | `TestGitCheckoutTakesBackAnEditToAFileThatResemblesAnother` |
 | [`git diff REV^!` prints nothing](git-diff-of-a-commit-and-its-parents-prints-nothing.md) | fixed | `TestADiffOfACommitWithItsParentsIsNotOneWithTheWorkTree` |
+| [Git in a mount does not rely on a pattern that matches nothing](git-does-not-rely-on-a-pattern-that-matches-nothing.md) | fixed | `TestGitReliesOnAPatternThatItSaysMatchesNothing` |
 | [`git grep` and `git ls-files` miss files under a directory with `[` in its path](git-grep-misses-files-under-a-directory-with-brackets.md) | fixed | `TestGitTakesADirectoryWithBracketsAsItIsSpelled` |
 | [`git maintenance` hides objects from import and export](git-maintenance-hides-objects-from-import-and-export.md) | fixed | `TestImportAndExportSeeWhatGitMaintenanceHasPacked` |
 | [Git in a mount prints stand-ins for the parents of a commit](git-prints-stand-ins-for-the-parents-of-a-commit.md) | fixed | `TestParentsAndUnchangedCommitsArePrintedAsInAClone` |
@@ -288,6 +291,8 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [`mews grep` with several `-g` misses a name that has a comma](grep-with-several-globs-misses-a-name-with-a-comma.md) | fixed | `TestCommands/ripgrep_flags` |
 | [Half of the work lands after Codex gives a subagent a follow-up task](half-lands-after-a-codex-follow-up.md) | fixed | `TestCodexStopsWithSomethingStillToCome` |
 | [Half of the work lands before a scheduled prompt, or the next turn of a goal](half-lands-before-a-scheduled-prompt-or-a-goals-next-turn.md) | fixed | `TestClaudeStopsWithSomethingStillToCome` |
+| [Half of the work lands before Claude Code's model has had a subagent's second report](half-lands-before-a-subagents-second-report.md) | fixed | `TestASubagentMayHaveASecondReportToCome` |
+| [Half of the work lands while a Codex subagent goes on unannounced](half-lands-while-a-codex-subagent-goes-on-unannounced.md) | fixed | `TestSubagentsThatGoOn` |
 | [Half of the work lands while a report is on its way to Claude Code's model](half-lands-while-a-report-is-on-its-way-to-claude.md) | fixed | `TestClaudeStopsWithSomethingStillToCome` |
 | [Half of the work lands while Claude Code waits for its wake-up](half-lands-while-claude-waits-for-its-wakeup.md) | fixed | `TestNothingLandsWhileClaudeWaitsForItsOwnWakeup` |
 | [Half the work lands when a model is halted](half-the-work-lands-when-a-model-is-halted.md) | fixed | `TestATaskThatIsCutShort` |
@@ -300,6 +305,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [MCP shows a name that is not UTF-8 as another](mcp-shows-a-name-that-is-not-utf-8-as-another.md) | fixed | `TestANameThatIsNotUTF8IsNotShownAsAnother` |
 | [MCP takes a later diff for news of an earlier change](mcp-takes-a-later-diff-for-news-of-an-earlier-change.md) | fixed | `TestADiffTellsOfAChangeOnlyIfItStartsFromWhatWasRead` |
 | [MCP writes without checking the other files that were read](mcp-writes-without-checking-the-other-files-that-were-read.md) | fixed | `TestAChangeToAnotherFileThatWasReadRefusesTheNextChangeOnce` |
+| [`mews append` in a run parts a file from its hard links](mews-append-parts-a-file-from-its-hard-links.md) | fixed | `TestMewsAppendReachesEachHardLink` |
 | [`mews grep -g` misses files that ripgrep finds](mews-grep-misses-files-with-some-globs.md) | fixed | `TestCommands/ripgrep_flags` |
 | [Nodes that lose their empty files ask to be founded again, and a single node sets its only replica aside](nodes-that-lose-their-empty-files-ask-to-be-founded-again.md) | fixed | `TestAnOnlyReplicaIsKeptWhenEveryEmptyFileHasGone` |
 | [Old packages come back after a reinstall](old-packages-come-back-after-a-reinstall.md) | fixed | `TestAClearedDirectoryLeavesNoMisleadingStamp` |
@@ -503,6 +509,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [`node remove` waits for a node that stands aside, and does not say so](node-remove-waits-unexplained-for-a-node-that-stands-aside.md) | fixed | `TestAdviceNamesANodeThatStandsAsideInTheWayOfARemoval` |
 | [With `--json-schema`, nothing is repaired at the stop](nothing-is-repaired-with-json-schema.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
 | [`mews put` fails if its input outlasts the retention time](put-fails-if-its-input-outlasts-the-retention-time.md) | fixed | `TestAnUploadMayOutlastTheRetentionTime` |
+| [Random tests of swaps fail on a machine that stalls](random-tests-of-swaps-fail-on-a-machine-that-stalls.md) | fixed | `TestAnyRetryCanBeFinished` |
 | [Revoking your own name exits with 1](revoking-your-own-name-exits-with-1.md) | fixed | `TestAnAdminCanRevokeItsOwnName` |
 | [`mews run` drops some environment variables](run-drops-some-environment-variables.md) | fixed | `TestARunPassesOnVariablesThatAShellCannotName` |
 | [`status --wait` calls it safe to stop one of two nodes](status-calls-it-safe-to-stop-one-of-two-nodes.md) | fixed | `TestItIsNotSafeToStopOneOfTwoReplicas` |
