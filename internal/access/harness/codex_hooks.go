@@ -90,7 +90,10 @@ func (c *codexRun) handle(ctx context.Context, task *repair.Task, data []byte) (
 			return c.news(ctx, task, e)
 		}
 	case "SubagentStart":
-		return nil, c.subagents.running(task, e.Agent)
+		if err := c.subagents.running(task, e.Agent); err != nil {
+			c.dropStale(task, e.Agent)
+			return nil, err
+		}
 	case "SubagentStop":
 		child := c.child(e.Agent)
 		if child.catchUp() == nil && len(child.rollout.scripts) > 0 {
@@ -137,6 +140,7 @@ func (c *codexRun) beforeCall(ctx context.Context, task *repair.Task, e codexEve
 		c.newAnswer = false
 	}
 	if err := c.subagents.started(task, repair.Call{ID: e.Call, Conversation: e.Agent, Command: e.command()}); err != nil {
+		c.dropStale(task, e.Agent) // the main conversation is never refused
 		return e.deny(err), nil
 	}
 	return reply, nil
@@ -195,9 +199,20 @@ func (c *codexRun) countFollowUps(task *repair.Task) {
 			continue
 		}
 		if c.subagents.running(task, agent) != nil {
-			task.Warn(subagentIsStale)
+			c.dropStale(task, agent)
 		}
 	}
+}
+
+// dropStale stops counting a subagent whose calls are refused. It holds back no commit, so
+// it must not fail the run when the exit cuts it off. The main model is warned once for each of its turns.
+func (c *codexRun) dropStale(task *repair.Task, agent string) {
+	child := c.child(agent)
+	if child.catchUp() != nil || child.goesOn() {
+		task.Warn(subagentIsStale)
+	}
+	child.endedIn, child.rollout.objected = child.rollout.turn, false
+	c.subagents.stopped(task, agent)
 }
 
 // reapSubagents ends those whose turn has ended with no event.

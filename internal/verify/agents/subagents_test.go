@@ -13,6 +13,8 @@ func TestSubagentsThatGoOn(t *testing.T) {
 		"changed-between-runs": func(w *world) { w.resumesSubagent("between") },
 		"changed-in-first-run": func(w *world) { w.resumesSubagent("during") },
 		"unchanged":            func(w *world) { w.resumesSubagent("never") },
+		"stale-and-thinking":   func(w *world) { w.stopsBesideAStaleSubagent(false) },
+		"stale-and-refused":    func(w *world) { w.stopsBesideAStaleSubagent(true) },
 		"users-hook":           codexHookKeepsASubagentGoing,
 		"nested":               codexResumesASubagentsSubagent,
 	})
@@ -113,4 +115,24 @@ func codexResumesASubagentsSubagent(w *world) {
 	for s.Stop() != nil {
 	}
 	w.keeps(s, "a.txt", "new\n")
+}
+
+// stopsBesideAStaleSubagent stops while a subagent that can change nothing is still thinking.
+func (w *world) stopsBesideAStaleSubagent(calls bool) {
+	s := w.run()
+	w.delegateAndWait(s, agents.Shell("cat src/limit.txt"))
+	word := w.change("src/limit.txt", "%s\n")
+	w.tells(s.do(agents.Write("out.txt", "mine\n")), word)
+	sub, main := s.followUp("change")
+	if calls {
+		sub.Answer(agents.Shell("echo mine >src/limit.txt"))
+		w.tells(s.Next(), "the tree has changed since this conversation last read it")
+	}
+	if main.Answer(); s.Next() == nil || !s.Sent("its calls will be refused") {
+		w.Fatal("the model was not warned")
+	}
+	w.holds("out.txt", "")
+	s.finish()
+	w.holds("out.txt", "mine\n")
+	w.holds("src/limit.txt", word+"\n")
 }
