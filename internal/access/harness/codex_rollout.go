@@ -61,8 +61,9 @@ type rolloutLine struct {
 			Trigger string `json:"turn_trigger"`
 		} `json:"turn_attribution"`
 		Item struct {
-			ID, Cwd, Kind, Status string
-			Agent                 string `json:"agent_thread_id"`
+			ID, Cwd, Kind, Status, Tool string
+			Agent                       string   `json:"agent_thread_id"`
+			Receivers                   []string `json:"receiver_thread_ids"`
 		}
 		State struct {
 			Commands struct {
@@ -116,6 +117,8 @@ func (r *rollout) read(data []byte) (p progress) {
 		p.call, p.dir = item.Item.ID, strings.TrimPrefix(item.Item.Cwd, "file://")
 		if p.failed = item.Item.Status == "failed" || item.Item.Status == "declined"; item.Item.Kind == "started" {
 			p.spawned = item.Item.Agent
+		} else if item.Item.Tool == "spawn_agent" && !p.failed && len(item.Item.Receivers) == 1 { // with the older models' tools
+			p.spawned = item.Item.Receivers[0]
 		}
 	case item.Type == "task_started":
 		r.beforeGoalTurn = item.Attribution.Trigger == "goal" && r.ended && r.lastFinished

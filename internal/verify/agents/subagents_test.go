@@ -2,6 +2,7 @@ package agents_test
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -17,6 +18,7 @@ func TestSubagentsThatGoOn(t *testing.T) {
 		"stale-and-refused":    func(w *world) { w.stopsBesideAStaleSubagent(true) },
 		"users-hook":           codexHookKeepsASubagentGoing,
 		"nested":               codexResumesASubagentsSubagent,
+		"older-model":          codexResumesAnOlderModelsSubagent,
 	})
 }
 
@@ -135,4 +137,38 @@ func (w *world) stopsBesideAStaleSubagent(calls bool) {
 	s.finish()
 	w.holds("out.txt", "mine\n")
 	w.holds("src/limit.txt", word+"\n")
+}
+
+// codexResumesAnOlderModelsSubagent uses the tools of the older models, whose subagents Codex records in another way.
+func codexResumesAnOlderModelsSubagent(w *world) {
+	type object = map[string]any
+	home, model := w.TempDir(), []string{"--model", "gpt-5.5"}
+	s := w.runWith(agents.Options{Home: home, Args: model})
+	sub, main := s.delegate(agents.Tool("multi_agent_v1.spawn_agent", object{"message": "Change it."}))
+	id := strings.TrimPrefix(regexp.MustCompile(`agent_id":"[^"]+`).FindString(main.News), `agent_id":"`)
+	wait := agents.Tool("multi_agent_v1.wait_agent", object{"targets": []string{id}, "timeout_ms": 300_000})
+	main.Answer(wait)
+	sub.Answer()
+	s.Next()
+	s.finish()
+
+	opts := w.resuming(home)
+	resume := opts.Command
+	opts.Command = func(usual []string) []string { return append(resume(usual), model...) }
+	s = w.runWith(opts)
+	s.do(agents.Write("a.txt", "new\n"))
+	s.do(agents.Tool("multi_agent_v1.resume_agent", object{"id": id}))
+	sub, main = s.do(agents.Tool("multi_agent_v1.send_input", object{"target": id, "message": "Now the rest."})), s.Next()
+	if !strings.Contains(sub.News, "Now the rest.") {
+		main, sub = sub, main
+	}
+	main = w.isToldToWait(s, main)
+	sub.Answer(agents.Write("b.txt", "new\n"))
+	sub = s.Next()
+	main.Answer(wait)
+	sub.Answer()
+	s.Next()
+	s.finish()
+	w.holds("a.txt", "new\n")
+	w.holds("b.txt", "new\n")
 }
