@@ -85,6 +85,9 @@ func (c *codexRun) handle(ctx context.Context, task *repair.Task, data []byte) (
 				c.goal = slices.Contains(stringsIn(string(e.Response)), "active")
 			}
 		}
+		if e.Agent != "" && strings.HasSuffix(e.Tool, "spawn_agent") {
+			c.countSpawned(task, c.child(e.Agent))
+		}
 		// A subagent that this call has set going has yet to announce itself.
 		if e.Agent == "" && !c.rollout.midScript() && !strings.HasSuffix(e.Tool, "spawn_agent") && !strings.HasSuffix(e.Tool, "followup_task") {
 			return c.news(ctx, task, e)
@@ -188,6 +191,16 @@ func (c *codexChild) catchUp() error {
 // goesOn reports whether it has begun another turn since it was seen to end, or one of the user's hooks has objected to that end.
 func (c *codexChild) goesOn() bool {
 	return c.rollout.turn != c.endedIn || c.rollout.objected && !c.rollout.ended
+}
+
+// countSpawned counts as running the subagent that another has just started, which may be slow to announce itself.
+func (c *codexRun) countSpawned(task *repair.Task, parent *codexChild) {
+	if parent.catchUp() != nil || len(parent.spawned) == 0 {
+		return
+	} else if agent := parent.spawned[len(parent.spawned)-1]; c.children[agent] == nil {
+		c.child(agent)
+		_ = c.subagents.running(task, agent) // which cannot fail for a new one
+	}
 }
 
 // countFollowUps counts as running each subagent that had ended and has been given more work, for which there is no event.

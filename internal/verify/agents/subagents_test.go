@@ -18,6 +18,7 @@ func TestSubagentsThatGoOn(t *testing.T) {
 		"stale-and-refused":    func(w *world) { w.stopsBesideAStaleSubagent(true) },
 		"users-hook":           codexHookKeepsASubagentGoing,
 		"nested":               codexResumesASubagentsSubagent,
+		"nested-and-slow":      codexStopsBeforeASubagentsSubagent,
 		"older-model":          codexResumesAnOlderModelsSubagent,
 	})
 }
@@ -171,4 +172,29 @@ func codexResumesAnOlderModelsSubagent(w *world) {
 	s.finish()
 	w.holds("a.txt", "new\n")
 	w.holds("b.txt", "new\n")
+}
+
+// codexStopsBeforeASubagentsSubagent has an MCP server that never answers, which holds up the start of each subagent.
+// The inner one is never answered, so the work must not land whether or not it has begun.
+func codexStopsBeforeASubagentsSubagent(w *world) {
+	s := w.runWith(agents.Options{Args: []string{"-c", `mcp_servers.slow={command="sh",args=["-c","cat >/dev/null; exit"]}`}})
+	answer := func(turn *agents.Turn, steps ...agents.Step) *agents.Turn {
+		turn.Answer(steps...)
+		for {
+			if turn = s.Next(); turn == nil || !turn.Fresh {
+				return turn
+			}
+		}
+	}
+	s.do(agents.Write("a.txt", "new\n"))
+	outer, main := s.delegate(codexSpawn)
+	outer = answer(outer, codexSpawn)
+	main.Answer(waitForAgent)
+	for main = answer(outer); main != nil; {
+		main = answer(main)
+	}
+	if !s.Sent("subagent or a call was still at work") {
+		w.Fatal("the model was not told to wait")
+	}
+	w.keeps(s, "a.txt", "new\n")
 }
