@@ -17,6 +17,7 @@ import (
 // backgroundWork follows those two kinds of task, by their IDs.
 type backgroundWork struct {
 	unreported []string          // the main conversation has started these, and has not been told of their end
+	waiting    []string          // the subagents whose latest report was an interim one
 	endsWith   map[string]string // the subagent at whose last answer each is killed
 }
 
@@ -66,8 +67,17 @@ func (b *backgroundWork) isReport(prompt string) bool {
 	}
 	// A subagent reports once for each time that it was given work, and before that if it stops to wait for a command of its own.
 	heading, _, _ := strings.Cut(prompt, "<result>")
-	if i := slices.Index(b.unreported, m[1]); i >= 0 && m[2] != "" && !strings.Contains(heading, "may be interim") {
+	id, interim := m[1], strings.Contains(heading, "may be interim")
+	i := slices.Index(b.unreported, id)
+	if i < 0 || m[2] == "" {
+		return true
+	}
+	// Work that it is given while it waits brings only another interim report, and one last report follows for the whole.
+	if !interim || slices.Contains(b.waiting, id) && slices.Contains(b.unreported[i+1:], id) {
 		b.unreported = slices.Delete(b.unreported, i, i+1)
+	}
+	if b.waiting = slices.DeleteFunc(b.waiting, func(other string) bool { return other == id }); interim {
+		b.waiting = append(b.waiting, id)
 	}
 	return true
 }

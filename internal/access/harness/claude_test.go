@@ -63,3 +63,23 @@ func TestASubagentMayHaveASecondReportToCome(t *testing.T) {
 		}
 	}
 }
+
+func TestOneLastReportAnswersForAllTheWorkOfASubagentThatWaits(t *testing.T) {
+	const last = "<task-notification>\n<task-id>a1</task-id>\n<status>completed</status>\n"
+	const interim = last + "<note>It may resume on its own; the result below may be interim.</note>\n"
+	for name, c := range map[string]struct {
+		started, reports []string
+	}{
+		"it answers a message while it waits": {[]string{"a1", "a1"}, []string{interim, interim, last}},
+		"it waits twice":                      {[]string{"a1"}, []string{interim, interim, last}},
+		"the message comes after its wait":    {[]string{"a1", "a1"}, []string{interim, last, last}},
+		"it waits for each piece of work":     {[]string{"a1", "a1"}, []string{interim, last, interim, last}},
+	} {
+		b := backgroundWork{unreported: c.started}
+		for i, report := range c.reports {
+			if b.isReport(report); (len(b.unreported) == 0) != (i == len(c.reports)-1) {
+				t.Errorf("%s: after report %d, these are awaited: %v", name, i+1, b.unreported)
+			}
+		}
+	}
+}
