@@ -19,7 +19,16 @@ Without the detector it takes 55. Its profile is flat, and its work follows the 
 | in all | 6 CPU minutes: about 27 million allocations on that machine under the detector, and 140 million without | 100 million allocations | 29 million in the six seeds of CI, and 61 in five of the heaviest of 1,164 others |
 | in one virtual second | no limit of its own | 10 million allocations, or 2 CPU minutes | 2.1 million, and 20 seconds |
 
-**Cost.** A run that never ends is still given up, and a busy loop sooner than before. Under the race detector, extra work that is spread over
-many virtual seconds and then ends has more room than it had, since it had next to none.
+**Cost.** A run that never ends is still given up. Under the race detector, extra work that is spread over many virtual seconds and then ends has more room
+than it had, since it had next to none. These defects were put into seed 1, which takes 8 CPU seconds without them or the detector:
+
+| Defect | Given up after |
+|---|---|
+| the client retries a call with no pause, or with one of 1 µs | 4 CPU seconds |
+| a loop that allocates, and sleeps for 1 µs | 3 CPU seconds |
+| a loop that allocates nothing, and sleeps for 1 µs | 2 CPU minutes |
+| a loop that allocates nothing, and takes about 20 CPU seconds in each virtual one | **no rule applies**; the old limit gave it up after 6 CPU minutes |
+
+So for the last kind the test is weaker, and only the timeout of `go test` ends it. Nothing that it counts tells such a loop from a slow machine.
 
 **Not tried.** Pebble's file system in memory copies a whole file at each sync, but that is under a fifth of the cost, which would not have left a safe margin.

@@ -15,4 +15,4 @@ as [the tests' limits](../../docs/testing.md#not-yet-covered) say. These tests m
 **Fix.** They and `TestComparingAgainstAReplay` take a fence for a refusal, but only if a check or a read then shows that a staged swap does not apply. Any other fence still fails them.
 With every refused commit fenced on purpose, they failed at once before this, and pass now.
 
-**Cost.** None. A script or a test that expects one particular commit to be refused can still fail, if a stall strikes within that commit.
+**Cost.** These three would no longer notice a client that fences every refused swap. `TestScripts/swap` does. A script or a test that expects one particular commit to be refused can still fail, if a stall strikes within that commit.

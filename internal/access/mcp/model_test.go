@@ -28,9 +28,9 @@ type world struct {
 	config mcp.Config
 }
 
-// newWorld starts with these files, as put takes them.
 var twoShards = nodetest.Options{Nodes: 3, Cuts: []string{"b"}, Configure: func(_ int, c *node.Config) { c.World.Disk = vfs.NewMem() }}
 
+// newWorld starts with these files, as put takes them.
 func newWorld(t *testing.T, files ...string) *world {
 	t.Parallel()
 	return newWorldOn(t, nodetest.Start(t, twoShards), files...)
