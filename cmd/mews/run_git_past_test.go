@@ -52,6 +52,7 @@ func TestGitInAMountAnswersQuestionsAboutTags(t *testing.T) {
 	s.must(t, questions+` | diff $T/tagged -; echo third >a; git commit -qam third; `+questions+` | diff $T/later -`)
 	s.must(t, questions+` | diff $T/later -
 		for refused in "tag -a v3 -mrelease" "diff --find-copies-harder" "for-each-ref --merged HEAD~2" "log --glob=refs/tags"; do if git $refused; then exit 1; fi; done`)
+	s.must(t, `! { git rev-parse --sq-quote --all; git rev-parse -- --all; } | grep replace`)
 	s.dir = path.Dir(s.dir)
 	var breach error
 	if got := s.run(t, `git tag >$T/tags; grep -qx v1 $T/tags || exit 9`); got.code == 9 {
@@ -96,6 +97,54 @@ func TestAnOuterRepositorysIgnoreRulesStopAtAnInnerOne(t *testing.T) {
 		breach = errors.New("there landed only " + got)
 	}
 	knownbug.Expect(t, "an-outer-gitignore-keeps-an-inner-repositorys-files-local", breach, "only new.o")
+}
+
+func TestGitBelowARepositorysTopKnowsWhichTagsAreMerged(t *testing.T) {
+	t.Parallel()
+	got := startForGit(t).newShell(t).start(t, "sh", "-ec", `git init -qb main source; cd source; git config user.name Ada; git config user.email ada@example.com
+		commit() { echo $1 >$2; git add -A; git commit -qm $1; git tag $1; }
+		mkdir d; commit v1 d/a; commit v2 b; commit v3 d/a; mews import . $D >&2; mews run -C $D/d -- git tag --merged HEAD`)
+	if got.code != exitDone {
+		t.Fatal(got)
+	}
+	var breach error
+	if got.stdout != "v1\nv2\nv3\n" {
+		breach = errors.New("it lists " + got.stdout)
+	}
+	knownbug.Expect(t, "git-in-a-mount-says-that-there-are-no-tags", breach, "lists v1\nv3\n")
+}
+
+// importNested imports, as $D/outer, a repository that ignores *.o and has another in it.
+const importNested = `commit() { git init -q; git add -A; git -c user.name=Ada -c user.email=ada@example.com commit -qm first; }
+	mkdir -p outer/nested; cd outer; echo '*.o' >.gitignore; commit; (cd nested; : >a; commit); mews import . $D/outer >&2; `
+
+func TestIgnoreRulesAboveEveryRepositoryHoldInAnInnerOne(t *testing.T) {
+	t.Parallel()
+	got := startForGit(t).newShell(t).start(t, "sh", "-ec", importNested+`echo .env | mews put $D/.gitignore >&2
+		mews run -C $D/outer/nested -- touch .env new.o; mews ls $D/outer/nested | sed 's,.*/,,' | xargs`)
+	if got.code != exitDone || got.stdout != "a new.o\n" {
+		t.Errorf("want a and new.o in the tree, got %s", got)
+	}
+}
+
+func TestARunInAnInnerRepositoryLeavesWhatTheOuterOneIgnores(t *testing.T) {
+	t.Parallel()
+	cluster := startForGit(t)
+	for _, c := range []struct{ inside, then string }{
+		{"test ! -e d/x.o; ls -A d | xargs test a =", "grep rows nested/d/x.o; ! mews stat $D/outer/nested/d/x.o"},
+		{"test ! -e d/x.o; mv d e; test ! -e e/x.o", "grep rows nested/e/x.o; ! mews stat $D/outer/nested/e/x.o"},
+		{"test ! -e d/x.o; rm -r d", "test ! -e nested/d"},
+		{"echo new >d/x.o", "grep new nested/d/x.o; mews stat $D/outer/nested/d/x.o"},
+	} {
+		t.Run(c.inside, func(t *testing.T) {
+			t.Parallel()
+			got := cluster.newShell(t).start(t, "sh", "-ec", importNested+`run() { mews run --layer shared -C $D/$1 -- sh -ec "$2"; }
+				run outer 'mkdir nested/d; : >nested/d/a; echo rows >nested/d/x.o'; run outer/nested '`+c.inside+`'; run outer '`+c.then+`'`)
+			if got.code != exitDone {
+				t.Error(got)
+			}
+		})
+	}
 }
 
 // In each case only f differs from HEAD~1, until a rival changes or adds a file in d.

@@ -15,7 +15,10 @@ Each bug's file says which format or protocol its fix changed. Together they com
    may keep a new client's stuck commit waiting for 15 minutes. An old client ignores the new `confirmations` of `Begin` and `released` of `Listen`,
    so its exports do not stop after a confirmation once the retention time has passed, and it may reserve again after `mews release` and a restart.
 
-Three things on disk gain a field, and need nothing from you. An export's note counts confirmations. A layer's index ties a database's log to the database, once a task has opened that log.
+An import now lists the repositories inside the one that it loads. Import again to have the outer `.gitignore` [stop at them](an-outer-gitignore-keeps-an-inner-repositorys-files-local.md),
+but first give each its own rules for files such as `.env`, or a run in it will commit those that it writes.
+
+Three more things on disk gain a field, and need nothing from you. An export's note counts confirmations. A layer's index ties a database's log to the database, once a task has opened that log.
 A replica's record may say that it has [dropped its state](a-split-beside-two-damaged-nodes-stops-the-new-shard.md). An older version would serve such a replica, so never start one on a store that `mews status` calls damaged.
 
 **Going back is not supported**, so take a backup first. An older version may open the store, but after a second upgrade and a reboot every node then takes its own disk for an old copy.
@@ -98,7 +101,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-365 are fixed, 28 partly, and 13 not at all. Each file has who found it, the cause, the fix and what that cost.
+369 are fixed, 28 partly, and 13 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -151,6 +154,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A resumed workflow of Claude Code's overwrites another's commit](a-resumed-workflow-overwrites-anothers-commit.md) | fixed | `TestAWorkflowIsNotResumedAfterNews` |
 | [A retry takes unrelated files out of the task's commits, and `git clean` deletes them](a-retry-takes-unrelated-files-out-of-the-tasks-commits.md) | fixed | `TestARetryLeavesOtherFilesInTheTasksCommits` |
 | [A conversation that is rewound overwrites another's commit unseen](a-rewound-conversation-overwrites-anothers-commit.md) | fixed | `TestAConversationThatIsRewound` |
+| [A run in a submodule deletes what the outer repository ignores](a-run-in-a-submodule-deletes-what-the-outer-repository-ignores.md) | fixed | `TestARunInAnInnerRepositoryLeavesWhatTheOuterOneIgnores` |
 | [A second retry of large patches leaves a journal that cannot be read](a-second-retry-of-large-patches-leaves-a-journal-that-cannot-be-read.md) | fixed | `TestASecondRetryOwesTheAppendsOfBothTries` |
 | [A second retry throws away an append that was made since the first](a-second-retry-throws-away-a-new-append.md) | fixed | `TestASecondRetryKeepsAnAppendThatWasMadeSinceTheFirst` |
 | [A task that only reads an ignored database deletes it, and all beside it](a-select-deletes-an-ignored-database.md) | fixed | `TestLandedWorkWhoseIgnoredFilesAreNotKeptLosesNoEarlierData` |
@@ -292,6 +296,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [Half of the work lands after Codex gives a subagent a follow-up task](half-lands-after-a-codex-follow-up.md) | fixed | `TestCodexStopsWithSomethingStillToCome` |
 | [Half of the work lands before a scheduled prompt, or the next turn of a goal](half-lands-before-a-scheduled-prompt-or-a-goals-next-turn.md) | fixed | `TestClaudeStopsWithSomethingStillToCome` |
 | [Half of the work lands before Claude Code's model has had a subagent's second report](half-lands-before-a-subagents-second-report.md) | fixed | `TestASubagentMayHaveASecondReportToCome` |
+| [Half of the work lands while the subagent of an older Codex model is thinking](half-lands-before-an-older-codex-models-subagent.md) | fixed | `TestSubagentsThatGoOn` |
 | [Half of the work lands while a Codex subagent goes on unannounced](half-lands-while-a-codex-subagent-goes-on-unannounced.md) | fixed | `TestSubagentsThatGoOn` |
 | [Half of the work lands while a report is on its way to Claude Code's model](half-lands-while-a-report-is-on-its-way-to-claude.md) | fixed | `TestClaudeStopsWithSomethingStillToCome` |
 | [Half of the work lands while Claude Code waits for its wake-up](half-lands-while-claude-waits-for-its-wakeup.md) | fixed | `TestNothingLandsWhileClaudeWaitsForItsOwnWakeup` |
@@ -334,6 +339,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A link of the tree is trusted once git or `cp -a` makes it again](a-link-is-trusted-once-git-or-cp-makes-it-again.md) | fixed | `TestTheTreeDoesNotLeadOutOfTheMount` |
 | [Any user can drive a mount, and a commit from another network namespace goes round it](a-mounts-socket-is-open-to-all-and-hidden-from-some.md) | fixed | `TestAMountIsReachedThroughTheHomeAlone` |
 | [A revoked founding token gets the authority's key](a-revoked-founding-token-gets-the-key.md) | fixed | `TestAnIdleNodeThatRestartsAloneKnowsWhatWasRevoked` |
+| [A run in a submodule commits what the whole tree ignores](a-run-in-a-submodule-commits-what-the-whole-tree-ignores.md) | fixed | `TestIgnoreRulesAboveEveryRepositoryHoldInAnInnerOne` |
 | [The split of a shard with a long history fills every disk](a-split-of-a-long-history-fills-every-disk.md) | fixed | `TestASplitWaitsUntilWhatItWritesFitsOnTheDisk` |
 | [A web page whose name points at 127.0.0.1 reaches an open node](a-web-page-reaches-an-open-node.md) | fixed | `TestAnOpenNodeRefusesAPageWhoseNamePointsAtIt` |
 | [A wrong clock undoes a revocation, or makes new tokens expired](a-wrong-clock-undoes-a-revocation.md) | fixed | `TestAClockThatIsYearsBehindNeitherUndoesARevocationNorEndsAToken` |
@@ -489,6 +495,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [Busy files use up a task's turns](busy-files-use-up-a-tasks-turns.md) | fixed | `TestTurnsAtABusyFileCostNoneOnceItIsHot` |
 | [`mews chaos --secure` cannot declare a node lost, and reports a stall](chaos-cannot-declare-a-node-of-a-secured-cluster-lost.md) | fixed | `TestANodeOfASecuredClusterIsDeclaredLostWithoutAMajority` |
 | [`chmod u-x` in a mount is dropped](chmod-u-x-is-dropped.md) | fixed | `TestTheOwnersBitSaysWhetherAFileIsExecutable` |
+| [Codex lands its work, and the run fails, beside a subagent that has missed news](codex-lands-its-work-and-fails-beside-a-stale-subagent.md) | fixed | `TestSubagentsThatGoOn` |
 | [Copies of the products that `--verify` rebuilds fill the disk](copies-of-rebuilt-products-fill-the-disk.md) | fixed | `TestReplacedProductsDoNotExceedTheirRoom` |
 | [Copying old content spends the disk quota many times over](copying-old-content-spends-the-disk-quota.md) | fixed | `TestNamingAnOldChunkCostsNoMoreThanStoringIt` |
 | [`cp -p` fails in a mount for every user but root](cp-p-fails-in-a-mount-for-all-but-root.md) | fixed | `TestAnOrdinaryUserWorksInAMount` |

@@ -3,9 +3,9 @@
 - **Class:** wrong answer
 - **Status:** partly fixed
 - **Found by:** a tester of the clients
-- **Test:** `TestGitInAMountAnswersQuestionsAboutTags` in `cmd/mews`, whose last case is expected to fail
+- **Test:** `TestGitInAMountAnswersQuestionsAboutTags` in `cmd/mews`, whose last case is expected to fail, as is `TestGitBelowARepositorysTopKnowsWhichTagsAreMerged`
 - **Format or protocol:** the answer that git gets from its mount has one more field
-- **Known issue:** In a run whose top is above an imported repository, `git tag` and the like may list none of its tags. Start the run in the repository, or run `git describe` first.
+- **Known issue:** In a run whose top is above an imported repository, `git tag` and the like may list none of its tags. In one whose top is below the repository's, `--merged` leaves out the tags whose commits did not touch that directory. Start the run at the repository's top.
 
 **How it showed.** `git tag --points-at HEAD`, `for-each-ref refs/tags` and `rev-parse --tags` printed nothing, with exit 0, although `git tag` listed the imported tags.
 Beside that, `git diff --find-copies-harder` with no revision missed a copy, where the guide says that it is refused.
@@ -19,5 +19,7 @@ The references under `refs/replace` are left out of the lists.
 
 **What remains.** A history below the top is known only once some command has come upon it. To find it takes a listing of every file under the top, since searches pass over its name.
 `go build` runs `git tag -l`, so every run that builds a program in a large tree with no history of its own would pay for that listing. It was not built.
+Below the top, the history is narrowed to the commits that touched that directory, so a tag on another counts as not merged; no fix was tried.
+`git show-ref -s` and `for-each-ref 'refs/**'` still list `refs/replace`.
 
 **Cost.** A question about tags alone that names `HEAD` walks every commit that the cluster keeps, as `git describe` does. A list of all references fetches the imported commits, once for each host.

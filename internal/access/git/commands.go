@@ -208,7 +208,7 @@ var notATag = regexp.MustCompile(`^(HEAD$|refs/(heads|remotes|stash)(/|$))`)
 
 // withoutReplacements changes a command's words so that it lists nothing under refs/replace, which only a miniature has.
 func (s *session) withoutReplacements(words []string) []string {
-	if i := slices.Index(words, "--all"); s.Name == "rev-parse" && i >= 0 {
+	if i := slices.Index(words, "--all"); s.Name == "rev-parse" && i >= 0 && !slices.Contains(words[:i], "--") && !slices.Contains(words, "--sq-quote") {
 		return slices.Insert(words, i, "--exclude=refs/replace/*")
 	} else if s.Name != "for-each-ref" || s.has("--stdin") {
 		return words

@@ -19,7 +19,8 @@ import (
 type Rules struct {
 	dir       string // absolute, and ending in a slash
 	git, mews []pattern
-	excluded  bool // the directory is ignored, so nothing in it counts unless it is tracked
+	excluded  bool   // the directory is ignored, so nothing in it counts unless it is tracked
+	outside   *Rules // see [Rules.IgnoresFromOutside]
 
 	top     string // of the work tree
 	tracked func() ([]string, error)

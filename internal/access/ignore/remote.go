@@ -1,6 +1,10 @@
 package ignore
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
 
 // Files is the text of one directory's .gitignore and .mewsignore, for a tree that is not on the local disk.
 type Files struct{ Git, Mews string }
@@ -12,12 +16,23 @@ func Root(f Files) *Rules { return Rules{dir: "/"}.with(f) }
 func (r *Rules) Below(name string, f Files) *Rules {
 	sub := *r
 	sub.dir, sub.excluded = r.dir+name+"/", r.match(name, true)
+	if r.outside != nil {
+		sub.outside = r.outside.Below(name, f)
+	}
 	return sub.with(f)
 }
 
-// Repository is [Rules.Below] for the top of another repository, which starts git's rules afresh.
-func (r *Rules) Repository(name string, f Files) *Rules {
-	return Rules{dir: r.dir + name + "/", mews: r.mews}.with(f)
+// Repository is [Rules.Below] for the top of another repository, in which git's rules of the one around it do not hold.
+// That one's top is outer, a path from the top of the tree.
+func (r *Rules) Repository(name, outer string, f Files) *Rules {
+	top := strings.TrimSuffix("/"+outer, "/") + "/"
+	above := slices.DeleteFunc(slices.Clone(r.git), func(p pattern) bool { return strings.HasPrefix(p.base, top) })
+	return Rules{dir: r.dir + name + "/", git: above, mews: r.mews, outside: cmp.Or(r.outside, r).Below(name, f)}.with(f)
+}
+
+// IgnoresFromOutside reports whether a name in an inner repository would be ignored, were that a plain directory.
+func (r *Rules) IgnoresFromOutside(name string, isDir bool) bool {
+	return r.outside != nil && r.outside.match(name, isDir)
 }
 
 func (r Rules) with(f Files) *Rules {

@@ -93,6 +93,15 @@ func (m *Mount) ignored(p workspace.Path, isDir bool) (bool, error) {
 	return rules.Ignores(p.Name(), isDir)
 }
 
+// ignoredFromOutside is ignored for a run whose top is outside the inner repository that this one's is in.
+func (m *Mount) ignoredFromOutside(p workspace.Path, isDir bool) (bool, error) {
+	rules, err := m.rules(p.Parent())
+	if err != nil {
+		return false, err
+	}
+	return rules.IgnoresFromOutside(p.Name(), isDir), nil
+}
+
 // rules holds no lock while it reads. If an ignore file changes meanwhile, its result goes into a map that has been forgotten.
 func (m *Mount) rules(dir workspace.Path) (*ignore.Rules, error) {
 	i := &m.ignores
@@ -130,25 +139,25 @@ func (m *Mount) loadRules(dir workspace.Path) (_ *ignore.Rules, err error) {
 		}
 		texts[i] = string(text)
 	}
-	nested, err := m.isNestedRepository(dir)
+	outer, err := m.repositoryAround(dir)
 	if err != nil {
 		return nil, err
 	}
-	rules := m.rulesOf(above, dir, texts, nested)
+	rules := m.rulesOf(above, dir, texts, outer)
 	for i, name := range ignoreFiles {
 		if shown, _ := rules.Ignores(name, false); inherited[i] && !shown { // see revive
 			texts[i] = ""
-			rules = m.rulesOf(above, dir, texts, nested)
+			rules = m.rulesOf(above, dir, texts, outer)
 		}
 	}
 	return rules, nil
 }
 
-// isNestedRepository reports whether a run's top is in dir, and that is a repository inside an imported one.
+// repositoryAround returns the top of an imported repository, if a run's top is in dir, and that is another inside it.
 // Either it has been imported by itself too, or the import of an outer one has listed it.
-func (m *Mount) isNestedRepository(dir workspace.Path) (bool, error) {
+func (m *Mount) repositoryAround(dir workspace.Path) (*workspace.Path, error) {
 	if m.Marker == nil || dir == workspace.Root || !dir.Contains(m.Marker.Dir) {
-		return false, nil
+		return nil, nil
 	}
 	tx := m.client.At(m.ctx, m.tx.Snapshot())
 	own, err := historyIn(tx, dir)
@@ -160,10 +169,10 @@ func (m *Mount) isNestedRepository(dir workspace.Path) (bool, error) {
 			inner, err = m.innerRepositories(tx, p, outer)
 		}
 		if outer != nil && own != nil || slices.Contains(inner, string(dir.Rebase(p, workspace.Root))) {
-			return true, nil
+			return &p, nil
 		}
 	}
-	return false, err
+	return nil, err
 }
 
 // historyIn returns the entry of the imported history in dir, or nil.
@@ -193,10 +202,10 @@ func (m *Mount) innerRepositories(tx *client.Txn, dir workspace.Path, history *a
 	return inner, nil
 }
 
-func (m *Mount) rulesOf(above *ignore.Rules, dir workspace.Path, texts [2]string, nested bool) *ignore.Rules {
+func (m *Mount) rulesOf(above *ignore.Rules, dir workspace.Path, texts [2]string, outer *workspace.Path) *ignore.Rules {
 	files := ignore.Files{Git: texts[0], Mews: texts[1]}
-	if nested {
-		return above.Repository(dir.Name(), files)
+	if outer != nil {
+		return above.Repository(dir.Name(), string(*outer), files)
 	} else if above != nil {
 		return above.Below(dir.Name(), files)
 	}

@@ -92,6 +92,8 @@ func (n *node) revive(ctx context.Context, name string) error {
 	} else if local {
 		n.adopt(ctx, n.m.nodeOf(ctx, e))
 		return nil
+	} else if ignored, err := n.m.ignoredFromOutside(n.path().Join(name), e.Mode&syscall.S_IFMT == syscall.S_IFDIR); ignored || err != nil {
+		return err
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

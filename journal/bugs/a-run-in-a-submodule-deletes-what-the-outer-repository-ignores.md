@@ -1,0 +1,18 @@
+# A run in a submodule deletes what the outer repository ignores
+
+- **Class:** lost data
+- **Status:** fixed
+- **Found by:** a tester of a fix
+- **Test:** `TestARunInAnInnerRepositoryLeavesWhatTheOuterOneIgnores` in `cmd/mews`
+- **Format or protocol:** unchanged
+
+**How it showed.** A layer had a submodule's `.env`, which only the outer `.gitignore` matched. Once the outer rules [stopped at the submodule](an-outer-gitignore-keeps-an-inner-repositorys-files-local.md),
+the first run there that looked for the file deleted it, with no warning and no copy.
+
+**Cause.** An inherited entry goes when no rule matches it any more. But this rule had not gone: it only did not hold for that run.
+
+**Fix.** An entry that the outer rules match stays in the layer. That run does not see it, and it shows again in a run at the outer top, or once the submodule has a rule for it.
+
+**Failed try.** To keep every entry whose rule has gone passed the tests of layers, but then such a file follows a move unseen, and comes back any time later.
+
+**Cost.** Such files keep their room in the layer.
