@@ -85,7 +85,7 @@ func TestAChangeFromOutsideTheMountDestroysNoIgnoredFile(t *testing.T) {
 	const fill, copies = "echo rows > d/sub/x.o; ", "$MEWS_ROOT/../replaced/*/files/$D"
 	cluster := startForRuns(t)
 	for name, change := range map[string]string{
-		"a move":           outsideTheRun + "mews mv $D/d $D/e",
+		"a move":           "mews mv $D/d $D/e",
 		"a removal":        outsideTheRun + "mews rm $D/d/sub/c; mews rm $D/d/sub",
 		"appends":          outsideTheRun + "echo 1 | mews append $D/d/sub/x.o; echo 2 | mews append $D/d/sub/x.o",
 		"another's commit": "cat d/sub/x.o; theirs 'mv d e'; mews retry --show",
@@ -113,8 +113,8 @@ func TestAChangeFromOutsideTheMountDestroysNoIgnoredFile(t *testing.T) {
 func TestIgnoredFilesFollowAMoveFromOutsideTheMount(t *testing.T) {
 	cluster := startForRuns(t)
 	for name, move := range map[string]string{
-		"by a command outside the run": outsideTheRun + "mews mv $D/d $D/e",
-		"by another's commit":          "theirs 'mv d e'; mews retry --show",
+		"by mews mv":          "mews mv $D/d $D/e",
+		"by another's commit": "theirs 'mv d e'; mews retry --show",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -125,11 +125,27 @@ func TestIgnoredFilesFollowAMoveFromOutsideTheMount(t *testing.T) {
 	}
 }
 
+func TestMewsMvPublishesNoIgnoredFile(t *testing.T) {
+	const fill = "echo /d/.env >> .gitignore; echo secret > d/.env; "
+	cluster := startForRuns(t)
+	for name, move := range map[string]string{
+		"out from under its rule": "mews mv $D/d $D/e",
+		"and back":                "mews mv $D/d $D/e; mews mv $D/e $D/d",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			layerCase{
+				{script: fill}, {script: move, says: "d/.env, are gone"},
+				{script: "refused mews stat $D/d/.env; refused mews stat $D/e/.env; holds $MEWS_ROOT/../replaced/*/files/$D/d/.env secret"},
+			}.check(t, cluster.newShell(t))
+		})
+	}
+}
+
 func TestTheCommandsOfARunKnowOfItsIgnoredFiles(t *testing.T) {
 	const fill = "echo rows > d/sub/x.o; : > empty/x.o; "
 	cluster := startForRuns(t)
 	for name, c := range map[string]struct{ change, check string }{
-		"they move":                                      {"mews mv $D/d $D/new/e", "holds new/e/sub/x.o rows; holds new/e/a 1; test ! -e d; mews stat $D/new/e/a; refused mews stat $D/new/e/sub/x.o"},
 		"they are appended to":                           {"echo 2 | mews append $D/d/sub/x.o", "holds d/sub/x.o rows 2; refused mews stat $D/d/sub/x.o"},
 		"they keep a directory":                          {"refused mews rm $D/empty", "test -e empty/x.o; rm empty/x.o; mews rm $D/empty; mews rm -r $D/d; test ! -e d -a ! -e empty"},
 		"a bad move does nothing":                        {"refused mews mv $D/d $D/d/new/e; refused mews mv $D/d $D/empty; refused mews mv $D/d $D/f/e", "holds d/sub/x.o rows; test ! -e d/new"},
@@ -204,7 +220,7 @@ func TestCopiesOfDisplacedFilesDoNotFillTheDisk(t *testing.T) {
 	t.Run("only data exceeds the room", func(t *testing.T) {
 		t.Parallel()
 		layerCase{
-			{flags: "--layer-space 64KiB", script: "seq 200000 > d/big.o; cp f d/notes.o; " + sqliteDatabase + " | cat - d/big.o > d/db.o; " + outsideTheRun + "mews mv $D/d $D/e"},
+			{flags: "--layer-space 64KiB", script: "seq 200000 > d/big.o; cp f d/notes.o; " + sqliteDatabase + " | cat - d/big.o > d/db.o; mews mv $D/d $D/e"},
 			{script: copies + "test -s d/db.o; holds d/notes.o 1; test ! -e d/big.o"},
 		}.check(t, cluster.newShell(t))
 	})

@@ -110,8 +110,7 @@ func rmCommand(a *app) *cobra.Command {
 
 func mvCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{Use: "mv FROM TO", Short: "Rename a file or a whole directory, making the target's parents", Args: cobra.ExactArgs(2)}
-	inMount := func() (bool, error) { return a.throughMount("mv", renameWithParents) }
-	return writer(a, cmd, inMount, func(tx *client.Txn, names []string) error {
+	return writer(a, cmd, nil, func(tx *client.Txn, names []string) error {
 		if strings.HasSuffix(cmd.Flags().Arg(1), "/") {
 			info, err := tx.Lstat(names[0])
 			if err != nil {

@@ -15,7 +15,8 @@ import (
 )
 
 // Only a mount knows of ignored files and hard links, and a change that is staged behind its back would destroy the first and part the second.
-// So in a run, mv, rm and append ask it first, and where there are any, mv and append go through it as any program would, and rm refuses.
+// So in a run, rm and append ask it first, and where there are any, append goes through it as any program would, and rm refuses.
+// mv does not, since a move through the mount commits the files that no rule matches at their new paths.
 
 // exitDeclined ends a forwarded command that has printed nothing, and has to be carried out by its caller, since a process may not enter its own mount.
 const exitDeclined passedExit = -1
@@ -38,8 +39,6 @@ func needsMount(m *mount.Mount, command string, paths []workspace.Path) bool {
 		return false
 	case command == "append":
 		return m.IsLocalFile(paths[0]) || m.IsHardLinked(paths[0])
-	case command == "mv":
-		return m.HoldsLocal(paths[0]) && m.RenamesInTree(paths[0], paths[1])
 	}
 	return command == "rm" && m.HoldsLocal(paths[0])
 }
@@ -103,11 +102,4 @@ func appendToFile(name string, data []byte) error {
 	}
 	_, err = file.Write(data)
 	return errors.Join(err, file.Close())
-}
-
-func renameWithParents(names []string) error {
-	if err := os.MkdirAll(filepath.Dir(names[1]), 0o777); err != nil {
-		return err
-	}
-	return os.Rename(names[0], names[1])
 }

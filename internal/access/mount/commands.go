@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-works/mews/workspace"
 )
 
-// A command such as "mews mv" stages its change in the transaction, which has no local entries and no hard links.
+// A command such as "mews rm" stages its change in the transaction, which has no local entries and no hard links.
 // So it first asks the mount whether its paths have any. Where they have none, the question adds nothing to what is relied on.
 // Each answer is false if there is an error, which the command then meets for itself.
 
@@ -50,26 +50,6 @@ func (m *Mount) HoldsLocal(p workspace.Path) bool {
 		return nil
 	})
 	return found
-}
-
-// RenamesInTree reports whether a program that made the parents of to, and renamed the directory from, would stage what the transaction's own rename does.
-// It would not if to is taken, or is behind a link, or if a rule would keep it local.
-func (m *Mount) RenamesInTree(from, to workspace.Path) bool {
-	m.names.Lock()
-	defer m.names.Unlock()
-	if from.Contains(to) || !m.treeLacks(to) || m.tx.Proxy().MayWrite(from.String()) != nil || m.tx.Proxy().MayWrite(to.String()) != nil {
-		return false
-	}
-	p := workspace.Root
-	for name := range strings.SplitSeq(string(to), "/") {
-		p = p.Join(name)
-		if info, err := m.tx.Proxy().Unrelied().Lstat(p.String()); err == nil && !info.IsDir() || err != nil && !errors.Is(err, workspace.NotExist) {
-			return false
-		} else if ignored, err := m.ignored(p, true); err != nil || ignored || m.hides(name) {
-			return false
-		}
-	}
-	return true
 }
 
 // From here on, each function needs Mount.names for writing.

@@ -212,7 +212,7 @@ func TestCodexLandsOnlyWholeWork(t *testing.T) {
 		"subagent-at-work": codexStopsBeforeSubagent,
 		"subagent-fails":   codexSubagentFails,
 		"stages-changes":   codexStagesChanges,
-		"moves-ignored":    codexMovesIgnoredFiles,
+		"appends-ignored":  codexAppendsToAnIgnoredFile,
 		"script":           codexScriptSeesOneTree,
 		"stop-hook": func(w *world) {
 			w.refusedAtFirst(w.runWith(agents.Options{StopHook: "test -e b.txt || { echo b.txt is not done >&2; exit 2; }"}))
@@ -310,10 +310,10 @@ func claudeRerunsInTheBackground(w *world) {
 	w.keeps(s, "out.txt", "mine\n")
 }
 
-func codexMovesIgnoredFiles(w *world) {
+func codexAppendsToAnIgnoredFile(w *world) {
 	w.commit(map[string]string{"app/.gitignore": "*.log\n"})
 	s := w.run()
-	s.do(agents.Shell(strings.ReplaceAll(`echo one >app/x.log && echo two | mews append @/app/x.log && mews mv @/app @/web && cp web/x.log out.txt`, "@", w.dir)))
+	s.do(agents.Shell(strings.ReplaceAll(`echo one >app/x.log && echo two | mews append @/app/x.log && cp app/x.log out.txt && mews mv @/app @/web`, "@", w.dir)))
 	w.lands(s)
 	w.holds("out.txt", "one\ntwo\n")
 	w.holds("web/.gitignore", "*.log\n")
