@@ -101,7 +101,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-369 are fixed, 28 partly, and 13 not at all. Each file has who found it, the cause, the fix and what that cost.
+372 are fixed, 28 partly, and 13 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -340,6 +340,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [Any user can drive a mount, and a commit from another network namespace goes round it](a-mounts-socket-is-open-to-all-and-hidden-from-some.md) | fixed | `TestAMountIsReachedThroughTheHomeAlone` |
 | [A revoked founding token gets the authority's key](a-revoked-founding-token-gets-the-key.md) | fixed | `TestAnIdleNodeThatRestartsAloneKnowsWhatWasRevoked` |
 | [A run in a submodule commits what the whole tree ignores](a-run-in-a-submodule-commits-what-the-whole-tree-ignores.md) | fixed | `TestIgnoreRulesAboveEveryRepositoryHoldInAnInnerOne` |
+| [A split beside pending appends fills every disk](a-split-beside-pending-appends-fills-every-disk.md) | fixed | `TestASplitCountsTheIntentsThatItWritesAgain` |
 | [The split of a shard with a long history fills every disk](a-split-of-a-long-history-fills-every-disk.md) | fixed | `TestASplitWaitsUntilWhatItWritesFitsOnTheDisk` |
 | [A web page whose name points at 127.0.0.1 reaches an open node](a-web-page-reaches-an-open-node.md) | fixed | `TestAnOpenNodeRefusesAPageWhoseNamePointsAtIt` |
 | [A wrong clock undoes a revocation, or makes new tokens expired](a-wrong-clock-undoes-a-revocation.md) | fixed | `TestAClockThatIsYearsBehindNeitherUndoesARevocationNorEndsAToken` |
@@ -354,6 +355,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [Collecting removed files kills every node, again after each restart](collecting-removals-kills-every-node.md) | fixed | `TestManyRemovalsOfAFileDropItsVersionsOnce` |
 | [Deletions that abort fill every disk](deletions-that-abort-fill-every-disk.md) | fixed | `TestDeletionsThatAbortStopShortOfTheFreeSpace` |
 | [`mews dev --secure` shows a join token to every user of the machine](dev-shows-a-join-token-to-every-user.md) | fixed | `TestALocalClusterPutsNoTokenOnACommandLine` |
+| [After millions of empty appends, a file's readers exhaust every node's memory](empty-appends-make-readers-exhaust-every-node.md) | fixed | `TestAFullBacklogOfEmptyAppendsFitsInMemory` |
 | [A token with no paths fills every disk with empty commits](empty-commits-fill-every-disk.md) | fixed | `TestLongMessagesCountAsContent` |
 | [Errors tell a narrow token the names at which shards start](errors-tell-where-shards-start.md) | fixed | `TestAnErrorDoesNotSayWhereAShardStarts` |
 | [One small commit has many times its quota written](folds-write-past-the-disk-quota.md) | fixed | `TestTheFoldsOfOneCommitStopAtTheQuota` |
@@ -495,6 +497,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [Busy files use up a task's turns](busy-files-use-up-a-tasks-turns.md) | fixed | `TestTurnsAtABusyFileCostNoneOnceItIsHot` |
 | [`mews chaos --secure` cannot declare a node lost, and reports a stall](chaos-cannot-declare-a-node-of-a-secured-cluster-lost.md) | fixed | `TestANodeOfASecuredClusterIsDeclaredLostWithoutAMajority` |
 | [`chmod u-x` in a mount is dropped](chmod-u-x-is-dropped.md) | fixed | `TestTheOwnersBitSaysWhetherAFileIsExecutable` |
+| [Claude Code's stop does not commit after a message to a waiting subagent](claude-does-not-commit-after-a-message-to-a-waiting-subagent.md) | fixed | `TestOneLastReportAnswersForAllTheWorkOfASubagentThatWaits` |
 | [Codex lands its work, and the run fails, beside a subagent that has missed news](codex-lands-its-work-and-fails-beside-a-stale-subagent.md) | fixed | `TestSubagentsThatGoOn` |
 | [Copies of the products that `--verify` rebuilds fill the disk](copies-of-rebuilt-products-fill-the-disk.md) | fixed | `TestReplacedProductsDoNotExceedTheirRoom` |
 | [Copying old content spends the disk quota many times over](copying-old-content-spends-the-disk-quota.md) | fixed | `TestNamingAnOldChunkCostsNoMoreThanStoringIt` |

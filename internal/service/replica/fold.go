@@ -42,8 +42,11 @@ const mostFoldsDue = 1024
 
 // weightOf is what patches add to each read of a file of some size, in bytes. A swap searches the file, which is far quicker than to send it.
 func weightOf(patches *api.Patches, size uint64) int {
-	const searchedPerSent = 512
+	const searchedPerSent, decodedVersion, decodedPatch = 512, 320, 128
 	weight := patches.SizeVT()
+	if patches != nil {
+		weight += decodedVersion + decodedPatch*len(patches.List)
+	}
 	if patches.Swaps() {
 		weight += len(patches.List) * int(min(size, workspace.MaxSwapFileBytes)/searchedPerSent)
 	}

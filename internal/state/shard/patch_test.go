@@ -260,3 +260,16 @@ func TestAnAppendBeneathALargeOneCountsTowardsAFilesLimit(t *testing.T) {
 	}
 	knownbug.Expect(t, "appends-can-take-a-file-just-past-its-limit", breach, "too many")
 }
+
+func TestASplitCountsTheIntentsThatItWritesAgain(t *testing.T) {
+	for _, at := range []workspace.Path{"a", "f005", "z"} {
+		f := newFixtureWithMemTable(t, keys.Tree, 64<<20)
+		f.appendToEach(1, 10, 100<<10)
+		foreseen, err := f.SplitBytes(keys.Entry(at), 1<<30)
+		f.must(err)
+		batch := f.db.NewBatch()
+		if f.must(f.Split(batch, keys.Entry(at), 2)); int64(batch.Len()) > foreseen+1000 {
+			t.Errorf("a split at %s wrote %d bytes, and foresaw %d", at, batch.Len(), foreseen)
+		}
+	}
+}

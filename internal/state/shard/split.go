@@ -26,8 +26,11 @@ func (s *Shard) Split(batch *pebble.Batch, at keys.Key, child keys.ShardID) erro
 	return st.commit()
 }
 
-// SplitBytes is about how much of the change index a split would write again, all in one batch. It stops counting once that is over most.
+// SplitBytes is about how much of the intents and the change index a split would write again, all in one batch. It stops counting once that is over most.
 func (s *Shard) SplitBytes(at keys.Key, most int64) (bytes int64, err error) {
+	for _, p := range s.View().intents.parts {
+		bytes += int64(p.SizeVT())
+	}
 	_, err = unlessEnough(statepb.Each(s.db, s.changeIndex(), func(stored, value []byte) error {
 		var changes statepb.Changes
 		if err := changes.UnmarshalVTUnsafe(value); err != nil {
