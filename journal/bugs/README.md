@@ -101,7 +101,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-372 are fixed, 28 partly, and 13 not at all. Each file has who found it, the cause, the fix and what that cost.
+372 are fixed, 28 partly, and 15 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -112,6 +112,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A job that has left its session is taken for a daemon, and cut off with exit 0](a-detached-job-is-taken-for-a-daemon.md) | **partly fixed** | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A directory that has run on another machine, or still does, is trusted at home](a-directory-that-ran-elsewhere-is-trusted-at-home.md) | **partly fixed** | `TestADirectoryThatHasRunElsewhereIsNotVouchedForAtHome` |
 | [A machine that is put back with its memory vouches for itself](a-machine-put-back-with-its-memory-vouches-for-itself.md) | **partly fixed** | `TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory` |
+| [A task that moves a directory, and does not land, loses the ignored files in it](a-move-that-does-not-land-loses-ignored-files.md) | **open** | `TestIgnoredFilesComeBackFromAMoveThatDoesNotLand` |
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestADamagedManifestCostsNoGoodCopy` |
 | [An outer `.gitignore` keeps an inner repository's files local](an-outer-gitignore-keeps-an-inner-repositorys-files-local.md) | **partly fixed** | `TestAnOuterRepositorysIgnoreRulesStopAtAnInnerOne` |
@@ -373,6 +374,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A node that catches up fills its own disk, and then cannot start](a-node-that-catches-up-fills-its-disk-and-cannot-start.md) | **partly fixed** | `TestAFollowerThatIsShortOfRoomPutsOffWhatItHasMissed` |
 | [A secured cluster waits for an emptied node that cannot join](a-secured-cluster-waits-for-an-emptied-node-that-cannot-join.md) | **open** | `TestAnEmptiedNodeJoinsBesideOneThatWasRebooted` |
 | [A spare node waits for a dead registrar](a-spare-node-waits-for-a-dead-registrar.md) | **open** | `TestAdviceNamesTheNodeThatASpareWaitsFor` |
+| [Pending appends from many nodes exhaust a replica's memory](pending-appends-from-many-nodes-exhaust-a-replica.md) | **open** | `TestAShardBoundsThePatchesOfItsIntents` |
 | [The only sound copy of a shard cannot catch up from two damaged logs](the-only-sound-copy-cannot-catch-up-from-damaged-logs.md) | **partly fixed** | `TestASoundReplicaCatchesUpFromLogsThatAreDamagedFurtherBack` |
 | [Two old disks stop a shard, though the third has every commit](two-old-disks-stop-a-shard-beside-a-sound-third.md) | **partly fixed** | `TestTwoOldDisksCatchUpWithTheThird` |
 | [On a busy machine a command misses its turn in a mount, and the commit is refused](a-busy-machine-loses-a-commands-turn.md) | fixed | `TestATurnIsGivenWhileASignOfLifeIsHeldUp` |

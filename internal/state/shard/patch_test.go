@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-works/mews/api"
@@ -272,4 +273,25 @@ func TestASplitCountsTheIntentsThatItWritesAgain(t *testing.T) {
 			t.Errorf("a split at %s wrote %d bytes, and foresaw %d", at, batch.Len(), foreseen)
 		}
 	}
+}
+
+// Each of a shard's replicas keeps its intents decoded, at about 100 bytes for an empty append.
+func TestAShardBoundsThePatchesOfItsIntents(t *testing.T) {
+	const commits, files = 8, 250
+	f := newFixtureWithMemTable(t, keys.Tree, 64<<20)
+	patches := &api.Patches{List: slices.Repeat([]*api.Patch{{}}, workspace.MaxPatches)}
+	breach := fmt.Errorf("it holds %d patches", commits*files*workspace.MaxPatches)
+	for attempt := range uint64(commits) {
+		p := &statepb.Prepare{Attempt: &statepb.Attempt{Id: 1 + attempt, Txn: []byte{byte(attempt)}, Bound: 5}}
+		for i := range files {
+			p.Writes = append(p.Writes, &statepb.Write{
+				Key: []byte(keys.Entry(workspace.Path(fmt.Sprintf("%d-%03d", attempt, i)))), Since: 5,
+				Version: &statepb.Version{Kind: api.Kind_FILE, Partial: true, Patches: patches},
+			})
+		}
+		if applied := f.apply(f.View().Span, &statepb.Command{Op: &statepb.Command_Prepare{Prepare: p}}); applied.Refusal != nil || applied.Result.Blocked {
+			breach = nil
+		}
+	}
+	knownbug.Expect(t, "pending-appends-from-many-nodes-exhaust-a-replica", breach, "2000000 patches")
 }
