@@ -17,7 +17,7 @@ import (
 func newExpiringShell(t *testing.T, retentionMs uint64) *shell {
 	nodetest.NeedFUSE(t)
 	expire := filepath.Join(t.TempDir(), "expire")
-	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Settings: &api.Settings{RetentionMs: retentionMs}, Configure: func(_ int, c *node.Config) {
+	cluster := nodetest.Start(t, nodetest.Options{Settings: &api.Settings{RetentionMs: retentionMs}, Configure: func(_ int, c *node.Config) {
 		c.World.HighestFloor = func() workspace.Timestamp {
 			text, _ := os.ReadFile(expire)
 			id, _ := workspace.ParseTxnID(strings.TrimSpace(string(text))) // until there is one, nothing expires

@@ -27,8 +27,8 @@ than it had, since it had next to none. These defects were put into seed 1, whic
 | the client retries a call with no pause, or with one of 1 µs | 4 CPU seconds |
 | a loop that allocates, and sleeps for 1 µs | 3 CPU seconds |
 | a loop that allocates nothing, and sleeps for 1 µs | 2 CPU minutes |
-| a loop that allocates nothing, and takes about 20 CPU seconds in each virtual one | **no rule applies**; the old limit gave it up after 6 CPU minutes |
+| a loop that allocates nothing, and takes about 20 CPU seconds in each virtual one | at first never; the old limit gave it up after 6 CPU minutes |
 
-So for the last kind the test is weaker, and only the timeout of `go test` ends it. Nothing that it counts tells such a loop from a slow machine.
+For the last kind a rule was then added, and tried only on made-up readings: a run may use the old 6 CPU minutes, plus 30 µs for each allocation. It gives such a loop up some minutes later than the old limit did.
 
 **Not tried.** Pebble's file system in memory copies a whole file at each sync, but that is under a fifth of the cost, which would not have left a safe margin.

@@ -15,6 +15,6 @@ These tests run mounts and real programs, so they cannot have [virtual time](a-t
 **Fix.** `node.World.HighestFloor` lets a test bound what may be collected. A snapshot now expires only if it is too old, and is also from before the point at which the test waits for an expiry.
 The retention times, scripts and assertions are the same. The like tests of `agents`, `backup`, `git/past`, `mcp`, `repair` and `transfer` have it too, through `nodetest.StartExpiring`.
 
-**Cost.** Each case needs a cluster of its own. In `cmd/mews` that has one node, where they had shared three, and there and in `agents` it runs in the test's process.
+**Cost.** Each case needs a cluster of its own. In `cmd/mews` and `agents` it runs in the test's process.
 
 **What remains.** Most tests still fail if the machine stands still for over 20 s: `init` gives up after that, and a call after 30 s, as they should.

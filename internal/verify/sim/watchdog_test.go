@@ -33,6 +33,9 @@ type budget struct {
 // journal/bugs/a-sound-seed-is-taken-for-a-hang.md has what sound runs use.
 var costliest = budget{allocations: 100e6, allocationsASecond: 10e6, cpuASecond: 2 * time.Minute}
 
+// A run may use idleCPU, and for its work twice what the slowest machine that we have seen needed under the race detector.
+const idleCPU, cpuAnAllocation = 6 * time.Minute, 30 * time.Microsecond
+
 // A reading is what the process had used when the virtual clock was at a time.
 type reading struct {
 	at, cpu     time.Duration
@@ -58,6 +61,9 @@ func (m *meter) excess(now reading) string {
 	}
 	if n := now.allocations - m.first.allocations; n > m.allocations {
 		return fmt.Sprint(n, " allocations")
+	}
+	if used := now.cpu - m.first.cpu; used > idleCPU+cpuAnAllocation*time.Duration(now.allocations-m.first.allocations) {
+		return fmt.Sprint(used, " of CPU time, which its work does not explain")
 	}
 	if n := now.allocations - m.recent.allocations; n > m.allocationsASecond {
 		return fmt.Sprint(n, " allocations in one of its seconds")
@@ -167,12 +173,22 @@ func TestAClockThatCrawlsIsAHang(t *testing.T) {
 
 func TestASlowMachineIsNoHang(t *testing.T) {
 	spending := meter{budget: costliest}
-	for look := range time.Duration(2000) { // a heavy seed, at a tenth of the usual speed
-		now := reading{at: look * beat / 2, cpu: look * time.Second, allocations: uint64(look) * 20000}
+	for look := range time.Duration(1200) { // a heavy seed, at a fifth of its usual speed under the race detector
+		now := reading{at: look * beat, cpu: look * time.Second, allocations: uint64(look) * 25000}
 		if excess := spending.excess(now); excess != "" {
 			t.Fatal("it was given up after ", excess)
 		}
 	}
+}
+
+func TestALoopThatAllocatesNothingAndLetsTheClockCreepIsAHang(t *testing.T) {
+	spending := meter{budget: costliest}
+	for look := range time.Duration(600) {
+		if spending.excess(reading{at: look * beat / 2, cpu: look * time.Second, allocations: uint64(look) * 10000}) != "" {
+			return
+		}
+	}
+	t.Error("it was not given up after ten minutes")
 }
 
 func TestARunThatGoesOnForEverIsAHang(t *testing.T) {
