@@ -164,7 +164,7 @@ func (a *attempt) carryOn(ctx context.Context, task *repair.Task, r record, id w
 			a.notef("mews: carrying on with the %s that this conversation had staged", count(changes, "change"))
 			task.Warn("your last run ended before its work had landed. That work is here, but a command or a subagent that was running then may have done only a part of its own.")
 		}
-		a.unchanged = err == nil && earlier.ID() == id && len(a.mount.Txn().Ungiven()) == 0
+		a.unchanged = err == nil && earlier.ID() == id && task.Unchanged()
 		return errors.Join(err, earlier.Close())
 	}
 	return errors.New("there is no record of what this conversation has read and written. It began elsewhere, is a fork, is too old, or had its transaction ended by hand")

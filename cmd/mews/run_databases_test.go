@@ -134,3 +134,39 @@ func TestRowsInTheLogOfADatabaseInTheTreeAreNotLost(t *testing.T) {
 		s.must(t, "grep -q latest db; test ! -e db-wal -a ! -e "+copies)
 	})
 }
+
+func TestAnOldLogIsNotShownBesideWorkThatTookItIn(t *testing.T) {
+	const takeIn = "echo $MEWS_TXN > $T/txn; cat db-wal >> db; rm db-wal; "
+	const resume = `export MEWS_TXN=$(cat txn); mkfifo ready
+		mews mount m > ready & read _ < ready; trap 'kill $! || true; wait' EXIT; grep -q latest m/$D/db; refused test -e m/$D/db-wal`
+	cluster := startForRuns(t)
+	for name, c := range map[string]struct{ task, meanwhile, then string }{
+		// The pipes hold mews up as it saves the layer.
+		"mews has a signal as it closes": {`cd $MEWS_ROOT/../layer; rm -f size unlanded; mkfifo size unlanded; pwd > $T/at; exit 3`,
+			`cat $at/size; rm $at/size; kill $!; sleep 0.2; cat $at/unlanded; rm $at/unlanded`,
+			`refused mews diff --txn $(cat txn); mews run -C $D -- grep -q latest db-wal`},
+		"or before": {"echo > $T/at; exec sleep 300", "kill $!", resume},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			layerCase{{script: "echo '*wal' >> .gitignore; echo rows > db"}, {script: "cat db; { " + sqliteLog + "; echo latest; } > db-wal"}}.check(t, s)
+			if got := s.start(t, "sh", "-c", prelude+"mkfifo at; mews run -C $D -- sh -ec "+quote(takeIn+c.task)+" & read at < at; "+c.meanwhile+"; refused wait $!; "+c.then); got.code != exitDone {
+				t.Error(got)
+			}
+		})
+	}
+}
+
+func TestKeptWorkHasTheLogThatItLeft(t *testing.T) {
+	cluster := startForRuns(t)
+	for _, change := range []string{"echo more >> db", "echo other > db", "head -c 300000 /dev/urandom > db", "printf x 1<> db"} {
+		s := cluster.newShell(t)
+		layerCase{{script: "echo '*wal' >> .gitignore; echo rows > db"}}.check(t, s)
+		s.run(t, "echo $MEWS_TXN > $T/txn; "+change+"; "+sqliteLog+" > db-wal; cat g; meanwhile 'echo 2 > g'")
+		if got := s.start(t, "sh", "-c", prelude+`export MEWS_TXN=$(mews retry --txn $(cat txn)); mkfifo ready
+			mews mount m > ready & read _ < ready; trap 'kill $! || true; wait' EXIT; test -e m/$D/db-wal`); got.code != exitDone {
+			t.Errorf("%s: %s", change, got)
+		}
+	}
+}

@@ -13,5 +13,6 @@ That wrote the file from memory, and the other's line was gone, with exit 0. Cla
 
 **Fix.** Each subagent is listed beside the record at its first call. It may go on in a later run only if there has been no retry since it began,
 and the resumed conversation has met no conflict. Otherwise its calls are refused, as within one run, and the model is told to use a new one.
+At first that counted a conflict over what only `--verify` had read, of which no model is told, so most subagents were refused under that flag. Now it does not.
 
 **Cost.** One synced write for each subagent, and two for each run that has any. After a crash, or a conflict over a file that it never read, a subagent is refused though it could have gone on.

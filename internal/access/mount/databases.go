@@ -92,7 +92,7 @@ func (n *node) databaseHash() []byte {
 }
 
 // isOutdatedLog reports whether the directory n has inherited e as the log of a database that another commit has changed since.
-// The answer is relied on. What the task itself does to that database is its own affair, as on any disk. It needs Mount.names.
+// The answer is relied on. What the task itself does to that database is its own affair, as on any disk, unless it did that before this mount. It needs Mount.names.
 func (n *node) isOutdatedLog(ctx context.Context, e *layer.Entry) (bool, error) {
 	if e.LogOf == nil || !n.tracked() {
 		return false, nil
@@ -101,11 +101,21 @@ func (n *node) isOutdatedLog(ctx context.Context, e *layer.Entry) (bool, error) 
 	database, err := n.findShown(ctx, p.Name())
 	if isDeadEnd(err) {
 		return false, nil
-	} else if err != nil || !database.tracked() || !n.m.tx.Proxy().Untouched(p) {
+	} else if err != nil || !database.tracked() || !n.m.tx.Proxy().Untouched(p) && !slices.Contains(n.m.changedBefore, p) {
 		return false, err
 	}
 	now, err := n.m.tx.Proxy().Lookup(p.String())
 	return err == nil && !bytes.Equal(now.Hash, e.LogOf), err
+}
+
+// noteChangedDatabases is for work that comes from before the mount. If that was cut short, the layer still has the logs that it took in.
+// It needs Mount.names for writing.
+func (m *Mount) noteChangedDatabases() {
+	for p := range m.inheritedLogs() {
+		if !m.tx.Proxy().Untouched(databaseOf(p)) {
+			m.changedBefore = append(m.changedBefore, databaseOf(p))
+		}
+	}
 }
 
 // removeOutdatedLogs comes before a retry shows another file in the place of n. It needs Mount.names for writing.
@@ -165,12 +175,12 @@ func (m *Mount) dropStamps() {
 	}
 }
 
-// NoteFailed is for a mount that is about to close with work that has not landed, and that may be known to be discarded next.
-func (m *Mount) NoteFailed(discarded bool) {
+// NoteFailed is for a mount that is about to close with work that has not landed, and that it may be allowed to discard as it closes.
+func (m *Mount) NoteFailed(mayDiscard bool) {
 	m.failed.Store(true)
 	m.names.Lock()
 	defer m.names.Unlock()
-	m.discarded = discarded && !m.tx.Ended()
+	m.mayDiscard = mayDiscard && !m.tx.Ended()
 }
 
 // intactLogs returns the inherited logs that are still there, beside databases that the task has not changed. It needs Mount.names for writing.
@@ -192,15 +202,19 @@ func (m *Mount) noteLogsTakenBack() {
 	}
 }
 
+// discard ends the transaction, and reports whether its work is gone. It is not if another process has committed or retried it first.
+func (m *Mount) discard() bool {
+	m.discarded = m.discarded || m.mayDiscard && m.tx.Discard() == nil && len(m.tx.Changes()) == 0
+	return m.discarded
+}
+
 // putBackLog keeps a removed log for the next task, if the change that took it into its database can never land. Were that
-// change to be resumed, the log would be played into a newer database. It needs Mount.names for writing.
-func (m *Mount) putBackLog(p workspace.Path) bool {
-	untouched := m.tx.Proxy().Untouched(databaseOf(p))
-	if untouched && !slices.Contains(m.logsTakenBack, p) || !untouched && !m.discarded {
-		return false
-	}
+// change to be resumed, the log would be played into a newer database, so it is discarded first. It needs Mount.names for writing.
+func (m *Mount) putBackLog(p workspace.Path, untouched bool) bool {
 	dir, _ := m.nodeAt(p)
 	if dir == nil || dir.saved == nil || !dir.tracked() {
+		return false
+	} else if untouched && !slices.Contains(m.logsTakenBack, p) || !untouched && !m.discard() {
 		return false
 	}
 	e := &layer.Entry{Children: m.layer.Entries}
@@ -218,8 +232,12 @@ func (m *Mount) keepRemovedLogs() {
 	if !m.failed.Load() && !m.undone {
 		return
 	}
-	for p, content := range m.inheritedLogs() {
-		if _, copied := m.copiedLogs.Load(content); !copied && m.unsaved[p] == layer.Removed && !m.putBackLog(p) {
+	logs, untouched := m.inheritedLogs(), map[workspace.Path]bool{}
+	for p := range logs { // now, since after a discard all are
+		untouched[p] = m.tx.Proxy().Untouched(databaseOf(p))
+	}
+	for p, content := range logs {
+		if _, copied := m.copiedLogs.Load(content); !copied && m.unsaved[p] == layer.Removed && !m.putBackLog(p, untouched[p]) {
 			m.keepCopies(map[workspace.Path]string{p: content},
 				fmt.Errorf("%s is gone, and the tree may lack the rows that only it held, because some of this task's work has not landed, or was taken back", p))
 		}

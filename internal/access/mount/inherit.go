@@ -29,6 +29,7 @@ func (m *Mount) openLayer() {
 		m.dropStamps()
 	}
 	m.root.inherit(m.layer.Entries)
+	m.noteChangedDatabases()
 	for _, c := range staged {
 		if c.Op == client.Put {
 			m.layer.Times.Staged(c.Path)

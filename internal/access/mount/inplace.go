@@ -328,6 +328,7 @@ func (m *Mount) TakeOver(earlier *client.Txn, note func(workspace.TxnID) error) 
 		}
 		m.ignores.forget()
 		m.noteSetAside()
+		m.noteChangedDatabases()
 		return m.noteCarried()
 	})
 }

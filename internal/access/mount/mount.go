@@ -112,9 +112,11 @@ type Mount struct {
 	provisional *client.Mark
 	closed      bool  // and takes no more changes
 	passedOver  *node // an inherited entry that is no longer ignored
-	discarded   bool  // its work is about to be
+	mayDiscard  bool  // its work as it closes
+	discarded   bool  // and it has
 	// The inherited logs that were intact before the latest verification, and those whose databases one has changed in vain: see databases.go.
 	logsAtMark, logsTakenBack []workspace.Path
+	changedBefore             []workspace.Path // the databases of inherited logs that its work had changed before it came here
 	retries                   uint64
 	undone                    bool     // some work has been taken back or set aside, and a local file may say that it was done
 	tookBack                  bool     // the present call of alone has taken back some of a verification's changes

@@ -65,7 +65,7 @@ func (m *Mount) saveLayer(unfinished []*node) {
 		m.Warn(fmt.Errorf("the ignored files could not be kept for the next task: %w", err))
 		return
 	}
-	if m.saved, m.unsaved = true, nil; len(m.tx.Changes()) == 0 && !m.undone {
+	if m.saved, m.unsaved = true, nil; len(m.tx.Changes()) == 0 && !m.undone && !m.discarded {
 		m.layer.Landed()
 	}
 }

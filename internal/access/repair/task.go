@@ -334,7 +334,19 @@ func (t *Task) excuseVerify() error {
 		return nil
 	}
 	tx := t.mount.Txn()
-	var views []client.View
+	return tx.Given(t.excused(tx)...)
+}
+
+// Unchanged reports whether all that the conversation has read still holds. What only the verifying command has read need not.
+func (t *Task) Unchanged() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	tx := t.mount.Txn()
+	return len(tx.Ungiven()) == 0 || t.Verify != "" && len(tx.Ungiven(t.excused(tx)...)) == 0
+}
+
+// excused returns the views that would clear the conflicts over what only the verifying command has read.
+func (t *Task) excused(tx *client.Txn) (views []client.View) {
 	for _, path := range workspace.ByPath(tx.Ungiven()) {
 		if t.mayHaveSeen(path) {
 			continue
@@ -342,7 +354,7 @@ func (t *Task) excuseVerify() error {
 			views = append(views, client.View{Kind: client.Diff, Path: path.Path})
 		}
 	}
-	return tx.Given(views...)
+	return views
 }
 
 // mayHaveSeen reports whether a call may have looked at a path with no credit for it. The kernel

@@ -16,6 +16,8 @@ func TestSubagentsThatGoOn(t *testing.T) {
 		"unchanged":            func(w *world) { w.resumesSubagent("never") },
 		"stale-and-thinking":   func(w *world) { w.stopsBesideAStaleSubagent(false) },
 		"stale-and-refused":    func(w *world) { w.stopsBesideAStaleSubagent(true) },
+		"only-verified":        func(w *world) { w.resumesSubagent("never", "--verify=cat src/checked.txt") },
+		"read-and-verified":    func(w *world) { w.resumesSubagent("between", "--verify=cat src/limit.txt") },
 		"users-hook":           codexHookKeepsASubagentGoing,
 		"nested":               codexResumesASubagentsSubagent,
 		"nested-and-slow":      codexStopsBeforeASubagentsSubagent,
@@ -34,9 +36,10 @@ func (s *session) followUp(target string) (sub, main *agents.Turn) {
 }
 
 // resumesSubagent has a subagent write, in a second run, a file that it read in the first. The rival may have changed that.
-func (w *world) resumesSubagent(changed string) {
+func (w *world) resumesSubagent(changed string, flags ...string) {
 	home, want := w.TempDir(), "mine\n"
-	s := w.runWith(agents.Options{Home: home})
+	w.commit(map[string]string{"src/checked.txt": "old\n"})
+	s := w.runWith(agents.Options{Home: home}, flags...)
 	w.delegateAndWait(s, agents.Shell("cat src/limit.txt; echo mine >out.txt"))
 	if changed == "during" {
 		word := w.change("src/limit.txt", "%s\n")
@@ -46,8 +49,9 @@ func (w *world) resumesSubagent(changed string) {
 	if s.finish(); changed == "between" {
 		want = w.change("src/limit.txt", "%s\n") + "\n"
 	}
+	w.commit(map[string]string{"src/checked.txt": "new\n"}) // which no model has read
 
-	s = w.runWith(w.resuming(home))
+	s = w.runWith(w.resuming(home), flags...)
 	sub, main := s.followUp("change")
 	sub.Answer(agents.Shell("echo mine >src/limit.txt"))
 	sub = s.Next()
