@@ -2,12 +2,14 @@ package harness
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"os/exec"
 	"runtime"
 	"testing"
 
 	"github.com/kestrel-works/mews/internal/access/mount"
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 )
 
 func TestAnMCPServersListingIsNotClaudesIndex(t *testing.T) {
@@ -82,4 +84,20 @@ func TestOneLastReportAnswersForAllTheWorkOfASubagentThatWaits(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestNoReportIsAwaitedOnceAMessageHasEndedASubagentsWait(t *testing.T) {
+	const last = "<task-notification>\n<task-id>a1</task-id>\n<status>completed</status>\n"
+	b := backgroundWork{unreported: []string{"a1"}}
+	b.isReport(last + "<note>It may resume on its own; the result below may be interim.</note>\n")
+	var message, stop claudeEvent
+	message.Tool, message.Response = "SendMessage", []byte(`{"resumedAgentId":"a1"}`)
+	stop.Tool, stop.Agent, stop.Response = "TaskStop", "a1", []byte(`{"task_id":"b1"}`)
+	b.afterCall(nil, message)
+	b.afterCall(nil, stop)
+	var breach error
+	if b.isReport(last); len(b.unreported) > 0 {
+		breach = errors.New("another report is awaited")
+	}
+	knownbug.Expect(t, "claudes-stop-does-not-commit-if-a-message-ends-a-subagents-wait", breach, "is awaited")
 }
