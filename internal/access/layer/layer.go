@@ -155,10 +155,19 @@ func (l *Layer) Save(entries []Entry, serial uint64, scratch string) error {
 	return l.sweep(before)
 }
 
+// Forget follows [Layer.Save], and saves the layer again without the entries at some paths.
+func (l *Layer) Forget(paths []workspace.Path) error {
+	gone := map[workspace.Path]bool{}
+	for _, p := range paths {
+		gone[p] = true
+	}
+	return l.Save(without(workspace.Root, l.Entries, gone), l.Serial+2, "") // no content is new
+}
+
 // count puts new content in the batch, and works out Batches. It corrects Links, since the mount
 // may have dropped some names unseen. It returns the disk that the content takes.
 func (l *Layer) count(batch string) (size int64) {
-	links := map[uint64]int{}
+	links, counted := map[uint64]int{}, map[string]bool{}
 	l.Batches = map[string]int{}
 	walk(l.Entries, func(e *Entry) {
 		if e.Links > 0 {
@@ -168,7 +177,10 @@ func (l *Layer) count(batch string) (size int64) {
 			e.Content = batch + "/" + e.Content
 		}
 		if e.Content != "" && links[e.Ino] < 2 {
-			size += (e.Size + 4095) &^ 4095
+			if !counted[e.Content] { // a directory that has moved may be at two paths
+				size += (e.Size + 4095) &^ 4095
+			}
+			counted[e.Content] = true
 			l.Batches[e.batch()]++
 		}
 	})

@@ -132,7 +132,7 @@ func (m *Mount) carryOn() {
 	if next, err := m.tx.Proxy().Sequel(); err != nil {
 		m.Warn(err)
 	} else {
-		m.tx = next
+		m.tx, m.hasLanded = next, true
 	}
 }
 

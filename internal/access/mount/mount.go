@@ -123,7 +123,9 @@ type Mount struct {
 	saved                     bool     // the layer has been
 	rebuild                   *rebuild // while the work is being verified
 	lastRenewal               time.Time
-	displaced                 map[string]bool // the contents that keepDisplaced has copied
+	displaced                 map[string]bool  // the contents that keepDisplaced has copied
+	hasLanded                 bool             // it has gone on after a commit
+	movedFrom                 []workspace.Path // what the layer keeps only in case a move does not land: see moved.go
 
 	viewers     viewers
 	calls       calls

@@ -106,11 +106,10 @@ func (m *Mount) keepReplaced(r *rebuild) {
 func (m *Mount) keepDisplaced(c client.Change, cause string) {
 	lost, overwrites := m.localContents(c.Path), c.Op != "" && c.Op != client.Patch && c.Op != client.Mkdir
 	maps.DeleteFunc(lost, func(p workspace.Path, content string) bool {
-		isPackage := strings.Contains("/"+string(p), "/node_modules/") || strings.Contains(string(p), "/site-packages/")
 		if _, n := m.nodeAt(p); m.tookBack && n != nil && n.madeSinceMark() {
 			return true
 		}
-		return m.displaced[content] || isPackage || p == c.Path && overwrites
+		return m.displaced[content] || isPackage(p) || p == c.Path && overwrites
 	})
 	for _, content := range lost {
 		m.displaced[content] = true
@@ -119,6 +118,10 @@ func (m *Mount) keepDisplaced(c client.Change, cause string) {
 		m.keepCopies(lost, fmt.Errorf("the ignored files at %s, such as %s, are gone, because %s",
 			c.Path, slices.Min(slices.Collect(maps.Keys(lost))), cause))
 	}
+}
+
+func isPackage(p workspace.Path) bool {
+	return strings.Contains("/"+string(p), "/node_modules/") || strings.Contains(string(p), "/site-packages/")
 }
 
 // keepCopies copies local files that are about to go, and warns of that. Only databases, settings and the smallest files may exceed the room for copies.

@@ -56,7 +56,7 @@ func (m *Mount) saveLayer(unfinished []*node) {
 	}
 	m.builders.mu.Lock()
 	defer m.builders.mu.Unlock()
-	entries := s.directory(m.root)
+	entries := m.keepMoved(s.directory(m.root))
 	if m.layer.Task = m.tx.Proxy().Task(); m.undone {
 		m.layer.Task = workspace.TxnID{}
 	}
@@ -119,6 +119,9 @@ func (m *Mount) Landed() {
 	m.DropChanged()
 	m.names.RLock()
 	defer m.names.RUnlock()
+	if m.saved && len(m.movedFrom) > 0 {
+		_ = m.layer.Forget(m.movedFrom) // or they stay, at paths that the tree lacks
+	}
 	if m.saved && !m.undone {
 		m.layer.Landed()
 	}
