@@ -116,35 +116,45 @@ func TestGitBelowARepositorysTopKnowsWhichTagsAreMerged(t *testing.T) {
 
 // importNested imports, as $D/outer, a repository that ignores *.o and has another in it.
 const importNested = `commit() { git init -q; git add -A; git -c user.name=Ada -c user.email=ada@example.com commit -qm first; }
-	mkdir -p outer/nested; cd outer; echo '*.o' >.gitignore; commit; (cd nested; : >a; commit); mews import . $D/outer >&2; `
+	mkdir -p outer/nested; cd outer; printf '*.o\n!.env.example\n' >.gitignore; commit; (cd nested; : >a; commit); mews import . $D/outer >&2; `
 
 func TestIgnoreRulesAboveEveryRepositoryHoldInAnInnerOne(t *testing.T) {
 	t.Parallel()
-	got := startForGit(t).newShell(t).start(t, "sh", "-ec", importNested+`echo .env | mews put $D/.gitignore >&2
-		mews run -C $D/outer/nested -- touch .env new.o; mews ls $D/outer/nested | sed 's,.*/,,' | xargs`)
-	if got.code != exitDone || got.stdout != "a new.o\n" {
-		t.Errorf("want a and new.o in the tree, got %s", got)
+	got := startForGit(t).newShell(t).start(t, "sh", "-ec", importNested+`echo '.env*' | mews put $D/.gitignore >&2
+		mews run -C $D/outer/nested -- touch .env .env.example new.o; mews ls $D/outer/nested | sed 's,.*/,,' | xargs`)
+	if got.code != exitDone || got.stdout != ".env.example a new.o\n" {
+		t.Errorf("want .env.example, a and new.o in the tree, got %s", got)
 	}
 }
 
 func TestARunInAnInnerRepositoryLeavesWhatTheOuterOneIgnores(t *testing.T) {
 	t.Parallel()
 	cluster := startForGit(t)
+	play := func(t *testing.T, inside, then string) ran {
+		return cluster.newShell(t).start(t, "sh", "-ec", importNested+`run() { mews run --layer shared -C $D/$1 -- sh -ec "$2"; }
+			run outer 'cd nested; echo d.bak >.gitignore; mkdir d data.o; : >d/a; echo rows >d/x.o; echo rows >data.o/db'; run outer/nested '`+inside+`'; run outer '`+then+`'`)
+	}
 	for _, c := range []struct{ inside, then string }{
 		{"test ! -e d/x.o; ls -A d | xargs test a =", "grep rows nested/d/x.o; ! mews stat $D/outer/nested/d/x.o"},
 		{"test ! -e d/x.o; mv d e; test ! -e e/x.o", "grep rows nested/e/x.o; ! mews stat $D/outer/nested/e/x.o"},
+		{"mv d d.bak; mv d.bak d", "grep rows nested/d/x.o; ! mews stat $D/outer/nested/d/x.o"},
 		{"test ! -e d/x.o; rm -r d", "test ! -e nested/d"},
 		{"echo new >d/x.o", "grep new nested/d/x.o; mews stat $D/outer/nested/d/x.o"},
 	} {
 		t.Run(c.inside, func(t *testing.T) {
 			t.Parallel()
-			got := cluster.newShell(t).start(t, "sh", "-ec", importNested+`run() { mews run --layer shared -C $D/$1 -- sh -ec "$2"; }
-				run outer 'mkdir nested/d; : >nested/d/a; echo rows >nested/d/x.o'; run outer/nested '`+c.inside+`'; run outer '`+c.then+`'`)
-			if got.code != exitDone {
+			if got := play(t, c.inside, c.then); got.code != exitDone {
 				t.Error(got)
 			}
 		})
 	}
+	var breach error
+	if got := play(t, "mkdir -p data.o", "cat nested/data.o/db || :"); got.code != exitDone {
+		t.Fatal(got)
+	} else if got.stdout != "rows\n" {
+		breach = errors.New("the file is gone")
+	}
+	knownbug.Expect(t, "a-run-in-a-submodule-deletes-what-the-outer-repository-ignores", breach, "gone")
 }
 
 // In each case only f differs from HEAD~1, until a rival changes or adds a file in d.

@@ -101,7 +101,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-372 are fixed, 28 partly, and 15 not at all. Each file has who found it, the cause, the fix and what that cost.
+372 are fixed, 29 partly, and 15 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -113,6 +113,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A directory that has run on another machine, or still does, is trusted at home](a-directory-that-ran-elsewhere-is-trusted-at-home.md) | **partly fixed** | `TestADirectoryThatHasRunElsewhereIsNotVouchedForAtHome` |
 | [A machine that is put back with its memory vouches for itself](a-machine-put-back-with-its-memory-vouches-for-itself.md) | **partly fixed** | `TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory` |
 | [A task that moves a directory, and does not land, loses the ignored files in it](a-move-that-does-not-land-loses-ignored-files.md) | **open** | `TestIgnoredFilesComeBackFromAMoveThatDoesNotLand` |
+| [A run in a submodule deletes what the outer repository ignores](a-run-in-a-submodule-deletes-what-the-outer-repository-ignores.md) | **partly fixed** | `TestARunInAnInnerRepositoryLeavesWhatTheOuterOneIgnores` |
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestADamagedManifestCostsNoGoodCopy` |
 | [An outer `.gitignore` keeps an inner repository's files local](an-outer-gitignore-keeps-an-inner-repositorys-files-local.md) | **partly fixed** | `TestAnOuterRepositorysIgnoreRulesStopAtAnInnerOne` |
@@ -155,7 +156,6 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A resumed workflow of Claude Code's overwrites another's commit](a-resumed-workflow-overwrites-anothers-commit.md) | fixed | `TestAWorkflowIsNotResumedAfterNews` |
 | [A retry takes unrelated files out of the task's commits, and `git clean` deletes them](a-retry-takes-unrelated-files-out-of-the-tasks-commits.md) | fixed | `TestARetryLeavesOtherFilesInTheTasksCommits` |
 | [A conversation that is rewound overwrites another's commit unseen](a-rewound-conversation-overwrites-anothers-commit.md) | fixed | `TestAConversationThatIsRewound` |
-| [A run in a submodule deletes what the outer repository ignores](a-run-in-a-submodule-deletes-what-the-outer-repository-ignores.md) | fixed | `TestARunInAnInnerRepositoryLeavesWhatTheOuterOneIgnores` |
 | [A second retry of large patches leaves a journal that cannot be read](a-second-retry-of-large-patches-leaves-a-journal-that-cannot-be-read.md) | fixed | `TestASecondRetryOwesTheAppendsOfBothTries` |
 | [A second retry throws away an append that was made since the first](a-second-retry-throws-away-a-new-append.md) | fixed | `TestASecondRetryKeepsAnAppendThatWasMadeSinceTheFirst` |
 | [A task that only reads an ignored database deletes it, and all beside it](a-select-deletes-an-ignored-database.md) | fixed | `TestLandedWorkWhoseIgnoredFilesAreNotKeptLosesNoEarlierData` |
@@ -183,6 +183,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [An interrupted agent's work is discarded](an-interrupted-agents-work-is-discarded.md) | fixed | `TestWorkIsKept` |
 | [An interrupted `put` or `append` stages half of its input](an-interrupted-put-stages-half-of-its-input.md) | fixed | `TestInputThatASignalCutsShortIsNotWritten` |
 | [An old disk that is brought back to its first machine serves the past](an-old-disk-that-is-brought-home-serves-the-past.md) | fixed | `TestALogsEndIsNotBelievedIfTheStoreHasRunSince` |
+| [An old log is played into work that was kept](an-old-log-is-played-into-work-that-was-kept.md) | fixed | `TestAnOldLogIsNotShownBesideWorkThatTookItIn` |
 | [As a container's first process, `mews run` cuts off a background job, and lands half](as-a-containers-first-process-a-run-cuts-off-its-jobs.md) | fixed | `TestAJobThatMewsHasAdoptedIsStillAJob` |
 | [Claude Code kills a subagent's job, and half of it lands](claude-kills-a-subagents-job-and-half-lands.md) | fixed | `TestClaudeStopsWithSomethingStillToCome` |
 | [Ctrl-C in an interactive program discards its work](ctrl-c-in-an-interactive-program-discards-its-work.md) | fixed | `TestRun` |

@@ -10,6 +10,6 @@
 
 **Cause.** The fix that [stops the outer repository's rules](an-outer-gitignore-keeps-an-inner-repositorys-files-local.md) at an inner one dropped every `.gitignore` above that, even those that belong to no repository.
 
-**Fix.** Only the rules from the outer repository's top downwards are dropped.
+**Fix.** Only the rules from the outer repository's top downwards are dropped. Its `!` lines stay, or a file that it exempts from a higher rule would not land.
 
-**Cost.** None.
+**Cost.** A higher rule that names the inner repository's own directory, or one above it, still does not hold in a run there, as it does not for an import of that directory.

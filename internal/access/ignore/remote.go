@@ -22,11 +22,11 @@ func (r *Rules) Below(name string, f Files) *Rules {
 	return sub.with(f)
 }
 
-// Repository is [Rules.Below] for the top of another repository, in which git's rules of the one around it do not hold.
+// Repository is [Rules.Below] for the top of another repository, in which git's rules of the one around it do not hold, but for its exemptions.
 // That one's top is outer, a path from the top of the tree.
 func (r *Rules) Repository(name, outer string, f Files) *Rules {
 	top := strings.TrimSuffix("/"+outer, "/") + "/"
-	above := slices.DeleteFunc(slices.Clone(r.git), func(p pattern) bool { return strings.HasPrefix(p.base, top) })
+	above := slices.DeleteFunc(slices.Clone(r.git), func(p pattern) bool { return strings.HasPrefix(p.base, top) && !p.negated })
 	return Rules{dir: r.dir + name + "/", git: above, mews: r.mews, outside: cmp.Or(r.outside, r).Below(name, f)}.with(f)
 }
 
