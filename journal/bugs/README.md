@@ -101,7 +101,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-372 are fixed, 29 partly, and 15 not at all. Each file has who found it, the cause, the fix and what that cost.
+372 are fixed, 30 partly, and 15 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -112,7 +112,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A job that has left its session is taken for a daemon, and cut off with exit 0](a-detached-job-is-taken-for-a-daemon.md) | **partly fixed** | `TestAJobThatIsCutOffRefusesTheCommit` |
 | [A directory that has run on another machine, or still does, is trusted at home](a-directory-that-ran-elsewhere-is-trusted-at-home.md) | **partly fixed** | `TestADirectoryThatHasRunElsewhereIsNotVouchedForAtHome` |
 | [A machine that is put back with its memory vouches for itself](a-machine-put-back-with-its-memory-vouches-for-itself.md) | **partly fixed** | `TestOtherMembersCatchAMachineThatWasPutBackWithItsMemory` |
-| [A task that moves a directory, and does not land, loses the ignored files in it](a-move-that-does-not-land-loses-ignored-files.md) | **open** | `TestIgnoredFilesComeBackFromAMoveThatDoesNotLand` |
+| [A task that moves a directory, and does not land, loses the ignored files in it](a-move-that-does-not-land-loses-ignored-files.md) | **partly fixed** | `TestIgnoredFilesComeBackFromAMoveThatDoesNotLand` |
 | [A run in a submodule deletes what the outer repository ignores](a-run-in-a-submodule-deletes-what-the-outer-repository-ignores.md) | **partly fixed** | `TestARunInAnInnerRepositoryLeavesWhatTheOuterOneIgnores` |
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestADamagedManifestCostsNoGoodCopy` |
@@ -447,6 +447,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A reservation outlasts its twenty minutes](a-reservation-outlasts-its-twenty-minutes.md) | **open** | `TestAReservationEndsInTwentyMinutesHoweverItIsInterrupted` |
 | [Appends can take a file just past its limit](appends-can-take-a-file-just-past-its-limit.md) | **open** | `TestAnAppendBeneathALargeOneCountsTowardsAFilesLimit` |
 | [With autotools, each task configures again, and one that fails deletes the Makefile](autotools-reconfigures-in-every-task.md) | **partly fixed** | `TestConfigureDoesNotCauseItsOwnNextRun` |
+| [Claude's stop does not commit if a message ends a subagent's wait](claudes-stop-does-not-commit-if-a-message-ends-a-subagents-wait.md) | **open** | `TestNoReportIsAwaitedOnceAMessageHasEndedASubagentsWait` |
 | [`--verify` hides a product because of a name that its build never used](verify-hides-a-product-for-a-name-that-it-never-used.md) | **open** | `TestVerifyShowsAProductWhoseSourcesAreUnchanged` |
 | [A backup of a half-restored tree succeeds](a-backup-of-a-half-restored-tree-succeeds.md) | fixed | `TestAnInterruptedRestoreFinishes` |
 | [A bad sector is not taken for damage, and blocks the moves of its shard](a-bad-sector-blocks-a-shards-moves.md) | fixed | `TestALeaderWithABadSectorHandsOverAndIsReplaced` |
