@@ -57,3 +57,9 @@ func TestWhatATaskWritesInAMovedDirectoryOutlastsAConflict(t *testing.T) {
 	layerCase{{script: "cat f; mv d e; echo rows > e/x.o; theirs 'echo 2 > f'", code: exitConflict, says: "conflict"}}.check(t, s)
 	knownbug.Expect(t, "a-move-that-does-not-land-loses-ignored-files", breachIf(s.run(t, "test ! -e d/x.o"), "it is gone"), "is gone")
 }
+
+func TestAnIgnoredFileOutlastsAFailedTaskThatAppendedToIt(t *testing.T) {
+	s := startForRuns(t).newShell(t)
+	layerCase{{script: "echo rows > x.o"}, {script: "echo 2 > f; echo more >> x.o; exit 3", code: 3}}.check(t, s)
+	knownbug.Expect(t, "an-edited-ignored-file-is-dropped-as-a-stamp", breachIf(s.run(t, "test ! -e x.o"), "it is gone"), "is gone")
+}
