@@ -83,12 +83,13 @@ func TestRowsInTheLogOfADatabaseInTheTreeAreNotLost(t *testing.T) {
 	cluster := startForRuns(t)
 	start := func(t *testing.T) *shell {
 		s := cluster.newShell(t)
-		layerCase{{script: "echo '*wal' >> .gitignore; echo rows > db"}}.check(t, s)
+		layerCase{{script: "echo '*wal' >> .gitignore; echo rows > db; echo 1 > d/x.o"}}.check(t, s)
 		return s
 	}
 	const back = "holds db rows; grep -q latest db-wal"
 	for name, c := range map[string]struct{ script, verify, check string }{
 		"a task reads it and fails":         {takeIn + "exit 3", "", back},
+		"and has moved a directory":         {takeIn + "mv d e; exit 3", "", back + "; holds d/x.o 1"},
 		"a verification does":               {"echo 2 > g", takeIn + "false", back},
 		"and another then changes it":       {takeIn + "meanwhile 'echo other > db'; exit 3", "", "holds db other; test ! -e db-wal; grep -q latest " + copies + "/*/files/$D/db-wal"},
 		"but not if a failed task drops it": {"rm db-wal; exit 3", "", "test ! -e db-wal"},

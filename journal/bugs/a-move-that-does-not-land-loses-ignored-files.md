@@ -14,6 +14,7 @@ What no rule matched at its new path was staged, and went with the transaction.
 
 **Fix.** The layer also keeps what it had at the old path of each moved directory, until it is told that the work has landed. The tree has only one of the two paths, and so decides which is shown.
 If the task is known to have failed when its mount closes, it copies what that does not bring back, and warns.
+At first it missed the moves of a task that had been discarded to put a database's log back; a case of `TestRowsInTheLogOfADatabaseInTheTreeAreNotLost` has that.
 
 It puts nothing back where the task has made the directory again, since resumed work would find the old files in its new directory. Nor does it after a commit, which an old stamp could contradict.
 To carry the task's own changes back was not written. A plain run commits after it has saved the layer, and by then the files that the move staged are in the transaction alone.

@@ -17,8 +17,8 @@ import (
 
 // keepMoved adds that to the entries which are about to be saved. If the task is known to have failed,
 // it copies the files that the directory will lack all the same. It needs Mount.names for writing.
-func (m *Mount) keepMoved(entries []layer.Entry) []layer.Entry {
-	moves := slices.DeleteFunc(slices.Clone(m.tx.Changes()), func(c client.Change) bool {
+func (m *Mount) keepMoved(entries []layer.Entry, changes []client.Change) []layer.Entry {
+	moves := slices.DeleteFunc(changes, func(c client.Change) bool {
 		return c.Op != client.Move || c.Kind != workspace.Dir || c.SetAside
 	})
 	slices.SortFunc(moves, func(a, b client.Change) int { return cmp.Compare(a.From, b.From) }) // the outer directory first
@@ -50,7 +50,7 @@ func (m *Mount) keepMoved(entries []layer.Entry) []layer.Entry {
 		maps.DeleteFunc(lost, func(p workspace.Path, content string) bool {
 			return kept[content] || m.displaced[content] || isPackage(p)
 		})
-		if len(lost) > 0 && m.failed.Load() && !m.tx.Ended() {
+		if len(lost) > 0 && m.failed.Load() && (m.discarded || !m.tx.Ended()) {
 			m.keepCopies(lost, fmt.Errorf("the move of %s to %s has not landed, and unless it does, the next task will lack some ignored files or the changes to them, such as %s",
 				c.From, c.Path, slices.Min(slices.Collect(maps.Keys(lost)))))
 		}

@@ -49,6 +49,7 @@ func (m *Mount) saveLayer(unfinished []*node) {
 	if m.root.findChanges(workspace.Root, m.layer.Entries, present, m.unsaved); !m.saves() {
 		return
 	}
+	changes := slices.Clone(m.tx.Changes()) // since the next step may discard them
 	m.keepRemovedLogs()
 	s := survey{m, map[*node]bool{}, map[workspace.Path]layer.File{}}
 	for _, n := range unfinished {
@@ -56,7 +57,7 @@ func (m *Mount) saveLayer(unfinished []*node) {
 	}
 	m.builders.mu.Lock()
 	defer m.builders.mu.Unlock()
-	entries := m.keepMoved(s.directory(m.root))
+	entries := m.keepMoved(s.directory(m.root), changes)
 	if m.layer.Task = m.tx.Proxy().Task(); m.undone {
 		m.layer.Task = workspace.TxnID{}
 	}
