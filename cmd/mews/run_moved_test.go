@@ -27,9 +27,9 @@ func TestIgnoredFilesComeBackFromAMoveThatDoesNotLand(t *testing.T) {
 			{script: "mv d e; theirs 'mkdir -p e/sub'; exit 3", code: 3},
 			{script: "test ! d/sub/x.o -ef e/sub/x.o; rm -r e"}, back,
 		},
-		"what the task has written there is copied": {
+		"what the task has rewritten may be a stamp, and is only copied": {
 			{script: "mv d e; echo more >> e/sub/x.o; exit 3", code: 3, says: "has not landed"},
-			{script: "holds d/sub/x.o rows; holds " + copies + "/e/sub/x.o rows more"},
+			{script: "test ! -e d/sub/x.o; holds d/sub/.env secret; holds " + copies + "/d/sub/x.o rows; holds " + copies + "/e/sub/x.o rows more"},
 		},
 		"and so is all if the old path is taken": {
 			{script: "mv d e; mkdir d; exit 3", code: 3, says: "has not landed"},

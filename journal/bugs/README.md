@@ -101,7 +101,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-372 are fixed, 30 partly, and 16 not at all. Each file has who found it, the cause, the fix and what that cost.
+373 are fixed, 30 partly, and 16 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -190,7 +190,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [Ctrl-C in an interactive program discards its work](ctrl-c-in-an-interactive-program-discards-its-work.md) | fixed | `TestRun` |
 | [Dropping one path throws away an edit to another](dropping-one-path-throws-away-an-edit-to-another.md) | fixed | `TestScripts/drop` |
 | [Files that are no longer ignored vanish, and the rest lands](files-that-are-no-longer-ignored-vanish.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
-| [`git add -f` of a directory passes over its ignored files](git-add-f-of-a-directory-passes-over-its-ignored-files.md) | fixed |  |
+| [`git add -f` of a directory passes over its ignored files](git-add-f-of-a-directory-passes-over-its-ignored-files.md) | fixed | `cmd/mews/run_git_test.go` |
 | [`git checkout REV -- path` undoes another's revert](git-checkout-undoes-anothers-revert.md) | fixed | `TestGitDoesNotUndoAnothersRevert` |
 | [git in an inherited clone acts on the task's own tree](git-in-an-inherited-clone-acts-on-the-tasks-tree.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
 | [`git mv` to a name that only the mount ignores deletes the files](git-mv-to-an-ignored-name-deletes-the-files.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
@@ -274,6 +274,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [An install that is cut off still lasts, if it waits for a child that takes input or the run's command succeeds](an-install-that-is-cut-off-lasts-if-it-takes-input-or-the-run-succeeds.md) | fixed | `TestAnInstallThatIsCutOffDoesNotLast` |
 | [An MCP commit lands although a file that was read before `begin` changed while it waited](an-mcp-commit-lands-over-a-read-from-before-begin.md) | fixed | `TestWhatWasReadBeforeBeginIsCheckedAsTheCommitLands` |
 | [An MCP server's listing is not relied on](an-mcp-servers-listing-is-not-relied-on.md) | fixed | `TestAnMCPServersListingIsNotClaudesIndex` |
+| [An old stamp comes back from a move that does not land, and the next task commits the failed task's product](an-old-stamp-comes-back-from-a-move-that-does-not-land.md) | fixed | `TestIgnoredFilesComeBackFromAMoveThatDoesNotLand` |
 | [An older mews serves a stateless replica](an-older-mews-serves-a-stateless-replica.md) | fixed | `TestAStoreWithAStatelessReplicaNamesAnotherFormat` |
 | [`mews check` says that a commit which has landed would abort](check-says-that-a-landed-commit-would-abort.md) | fixed | `TestACheckDoesNotSayThatACommitWhichHasLandedWouldAbort` |
 | [A run of Codex lands its work and then fails, if the model has left its goal active](codex-lands-its-work-and-fails-beside-an-active-goal.md) | fixed | `TestTheTurnOfAGoalCountsOnceTheModelAnswers` |
@@ -289,7 +290,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [`git maintenance` hides objects from import and export](git-maintenance-hides-objects-from-import-and-export.md) | fixed | `TestImportAndExportSeeWhatGitMaintenanceHasPacked` |
 | [Git in a mount prints stand-ins for the parents of a commit](git-prints-stand-ins-for-the-parents-of-a-commit.md) | fixed | `TestParentsAndUnchangedCommitsArePrintedAsInAClone` |
 | [Git prints the stand-in for a file of over 16 MiB as its content](git-prints-the-stand-in-for-a-large-file.md) | fixed | `TestGitNeverPrintsAStandIn` |
-| [`git rev-parse` takes a path for `HEAD`](git-rev-parse-takes-a-path-for-head.md) | fixed |  |
+| [`git rev-parse` takes a path for `HEAD`](git-rev-parse-takes-a-path-for-head.md) | fixed | `cmd/mews/run_git_test.go` |
 | [Some operands make git answer from a miniature that lacks the files](git-runs-on-a-miniature-that-lacks-the-files.md) | fixed | `TestGitRefusesWhatAMiniatureWouldGetWrong` |
 | [`grep` excludes its own path by a glob with a slash](grep-excludes-its-own-path-by-a-glob-with-a-slash.md) | fixed | `TestCommands/ripgrep_flags` |
 | [`mews grep -g '!NAME'` excludes more than it was told to](grep-excludes-more-than-it-was-told-to.md) | fixed | `TestCommands/ripgrep_flags` |

@@ -36,11 +36,16 @@ func (m *Mount) keepMoved(entries []layer.Entry, changes []client.Change) []laye
 			m.addContents(had, c.From, *inherited)
 			// After a commit, what was inherited may say that something was done which that commit has undone.
 			if _, n := m.nodeAt(c.From); n == nil && !m.hasLanded {
+				// So may a file that the task has rewritten, of a product elsewhere that it has rewritten too.
+				rewritten := func(p workspace.Path) bool {
+					content, ok := lost[c.Path+p[len(c.From):]]
+					return ok && content != had[p] && !isPackage(p)
+				}
 				var added workspace.Path
-				if entries, added = withEntry(entries, workspace.Root, c.From, m.renumbered(*inherited, map[uint64]uint64{})); added != workspace.Root {
+				if entries, added = withEntry(entries, workspace.Root, c.From, m.renumbered(pruned(*inherited, c.From, rewritten), map[uint64]uint64{})); added != workspace.Root {
 					m.movedFrom = append(m.movedFrom, added)
-					for _, content := range had {
-						kept[content] = true
+					for p, content := range had {
+						kept[content] = kept[content] || !rewritten(p)
 					}
 				}
 			}
@@ -66,6 +71,15 @@ func (m *Mount) addContents(contents map[workspace.Path]string, p workspace.Path
 	for _, child := range e.Children {
 		m.addContents(contents, p.Join(child.Name), child)
 	}
+}
+
+// pruned returns a copy of e, which is at p, without the entries under it that are unwanted.
+func pruned(e layer.Entry, p workspace.Path, unwanted func(workspace.Path) bool) layer.Entry {
+	e.Children = slices.DeleteFunc(slices.Clone(e.Children), func(child layer.Entry) bool { return unwanted(p.Join(child.Name)) })
+	for i, child := range e.Children {
+		e.Children[i] = pruned(child, p.Join(child.Name), unwanted)
+	}
+	return e
 }
 
 // renumbered returns a copy of e with new inode numbers, since the entries that have moved keep theirs.
