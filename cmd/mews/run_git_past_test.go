@@ -116,14 +116,23 @@ func TestGitBelowARepositorysTopKnowsWhichTagsAreMerged(t *testing.T) {
 
 // importNested imports, as $D/outer, a repository that ignores *.o and has another in it.
 const importNested = `commit() { git init -q; git add -A; git -c user.name=Ada -c user.email=ada@example.com commit -qm first; }
-	mkdir -p outer/nested; cd outer; printf '*.o\n!.env.example\n' >.gitignore; commit; (cd nested; : >a; commit); mews import . $D/outer >&2; `
+	mkdir -p outer/nested; cd outer; printf '*.o\n!.env.*\n.env.local\n' >.gitignore; commit; (cd nested; : >a; commit); mews import . $D/outer >&2; `
 
 func TestIgnoreRulesAboveEveryRepositoryHoldInAnInnerOne(t *testing.T) {
 	t.Parallel()
 	got := startForGit(t).newShell(t).start(t, "sh", "-ec", importNested+`echo '.env*' | mews put $D/.gitignore >&2
-		mews run -C $D/outer/nested -- touch .env .env.example new.o; mews ls $D/outer/nested | sed 's,.*/,,' | xargs`)
+		mews run -C $D/outer/nested -- touch .env .env.example .env.local new.o; mews ls $D/outer/nested | sed 's,.*/,,' | xargs`)
 	if got.code != exitDone || got.stdout != ".env.example a new.o\n" {
 		t.Errorf("want .env.example, a and new.o in the tree, got %s", got)
+	}
+}
+
+func TestAFileThatATaskMovesOutOfAnIgnoredDirectoryLandsInAnInnerRepository(t *testing.T) {
+	t.Parallel()
+	got := startForGit(t).newShell(t).start(t, "sh", "-ec", importNested+`run() { mews run --layer shared -C $D/outer/nested -- sh -ec "$1"; }
+		run 'echo tmp >.gitignore; mkdir tmp; echo rows >tmp/x.o'; run 'mv tmp testdata'; mews cat $D/outer/nested/testdata/x.o`)
+	if got.code != exitDone || got.stdout != "rows\n" {
+		t.Errorf("want the file in the tree, got %s", got)
 	}
 }
 

@@ -31,7 +31,26 @@ func TestIgnoredFilesComeBackFromAMoveThatDoesNotLand(t *testing.T) {
 			{script: "mv d e; echo more >> e/sub/x.o; exit 3", code: 3, says: "has not landed"},
 			{script: "test ! -e d/sub/x.o; holds d/sub/.env secret; holds " + copies + "/d/sub/x.o rows; holds " + copies + "/e/sub/x.o rows more"},
 		},
-		"and so is all if the old path is taken": {
+		"or has emptied, removed or pointed elsewhere": {
+			{script: "echo 1 > d/gone.o; echo 1 > d/empty.o; ln -s 1 d/link.o"},
+			{script: "mv d e; rm e/gone.o; : > e/empty.o; ln -sf 2 e/link.o; exit 3", code: 3, says: "has not landed"},
+			{script: "test ! -e d/gone.o; test ! -e d/empty.o; test ! -L d/link.o; holds d/sub/x.o rows"},
+		},
+		"or has rewritten after a second move": {
+			{script: "mv d/sub e; mv d z; echo more >> e/x.o; exit 3", code: 3, says: "has not landed"},
+			{script: "test ! -e d/sub/x.o; holds d/sub/.env secret"},
+		},
+		"an ignored directory comes back whole or not at all": {
+			{script: "mkdir d/a.o d/b.o; for f in d/a.o/1 d/a.o/2 d/b.o/1; do echo old > $f; done"},
+			{script: "mv d e; echo new > e/a.o/2; echo new > e/b.o/2; exit 3", code: 3, says: "has not landed"},
+			{script: "test ! -e d/a.o; holds " + copies + "/d/a.o/1 old; holds d/b.o/1 old"},
+		},
+		"and so does a database with its log": {
+			{script: "echo '*-wal' >> .gitignore; echo rows > d/db.o; echo rows > d/db.o-wal"},
+			{script: "mv d e; echo more >> e/db.o-wal; exit 3", code: 3, says: "has not landed"},
+			{script: "test ! -e d/db.o; holds " + copies + "/d/db.o rows; holds " + copies + "/d/db.o-wal rows"},
+		},
+		"all is only copied if the old path is taken": {
 			{script: "mv d e; mkdir d; exit 3", code: 3, says: "has not landed"},
 			{script: "holds " + copies + "/d/sub/x.o rows; holds " + copies + "/d/sub/.env secret"},
 		},

@@ -21,6 +21,8 @@ type Rules struct {
 	git, mews []pattern
 	excluded  bool   // the directory is ignored, so nothing in it counts unless it is tracked
 	outside   *Rules // see [Rules.IgnoresFromOutside]
+	// In an inner repository, git's rules from above every repository, and of those around this one: see [Rules.Repository].
+	above, around []pattern
 
 	top     string // of the work tree
 	tracked func() ([]string, error)
@@ -96,7 +98,8 @@ func hasGit(dir string) bool {
 
 func (r *Rules) match(name string, isDir bool) bool {
 	name = r.dir + name
-	return r.excluded || judge(r.mews, name, isDir, judge(r.git, name, isDir, false))
+	fromAbove := judge(r.above, name, isDir, false) && judge(r.around, name, isDir, true)
+	return r.excluded || judge(r.mews, name, isDir, judge(r.git, name, isDir, fromAbove))
 }
 
 // Ignores reports whether to pass over an entry of the directory, and all that is under it.

@@ -22,12 +22,16 @@ func (r *Rules) Below(name string, f Files) *Rules {
 	return sub.with(f)
 }
 
-// Repository is [Rules.Below] for the top of another repository, in which git's rules of the one around it do not hold, but for its exemptions.
+// Repository is [Rules.Below] for the top of another repository, in which git's rules of the one around it only exempt from those above that.
 // That one's top is outer, a path from the top of the tree.
 func (r *Rules) Repository(name, outer string, f Files) *Rules {
 	top := strings.TrimSuffix("/"+outer, "/") + "/"
-	above := slices.DeleteFunc(slices.Clone(r.git), func(p pattern) bool { return strings.HasPrefix(p.base, top) && !p.negated })
-	return Rules{dir: r.dir + name + "/", git: above, mews: r.mews, outside: cmp.Or(r.outside, r).Below(name, f)}.with(f)
+	own := len(r.git) // where the outer one's rules begin
+	for own > 0 && strings.HasPrefix(r.git[own-1].base, top) {
+		own--
+	}
+	above, around := slices.Concat(r.above, r.git[:own]), slices.Concat(r.around, r.git[own:])
+	return Rules{dir: r.dir + name + "/", above: above, around: around, mews: r.mews, outside: cmp.Or(r.outside, r).Below(name, f)}.with(f)
 }
 
 // IgnoresFromOutside reports whether a name in an inner repository would be ignored, were that a plain directory.

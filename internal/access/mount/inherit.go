@@ -94,6 +94,7 @@ func (n *node) revive(ctx context.Context, name string) error {
 		n.adopt(ctx, n.m.nodeOf(ctx, e))
 		return nil
 	} else if ignored, err := n.m.ignoredFromOutside(n.path().Join(name), e.Mode&syscall.S_IFMT == syscall.S_IFDIR); ignored || err != nil {
+		n.m.ignores.unseen.Store(e.Ino, true)
 		return err
 	}
 	n.mu.Lock()

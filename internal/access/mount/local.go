@@ -165,8 +165,8 @@ func (n *node) trackUnder(moved bool) error {
 			return nil
 		} else if local, err := child.parent.keepsLocal(child.name, child.kind()); err != nil || local {
 			return err
-		} else if ignored, err := n.m.ignoredFromOutside(child.path(), child.kind() == syscall.S_IFDIR); err != nil || ignored && moved && child.leftover() {
-			return err // it came along unseen: see revive
+		} else if _, unseen := n.m.ignores.unseen.Load(child.file().ino); unseen && moved && child.leftover() {
+			return nil // it came along with its directory: see revive
 		} else if !moved && child.leftover() {
 			n.m.passedOver = cmp.Or(n.m.passedOver, child)
 			return nil

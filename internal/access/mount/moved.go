@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/kestrel-works/mews/client"
 	"github.com/kestrel-works/mews/internal/access/layer"
@@ -36,17 +37,14 @@ func (m *Mount) keepMoved(entries []layer.Entry, changes []client.Change) []laye
 			m.addContents(had, c.From, *inherited)
 			// After a commit, what was inherited may say that something was done which that commit has undone.
 			if _, n := m.nodeAt(c.From); n == nil && !m.hasLanded {
-				// So may a file that the task has rewritten, of a product elsewhere that it has rewritten too.
-				rewritten := func(p workspace.Path) bool {
-					content, ok := lost[c.Path+p[len(c.From):]]
-					return ok && content != had[p] && !isPackage(p)
-				}
+				back, contents := m.unchangedPart(*inherited, c.From, nil, moves), map[workspace.Path]string{}
 				var added workspace.Path
-				if entries, added = withEntry(entries, workspace.Root, c.From, m.renumbered(pruned(*inherited, c.From, rewritten), map[uint64]uint64{})); added != workspace.Root {
+				if entries, added = withEntry(entries, workspace.Root, c.From, m.renumbered(back, map[uint64]uint64{})); added != workspace.Root {
 					m.movedFrom = append(m.movedFrom, added)
-					for p, content := range had {
-						kept[content] = kept[content] || !rewritten(p)
-					}
+					m.addContents(contents, c.From, back)
+				}
+				for _, content := range contents {
+					kept[content] = true
 				}
 			}
 			maps.DeleteFunc(lost, func(p workspace.Path, content string) bool { return had[c.From+p[len(c.Path):]] == content })
@@ -73,13 +71,47 @@ func (m *Mount) addContents(contents map[workspace.Path]string, p workspace.Path
 	}
 }
 
-// pruned returns a copy of e, which is at p, without the entries under it that are unwanted.
-func pruned(e layer.Entry, p workspace.Path, unwanted func(workspace.Path) bool) layer.Entry {
-	e.Children = slices.DeleteFunc(slices.Clone(e.Children), func(child layer.Entry) bool { return unwanted(p.Join(child.Name)) })
+// unchangedPart returns a copy of e, a directory that the tree has at p and that is now n unless it has moved, without what the task has changed in it.
+// That may be a stamp, of a product elsewhere that the task has changed too. An ignored directory goes whole, and a database goes with its logs.
+// But the log of a database in the tree always stays, since it is tied to that by a hash.
+func (m *Mount) unchangedPart(e layer.Entry, p workspace.Path, n *node, moves []client.Change) layer.Entry {
+	if i := slices.IndexFunc(moves, func(c client.Change) bool { return c.From == p }); i >= 0 {
+		_, n = m.nodeAt(moves[i].Path)
+	}
+	changed := map[workspace.Path]bool{}
+	for _, child := range e.Children {
+		if !child.InTree && !n.stillHas(child) {
+			changed[databaseOf(p.Join(child.Name))] = true
+		}
+	}
+	e.Children = slices.DeleteFunc(slices.Clone(e.Children), func(child layer.Entry) bool {
+		return changed[databaseOf(p.Join(child.Name))] && child.LogOf == nil
+	})
 	for i, child := range e.Children {
-		e.Children[i] = pruned(child, p.Join(child.Name), unwanted)
+		var now *node
+		if n != nil {
+			now = n.children[child.Name]
+		}
+		if child.InTree && (now != nil || !n.stillHas(child)) {
+			e.Children[i] = m.unchangedPart(child, p.Join(child.Name), now, moves)
+		}
 	}
 	return e
+}
+
+// stillHas reports whether the directory n, which is nil if it has gone, has e and all that was under e as it inherited them.
+// It goes by sizes and times, since a file that the move has staged no longer refers to the layer's content.
+func (n *node) stillHas(e layer.Entry) bool {
+	if n == nil || n.children[e.Name] == nil {
+		return n != nil && n.saved[e.Name] != nil
+	}
+	f := n.children[e.Name].file()
+	if f.kind() != e.Mode&syscall.S_IFMT {
+		return false
+	} else if f.kind() == syscall.S_IFDIR {
+		return !slices.ContainsFunc(e.Children, func(child layer.Entry) bool { return !f.stillHas(child) })
+	}
+	return f.ino == e.Ino && f.size == e.Size && f.mtime.UnixNano() == e.ModTime && f.target == e.Target
 }
 
 // renumbered returns a copy of e with new inode numbers, since the entries that have moved keep theirs.
