@@ -101,7 +101,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-373 are fixed, 30 partly, and 16 not at all. Each file has who found it, the cause, the fix and what that cost.
+376 are fixed, 30 partly, and 16 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -136,6 +136,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A fenced program lands old bytes through `mews put`](a-fenced-program-lands-old-bytes-through-put.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
 | [A file that a notice has shown is not relied on, so its next change is overwritten unseen](a-file-that-a-notice-shows-is-not-relied-on.md) | fixed | `TestAFileThatANoticeHasShownIsReliedOn` |
 | [A file that landed at an earlier stop leaves the tree when it is moved under an ignore rule](a-file-that-has-landed-leaves-the-tree-when-moved-under-a-rule.md) | fixed | `TestWhatHasLandedStaysInTheTreeWhenItIsMovedUnderARule` |
+| [In an inner repository, a file that is moved out of an ignored directory does not land](a-file-that-is-moved-out-of-an-ignored-directory-does-not-land.md) | fixed | `TestAFileThatATaskMovesOutOfAnIgnoredDirectoryLandsInAnInnerRepository` |
 | [A finished export does not survive a power cut](a-finished-export-does-not-survive-a-power-cut.md) | fixed | `TestAnExportEndsOnlyOnceItIsOnDisk` |
 | [A fork of a Codex conversation passes for a new one](a-fork-of-codex-passes-for-a-new-conversation.md) | fixed | `TestAForkOfCodexIsNotTakenForANewConversation` |
 | [After a power cut, a half-written file commits with no refusal](a-half-written-file-commits-after-a-power-cut.md) | fixed | `TestTheJournalAloneTellsOfAHalfWrittenFile` |
@@ -297,6 +298,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [`mews grep` filters out a file that it was given](grep-filters-out-a-file-that-it-was-given.md) | fixed | `TestCommands/ripgrep_flags` |
 | [`mews grep -o` misses what is late in a long line](grep-o-misses-what-is-late-in-a-long-line.md) | fixed | `TestCommands/ripgrep_flags` |
 | [`mews grep` with several `-g` misses a name that has a comma](grep-with-several-globs-misses-a-name-with-a-comma.md) | fixed | `TestCommands/ripgrep_flags` |
+| [Half an ignored directory comes back from a move that does not land](half-an-ignored-directory-comes-back-from-a-move.md) | fixed | `TestIgnoredFilesComeBackFromAMoveThatDoesNotLand` |
 | [Half of the work lands after Codex gives a subagent a follow-up task](half-lands-after-a-codex-follow-up.md) | fixed | `TestCodexStopsWithSomethingStillToCome` |
 | [Half of the work lands before a scheduled prompt, or the next turn of a goal](half-lands-before-a-scheduled-prompt-or-a-goals-next-turn.md) | fixed | `TestClaudeStopsWithSomethingStillToCome` |
 | [Half of the work lands before Claude Code's model has had a subagent's second report](half-lands-before-a-subagents-second-report.md) | fixed | `TestASubagentMayHaveASecondReportToCome` |
@@ -352,6 +354,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [An export misses filters that git sees](an-export-misses-filters-that-git-sees.md) | fixed | `TestEveryFilterThatGitSeesInTheWorkTreeCounts` |
 | [An export to `.git` commits unsafe links](an-export-to-dot-git-commits-unsafe-links.md) | fixed | `TestAWorkTreeIsGuardedHoweverItsRepositoryIsNamed` |
 | [An ignored file lands because git once wrote it](an-ignored-file-lands-because-git-once-wrote-it.md) | fixed | `TestAnIgnoredFileThatGitNoLongerTracksStaysLocal` |
+| [A run in an inner repository commits a file that both the tree and the outer repository ignore](an-outer-exemption-commits-what-both-ignore.md) | fixed | `TestIgnoreRulesAboveEveryRepositoryHoldInAnInnerOne` |
 | [A file with an unknown field stops backups, searches and sweeps](an-unknown-field-stops-backups-and-sweeps.md) | fixed | `TestAnUnknownFieldIsRefusedAtAnyDepth` |
 | [Another local user can have a node overwrite a file, or keep it from starting](another-user-can-aim-a-node-at-any-file.md) | fixed | `TestTheWitnessIsOnlyWhereNobodyElseCanWrite` |
 | [Appends that land beneath others fill every disk, again after each restart](appends-that-land-beneath-others-fill-every-disk.md) | fixed | `TestAppendsThatLandBeneathLargeOnesWriteLittle` |
