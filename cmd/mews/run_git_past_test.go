@@ -136,6 +136,16 @@ func TestAFileThatATaskMovesOutOfAnIgnoredDirectoryLandsInAnInnerRepository(t *t
 	}
 }
 
+func TestAMovedFileLandsThoughTheOuterRepositoryIgnoresAnotherOfItsNames(t *testing.T) {
+	t.Parallel()
+	got := startForGit(t).newShell(t).start(t, "sh", "-ec", importNested+`run() { mews run --layer shared -C $D/$1 -- sh -ec "$2"; }
+		run outer 'cd nested; echo tmp >.gitignore; mkdir tmp; echo rows >tmp/in; ln tmp/in x.o'
+		run outer/nested 'test ! -e x.o; mv tmp testdata'; mews cat $D/outer/nested/testdata/in`)
+	if got.code != exitDone || got.stdout != "rows\n" {
+		t.Errorf("want the file in the tree, got %s", got)
+	}
+}
+
 func TestARunInAnInnerRepositoryLeavesWhatTheOuterOneIgnores(t *testing.T) {
 	t.Parallel()
 	cluster := startForGit(t)

@@ -12,6 +12,13 @@ func TestIgnoredFilesComeBackFromAMoveThatDoesNotLand(t *testing.T) {
 		copies = "$MEWS_ROOT/../replaced/*/files/$D"
 	)
 	back := runCase{script: "holds d/sub/.env secret; holds d/sub/x.o rows; test d/sub/x.o -ef d/sub/y.o; refused mews stat $D/d/sub/.env; test ! -e e; test ! -e $MEWS_ROOT/../replaced"}
+	changed := func(how string) layerCase {
+		return layerCase{
+			{script: "echo 1 > d/stamp.o; touch -d @1000000000 d/stamp.o; ln -s 1 d/link.o; mkdir d/build.o; echo 1 > d/build.o/log; echo 1 > d/build.o/product"},
+			{script: "mv d e; " + how + "; exit 3", code: 3, says: "has not landed"},
+			{script: "test -z \"$(find d -name '*.o')\"; holds d/sub/.env secret; holds " + copies + "/d/build.o/product 1"},
+		}
+	}
 	cluster := startForRuns(t)
 	for name, runs := range map[string]layerCase{
 		"the task fails":            {{script: "mv d e; exit 3", code: 3}, back, back},
@@ -31,25 +38,26 @@ func TestIgnoredFilesComeBackFromAMoveThatDoesNotLand(t *testing.T) {
 			{script: "mv d e; echo more >> e/sub/x.o; exit 3", code: 3, says: "has not landed"},
 			{script: "test ! -e d/sub/x.o; holds d/sub/.env secret; holds " + copies + "/d/sub/x.o rows; holds " + copies + "/e/sub/x.o rows more"},
 		},
-		"or has emptied, removed or pointed elsewhere": {
-			{script: "echo 1 > d/gone.o; echo 1 > d/empty.o; ln -s 1 d/link.o"},
-			{script: "mv d e; rm e/gone.o; : > e/empty.o; ln -sf 2 e/link.o; exit 3", code: 3, says: "has not landed"},
-			{script: "test ! -e d/gone.o; test ! -e d/empty.o; test ! -L d/link.o; holds d/sub/x.o rows"},
+		"or has emptied":               changed(": > e/stamp.o"),
+		"or has removed":               changed("rm e/stamp.o"),
+		"or has pointed elsewhere":     changed("ln -sf 2 e/link.o"),
+		"or has given its old time":    changed("echo 2 > e/stamp.o; touch -d @1000000000 e/stamp.o"),
+		"or has rewritten elsewhere":   changed("mv e/sub z; echo more >> z/x.o"),
+		"or has rewritten one part of": changed("echo 2 > e/build.o/log"),
+		"a change to packages is told of": {
+			{script: "rm d/sub/*.o; echo node_modules >> .gitignore; mkdir d/node_modules; echo 1 > d/node_modules/cache"},
+			{script: "mv d e; echo 22 > e/node_modules/cache; exit 3", code: 3, says: "has not landed"},
 		},
-		"or has rewritten after a second move": {
-			{script: "mv d/sub e; mv d z; echo more >> e/x.o; exit 3", code: 3, says: "has not landed"},
-			{script: "test ! -e d/sub/x.o; holds d/sub/.env secret"},
+		"a database comes back with its log, unless either has changed": {
+			{script: "echo '*-wal' >> .gitignore; for f in d/a.o d/b.o; do printf 'SQLite format 3\\0' > $f; echo rows > $f-wal; done"},
+			{script: "mv d e; echo more >> e/a.o-wal; exit 3", code: 3, says: "has not landed"},
+			{script: "test ! -e d/a.o; test ! -e d/a.o-wal; holds " + copies + "/d/a.o-wal rows; test -s d/b.o; holds d/b.o-wal rows"},
 		},
-		"an ignored directory comes back whole or not at all": {
-			{script: "mkdir d/a.o d/b.o; for f in d/a.o/1 d/a.o/2 d/b.o/1; do echo old > $f; done"},
-			{script: "mv d e; echo new > e/a.o/2; echo new > e/b.o/2; exit 3", code: 3, says: "has not landed"},
-			{script: "test ! -e d/a.o; holds " + copies + "/d/a.o/1 old; holds d/b.o/1 old"},
+		"the rules change first": {
+			{script: "echo /d/own >> .gitignore; echo rows > d/own"},
+			{script: "sed -i s,/d/,/e/, .gitignore; mv d e; exit 3", code: 3}, {script: "holds d/own rows"}, back,
 		},
-		"and so does a database with its log": {
-			{script: "echo '*-wal' >> .gitignore; echo rows > d/db.o; echo rows > d/db.o-wal"},
-			{script: "mv d e; echo more >> e/db.o-wal; exit 3", code: 3, says: "has not landed"},
-			{script: "test ! -e d/db.o; holds " + copies + "/d/db.o rows; holds " + copies + "/d/db.o-wal rows"},
-		},
+		"the rules change afterwards": {{script: "mv d e; sed -i s,/d/,/e/, .gitignore; exit 3", code: 3}, {script: "holds d/sub/.env secret; holds d/sub/x.o rows"}},
 		"all is only copied if the old path is taken": {
 			{script: "mv d e; mkdir d; exit 3", code: 3, says: "has not landed"},
 			{script: "holds " + copies + "/d/sub/x.o rows; holds " + copies + "/d/sub/.env secret"},

@@ -5,7 +5,7 @@
 - **Found by:** a tester of a fix
 - **Test:** `TestIgnoredFilesComeBackFromAMoveThatDoesNotLand` in `cmd/mews`; `TestWhatATaskWritesInAMovedDirectoryOutlastsAConflict` is expected to fail
 - **Format or protocol:** unchanged
-- **Known issue:** If a task moves a directory of the tree and does not land, the next task has that directory's ignored files as they were before, but for those that the task changed, which are gone, each with the ignored directory or the database that it is part of. It has none of them if that task made the directory again, or had committed earlier. mews warns and keeps copies if the command or its verification failed, but not after `mews abort`, or a conflict at the last commit of a plain run. Nor do ignored files follow a move whose task was stopped by a signal, and then resumed.
+- **Known issue:** If a task moves a directory of the tree and does not land, the next task has that directory's ignored files as they were before, without that task's new ones. But if the task changed any that it moved, or used `mews mv`, all may be gone except `.env` files and unchanged databases outside ignored directories. Those go too if it made the directory again, or had committed earlier. mews warns, and keeps copies of all but packages, if the command or its verification failed, but not after `mews abort`, or a conflict at the last commit of a plain run. Nor do ignored files follow a move whose task was stopped by a signal, and then resumed.
 
 **How it showed.** After `mv app web; exit 1`, the next task's `app` had lost `.env`, `dev.db` and `node_modules`, with no warning and no copy.
 
@@ -17,7 +17,7 @@ If the task is known to have failed when its mount closes, it copies what that d
 At first it missed the moves of a task that had been discarded to put a database's log back; a case of `TestRowsInTheLogOfADatabaseInTheTreeAreNotLost` has that.
 
 It puts nothing back where the task has made the directory again, since resumed work would find the old files in its new directory. Nor does it after a commit, which an old stamp could contradict.
-A file that the task changed [is not put back either](an-old-stamp-comes-back-from-a-move-that-does-not-land.md).
+If the task has changed what it moved, [little is put back](an-old-stamp-comes-back-from-a-move-that-does-not-land.md).
 To carry the task's own changes back was not written. A plain run commits after it has saved the layer, and by then the files that the move staged are in the transaction alone.
 
 **Cost.** A move that lands writes the layer's index twice. If it lands only when the work is resumed, the old files stay in the layer, unseen unless the tree gains that directory again.

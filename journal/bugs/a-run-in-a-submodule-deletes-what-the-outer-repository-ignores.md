@@ -14,7 +14,7 @@ the first run there that looked for the file deleted it, with no warning and no 
 
 **Fix.** An entry that the outer rules match stays in the layer. That run does not see it, and it shows again in a run at the outer top, or once the submodule has a rule for it.
 
-At first such a file was committed if its directory moved to an ignored name and back. Now it stays local then.
+At first such a file was committed if its directory moved to an ignored name and back. Now it stays local, if one run makes both moves.
 
 **What remains.** To that run the file's directory is absent or empty, so `mkdir`, `rmdir` or a rename over it takes the file with it.
 To show the file instead would keep the task's edits to it from landing, which is the first bug again.

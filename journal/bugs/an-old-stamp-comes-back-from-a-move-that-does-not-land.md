@@ -11,9 +11,10 @@ The next task found the old source with its old stamp, took the failed task's pr
 
 **Cause.** [The fix for moves that do not land](a-move-that-does-not-land-loses-ignored-files.md) put the directory's ignored files back as the task had found them, while those elsewhere stayed as it had left them.
 
-**Fix.** Only what the task has left as it was is put back, wherever its moves have taken that.
+**Fix.** The ignored files are put back only if the task has left all that it moved as it was. Otherwise only settings and unchanged databases are.
 
-**Failed try.** The first fix left out each file that had other content under the new path. It missed a stamp that was emptied, was a link, was among packages or had moved twice,
-and it [brought back half a directory](half-an-ignored-directory-comes-back-from-a-move.md).
+**Failed tries.** The first fix left out each file that had other content under the new path. It missed a stamp that was emptied, was a link, was among packages or had moved twice,
+and it [brought back half a directory](half-an-ignored-directory-comes-back-from-a-move.md). The second went by sizes and times, and so missed a stamp that was given its old time.
+It also took a file for changed if mews had passed it over because the task had first edited the ignore rules.
 
-**Cost.** An ignored file with data that the task moved and changed is missing from the next task, as it was before the fix for moves. If the task is known to have failed, mews copies both versions, and warns.
+**Cost.** Once the task has changed one of them, the other ignored files that it moved are missing from the next task too, as they were before the fix for moves. If the task is known to have failed, mews copies them, and warns.

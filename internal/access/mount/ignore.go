@@ -39,8 +39,8 @@ type ignores struct {
 	serialAtMark uint64
 	// inner has the result of [Mount.innerRepositories], by the hash of the history.
 	inner sync.Map
-	// unseen has the inode numbers of the inherited entries that have been passed over because only an outer repository ignores them.
-	unseen sync.Map
+	// passedOver has the entryName of each inherited entry that was not shown because no rule matches it, and whether an outer repository's does.
+	passedOver sync.Map
 	// exempt has the paths that no rule keeps local: see [Mount.Exempt].
 	exempt atomic.Pointer[map[exemption]bool]
 }

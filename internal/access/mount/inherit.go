@@ -67,6 +67,12 @@ func (n *node) supersede(child *node) {
 // revivesFor keeps a background scan from causing those reads. It does without the entries that would take them.
 func (n *node) revivesFor(v *viewer) bool { return v.view != (scan{}) || !n.tracked() }
 
+// An entryName tells an inherited entry from the others, wherever its directory has moved.
+type entryName struct {
+	name string
+	ino  uint64
+}
+
 // revive makes a node of the inherited entry of that name, if there is one and it may be shown.
 func (n *node) revive(ctx context.Context, name string) error {
 	n.mu.Lock()
@@ -93,9 +99,10 @@ func (n *node) revive(ctx context.Context, name string) error {
 	} else if local {
 		n.adopt(ctx, n.m.nodeOf(ctx, e))
 		return nil
-	} else if ignored, err := n.m.ignoredFromOutside(n.path().Join(name), e.Mode&syscall.S_IFMT == syscall.S_IFDIR); ignored || err != nil {
-		n.m.ignores.unseen.Store(e.Ino, true)
+	} else if outer, err := n.m.ignoredFromOutside(n.path().Join(name), e.Mode&syscall.S_IFMT == syscall.S_IFDIR); err != nil {
 		return err
+	} else if n.m.ignores.passedOver.Store(entryName{name, e.Ino}, outer); outer {
+		return nil
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

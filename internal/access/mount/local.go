@@ -165,7 +165,7 @@ func (n *node) trackUnder(moved bool) error {
 			return nil
 		} else if local, err := child.parent.keepsLocal(child.name, child.kind()); err != nil || local {
 			return err
-		} else if _, unseen := n.m.ignores.unseen.Load(child.file().ino); unseen && moved && child.leftover() {
+		} else if outer, _ := n.m.ignores.passedOver.Load(entryName{child.name, child.file().ino}); outer == true && moved && child.leftover() {
 			return nil // it came along with its directory: see revive
 		} else if !moved && child.leftover() {
 			n.m.passedOver = cmp.Or(n.m.passedOver, child)

@@ -23,21 +23,23 @@ func (m *Mount) keepMoved(entries []layer.Entry, changes []client.Change) []laye
 		return c.Op != client.Move || c.Kind != workspace.Dir || c.SetAside
 	})
 	slices.SortFunc(moves, func(a, b client.Change) int { return cmp.Compare(a.From, b.From) }) // the outer directory first
-	kept := map[string]bool{}
+	kept, changed := map[string]bool{}, map[workspace.Path]bool{}
 	for _, c := range moves {
-		inherited := &layer.Entry{InTree: true, Children: m.layer.Entries}
-		for name := range strings.SplitSeq(string(c.From), "/") {
-			if inherited != nil {
-				inherited = childOf(inherited, name)
-			}
+		if inherited := m.inheritedDir(c.From); inherited != nil {
+			m.findChanged(changed, *inherited, c.From, nil, moves)
 		}
+	}
+	for _, c := range moves {
 		lost := m.localContents(c.Path)
-		if inherited != nil && inherited.InTree {
+		if inherited := m.inheritedDir(c.From); inherited != nil {
 			had := map[workspace.Path]string{}
 			m.addContents(had, c.From, *inherited)
 			// After a commit, what was inherited may say that something was done which that commit has undone.
 			if _, n := m.nodeAt(c.From); n == nil && !m.hasLanded {
-				back, contents := m.unchangedPart(*inherited, c.From, nil, moves), map[workspace.Path]string{}
+				back, contents := *inherited, map[workspace.Path]string{}
+				if len(changed) > 0 {
+					back = m.dataIn(back, c.From, changed)
+				}
 				var added workspace.Path
 				if entries, added = withEntry(entries, workspace.Root, c.From, m.renumbered(back, map[uint64]uint64{})); added != workspace.Root {
 					m.movedFrom = append(m.movedFrom, added)
@@ -51,14 +53,35 @@ func (m *Mount) keepMoved(entries []layer.Entry, changes []client.Change) []laye
 			maps.Copy(lost, had)
 		}
 		maps.DeleteFunc(lost, func(p workspace.Path, content string) bool {
-			return kept[content] || m.displaced[content] || isPackage(p)
+			return kept[content] || m.displaced[content] || isPackage(p) && !c.From.Contains(p)
 		})
 		if len(lost) > 0 && m.failed.Load() && (m.discarded || !m.tx.Ended()) {
-			m.keepCopies(lost, fmt.Errorf("the move of %s to %s has not landed, and unless it does, the next task will lack some ignored files or the changes to them, such as %s",
-				c.From, c.Path, slices.Min(slices.Collect(maps.Keys(lost)))))
+			m.tellOfLost(c, lost)
 		}
 	}
 	return entries
+}
+
+// tellOfLost warns of the files that do not come back from a move, and copies those that are not a package's.
+func (m *Mount) tellOfLost(move client.Change, lost map[workspace.Path]string) {
+	warning := fmt.Errorf("the move of %s to %s has not landed, and unless it does, the next task will lack some ignored files or the changes to them, such as %s",
+		move.From, move.Path, slices.Min(slices.Collect(maps.Keys(lost))))
+	if maps.DeleteFunc(lost, func(p workspace.Path, _ string) bool { return isPackage(p) }); len(lost) == 0 {
+		m.Warn(warning)
+	} else {
+		m.keepCopies(lost, warning)
+	}
+}
+
+// inheritedDir returns what the layer had in the tree's directory at p, or nil.
+func (m *Mount) inheritedDir(p workspace.Path) *layer.Entry {
+	e := &layer.Entry{InTree: true, Children: m.layer.Entries}
+	for name := range strings.SplitSeq(string(p), "/") {
+		if e = childOf(e, name); e == nil || !e.InTree {
+			return nil
+		}
+	}
+	return e
 }
 
 // addContents adds where the content is of each file at or under e, which is at p, unless it is empty.
@@ -71,39 +94,31 @@ func (m *Mount) addContents(contents map[workspace.Path]string, p workspace.Path
 	}
 }
 
-// unchangedPart returns a copy of e, a directory that the tree has at p and that is now n unless it has moved, without what the task has changed in it.
-// That may be a stamp, of a product elsewhere that the task has changed too. An ignored directory goes whole, and a database goes with its logs.
-// But the log of a database in the tree always stays, since it is tied to that by a hash.
-func (m *Mount) unchangedPart(e layer.Entry, p workspace.Path, n *node, moves []client.Change) layer.Entry {
+// findChanged adds the paths of the ignored entries of e that the task has changed, and for a log that of its database.
+// The tree has e at p, and it is now the directory n, unless it has moved. If it has gone, n is nil.
+func (m *Mount) findChanged(changed map[workspace.Path]bool, e layer.Entry, p workspace.Path, n *node, moves []client.Change) {
 	if i := slices.IndexFunc(moves, func(c client.Change) bool { return c.From == p }); i >= 0 {
 		_, n = m.nodeAt(moves[i].Path)
 	}
-	changed := map[workspace.Path]bool{}
 	for _, child := range e.Children {
-		if !child.InTree && !n.stillHas(child) {
-			changed[databaseOf(p.Join(child.Name))] = true
+		switch at := p.Join(child.Name); {
+		case n != nil && n.stillHas(child):
+		case !child.InTree:
+			changed[databaseOf(at)] = true
+		case n == nil:
+			m.findChanged(changed, child, at, nil, moves)
+		default:
+			m.findChanged(changed, child, at, n.children[child.Name], moves)
 		}
 	}
-	e.Children = slices.DeleteFunc(slices.Clone(e.Children), func(child layer.Entry) bool {
-		return changed[databaseOf(p.Join(child.Name))] && child.LogOf == nil
-	})
-	for i, child := range e.Children {
-		var now *node
-		if n != nil {
-			now = n.children[child.Name]
-		}
-		if child.InTree && (now != nil || !n.stillHas(child)) {
-			e.Children[i] = m.unchangedPart(child, p.Join(child.Name), now, moves)
-		}
-	}
-	return e
 }
 
-// stillHas reports whether the directory n, which is nil if it has gone, has e and all that was under e as it inherited them.
+// stillHas reports whether the directory n has e, and all that was under e, as it inherited them. What it has not shown cannot have changed.
 // It goes by sizes and times, since a file that the move has staged no longer refers to the layer's content.
 func (n *node) stillHas(e layer.Entry) bool {
-	if n == nil || n.children[e.Name] == nil {
-		return n != nil && n.saved[e.Name] != nil
+	if n.children[e.Name] == nil {
+		_, passedOver := n.m.ignores.passedOver.Load(entryName{e.Name, e.Ino})
+		return passedOver || n.saved[e.Name] != nil
 	}
 	f := n.children[e.Name].file()
 	if f.kind() != e.Mode&syscall.S_IFMT {
@@ -111,7 +126,30 @@ func (n *node) stillHas(e layer.Entry) bool {
 	} else if f.kind() == syscall.S_IFDIR {
 		return !slices.ContainsFunc(e.Children, func(child layer.Entry) bool { return !f.stillHas(child) })
 	}
-	return f.ino == e.Ino && f.size == e.Size && f.mtime.UnixNano() == e.ModTime && f.target == e.Target
+	return f.ino == e.Ino && f.size == e.Size && f.mtime.UnixNano() == e.ModTime && f.timeSet.IsZero() && f.target == e.Target
+}
+
+// dataIn returns a copy of e, which the tree has at p, for when the task has changed some of what it moved. That may be a stamp, of a
+// product elsewhere that it has changed too, so it cannot come back; and the rest may hold its stamp, or pass for the whole.
+// So this has only settings, the logs of databases in the tree, and the databases that are unchanged, with their logs.
+func (m *Mount) dataIn(e layer.Entry, p workspace.Path, changed map[workspace.Path]bool) layer.Entry {
+	var children []layer.Entry
+	for _, child := range e.Children {
+		at, database := p.Join(child.Name), &child
+		if databaseOf(at) != at {
+			database = childOf(&e, databaseOf(at).Name())
+		}
+		switch {
+		case child.InTree:
+			children = append(children, m.dataIn(child, at, changed))
+		case child.Content == "":
+		case child.Name == ".env", strings.HasPrefix(child.Name, ".env."), child.LogOf != nil,
+			database != nil && database.Content != "" && !changed[databaseOf(at)] && isDatabase(m.layer.Path(database.Content)):
+			children = append(children, child)
+		}
+	}
+	e.Children = children
+	return e
 }
 
 // renumbered returns a copy of e with new inode numbers, since the entries that have moved keep theirs.
