@@ -36,7 +36,7 @@ func TestIgnoredFilesComeBackFromAMoveThatDoesNotLand(t *testing.T) {
 		},
 		"what the task has rewritten may be a stamp, and is only copied": {
 			{script: "mv d e; echo more >> e/sub/x.o; exit 3", code: 3, says: "has not landed"},
-			{script: "test ! -e d/sub/x.o; holds d/sub/.env secret; holds " + copies + "/d/sub/x.o rows; holds " + copies + "/e/sub/x.o rows more"},
+			{script: "test ! -e d/sub/x.o; holds d/sub/.env secret; holds " + copies + "/d/sub/x.o rows; for c in " + copies + "/e/sub/x.o; do holds $c rows more; done"},
 		},
 		"or has emptied":               changed(": > e/stamp.o"),
 		"or has removed":               changed("rm e/stamp.o"),
@@ -83,10 +83,4 @@ func TestWhatATaskWritesInAMovedDirectoryOutlastsAConflict(t *testing.T) {
 	s := startForRuns(t).newShell(t)
 	layerCase{{script: "cat f; mv d e; echo rows > e/x.o; theirs 'echo 2 > f'", code: exitConflict, says: "conflict"}}.check(t, s)
 	knownbug.Expect(t, "a-move-that-does-not-land-loses-ignored-files", breachIf(s.run(t, "test ! -e d/x.o"), "it is gone"), "is gone")
-}
-
-func TestAnIgnoredFileOutlastsAFailedTaskThatAppendedToIt(t *testing.T) {
-	s := startForRuns(t).newShell(t)
-	layerCase{{script: "echo rows > x.o"}, {script: "echo 2 > f; echo more >> x.o; exit 3", code: 3}}.check(t, s)
-	knownbug.Expect(t, "an-edited-ignored-file-is-dropped-as-a-stamp", breachIf(s.run(t, "test ! -e x.o"), "it is gone"), "is gone")
 }

@@ -101,7 +101,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-376 are fixed, 30 partly, and 16 not at all. Each file has who found it, the cause, the fix and what that cost.
+376 are fixed, 31 partly, and 15 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -116,7 +116,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A run in a submodule deletes what the outer repository ignores](a-run-in-a-submodule-deletes-what-the-outer-repository-ignores.md) | **partly fixed** | `TestARunInAnInnerRepositoryLeavesWhatTheOuterOneIgnores` |
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestADamagedManifestCostsNoGoodCopy` |
-| [An ignored file that a failed task has edited is dropped as a stamp](an-edited-ignored-file-is-dropped-as-a-stamp.md) | **open** | `TestAnIgnoredFileOutlastsAFailedTaskThatAppendedToIt` |
+| [An ignored file that a failed task has edited is dropped as a stamp](an-edited-ignored-file-is-dropped-as-a-stamp.md) | **partly fixed** | `TestAnEditedFileThatGoesAsAStampIsCopied` |
 | [An outer `.gitignore` keeps an inner repository's files local](an-outer-gitignore-keeps-an-inner-repositorys-files-local.md) | **partly fixed** | `TestAnOuterRepositorysIgnoreRulesStopAtAnInnerOne` |
 | [One old disk loses a commit after a former voter is erased](one-old-disk-loses-a-commit-after-a-former-voter-is-erased.md) | **partly fixed** | `TestNoVoterIsAddedBehindTheBackOfOneThatStays` |
 | [Rows that are only in the log of a database in the tree are lost](rows-in-the-log-of-a-database-in-the-tree-are-lost.md) | **partly fixed** | `TestRowsInTheLogOfADatabaseInTheTreeAreNotLost` |

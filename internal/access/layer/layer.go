@@ -49,6 +49,7 @@ type Entry struct {
 	MadeFrom int  // their number in the index
 	Stamp    bool // it may say that the work of the mount which wrote it was done
 	New      bool // that mount made it, and did not inherit it
+	Edited   bool // that mount changed it, but it may still hold what an earlier one wrote
 
 	InstalledFrom Lock // of a directory that holds packages, if that is known
 
@@ -100,7 +101,7 @@ func Open(dir string, snapshot workspace.Timestamp) *Layer {
 	l.Times.open(snapshot)
 	if dir == "" {
 		return l
-	} else if l.has(unsavedFile) || l.unlanded() || !known && l.has("index") {
+	} else if l.has(unsavedFile) || l.Unlanded() || !known && l.has("index") {
 		l.Times.renew(snapshot)
 	}
 	_ = markUnsaved(dir) // or nor can it be saved

@@ -34,7 +34,8 @@ func (r Renewal) Of(at time.Time) time.Time {
 // does not land, no source is newer for it. So the next mount renews the times of all, unless it is told that the work did land.
 const unlandedFile = "unlanded"
 
-func (l *Layer) unlanded() bool { return l.has(unlandedFile) }
+// Unlanded reports whether the work of the mount that saved the layer is not known to have landed.
+func (l *Layer) Unlanded() bool { return l.has(unlandedFile) }
 
 // A mount that does not save the layer leaves no record of what it has shown, and may have left products outside. So that renews the times too.
 const unsavedFile = "unsaved"
@@ -50,10 +51,10 @@ func (l *Layer) has(name string) bool {
 
 // DropStamps follows Open, unless the mount carries on with the work of the last. If that has not landed, it drops what may say that it was done.
 func (l *Layer) DropStamps() {
-	if l.unlanded() {
+	if l.Unlanded() {
 		l.dropStamped()
 	}
-	walk(l.Entries, func(e *Entry) { e.Stamp, e.New = false, false })
+	walk(l.Entries, func(e *Entry) { e.Stamp, e.New, e.Edited = false, false, false })
 }
 
 // A Change is what a mount has done at a local path.

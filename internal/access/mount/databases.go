@@ -162,10 +162,11 @@ func (m *Mount) inheritedLogs() map[workspace.Path]string {
 	return logs
 }
 
-// dropStamps copies the logs that go as stamps, since their rows may be those of work that did land.
+// dropStamps copies the logs that go as stamps, since their rows may be those of work that did land. It copies some other files too.
 func (m *Mount) dropStamps() {
-	before := m.inheritedLogs()
+	before, earlier := m.inheritedLogs(), m.earlierFiles()
 	m.layer.DropStamps()
+	m.keepDropped(earlier)
 	after := m.inheritedLogs()
 	for p, content := range before {
 		if after[p] == "" {

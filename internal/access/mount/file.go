@@ -208,6 +208,7 @@ func (n *node) copyUp(from io.ReaderAt, size int64) error {
 		return errors.Join(err, file.Close())
 	}
 	n.closeFiles()
+	n.stamp.edited = size > 0 && n.lasting != ""
 	n.copied, n.copy, n.size, n.pending, n.lasting = true, file, size, nil, ""
 	return nil
 }

@@ -132,7 +132,7 @@ func (m *Mount) nodeOf(ctx context.Context, e *layer.Entry) *node {
 	n := &node{
 		m: m, name: e.Name, ino: e.Ino, local: true, inherited: true, known: true, mode: e.Mode, size: e.Size,
 		mtime: time.Unix(0, e.ModTime), lasting: e.Content, target: e.Target, madeHere: e.Trusted,
-		sources: e.Sources(), stamp: stamp{inherited: e.Stamp}, earlier: !e.New, installedFrom: e.InstalledFrom, logOf: e.LogOf,
+		sources: e.Sources(), stamp: stamp{inherited: e.Stamp, edited: e.Edited}, earlier: !e.New, installedFrom: e.InstalledFrom, logOf: e.LogOf,
 	}
 	if e.Links < 2 {
 		return n
@@ -151,7 +151,9 @@ func (n *node) openLasting() error {
 	if err != nil {
 		return fmt.Errorf("%s was kept from an earlier task, and cannot be read; start again with --clean: %w", n.path(), err)
 	}
-	n.source = file
+	if n.source = file; n.parent != nil && n.parent.tracked() {
+		n.m.openedInherited.Store(n.path(), true)
+	}
 	return nil
 }
 

@@ -145,6 +145,8 @@ type Mount struct {
 	takingIn    sync.Mutex                      // so that a sync waits for a poll that got there first
 	released    chan struct{}                   // signalled when one of writers goes
 
+	openedInherited sync.Map // the paths, in no ignored directory, of the inherited files whose content has been opened
+
 	mu       sync.Mutex
 	unstaged map[*node]bool
 	writers  map[*handle]*node

@@ -142,6 +142,7 @@ func (s survey) directory(n *node) (entries []layer.Entry) {
 	}
 	for name, child := range n.children {
 		e, lasts := s.entry(child.file())
+		e.Edited = child.isEdited()
 		switch e.Name, e.Stamp, e.LogOf = name, child.mayBeStamp(), child.databaseHash(); {
 		case name == ".git" && n.tracked():
 			clone = child.local && s.m.Marker != nil && !n.unlisted(name)
@@ -171,7 +172,7 @@ func (s survey) appendUnseen(entries []layer.Entry, e layer.Entry) []layer.Entry
 		return append(entries, e)
 	} else if file := s.m.shared[e.Ino]; file != nil {
 		now, lasts := s.entry(file)
-		if now.Name, now.Stamp = e.Name, e.Stamp; lasts {
+		if now.Name, now.Stamp, now.Edited = e.Name, e.Stamp, file.stamp.edited; lasts {
 			return append(entries, now)
 		}
 		return entries
