@@ -74,6 +74,7 @@ func drawSteps(t *rapid.T, who, verbs string, most int) (steps []string) {
 func TestComparingAgainstAReplay(t *testing.T) {
 	t.Parallel()
 	_, c := start(t)
+	c.WatchCommits()
 	dir := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
 		plant(t, c, "a/a=[1]", "a/sub/b=[1]", "b/b=[1]", "sub=[1]")

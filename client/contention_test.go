@@ -326,6 +326,7 @@ func writeBesideAHolder(t *testing.T, cluster *nodetest.Cluster, c *client.Clien
 func TestALostSwapIsNamedEvenIfItsTextComesBack(t *testing.T) {
 	t.Parallel()
 	_, c := start(t)
+	c.WatchCommits()
 	land(t, c, "a/lock", "free")
 	swap := func(old, text string) error {
 		tx, err := c.Begin(t.Context())

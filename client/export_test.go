@@ -1,11 +1,15 @@
 package client
 
 import (
+	"context"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
+	"github.com/kestrel-works/mews/api"
 	"github.com/kestrel-works/mews/workspace"
 )
 
@@ -61,4 +65,33 @@ func WasSynced(path string) bool {
 func (t *Txn) Released() bool {
 	_, released := t.client.listener.released.Load(t.id)
 	return released
+}
+
+// A commitWatcher notes each transaction for which a try to commit has got neither an outcome nor the refusal of a swap.
+type commitWatcher struct {
+	api.MewsClient
+	unanswered *sync.Map
+}
+
+func (w commitWatcher) Commit(ctx context.Context, req *api.CommitRequest, opts ...grpc.CallOption) (*api.CommitResponse, error) {
+	resp, err := w.MewsClient.Commit(ctx, req, opts...)
+	refusals := []workspace.ErrorKind{workspace.NoMatch, workspace.NotDir, workspace.IsDir, workspace.Invalid}
+	if err != nil && !slices.Contains(refusals, workspace.KindOf(api.FromStatus(err))) {
+		w.unanswered.Store(req.Txn, true)
+	}
+	return resp, err
+}
+
+// WatchCommits must come before the client is used.
+func (c *Client) WatchCommits() {
+	unanswered := new(sync.Map)
+	for _, n := range c.nodes {
+		n.mews = commitWatcher{n.mews, unanswered}
+	}
+}
+
+// WentUnanswered reports whether a try to commit has, as seen on the wire. It needs [Client.WatchCommits].
+func (t *Txn) WentUnanswered() bool {
+	_, ok := t.client.nodes[0].mews.(commitWatcher).unanswered.Load(t.id.String())
+	return ok
 }

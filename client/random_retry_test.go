@@ -19,6 +19,7 @@ import (
 func TestAnyRetryCanBeFinished(t *testing.T) {
 	t.Parallel()
 	_, c := start(t)
+	c.WatchCommits()
 	rapid.Check(t, func(t *rapid.T) {
 		plant(t, c, "a/a=[1]", "a/sub/b=[1]", "b/b=[1]", "sub=[1]")
 		r := retrier{T: t, client: c, tx: begin(t, c)}
@@ -57,10 +58,10 @@ func misswapped(tx *client.Txn, err error) bool {
 }
 
 // commitSwaps commits what may be refused for a swap. If a stall makes the client send it twice, the client cannot
-// trust that refusal, and fences the transaction. Only a fence that stands for such a refusal is reported as that.
+// trust that refusal, and fences the transaction. Only a fence that follows an unanswered try, and stands for such a refusal, is reported as that.
 func commitSwaps(tx *client.Txn) error {
 	_, err := tx.Commit("")
-	if !errors.Is(err, workspace.Fenced) {
+	if !errors.Is(err, workspace.Fenced) || !tx.WentUnanswered() {
 		return err
 	}
 	if _, refusal := tx.Check(); misswapped(tx, refusal) {

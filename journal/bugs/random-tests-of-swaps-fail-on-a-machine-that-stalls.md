@@ -12,7 +12,7 @@ that named no path. It did not print the reason then, and did not fail again in 
 **Cause.** The bug was in the tests. A commit whose first try goes unanswered cannot trust a refusal of its second. The client fences it, and reports that in place of `no-match`,
 as [the tests' limits](../../docs/testing.md#not-yet-covered) say. These tests make hundreds of commits that are refused.
 
-**Fix.** They and `TestComparingAgainstAReplay` take a fence for a refusal, but only if a check or a read then shows that a staged swap does not apply. Any other fence still fails them.
-With every refused commit fenced on purpose, they failed at once before this, and pass now.
+**Fix.** They and `TestComparingAgainstAReplay` take a fence for a refusal, but only if a try of that very commit was seen to go unanswered, and a check or a read then shows
+that a staged swap does not apply. Any other fence still fails them. With the first refusal of each commit lost on purpose, all three pass. With a client that fences every refused swap, all three fail.
 
-**Cost.** These three would no longer notice a client that fences every refused swap. `TestScripts/swap` does. A script or a test that expects one particular commit to be refused can still fail, if a stall strikes within that commit.
+**Cost.** A script or a test that expects one particular commit to be refused can still fail, if a stall strikes within that commit.
