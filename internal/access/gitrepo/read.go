@@ -159,6 +159,16 @@ func (r *Repo) OpenBlob(blob Hash, size int64) (io.ReadCloser, error) {
 	})
 }
 
+// ReadBlob returns all of a blob of the given size.
+func (r *Repo) ReadBlob(blob Hash, size int64) ([]byte, error) {
+	from, err := r.OpenBlob(blob, size)
+	if err != nil {
+		return nil, err
+	}
+	defer from.Close()
+	return io.ReadAll(from)
+}
+
 type blobReader struct {
 	io.ReadCloser
 	want Hash

@@ -17,6 +17,8 @@ type Filters struct {
 	rules      []rule
 	macros     map[string][]string
 	anyFilters bool
+
+	anyConversions bool
 }
 
 // A rule is one line of an attribute file.
@@ -30,9 +32,10 @@ func (f Filters) With(text, base string) Filters {
 	if text == "" {
 		return f
 	}
-	macros := map[string][]string{}
+	macros := map[string][]string{"binary": {"-text"}}
 	maps.Copy(macros, f.macros)
 	f.rules, f.macros, f.anyFilters = slices.Clip(f.rules), macros, f.anyFilters || strings.Contains(text, "filter=") || strings.Contains(text, "encoding=")
+	f.anyConversions = f.anyConversions || strings.Contains(text, "eol=crlf") || strings.Contains(text, "ident")
 	for line := range strings.Lines(strings.TrimPrefix(text, "\uFEFF")) {
 		fields := strings.Fields(line)
 		if quoted, err := strconv.QuotedPrefix(strings.TrimSpace(line)); err == nil && quoted[0] == '"' {
@@ -60,31 +63,60 @@ func (f Filters) Match(name, attribute string) bool {
 	if !f.anyFilters {
 		return false
 	}
+	_, value, _ := strings.Cut(f.lastWord(name, attribute), "=")
+	return gitrepo.Converts(attribute, value)
+}
+
+// Conversion returns what git does to a file's line ends and $Id$ by these attributes, whatever its settings. It is zero for a file that has a filter.
+func (f Filters) Conversion(name string) (c gitrepo.Conversion) {
+	if !f.anyConversions || f.Match(name, "filter") || f.Match(name, "working-tree-encoding") {
+		return c
+	}
+	if c.Ident = f.lastWord(name, "ident") == "ident"; f.lastWord(name, "eol") != "eol=crlf" {
+		return c
+	}
+	for _, attribute := range []string{"text", "crlf"} { // the latter is its old name
+		switch f.lastWord(name, attribute) {
+		case "-" + attribute:
+			return c
+		case attribute, attribute + "=input":
+			c.CRLF = true
+			return c
+		case attribute + "=auto":
+			c.CRLF, c.OnlyIfText = true, true
+			return c
+		}
+	}
+	c.CRLF = true
+	return c
+}
+
+// lastWord returns an attribute of a file as it is written in the rule that decides it, such as -text or eol=crlf. It is empty if none does.
+func (f Filters) lastWord(name, attribute string) string {
 	decided := map[string]bool{}
 	for _, r := range slices.Backward(f.rules) {
 		if !r.matches(name, false) {
 			continue
-		} else if on, said := f.sets(attribute, r.attributes, decided); said {
-			return on
+		} else if word := f.lastIn(r.attributes, attribute, decided); word != "" {
+			return word
 		}
 	}
-	return false
+	return ""
 }
 
-// sets returns the last word of some attributes on the wanted one, if they have one. A macro counts
-// wherever it was defined, but only if the last word on the macro itself sets it.
-func (f Filters) sets(wanted string, attributes []string, decided map[string]bool) (on, said bool) {
+// lastIn does that for one rule. A macro counts wherever it was defined, but only if the last word on the macro itself sets it.
+func (f Filters) lastIn(attributes []string, wanted string, decided map[string]bool) string {
 	for _, a := range slices.Backward(attributes) {
-		name, value, _ := strings.Cut(strings.TrimLeft(a, "-!"), "=")
+		name, _, _ := strings.Cut(strings.TrimLeft(a, "-!"), "=")
 		if name == wanted {
-			return gitrepo.Converts(name, value), true
+			return a
 		} else if decided[name] {
 			continue
 		}
 		decided[name] = true
-		if on, said = f.sets(wanted, f.macros[a], decided); said {
-			return on, true
+		if word := f.lastIn(f.macros[a], wanted, decided); word != "" {
+			return word
 		}
 	}
-	return false, false
+	return ""
 }

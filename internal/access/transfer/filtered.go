@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -126,7 +125,7 @@ func (r *replay) filtersIn(dir string) (f dirFilters, err error) {
 		base = dir + "/"
 	}
 	name := base + ".gitattributes"
-	before, err := r.attributesAt(name)
+	before, err := r.attributesAt(r.base, name)
 	if err != nil {
 		return f, err
 	}
@@ -139,8 +138,8 @@ func (r *replay) filtersIn(dir string) (f dirFilters, err error) {
 	return f, nil
 }
 
-func (r *replay) attributesAt(name string) (string, error) {
-	e, err := r.base.InTheWay(name)
+func (r *replay) attributesAt(tree *gitrepo.Tree, name string) (string, error) {
+	e, err := tree.InTheWay(name)
 	if err != nil || e.Name != name || !e.Mode.IsFile() || e.Mode == filemode.Symlink {
 		return "", err
 	}
@@ -148,11 +147,6 @@ func (r *replay) attributesAt(name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	blob, err := r.repo.OpenBlob(e.Hash, size)
-	if err != nil {
-		return "", err
-	}
-	defer blob.Close()
-	text, err := io.ReadAll(blob)
+	text, err := r.repo.ReadBlob(e.Hash, size)
 	return string(text), err
 }

@@ -73,6 +73,7 @@ type replay struct {
 	localAttributes string
 	onDisk          *gitrepo.FilterCheck
 	attributes      map[string]string                // the files of them that this export changes; one that it removes is empty
+	atPlace         *conversions                     // see [replay.hadAtPlace]
 	stored          map[string]map[gitrepo.Hash]bool // see [replay.findStored]
 }
 
@@ -172,6 +173,8 @@ func (r *replay) snapshot(outer context.Context) error {
 	})
 	if err := group.Wait(); err != nil {
 		return err
+	} else if err := r.keepConverted(); err != nil {
+		return err
 	} else if err := r.checkOldImport(); err != nil {
 		return err
 	} else if err := r.checkUndoes(outer); err != nil {
@@ -219,13 +222,13 @@ func (r *replay) commits(ctx context.Context) error {
 
 // commit replays one. It lists every entry of a directory that it moved or removed, so only
 // files and links matter. Removals go first, for where a file and a directory trade places.
-func (r *replay) commit(ctx context.Context, commit client.Commit) error {
+func (r *replay) commit(outer context.Context, commit client.Commit) error {
 	for _, c := range commit.Changes {
 		if _, err := nameUnder(r.from, c.Path); err != nil && c.Path != r.from {
 			return err
 		}
 		if c.Path == r.from.Join(workspace.HistoryName) && !isBlob(c.Was) {
-			if history, err := imported.Open(r.client.At(ctx, commit.At), r.from); err == nil { // or else a later snapshot keeps more
+			if history, err := imported.Open(r.client.At(outer, commit.At), r.from); err == nil { // or else a later snapshot keeps more
 				r.came.began = history.Began
 			}
 		}
@@ -235,7 +238,7 @@ func (r *replay) commit(ctx context.Context, commit client.Commit) error {
 			}
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(outer)
 	group.SetLimit(exportWorkers)
 	tx := r.client.At(ctx, commit.At)
 	for _, c := range commit.Changes {
@@ -259,6 +262,8 @@ func (r *replay) commit(ctx context.Context, commit client.Commit) error {
 		}
 	}
 	if err := group.Wait(); err != nil {
+		return err
+	} else if err := r.putNoLongerConverted(outer, commit); err != nil {
 		return err
 	}
 	return r.advance(commit.At, gitrepo.Commit{Author: commit.Author, Message: r.messageOf(commit), Trailer: "Mews-Transaction: " + commit.Txn.String()})

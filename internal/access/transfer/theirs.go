@@ -203,8 +203,8 @@ func (r *replay) checkOldImport() error {
 	if !r.first || r.opts.Overwrite || came.commit.IsZero() || came.began != 0 || len(came.leftOut) > 0 {
 		return nil
 	}
-	next, err := r.tree.Write()
-	if err = errors.Join(err, r.objects.Flush()); err != nil {
+	next, err := r.storeTree()
+	if err != nil {
 		return err
 	}
 	return r.repo.Compare([]gitrepo.Hash{r.baseTree, came.tree, next}, func(t []gitrepo.Hash) bool { return t[0].IsZero() || t[0] == t[2] }, func(p string, e []object.TreeEntry) error {
@@ -226,8 +226,8 @@ func (r *replay) checkUndoes(ctx context.Context) error {
 	if !r.first && !r.unconfirmed || r.saved.commit.IsZero() && !r.fromHead || r.opts.Overwrite {
 		return nil
 	}
-	next, err := r.tree.Write()
-	if err = errors.Join(err, r.objects.Flush()); err != nil {
+	next, err := r.storeTree()
+	if err != nil {
 		return err
 	}
 	var undone []string
@@ -340,5 +340,10 @@ func (r *replay) hadAtPlace(ctx context.Context, name string, branch object.Tree
 		return r.withheld && checkoutHazard(name, e.Kind, content) != nil || !r.bare && tooLongToCheckOut(name, e.Kind, content) != nil, nil
 	}
 	mode, blob, err := r.store(ctx, e, content, io.Discard)
-	return mode == branch.Mode && blob == branch.Hash, err
+	if err != nil || mode != branch.Mode || blob == branch.Hash {
+		return mode == branch.Mode && blob == branch.Hash, err
+	} else if r.atPlace == nil {
+		r.atPlace = r.conversionsOf(r.baseTree)
+	}
+	return r.atPlace.checksOutAs(name, branch, blob)
 }

@@ -559,20 +559,6 @@ func TestAFileThatGitWouldHaveConvertedIsNotUncommittedWork(t *testing.T) {
 	mustRefuse(t, c, "tree", d.dir, "", "would be overwritten")
 }
 
-func TestASnapshotCommitsNoFileThatGitHasOnlyConverted(t *testing.T) {
-	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
-	d := newRepo(t, `printf '*.bat text eol=crlf\n*.c ident\n' > .gitattributes; echo '$Id$' > v.c; echo a > w.bat`)
-	d.sh("rm w.bat v.c; git checkout -q .")
-	importFiles(t, c, d, "tree")
-	put(t, c, "tree/new", "1")
-	mustExport(t, c, "tree", d.dir, 1)
-	var breach error
-	if changed := strings.Fields(d.sh("git diff --name-only HEAD~ HEAD")); len(changed) != 1 {
-		breach = errors.New("the export committed " + strings.Join(changed, " "))
-	}
-	knownbug.Expect(t, "an-export-commits-files-that-git-had-only-converted", breach, "committed new v.c w.bat")
-}
-
 // The work tree's attributes are those of another branch, by which git would convert the file back.
 func TestASnapshotKeepsAChangeOfLineEndings(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
