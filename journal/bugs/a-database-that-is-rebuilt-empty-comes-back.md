@@ -13,3 +13,6 @@
 
 **No fix is possible while that holds.** The old file is hidden, so `rm -f` finds nothing, and what is left are the requests of a `SELECT` that finds no database.
 To keep the empty file was how it first worked, and a query then cost the next task its data, which is worse.
+
+That was checked by tracing `rm` and `sqlite3`. `rm -f` does call `unlink`, but the kernel fails it at the lookup, which it also caches, so the mount sees no more than it does of `test -e`.
+After that, `DROP TABLE IF EXISTS` and a `SELECT` both make the file with the same flags, and write nothing. Given no statement at all, `sqlite3` does not even make it. No change of code was tried, since there is nothing to tell them apart by.

@@ -17,7 +17,7 @@ import (
 // importConverted imports a fresh checkout, in which git has converted every file but plain.
 func importConverted(t *testing.T, c *client.Client, to workspace.Path) disk {
 	d := newRepo(t, `printf '.gitattributes eol=crlf\n*.bat text eol=crlf\n/*.c ident\n' > .gitattributes; mkdir d; echo '* text=auto eol=crlf ident' > d/.gitattributes
-		echo '$Id$' | tee v.c > d/v.c; echo a | tee w.bat x.bat d/w.bat > plain; seq 100000 > large.bat`)
+		echo '$Id$' | tee v.c > d/v.c; echo a | tee w.bat x.bat d/w.bat > plain; seq 20000 > large.bat`)
 	d.sh("git ls-files | xargs rm; git checkout -q .")
 	importFiles(t, c, d, to)
 	return d
@@ -82,9 +82,10 @@ func TestAChangeToAConvertedFileOrItsAttributesIsExported(t *testing.T) {
 					mustExport(t, c, from, d.dir, 0)
 				}
 				commit(t, c, "", func(tx *client.Txn) error { return test.change(tx, string(from)+"/") })
-				if how == "snapshot" {
+				switch how {
+				case "snapshot":
 					d.snapshotNext()
-				} else if how == "recovery" {
+				case "recovery":
 					pretendRecovery(d, 0)
 				}
 				mustExport(t, c, from, d.dir, 1)

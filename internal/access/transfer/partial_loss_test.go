@@ -222,6 +222,61 @@ func TestARecoveryJustBeforeASnapshotIsNotPassedOver(t *testing.T) {
 	mustRefuse(t, c, "tree", d.dir, "", "cannot tell new work from a lost commit")
 }
 
+func TestAnExportReplacesNoChangeThatTheClusterHasLostUnnoticed(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	for from, change := range map[workspace.Path]func(*client.Txn) error{
+		"edited":  func(tx *client.Txn) error { return tx.WriteFile("edited/a", []byte("edited"), 0o644) },
+		"moved":   func(tx *client.Txn) error { return tx.Rename("moved/a", "moved/c") },
+		"removed": func(tx *client.Txn) error { return tx.Remove("removed/a") },
+	} {
+		d := mirrored(t, c, from, "out")
+		d.sh("echo lost | tee -a a > b; git add -A; git commit -qm lost")
+		rewriteNote(d, 0, 0)
+		commit(t, c, "", change)
+		for range 2 {
+			mustRefuse(t, c, from, d.dir, "", `may undo a commit which the cluster has lost, since it did not have "a"`)
+		}
+		d.expect("git log -1 --format=%s", "lost")
+		m, err := transfer.OpenMirror(c, from, d.dir, "", transfer.Options{Overwrite: true})
+		must(t, err)
+		_, err = m.Export(t.Context())
+		must(t, errors.Join(err, m.Close()))
+		d.expect("git ls-files b", "")
+		d.clonesAs(c, from)
+		put(t, c, string(from)+"/a", "next")
+		mustExport(t, c, from, d.dir, 1)
+	}
+}
+
+func TestNoRunOfOrdinaryCommitsIsTakenForALoss(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := importConverted(t, c, "tree")
+	mustExport(t, c, "tree", d.dir, 0)
+	write := func(name string, data []byte, mode os.FileMode) func(*client.Txn) error {
+		return func(tx *client.Txn) error { return tx.WriteFile("tree/"+name, data, mode) }
+	}
+	link := func(target string) func(*client.Txn) error {
+		return func(tx *client.Txn) error {
+			return errors.Join(tx.Remove("tree/plain"), tx.Symlink(target, "tree/plain"))
+		}
+	}
+	move := func(from, to string) func(*client.Txn) error {
+		return func(tx *client.Txn) error { return tx.Rename("tree/"+from, "tree/"+to) }
+	}
+	for _, change := range []func(*client.Txn) error{
+		write("new", []byte("1"), 0o644), write("w.bat", []byte("b\r\n"), 0o644), write("w.bat", []byte("c\r\n"), 0o755),
+		write("large.bat", noise(1<<20), 0o644), write("large.bat", nil, 0o644), move("d", "e"), move("e/w.bat", "new"),
+		link("new"), link("/etc"), link("w.bat"), link(strings.Repeat("x", 4096)), link("new"),
+		write(".gitattributes", nil, 0o644), write("x.bat", []byte("x"), 0o644), move("v.c", "d"), move("new", "plain"),
+	} {
+		commit(t, c, "", change)
+	}
+	_, err := export(t, c, "tree", d.dir, "")
+	must(t, err)
+	d.sh("git log --format=%s | (! grep Snapshot)")
+	d.expect("git ls-files | xargs", ".gitattributes d e/.gitattributes e/v.c large.bat plain w.bat x.bat")
+}
+
 func TestAnExportNoticesALossThatTheClusterHasNot(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
 	d := mirrored(t, c, "tree", "out")

@@ -50,6 +50,7 @@ type replay struct {
 	unconfirmed bool
 	putBack     bool // it is known to have been
 	recovered   bool // some shards may have lost commits
+	lost        bool // [replay.checkReplaced] has found that they have
 	expired     bool // [replay.hadAtPlace] has found that the cluster no longer keeps the branch's place
 	// mayDiffer is set for [replay.checkNothingLost], and is true of the paths at which the branch is known to keep its own.
 	mayDiffer func(name string) bool
@@ -90,6 +91,8 @@ func (r *replay) run(ctx context.Context) (err error) {
 			r.summary.Snapshot = "an earlier export left out files that would have replaced the branch's own, or needed a filter"
 		} else if err == nil && r.recovered && r.opts.Overwrite {
 			r.summary.Snapshot = "a node has been confirmed, removed or declared lost since the last export"
+		} else if err == nil && r.lost {
+			r.summary.Snapshot = "the cluster has lost something that the branch had"
 		}
 	}
 	if r.summary.Snapshot != "" {
@@ -227,6 +230,12 @@ func (r *replay) commit(outer context.Context, commit client.Commit) error {
 		if _, err := nameUnder(r.from, c.Path); err != nil && c.Path != r.from {
 			return err
 		}
+	}
+	replaced, err := r.replacedBy(commit)
+	if err != nil {
+		return err
+	}
+	for _, c := range commit.Changes {
 		if c.Path == r.from.Join(workspace.HistoryName) && !isBlob(c.Was) {
 			if history, err := imported.Open(r.client.At(outer, commit.At), r.from); err == nil { // or else a later snapshot keeps more
 				r.came.began = history.Began
@@ -246,6 +255,10 @@ func (r *replay) commit(outer context.Context, commit client.Commit) error {
 			return err
 		}
 	}
+	before := r.client.At(ctx, commit.At-1)
+	for _, file := range replaced {
+		group.Go(func() error { return r.readReplaced(ctx, before, file) })
+	}
 	for _, c := range commit.Changes {
 		name, ok := r.admit(c.Path, c.Kind)
 		switch {
@@ -262,6 +275,8 @@ func (r *replay) commit(outer context.Context, commit client.Commit) error {
 		}
 	}
 	if err := group.Wait(); err != nil {
+		return err
+	} else if err := r.checkReplaced(replaced); err != nil {
 		return err
 	} else if err := r.putNoLongerConverted(outer, commit); err != nil {
 		return err
