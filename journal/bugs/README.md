@@ -101,7 +101,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-376 are fixed, 31 partly, and 15 not at all. Each file has who found it, the cause, the fix and what that cost.
+376 are fixed, 33 partly, and 13 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -232,8 +232,8 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A stamp that a landed task removed comes back, and the next task skips the step](a-removed-stamp-comes-back-after-a-landed-run.md) | **partly fixed** | `TestAStampThatLandedWorkRemovedStaysGone` |
 | [A shard with two of three replicas lost serves the past](a-shard-with-two-replicas-lost-serves-the-past.md) | **partly fixed** | `TestTwoLostReplicasOfThreeStopTheShard` |
 | [A stamp outlives the work that it stands for, so the next attempt lands without that work](a-stamp-outlives-work-that-did-not-land.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
-| [An export commits files that git had only converted](an-export-commits-files-that-git-had-only-converted.md) | **open** | `TestASnapshotCommitsNoFileThatGitHasOnlyConverted` |
-| [An export misses a loss that the cluster has missed](an-export-misses-a-loss-that-the-cluster-has-missed.md) | **open** | `TestAnExportNoticesALossThatTheClusterHasNot` |
+| [An export commits files that git had only converted](an-export-commits-files-that-git-had-only-converted.md) | **partly fixed** | `TestASnapshotCommitsNoFileThatGitHasOnlyConverted` |
+| [An export misses a loss that the cluster has missed](an-export-misses-a-loss-that-the-cluster-has-missed.md) | **partly fixed** | `TestAnExportReplacesNoChangeThatTheClusterHasLostUnnoticed` |
 | [Dropping stamps leaves half of an install, and the next task takes it for whole](dropping-stamps-leaves-half-an-install.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
 | [`git diff REV` relies on no file that it found unchanged](git-diff-of-a-revision-relies-on-no-unchanged-file.md) | **partly fixed** | `TestWhatGitSaysHasNotChangedSinceARevisionIsReliedOn` |
 | [Git in a mount says that there are no tags](git-in-a-mount-says-that-there-are-no-tags.md) | **partly fixed** | `TestGitInAMountAnswersQuestionsAboutTags` |
