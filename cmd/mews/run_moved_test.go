@@ -54,8 +54,14 @@ func TestIgnoredFilesComeBackFromAMoveThatDoesNotLand(t *testing.T) {
 			{script: "test ! -e d/a.o; test ! -e d/a.o-wal; holds " + copies + "/d/a.o-wal rows; test -s d/b.o; holds d/b.o-wal rows"},
 		},
 		"the rules change first": {
-			{script: "echo /d/own >> .gitignore; echo rows > d/own"},
-			{script: "sed -i s,/d/,/e/, .gitignore; mv d e; exit 3", code: 3}, {script: "holds d/own rows"}, back,
+			{script: "echo /d/stamp >> .gitignore; echo 1 > d/stamp"},
+			{script: "sed -i s,/d/,/e/, .gitignore; mv d e; exit 3", code: 3, says: "has not landed"},
+			{script: "test ! -e d/stamp; holds d/sub/.env secret; holds " + copies + "/d/stamp 1"},
+		},
+		"a setting comes back unless it has changed, even if it is a link": {
+			{script: "echo '.env.*' >> .gitignore; echo 1 > d/.env.hash; ln -s sub/.env d/.env.link"},
+			{script: "mv d e; echo 2 > e/.env.hash; exit 3", code: 3, says: "has not landed"},
+			{script: "test ! -e d/.env.hash; holds d/.env.link secret"},
 		},
 		"the rules change afterwards": {{script: "mv d e; sed -i s,/d/,/e/, .gitignore; exit 3", code: 3}, {script: "holds d/sub/.env secret; holds d/sub/x.o rows"}},
 		"all is only copied if the old path is taken": {
@@ -79,8 +85,33 @@ func TestIgnoredFilesComeBackFromAMoveThatDoesNotLand(t *testing.T) {
 	}
 }
 
+func TestAStampThatResumedWorkRewroteDoesNotComeBackFromItsMove(t *testing.T) {
+	cluster := startForRuns(t)
+	for resumed, left := range map[string]string{"cat e/stamp.o": "holds d/stamp.o 1", "echo 2 > e/stamp.o": "test ! -e d/stamp.o"} {
+		t.Run(resumed, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			layerCase{{flags: "--layer l", script: "echo .env >> .gitignore; echo secret > d/.env; echo 1 > d/stamp.o"}}.check(t, s)
+			if got := s.start(t, "sh", "-ec", prelude+`export MEWS_TXN=$(mews begin); mkfifo ready
+				mounted() { mews mount --layer l m > ready & read _ < ready; (cd m/$D; eval "$1"); kill $!; wait; }
+				mounted 'mv d e'; mounted `+quote(resumed)+`; mews abort`); got.code != exitDone {
+				t.Fatal(got)
+			}
+			if got := s.run(t, "holds d/.env secret; "+left, "--layer", "l"); got.code != exitDone {
+				t.Error(got)
+			}
+		})
+	}
+}
+
 func TestWhatATaskWritesInAMovedDirectoryOutlastsAConflict(t *testing.T) {
 	s := startForRuns(t).newShell(t)
 	layerCase{{script: "cat f; mv d e; echo rows > e/x.o; theirs 'echo 2 > f'", code: exitConflict, says: "conflict"}}.check(t, s)
 	knownbug.Expect(t, "a-move-that-does-not-land-loses-ignored-files", breachIf(s.run(t, "test ! -e d/x.o"), "it is gone"), "is gone")
+}
+
+func TestASettingDoesNotComeBackFromAMoveWithoutItsProducts(t *testing.T) {
+	s := startForRuns(t).newShell(t)
+	layerCase{{script: "echo .env >> .gitignore; echo 1 > d/x.o; echo 1 > d/.env"}, {script: "mv d e; echo 2 >> e/x.o; exit 3", code: 3}}.check(t, s)
+	knownbug.Expect(t, "a-setting-comes-back-from-a-move-without-its-products", breachIf(s.run(t, "test -e d/.env; test ! -e d/x.o"), "it is alone"), "is alone")
 }

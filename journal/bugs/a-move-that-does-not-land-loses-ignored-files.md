@@ -5,7 +5,7 @@
 - **Found by:** a tester of a fix
 - **Test:** `TestIgnoredFilesComeBackFromAMoveThatDoesNotLand` in `cmd/mews`; `TestWhatATaskWritesInAMovedDirectoryOutlastsAConflict` is expected to fail
 - **Format or protocol:** unchanged
-- **Known issue:** If a task moves a directory of the tree and does not land, the next task has that directory's ignored files as they were before, without that task's new ones. But if the task changed any that it moved, or used `mews mv`, all may be gone except `.env` files and unchanged databases outside ignored directories. Those go too if it made the directory again, or had committed earlier. mews warns, and keeps copies of all but packages, if the command or its verification failed, but not after `mews abort`, or a conflict at the last commit of a plain run. Nor do ignored files follow a move whose task was stopped by a signal, and then resumed.
+- **Known issue:** If a task moves a directory of the tree and does not land, the next task has that directory's ignored files as they were before, without that task's new ones. But if the task changed or could not see any that it moved, all are gone except the unchanged `.env` files and databases outside ignored directories. Those can go too if it used `mews mv`, made the directory again, had committed earlier, or was resumed. After a move to an ignored name, all stay under that name. mews warns, and keeps copies of all but packages, if the command or its verification failed, but not after `mews abort`, or a conflict at the last commit of a plain run. Nor do ignored files follow a move whose task was stopped by a signal, and then resumed.
 
 **How it showed.** After `mv app web; exit 1`, the next task's `app` had lost `.env`, `dev.db` and `node_modules`, with no warning and no copy.
 

@@ -10,7 +10,7 @@
 
 **Cause.** The first fix for [old stamps](an-old-stamp-comes-back-from-a-move-that-does-not-land.md) left out single files.
 
-**Fix.** All comes back or nothing does, but for settings, and for unchanged databases with their logs.
+**Fix.** All comes back or nothing does, but for unchanged settings, and unchanged databases with their logs. Those [can still pass for stamps](a-setting-comes-back-from-a-move-without-its-products.md).
 
 **Failed try.** To leave out only the ignored directory that had changed brought back the stamp beside it, and the next task committed an empty bundle. A tester of that fix found it.
 

@@ -95,6 +95,7 @@ func (m *Mount) addContents(contents map[workspace.Path]string, p workspace.Path
 }
 
 // findChanged adds the paths of the ignored entries of e that the task has changed, and for a log that of its database.
+// One that the task was not shown is added as false: it is unchanged, but the task has built without it.
 // The tree has e at p, and it is now the directory n, unless it has moved. If it has gone, n is nil.
 func (m *Mount) findChanged(changed map[workspace.Path]bool, e layer.Entry, p workspace.Path, n *node, moves []client.Change) {
 	if i := slices.IndexFunc(moves, func(c client.Change) bool { return c.From == p }); i >= 0 {
@@ -104,7 +105,8 @@ func (m *Mount) findChanged(changed map[workspace.Path]bool, e layer.Entry, p wo
 		switch at := p.Join(child.Name); {
 		case n != nil && n.stillHas(child):
 		case !child.InTree:
-			changed[databaseOf(at)] = true
+			_, passedOver := m.ignores.passedOver.Load(entryName{child.Name, child.Ino})
+			changed[databaseOf(at)] = changed[databaseOf(at)] || !passedOver || n == nil || n.children[child.Name] != nil
 		case n == nil:
 			m.findChanged(changed, child, at, nil, moves)
 		default:
@@ -113,12 +115,11 @@ func (m *Mount) findChanged(changed map[workspace.Path]bool, e layer.Entry, p wo
 	}
 }
 
-// stillHas reports whether the directory n has e, and all that was under e, as it inherited them. What it has not shown cannot have changed.
-// It goes by sizes and times, since a file that the move has staged no longer refers to the layer's content.
+// stillHas reports whether the directory n has e, and all that was under e, as it inherited them.
+// It goes by sizes and times, since a file that the move has staged no longer refers to the layer's content, and one that is put back has another number.
 func (n *node) stillHas(e layer.Entry) bool {
 	if n.children[e.Name] == nil {
-		_, passedOver := n.m.ignores.passedOver.Load(entryName{e.Name, e.Ino})
-		return passedOver || n.saved[e.Name] != nil
+		return n.saved[e.Name] != nil
 	}
 	f := n.children[e.Name].file()
 	if f.kind() != e.Mode&syscall.S_IFMT {
@@ -126,12 +127,12 @@ func (n *node) stillHas(e layer.Entry) bool {
 	} else if f.kind() == syscall.S_IFDIR {
 		return !slices.ContainsFunc(e.Children, func(child layer.Entry) bool { return !f.stillHas(child) })
 	}
-	return f.ino == e.Ino && f.size == e.Size && f.mtime.UnixNano() == e.ModTime && f.timeSet.IsZero() && f.target == e.Target
+	return f.size == e.Size && f.mtime.UnixNano() == e.ModTime && f.timeSet.IsZero() && f.target == e.Target
 }
 
 // dataIn returns a copy of e, which the tree has at p, for when the task has changed some of what it moved. That may be a stamp, of a
 // product elsewhere that it has changed too, so it cannot come back; and the rest may hold its stamp, or pass for the whole.
-// So this has only settings, the logs of databases in the tree, and the databases that are unchanged, with their logs.
+// So this has only the logs of databases in the tree, and the settings and databases that are unchanged, with their logs.
 func (m *Mount) dataIn(e layer.Entry, p workspace.Path, changed map[workspace.Path]bool) layer.Entry {
 	var children []layer.Entry
 	for _, child := range e.Children {
@@ -142,9 +143,9 @@ func (m *Mount) dataIn(e layer.Entry, p workspace.Path, changed map[workspace.Pa
 		switch {
 		case child.InTree:
 			children = append(children, m.dataIn(child, at, changed))
-		case child.Content == "":
-		case child.Name == ".env", strings.HasPrefix(child.Name, ".env."), child.LogOf != nil,
-			database != nil && database.Content != "" && !changed[databaseOf(at)] && isDatabase(m.layer.Path(database.Content)):
+		case child.LogOf == nil && (changed[databaseOf(at)] || child.Mode&syscall.S_IFMT == syscall.S_IFDIR):
+		case child.LogOf != nil, child.Name == ".env", strings.HasPrefix(child.Name, ".env."),
+			database != nil && database.Content != "" && isDatabase(m.layer.Path(database.Content)):
 			children = append(children, child)
 		}
 	}
@@ -164,7 +165,7 @@ func (m *Mount) renumbered(e layer.Entry, numbers map[uint64]uint64) layer.Entry
 	return e
 }
 
-// withEntry adds e at p to the entries of dir, and returns the topmost path that is new. That is the root if the place is taken.
+// withEntry adds e at p to the entries of dir, and returns the topmost path that is new. That is the root if a local entry has the place.
 func withEntry(entries []layer.Entry, dir, p workspace.Path, e layer.Entry) (_ []layer.Entry, added workspace.Path) {
 	name, _, deeper := strings.Cut(strings.TrimPrefix(string(p[len(dir):]), "/"), "/")
 	i := slices.IndexFunc(entries, func(e layer.Entry) bool { return e.Name == name })
@@ -174,6 +175,8 @@ func withEntry(entries []layer.Entry, dir, p workspace.Path, e layer.Entry) (_ [
 		return append(entries, layer.Entry{Name: name, InTree: true, Mode: e.Mode, Children: children}), dir.Join(name)
 	case i < 0:
 		return append(entries, e), p
+	case !deeper && entries[i].InTree: // as an earlier mount of the same work put it back
+		entries[i], added = e, p
 	case deeper && entries[i].InTree:
 		entries[i].Children, added = withEntry(slices.Clone(entries[i].Children), dir.Join(name), p, e)
 	}
