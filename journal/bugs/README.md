@@ -101,7 +101,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-376 are fixed, 33 partly, and 13 not at all. Each file has who found it, the cause, the fix and what that cost.
+376 are fixed, 33 partly, and 14 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -230,6 +230,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 |---|---|---|
 | [A database that a verification rebuilds with no table comes back as it was](a-database-that-is-rebuilt-empty-comes-back.md) | **open** | `TestADatabaseThatAVerificationLeavesEmptyStaysEmpty` |
 | [A stamp that a landed task removed comes back, and the next task skips the step](a-removed-stamp-comes-back-after-a-landed-run.md) | **partly fixed** | `TestAStampThatLandedWorkRemovedStaysGone` |
+| [A setting comes back from a move that does not land, without the products that were made with it](a-setting-comes-back-from-a-move-without-its-products.md) | **open** | `TestASettingDoesNotComeBackFromAMoveWithoutItsProducts` |
 | [A shard with two of three replicas lost serves the past](a-shard-with-two-replicas-lost-serves-the-past.md) | **partly fixed** | `TestTwoLostReplicasOfThreeStopTheShard` |
 | [A stamp outlives the work that it stands for, so the next attempt lands without that work](a-stamp-outlives-work-that-did-not-land.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
 | [An export commits files that git had only converted](an-export-commits-files-that-git-had-only-converted.md) | **partly fixed** | `TestASnapshotCommitsNoFileThatGitHasOnlyConverted` |
