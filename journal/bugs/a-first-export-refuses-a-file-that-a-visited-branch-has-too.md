@@ -5,7 +5,7 @@
 - **Found by:** a tester of the fix for [a stopped import](an-export-brings-back-a-file-that-a-stopped-import-left.md), which caused it
 - **Test:** `TestAFirstExportTakesAnAgentsFileThatAVisitedBranchHasToo` in `internal/access/transfer` is expected to fail
 - **Format or protocol:** unchanged
-- **Known issue:** The first `mews export --git` to a branch stops for an agent's new file, if the file was there at an import and a commit that you had checked out, but is not in the imported history, adds one of that name. Nothing is lost. Export to a new branch, or give `--overwrite` if you want all the files that it names.
+- **Known issue:** The first `mews export --git` to a branch stops for an agent's new file, if the file was there at an import and a commit that you had checked out, but is not in the imported history, adds one of that name. Nothing is lost. Give `--overwrite` if you want all the files that it names; that is safest on a new branch.
 
 **How it showed.** A person looked at a colleague's branch that adds `CHANGELOG.md`, and an agent made a file of that name. After the next import, the first export said that it would undo what the branch holds.
 

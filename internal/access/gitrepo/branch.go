@@ -82,6 +82,17 @@ func (r *Repo) HeadNote() (text []byte) {
 	return text
 }
 
+// Notes returns the text of every [Branch.Note]. One outlasts its branch.
+func (r *Repo) Notes() (texts [][]byte, _ error) {
+	dirs, err := os.ReadDir(r.ownFiles(""))
+	for _, dir := range dirs {
+		if text, err := os.ReadFile(filepath.Join(r.ownFiles(""), dir.Name(), noteName)); err == nil {
+			texts = append(texts, text)
+		}
+	}
+	return texts, err
+}
+
 // checkRoom refuses a/b beside a. A branch is a file, so git could then move only one of them.
 func (b *Branch) checkRoom() error {
 	if tip, err := b.Tip(); err != nil || !tip.IsZero() {

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -79,6 +80,40 @@ func (r *Repo) IsAncestor(older, newer Hash) bool {
 	}
 	is, _ := a.IsAncestor(b) // it fails at the end of a shallow history
 	return is
+}
+
+// Written yields a commit, and then its parents for as long as [Writer.Commit] made both child and parent. It ends at one that cannot be read.
+func (r *Repo) Written(tip Hash) iter.Seq[Hash] {
+	return func(yield func(Hash) bool) {
+		for h := tip; ; {
+			var c object.Commit
+			if r.read(plumbing.CommitObject, h, c.Decode) != nil {
+				return
+			}
+			written := c.Committer.Email == Signature("", c.Committer.When).Email
+			if !written && h != tip || !yield(h) || !written || len(c.ParentHashes) != 1 {
+				return
+			}
+			h = c.ParentHashes[0]
+		}
+	}
+}
+
+// Nearest returns the first commit that matches on each line of a commit's history, as far as that can be read.
+func (r *Repo) Nearest(tip Hash, matches func(Hash) bool) (found []Hash) {
+	seen := map[Hash]bool{}
+	for queue := []Hash{tip}; len(queue) > 0; queue = queue[1:] {
+		var c object.Commit
+		switch h := queue[0]; {
+		case seen[h]:
+		case matches(h):
+			found = append(found, h)
+		case r.read(plumbing.CommitObject, h, c.Decode) == nil:
+			queue = append(queue, c.ParentHashes...)
+		}
+		seen[queue[0]] = true
+	}
+	return found
 }
 
 // Tags returns what each tag names, by its name without "refs/tags/".

@@ -16,6 +16,7 @@ import (
 
 	"github.com/go-git/go-git/v5/plumbing"
 	"github.com/go-git/go-git/v5/plumbing/filemode"
+	"github.com/go-git/go-git/v5/plumbing/object"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-works/mews/internal/access/gitrepo"
@@ -71,7 +72,26 @@ func Exported(ctx context.Context, repo *gitrepo.Repo, since, tip gitrepo.Hash) 
 	return changedSince(ctx, repo, since, []gitrepo.Hash{tip}, byAnExport...)
 }
 
+// Versions returns what some commit has left at a path that it changed, of those that lead to tip and not to since.
+// An entry is named by its path, and is otherwise zero for a removal. Of a shallow or partial clone, it takes what is there.
+func Versions(ctx context.Context, repo *gitrepo.Repo, since, tip gitrepo.Hash) (map[object.TreeEntry]bool, error) {
+	changes, _, err := logSince(ctx, repo, since, []gitrepo.Hash{tip}, "--raw", "--no-abbrev")
+	versions := map[object.TreeEntry]bool{}
+	for ; len(changes) > 1; changes = changes[2:] {
+		if about := strings.Fields(changes[0]); len(about) > 3 { // two modes and two hashes, the old one first
+			mode, _ := filemode.New(about[1])
+			versions[object.TreeEntry{Name: changes[1], Mode: mode, Hash: plumbing.NewHash(about[3])}] = true
+		}
+	}
+	return versions, err
+}
+
 func changedSince(ctx context.Context, repo *gitrepo.Repo, since gitrepo.Hash, tips []gitrepo.Hash, which ...string) (_ []string, whole bool, _ error) {
+	paths, whole, err := logSince(ctx, repo, since, tips, append([]string{"--name-only"}, which...)...)
+	return slices.Compact(slices.Sorted(slices.Values(paths))), whole, err
+}
+
+func logSince(ctx context.Context, repo *gitrepo.Repo, since gitrepo.Hash, tips []gitrepo.Hash, which ...string) (_ []string, whole bool, _ error) {
 	shallow, err := repo.Shallow()
 	if err != nil {
 		return nil, false, err
@@ -81,12 +101,12 @@ func changedSince(ctx context.Context, repo *gitrepo.Repo, since gitrepo.Hash, t
 		return nil, false, err
 	}
 	defer b.remove()
-	args := slices.Concat([]string{"log", "--format=", "--name-only", "-z", "--no-renames"}, which, []string{"--stdin"})
+	args := slices.Concat([]string{"log", "--format=", "-z", "--no-renames"}, which, []string{"--stdin"})
 	if repo.Has(since) {
 		args = append(args, "^"+since.String())
 	}
 	paths, err := b.output(Lines(tips), args...) // it stops at a tree that a partial clone lacks
-	return slices.Compact(slices.Sorted(slices.Values(Paths(paths).List()))), err == nil, ctx.Err()
+	return Paths(paths).List(), err == nil, ctx.Err()
 }
 
 // tagsOf returns the tags of tip and its ancestors.

@@ -213,6 +213,10 @@ func keepHistory(ctx context.Context, c *client.Client, repo *gitrepo.Repo, tip 
 			return kept.Commits, nil
 		}
 		removed, since, began = removedSince(repo, kept.Header, tip), kept.Tip, cmp.Or(kept.Began, began)
+		removed = slices.DeleteFunc(removed, func(p string) bool { // a later file of such a name is an agent's
+			_, err := tx.Lstat(string(to.Join(p)))
+			return errors.Is(err, fs.ErrNotExist)
+		})
 	}
 	if !wasEmpty {
 		left, err := leftBehind(ctx, tx, repo, since, tip, to)

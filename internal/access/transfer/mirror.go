@@ -77,7 +77,7 @@ type GitSummary struct {
 }
 
 // OpenMirror claims a branch of the repository at dir, which it makes if need be. With no
-// name the branch is that of HEAD. One that does not exist yet will start from the commit that was imported: see [replay.startBranch].
+// name the branch is that of HEAD. One that does not exist yet will start from a commit that mews has had: see [replay.startBranch].
 func OpenMirror(c *client.Client, from workspace.Path, dir, branch string, opts Options) (*Mirror, error) {
 	repo, err := gitrepo.OpenOrCreate(dir)
 	if err != nil {

@@ -44,7 +44,8 @@ type replay struct {
 	came     origin       // as of the last snapshot
 	lacked   gitrepo.Hash // the commit that was imported, if the repository does not have it
 
-	lastExport lastExport // from this cluster
+	lastExport lastExport   // from this cluster
+	unmerged   gitrepo.Hash // for a new branch, the latest export to any other, if it goes on from this one's start
 
 	// unconfirmed says that the cluster may have been put back to before the branch's place, since this identity may not ask.
 	unconfirmed bool
@@ -150,7 +151,7 @@ func (r *replay) snapshot(outer context.Context) error {
 		return err
 	} else if err := r.ownEarlierExports(earlier); err != nil {
 		return err
-	} else if err := r.startSnapshot(); err != nil {
+	} else if err := r.startSnapshot(ctx, tx); err != nil {
 		return err
 	} else if err := tx.Find(r.from.String(), client.Query{Glob: "**/.gitattributes"}, func(p string, kind workspace.Kind) error {
 		if _, err := nameUnder(r.from, workspace.Path(p)); err != nil {
@@ -181,6 +182,8 @@ func (r *replay) snapshot(outer context.Context) error {
 	} else if err := r.checkOldImport(); err != nil {
 		return err
 	} else if err := r.checkUndoes(outer); err != nil {
+		return err
+	} else if err := r.checkMerge(outer); err != nil {
 		return err
 	}
 	r.recoveries, r.came.listed = recoveriesOf(tx), true

@@ -104,11 +104,19 @@ func mergeOwned(owned, more map[string]string) map[string]string {
 }
 
 // startBranch starts a new branch from a commit whose files mews has had, so that merging it undoes nothing that has been committed
-// since. That is the imported one, or else the last that was exported to HEAD's branch.
-func (r *replay) startBranch() (err error) {
+// since. That is the imported one, or else the last that was exported to HEAD's branch, unless HEAD has a later export.
+func (r *replay) startBranch(ctx context.Context, tx *client.Txn) error {
 	start := r.came.commit
 	if start.IsZero() {
 		start = r.exportedToHead()
+	}
+	exports, err := r.earlierExports()
+	if err != nil {
+		return err
+	} else if start, err = r.lastMerged(ctx, tx, start, exports); err != nil {
+		return err
+	} else if err := r.findUnmerged(ctx, tx, start, exports); err != nil {
+		return err
 	}
 	if r.fromHead = start.IsZero(); !r.fromHead {
 		r.head.commit = start
@@ -140,10 +148,10 @@ func (r *replay) refuseNewBranch(files string) error {
 }
 
 // startSnapshot begins the tree with what the branch has and mews never had: submodules, and the files that the import left out.
-func (r *replay) startSnapshot() error {
+func (r *replay) startSnapshot(ctx context.Context, tx *client.Txn) error {
 	came := r.came
 	if r.saved.commit.IsZero() && !r.head.commit.IsZero() {
-		if err := r.startBranch(); err != nil {
+		if err := r.startBranch(ctx, tx); err != nil {
 			return err
 		}
 	}
@@ -259,8 +267,7 @@ func (r *replay) checkUndoes(ctx context.Context) error {
 	if err != nil || len(undone) == 0 {
 		return err
 	}
-	const most = 10
-	files := fmt.Sprintf("%d files, such as %q", len(undone), undone[:min(len(undone), most)])
+	files := someFiles(undone)
 	if r.fromHead {
 		return r.refuseNewBranch(files)
 	} else if r.mayDiffer != nil && r.expired {
