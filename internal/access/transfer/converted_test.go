@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-works/mews/client"
+	"github.com/kestrel-works/mews/internal/access/transfer"
 	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 	"github.com/kestrel-works/mews/workspace"
@@ -193,4 +194,22 @@ func TestASnapshotCommitsNoFileThatGitsSettingsHaveConverted(t *testing.T) {
 		breach = errors.New("the export committed " + changed)
 	}
 	knownbug.Expect(t, "an-export-commits-files-that-git-had-only-converted", breach, "committed new w.bat")
+}
+
+func TestASnapshotChangesNoModeThatGitWasToldToIgnore(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, "echo 1 > a; chmod +x a; ln -s a link")
+	d.sh("git config core.fileMode false; git config core.symlinks false; rm link; git checkout -q .; chmod -x a")
+	d.expect("git status --short", "")
+	importFiles(t, c, d, "tree")
+	mustExportTo(t, c, "tree", d, "next")
+	var breach error
+	if changed := d.sh("git diff --name-only main next | xargs"); changed != "" {
+		breach = errors.New("the export committed " + changed)
+	}
+	knownbug.Expect(t, "an-export-changes-modes-that-git-was-told-to-ignore", breach, "committed a link")
+
+	_, err := transfer.ImportRevision(t.Context(), c, d.dir, "HEAD", "stored", transfer.Options{})
+	must(t, err)
+	mustExport(t, c, "stored", d.dir, 0)
 }
