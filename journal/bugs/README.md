@@ -101,7 +101,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-376 are fixed, 33 partly, and 14 not at all. Each file has who found it, the cause, the fix and what that cost.
+378 are fixed, 34 partly, and 16 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -229,10 +229,13 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | Bug | Status | Test |
 |---|---|---|
 | [A database that a verification rebuilds with no table comes back as it was](a-database-that-is-rebuilt-empty-comes-back.md) | **open** | `TestADatabaseThatAVerificationLeavesEmptyStaysEmpty` |
+| [A new branch does not take back an export that it cannot trust](a-new-branch-misses-an-export-that-it-cannot-trust.md) | **open** | `TestANewBranchTakesBackAnExportThatAnotherCloneMade` |
 | [A stamp that a landed task removed comes back, and the next task skips the step](a-removed-stamp-comes-back-after-a-landed-run.md) | **partly fixed** | `TestAStampThatLandedWorkRemovedStaysGone` |
 | [A setting comes back from a move that does not land, without the products that were made with it](a-setting-comes-back-from-a-move-without-its-products.md) | **open** | `TestASettingDoesNotComeBackFromAMoveWithoutItsProducts` |
 | [A shard with two of three replicas lost serves the past](a-shard-with-two-replicas-lost-serves-the-past.md) | **partly fixed** | `TestTwoLostReplicasOfThreeStopTheShard` |
 | [A stamp outlives the work that it stands for, so the next attempt lands without that work](a-stamp-outlives-work-that-did-not-land.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
+| [An export brings back a reverted commit that was imported without its history](an-export-brings-back-a-reverted-commit-that-was-imported-without-history.md) | **partly fixed** | `TestAFirstExportDoesNotBringBackWhatAnImportWithoutHistoryLeft` |
+| [An export changes modes that git was told to ignore](an-export-changes-modes-that-git-was-told-to-ignore.md) | **open** | `TestASnapshotChangesNoModeThatGitWasToldToIgnore` |
 | [An export commits files that git had only converted](an-export-commits-files-that-git-had-only-converted.md) | **partly fixed** | `TestASnapshotCommitsNoFileThatGitHasOnlyConverted` |
 | [An export misses a loss that the cluster has missed](an-export-misses-a-loss-that-the-cluster-has-missed.md) | **partly fixed** | `TestAnExportReplacesNoChangeThatTheClusterHasLostUnnoticed` |
 | [Dropping stamps leaves half of an install, and the next task takes it for whole](dropping-stamps-leaves-half-an-install.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
@@ -251,6 +254,8 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A model is not told that a directory has gone, if `--verify` entered it first](a-model-is-not-told-of-a-directory-that-verify-entered-first.md) | fixed | `TestScripts/nor-is-a-directory-that-verify-entered-first` |
 | [A model is not told of a write that was refused](a-model-is-not-told-of-a-refused-write.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
 | [After a commit or a drop, a mount shows an old listing, and work that rests on it lands](a-mount-shows-an-old-listing-after-a-commit-or-a-drop.md) | fixed | `TestScripts` |
+| [A new branch brings back a file that was removed between two imports](a-new-branch-brings-back-a-file-that-was-removed-between-imports.md) | fixed | `TestANewBranchDoesNotBringBackWhatWasRemovedBetweenTwoImports` |
+| [A new branch drops the part of a commit that takes back exported work](a-new-branch-drops-what-agents-have-taken-back.md) | fixed | `TestANewBranchTakesBackWhatAnEarlierExportBrought` |
 | [A power cut takes half of a resumed conversation's work](a-power-cut-takes-half-of-a-resumed-conversations-work.md) | fixed | `TestWhatACallHasStagedIsOnDiskWhenItEnds` |
 | [A product from before the clock went back passes for fresh](a-product-from-before-the-clock-went-back-passes-for-fresh.md) | fixed | `TestALayerIsNotTrustedOnceTheClockHasGoneBack` |
 | [A `wait` that Codex refuses hides a running script](a-refused-wait-hides-a-codex-script.md) | fixed | `TestCodexStopsWithSomethingStillToCome` |
