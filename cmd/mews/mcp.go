@@ -25,6 +25,7 @@ A transaction that is open when the client disconnects is kept, and its ID is pr
 			if err != nil {
 				return err
 			}
+			config.IsLocal = localFiles(config.Join)
 			c, err := a.client()
 			if err != nil {
 				return err

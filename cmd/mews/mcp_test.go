@@ -51,3 +51,17 @@ func TestAnMCPServerStaysInTheTransactionOfItsRun(t *testing.T) {
 		s.must(t, "test ! -e early -a ! -e late")
 	})
 }
+
+func TestMCPDestroysNoIgnoredFile(t *testing.T) {
+	const fill = "echo rows > x.o; "
+	const change = servesMCP + `refused write x.o; refused mews swap $D/x.o rows none
+		refused tool append "{\"path\":\"/top/$D/x.o\",\"content\":\"new\"}"
+		refused tool move_file "{\"source\":\"/top/$D/f\",\"destination\":\"/top/$D/x.o\"}"
+		write new.o; write new.o; holds x.o rows`
+	cluster := startForRuns(t)
+	for whose, runs := range map[string]layerCase{"this task's": {{script: fill + change}}, "an earlier task's": {{script: fill}, {script: change}}} {
+		t.Run(whose, func(t *testing.T) {
+			append(runs, runCase{script: "holds x.o rows; refused mews stat $D/x.o"}).check(t, cluster.newShell(t))
+		})
+	}
+}

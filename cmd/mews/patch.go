@@ -89,6 +89,11 @@ func swapCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if done, err := a.throughMount("swap", func([]string) error {
+				return workspace.Errorf(workspace.Invalid, "it is an ignored file of this mount; change it there, with any other program").At(path)
+			}); done {
+				return err
+			}
 			// On its own it is not tried again, because a conflict means that another has won.
 			return a.updateOnce(cmd.Context(), func(tx *client.Txn) error { return tx.Swap(path.String(), []byte(args[1]), []byte(args[2])) })
 		},

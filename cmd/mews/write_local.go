@@ -37,6 +37,8 @@ func needsMount(m *mount.Mount, command string, paths []workspace.Path) bool {
 	switch {
 	case m.Ended() || len(paths) != staging[command]:
 		return false
+	case command == "swap":
+		return m.IsLocalFile(paths[0])
 	case command == "append":
 		return m.IsLocalFile(paths[0]) || m.IsHardLinked(paths[0])
 	}
@@ -93,6 +95,20 @@ func (a *app) throughMount(command string, change func(names []string) error) (b
 		return true, nil
 	}
 	return true, a.done(a.reportVerdict(verdict{Txn: reply.Txn, Outcome: "open"}))
+}
+
+// localFiles returns a function that asks the mount of a run whether it has a local file at a path. Outside a run it is nil.
+func localFiles(id workspace.TxnID) func(workspace.Path) bool {
+	root := os.Getenv("MEWS_ROOT")
+	if root == "" || id == (workspace.TxnID{}) {
+		return nil
+	}
+	return func(p workspace.Path) bool {
+		var out bytes.Buffer
+		var reply localReply
+		request := localRequest{Txn: id, Command: "swap", Paths: [][]byte{[]byte(p)}}
+		return control.Call(root, "local", request, &out) == nil && json.Unmarshal(out.Bytes(), &reply) == nil && reply.Ignored
+	}
 }
 
 func appendToFile(name string, data []byte) error {

@@ -189,7 +189,46 @@ func (s *session) checks(p workspace.Path, v version) bool {
 		return false
 	}
 	_, read := s.txn.ReadersAt(p)
-	return read
+	return read && !s.restaged(p, v)
+}
+
+// restaged reports whether the open transaction has staged something at p that the client cannot work out from v.
+// The cluster checks only what others commit, and not what they stage in the same transaction.
+func (s *session) restaged(p workspace.Path, v version) bool {
+	changes := slices.DeleteFunc(s.txn.Changes(), func(c client.Change) bool { return c.SetAside })
+	if !covered(changes)(p) && !slices.ContainsFunc(changes, func(c client.Change) bool { return c.Path == p }) {
+		return false
+	}
+	now, err := s.stagedHash(p)
+	return err != nil || !v.is(now) && !s.ownPatches[[2]string{v.hash, now}]
+}
+
+// stagedHash is that of what the open transaction has at p. To ask relies on nothing.
+func (s *session) stagedHash(p workspace.Path) (string, error) {
+	info, err := s.txn.Proxy().Unrelied().Lstat(p.String())
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	return hashOf(info), nil
+}
+
+// notingPatch stages an append or a swap, and notes what that makes of the content that the client knows.
+func (s *session) notingPatch(p workspace.Path, stage func() error) error {
+	if err := s.refuseLocal(p); err != nil {
+		return err
+	}
+	current := slices.DeleteFunc([]version{s.known[p].whole, s.known[p].part}, func(v version) bool { return !s.isChecked(v) || s.restaged(p, v) })
+	if err := stage(); err != nil {
+		return err
+	}
+	for _, v := range current {
+		if now, err := s.stagedHash(p); err == nil { // or else the client is asked to read it again
+			s.ownPatches[[2]string{v.hash, now}] = true
+		}
+	}
+	return nil
 }
 
 // stale is the refusal of a change to a file that may not be as the client knows it, or nil.
@@ -202,7 +241,7 @@ func (s *session) stale(p workspace.Path, info fs.FileInfo, replaces bool) *repl
 		return nil
 	case !replaces && (!k.part.seen || k.part.is(now) || s.checks(p, k.part)):
 		return nil
-	case k.whole.seen || k.part.seen && !k.part.is(now) && !s.isChecked(k.part):
+	case k.whole.seen || k.part.seen && !k.part.is(now) && (!s.isChecked(k.part) || s.restaged(p, k.part)):
 		return failure("CONFLICT: nothing was changed, because %s has changed since you last saw it. "+
 			"Read it again, all of it, and make your change on top of what it holds now. %s", s.root.show(string(p)), advice)
 	case info == nil || s.wasShown(p): // by another process, or an earlier server

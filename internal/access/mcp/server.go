@@ -27,6 +27,8 @@ type Config struct {
 	StateDir string          // where transactions are kept
 	Join     workspace.TxnID // one to start in, or zero
 	Log      io.Writer       // for a person
+	// IsLocal, if it is set, reports whether the mount of a run has an ignored file at a path.
+	IsLocal func(workspace.Path) bool
 }
 
 // Serve talks to one client until it disconnects. A transaction that is still open stays on disk.
@@ -35,6 +37,7 @@ func Serve(ctx context.Context, c *client.Client, config Config, transport sdk.T
 		return workspace.Errorf(workspace.Invalid, "the root must be an absolute path, and %q is not", config.Root)
 	}
 	s := &session{ctx: ctx, client: c, root: root(path.Clean(config.Root)), stateDir: config.StateDir, known: map[workspace.Path]known{}, readOnly: map[string]bool{}}
+	s.isLocal, s.ownPatches = config.IsLocal, map[[2]string]bool{}
 	if config.Join != (workspace.TxnID{}) {
 		if err := s.join(config.Join); err != nil {
 			return err
@@ -83,6 +86,7 @@ type session struct {
 	root     root
 	stateDir string
 	readOnly map[string]bool // by tool
+	isLocal  func(workspace.Path) bool
 
 	txn    *txn            // nil while each call is a transaction of its own
 	batch  *batch          // nil unless several calls are sharing one
@@ -97,6 +101,8 @@ type session struct {
 	results []*result    // that are watched, oldest first
 	sending *reply       // to the call that is under way
 	failing bool         // that call was to change something, and has failed
+
+	ownPatches map[[2]string]bool // a hash that the client knew, and what its staged appends and swaps made of that
 
 	unheardFailures int // such calls whose answers the client did not have when it made this one
 }

@@ -38,12 +38,20 @@ func (s *session) target(tx *client.Txn, name string) (workspace.Path, fs.FileIn
 	info, err := tx.Lstat(p.String())
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return p, nil, nil
+		return p, nil, s.refuseLocal(p)
 	case err == nil && info.Mode()&fs.ModeSymlink != 0:
 		link, err := tx.ReadLink(p.String())
 		return "", nil, cmp.Or[error](err, workspace.Errorf(workspace.Invalid, "%s is a symbolic link to %q; name the file itself", name, link))
 	}
 	return p, info, err
+}
+
+// refuseLocal keeps a change from taking the place of an ignored file, which no tool can show.
+func (s *session) refuseLocal(p workspace.Path) error {
+	if s.isLocal == nil || !s.isLocal(p) {
+		return nil
+	}
+	return workspace.Errorf(workspace.Invalid, "%s is an ignored file of this task's mount, which these tools cannot reach; read or change it with a shell", s.root.show(string(p)))
 }
 
 func (s *session) mkdir(tx *client.Txn, args pathArgs) (*reply, error) {
@@ -82,7 +90,9 @@ func (s *session) append(tx *client.Txn, args writeArgs) (*reply, error) {
 	r := say("Appended to %s.", args.Path)
 	p, err := s.root.parse(args.Path)
 	if err == nil {
-		r.sightings, err = s.patch(tx, p, func() error { return tx.Append(p.String(), []byte(args.Content)) })
+		r.sightings, err = s.patch(tx, p, func() error {
+			return s.notingPatch(p, func() error { return tx.Append(p.String(), []byte(args.Content)) })
+		})
 	}
 	return r, err
 }
@@ -99,7 +109,9 @@ func (s *session) swap(tx *client.Txn, args swapArgs) (*reply, error) {
 	}
 	p, err := s.root.parse(args.Path)
 	if err == nil {
-		r.sightings, err = s.patch(tx, p, func() error { return tx.Swap(p.String(), []byte(args.Old), []byte(args.New)) })
+		r.sightings, err = s.patch(tx, p, func() error {
+			return s.notingPatch(p, func() error { return tx.Swap(p.String(), []byte(args.Old), []byte(args.New)) })
+		})
 	}
 	return r, err
 }
