@@ -101,7 +101,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-378 are fixed, 34 partly, and 16 not at all. Each file has who found it, the cause, the fix and what that cost.
+380 are fixed, 34 partly, and 16 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -201,6 +201,8 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A task that makes a path and then ignores it deletes what another has committed there](ignoring-a-new-path-deletes-what-another-committed-there.md) | fixed | `TestWhatLandsIsWhatTheRulesSayAtTheCommit` |
 | ["The work is kept" is said before the work is on disk](kept-work-is-not-on-disk.md) | fixed | `TestKeptWorkIsOnDisk` |
 | [MCP counts a read that was cancelled as its reply left](mcp-counts-a-read-that-was-cancelled-as-its-reply-left.md) | fixed | `TestACancellationMayCrossItsAnswer` |
+| [`mews mcp` and `mews swap` destroy the ignored files of a run](mcp-destroys-ignored-files.md) | fixed | `TestMCPDestroysNoIgnoredFile` |
+| [MCP's `write_file` overwrites what another program has staged in the same transaction](mcp-overwrites-staged-work.md) | fixed | `TestWhatAnotherHasStagedIsNotOverwritten` |
 | [In a transaction, MCP replaces a file of which it has shown a line or a diff](mcp-replaces-a-file-of-which-it-has-shown-a-line.md) | fixed | `TestWhatATransactionOnlyReliesOnHasNotBeenShown` |
 | [MCP replaces a file that its client has not been shown](mcp-replaces-a-file-that-its-client-has-not-been-shown.md) | fixed | `TestOnlyAFileThatHasBeenShownIsReplaced` |
 | [MCP takes another program's stat for a read](mcp-takes-another-programs-stat-for-a-read.md) | fixed | `TestAnotherProgramsStatShowsNothing` |
