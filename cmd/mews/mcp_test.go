@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
 	"github.com/kestrel-works/mews/internal/verify/nodetest"
 )
 
@@ -64,4 +65,13 @@ func TestMCPDestroysNoIgnoredFile(t *testing.T) {
 			append(runs, runCase{script: "holds x.o rows; refused mews stat $D/x.o"}).check(t, cluster.newShell(t))
 		})
 	}
+}
+
+func TestMCPDestroysNoIgnoredFileOfAPlainMount(t *testing.T) {
+	s := startForRuns(t).newShell(t)
+	s.must(t, "echo '*.o' > .gitignore")
+	got := s.start(t, "sh", "-ec", prelude+`export MEWS_TXN=$(mews begin); mkfifo ready
+		mews mount m > ready & read _ < ready; mount=$!; trap 'kill $mount; wait $mount || :' EXIT; echo rows > m/$D/x.o
+		(`+servesMCP+`write x.o)`)
+	knownbug.Expect(t, "a-command-of-mews-destroys-ignored-files", breachIf(got, "it is replaced"), "is replaced")
 }

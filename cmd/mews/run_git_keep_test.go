@@ -1,6 +1,10 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kestrel-works/mews/internal/verify/knownbug"
+)
 
 // keepHelpers adds "kept TEXT", which wants that line in the archive, "news", after which a following task has caught up,
 // and "imports DIR", which commits there a repository whose one commit is called Imported.
@@ -213,11 +217,30 @@ func TestATrackedFileLandsWhateverTheIgnoreRulesSay(t *testing.T) {
 			then: "mews stat $D/e/x.lock; mews stat $D/e/out/x; refused mews stat $D/e/out/y",
 		},
 		"from an older commit": {given: locked + "; meanwhile 'rm d/x.lock'", script: "git checkout HEAD~ -- d/x.lock", then: "mews stat $D/d/x.lock"},
+		"or added while its rule was lifted": {
+			given:  locked,
+			script: "mkdir out; echo 1 | tee n.lock m.lock out/x > out/y; : > .gitignore; git add n.lock out/x; git checkout -q .gitignore; git commit -qm added; prints '' git status -s",
+			then:   "holds n.lock 1; holds out/x 1; refused mews stat $D/m.lock; refused mews stat $D/out/y",
+		},
 		"or made again by another program": {
 			script: "mkdir out; echo 1 | tee n.lock > out/x; git add -A; printf '*.lock\nout\n' > .gitignore; rm -r n.lock out; mkdir out; echo 2 | tee n.lock out/x > out/y",
 			then:   "mews cat $D/n.lock | grep -x 2; mews cat $D/out/x | grep -x 2; refused mews stat $D/out/y",
 		},
 	})
+}
+
+func TestAMovedFileThatOnlyMewsIgnoresLandsFromAStash(t *testing.T) {
+	t.Parallel()
+	got := startForGit(t).newShell(t).start(t, "sh", "-ec", `echo 1 | mews put $D/d/k.gen; echo '*.gen' | mews put $D/.mewsignore
+		mews run -C $D -- sh -ec 'mv d z; git stash -qu; git stash pop -q; test -e z/k.gen'; ! mews stat $D/z/k.gen`)
+	knownbug.Expect(t, "a-stash-drops-a-moved-file-that-only-mews-ignores", breachIf(got, "it has not landed"), "not landed")
+}
+
+func TestGitReliesOnTheAbsenceOfAFileThatWasAppendedTo(t *testing.T) {
+	t.Parallel()
+	got := startForGit(t).newShell(t).start(t, "sh", "-ec", `echo 1 | mews put $D/e/a
+		mews run -C $D -- sh -ec 'echo mine >> e/n; git restore e; echo theirs | env -u MEWS_TXN -u MEWS_ROOT mews put $D/e/n'; mews cat $D/e/n | grep mine`)
+	knownbug.Expect(t, "git-passes-over-an-append-to-a-file-that-another-then-makes", breachIf(got, "the append has landed"), "has landed")
 }
 
 func TestAnIgnoredFileThatGitNoLongerTracksStaysLocal(t *testing.T) {

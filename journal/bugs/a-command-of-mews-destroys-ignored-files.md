@@ -3,7 +3,7 @@
 - **Class:** lost data
 - **Status:** partly fixed
 - **Found by:** a tester of the clients
-- **Test:** `TestTheCommandsOfARunKnowOfItsIgnoredFiles`, `TestMewsMvPublishesNoIgnoredFile` and `TestAChangeFromOutsideTheMountDestroysNoIgnoredFile` in `cmd/mews`; `TestIgnoredFilesFollowAMoveFromOutsideTheMount` is expected to fail
+- **Test:** `TestTheCommandsOfARunKnowOfItsIgnoredFiles`, `TestMewsMvPublishesNoIgnoredFile` and `TestAChangeFromOutsideTheMountDestroysNoIgnoredFile` in `cmd/mews`; `TestIgnoredFilesFollowAMoveFromOutsideTheMount` and `TestMCPDestroysNoIgnoredFileOfAPlainMount` are expected to fail
 - **Format or protocol:** a run's mount answers one more request. With an older mount, the commands do as they did
 - **Known issue:** In a mount, ignored files do not move with `mews mv`, or with a move that a retry brings or sets aside. Under `mews mount`, as opposed to `mews run`, `mews rm` also takes a directory that holds only those for empty, and `mews append` begins such a file again. There, `mews swap` and the tools of `mews mcp` can also replace one, and `write_file` and `move_file` do so with no warning or copy. Use `mv`, `rm` and `>>` instead. mews warns, and keeps copies while `--layer-space` has room, unless `--layer none` is given.
 

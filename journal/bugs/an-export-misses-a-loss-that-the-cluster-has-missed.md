@@ -14,7 +14,7 @@
 **Fix.** For each file of the branch that a commit changes or removes, the export reads the version just before that commit, and stops if the branch has another. `--overwrite` goes on, and ends with a snapshot.
 A version that cannot be read passes, so that a damaged file can still be replaced. The tests make the loss by giving the branch a commit that the cluster never had.
 
-**Cost.** An export reads the old version of each changed file too, alongside the new one. For 500 small commits on one machine that was within the noise, at about 2 s. Large files were not measured.
+**Cost.** An export reads the old version of each changed file too, alongside the new one. For 500 small commits on one machine that was within the noise, at about 2 s. It also downloads all that a commit has removed: in one run each, 20,000 small files took 1.8 s against 0.18 s, and 400 MB took 1.4 s against 0.05 s.
 
 **What is left.** A loss in a file that no commit touches, a lost removal, and any loss before a snapshot. While the branch's place is kept, a comparison of the whole tree in every export would show the loss. That was tried, and not kept: an export promises to read only what has changed, and one that follows would read the whole tree each second.
 Once the place has expired, as in the test, no fix is possible from what the cluster keeps. A cluster that has lost the commit that made a file answers just as one in which an agent has removed the file since, and that export must go ahead.

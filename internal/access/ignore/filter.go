@@ -2,6 +2,7 @@ package ignore
 
 import (
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,7 +43,7 @@ func (f Filters) With(text, base string) Filters {
 			name, _ := strconv.Unquote(quoted)
 			fields = append([]string{name}, strings.Fields(strings.TrimSpace(line)[len(quoted):])...)
 		}
-		if len(fields) == 0 || strings.HasPrefix(fields[0], "!") {
+		if len(fields) == 0 || strings.HasPrefix(fields[0], "!") || slices.ContainsFunc(fields[1:], isInvalid) {
 			continue
 		} else if name, isMacro := strings.CutPrefix(fields[0], "[attr]"); isMacro && base == "" {
 			f.macros[name] = fields[1:]
@@ -57,6 +58,11 @@ func (f Filters) With(text, base string) Filters {
 	}
 	return f
 }
+
+var validWord = regexp.MustCompile(`^[-!]?[._0-9A-Za-z][-._0-9A-Za-z]*(=|$)`)
+
+// isInvalid reports whether a word names no attribute, so that git passes over its whole line.
+func isInvalid(word string) bool { return !validWord.MatchString(word) }
 
 // Match reports whether a file has a value for an attribute: filter, or working-tree-encoding. It must lie under every base.
 func (f Filters) Match(name, attribute string) bool {
@@ -108,7 +114,9 @@ func (f Filters) lastWord(name, attribute string) string {
 func (f Filters) lastIn(attributes []string, wanted string, decided map[string]bool) string {
 	for _, a := range slices.Backward(attributes) {
 		name, _, _ := strings.Cut(strings.TrimLeft(a, "-!"), "=")
-		if name == wanted {
+		if name == wanted && !strings.HasPrefix(a, name) {
+			return a[:1+len(name)] // a value does not set what is unset
+		} else if name == wanted {
 			return a
 		} else if decided[name] {
 			continue

@@ -13,14 +13,14 @@ type exemption struct {
 }
 
 // Exempt keeps the ignore rules from the files that git tracks, and from the directories on the way to them, until it is next called.
-// A file that is local already stays so, since a caller may not publish what it could not write.
+// A file that is local already, and still ignored, stays so, since a caller may not publish what it could not write.
 func (m *Mount) Exempt(files []workspace.Path) {
 	m.names.Lock()
 	defer m.names.Unlock()
 	was, now := m.ignores.exempted(), map[exemption]bool{}
 	for _, file := range files {
 		e := exemption{file, false}
-		if _, n := m.nodeAt(file); n != nil && n.local && !was[e] {
+		if _, n := m.nodeAt(file); n != nil && n.local && !was[e] && n.staysLocal() {
 			continue
 		}
 		for ; e.path != workspace.Root && !now[e]; e = (exemption{e.path.Parent(), true}) {

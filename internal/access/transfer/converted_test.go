@@ -31,7 +31,7 @@ func (d disk) clonesAs(c *client.Client, from workspace.Path) {
 	tx, err := c.Begin(d.t.Context())
 	must(d.t, err)
 	defer tx.Close()
-	for name := range strings.FieldsSeq(clone.sh("git clone -q " + d.dir + " .; git ls-files")) {
+	for name := range strings.FieldsSeq(clone.sh("git clone -q " + d.dir + " . 2>/dev/null; git ls-files")) {
 		got, errGit := os.ReadFile(filepath.Join(clone.dir, name))
 		want, err := tx.ReadFile(string(from.Join(name)))
 		if must(d.t, errors.Join(errGit, err)); string(got) != string(want) {
@@ -107,7 +107,8 @@ func TestAChangeToAConvertedFileOrItsAttributesIsExported(t *testing.T) {
 func TestASnapshotLeavesOutNoChangeThatACloneWouldLack(t *testing.T) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
 	rules := []string{"", "text", "text=auto", "eol=crlf", "eol=lf", "-text eol=crlf", "eol=crlf binary", "binary text eol=crlf", "-crlf eol=crlf", "text -crlf eol=crlf",
-		"text=auto eol=crlf", "crlf=auto eol=crlf", "text=input eol=crlf", "text=odd eol=crlf", "eol=crlf !eol", "dos", "dos -dos", "eol=crlf -ident"}
+		"text=auto eol=crlf", "crlf=auto eol=crlf", "text=input eol=crlf", "text=odd eol=crlf", "eol=crlf !eol", "dos", "dos -dos", "eol=crlf -ident",
+		"text eol=crlf # for cmd.exe", "*.cmd eol=crlf", "text, eol=crlf", "--text eol=crlf", "-text=x eol=crlf"}
 	contents := []string{"a\nb\n", "a\x00\n", "\x01\n", "a\rb\n", "\xff\n"}
 	d, attributes := newDisk(t), "[attr]dos eol=crlf\n"
 	for i, rule := range rules {
@@ -194,6 +195,22 @@ func TestASnapshotCommitsNoFileThatGitsSettingsHaveConverted(t *testing.T) {
 		breach = errors.New("the export committed " + changed)
 	}
 	knownbug.Expect(t, "an-export-commits-files-that-git-had-only-converted", breach, "committed new w.bat")
+}
+
+func TestAnExportGoesOnOnceIdentIsTakenOffAnExpandedFile(t *testing.T) {
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1}).Client()
+	d := newRepo(t, `echo '* ident' > .gitattributes; echo '$Id$' > f`)
+	d.sh("rm f; git checkout -q .")
+	importFiles(t, c, d, "tree")
+	put(t, c, "tree/f", d.sh("cat f")+"\nmore\n")
+	mustExport(t, c, "tree", d.dir, 1)
+	put(t, c, "tree/.gitattributes", "")
+	mustExport(t, c, "tree", d.dir, 1)
+	put(t, c, "tree/f", "again")
+	_, err := export(t, c, "tree", d.dir, "")
+	knownbug.Expect(t, "an-export-stops-once-ident-is-taken-off-a-file", err, "local changes")
+	d.sh("rm f; git checkout -q f")
+	mustExport(t, c, "tree", d.dir, 1)
 }
 
 func TestASnapshotChangesNoModeThatGitWasToldToIgnore(t *testing.T) {
