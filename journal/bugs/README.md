@@ -101,7 +101,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-380 are fixed, 34 partly, and 16 not at all. Each file has who found it, the cause, the fix and what that cost.
+382 are fixed, 34 partly, and 19 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -115,6 +115,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A task that moves a directory, and does not land, loses the ignored files in it](a-move-that-does-not-land-loses-ignored-files.md) | **partly fixed** | `TestIgnoredFilesComeBackFromAMoveThatDoesNotLand` |
 | [A run in a submodule deletes what the outer repository ignores](a-run-in-a-submodule-deletes-what-the-outer-repository-ignores.md) | **partly fixed** | `TestARunInAnInnerRepositoryLeavesWhatTheOuterOneIgnores` |
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
+| [A stash drops a moved file that only mews ignores](a-stash-drops-a-moved-file-that-only-mews-ignores.md) | **open** | `TestAMovedFileThatOnlyMewsIgnoresLandsFromAStash` |
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestADamagedManifestCostsNoGoodCopy` |
 | [An ignored file that a failed task has edited is dropped as a stamp](an-edited-ignored-file-is-dropped-as-a-stamp.md) | **partly fixed** | `TestAnEditedFileThatGoesAsAStampIsCopied` |
 | [An outer `.gitignore` keeps an inner repository's files local](an-outer-gitignore-keeps-an-inner-repositorys-files-local.md) | **partly fixed** | `TestAnOuterRepositorysIgnoreRulesStopAtAnInnerOne` |
@@ -134,6 +135,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [Beside two renames, to drop one path throws away an edit of another](a-drop-beside-two-renames-takes-another-edit-along.md) | fixed | `TestScripts/drop` |
 | [A fenced job lands old bytes through a child that outlives it](a-fenced-job-lands-old-bytes-through-an-orphan.md) | fixed | `TestAnOrphanOfAFencedJobIsFenced` |
 | [A fenced program lands old bytes through `mews put`](a-fenced-program-lands-old-bytes-through-put.md) | fixed | `TestClaudeLandsOnlyWholeWork` |
+| [A file in git's index does not land if it was made while ignored](a-file-in-the-index-does-not-land-if-it-was-made-while-ignored.md) | fixed | `TestATrackedFileLandsWhateverTheIgnoreRulesSay` |
 | [A file that a notice has shown is not relied on, so its next change is overwritten unseen](a-file-that-a-notice-shows-is-not-relied-on.md) | fixed | `TestAFileThatANoticeHasShownIsReliedOn` |
 | [A file that landed at an earlier stop leaves the tree when it is moved under an ignore rule](a-file-that-has-landed-leaves-the-tree-when-moved-under-a-rule.md) | fixed | `TestWhatHasLandedStaysInTheTreeWhenItIsMovedUnderARule` |
 | [In an inner repository, a file that is moved out of an ignored directory does not land](a-file-that-is-moved-out-of-an-ignored-directory-does-not-land.md) | fixed | `TestAFileThatATaskMovesOutOfAnIgnoredDirectoryLandsInAnInnerRepository` |
@@ -243,6 +245,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [Dropping stamps leaves half of an install, and the next task takes it for whole](dropping-stamps-leaves-half-an-install.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
 | [`git diff REV` relies on no file that it found unchanged](git-diff-of-a-revision-relies-on-no-unchanged-file.md) | **partly fixed** | `TestWhatGitSaysHasNotChangedSinceARevisionIsReliedOn` |
 | [Git in a mount says that there are no tags](git-in-a-mount-says-that-there-are-no-tags.md) | **partly fixed** | `TestGitInAMountAnswersQuestionsAboutTags` |
+| [Git passes over an append to a file that another commit then makes](git-passes-over-an-append-to-a-file-that-another-then-makes.md) | **open** | `TestGitReliesOnTheAbsenceOfAFileThatWasAppendedTo` |
 | [`--verify` keeps a product whose source was only looked at](verify-keeps-a-product-whose-source-was-only-looked-at.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
 | [`--verify` passes on stale products, and a broken tree lands](verify-passes-on-stale-products.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
 | [A backup goes on with a new cluster, and saves its empty tree](a-backup-goes-on-with-a-new-cluster.md) | fixed | `TestABackupDoesNotGoOnWithAnotherCluster` |
@@ -264,6 +267,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A commit that has landed is refused when it is sent again](a-repeat-of-a-landed-commit-is-refused.md) | fixed | `TestARepeatOfACommitThatLandedIsNeverRefused` |
 | [A conversation that is resumed by its ID inherits another task's stamp, and makes it last](a-resumed-conversation-inherits-another-tasks-stamp.md) | fixed | `TestAResumedConversationHasOnlyItsOwnStamps` |
 | [A snapshot export keeps a file that agents have removed](a-snapshot-export-keeps-a-file-that-agents-have-removed.md) | fixed | `TestASnapshotKnowsWhatEarlierExportsPutWhereTheImportLeftOut` |
+| [A snapshot obeys an attribute line that git ignores, and drops a change](a-snapshot-obeys-an-attribute-line-that-git-ignores.md) | fixed | `TestASnapshotLeavesOutNoChangeThatACloneWouldLack` |
 | [A stamp outlasts work that did not land, if that was done by `mews put`, `chmod`, `truncate` or `ln`](a-stamp-outlasts-mews-put-chmod-truncate-and-ln.md) | fixed | `TestAStampGoesHoweverTheTreeWasChanged` |
 | [A stop commits in the middle of a job](a-stop-commits-in-the-middle-of-a-job.md) | fixed | `TestProgramsLeftRunning` |
 | [A stopping node answers `internal`, even to the repeat of a commit that has landed](a-stopping-node-answers-with-why-it-stopped.md) | fixed | `TestACallIsToldUnavailableWhateverStopsTheNode` |
@@ -458,6 +462,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A released transaction reserves again after a restart](a-released-transaction-reserves-again-after-a-restart.md) | **partly fixed** | `TestAReleasedTransactionReservesNothingAfterARestart` |
 | [A repeated commit names no path once a swap's text has come back](a-repeated-commit-names-no-path-after-a-swap-comes-back.md) | **partly fixed** | `TestARepeatNamesALostSwapWhoseTextHasComeBack` |
 | [A reservation outlasts its twenty minutes](a-reservation-outlasts-its-twenty-minutes.md) | **open** | `TestAReservationEndsInTwentyMinutesHoweverItIsInterrupted` |
+| [An export stops once `ident` is taken off a file](an-export-stops-once-ident-is-taken-off-a-file.md) | **open** | `TestAnExportGoesOnOnceIdentIsTakenOffAnExpandedFile` |
 | [Appends can take a file just past its limit](appends-can-take-a-file-just-past-its-limit.md) | **open** | `TestAnAppendBeneathALargeOneCountsTowardsAFilesLimit` |
 | [With autotools, each task configures again, and one that fails deletes the Makefile](autotools-reconfigures-in-every-task.md) | **partly fixed** | `TestConfigureDoesNotCauseItsOwnNextRun` |
 | [Claude's stop does not commit if a message ends a subagent's wait](claudes-stop-does-not-commit-if-a-message-ends-a-subagents-wait.md) | **open** | `TestNoReportIsAwaitedOnceAMessageHasEndedASubagentsWait` |
