@@ -229,6 +229,23 @@ func TestATrackedFileLandsWhateverTheIgnoreRulesSay(t *testing.T) {
 	})
 }
 
+func TestGitMovesADirectoryThatWasMadeWhileIgnored(t *testing.T) {
+	const given, made = "echo out > .gitignore", "mkdir out; echo 1 > out/x; : > .gitignore; git add out/x; "
+	const moved = "holds new/x 1; refused mews stat $D/out"
+	checkGitRuns(t, map[string]runCase{
+		"with its rule lifted": {given: given, script: made + "git mv out new", then: moved},
+		"or put back":          {given: given, script: made + "git checkout -q .gitignore; git mv out new", then: moved},
+		"and a file into it":   {given: given, script: made + "git mv f out", then: "holds out/x 1; mews stat $D/out/f; refused mews stat $D/f"},
+	})
+}
+
+func TestAnIgnoredFileStaysLocalAtANameThatATrackedOneOnceHad(t *testing.T) {
+	t.Parallel()
+	got := startForGit(t).newShell(t).start(t, "sh", "-ec", `echo 1 | mews put $D/a
+		mews run -C $D -- sh -ec 'mv a m.key; git add -A; git rm -qf m.key; echo m.key > .gitignore; echo secret > m.key'; mews cat $D/m.key | grep secret`)
+	knownbug.Expect(t, "an-ignored-file-lands-at-a-name-that-a-tracked-one-once-had", breachIf(got, "it has landed"), "has landed")
+}
+
 func TestAMovedFileThatOnlyMewsIgnoresLandsFromAStash(t *testing.T) {
 	t.Parallel()
 	got := startForGit(t).newShell(t).start(t, "sh", "-ec", `echo 1 | mews put $D/d/k.gen; echo '*.gen' | mews put $D/.mewsignore

@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/go-git/go-git/v5/plumbing/filemode"
@@ -273,13 +274,16 @@ func writeFile(name string, f mini.File) error {
 
 // rename does what "git mv" has, by renaming, so that a directory takes along what git does not see in it.
 func (s *session) rename(m *miniature, index mini.Files) error {
+	isDir := func(dir string) bool { // the slice does not list one that a change to the ignore rules has uncovered
+		return slices.Contains(m.slice.Dirs, dir) || slices.ContainsFunc(m.slice.Unignored, func(p string) bool { return strings.HasPrefix(p, dir+"/") })
+	}
 	var made []move
 	for _, mv := range s.moves() {
-		if slices.Contains(m.slice.Dirs, mv.to) {
+		if isDir(mv.to) {
 			mv.to = mv.into()
 		}
 		isFile := m.work[mv.from].Exists()
-		if _, gone := os.Lstat(filepath.Join(m.Dir, mv.from)); gone == nil || !isFile && !slices.Contains(m.slice.Dirs, mv.from) {
+		if _, gone := os.Lstat(filepath.Join(m.Dir, mv.from)); gone == nil || !isFile && !isDir(mv.from) {
 			continue
 		} else if !m.slice.Base[mv.to].Exists() && m.Git(mini.Command{}, "check-ignore", "--quiet", "--no-index", "./"+mv.to).Run() == nil {
 			return staysLocal(mv.to)
