@@ -101,7 +101,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-382 are fixed, 34 partly, and 19 not at all. Each file has who found it, the cause, the fix and what that cost.
+383 are fixed, 34 partly, and 20 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -301,6 +301,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [Git in a mount does not rely on a pattern that matches nothing](git-does-not-rely-on-a-pattern-that-matches-nothing.md) | fixed | `TestGitReliesOnAPatternThatItSaysMatchesNothing` |
 | [`git grep` and `git ls-files` miss files under a directory with `[` in its path](git-grep-misses-files-under-a-directory-with-brackets.md) | fixed | `TestGitTakesADirectoryWithBracketsAsItIsSpelled` |
 | [`git maintenance` hides objects from import and export](git-maintenance-hides-objects-from-import-and-export.md) | fixed | `TestImportAndExportSeeWhatGitMaintenanceHasPacked` |
+| [`git mv` moves a directory that was made while ignored only in the index](git-mv-moves-a-directory-only-in-the-index.md) | fixed | `TestGitMovesADirectoryThatWasMadeWhileIgnored` |
 | [Git in a mount prints stand-ins for the parents of a commit](git-prints-stand-ins-for-the-parents-of-a-commit.md) | fixed | `TestParentsAndUnchangedCommitsArePrintedAsInAClone` |
 | [Git prints the stand-in for a file of over 16 MiB as its content](git-prints-the-stand-in-for-a-large-file.md) | fixed | `TestGitNeverPrintsAStandIn` |
 | [`git rev-parse` takes a path for `HEAD`](git-rev-parse-takes-a-path-for-head.md) | fixed | `cmd/mews/run_git_test.go` |
@@ -348,6 +349,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | Bug | Status | Test |
 |---|---|---|
 | [A program's own `..` after a committed link climbs out of the mount](a-programs-dot-dot-after-a-link-climbs-out.md) | **partly fixed** | `TestTheTreeDoesNotLeadOutOfTheMount` |
+| [An ignored file lands at a name that a tracked one once had](an-ignored-file-lands-at-a-name-that-a-tracked-one-once-had.md) | **open** | `TestAnIgnoredFileStaysLocalAtANameThatATrackedOneOnceHad` |
 | [One token's outcomes fill the disks, and stay after it is revoked](outcomes-keep-their-space-after-a-revocation.md) | **partly fixed** | `TestOneTokensOutcomesCannotFillADisk` |
 | [A committed link reaches the host through a link in the layer](a-committed-link-reaches-the-host-through-the-layer.md) | fixed | `TestALinkOfTheTreeDoesNotLeadOutThroughTheLayer` |
 | [A node that is cut off honours a new token that has been revoked](a-cut-off-node-honours-a-new-token-that-was-revoked.md) | fixed | `TestANodeThatMissedARevocationRefusesEvenATokenJustMade` |
