@@ -75,3 +75,7 @@ func TestMCPDestroysNoIgnoredFileOfAPlainMount(t *testing.T) {
 		(`+servesMCP+`write x.o)`)
 	knownbug.Expect(t, "a-command-of-mews-destroys-ignored-files", breachIf(got, "it is replaced"), "is replaced")
 }
+
+func TestMCPReplacesNoIgnoredLink(t *testing.T) {
+	layerCase{{script: "ln -s f x.o"}, {script: servesMCP + "refused write x.o; test -L x.o", then: "refused mews stat $D/x.o"}}.check(t, startForRuns(t).newShell(t))
+}

@@ -247,17 +247,27 @@ func TestAnIgnoredFileStaysLocalAtANameThatATrackedOneOnceHad(t *testing.T) {
 }
 
 func TestAMovedFileThatOnlyMewsIgnoresLandsFromAStash(t *testing.T) {
-	t.Parallel()
-	got := startForGit(t).newShell(t).start(t, "sh", "-ec", `echo 1 | mews put $D/d/k.gen; echo '*.gen' | mews put $D/.mewsignore
-		mews run -C $D -- sh -ec 'mv d z; git stash -qu; git stash pop -q; test -e z/k.gen'; ! mews stat $D/z/k.gen`)
-	knownbug.Expect(t, "a-stash-drops-a-moved-file-that-only-mews-ignores", breachIf(got, "it has not landed"), "not landed")
+	checkGitRuns(t, map[string]runCase{"but a new one does not": {
+		given:  "meanwhile 'echo 1 > d/k.gen'; echo '*.gen' > .mewsignore",
+		script: "mv d z; git stash -qu; git stash pop -q; echo 2 > z/new.gen",
+		then:   "holds z/k.gen 1; refused mews stat $D/z/new.gen",
+	}})
 }
 
 func TestGitReliesOnTheAbsenceOfAFileThatWasAppendedTo(t *testing.T) {
-	t.Parallel()
-	got := startForGit(t).newShell(t).start(t, "sh", "-ec", `echo 1 | mews put $D/e/a
-		mews run -C $D -- sh -ec 'echo mine >> e/n; git restore e; echo theirs | env -u MEWS_TXN -u MEWS_ROOT mews put $D/e/n'; mews cat $D/e/n | grep mine`)
-	knownbug.Expect(t, "git-passes-over-an-append-to-a-file-that-another-then-makes", breachIf(got, "the append has landed"), "has landed")
+	appends := func(to, git string) string {
+		return "echo mine >> " + to + "; " + git + "; meanwhile 'echo theirs >> " + to + "'"
+	}
+	cases := map[string]runCase{
+		"but not if it is elsewhere": {script: appends("n", "git restore d"), then: "holds n theirs mine"},
+		"nor to add and commit it":   {script: appends("n", "git add -A; git commit -qm mine"), then: "holds n theirs mine"},
+		"nor on a file of the tree":  {given: "echo 1 > log", script: appends("log", "git restore d"), then: "holds log 1 theirs mine"},
+		"nor to unstage it":          {script: appends("n", "git reset -q"), then: "holds n theirs mine"},
+	}
+	for _, git := range []string{"git restore d", "git checkout -q -- d", "git reset -q --hard", "echo 2 > f; git stash -q"} {
+		cases[git] = runCase{script: appends("d/n", git), code: exitConflict, says: "d/n"}
+	}
+	checkGitRuns(t, cases)
 }
 
 func TestAnIgnoredFileThatGitNoLongerTracksStaysLocal(t *testing.T) {

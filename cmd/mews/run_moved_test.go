@@ -21,11 +21,14 @@ func TestIgnoredFilesComeBackFromAMoveThatDoesNotLand(t *testing.T) {
 	}
 	cluster := startForRuns(t)
 	for name, runs := range map[string]layerCase{
-		"the task fails":            {{script: "mv d e; exit 3", code: 3}, back, back},
-		"twice":                     {{script: "mv d e; exit 3", code: 3}, {script: "mv d e; exit 3", code: 3}, back},
-		"from within another":       {{script: "mv d/sub e; exit 3", code: 3}, back},
-		"with the one around it":    {{script: "mv d/sub e; mv d z; exit 3", code: 3}, back},
-		"the commit is in conflict": {{script: "cat f; mv d e; theirs 'echo 2 > f'", code: exitConflict, says: "conflict"}, back},
+		"the task fails":             {{script: "mv d e; exit 3", code: 3}, back, back},
+		"twice":                      {{script: "mv d e; exit 3", code: 3}, {script: "mv d e; exit 3", code: 3}, back},
+		"from within another":        {{script: "mv d/sub e; exit 3", code: 3}, back},
+		"with the one around it":     {{script: "mv d/sub e; mv d z; exit 3", code: 3}, back},
+		"and back":                   {{script: "mv d e; mv e d; exit 3", code: 3}, back},
+		"by mews mv":                 {{script: "mews mv $D/d $D/e; exit 3", code: 3}, {script: "holds d/sub/.env secret; holds d/sub/x.o rows"}},
+		"with links between the two": {{script: "ln d/sub/x.o d/z.o"}, {script: "mv d/sub e; mv d z; exit 3", code: 3}, {script: "test d/z.o -ef d/sub/x.o"}},
+		"the commit is in conflict":  {{script: "cat f; mv d e; theirs 'echo 2 > f'", code: exitConflict, says: "conflict"}, back},
 		"a second attempt lands": {
 			{flags: "--retries 1", script: "cat f; mv d e; test -e $T/once || { : > $T/once; theirs 'echo 2 > f'; }"},
 			{script: "holds e/sub/x.o rows; test ! -e d"},
@@ -85,6 +88,11 @@ func TestIgnoredFilesComeBackFromAMoveThatDoesNotLand(t *testing.T) {
 	}
 }
 
+// twoMounts begins a transaction, and adds "mounted SCRIPT", which runs that in a new mount of it.
+const twoMounts = `export MEWS_TXN=$(mews begin); mkfifo ready
+	mounted() { mews mount --layer l m > ready & read _ < ready; (cd m/$D; eval "$1"); kill $!; wait; }
+	`
+
 func TestAStampThatResumedWorkRewroteDoesNotComeBackFromItsMove(t *testing.T) {
 	cluster := startForRuns(t)
 	for resumed, left := range map[string]string{"cat e/stamp.o": "holds d/stamp.o 1", "echo 2 > e/stamp.o": "test ! -e d/stamp.o"} {
@@ -92,12 +100,32 @@ func TestAStampThatResumedWorkRewroteDoesNotComeBackFromItsMove(t *testing.T) {
 			t.Parallel()
 			s := cluster.newShell(t)
 			layerCase{{flags: "--layer l", script: "echo .env >> .gitignore; echo secret > d/.env; echo 1 > d/stamp.o"}}.check(t, s)
-			if got := s.start(t, "sh", "-ec", prelude+`export MEWS_TXN=$(mews begin); mkfifo ready
-				mounted() { mews mount --layer l m > ready & read _ < ready; (cd m/$D; eval "$1"); kill $!; wait; }
-				mounted 'mv d e'; mounted `+quote(resumed)+`; mews abort`); got.code != exitDone {
+			if got := s.start(t, "sh", "-ec", prelude+twoMounts+"mounted 'mv d e'; mounted "+quote(resumed)+"; mews abort"); got.code != exitDone {
 				t.Fatal(got)
 			}
 			if got := s.run(t, "holds d/.env secret; "+left, "--layer", "l"); got.code != exitDone {
+				t.Error(got)
+			}
+		})
+	}
+}
+
+func TestResumedWorkLosesNoIgnoredFileOfADirectoryThatItDoesNotLookAt(t *testing.T) {
+	cluster := startForRuns(t)
+	for name, c := range map[string]struct{ first, end, left string }{
+		"it is made again":     {"mv d e; mkdir d; echo new > d/.env", "commit", "holds d/.env new; holds e/.env rows"},
+		"another takes it":     {"mkdir n; echo new > n/.env; mv d e; mv n d", "commit", "holds d/.env new; holds e/.env rows"},
+		"it is moved back":     {"mv d e; mv e d", "commit", "holds d/.env rows"},
+		"the move is given up": {"mv d e", "abort", "holds d/.env rows"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := cluster.newShell(t)
+			layerCase{{flags: "--layer l", script: "echo .env >> .gitignore; echo rows > d/.env"}}.check(t, s)
+			if got := s.start(t, "sh", "-ec", prelude+twoMounts+"mounted "+quote(c.first)+"; mounted 'echo 2 > f'; mews "+c.end); got.code != exitDone {
+				t.Fatal(got)
+			}
+			if got := s.run(t, c.left, "--layer", "l"); got.code != exitDone {
 				t.Error(got)
 			}
 		})

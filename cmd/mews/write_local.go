@@ -38,7 +38,7 @@ func needsMount(m *mount.Mount, command string, paths []workspace.Path) bool {
 	case m.Ended() || len(paths) != staging[command]:
 		return false
 	case command == "swap":
-		return m.IsLocalFile(paths[0])
+		return m.IsLocalFile(paths[0]) || m.IsLocalLink(paths[0])
 	case command == "append":
 		return m.IsLocalFile(paths[0]) || m.IsHardLinked(paths[0])
 	}

@@ -5,7 +5,7 @@
 - **Found by:** a tester of the clients
 - **Test:** `TestTheCommandsOfARunKnowOfItsIgnoredFiles`, `TestMewsMvPublishesNoIgnoredFile` and `TestAChangeFromOutsideTheMountDestroysNoIgnoredFile` in `cmd/mews`; `TestIgnoredFilesFollowAMoveFromOutsideTheMount` and `TestMCPDestroysNoIgnoredFileOfAPlainMount` are expected to fail
 - **Format or protocol:** a run's mount answers one more request. With an older mount, the commands do as they did
-- **Known issue:** In a mount, ignored files do not move with `mews mv`, or with a move that a retry brings or sets aside. Under `mews mount`, as opposed to `mews run`, `mews rm` also takes a directory that holds only those for empty, and `mews append` begins such a file again. There, `mews swap` and the tools of `mews mcp` can also replace one, and `write_file` and `move_file` do so with no warning or copy. Use `mv`, `rm` and `>>` instead. mews warns, and keeps copies while `--layer-space` has room, unless `--layer none` is given.
+- **Known issue:** In a mount, ignored files do not move with `mews mv`, or with a move that a retry brings or sets aside. Under `mews mount`, as opposed to `mews run`, `mews rm` also takes a directory that holds only those for empty, and `mews append` begins such a file again. There, `mews swap` and the tools of `mews mcp` can also replace one, and `write_file` and `move_file` do so with no warning or copy. Those two can replace an ignored directory in a run too. Use `mv`, `rm` and `>>` instead. mews warns, and keeps copies while `--layer-space` has room, unless `--layer none` is given.
 
 **How it showed.** After `mews mv app web` in a run, `app/.env` was in neither place, and a file that no rule matched at its new name did not land. `mews append` replaced an ignored log with its new lines.
 

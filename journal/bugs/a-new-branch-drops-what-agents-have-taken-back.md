@@ -14,4 +14,4 @@
 To prefer the last export always would have undone commits that the cluster has lost, so an export counts only if the cluster could go on with its branch. The first try looked for a loss only after a recovery, and so undid one that the cluster had missed. [Some cases remain](a-new-branch-misses-an-export-that-it-cannot-trust.md).
 After a squash or a rebase there is no such commit. The export then stops, if `HEAD` has an exported version of a file that agents have taken back.
 
-**Cost.** In a repository that has been exported to, a new branch reads the commits of earlier exports, and at worst all of `HEAD`'s history. While the cluster keeps the last export's snapshot, it also reads there, one by one, each file that those exports changed. Neither was timed.
+**Cost.** In a repository that has been exported to, a new branch reads the commits of earlier exports, and at worst all of `HEAD`'s history. While the cluster keeps the last export's snapshot, it also reads there, one by one, each file that those exports changed. In one run, a new branch after an export of 30,000 files took 12.7 s, against 4.1 s.

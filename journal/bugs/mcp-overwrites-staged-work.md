@@ -12,4 +12,4 @@
 
 **Fix.** If something is staged at the path, it must be what the client knows, or what its own appends and swaps made of that.
 
-**Cost.** One more read is asked for if a retry has changed a file that the client has also appended to, swapped in or moved, or if it sent an append or a swap together with its read. Not measured.
+**Cost.** One more read is asked for if a retry has changed a file that the client has also appended to, swapped in or moved, or if it sent an edit, an append or a swap together with its read. Not measured.

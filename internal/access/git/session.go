@@ -60,6 +60,8 @@ func (s *session) plan() error {
 	s.request = repo.Request{Dir: s.Prefix, Extent: s.extent, Head: s.head, Tells: s.changes || s.Name == "status"}
 	s.request.Shows = s.changes && s.has("-p", "--patch", "--interactive") || s.Name == "commit" && s.has("-v", "--verbose")
 	s.request.Untracked = slices.Contains([]string{"status", "ls-files", "add", "update-index", "clean"}, s.Name) || s.has("-u", "--include-untracked", "--untracked")
+	s.request.Discards = s.Name == "checkout" || s.Name == "restore" && (!s.has("-S", "--staged") || s.has("-W", "--worktree")) || s.Name == "reset" && s.has("--hard") ||
+		s.Name == "stash" && (s.dashes == 0 || slices.Contains([]string{"", "push", "save"}, s.operand(0)))
 	s.request.MustMatch = slices.Contains([]string{"add", "checkout", "restore", "commit", "stash"}, s.Name)
 	s.restoresFrom = cmp.Or(append(s.values("-s", "--source"), "")...)
 	revisions := s.countRevisions()

@@ -15,14 +15,19 @@ import (
 // Each answer is false if there is an error, which the command then meets for itself.
 
 // IsLocalFile reports whether a program would find a local file at p.
-func (m *Mount) IsLocalFile(p workspace.Path) bool {
+func (m *Mount) IsLocalFile(p workspace.Path) bool { return m.isLocal(p, syscall.S_IFREG) }
+
+// IsLocalLink is the same for a symbolic link.
+func (m *Mount) IsLocalLink(p workspace.Path) bool { return m.isLocal(p, syscall.S_IFLNK) }
+
+func (m *Mount) isLocal(p workspace.Path, kind uint32) bool {
 	m.names.Lock()
 	defer m.names.Unlock()
 	n, e := m.knownAt(p)
 	if e != nil && !e.InTree && m.treeLacks(p) {
 		n = m.findPath(p)
 	}
-	return n != nil && n.local && n.kind() == syscall.S_IFREG
+	return n != nil && n.local && n.kind() == kind
 }
 
 // IsHardLinked reports whether the file at p has another name.

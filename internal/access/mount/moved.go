@@ -19,11 +19,11 @@ import (
 // keepMoved adds that to the entries which are about to be saved. If the task is known to have failed,
 // it copies the files that the directory will lack all the same. It needs Mount.names for writing.
 func (m *Mount) keepMoved(entries []layer.Entry, changes []client.Change) []layer.Entry {
-	moves := slices.DeleteFunc(changes, func(c client.Change) bool {
-		return c.Op != client.Move || c.Kind != workspace.Dir || c.SetAside
+	moves := slices.DeleteFunc(slices.Clone(changes), func(c client.Change) bool {
+		return c.Op != client.Move || c.Kind != workspace.Dir || c.SetAside || c.From == c.Path
 	})
 	slices.SortFunc(moves, func(a, b client.Change) int { return cmp.Compare(a.From, b.From) }) // the outer directory first
-	kept, changed := map[string]bool{}, map[workspace.Path]bool{}
+	kept, changed, numbers := map[string]bool{}, map[workspace.Path]bool{}, map[uint64]uint64{}
 	for _, c := range moves {
 		if inherited := m.inheritedDir(c.From); inherited != nil {
 			m.findChanged(changed, *inherited, c.From, nil, moves)
@@ -35,13 +35,13 @@ func (m *Mount) keepMoved(entries []layer.Entry, changes []client.Change) []laye
 			had := map[workspace.Path]string{}
 			m.addContents(had, c.From, *inherited)
 			// After a commit, what was inherited may say that something was done which that commit has undone.
-			if _, n := m.nodeAt(c.From); n == nil && !m.hasLanded {
+			if _, n := m.nodeAt(c.From); n == nil && !m.hasLanded && !isTaken(c.From, changes) {
 				back, contents := *inherited, map[workspace.Path]string{}
 				if len(changed) > 0 {
 					back = m.dataIn(back, c.From, changed)
 				}
 				var added workspace.Path
-				if entries, added = withEntry(entries, workspace.Root, c.From, m.renumbered(back, map[uint64]uint64{})); added != workspace.Root {
+				if entries, added = withEntry(entries, workspace.Root, c.From, m.renumbered(back, numbers)); added != workspace.Root {
 					m.movedFrom = append(m.movedFrom, added)
 					m.addContents(contents, c.From, back)
 				}
@@ -60,6 +60,13 @@ func (m *Mount) keepMoved(entries []layer.Entry, changes []client.Change) []laye
 		}
 	}
 	return entries
+}
+
+// isTaken reports whether the work may have something at a path again. Resumed work has no node there until it looks.
+func isTaken(p workspace.Path, changes []client.Change) bool {
+	return slices.ContainsFunc(changes, func(c client.Change) bool {
+		return c.Op != client.Remove && p.Contains(c.Path) || c.Op == client.Move && c.Path.Contains(p)
+	})
 }
 
 // tellOfLost warns of the files that do not come back from a move, and copies those that are not a package's.
@@ -99,7 +106,9 @@ func (m *Mount) addContents(contents map[workspace.Path]string, p workspace.Path
 // The tree has e at p, and it is now the directory n, unless it has moved. If it has gone, n is nil.
 func (m *Mount) findChanged(changed map[workspace.Path]bool, e layer.Entry, p workspace.Path, n *node, moves []client.Change) {
 	if i := slices.IndexFunc(moves, func(c client.Change) bool { return c.From == p }); i >= 0 {
-		_, n = m.nodeAt(moves[i].Path)
+		if _, n = m.nodeAt(moves[i].Path); n == nil { // this mount has not even looked at it
+			return
+		}
 	}
 	for _, child := range e.Children {
 		switch at := p.Join(child.Name); {

@@ -42,6 +42,7 @@ type Request struct {
 	Rules     bool       // what it prints rests on .gitignore and .gitattributes
 	Head      bool       // it may print the ID or the message of the snapshot's commit
 	Untracked bool       // it looks at untracked files
+	Discards  bool       // it takes back the changes to the tracked files that match, or to all if there is no pathspec
 	MustMatch bool       // it complains of a pathspec that matches nothing
 	Brief     bool       // it prints of a file only whether it has changed
 	Reverts   []string   // files that it would take from an older commit, which must be as they were when the task began
@@ -320,6 +321,9 @@ func (t tree) rely(r Request, chosen selection, s *Slice) error {
 	paths := chosen.read
 	if r.Shows {
 		paths = slices.Concat(paths, r.selected(slices.AppendSeq(slices.Collect(maps.Keys(s.Work)), maps.Keys(s.Under))))
+	}
+	if r.Discards { // it spares a file that an append has made, but would not had another commit made that first
+		paths = slices.Concat(paths, r.selected(slices.DeleteFunc(slices.Collect(maps.Keys(s.patches)), func(p string) bool { return s.Base[p].Exists() })))
 	}
 	if r.Rules {
 		paths = append(paths, rulesFor(slices.Concat(paths, chosen.named, chosen.matched))...)
