@@ -101,7 +101,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-383 are fixed, 34 partly, and 20 not at all. Each file has who found it, the cause, the fix and what that cost.
+387 are fixed, 34 partly, and 18 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -115,7 +115,6 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A task that moves a directory, and does not land, loses the ignored files in it](a-move-that-does-not-land-loses-ignored-files.md) | **partly fixed** | `TestIgnoredFilesComeBackFromAMoveThatDoesNotLand` |
 | [A run in a submodule deletes what the outer repository ignores](a-run-in-a-submodule-deletes-what-the-outer-repository-ignores.md) | **partly fixed** | `TestARunInAnInnerRepositoryLeavesWhatTheOuterOneIgnores` |
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
-| [A stash drops a moved file that only mews ignores](a-stash-drops-a-moved-file-that-only-mews-ignores.md) | **open** | `TestAMovedFileThatOnlyMewsIgnoresLandsFromAStash` |
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestADamagedManifestCostsNoGoodCopy` |
 | [An ignored file that a failed task has edited is dropped as a stamp](an-edited-ignored-file-is-dropped-as-a-stamp.md) | **partly fixed** | `TestAnEditedFileThatGoesAsAStampIsCopied` |
 | [An outer `.gitignore` keeps an inner repository's files local](an-outer-gitignore-keeps-an-inner-repositorys-files-local.md) | **partly fixed** | `TestAnOuterRepositorysIgnoreRulesStopAtAnInnerOne` |
@@ -167,6 +166,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A staged large file is lost in a long power cut](a-staged-large-file-is-lost-in-a-long-power-cut.md) | fixed | `TestSpareCopiesAreSynced` |
 | [A staged revert of a large file is lost when the snapshot expires](a-staged-revert-of-a-large-file-is-lost-at-expiry.md) | fixed | `TestTasksThatOutlastTheirSnapshots` |
 | [A stale log undoes another's commit to a database in the tree](a-stale-log-undoes-a-commit-to-a-database-in-the-tree.md) | fixed | `TestALogDoesNotOutlastItsDatabaseInTheTree` |
+| [A stash drops a moved file that only mews ignores](a-stash-drops-a-moved-file-that-only-mews-ignores.md) | fixed | `TestAMovedFileThatOnlyMewsIgnoresLandsFromAStash` |
 | [A subagent of an earlier run overwrites another's commit](a-subagent-of-an-earlier-run-overwrites-anothers-commit.md) | fixed | `TestSubagentsThatGoOn` |
 | [A suspended restore wakes up, and undoes later commits](a-suspended-restore-undoes-later-commits.md) | fixed | `TestARestoreThatWakesAfterAnotherHasFinishedWritesNothing` |
 | [A third retry loses the newer of two edits to a file](a-third-retry-loses-the-newer-of-two-edits.md) | fixed | `TestScripts/set-aside` |
@@ -207,6 +207,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [MCP's `write_file` overwrites what another program has staged in the same transaction](mcp-overwrites-staged-work.md) | fixed | `TestWhatAnotherHasStagedIsNotOverwritten` |
 | [In a transaction, MCP replaces a file of which it has shown a line or a diff](mcp-replaces-a-file-of-which-it-has-shown-a-line.md) | fixed | `TestWhatATransactionOnlyReliesOnHasNotBeenShown` |
 | [MCP replaces a file that its client has not been shown](mcp-replaces-a-file-that-its-client-has-not-been-shown.md) | fixed | `TestOnlyAFileThatHasBeenShownIsReplaced` |
+| [`mews mcp` replaces an ignored link](mcp-replaces-an-ignored-link.md) | fixed | `TestMCPReplacesNoIgnoredLink` |
 | [MCP takes another program's stat for a read](mcp-takes-another-programs-stat-for-a-read.md) | fixed | `TestAnotherProgramsStatShowsNothing` |
 | [`mews append` is lost or mangled when a program in the mount writes the same file](mews-append-is-lost-beside-another-writer.md) | fixed | `TestCommandsBesideAProgramThatWritesTheSameFile` |
 | [New members stand in for a node's registrars, and a machine that is put back loses a commit](new-members-stand-in-for-a-nodes-registrars.md) | fixed | `TestNewMembersDoNotStandInForTheRegistrarsThatTheDiskNames` |
@@ -215,6 +216,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [After a retry, one swap passes for all the swaps and appends that were set aside](one-swap-passes-for-all-the-patches-that-were-set-aside.md) | fixed | `TestEachPatchThatWasSetAsideMustBeMadeAgain` |
 | [opencode loses a notice when the user turns back to a session](opencode-loses-a-notice-when-the-user-turns-back-to-a-session.md) | fixed | `TestEachSessionKeepsAllItsNoticesAndNoOthers` |
 | [Output that never reached the model clears a conflict](output-that-was-cut-clears-a-conflict.md) | fixed | `TestOnlyWhatReachesTheModelClearsAConflict` |
+| [Resumed work that reuses a moved directory's name loses its ignored files](resumed-work-that-reuses-a-moved-directorys-name-loses-its-ignored-files.md) | fixed | `TestResumedWorkLosesNoIgnoredFileOfADirectoryThatItDoesNotLookAt` |
 | [The archive of stashes does not survive a power cut](the-archive-of-stashes-is-not-synced.md) | fixed | `TestTheArchiveIsOnDiskBeforeTheStateIsSaved` |
 | [The first export after an upgrade deletes what the old import left out](the-first-export-after-an-upgrade-deletes-what-was-left-out.md) | fixed | `TestAFirstExportRemovesNothingThatAnOlderVersionMayHaveLeftOut` |
 | [The first export to a branch undoes what people have committed since the import](the-first-export-undoes-what-was-committed-since-the-import.md) | fixed | `TestAFirstExportUndoesNothingThatWasCommittedSinceTheImport` |
@@ -245,7 +247,6 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [Dropping stamps leaves half of an install, and the next task takes it for whole](dropping-stamps-leaves-half-an-install.md) | **partly fixed** | `TestProductsAreNoFresherThanTheTree` |
 | [`git diff REV` relies on no file that it found unchanged](git-diff-of-a-revision-relies-on-no-unchanged-file.md) | **partly fixed** | `TestWhatGitSaysHasNotChangedSinceARevisionIsReliedOn` |
 | [Git in a mount says that there are no tags](git-in-a-mount-says-that-there-are-no-tags.md) | **partly fixed** | `TestGitInAMountAnswersQuestionsAboutTags` |
-| [Git passes over an append to a file that another commit then makes](git-passes-over-an-append-to-a-file-that-another-then-makes.md) | **open** | `TestGitReliesOnTheAbsenceOfAFileThatWasAppendedTo` |
 | [`--verify` keeps a product whose source was only looked at](verify-keeps-a-product-whose-source-was-only-looked-at.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
 | [`--verify` passes on stale products, and a broken tree lands](verify-passes-on-stale-products.md) | **partly fixed** | `TestVerifyNeverPassesOnAStaleProduct` |
 | [A backup goes on with a new cluster, and saves its empty tree](a-backup-goes-on-with-a-new-cluster.md) | fixed | `TestABackupDoesNotGoOnWithAnotherCluster` |
@@ -302,6 +303,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [`git grep` and `git ls-files` miss files under a directory with `[` in its path](git-grep-misses-files-under-a-directory-with-brackets.md) | fixed | `TestGitTakesADirectoryWithBracketsAsItIsSpelled` |
 | [`git maintenance` hides objects from import and export](git-maintenance-hides-objects-from-import-and-export.md) | fixed | `TestImportAndExportSeeWhatGitMaintenanceHasPacked` |
 | [`git mv` moves a directory that was made while ignored only in the index](git-mv-moves-a-directory-only-in-the-index.md) | fixed | `TestGitMovesADirectoryThatWasMadeWhileIgnored` |
+| [Git passes over an append to a file that another commit then makes](git-passes-over-an-append-to-a-file-that-another-then-makes.md) | fixed | `TestGitReliesOnTheAbsenceOfAFileThatWasAppendedTo` |
 | [Git in a mount prints stand-ins for the parents of a commit](git-prints-stand-ins-for-the-parents-of-a-commit.md) | fixed | `TestParentsAndUnchangedCommitsArePrintedAsInAClone` |
 | [Git prints the stand-in for a file of over 16 MiB as its content](git-prints-the-stand-in-for-a-large-file.md) | fixed | `TestGitNeverPrintsAStandIn` |
 | [`git rev-parse` takes a path for `HEAD`](git-rev-parse-takes-a-path-for-head.md) | fixed | `cmd/mews/run_git_test.go` |
