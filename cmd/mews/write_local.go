@@ -29,7 +29,7 @@ type localRequest struct {
 
 type localReply struct {
 	Txn     workspace.TxnID // the mount's present one
-	Ignored bool            // the first path is that of a local file
+	Ignored bool            // the first path is that of a local file or link
 }
 
 // needsMount reports whether a command has to go through the mount.
@@ -58,7 +58,7 @@ func serveLocal(m *mount.Mount) {
 		if !m.Txn().Proxy().Answers(request.Txn) || !needsMount(m, request.Command, paths) {
 			return nil
 		}
-		return json.NewEncoder(reply).Encode(localReply{m.Txn().ID(), m.IsLocalFile(paths[0])})
+		return json.NewEncoder(reply).Encode(localReply{m.Txn().ID(), m.IsLocalFile(paths[0]) || m.IsLocalLink(paths[0])})
 	})
 }
 
