@@ -247,11 +247,10 @@ func TestAnIgnoredFileStaysLocalAtANameThatATrackedOneOnceHad(t *testing.T) {
 }
 
 func TestAMovedFileThatOnlyMewsIgnoresLandsFromAStash(t *testing.T) {
-	checkGitRuns(t, map[string]runCase{"but a new one does not": {
-		given:  "meanwhile 'echo 1 > d/k.gen'; echo '*.gen' > .mewsignore",
-		script: "mv d z; git stash -qu; git stash pop -q; echo 2 > z/new.gen",
-		then:   "holds z/k.gen 1; refused mews stat $D/z/new.gen",
-	}})
+	t.Parallel()
+	got := startForGit(t).newShell(t).start(t, "sh", "-ec", `echo 1 | mews put $D/d/k.gen; echo '*.gen' | mews put $D/.mewsignore
+		mews run -C $D -- sh -ec 'mv d z; git stash -qu; git stash pop -q; test -e z/k.gen'; ! mews stat $D/z/k.gen`)
+	knownbug.Expect(t, "a-stash-drops-a-moved-file-that-only-mews-ignores", breachIf(got, "it has not landed"), "not landed")
 }
 
 func TestGitReliesOnTheAbsenceOfAFileThatWasAppendedTo(t *testing.T) {
@@ -280,6 +279,9 @@ func TestAnIgnoredFileThatGitNoLongerTracksStaysLocal(t *testing.T) {
 			given:  "meanwhile 'echo sample > .env'; meanwhile 'rm .env; echo .env > .gitignore'",
 			script: script + "; echo secret > .env; prints '' git status -s; echo 2 > f", then: "holds f 2; refused mews stat $D/.env",
 		}
+	}
+	cases["nor at a name that a stash has had"] = runCase{
+		script: "mv f .env; git stash -qu; echo .env > .gitignore; echo secret > .env", then: "refused mews stat $D/.env",
 	}
 	cases["nor is it published by a path that goes through it"] = runCase{
 		given:  "echo .env > .gitignore",

@@ -101,7 +101,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 
 ## Every bug
 
-387 are fixed, 34 partly, and 18 not at all. Each file has who found it, the cause, the fix and what that cost.
+386 are fixed, 34 partly, and 19 not at all. Each file has who found it, the cause, the fix and what that cost.
 
 ### Lost data
 
@@ -115,6 +115,7 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A task that moves a directory, and does not land, loses the ignored files in it](a-move-that-does-not-land-loses-ignored-files.md) | **partly fixed** | `TestIgnoredFilesComeBackFromAMoveThatDoesNotLand` |
 | [A run in a submodule deletes what the outer repository ignores](a-run-in-a-submodule-deletes-what-the-outer-repository-ignores.md) | **partly fixed** | `TestARunInAnInnerRepositoryLeavesWhatTheOuterOneIgnores` |
 | [A single node serves an old copy after a reboot](a-single-node-serves-an-old-copy-of-its-machine.md) | **partly fixed** | `TestASingleNodeNoticesAnOldDirectoryAfterAReboot` |
+| [A stash drops a moved file that only mews ignores](a-stash-drops-a-moved-file-that-only-mews-ignores.md) | **open** | `TestAMovedFileThatOnlyMewsIgnoresLandsFromAStash` |
 | [A store that cannot be opened costs all its replicas, so two such stop a shard](a-store-that-cannot-open-costs-all-its-replicas.md) | **partly fixed** | `TestADamagedManifestCostsNoGoodCopy` |
 | [An ignored file that a failed task has edited is dropped as a stamp](an-edited-ignored-file-is-dropped-as-a-stamp.md) | **partly fixed** | `TestAnEditedFileThatGoesAsAStampIsCopied` |
 | [An outer `.gitignore` keeps an inner repository's files local](an-outer-gitignore-keeps-an-inner-repositorys-files-local.md) | **partly fixed** | `TestAnOuterRepositorysIgnoreRulesStopAtAnInnerOne` |
@@ -166,7 +167,6 @@ Those workloads do not meet most of the later fixes. Beside what needs a word fr
 | [A staged large file is lost in a long power cut](a-staged-large-file-is-lost-in-a-long-power-cut.md) | fixed | `TestSpareCopiesAreSynced` |
 | [A staged revert of a large file is lost when the snapshot expires](a-staged-revert-of-a-large-file-is-lost-at-expiry.md) | fixed | `TestTasksThatOutlastTheirSnapshots` |
 | [A stale log undoes another's commit to a database in the tree](a-stale-log-undoes-a-commit-to-a-database-in-the-tree.md) | fixed | `TestALogDoesNotOutlastItsDatabaseInTheTree` |
-| [A stash drops a moved file that only mews ignores](a-stash-drops-a-moved-file-that-only-mews-ignores.md) | fixed | `TestAMovedFileThatOnlyMewsIgnoresLandsFromAStash` |
 | [A subagent of an earlier run overwrites another's commit](a-subagent-of-an-earlier-run-overwrites-anothers-commit.md) | fixed | `TestSubagentsThatGoOn` |
 | [A suspended restore wakes up, and undoes later commits](a-suspended-restore-undoes-later-commits.md) | fixed | `TestARestoreThatWakesAfterAnotherHasFinishedWritesNothing` |
 | [A third retry loses the newer of two edits to a file](a-third-retry-loses-the-newer-of-two-edits.md) | fixed | `TestScripts/set-aside` |

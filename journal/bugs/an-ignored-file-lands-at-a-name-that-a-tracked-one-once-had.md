@@ -5,7 +5,7 @@
 - **Found by:** a tester of a fix
 - **Test:** `TestAnIgnoredFileStaysLocalAtANameThatATrackedOneOnceHad` in `cmd/mews` is expected to fail
 - **Format or protocol:** unchanged
-- **Known issue:** If a task moves a file of the tree to some name and git's index or a stash has it there, no ignore rule holds for that name for the rest of the run, even once the file is removed. A new file there lands, with no warning. Give a secret another name.
+- **Known issue:** If a task moves a file of the tree to some name and git has it there, no ignore rule holds for that name for the rest of the run, even once the file is removed. A new file there lands, with no warning. Give a secret another name.
 
 **How it showed.** After `mv a m.key; git add -A; git rm -f m.key`, a task ignored that name and wrote a secret there. It landed, with no warning.
 

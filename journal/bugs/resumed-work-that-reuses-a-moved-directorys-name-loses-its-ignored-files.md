@@ -13,4 +13,4 @@
 **Fix.** The transaction's changes say whether the old path is in use, and a directory that this mount has not looked at is unchanged.
 With that, a move there and back no longer warns, and hard links between two moved directories stay linked.
 
-**Cost.** None.
+**Cost.** If a failed task has moved a directory onto the old name of its parent, as by `mv app t; mv t app; mv app/sub x`, the inner one's ignored files are only copied, as when a directory is made again.

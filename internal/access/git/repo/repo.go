@@ -156,7 +156,7 @@ func (r *Repo) findLocal(_ context.Context, _ control.Caller, specs []Pathspec) 
 // Track comes before git makes files that it tracks. An ignore rule does not keep those out of the tree, as it would not in a clone.
 func Track(dir string, paths []string) error { return call(dir, trackMethod, paths, new(bool)) }
 
-// track exempts the files of the index, those that it or a stash has had as the new names of the tree's files, and until the next save some more.
+// track exempts the files of the index, those that it has had as the new names of the tree's files, and until the next save some more.
 func (r *Repo) track(paths []string) {
 	r.mu.Lock()
 	for p := range r.state.Index.With() {
@@ -164,13 +164,6 @@ func (r *Repo) track(paths []string) {
 			r.moved[p] = true
 		}
 		paths = append(paths, p)
-	}
-	for _, stash := range r.state.Stashes {
-		for p := range stash.Untracked {
-			if origin := r.origin(p); origin != p && stash.Under[origin].Exists() {
-				r.moved[p] = true
-			}
-		}
 	}
 	paths = slices.AppendSeq(paths, maps.Keys(r.moved))
 	r.mu.Unlock()
