@@ -18,7 +18,7 @@ Each bug's file says which format or protocol its fix changed. Together they com
 An import now lists the repositories inside the one that it loads. Import again to have the outer `.gitignore` [stop at them](an-outer-gitignore-keeps-an-inner-repositorys-files-local.md),
 but first give each its own rules for files such as `.env`, or a run in it will commit those that it writes.
 
-Three more things on disk gain a field, and need nothing from you. An export's note counts confirmations. A layer's index ties a database's log to the database, once a task has opened that log.
+Three more things on disk gain a field, and need nothing from you. An export's note counts confirmations. A layer's index ties a database's log to the database, once a task has opened that log, and says which files the last task edited.
 A replica's record may say that it has [dropped its state](a-split-beside-two-damaged-nodes-stops-the-new-shard.md). An older version would serve such a replica, so never start one on a store that `mews status` calls damaged.
 
 **Going back is not supported**, so take a backup first. An older version may open the store, but after a second upgrade and a reboot every node then takes its own disk for an old copy.
@@ -40,6 +40,7 @@ Some things that used to pass in silence now need a word from you:
 | two nodes are drained at once, and their zone can spare only one | one or both are refused; run one again |
 | `export --git` makes a new branch, in a repository that has neither the imported commit nor an earlier export, and would change or remove a file | it stops; fetch that commit, or give `--overwrite` |
 | a node has been confirmed since the last `export --git` (or ever, if an older version made that), the retention time has passed, and the tree has changed | it stops once, unless given `--overwrite` |
+| `export --git` to a new branch would bring back what git has removed or reverted, or keep what agents have taken back since a squash or a rebase | it stops, unless given `--overwrite` |
 | an import cannot read the commit of `HEAD`, as in a repository that borrows its objects by a relative path | it loads the files and exits with 1, unless given `--no-history` |
 | a commit over HTTP or gRPC has a read with a `query` | give it `how: "SEARCH"`, or the commit is refused as `invalid` |
 | `git add -f` in a mount names a directory or a pattern that may have ignored files | it is refused; change the ignore rules, or name the other files |
